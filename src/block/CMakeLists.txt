@@ -1,0 +1,1 @@
+add_layer(block tandemfs_net)

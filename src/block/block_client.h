@@ -1,0 +1,54 @@
+#pragma once
+
+#include "block/block_device.h"
+#include "net/network.h"
+#include "runtime/scheduler.h"
+
+namespace tandemfs {
+
+inline constexpr uint32_t kRegistrationSlotCount = 512;
+
+// The right to write. It is valid until its slot is fenced or the block server restarts.
+struct Registration {
+  uint64_t boot_id = 0;
+  uint32_t slot = 0;
+  uint32_t generation = 0;
+
+  bool operator==(const Registration&) const = default;
+};
+
+// One authenticated NBD connection to the block server. It never reconnects: a write of a lost
+// connection may still be in flight, so the caller needs a new generation anyway.
+//
+// The client fails permanently when the connection is lost, the server answers nothing (pings
+// included) for the timeout, the registration is fenced, or a write or flush fails. Pending and
+// later calls then return ENOTCONN. A failed read returns EIO and leaves the client usable.
+class BlockClient : public BlockDevice {
+ public:
+  // Fails with EACCES for a wrong key and EPROTO if the peer is not a tandemfs block server.
+  static Task<Result<std::unique_ptr<BlockClient>>> connect(Network& network, Endpoint endpoint,
+                                                            Duration timeout);
+
+  // Identifies this run of the block server. A later run has a greater value.
+  virtual uint64_t get_boot_id() const = 0;
+
+  // Enables writes on this connection. Fails with ESTALE unless `registration` is current.
+  virtual Task<Status> register_writer(Registration registration) = 0;
+
+  // Persistently invalidates every registration of `slot`, waits until their writes have
+  // drained, and returns the slot's next registration. Needs no registration itself.
+  virtual Task<Result<Registration>> fence(uint32_t slot) = 0;
+
+  // Atomically replaces `expected` with `replacement`, which have one length and lie within one
+  // aligned 4 KiB block. Returns false, and writes nothing, if the disk holds other bytes.
+  virtual Task<Result<bool>> compare_and_write(uint64_t offset, ByteSpan expected,
+                                               ByteSpan replacement, Durability durability) = 0;
+
+  // Waits until the client has failed and returns the cause.
+  virtual Task<Error> wait_for_failure() = 0;
+
+  // Fails the client immediately. Nothing more is sent.
+  virtual void close() = 0;
+};
+
+}  // namespace tandemfs

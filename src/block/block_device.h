@@ -1,0 +1,35 @@
+#pragma once
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "runtime/task.h"
+
+namespace tandemfs {
+
+enum class Durability : uint8_t {
+  kVolatile,  // Visible to all readers on return; durable after a later flush.
+  kDurable,   // Force unit access: durable on return.
+};
+
+// An array of sectors: the array as a node sees it, an image file, or a simulated disk.
+// Offsets and lengths are multiples of kSectorBytes, and a length is at most kMaxTransferBytes.
+// Any number of calls may be in progress, and they complete in any order.
+//
+// A crash never tears a sector but may tear a longer write. A concurrent reader sees the part of
+// a write that lies within one aligned 4 KiB block entirely or not at all.
+class BlockDevice {
+ public:
+  static constexpr uint64_t kMaxTransferBytes = 32 * kMebibyte;
+
+  virtual ~BlockDevice() = default;
+
+  virtual uint64_t get_size() const = 0;
+  virtual Task<Result<Bytes>> read(uint64_t offset, uint64_t length) = 0;
+  virtual Task<Status> write(uint64_t offset, ByteSpan data, Durability durability) = 0;
+  // Makes durable every write, from any client, that completed before the call.
+  virtual Task<Status> flush() = 0;
+  // Deallocates a range, whose content is then unspecified.
+  virtual Task<Status> discard(uint64_t offset, uint64_t length) = 0;
+};
+
+}  // namespace tandemfs

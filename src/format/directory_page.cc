@@ -1,0 +1,73 @@
+#include "format/directory_page.h"
+
+#include <sodium/crypto_shorthash_siphash24.h>
+
+namespace tandemfs {
+
+uint64_t hash_name(const Superblock& superblock, std::string_view name) {
+  uint64_t hash = 0;
+  crypto_shorthash_siphash24(reinterpret_cast<uint8_t*>(&hash), as_byte_span(name).data(),
+                             name.size(), superblock.name_hash_key.data());
+  return hash & kMaxNameHash;
+}
+
+std::optional<std::vector<DirectoryEntry>> decode_entries(const DirectoryPage& page) {
+  std::vector<DirectoryEntry> entries;
+  entries.reserve(page.items.size() / 24 + 1);
+  uint64_t previous_hash = page.first_hash;
+  for (ByteReader reader(page.items); !reader.empty();) {
+    const auto hash = reader.read_struct<uint64_t>();
+    const auto inode_address = reader.read_struct<uint64_t>();
+    const auto type = reader.read_struct<uint8_t>();
+    const auto name_bytes = reader.read_struct<uint8_t>();
+    const auto name = reader.read_bytes(name_bytes.value_or(0));
+    if (!hash || !inode_address || !type || !name || name->empty() || *hash < previous_hash ||
+        *hash > page.last_hash) {
+      return std::nullopt;
+    }
+    previous_hash = *hash;
+    entries.push_back({*hash, *inode_address, *type, as_string_view(*name)});
+  }
+  return entries;
+}
+
+std::optional<std::vector<DirectoryChild>> decode_children(const DirectoryPage& page) {
+  if (page.items.empty() || page.items.size() % sizeof(DirectoryChild) != 0) {
+    return std::nullopt;
+  }
+  std::vector<DirectoryChild> children(page.items.size() / sizeof(DirectoryChild));
+  std::memcpy(children.data(), page.items.data(), page.items.size());
+  const auto is_misordered = [](const DirectoryChild& left, const DirectoryChild& right) {
+    return left.first_hash >= right.first_hash;
+  };
+  if (children.front().first_hash != page.first_hash ||
+      children.back().first_hash > page.last_hash ||
+      std::adjacent_find(children.begin(), children.end(), is_misordered) != children.end()) {
+    return std::nullopt;
+  }
+  return children;
+}
+
+Bytes encode_entries(std::span<const DirectoryEntry> entries) {
+  size_t total_bytes = 0;
+  for (const DirectoryEntry& entry : entries) {
+    total_bytes += entry.get_encoded_bytes();
+  }
+  Bytes items(total_bytes);
+  uint8_t* output = items.data();
+  for (const DirectoryEntry& entry : entries) {
+    std::memcpy(output, &entry.hash, 8);
+    std::memcpy(output + 8, &entry.inode_address, 8);
+    output[16] = entry.type;
+    output[17] = static_cast<uint8_t>(entry.name.size());
+    output = std::copy(entry.name.begin(), entry.name.end(), output + 18);
+  }
+  return items;
+}
+
+Bytes encode_children(std::span<const DirectoryChild> children) {
+  const auto* first = reinterpret_cast<const uint8_t*>(children.data());
+  return {first, first + children.size_bytes()};
+}
+
+}  // namespace tandemfs

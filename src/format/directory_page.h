@@ -1,0 +1,73 @@
+#pragma once
+
+// A directory is a tree of pages, ordered by the keyed hash of the names. A bucket holds entries;
+// an index holds children whose hash ranges partition its own. Subtrees may differ in depth. The
+// root page is either, and never moves.
+
+#include <string_view>
+
+#include "format/page.h"
+#include "format/superblock.h"
+
+namespace tandemfs {
+
+inline constexpr size_t kMaxNameBytes = 255;
+inline constexpr uint64_t kMaxNameHash = (uint64_t{1} << 62) - 1;
+inline constexpr size_t kMaxDirectoryDepth = 16;
+
+enum class DirectoryRole : uint8_t { kRoot, kIndex, kBucket };
+
+struct DirectoryFields {
+  uint64_t inode_address = 0;
+  uint32_t inode_generation = 0;
+  DirectoryRole role = DirectoryRole::kRoot;
+  uint8_t has_children = 0;       // 1 for kIndex, 0 for kBucket, either for kRoot.
+  uint16_t contention_count = 0;  // Recent lock waits, the last at contention_time_ns.
+  uint64_t first_hash = 0;
+  uint64_t last_hash = kMaxNameHash;  // Inclusive.
+  int64_t contention_time_ns = 0;
+  // Renames within the directory that changed this hash range. Splits and merges keep the sum.
+  uint64_t rename_count = 0;
+  // The remaining fields are used in the root only.
+  int64_t modification_time_ns = 0;
+  int64_t change_time_ns = 0;
+  // If nonzero, writers change buckets without updating the times; see docs/guarantees.md.
+  int64_t write_window_end_ns = 0;
+  uint64_t subdirectory_count = 0;
+
+  bool covers_hash(uint64_t hash) const { return first_hash <= hash && hash <= last_hash; }
+};
+
+using DirectoryPage = Page<PageType::kDirectory, DirectoryFields, uint8_t>;
+
+// Encoded as hash (8 bytes), inode_address (8), type (1), name length (1) and the name. The
+// entries of a bucket are sorted by hash.
+struct DirectoryEntry {
+  uint64_t hash = 0;
+  uint64_t inode_address = 0;
+  uint8_t type = 0;  // The DT_ value: the file type bits of the mode, shifted right by 12.
+  std::string_view name;
+
+  size_t get_encoded_bytes() const { return 18 + name.size(); }
+};
+
+// Covers the hashes from first_hash up to the next child's. Children are sorted by first_hash.
+struct DirectoryChild {
+  uint64_t first_hash = 0;
+  uint64_t address : 63 = 0;
+  uint64_t is_index : 1 = 0;
+};
+
+inline constexpr size_t kMaxDirectoryChildCount = DirectoryPage::kCapacity / sizeof(DirectoryChild);
+
+uint64_t hash_name(const Superblock& superblock, std::string_view name);
+
+// Return nullopt for a malformed page. The names point into `page`.
+std::optional<std::vector<DirectoryEntry>> decode_entries(const DirectoryPage& page);
+std::optional<std::vector<DirectoryChild>> decode_children(const DirectoryPage& page);
+
+// Return the `items` of a page, which may exceed its capacity.
+Bytes encode_entries(std::span<const DirectoryEntry> entries);
+Bytes encode_children(std::span<const DirectoryChild> children);
+
+}  // namespace tandemfs

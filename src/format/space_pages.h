@@ -1,0 +1,75 @@
+#pragma once
+
+// The pages that account for space. Each allocated unit has exactly one owner: a file, a
+// directory, a slot's reservation or a slot's free queue.
+
+#include "format/page.h"
+
+namespace tandemfs {
+
+// What a chunk is divided into.
+enum class ChunkKind : uint16_t { kFree, kInodes, kPages, kData };
+
+constexpr uint64_t get_unit_bytes(ChunkKind kind) {
+  return kind == ChunkKind::kInodes ? kSectorBytes : kBlockBytes;
+}
+// Unit i is at the chunk's address + kBlockBytes + i * get_unit_bytes(kind).
+constexpr uint64_t get_units_per_chunk(ChunkKind kind, uint64_t chunk_bytes) {
+  return (chunk_bytes - kBlockBytes) / get_unit_bytes(kind);
+}
+
+struct ChunkSummary {
+  ChunkKind kind : 2 = ChunkKind::kFree;
+  uint16_t free_unit_count : 14 = 0;  // 0 for a free chunk.
+};
+
+struct ReservedFields {
+  uint64_t reserved = 0;
+};
+
+// One summary for each chunk of the region. A chunk with no allocated unit is kFree, and its
+// header page is then meaningless to the allocator and may never have been written.
+using RegionPage = Page<PageType::kRegion, ReservedFields, ChunkSummary>;
+
+struct ChunkHeaderFields {
+  // The version of the region page before the chunk got this kind. A page in the chunk whose
+  // version is not greater belongs to an earlier use of the chunk.
+  uint64_t version_floor = 0;
+  ChunkKind kind = ChunkKind::kFree;
+  uint16_t reserved[3] = {};
+};
+
+// The items are a bitmap with one bit for each unit, least significant first; 1 is allocated.
+using ChunkHeaderPage = Page<PageType::kChunkHeader, ChunkHeaderFields, uint64_t>;
+
+// Consecutive units of one chunk.
+struct Run {
+  uint64_t address = 0;
+  uint32_t unit_count = 0;
+  ChunkKind kind = ChunkKind::kFree;
+  uint16_t reserved = 0;
+
+  uint64_t get_end() const { return address + unit_count * get_unit_bytes(kind); }
+};
+
+struct ReservationFields {
+  uint64_t orphan_page_count = 0;  // Pages of the slot's orphan table that have been written.
+};
+
+// Units that a node has taken from the bitmaps and not yet used.
+using ReservationPage = Page<PageType::kReservation, ReservationFields, Run>;
+// Units that a node has freed and not yet returned to the bitmaps.
+using FreeQueuePage = Page<PageType::kFreeQueue, ReservedFields, Run>;
+
+// An inode with no link. It is freed when no node references it.
+struct Orphan {
+  uint64_t address = 0;
+  uint32_t generation = 0;
+  uint32_t is_directory = 0;
+
+  bool operator==(const Orphan&) const = default;
+};
+
+using OrphanPage = Page<PageType::kOrphans, ReservedFields, Orphan>;
+
+}  // namespace tandemfs

@@ -1,0 +1,88 @@
+#pragma once
+
+// The superblock, at offset 0, and the volume geometry that follows from it. See docs/format.md.
+
+#include <array>
+
+#include "base/bytes.h"
+#include "base/result.h"
+
+namespace tandemfs {
+
+inline constexpr uint32_t kFormatVersion = 1;
+inline constexpr std::array<char, 8> kSuperblockMagic = {'t', 'a', 'n', 'd', 'e', 'm', 'f', 's'};
+inline constexpr uint64_t kChunksPerRegion = 224;
+// The occupancy of a chunk of inodes must fit in ChunkSummary::free_unit_count.
+inline constexpr uint64_t kMaxChunkBytes = 8 * kMebibyte;
+
+// Occupies one sector. All offsets and addresses are in bytes from the start of the volume.
+struct Superblock {
+  std::array<char, 8> magic = kSuperblockMagic;
+  uint32_t format_version = kFormatVersion;
+  uint32_t slot_count = 0;
+  uint64_t checksum = 0;           // Of the sector with this field zero, seed 0.
+  uint64_t required_features = 0;  // A reader refuses a volume with a bit that it does not know.
+  uint64_t volume_id = 0;          // Random; the seed of every other checksum.
+  std::array<uint8_t, 16> name_hash_key{};
+  uint64_t slots_offset = 0;
+  uint64_t orphan_table_bytes = 0;
+  uint64_t journal_bytes = 0;
+  uint64_t region_table_offset = 0;
+  uint64_t region_table_capacity = 0;  // In regions; the excess is room for growth.
+  uint64_t chunks_offset = 0;
+  uint64_t chunk_bytes = 0;
+  uint64_t chunk_count = 0;
+  uint64_t root_inode_address = 0;
+  uint64_t root_inode_generation = 0;
+
+  // A slot is: journal header, reservation page, free-queue page, orphan table, journal ring.
+  uint64_t get_slot_bytes() const { return 3 * kBlockBytes + orphan_table_bytes + journal_bytes; }
+  uint64_t get_journal_header_address(uint32_t slot) const {
+    return slots_offset + slot * get_slot_bytes();
+  }
+  uint64_t get_reservation_address(uint32_t slot) const {
+    return get_journal_header_address(slot) + kBlockBytes;
+  }
+  uint64_t get_free_queue_address(uint32_t slot) const {
+    return get_journal_header_address(slot) + 2 * kBlockBytes;
+  }
+  uint64_t get_orphan_page_address(uint32_t slot, uint64_t index) const {
+    return get_journal_header_address(slot) + 3 * kBlockBytes + index * kSectorBytes;
+  }
+  uint64_t get_journal_ring_offset(uint32_t slot) const {
+    return get_orphan_page_address(slot, 0) + orphan_table_bytes;
+  }
+
+  uint64_t get_region_count() const { return divide_rounding_up(chunk_count, kChunksPerRegion); }
+  uint64_t get_region_address(uint64_t region) const {
+    return region_table_offset + region * kSectorBytes;
+  }
+  // The chunk's first block is its header page.
+  uint64_t get_chunk_address(uint64_t chunk) const { return chunks_offset + chunk * chunk_bytes; }
+  uint64_t get_chunk_index(uint64_t address) const {
+    return (address - chunks_offset) / chunk_bytes;
+  }
+  uint64_t get_volume_bytes() const { return get_chunk_address(chunk_count); }
+
+  // Whether [address, address + length) lies within one chunk, after its header.
+  bool is_allocatable_range(uint64_t address, uint64_t length) const {
+    if (address < chunks_offset || address >= get_volume_bytes()) {
+      return false;
+    }
+    const uint64_t offset = (address - chunks_offset) % chunk_bytes;
+    return offset >= kBlockBytes && length <= chunk_bytes - offset;
+  }
+
+  // The largest write that is one transaction; its record must fit in the journal with room left.
+  uint64_t get_max_write_bytes() const {
+    return std::min(kMebibyte, round_down(journal_bytes / 4, kBlockBytes));
+  }
+};
+
+Bytes encode_superblock(const Superblock& superblock);
+
+// Fails with a message that distinguishes a foreign image, a newer format, a corrupt superblock
+// and a device that is smaller than the volume.
+Result<Superblock> decode_superblock(ByteSpan sector, uint64_t device_bytes);
+
+}  // namespace tandemfs

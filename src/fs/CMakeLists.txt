@@ -1,0 +1,1 @@
+add_layer(fs tandemfs_journal tandemfs_lock)

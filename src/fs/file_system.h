@@ -1,0 +1,103 @@
+#pragma once
+
+// One node's view of the volume. Any number of operations may run at once, on the scheduler that
+// mounted it. Each is atomic and linearizable across the cluster, checks POSIX permissions, and
+// fails with the errno of a local filesystem. While the node is fenced, operations stall; the
+// node rejoins and completes each exactly once.
+//
+// rename, link and sync are durable on return. Other changes are durable within the journal's
+// commit delay, and before another node sees them.
+//
+// Arguments passed by reference or view must outlive the returned task. Destroy every unfinished
+// task and every listing before the filesystem; destroying it without unmount is a node crash.
+
+#include <string_view>
+
+#include "fs/types.h"
+#include "journal/journal.h"
+#include "lock/lock_client.h"
+
+namespace tandemfs {
+
+// A pass over a directory, including "." and "..". It shows each entry that exists throughout
+// the pass once, and exactly one name of each rename within the directory.
+class DirectoryListing {
+ public:
+  virtual ~DirectoryListing() = default;
+
+  // Returns up to `max_count` entries that follow `cookie`, and none at the end. Cookie 0 starts
+  // a new pass. Any earlier cookie may be given again. One call may be in progress at a time.
+  virtual Task<Result<std::vector<ListedEntry>>> read_entries(uint64_t cookie,
+                                                              size_t max_count) = 0;
+};
+
+struct MountOptions {
+  ClusterConfig cluster;
+  uint32_t node_id = 0;
+  LockClient::Options locks;
+  Journal::Options journal;
+  // Called when an inode that this node references has lost its last link. Its space returns
+  // once the references are dropped. Must not call the filesystem.
+  std::function<void(InodeId)> on_inode_unlinked;
+};
+
+class FileSystem {
+ public:
+  // Joins the cluster, waiting for servers that are unreachable. Fails, with a message, for a
+  // wrong key, a foreign or newer volume, and a node id that is in use or out of range.
+  static Task<Result<std::unique_ptr<FileSystem>>> mount(Network& network, MountOptions options);
+  virtual ~FileSystem() = default;
+
+  // Makes everything durable, returns reserved space and leaves the cluster. Requires that no
+  // operation is in progress. Drops all references.
+  virtual Task<> unmount() = 0;
+
+  virtual InodeId get_root() const = 0;
+
+  // lookup, create, open_or_create and link each add one reference to the inode that they
+  // return. A referenced inode is not freed, whichever node unlinks it.
+  virtual void drop_references(InodeId inode, uint64_t count) = 0;
+
+  // For a directory, lookup returns no current size, link count or times; get_attributes does.
+  virtual Task<Result<Attributes>> lookup(const Credentials& caller, InodeId directory,
+                                          std::string_view name) = 0;
+  virtual Task<Result<Attributes>> get_attributes(InodeId inode) = 0;
+  virtual Task<Result<Attributes>> set_attributes(const Credentials& caller, InodeId inode,
+                                                  AttributeChanges changes) = 0;
+  // `mask` combines R_OK, W_OK and X_OK. Opening an inode is this check alone.
+  virtual Task<Status> check_access(const Credentials& caller, InodeId inode, int mask) = 0;
+
+  // Creates an inode of any type. Fails with EEXIST if the name exists.
+  virtual Task<Result<Attributes>> create(const Credentials& caller, InodeId directory,
+                                          std::string_view name, NewInode inode) = 0;
+  // open(O_CREAT) without O_EXCL. If the name is a regular file, checks the access mode of
+  // `open_flags` and applies O_TRUNC. Fails with EISDIR for a directory and EEXIST for another
+  // type.
+  virtual Task<Result<Attributes>> open_or_create(const Credentials& caller, InodeId directory,
+                                                  std::string_view name, uint32_t mode,
+                                                  int open_flags) = 0;
+  virtual Task<Result<Attributes>> link(const Credentials& caller, InodeId inode, InodeId directory,
+                                        std::string_view name) = 0;
+  virtual Task<Status> unlink(const Credentials& caller, InodeId directory,
+                              std::string_view name) = 0;
+  virtual Task<Status> remove_directory(const Credentials& caller, InodeId directory,
+                                        std::string_view name) = 0;
+  // Resolves both names under their locks, so losing a race onto a name is not an error.
+  virtual Task<Result<RenameResult>> rename(const Credentials& caller, InodeId source_directory,
+                                            std::string_view source_name, InodeId target_directory,
+                                            std::string_view target_name, RenameMode mode) = 0;
+
+  // Reads a regular file, or the target of a symbolic link. Returns fewer bytes only at the end.
+  virtual Task<Result<Bytes>> read(InodeId inode, uint64_t offset, uint64_t length) = 0;
+  // Appends if `offset` is nullopt. Atomic up to Superblock::get_max_write_bytes. Writes fewer
+  // bytes only when a later part of a longer write fails.
+  virtual Task<Result<WriteResult>> write(const Credentials& caller, InodeId inode,
+                                          std::optional<uint64_t> offset, ByteSpan data) = 0;
+  // fsync of a file or directory.
+  virtual Task<Status> sync(InodeId inode) = 0;
+
+  virtual std::unique_ptr<DirectoryListing> open_listing(InodeId directory) = 0;
+  virtual Task<Result<VolumeStatistics>> get_statistics() = 0;
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,91 @@
+#pragma once
+
+// The arguments and results of filesystem operations.
+
+#include <sys/stat.h>
+
+#include <compare>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+
+namespace tandemfs {
+
+// Identifies one inode for its lifetime. Operations on a freed inode fail with ESTALE.
+struct InodeId {
+  uint64_t number = 0;
+  uint32_t generation = 0;
+  bool is_directory = false;
+
+  auto operator<=>(const InodeId&) const = default;
+};
+
+struct Credentials {
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  // Called only when the answer decides a permission check. Null: no supplementary groups.
+  std::function<bool(uint32_t gid)> has_supplementary_group;
+};
+
+struct Attributes {
+  InodeId id;
+  uint32_t mode = 0;
+  uint32_t link_count = 0;
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  uint64_t size = 0;
+  uint64_t allocated_bytes = 0;
+  uint64_t device_number = 0;
+  int64_t access_time_ns = 0;
+  int64_t modification_time_ns = 0;
+  int64_t change_time_ns = 0;
+};
+
+struct AttributeChanges {
+  // As a time value: the current time, which write permission suffices to set.
+  static constexpr int64_t kCurrentTime = INT64_MIN;
+
+  std::optional<uint32_t> mode;
+  std::optional<uint32_t> uid;
+  std::optional<uint32_t> gid;
+  std::optional<uint64_t> size;
+  std::optional<int64_t> access_time_ns;
+  std::optional<int64_t> modification_time_ns;
+  bool is_open_for_writing = false;  // ftruncate: the size change needs no permission.
+};
+
+struct NewInode {
+  uint32_t mode = 0;  // With the file type, and with the umask applied.
+  uint64_t device_number = 0;
+  std::string symlink_target;
+};
+
+enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };
+
+// What a rename found under its locks, which may differ from what earlier lookups returned.
+struct RenameResult {
+  InodeId source;
+  std::optional<InodeId> target;  // The replaced or exchanged inode.
+};
+
+struct WriteResult {
+  uint64_t byte_count = 0;
+  uint64_t end_offset = 0;
+};
+
+struct ListedEntry {
+  std::string name;
+  uint64_t inode_number = 0;
+  uint8_t type = 0;     // A DT_ value.
+  uint64_t cookie = 0;  // The position after this entry; positive and below 2^63.
+};
+
+struct VolumeStatistics {
+  uint64_t total_bytes = 0;
+  uint64_t free_bytes = 0;
+  uint64_t used_inode_count = 0;
+  uint64_t free_inode_count = 0;
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,1 @@
+add_layer(fsck tandemfs_journal)

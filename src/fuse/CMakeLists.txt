@@ -1,0 +1,1 @@
+add_layer(fuse tandemfs_fs)

@@ -1,0 +1,1 @@
+add_layer(journal tandemfs_format tandemfs_block)

@@ -1,0 +1,88 @@
+#pragma once
+
+// One node's write-ahead journal, and the write-back of what it holds.
+//
+// Transactions join the open record, which keeps the last image of each address and is atomic.
+// Records become durable in sequence order, several in flight at once. An image goes to its home
+// address only after its record is durable, and an owner's file data goes home before its pages.
+// Nothing here takes a lock. After a write or flush fails, the waits below never return: the
+// caller learns of the failure from its block client and destroys the journal.
+
+#include <chrono>
+#include <memory>
+
+#include "block/block_device.h"
+#include "format/superblock.h"
+#include "runtime/scheduler.h"
+
+namespace tandemfs {
+
+// `owner` is the lock that covers the update.
+struct PageUpdate {
+  uint64_t owner = 0;
+  SharedBytes image;  // Sealed.
+};
+
+// One 4 KiB block of file data. Its transaction also updates the inode, under the same owner.
+struct DataUpdate {
+  uint64_t owner = 0;
+  uint64_t inode_address = 0;
+  uint64_t data_epoch = 0;
+  uint64_t address = 0;
+  SharedBytes block;
+};
+
+// How the slot's previous journal ended.
+struct JournalOutcome {
+  uint64_t journal_id = 0;
+  uint64_t last_sequence = 0;  // Records up to this one took effect, and no later record did.
+};
+
+class Journal {
+ public:
+  struct Options {
+    // Longest time that a record stays open if nobody waits for it.
+    Duration commit_delay = std::chrono::milliseconds(20);
+    // Longest time between a commit and its checkpoint, unless the ring fills sooner.
+    Duration checkpoint_interval = std::chrono::seconds(5);
+  };
+
+  // Reads the header of a slot that has been replayed or closed. Fails with EIO otherwise.
+  static Task<Result<JournalOutcome>> read_outcome(BlockDevice& device,
+                                                   const Superblock& superblock, uint32_t slot);
+
+  // Durably starts an empty journal with a new random, nonzero id. Sequences start at 1.
+  static Task<Result<std::unique_ptr<Journal>>> open(BlockDevice& device,
+                                                     const Superblock& superblock, uint32_t slot,
+                                                     Options options);
+  virtual ~Journal() = default;
+
+  virtual uint64_t get_id() const = 0;
+
+  // Waits while the records that are not yet durable exceed their memory limit.
+  virtual Task<> wait_for_capacity() = 0;
+
+  // Adds one transaction, of at most half the ring, and returns the sequence of its record.
+  virtual uint64_t append(std::vector<PageUpdate> pages, std::vector<DataUpdate> data) = 0;
+
+  // The sequence of the latest append, or 0.
+  virtual uint64_t get_appended_sequence() const = 0;
+  virtual uint64_t get_durable_sequence() const = 0;
+  // Starts the write of record `sequence` if it is open, whatever else is in flight.
+  virtual Task<> wait_until_durable(uint64_t sequence) = 0;
+
+  // The sequence of the owner's latest update, or 0 if all its updates are home.
+  virtual uint64_t get_dirty_sequence(uint64_t owner) const = 0;
+  // The latest appended page image or data block at `address`, or null if that is home.
+  virtual SharedBytes find_dirty(uint64_t owner, uint64_t address) const = 0;
+
+  // Wait until the updates appended before the call, of one owner or of all, are durable in the
+  // journal and have been written home. The home writes are volatile: neither call flushes.
+  virtual Task<> write_home(uint64_t owner) = 0;
+  virtual Task<> write_all_home() = 0;
+
+  // Writes everything home, flushes, and marks the journal as needing no replay.
+  virtual Task<> close() = 0;
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <optional>
+
+#include "block/block_device.h"
+#include "format/superblock.h"
+
+namespace tandemfs {
+
+// Reads and validates the superblock.
+Task<Result<Superblock>> read_superblock(BlockDevice& device);
+
+// Replays the journal of the fenced node `slot` while other nodes run, or all journals, with no
+// node running, if `slot` is nullopt. On success the result is durable and the journals are
+// closed. May be interrupted at any point and repeated. The rules are in journal/recovery.md.
+Task<Status> replay_journals(BlockDevice& device, std::optional<uint32_t> slot);
+
+}  // namespace tandemfs

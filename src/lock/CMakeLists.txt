@@ -1,0 +1,1 @@
+add_layer(lock tandemfs_membership)

@@ -1,0 +1,120 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include "lock/lock_types.h"
+#include "membership/view_tracker.h"
+
+namespace tandemfs {
+
+// What a node caches under one lock. It is reset whenever the node holds the lock in neither
+// kShared nor kExclusive.
+struct LockCache {
+  // The value block: at most 4 KiB, sent with a release and received with a grant. Null if
+  // unknown, in which case the disk is current.
+  SharedBytes value;
+  // Further pages under the lock, by address. They are never sent.
+  std::map<uint64_t, SharedBytes> pages;
+  // The journal record that must be durable before a caller may be told of this state.
+  uint64_t visible_sequence = 0;
+};
+
+// The layer above the lock client, which owns the data under the locks.
+class LockOwner {
+ public:
+  virtual ~LockOwner() = default;
+
+  // Whether write_back must run before the node may give up kExclusive.
+  virtual bool is_dirty(ResourceId resource) = 0;
+  // Makes the changes under `resource` durable and visible on the disk. Takes no lock. The lock
+  // has no local holder during the call.
+  virtual Task<> write_back(ResourceId resource) = 0;
+  // Whether the node must keep kReference when it gives up a stronger mode.
+  virtual bool is_referenced(ResourceId resource) = 0;
+  // Another node waits in wait_until_sole_holder, and is_referenced is true.
+  virtual void request_dereference(ResourceId resource) = 0;
+};
+
+class LockEntry;
+
+// A local hold on a cluster lock. Guards exclude each other on one node as their modes do
+// between nodes, and the lock cannot leave the node while a guard exists.
+class LockGuard {
+ public:
+  LockGuard() = default;
+  LockGuard(LockEntry* entry, LockMode mode) : entry_(entry), mode_(mode) {}
+  LockGuard(LockGuard&& other) noexcept
+      : entry_(std::exchange(other.entry_, nullptr)), mode_(other.mode_) {}
+  LockGuard& operator=(LockGuard other) noexcept {
+    std::swap(entry_, other.entry_);
+    std::swap(mode_, other.mode_);
+    return *this;
+  }
+  ~LockGuard();
+
+  explicit operator bool() const { return entry_ != nullptr; }
+  LockMode get_mode() const { return mode_; }
+  LockCache& get_cache() const;
+
+  // Converts kShared to kExclusive if that needs no wait.
+  bool try_upgrade();
+
+  // Returns whether the current grant had to wait for another node's kShared or kExclusive
+  // hold, and clears that flag.
+  bool consume_contention_flag() const;
+
+  // Returns the lock to its server, after write_back, as soon as it has no local holder or
+  // waiter, so that the next node gets it in one round trip.
+  void return_when_idle() const;
+
+  // Waits until another node requests a conflicting mode, or a local request queues behind
+  // this guard.
+  Task<> wait_until_contended() const;
+
+ private:
+  LockEntry* entry_ = nullptr;
+  LockMode mode_ = LockMode::kNone;
+};
+
+// The cluster locks of one admission. A lock stays cached until it is revoked or evicted. Calls
+// stall, and never fail, while a lock server is replaced. Every wait can be cancelled.
+class LockClient {
+ public:
+  struct Options {
+    // Limit on locks cached in a mode above kReference; the least recently used are returned.
+    size_t max_cached_locks = 16384;
+  };
+
+  static std::unique_ptr<LockClient> create(Network& network, const ClusterConfig& config,
+                                            ViewTracker& views, Registration admission,
+                                            LockOwner& owner, Options options);
+  virtual ~LockClient() = default;
+
+  // Waits in FIFO order. A grant is used by the requests that waited for it before the node
+  // honours a revocation.
+  virtual Task<LockGuard> acquire(ResourceId resource, LockMode mode) = 0;
+  // Returns an empty guard unless the lock is cached, not being revoked and locally available.
+  virtual LockGuard try_acquire(ResourceId resource, LockMode mode) = 0;
+  // Requests the lock into the cache without holding it.
+  virtual void prefetch(ResourceId resource, LockMode mode) = 0;
+  virtual LockMode get_cached_mode(ResourceId resource) const = 0;
+
+  // Reports that is_referenced has become false.
+  virtual void notify_dereferenced(ResourceId resource) = 0;
+  // Waits until no other node holds `resource` in any mode, and asks the holders to release it.
+  // Delays no other request. Needs no message under a kExclusive grant that had no other holder.
+  virtual Task<> wait_until_sole_holder(ResourceId resource) = 0;
+
+  // Waits until a lock server that the view lists as live has been unreachable for so long that
+  // the node must give up its admission to unblock the others.
+  virtual Task<Error> wait_for_failure() = 0;
+
+  // Stops all communication and all calls of the LockOwner. Guards may be destroyed afterwards,
+  // but before the client.
+  virtual void close() = 0;
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,1 @@
+add_layer(membership tandemfs_block)

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+
+#include "membership/view_tracker.h"
+
+namespace tandemfs {
+
+// Replays the journal of node `slot`, or all journals if `slot` is nullopt, on a connection that
+// is registered for this replay alone.
+using ReplayFunction = std::function<Task<Status>(BlockDevice&, std::optional<uint32_t> slot)>;
+
+// A node process's link to the coordinator. It outlives the node's admissions, and replays
+// journals on the coordinator's request whether or not the node is currently admitted.
+class MembershipClient {
+ public:
+  static std::unique_ptr<MembershipClient> create(Network& network, ClusterConfig config,
+                                                  uint32_t node_id, ReplayFunction replay);
+  virtual ~MembershipClient() = default;
+
+  // Abandons the previous admission, under which the caller must already have stopped answering,
+  // and waits for a new one. On return the node's journal has been replayed and the tracked view
+  // contains the admission. Retries while servers are unreachable. Fails only for a permanent
+  // refusal: EACCES for a wrong key, EEXIST if a live process has this node id, EINVAL for a
+  // configuration that differs from the coordinator's.
+  virtual Task<Result<Registration>> join() = 0;
+
+  // Abandons the admission after the caller has closed its journal and stopped answering, so
+  // that its locks are reassigned without a lease wait or a replay.
+  virtual Task<> leave() = 0;
+
+  // Whether no lock of the current admission can have been reassigned by now.
+  virtual bool has_lease() const = 0;
+  // Never returns if the admission has ended; watch the view for that.
+  virtual Task<> wait_for_lease() = 0;
+
+  virtual ViewTracker& get_view_tracker() = 0;
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <cstdint>
+#include <tuple>
+#include <vector>
+
+#include "block/block_client.h"
+
+namespace tandemfs {
+
+inline constexpr uint32_t kMaxNodeCount = 256;
+inline constexpr uint32_t kMaxLockServerCount = 16;
+inline constexpr uint32_t kShardCount = 64;
+
+// The 4 KiB block of the volume that holds the published view.
+inline constexpr uint64_t kViewRecordOffset = kBlockBytes;
+
+// What every process of a cluster is configured with.
+struct ClusterConfig {
+  Endpoint block_server;
+  std::vector<Endpoint> lock_servers;  // The index is the lock server's id.
+  Duration lease = std::chrono::seconds(2);
+};
+
+enum class NodeState : uint32_t {
+  kAbsent,      // Holds no lock, and its journal needs no replay.
+  kActive,      // Admitted with `generation`.
+  kRecovering,  // Expelled. Its locks stay held until its journal has been replayed.
+};
+
+struct NodeEntry {
+  NodeState state = NodeState::kAbsent;
+  uint32_t generation = 0;
+
+  bool operator==(const NodeEntry&) const = default;
+};
+
+struct ShardEntry {
+  uint32_t lock_server = 0;
+  // The view epoch in which this process of `lock_server` became the owner. 0: no owner.
+  uint32_t epoch = 0;
+
+  bool operator==(const ShardEntry&) const = default;
+};
+
+// The cluster's membership. The coordinator publishes each view by compare-and-write before it
+// tells anyone, so any process may forward a view and any process may adopt a newer one.
+struct View {
+  uint64_t boot_id = 0;  // Of the block server. A change voids all locks and admissions.
+  uint32_t epoch = 0;
+  uint32_t coordinator = 0;
+  // Nonzero from a block-server restart until all journals have been replayed.
+  uint32_t needs_full_replay = 0;
+  // Nonzero for a grace period after a node's failure, so that it can rejoin and still find its
+  // reserved space and its open, unlinked files.
+  uint32_t is_reclaim_paused = 0;
+  // A random value for each live lock-server process; 0 for a dead one.
+  std::array<uint64_t, kMaxLockServerCount> lock_server_instances{};
+  std::array<ShardEntry, kShardCount> shards{};
+  std::array<NodeEntry, kMaxNodeCount> nodes{};
+
+  bool is_newer_than(const View& other) const {
+    return std::tie(boot_id, epoch) > std::tie(other.boot_id, other.epoch);
+  }
+  bool is_member(const Registration& admission) const {
+    return boot_id == admission.boot_id && admission.slot < kMaxNodeCount &&
+           nodes[admission.slot] == NodeEntry{NodeState::kActive, admission.generation};
+  }
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,66 @@
+#pragma once
+
+// The byte-stream interface that all protocols use. It has a TCP and TLS implementation and a
+// simulated one. Every object belongs to the scheduler that was current when it was created.
+
+#include <memory>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "runtime/task.h"
+
+namespace tandemfs {
+
+struct Endpoint {
+  std::string host;
+  uint16_t port = 0;
+
+  std::string to_string() const { return host + ":" + std::to_string(port); }
+  bool operator==(const Endpoint&) const = default;
+};
+
+// An ordered, reliable connection. Destruction closes it. One coroutine may receive at a time.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+
+  // Copies `bytes` to the send buffer, which is transmitted once the scheduler has no ready
+  // coroutine, so that the messages of one loop iteration share a system call. Does nothing on
+  // a closed stream.
+  virtual void send(ByteSpan bytes) = 0;
+
+  // Waits until the send buffer holds at most `byte_count` bytes or the stream is closed.
+  virtual Task<> wait_for_send_buffer(size_t byte_count) = 0;
+
+  // Waits for the next `byte_count` bytes and consumes them. The span is valid until the next
+  // call. Fails once the stream is closed and too few bytes remain.
+  virtual Task<Result<ByteSpan>> receive(size_t byte_count) = 0;
+
+  // Sends what is buffered as plain text, then performs the TLS-PSK handshake with the cluster
+  // key, as the client if this end connected. Fails with EACCES if the keys differ.
+  virtual Task<Status> start_tls() = 0;
+
+  // Discards unsent bytes, and fails pending and later calls of receive.
+  virtual void close() = 0;
+
+  virtual std::string get_peer_name() const = 0;
+};
+
+class Listener {
+ public:
+  virtual ~Listener() = default;
+  virtual Task<std::unique_ptr<Stream>> accept() = 0;
+  virtual Endpoint get_endpoint() const = 0;
+};
+
+class Network {
+ public:
+  virtual ~Network() = default;
+  // Has no timeout of its own; use run_with_timeout.
+  virtual Task<Result<std::unique_ptr<Stream>>> connect(Endpoint endpoint) = 0;
+  // Port 0 selects a free port.
+  virtual Result<std::unique_ptr<Listener>> listen(const Endpoint& endpoint) = 0;
+};
+
+}  // namespace tandemfs
