@@ -1,0 +1,33 @@
+#pragma once
+
+#include "membership/view_tracker.h"
+
+namespace tandemfs {
+
+// The membership role of one lock-server process. It follows the coordinator's views, and becomes
+// the coordinator when there is none. It runs on the current scheduler from creation until it is
+// destroyed, and reconnects to the block server indefinitely.
+class MembershipServer {
+ public:
+  // `server_id` is an index into config.lock_servers. Bind that endpoint first.
+  static std::unique_ptr<MembershipServer> create(Network& network, ClusterConfig config,
+                                                  uint32_t server_id);
+  virtual ~MembershipServer() = default;
+
+  // Serves a connection for which accept_service returned Service::kMembership, until it closes.
+  // The task must not outlive the server.
+  virtual Task<> serve_connection(std::unique_ptr<Stream> stream) = 0;
+
+  virtual ViewTracker& get_view_tracker() = 0;
+
+  // The random, nonzero identity of this process. The process owns a shard only if the view names
+  // its id as the owner and has this value in lock_server_instances[id].
+  virtual uint64_t get_instance() const = 0;
+
+  // Waits for a permanent error, after which the process should exit: EACCES for a wrong key,
+  // EEXIST if a live process has this server id, EINVAL for a configuration that differs from the
+  // coordinator's, or the error of decode_superblock for a foreign or newer image.
+  virtual Task<Error> wait_for_failure() = 0;
+};
+
+}  // namespace tandemfs
