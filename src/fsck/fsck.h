@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "block/block_device.h"
+
+namespace tandemfs {
+
+struct FsckReport {
+  static constexpr size_t kMaxMessageCount = 1000;
+
+  // The first kMaxMessageCount inconsistencies. Empty if and only if the volume is consistent.
+  std::vector<std::string> errors;
+  uint64_t error_count = 0;
+
+  uint64_t file_count = 0;       // Linked inodes other than directories.
+  uint64_t directory_count = 0;  // Linked directories, including the root.
+  uint64_t orphan_count = 0;
+  // The three sum to the size of all chunks.
+  uint64_t used_bytes = 0;      // Inodes, pages, file data and the headers of chunks in use.
+  uint64_t reserved_bytes = 0;  // In reservations and free queues.
+  uint64_t free_bytes = 0;
+  uint32_t unreplayed_journal_count = 0;
+};
+
+// Checks an offline volume as it will be after replay of all journals, and never writes to it.
+// Fails if the device cannot be read or has no valid superblock; other damage is in the report.
+Task<Result<FsckReport>> check_volume(BlockDevice& device);
+
+}  // namespace tandemfs
