@@ -1,0 +1,27 @@
+#pragma once
+
+// The node process: one FileSystem served through one FUSE mount.
+
+#include <filesystem>
+
+#include "fs/file_system.h"
+#include "net/cluster_key.h"
+
+namespace tandemfs {
+
+struct FuseOptions {
+  std::filesystem::path mount_point;
+  // Above this many node IDs, the kernel is asked to forget the least recently used ones.
+  size_t max_node_count = 65536;
+  // Limit on leaving the cluster at shutdown. After it the node exits and is recovered as after
+  // a crash.
+  Duration unmount_timeout = std::chrono::seconds(10);
+};
+
+// Joins the cluster, then mounts, and serves until SIGTERM, SIGINT or an external unmount. The
+// mount point appears in the mount table, with type fuse.tandemfs, only once the node has joined.
+// Sets `mount_options.on_inode_unlinked`. Call it before starting any thread.
+Status run_mount(const ClusterKey& key, MountOptions mount_options,
+                 const FuseOptions& fuse_options);
+
+}  // namespace tandemfs
