@@ -117,4 +117,9 @@ class LockClient {
   virtual void close() = 0;
 };
 
+// Waits until every lock server that the tracked view lists as live has answered a ping. A node
+// calls it before it rejoins, because a member that cannot reach a lock server blocks the others.
+Task<> wait_until_lock_servers_reachable(Network& network, const ClusterConfig& config,
+                                         ViewTracker& views);
+
 }  // namespace tandemfs

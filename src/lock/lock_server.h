@@ -1,0 +1,21 @@
+#pragma once
+
+#include "membership/view.h"
+#include "net/network.h"
+
+namespace tandemfs {
+
+struct LockServerOptions {
+  // Limit on the memory of cached value blocks; the least recently used are dropped.
+  uint64_t max_value_bytes = 512 * kMebibyte;
+  // Further connections are closed at once. A node has one lock and one membership connection.
+  size_t max_connection_count = 8 * size_t{kMaxNodeCount};
+};
+
+// Runs one lock-server process on `config.lock_servers[server_id]`: the membership server, the
+// lock tables and the status service. Returns only for a permanent error, such as an address in
+// use or a wrong cluster key. Cancel the task to stop the server; it has no persistent state.
+Task<Status> run_lock_server(Network& network, ClusterConfig config, uint32_t server_id,
+                             LockServerOptions options);
+
+}  // namespace tandemfs

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <array>
+
+#include "lock/lock_types.h"
+#include "membership/view.h"
+#include "net/network.h"
+
+namespace tandemfs {
+
+// The size of one lock server's tables, and its activity since it started.
+struct LockCounts {
+  uint64_t connected_node_count = 0;
+  uint64_t shard_count = 0;
+  uint64_t rebuilding_shard_count = 0;  // Shards that wait for reports and grant nothing.
+  uint64_t lock_count = 0;              // Resources with a holder or a waiter.
+  uint64_t waiter_count = 0;
+  uint64_t value_count = 0;
+  uint64_t value_bytes = 0;
+  uint64_t received_message_count = 0;
+  uint64_t grant_count = 0;
+  uint64_t revocation_count = 0;
+};
+
+struct ContendedResource {
+  ResourceId resource = 0;
+  uint64_t revocation_count = 0;  // Since the server last had no state for the resource.
+  uint64_t waiter_count = 0;
+};
+
+inline constexpr size_t kMaxContendedResourceCount = 10;
+
+struct LockServerStatus {
+  uint32_t server_id = 0;
+  uint64_t instance = 0;  // Equals the view's entry for `server_id` once the server is live.
+  View view;
+  LockCounts counts;
+  // At most kMaxContendedResourceCount, in descending order of revocation_count.
+  std::vector<ContendedResource> contended_resources;
+};
+
+// Has no timeout of its own; use run_with_timeout.
+Task<Result<LockServerStatus>> query_lock_server(Network& network, Endpoint endpoint);
+
+}  // namespace tandemfs
