@@ -1,0 +1,75 @@
+#pragma once
+
+// The real scheduler and network of one thread: epoll, CLOCK_BOOTTIME, TCP and TLS-PSK.
+
+#include <functional>
+
+#include "net/cluster_key.h"
+#include "net/network.h"
+#include "runtime/task_scope.h"
+
+namespace tandemfs {
+
+// Only `post` is thread-safe. Destroy every stream, listener and task before their loop.
+class EventLoop final : public Scheduler, public Network {
+ public:
+  explicit EventLoop(const ClusterKey& key);
+  ~EventLoop() override;
+
+  // Runs the loop on this thread, as its current scheduler, until `task` has finished. Sends
+  // the buffered bytes that sockets accept without blocking before it returns.
+  template <typename T>
+  T run(Task<T> task) {
+    const Activation activation(*this);
+    bool is_finished = false;
+    TaskScope scope;
+    scope.spawn(run_and_set_flag(task, is_finished));
+    run_until_set(is_finished);
+    return task.await_resume();
+  }
+
+  // Calls `function` on the loop's thread, in order of posting, with the loop as the current
+  // scheduler. A function that has not run is destroyed with the loop.
+  void post(std::function<void()> function);
+
+  // Waits until `fd` is readable or has an error, which may already be the case. May wake
+  // spuriously. One coroutine may wait for a descriptor at a time. Does not take ownership.
+  Task<> wait_until_readable(int fd);
+
+  // Waits for SIGINT or SIGTERM and returns its number. The handlers are installed when the
+  // first call starts, and from then on a signal is queued until the next call.
+  Task<int> wait_for_termination_signal();
+
+  // Takes ownership of an accepted TCP socket. The stream is the server in start_tls.
+  std::unique_ptr<Stream> adopt_socket(int fd);
+
+  // After an event, polls without blocking for up to `duration` before the thread sleeps. That
+  // saves a wakeup when the next event follows closely, and costs CPU time. The default is 0.
+  void set_polling_duration(Duration duration);
+
+  Task<Result<std::unique_ptr<Stream>>> connect(Endpoint endpoint) override;
+  Result<std::unique_ptr<Listener>> listen(const Endpoint& endpoint) override;
+
+  Instant get_time() override;
+  int64_t get_wall_time_ns() override;
+  uint64_t generate_random() override;
+
+ private:
+  struct State;
+
+  template <typename T>
+  static Task<> run_and_set_flag(Task<T>& task, bool& is_finished) {
+    struct CompletionAwaiter : std::suspend_always {
+      Task<T>& task;
+      auto await_suspend(std::coroutine_handle<> handle) { return task.await_suspend(handle); }
+    };
+    co_await CompletionAwaiter{{}, task};
+    is_finished = true;
+  }
+
+  void run_until_set(const bool& is_finished);
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,34 @@
+#pragma once
+
+// Message framing and the connection handshake of the lock, membership and status protocols.
+
+#include "net/network.h"
+
+namespace tandemfs {
+
+inline constexpr size_t kMaxFramePayloadBytes = kMebibyte;
+
+struct Frame {
+  uint16_t type = 0;
+  ByteSpan payload;  // Valid until the next receive on the stream.
+};
+
+// Sends one frame whose payload is `body` followed by `tail`, at most kMaxFramePayloadBytes.
+void send_frame(Stream& stream, uint16_t type, ByteSpan body, ByteSpan tail = {});
+
+// Fails with EPROTO for a payload above kMaxFramePayloadBytes. After a failure or a cancellation
+// the stream may be in the middle of a frame, so close it.
+Task<Result<Frame>> receive_frame(Stream& stream);
+
+enum class Service : uint16_t { kMembership, kLock, kStatus };
+
+// Connects, authenticates and selects `service`. Has no timeout. Fails with EACCES for a wrong
+// key, and with EPROTO if the peer has another protocol version or is not a lock server.
+Task<Result<std::unique_ptr<Stream>>> connect_to_service(Network& network, Endpoint endpoint,
+                                                         Service service);
+
+// The server's side of connect_to_service. Fails with ETIMEDOUT if the peer does not complete
+// the handshake within 10 s.
+Task<Result<Service>> accept_service(Stream& stream);
+
+}  // namespace tandemfs
