@@ -1,0 +1,80 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "net/network.h"
+#include "simulator/random.h"
+
+namespace tandemfs {
+
+class SimulatedListener;
+class SimulatedProcess;
+class Simulator;
+struct SimulatedSocket;
+
+// TCP between named hosts. A partition holds bytes, closes and connects until it is healed, as
+// retransmission does; it never loses or reorders bytes within a connection.
+class SimulatedNetwork {
+ public:
+  explicit SimulatedNetwork(Simulator& simulator) : simulator_(simulator) {}
+
+  // One-way latency.
+  void set_latency(const LatencyDistribution& latency) { latency_ = latency; }
+
+  void partition(const std::string& first_host, const std::string& second_host);
+  void partition_one_way(const std::string& source_host, const std::string& destination_host);
+  // Partitions `host` from every other host, present or future.
+  void isolate(const std::string& host) { isolated_hosts_.insert(host); }
+  // Removes the partitions between two hosts, in both directions.
+  void heal(const std::string& first_host, const std::string& second_host);
+  // Undoes `isolate`.
+  void end_isolation(const std::string& host);
+  void heal_all();
+
+  // Resets the connections between two hosts. Bytes in flight are lost.
+  void reset_connections(const std::string& first_host, const std::string& second_host);
+
+  uint64_t get_transmitted_bytes() const { return transmitted_bytes_; }
+
+ private:
+  friend class SimulatedListener;
+  friend class SimulatedProcess;
+  friend class SimulatedStream;
+  friend class Simulator;
+
+  using SocketPointer = std::shared_ptr<SimulatedSocket>;
+
+  Task<Result<std::unique_ptr<Stream>>> connect(SimulatedProcess& process, Endpoint endpoint);
+  Result<std::unique_ptr<Listener>> listen(SimulatedProcess& process, uint16_t port);
+  void power_on_host(const std::string& host);
+  void disconnect_process(SimulatedProcess& process, bool is_host_powered_off);
+
+  bool is_reachable(const std::string& source_host, const std::string& destination_host) const;
+  void transmit_send_buffers();
+  void transmit_send_buffer(const SocketPointer& socket);
+  // An empty `segment` is the end of the stream.
+  void transmit_segment(const SocketPointer& destination, Bytes segment);
+  void deliver_segments(const SocketPointer& destination);
+  void retransmit_held_segments();
+  void close_socket(const SocketPointer& socket);
+
+  Simulator& simulator_;
+  LatencyDistribution latency_;
+  std::set<std::pair<std::string, std::string>> partitions_;
+  std::set<std::string> isolated_hosts_;
+  std::set<std::string> powered_off_hosts_;
+  std::map<std::pair<std::string, uint16_t>, SimulatedListener*> listeners_;
+  std::map<uint64_t, SocketPointer> open_sockets_;
+  std::vector<SocketPointer> sockets_with_unsent_bytes_;
+  std::vector<SocketPointer> sockets_with_held_segments_;
+  uint64_t next_socket_id_ = 0;
+  uint16_t next_free_port_ = 40000;
+  uint64_t transmitted_bytes_ = 0;
+};
+
+}  // namespace tandemfs

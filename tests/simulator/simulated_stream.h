@@ -1,0 +1,60 @@
+#pragma once
+
+#include <deque>
+
+#include "simulator/simulator.h"
+
+namespace tandemfs {
+
+// One end of a connection. The network and the Stream share it.
+struct SimulatedSocket {
+  struct Segment {
+    Duration arrival_time;
+    Bytes bytes;
+  };
+
+  uint64_t id = 0;
+  SimulatedProcess* process = nullptr;
+  bool is_client = false;
+  std::string peer_host;
+  std::weak_ptr<SimulatedSocket> peer;
+
+  Bytes unsent;
+  std::deque<Segment> inbound;
+  size_t inbound_bytes = 0;
+  bool has_held_segments = false;
+  std::deque<Bytes> received;
+  size_t received_bytes = 0;
+
+  bool is_closed = false;
+  bool is_peer_closed = false;
+  WaitQueue receivers;
+  WaitQueue senders;
+};
+
+class SimulatedStream final : public Stream {
+ public:
+  SimulatedStream(SimulatedNetwork& network, std::shared_ptr<SimulatedSocket> socket)
+      : network_(network), socket_(std::move(socket)) {}
+  ~SimulatedStream() override { close(); }
+
+  void send(ByteSpan bytes) override;
+  Task<> wait_for_send_buffer(size_t byte_count) override;
+  Task<Result<ByteSpan>> receive(size_t byte_count) override;
+  Task<Status> start_tls() override;
+  void close() override { network_.close_socket(socket_); }
+  std::string get_peer_name() const override { return socket_->peer_host; }
+
+ private:
+  size_t get_send_buffer_bytes() const;
+  void notify_peer_senders();
+  Bytes consume_received_bytes(size_t byte_count);
+
+  SimulatedNetwork& network_;
+  std::shared_ptr<SimulatedSocket> socket_;
+  // Bytes of the first received segment that are already consumed.
+  size_t segment_offset_ = 0;
+  Bytes last_received_;
+};
+
+}  // namespace tandemfs
