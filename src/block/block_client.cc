@@ -1,0 +1,309 @@
+#include "block/block_client.h"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include <array>
+#include <numeric>
+
+#include "base/counter.h"
+#include "block/nbd_handshake.h"
+#include "block/nbd_protocol.h"
+#include "runtime/task_scope.h"
+
+namespace tandemfs {
+namespace {
+
+Counter request_counter("block.client.requests");
+Counter ping_counter("block.client.pings");
+Counter timeout_counter("block.client.timeouts");
+
+// The timeout is counted in ticks, each a separate sleep. However long this process is paused,
+// the pause is one tick, and the event loop reads the socket before the next.
+constexpr int kTicksPerTimeout = 4;
+constexpr uint64_t kPingCookie = nbd::kMaxRequestsInFlight;
+
+uint16_t get_request_flags(Durability durability) {
+  return durability == Durability::kDurable ? nbd::kRequestFua : 0;
+}
+
+class NbdClient final : public BlockClient {
+ public:
+  NbdClient(std::unique_ptr<Stream> stream, nbd::Export served_export, Duration timeout)
+      : stream_(std::move(stream)), peer_name_(stream_->get_peer_name()), export_(served_export) {
+    std::iota(free_cookies_.rbegin(), free_cookies_.rend(), 0);
+    tasks_.spawn(receive_replies());
+    tasks_.spawn(enforce_timeout(timeout));
+  }
+  ~NbdClient() override { close(); }
+
+  uint64_t get_size() const override { return export_.size; }
+  uint64_t get_boot_id() const override { return export_.boot_id; }
+
+  Task<Result<Bytes>> read(uint64_t offset, uint64_t length) override {
+    return execute(nbd::kRead, 0, offset, length);
+  }
+
+  Task<Status> write(uint64_t offset, ByteSpan data, Durability durability) override {
+    CO_TRY(co_await execute(nbd::kWrite, get_request_flags(durability), offset, data.size(), data));
+    co_return Status();
+  }
+
+  Task<Status> flush() override {
+    CO_TRY(co_await execute(nbd::kFlush, 0, 0, 0));
+    co_return Status();
+  }
+
+  Task<Status> discard(uint64_t offset, uint64_t length) override {
+    CO_TRY(co_await execute(nbd::kTrim, 0, offset, length));
+    co_return Status();
+  }
+
+  Task<Status> register_writer(Registration registration) override {
+    const nbd::RegistrationPayload payload{registration.boot_id, registration.slot,
+                                           registration.generation};
+    CO_TRY(co_await execute(nbd::kRegister, 0, 0, sizeof(payload), get_struct_bytes(payload)));
+    co_return Status();
+  }
+
+  Task<Result<Registration>> fence(uint32_t slot) override {
+    const Bytes reply = CO_TRY(co_await execute(nbd::kFence, 0, slot, 0));
+    const auto next = *nbd::decode_struct<nbd::RegistrationPayload>(reply);
+    co_return Registration{next.boot_id, next.slot, next.generation};
+  }
+
+  Task<Result<bool>> compare_and_write(uint64_t offset, ByteSpan expected, ByteSpan replacement,
+                                       Durability durability) override {
+    if (expected.size() != replacement.size()) {
+      co_return make_error(EINVAL, fmt::format("expected has {} bytes but replacement has {}",
+                                               expected.size(), replacement.size()));
+    }
+    Bytes payload(expected.begin(), expected.end());
+    append_bytes(payload, replacement);
+    auto result = co_await execute(nbd::kCompareAndWrite, get_request_flags(durability), offset,
+                                   payload.size(), payload);
+    if (!result && result.error().code != nbd::kErrorMismatch) {
+      co_return tl::unexpected(std::move(result.error()));
+    }
+    co_return result.has_value();
+  }
+
+  Task<Error> wait_for_failure() override {
+    const auto failure = failure_;
+    co_await failure->event.wait();
+    co_return failure->cause;
+  }
+
+  void close() override { fail({ENOTCONN, "the connection was closed locally"}); }
+
+ private:
+  // Lives in the caller's frame. After it completes, the caller does not touch the client.
+  struct Call : ListHook {
+    nbd::Request request;
+    ByteSpan payload;
+    Call** owner_pointer = nullptr;  // SentRequest::call, while that refers to this object.
+    Result<Bytes> result;
+    WaitQueue completion;
+
+    ~Call() { detach(); }
+    void detach() {
+      unlink();
+      if (owner_pointer != nullptr) {
+        *std::exchange(owner_pointer, nullptr) = nullptr;
+      }
+    }
+    void complete(Result<Bytes> outcome) {
+      detach();
+      result = std::move(outcome);
+      completion.notify_all();
+    }
+  };
+
+  // Outlives a cancelled Call, because the reply must still be consumed.
+  struct SentRequest {
+    std::optional<nbd::Request> request;
+    Call* call = nullptr;
+  };
+
+  struct Failure {
+    Event event;
+    Error cause;
+  };
+
+  Task<Result<Bytes>> execute(nbd::Command command, uint16_t flags, uint64_t offset,
+                              uint64_t length, ByteSpan payload = {}) {
+    if (has_failed()) {
+      co_return make_disconnected_error();
+    }
+    if (length > kMaxTransferBytes) {
+      co_return make_error(EINVAL, fmt::format("length {} exceeds {}", length, kMaxTransferBytes));
+    }
+    Call call;
+    call.request = {.flags = flags,
+                    .command = command,
+                    .offset = offset,
+                    .length = static_cast<uint32_t>(length)};
+    call.payload = payload;
+    unsent_calls_.push_back(call);
+    send_calls();
+    co_await call.completion.wait();
+    co_return std::move(call.result);
+  }
+
+  void send_calls() {
+    while (!unsent_calls_.empty() && !free_cookies_.empty()) {
+      Call& call = unsent_calls_.front();
+      if (bytes_in_flight_ + call.request.get_transfer_bytes() > nbd::kMaxBytesInFlight) {
+        return;
+      }
+      call.unlink();
+      bytes_in_flight_ += call.request.get_transfer_bytes();
+      call.request.cookie = free_cookies_.back();
+      free_cookies_.pop_back();
+      SentRequest& sent = sent_requests_[call.request.cookie];
+      sent = {call.request, &call};
+      call.owner_pointer = &sent.call;
+      stream_->send(get_struct_bytes(call.request));
+      stream_->send(call.payload);
+      request_counter.add();
+    }
+  }
+
+  Task<> receive_replies() {
+    while (!has_failed()) {
+      if (Status status = co_await receive_reply(); !status) {
+        fail(status.error());
+      }
+    }
+  }
+
+  // An error fails the client.
+  Task<Status> receive_reply() {
+    const nbd::Reply reply = CO_TRY(co_await nbd::receive_struct<nbd::Reply>(*stream_));
+    has_received_ = true;
+    if (reply.magic != nbd::kReplyMagic || reply.cookie > kPingCookie ||
+        !sent_requests_[reply.cookie].request) {
+      co_return make_error(EPROTO, fmt::format("malformed reply: magic {:#x}, cookie {}",
+                                               reply.magic.value(), reply.cookie.value()));
+    }
+    SentRequest& sent = sent_requests_[reply.cookie];
+    const nbd::Request request = *sent.request;
+    Result<Bytes> result;
+    if (reply.error != nbd::kSuccess) {
+      Error error = CO_TRY(classify_error(request, reply.error));
+      result = tl::unexpected(std::move(error));
+    } else if (request.get_reply_bytes() > 0) {
+      result = co_await nbd::receive_payload(*stream_, request.get_reply_bytes(), &has_received_);
+      if (!result) {
+        co_return tl::unexpected(result.error());
+      }
+    }
+    sent.request.reset();
+    if (sent.call != nullptr) {
+      sent.call->complete(std::move(result));
+    }
+    if (reply.cookie != kPingCookie) {
+      bytes_in_flight_ -= request.get_transfer_bytes();
+      free_cookies_.push_back(reply.cookie);
+      send_calls();
+    }
+    co_return Status();
+  }
+
+  // Returns the error for the caller as a value, and one that fails the client as an error.
+  static Result<Error> classify_error(const nbd::Request& request, uint32_t wire_error) {
+    const int code = static_cast<int>(wire_error);
+    if (request.command == nbd::kCompareAndWrite && wire_error == nbd::kErrorMismatch) {
+      return Error{code};
+    }
+    if (request.command == nbd::kRegister) {
+      return Error{code, "the block server refused the registration as not current"};
+    }
+    if (wire_error == nbd::kErrorStale) {
+      return make_error(ESTALE, "the registration was fenced");
+    }
+    std::string message =
+        fmt::format("command {} at offset {} with length {} failed: {}", request.command.value(),
+                    request.offset.value(), request.length.value(), Error{code}.to_string());
+    if (request.command == nbd::kRead || request.command == nbd::kFence) {
+      return Error{request.command == nbd::kRead ? EIO : code, std::move(message)};
+    }
+    return make_error(code, std::move(message));
+  }
+
+  Task<> enforce_timeout(Duration timeout) {
+    int silent_tick_count = 0;
+    while (!co_await failure_->event.wait(get_time() + timeout / kTicksPerTimeout)) {
+      if (std::exchange(has_received_, false)) {
+        silent_tick_count = 0;
+      } else if (++silent_tick_count == kTicksPerTimeout) {
+        timeout_counter.add();
+        fail({ETIMEDOUT,
+              fmt::format("no reply for {}", duration_cast<std::chrono::milliseconds>(timeout))});
+      } else if (auto& ping = sent_requests_[kPingCookie].request; !ping) {
+        ping = nbd::Request{.command = nbd::kPing, .cookie = kPingCookie};
+        stream_->send(get_struct_bytes(*ping));
+        ping_counter.add();
+      }
+    }
+  }
+
+  bool has_failed() const { return failure_->event.is_set(); }
+
+  tl::unexpected<Error> make_disconnected_error() const {
+    return make_error(ENOTCONN, failure_->cause.message);
+  }
+
+  void fail(const Error& cause) {
+    if (has_failed()) {
+      return;
+    }
+    failure_->cause = {cause.code,
+                       fmt::format("block server {}: {}", peer_name_, cause.to_string())};
+    failure_->event.set();
+    stream_->close();
+    for (SentRequest& sent : sent_requests_) {
+      if (sent.call != nullptr) {
+        sent.call->complete(make_disconnected_error());
+      }
+    }
+    while (!unsent_calls_.empty()) {
+      unsent_calls_.front().complete(make_disconnected_error());
+    }
+  }
+
+  std::unique_ptr<Stream> stream_;
+  std::string peer_name_;
+  nbd::Export export_;
+  std::shared_ptr<Failure> failure_ = std::make_shared<Failure>();
+  IntrusiveList<Call> unsent_calls_;
+  std::array<SentRequest, kPingCookie + 1> sent_requests_;  // Indexed by cookie.
+  std::vector<uint32_t> free_cookies_ = std::vector<uint32_t>(nbd::kMaxRequestsInFlight);
+  uint64_t bytes_in_flight_ = 0;
+  bool has_received_ = false;  // Since the last tick.
+  TaskScope tasks_;
+};
+
+Task<Result<std::unique_ptr<BlockClient>>> connect_and_negotiate(Network& network,
+                                                                 Endpoint endpoint,
+                                                                 Duration timeout) {
+  auto stream = CO_TRY(co_await network.connect(std::move(endpoint)));
+  const nbd::Export served_export = CO_TRY(co_await nbd::negotiate_as_client(*stream));
+  co_return std::make_unique<NbdClient>(std::move(stream), served_export, timeout);
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<BlockClient>>> BlockClient::connect(Network& network, Endpoint endpoint,
+                                                                Duration timeout) {
+  auto client =
+      co_await run_with_timeout(connect_and_negotiate(network, endpoint, timeout), timeout);
+  if (!client) {
+    co_return make_error(
+        ETIMEDOUT, fmt::format("block server {}: no handshake within {}", endpoint.to_string(),
+                               duration_cast<std::chrono::milliseconds>(timeout)));
+  }
+  co_return std::move(*client);
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,46 @@
+#pragma once
+
+// The block server's protocol logic: NBD with registration, fencing and compare-and-write, over
+// any Stream and BlockDevice. See docs/block-protocol.md.
+
+#include "block/fence_store.h"
+#include "block/write_registry.h"
+
+namespace tandemfs {
+
+struct BlockServerSettings {
+  // The least time from the arrival of a durable write or a flush to its reply.
+  Duration flush_latency{};
+  Duration handshake_timeout = std::chrono::seconds(10);
+  // Room for two connections from each registration slot, and as many again that linger.
+  uint32_t max_connection_count = 4 * kRegistrationSlotCount;
+};
+
+// One boot of the block server. Several threads may serve connections if the device is
+// thread-safe. The server must outlive the tasks that it returns.
+class BlockServer {
+ public:
+  // Selects and saves the boot id. Needs a current scheduler, for the wall clock.
+  static Result<std::unique_ptr<BlockServer>> create(BlockDevice& device, FenceStore& fence_store,
+                                                     BlockServerSettings settings = {});
+
+  uint64_t get_boot_id() const { return registry_.get_boot_id(); }
+
+  // Serves every connection that `listener` accepts, until the task is cancelled.
+  Task<> serve_listener(Listener& listener);
+
+  // Returns when the connection has closed and its requests have completed. Cancel it only to
+  // stop the whole server, because a fence does not wait for a cancelled write.
+  Task<> serve_connection(std::unique_ptr<Stream> stream);
+
+ private:
+  BlockServer(BlockDevice& device, uint64_t boot_id, BlockServerSettings settings)
+      : device_(device), settings_(settings), registry_(boot_id) {}
+
+  BlockDevice& device_;
+  const BlockServerSettings settings_;
+  WriteRegistry registry_;
+  std::atomic<uint32_t> connection_count_ = 0;
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/result.h"
+
+namespace tandemfs {
+
+// The block server's persistent fencing state. A registration contains the boot id, so a restart
+// invalidates all of them: saving a new boot id makes every earlier fence permanent, and a fence
+// itself needs no I/O.
+class FenceStore {
+ public:
+  virtual ~FenceStore() = default;
+  // Returns 0 if none was ever saved.
+  virtual Result<uint64_t> load_boot_id() = 0;
+  // Durable on return.
+  virtual Status save_boot_id(uint64_t boot_id) = 0;
+};
+
+// For tests. Keep the object across simulated restarts of the block server.
+class MemoryFenceStore final : public FenceStore {
+ public:
+  Result<uint64_t> load_boot_id() override { return boot_id_; }
+  Status save_boot_id(uint64_t boot_id) override {
+    boot_id_ = boot_id;
+    return {};
+  }
+
+ private:
+  uint64_t boot_id_ = 0;
+};
+
+}  // namespace tandemfs

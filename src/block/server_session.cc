@@ -1,0 +1,243 @@
+#include "block/server_session.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/counter.h"
+
+namespace tandemfs {
+namespace {
+
+Counter read_counter("block.server.reads");
+Counter durable_write_counter("block.server.durable_writes");
+Counter volatile_write_counter("block.server.volatile_writes");
+Counter written_byte_counter("block.server.written_bytes");
+Counter flush_counter("block.server.flushes");
+Counter fence_counter("block.server.fences");
+Counter fenced_write_counter("block.server.fenced_writes");
+Counter malformed_request_counter("block.server.malformed_requests");
+Counter throttled_request_counter("block.server.throttled_requests");
+
+template <typename T>
+int get_error_code(const Result<T>& result) {
+  return result ? 0 : result.error().code;
+}
+
+bool needs_durability(const nbd::Request& request) {
+  if (request.command == nbd::kWrite || request.command == nbd::kCompareAndWrite ||
+      request.command == nbd::kTrim) {
+    return (request.flags & nbd::kRequestFua) != 0;
+  }
+  return request.command == nbd::kFlush;
+}
+
+// A device's errno must not be taken for a fence or a mismatch, so all but ENOSPC become EIO.
+template <typename T>
+Result<T> report_device_error(Result<T> result, const nbd::Request& request) {
+  if (result) {
+    return result;
+  }
+  spdlog::error("command {} at offset {} with length {} failed: {}", request.command.value(),
+                request.offset.value(), request.length.value(), result.error().to_string());
+  return make_error(result.error().code == ENOSPC ? nbd::kErrorNoSpace : nbd::kErrorIo);
+}
+
+}  // namespace
+
+Task<> ServerSession::serve_requests() {
+  const std::string peer_name = stream_.get_peer_name();
+  if (const Status status = co_await receive_requests(); !status) {
+    const bool is_malformed = status.error().code == EPROTO;
+    malformed_request_counter.add(is_malformed ? 1 : 0);
+    spdlog::log(is_malformed ? spdlog::level::warn : spdlog::level::debug,
+                "closing the connection from {}: {}", peer_name, status.error().to_string());
+    stream_.close();
+  }
+  co_await operations_.join();
+  co_await stream_.wait_for_send_buffer(0);
+}
+
+Task<Status> ServerSession::receive_requests() {
+  while (true) {
+    co_await stream_.wait_for_send_buffer(nbd::kMaxBytesInFlight + kMebibyte);
+    const nbd::Request request = CO_TRY(co_await nbd::receive_struct<nbd::Request>(stream_));
+    const uint64_t transfer_bytes = request.get_transfer_bytes();
+    if (request.magic != nbd::kRequestMagic || transfer_bytes > BlockDevice::kMaxTransferBytes) {
+      co_return make_error(
+          EPROTO,
+          fmt::format("malformed request: magic {:#x}, command {}, length {}",
+                      request.magic.value(), request.command.value(), request.length.value()));
+    }
+    if (request.command == nbd::kDisconnect) {
+      co_return Status();
+    }
+    if (request.command == nbd::kPing) {
+      send_reply(request, get_error_code(check_not_fenced(registration_)));
+      continue;
+    }
+    while (requests_in_flight_ == nbd::kMaxRequestsInFlight ||
+           bytes_in_flight_ + transfer_bytes > nbd::kMaxBytesInFlight) {
+      throttled_request_counter.add();
+      co_await capacity_waiters_.wait();
+    }
+    Bytes payload;
+    if (request.has_payload()) {
+      payload = CO_TRY(co_await nbd::receive_payload(stream_, request.length));
+    }
+    if (request.command == nbd::kRegister) {
+      send_reply(request, get_error_code(register_writer(payload)));
+      continue;
+    }
+    // A connection that fences its own slot gives up its registration, so it can take the next.
+    if (request.command == nbd::kFence && registration_ && registration_->slot == request.offset) {
+      registration_.reset();
+    }
+    ++requests_in_flight_;
+    bytes_in_flight_ += transfer_bytes;
+    operations_.spawn(run_operation({request, std::move(payload), registration_, get_time()}));
+  }
+}
+
+Task<> ServerSession::run_operation(Operation operation) {
+  const Result<Bytes> result = co_await execute(operation);
+  if (const Instant reply_time = operation.arrival_time + flush_latency_;
+      result && needs_durability(operation.request) && get_time() < reply_time) {
+    co_await sleep_until(reply_time);
+  }
+  send_reply(operation.request, get_error_code(result), result ? *result : ByteSpan());
+  --requests_in_flight_;
+  bytes_in_flight_ -= operation.request.get_transfer_bytes();
+  capacity_waiters_.notify_all();
+}
+
+Task<Result<Bytes>> ServerSession::execute(const Operation& operation) {
+  const nbd::Request& request = operation.request;
+  if ((request.flags & ~nbd::kRequestFua) != 0) {
+    co_return make_error(nbd::kErrorInvalid);
+  }
+  switch (request.command) {
+    case nbd::kRead:
+      co_return co_await read(operation);
+    case nbd::kFence:
+      co_return co_await fence(request.offset);
+    case nbd::kWrite:
+    case nbd::kTrim:
+    case nbd::kCompareAndWrite:
+    case nbd::kFlush:
+      break;
+    default:
+      co_return make_error(nbd::kErrorInvalid);
+  }
+  if (!operation.registration) {
+    co_return make_error(nbd::kErrorNotPermitted);
+  }
+  if (request.command != nbd::kFlush) {
+    CO_TRY(co_await modify(operation));
+  }
+  if (request.command == nbd::kFlush ||
+      (request.command == nbd::kTrim && needs_durability(request))) {
+    CO_TRY(check_not_fenced(operation.registration));
+    flush_counter.add();
+    CO_TRY(report_device_error(co_await device_.flush(), request));
+  }
+  co_return Bytes();
+}
+
+Task<Result<Bytes>> ServerSession::read(const Operation& operation) {
+  const nbd::Request& request = operation.request;
+  CO_TRY(check_range(request.offset, request.length, nbd::kErrorInvalid));
+  read_counter.add();
+  Result<Bytes> data = co_await device_.read(request.offset, request.length);
+  // Checked after the read, so that a fenced node never sees its successor's writes.
+  CO_TRY(check_not_fenced(operation.registration));
+  co_return report_device_error(std::move(data), request);
+}
+
+Task<Result<Bytes>> ServerSession::fence(uint64_t slot) {
+  const Result<Registration> next = co_await registry_.fence(slot);
+  if (!next) {
+    co_return make_error(nbd::kErrorInvalid);
+  }
+  fence_counter.add();
+  spdlog::info("{} fenced slot {}; its generation is now {}", stream_.get_peer_name(), slot,
+               next->generation);
+  Bytes reply;
+  append_struct(reply, nbd::RegistrationPayload{next->boot_id, next->slot, next->generation});
+  co_return reply;
+}
+
+Task<Status> ServerSession::modify(const Operation& operation) {
+  const nbd::Request& request = operation.request;
+  const bool is_conditional = request.command == nbd::kCompareAndWrite;
+  const uint64_t offset = request.offset;
+  const uint64_t length = is_conditional ? request.length / 2 : request.length.value();
+  CO_TRY(check_range(offset, length,
+                     request.command == nbd::kTrim ? nbd::kErrorInvalid : nbd::kErrorNoSpace));
+  if (is_conditional && (request.length % 2 != 0 || offset % kBlockBytes + length > kBlockBytes)) {
+    co_return make_error(nbd::kErrorInvalid);
+  }
+
+  WriteRegistry::Write write(registry_, *operation.registration, offset, length, is_conditional);
+  if (!co_await write.admit()) {
+    fenced_write_counter.add();
+    co_return make_error(nbd::kErrorStale);
+  }
+  if (request.command == nbd::kTrim) {
+    for (uint64_t done = 0; done < length; done += BlockDevice::kMaxTransferBytes) {
+      const uint64_t part_bytes = std::min(length - done, BlockDevice::kMaxTransferBytes);
+      CO_TRY(report_device_error(co_await device_.discard(offset + done, part_bytes), request));
+    }
+    co_return Status();
+  }
+  const ByteSpan payload = operation.payload;
+  if (is_conditional) {
+    const Bytes current =
+        CO_TRY(report_device_error(co_await device_.read(offset, length), request));
+    if (!std::ranges::equal(current, payload.first(length))) {
+      co_return make_error(nbd::kErrorMismatch);
+    }
+  }
+  const bool is_durable = needs_durability(request);
+  (is_durable ? durable_write_counter : volatile_write_counter).add();
+  written_byte_counter.add(length);
+  const Durability durability = is_durable ? Durability::kDurable : Durability::kVolatile;
+  co_return report_device_error(co_await device_.write(offset, payload.last(length), durability),
+                                request);
+}
+
+Status ServerSession::register_writer(ByteSpan payload) {
+  const auto decoded = nbd::decode_struct<nbd::RegistrationPayload>(payload);
+  if (!decoded) {
+    return make_error(nbd::kErrorInvalid);
+  }
+  const Registration registration{decoded->boot_id, decoded->slot, decoded->generation};
+  TRY(check_not_fenced(registration));
+  registration_ = registration;
+  return {};
+}
+
+Status ServerSession::check_not_fenced(const std::optional<Registration>& registration) const {
+  if (registration && !registry_.is_current(*registration)) {
+    return make_error(nbd::kErrorStale);
+  }
+  return {};
+}
+
+Status ServerSession::check_range(uint64_t offset, uint64_t length, int beyond_end_error) const {
+  if (length == 0 || offset % kSectorBytes != 0 || length % kSectorBytes != 0) {
+    return make_error(nbd::kErrorInvalid);
+  }
+  if (offset > device_.get_size() || length > device_.get_size() - offset) {
+    return make_error(beyond_end_error);
+  }
+  return {};
+}
+
+void ServerSession::send_reply(const nbd::Request& request, int error_code, ByteSpan payload) {
+  stream_.send(get_struct_bytes(
+      nbd::Reply{.error = static_cast<uint32_t>(error_code), .cookie = request.cookie}));
+  stream_.send(payload);
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,57 @@
+#pragma once
+
+// The transmission phase of one connection at the block server.
+//
+// Requests run concurrently and are answered in any order. Pings and registrations are answered
+// as they are read. A request is never cancelled when its connection closes, so the
+// WriteRegistry holds each write for as long as it can still change the device.
+
+#include "block/nbd_protocol.h"
+#include "block/write_registry.h"
+#include "runtime/task_scope.h"
+
+namespace tandemfs {
+
+class ServerSession {
+ public:
+  ServerSession(Stream& stream, BlockDevice& device, WriteRegistry& registry,
+                Duration flush_latency)
+      : stream_(stream), device_(device), registry_(registry), flush_latency_(flush_latency) {}
+
+  // Returns when the connection has closed and its requests have completed.
+  Task<> serve_requests();
+
+ private:
+  struct Operation {
+    nbd::Request request;
+    Bytes payload;
+    // As of arrival: a later registration must not revive a write of a fenced one.
+    std::optional<Registration> registration;
+    Instant arrival_time;
+  };
+
+  Task<Status> receive_requests();
+  Task<> run_operation(Operation operation);
+  // These return the payload of the reply.
+  Task<Result<Bytes>> execute(const Operation& operation);
+  Task<Result<Bytes>> read(const Operation& operation);
+  Task<Result<Bytes>> fence(uint64_t slot);
+  Task<Status> modify(const Operation& operation);
+
+  Status register_writer(ByteSpan payload);
+  Status check_not_fenced(const std::optional<Registration>& registration) const;
+  Status check_range(uint64_t offset, uint64_t length, int beyond_end_error) const;
+  void send_reply(const nbd::Request& request, int error_code, ByteSpan payload = {});
+
+  Stream& stream_;
+  BlockDevice& device_;
+  WriteRegistry& registry_;
+  const Duration flush_latency_;
+  std::optional<Registration> registration_;
+  uint32_t requests_in_flight_ = 0;
+  uint64_t bytes_in_flight_ = 0;
+  WaitQueue capacity_waiters_;
+  TaskScope operations_;
+};
+
+}  // namespace tandemfs

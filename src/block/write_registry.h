@@ -1,0 +1,66 @@
+#pragma once
+
+// Fencing and compare-and-write both need to know which writes are in flight, on any thread.
+//
+// Invariants:
+// - A write is admitted, and a generation advanced, under one mutex. After fence(slot) returns,
+//   no write of an earlier generation is in flight or can be admitted.
+// - An exclusive write never runs at the same time as a write that overlaps it. Conflicts are
+//   served in order of admission.
+//
+// Both waits are rare and poll, which needs no wakeup across threads.
+
+#include <array>
+#include <atomic>
+#include <mutex>
+
+#include "block/block_client.h"
+
+namespace tandemfs {
+
+// Thread-safe.
+class WriteRegistry {
+ public:
+  // A write that is in flight from `admit` until its destruction.
+  class Write : public ListHook {
+   public:
+    Write(WriteRegistry& registry, Registration registration, uint64_t offset, uint64_t length,
+          bool is_exclusive);
+    Write(const Write&) = delete;
+    Write& operator=(const Write&) = delete;
+    ~Write();
+
+    // Returns false if the registration is not current; otherwise waits for conflicting writes.
+    Task<bool> admit();
+
+   private:
+    friend class WriteRegistry;
+
+    bool has_earlier_conflict() const;
+
+    WriteRegistry& registry_;
+    Registration registration_;
+    uint64_t begin_;
+    uint64_t end_;
+    bool is_exclusive_;
+  };
+
+  explicit WriteRegistry(uint64_t boot_id) : boot_id_(boot_id) {}
+
+  uint64_t get_boot_id() const { return boot_id_; }
+  // Only `fence` issues a registration, so generation 0 is never current.
+  bool is_current(const Registration& registration) const;
+  // Fails with EINVAL for a slot out of range and EOVERFLOW if its generations are exhausted.
+  Task<Result<Registration>> fence(uint64_t slot);
+
+ private:
+  bool has_write_before(const Registration& registration);
+
+  const uint64_t boot_id_;
+  std::mutex mutex_;
+  std::array<std::atomic<uint32_t>, kRegistrationSlotCount> generations_{};  // Set under mutex_.
+  IntrusiveList<Write> writes_;  // In order of admission. Guarded by mutex_.
+  size_t exclusive_count_ = 0;   // Guarded by mutex_.
+};
+
+}  // namespace tandemfs
