@@ -1,0 +1,124 @@
+#include "membership/coordinator.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tandemfs {
+namespace {
+
+// A process has one heartbeat in flight on a connection, so this many cannot all have been sent
+// before it exited.
+constexpr uint32_t kMaxConflictCount = 4;
+
+ViewRecord make_first_draft(const ServerContext& context, const Predecessor& predecessor) {
+  ViewRecord draft = predecessor.record.value_or(ViewRecord{});
+  draft.settings = context.settings;
+  draft.view.boot_id = context.array.get_boot_id();
+  draft.view.coordinator = context.server_id;
+  // A power loss may have reverted or torn the record; the epoch still advances for its observers.
+  draft.view.epoch = std::max(draft.view.epoch, context.views.get_view().epoch);
+  for (const auto& [peer_id, peer] : context.peers.get_peers()) {
+    if (peer.is_compatible) {
+      draft.view.epoch = std::max(draft.view.epoch, peer.known_view_version.second);
+    }
+  }
+  return draft;
+}
+
+}  // namespace
+
+Coordinator::Coordinator(ServerContext& context, const Predecessor& predecessor)
+    : context_(context),
+      publisher_(context, predecessor, make_first_draft(context, predecessor)),
+      lock_servers_(context, publisher_),
+      dispatcher_(context),
+      nodes_(context, publisher_, dispatcher_, predecessor) {}
+
+Task<Status> Coordinator::run_term() {
+  lock_servers_.update_live_servers();
+  TaskScope scope;
+  scope.spawn(flush_views());
+  co_return co_await publisher_.write_records();
+}
+
+// A failed flush fails the connection, which ends the term at the next write.
+Task<> Coordinator::flush_views() {
+  while (co_await publisher_.flush_next_view()) {
+    for (auto& [peer_id, peer] : context_.peers.get_peers()) {
+      const PeerState state = peer.heartbeat.state;
+      if (is_node_of_volume(peer) &&
+          (state == PeerState::kJoining || state == PeerState::kLeaving)) {
+        const HeartbeatReply reply = nodes_.make_reply(peer.heartbeat);
+        if (reply.outcome != HeartbeatOutcome::kNone) {
+          context_.peers.send_reply(peer, reply);
+        }
+      }
+    }
+  }
+}
+
+void Coordinator::handle_tick() {
+  if (publisher_.has_lease()) {
+    lock_servers_.update_live_servers();
+  }
+  nodes_.check_deadlines();
+  dispatcher_.notify_peers_changed();
+}
+
+HeartbeatReply Coordinator::handle_heartbeat(Peer& peer) {
+  if (const HeartbeatOutcome refusal = find_refusal(peer); refusal != HeartbeatOutcome::kNone) {
+    peer.conflict_count = 0;
+    return {.outcome = refusal, .settings = context_.settings, .slot_count = context_.slot_count};
+  }
+  if (peer.is_compatible) {
+    count_id_conflicts(peer);
+  }
+  if (!is_node_of_volume(peer)) {
+    return {};
+  }
+  nodes_.handle_heartbeat(peer.heartbeat);
+  dispatcher_.notify_peers_changed();
+  return nodes_.make_reply(peer.heartbeat);
+}
+
+// If `peer` is the process that the view has for its id, counts its heartbeat against every other
+// process that requests that id.
+void Coordinator::count_id_conflicts(const Peer& peer) {
+  const Heartbeat& heartbeat = peer.heartbeat;
+  const ViewRecord& draft = publisher_.get_draft();
+  const bool is_in_view =
+      peer.is_node() ? draft.admits(heartbeat) && heartbeat.state != PeerState::kLeaving
+                     : draft.view.lock_server_instances[heartbeat.id] == heartbeat.instance;
+  if (!is_in_view) {
+    return;
+  }
+  const PeerState requesting_state = peer.is_node() ? PeerState::kJoining : PeerState::kLockServer;
+  for (auto& [peer_id, other] : context_.peers.get_peers()) {
+    if (other.heartbeat.id != heartbeat.id || other.is_node() != peer.is_node()) {
+      continue;
+    }
+    const bool is_conflict =
+        other.heartbeat.state == requesting_state && other.heartbeat.instance != heartbeat.instance;
+    other.conflict_count = is_conflict ? other.conflict_count + 1 : 0;
+  }
+}
+
+HeartbeatOutcome Coordinator::find_refusal(const Peer& peer) const {
+  // A refusal is permanent, so a candidate or a deposed coordinator gives none.
+  if (!publisher_.has_lease()) {
+    return HeartbeatOutcome::kNone;
+  }
+  if (peer.heartbeat.settings != context_.settings) {
+    return HeartbeatOutcome::kSettingsMismatch;
+  }
+  if (peer.heartbeat.is_from_node() && !is_node_of_volume(peer)) {
+    return HeartbeatOutcome::kNodeIdOutOfRange;
+  }
+  if (peer.conflict_count >= kMaxConflictCount) {
+    spdlog::error("refusing {}: {}", peer.stream->get_peer_name(),
+                  make_duplicate_id_error(peer.is_node(), peer.heartbeat.id).message);
+    return HeartbeatOutcome::kDuplicateId;
+  }
+  return HeartbeatOutcome::kNone;
+}
+
+}  // namespace tandemfs

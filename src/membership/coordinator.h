@@ -1,0 +1,37 @@
+#pragma once
+
+#include "membership/lock_server_monitor.h"
+#include "membership/node_manager.h"
+
+namespace tandemfs {
+
+// One term of a lock server as the coordinator, from its attempt to replace `predecessor` until a
+// write of the view record fails. Its state is rebuilt from that record in each term.
+class Coordinator {
+ public:
+  Coordinator(ServerContext& context, const Predecessor& predecessor);
+
+  // Evaluates to success if another lock server is the coordinator, or to the array's error.
+  Task<Status> run_term();
+
+  // Acts on the peer's latest heartbeat and returns the reply.
+  HeartbeatReply handle_heartbeat(Peer& peer);
+  void handle_replay_result(const ReplayResult& result) { dispatcher_.handle_result(result); }
+  void handle_tick();
+
+ private:
+  Task<> flush_views();
+  void count_id_conflicts(const Peer& peer);
+  HeartbeatOutcome find_refusal(const Peer& peer) const;
+  bool is_node_of_volume(const Peer& peer) const {
+    return peer.is_node() && peer.heartbeat.id < context_.slot_count;
+  }
+
+  ServerContext& context_;
+  ViewPublisher publisher_;
+  LockServerMonitor lock_servers_;
+  ReplayDispatcher dispatcher_;
+  NodeManager nodes_;
+};
+
+}  // namespace tandemfs

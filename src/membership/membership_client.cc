@@ -1,0 +1,209 @@
+// The node's side of membership.
+//
+// Invariant: has_lease is true only for the admission of the latest call of join, and only within
+// the usable part of a lease that runs from the send time of a heartbeat which the coordinator
+// answered with that admission. The lease is dropped before the coordinator is told that the
+// admission is abandoned, because the coordinator then reassigns locks without waiting.
+
+#include "membership/membership_client.h"
+
+#include <spdlog/spdlog.h>
+
+#include <list>
+
+#include "base/planted_bug.h"
+#include "membership/server_link.h"
+
+namespace tandemfs {
+namespace {
+
+// One failed handshake may be a server that exited during it.
+constexpr size_t kKeyRefusalsPerServer = 3;
+
+class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
+ public:
+  MembershipClientImpl(Network& network, ClusterConfig config, uint32_t node_id,
+                       ReplayFunction replay)
+      : network_(network),
+        config_(std::move(config)),
+        timing_{config_.lease},
+        node_id_(node_id),
+        replay_(std::move(replay)) {
+    if (validate_cluster_config(config_)) {
+      for (uint32_t server_id = 0; server_id < config_.lock_servers.size(); ++server_id) {
+        links_.emplace_back(network_, config_, server_id, views_, static_cast<Owner&>(*this));
+      }
+    }
+  }
+
+  Task<Result<Registration>> join() override {
+    CO_TRY(validate_cluster_config(config_));
+    ++join_count_;
+    refusal_.reset();
+    set_state(PeerState::kJoining);
+    while (state_ == PeerState::kJoining) {
+      if (!co_await state_changes_.wait_for(5 * timing_.lease)) {
+        spdlog::warn("node {} is waiting for admission: {}", node_id_, describe_join_delay());
+      }
+    }
+    if (!admission_) {
+      co_return tl::unexpected(refusal_.value_or(Error{ECANCELED, "join was cancelled by leave"}));
+    }
+    co_return *admission_;
+  }
+
+  Task<> leave() override {
+    if (state_ == PeerState::kIdleNode) {
+      co_return;
+    }
+    set_state(PeerState::kLeaving);
+    // After one lease the coordinator expels the node anyway.
+    const Instant deadline = get_time() + timing_.lease;
+    while (state_ == PeerState::kLeaving && co_await state_changes_.wait_until(deadline)) {
+    }
+  }
+
+  bool has_lease() const override {
+    return admission_ && views_.get_view().is_member(*admission_) &&
+           (get_time() < lease_end_ || is_bug_planted(PlantedBug::kIgnoreLeaseExpiry));
+  }
+
+  Task<> wait_for_lease() override {
+    while (!has_lease()) {
+      co_await lease_renewals_.wait();
+    }
+  }
+
+  ViewTracker& get_view_tracker() override { return views_; }
+
+ private:
+  // Enters a state that has no admission.
+  void set_state(PeerState state) {
+    state_ = state;
+    admission_.reset();
+    lease_end_ = Instant::min();
+    state_changes_.notify_all();
+    for (ServerLink& link : links_) {
+      link.request_heartbeat();
+    }
+  }
+
+  std::string describe_join_delay() const {
+    const View& view = views_.get_view();
+    if (view.epoch == 0) {
+      return "no lock server has sent a view; last connection error: " + connect_error_.to_string();
+    }
+    if (view.needs_full_replay != 0) {
+      return "the journals of all nodes are being replayed";
+    }
+    if (node_id_ < kMaxNodeCount && view.nodes[node_id_].state == NodeState::kRecovering) {
+      return "its journal is being replayed";
+    }
+    return fmt::format("no admission from the coordinator, lock server {}", view.coordinator);
+  }
+
+  Heartbeat make_heartbeat() override {
+    return {.state = state_, .instance = instance_, .id = node_id_, .join_count = join_count_};
+  }
+
+  void handle_reply(const Heartbeat& heartbeat, const HeartbeatReply& reply) override {
+    has_authenticated_ = true;
+    if (reply.join_count != join_count_) {
+      return;
+    }
+    if (reply.outcome == HeartbeatOutcome::kLeaseGranted) {
+      accept_lease(reply);
+    } else if (reply.outcome == HeartbeatOutcome::kLeft && state_ == PeerState::kLeaving) {
+      set_state(PeerState::kIdleNode);
+    } else if (const auto refusal = get_refusal(heartbeat, reply)) {
+      fail_join(*refusal);
+    }
+  }
+
+  void accept_lease(const HeartbeatReply& reply) {
+    if (state_ == PeerState::kJoining && views_.get_view().is_member(reply.admission)) {
+      state_ = PeerState::kMember;
+      admission_ = reply.admission;
+      state_changes_.notify_all();
+    }
+    if (admission_ == reply.admission) {
+      const Instant send_time = std::min(Instant(Duration(reply.send_time_ns)), get_time());
+      lease_end_ = std::max(lease_end_, send_time + apply_drift_margin(timing_.lease));
+      lease_renewals_.notify_all();
+    }
+  }
+
+  void fail_join(const Error& error) {
+    if (state_ == PeerState::kJoining) {
+      refusal_ = error;
+      set_state(PeerState::kIdleNode);
+    }
+  }
+
+  void handle_connect_error(const Error& error) override {
+    connect_error_ = error;
+    if (error.code == EACCES && !has_authenticated_ &&
+        ++key_refusal_count_ >= kKeyRefusalsPerServer * links_.size()) {
+      fail_join(error);
+    }
+  }
+
+  void handle_ticket(ServerLink& link, const ReplayTicket& ticket) override {
+    replay_scope_.spawn(serve_ticket(link, ticket));
+  }
+
+  Task<> serve_ticket(ServerLink& link, ReplayTicket ticket) {
+    const Status status = co_await replay_with_ticket(ticket);
+    if (!status) {
+      spdlog::warn("node {}: replay under registration slot {} generation {} failed: {}", node_id_,
+                   ticket.registration.slot, ticket.registration.generation,
+                   status.error().to_string());
+    }
+    const int error_code = status ? 0 : (status.error().code != 0 ? status.error().code : EIO);
+    link.send_replay_result({ticket.registration, error_code});
+  }
+
+  Task<Status> replay_with_ticket(ReplayTicket ticket) {
+    const std::unique_ptr<BlockClient> device =
+        CO_TRY(co_await BlockClient::connect(network_, config_.block_server, timing_.peer_timeout));
+    CO_TRY(co_await device->register_writer(ticket.registration));
+    std::optional<uint32_t> slot;
+    if (ticket.journal_slot != kAllJournals) {
+      slot = static_cast<uint32_t>(ticket.journal_slot);
+    }
+    co_return co_await replay_(*device, slot);
+  }
+
+  Network& network_;
+  const ClusterConfig config_;
+  const MembershipTiming timing_;
+  const uint32_t node_id_;
+  const ReplayFunction replay_;
+  const uint64_t instance_ = generate_random();
+
+  ViewTracker views_;
+  PeerState state_ = PeerState::kIdleNode;
+  uint32_t join_count_ = 0;
+  std::optional<Registration> admission_;
+  Instant lease_end_ = Instant::min();
+  std::optional<Error> refusal_;
+  Error connect_error_{ETIMEDOUT, {}};
+  bool has_authenticated_ = false;
+  size_t key_refusal_count_ = 0;
+  WaitQueue state_changes_;
+  WaitQueue lease_renewals_;
+
+  std::list<ServerLink> links_;
+  TaskScope replay_scope_;
+};
+
+}  // namespace
+
+std::unique_ptr<MembershipClient> MembershipClient::create(Network& network, ClusterConfig config,
+                                                           uint32_t node_id,
+                                                           ReplayFunction replay) {
+  return std::make_unique<MembershipClientImpl>(network, std::move(config), node_id,
+                                                std::move(replay));
+}
+
+}  // namespace tandemfs

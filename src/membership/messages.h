@@ -1,0 +1,116 @@
+#pragma once
+
+// The wire format of Service::kMembership. Every node and every lock server keeps a connection to
+// every lock server. A heartbeat carries the sender's whole state, so it is idempotent and a new
+// coordinator needs no history.
+
+#include "membership/view.h"
+#include "net/frame.h"
+
+namespace tandemfs {
+
+enum class MembershipMessage : uint16_t {
+  kHeartbeat = 1,
+  kHeartbeatReply,
+  kView,
+  kReplayTicket,
+  kReplayResult,
+};
+
+// The settings that must be equal in all processes of a cluster. Addresses are not among them,
+// because one endpoint may have a different address on each machine.
+struct SharedSettings {
+  int64_t lease_ns = 0;
+  uint64_t lock_server_count = 0;
+
+  bool operator==(const SharedSettings&) const = default;
+};
+
+inline SharedSettings get_shared_settings(const ClusterConfig& config) {
+  return {config.lease.count(), config.lock_servers.size()};
+}
+
+enum class PeerState : uint32_t { kLockServer, kIdleNode, kJoining, kMember, kLeaving };
+
+struct Heartbeat {
+  // Set by ServerLink.
+  uint64_t sequence = 0;
+  int64_t send_time_ns = 0;
+  SharedSettings settings;
+  uint64_t view_boot_id = 0;
+  uint32_t view_epoch = 0;
+
+  PeerState state = PeerState::kIdleNode;
+  uint64_t instance = 0;  // Random for each process.
+  uint32_t id = 0;        // The node id or the lock-server id.
+  uint32_t join_count = 0;
+  uint64_t heard_node_count = 0;  // Of a lock server.
+
+  bool is_from_node() const { return state != PeerState::kLockServer; }
+
+  // Identifies the sender's latest call of join. The view record stores it with the admission.
+  uint32_t get_join_token() const { return static_cast<uint32_t>(instance) + join_count; }
+  // Whether `token` is from an earlier call of join by the sender.
+  bool has_abandoned(uint32_t token) const {
+    return token - static_cast<uint32_t>(instance) < join_count;
+  }
+};
+
+enum class HeartbeatOutcome : uint32_t {
+  kNone,
+  kLeaseGranted,
+  kLeft,
+  kDuplicateId,
+  kSettingsMismatch,
+  kNodeIdOutOfRange,
+};
+
+// Answers the latest heartbeat of a connection, and is repeated if the outcome changes.
+struct HeartbeatReply {
+  // Copied from the heartbeat.
+  uint64_t sequence = 0;
+  int64_t send_time_ns = 0;
+  uint32_t join_count = 0;
+
+  HeartbeatOutcome outcome = HeartbeatOutcome::kNone;
+  Registration admission;   // For kLeaseGranted.
+  SharedSettings settings;  // For kSettingsMismatch: the coordinator's.
+  uint64_t slot_count = 0;  // For kNodeIdOutOfRange.
+};
+
+inline constexpr uint64_t kAllJournals = UINT64_MAX;
+
+struct ReplayTicket {
+  Registration registration;
+  uint64_t journal_slot = 0;  // Or kAllJournals.
+};
+
+struct ReplayResult {
+  Registration registration;
+  int64_t error_code = 0;
+};
+
+template <PackedStruct T>
+void send_membership_message(Stream& stream, MembershipMessage type, const T& message) {
+  send_frame(stream, static_cast<uint16_t>(type), get_struct_bytes(message));
+}
+
+// Returns nullopt unless `frame` has type `type` and exactly the length of T.
+template <PackedStruct T>
+std::optional<T> decode_membership_message(const Frame& frame, MembershipMessage type) {
+  if (frame.type != static_cast<uint16_t>(type) || frame.payload.size() != sizeof(T)) {
+    return std::nullopt;
+  }
+  return ByteReader(frame.payload).read_struct<T>();
+}
+
+// Fails with EINVAL if a process cannot run with `config`.
+Status validate_cluster_config(const ClusterConfig& config);
+
+Error make_settings_error(const SharedSettings& local, const SharedSettings& coordinator);
+Error make_duplicate_id_error(bool is_node, uint32_t id);
+
+// Returns the permanent error that `reply` reports to the sender of `heartbeat`, if any.
+std::optional<Error> get_refusal(const Heartbeat& heartbeat, const HeartbeatReply& reply);
+
+}  // namespace tandemfs

@@ -1,0 +1,309 @@
+// A node's locks may be reassigned only when it can neither answer from its cache nor write, and
+// the disk holds all that it committed. Any process, this one included, may stop at any step.
+//
+// Invariants:
+// 1. A node stops being active only after Slot::lease_end, or after its own process has said that
+//    it abandoned the admission. No lease is granted once that transition has started.
+// 2. A registration is handed out, as an admission or a ticket, only after a compare-and-write
+//    that started after its fence. A deposed coordinator therefore hands out none that is newer
+//    than its successor's first fence of the slot.
+// 3. A recovering node becomes absent only after a successful replay under the latest fence that
+//    this coordinator made of its slot.
+// 4. After a block-server restart, nobody is admitted until all earlier leases have ended and all
+//    journals have been replayed.
+//
+// All progress is in the view record. A successor repeats an unfinished recovery from the fence.
+
+#include "membership/node_manager.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
+#include "base/planted_bug.h"
+
+namespace tandemfs {
+namespace {
+
+Counter admission_counter("membership.admissions");
+Counter departure_counter("membership.departures");
+Counter lease_expiry_counter("membership.lease_expiries");
+Counter abandonment_counter("membership.abandoned_admissions");
+Counter resumed_recovery_counter("membership.resumed_recoveries");
+Counter replay_retry_counter("membership.replay_retries");
+Counter full_replay_counter("membership.full_replays");
+Counter stale_lease_wait_counter("membership.stale_lease_waits");
+
+// Returns the registration slot under which the journal of `node_id`, or all, is replayed.
+uint32_t get_replay_slot(std::optional<uint32_t> node_id) {
+  if (node_id && is_bug_planted(PlantedBug::kSkipFence)) {
+    return kRegistrationSlotCount - 1 - *node_id % (kRegistrationSlotCount - kFullReplaySlot - 1);
+  }
+  return node_id.value_or(kFullReplaySlot);
+}
+
+Task<> discard_result(Task<Registration> task) { co_await task; }
+
+}  // namespace
+
+NodeManager::NodeManager(ServerContext& context, ViewPublisher& publisher,
+                         ReplayDispatcher& dispatcher, const Predecessor& predecessor)
+    : context_(context),
+      publisher_(publisher),
+      dispatcher_(dispatcher),
+      draft_(publisher.get_draft()) {
+  // A node gets peer_timeout to reach this server even if its lease ends sooner.
+  const Duration lease_wait =
+      std::max(predecessor.lease_horizon - get_time(), context_.timing.peer_timeout);
+  const Duration now = get_listening_time();
+  const bool has_unknown_leases = !predecessor.record || draft_.has_stale_leases != 0;
+  for (uint32_t node_id = 0; node_id < context_.slot_count; ++node_id) {
+    if (has_unknown_leases || draft_.is_active(node_id)) {
+      slots_[node_id].lease_end = now + lease_wait;
+    }
+    slots_[node_id].reclaim_pause_end = now + context_.timing.max_reclaim_pause;
+  }
+  if (!predecessor.record || predecessor.record->view.boot_id != draft_.view.boot_id) {
+    void_admissions(predecessor.record);
+  }
+  if (draft_.view.needs_full_replay != 0) {
+    scope_.spawn(recover_volume());
+  }
+}
+
+void NodeManager::void_admissions(const std::optional<ViewRecord>& previous) {
+  for (uint32_t node_id = 0; node_id < context_.slot_count; ++node_id) {
+    if (draft_.is_active(node_id)) {
+      slots_[node_id].stale_join_token = draft_.join_tokens[node_id];
+    }
+    if (!previous || draft_.view.nodes[node_id].state != NodeState::kAbsent) {
+      draft_.has_recent_failure[node_id] = 1;
+    }
+  }
+  if (!previous || previous->has_active_nodes()) {
+    draft_.has_stale_leases = 1;
+  }
+  // A block that was corrupted without a restart of the block server has fenced nobody.
+  draft_.has_unfenced_nodes = previous ? 0 : 1;
+  draft_.view.nodes = {};
+  draft_.view.needs_full_replay = 1;
+}
+
+void NodeManager::handle_heartbeat(const Heartbeat& heartbeat) {
+  const uint32_t node_id = heartbeat.id;
+  Slot& slot = slots_[node_id];
+  if (draft_.view.needs_full_replay != 0) {
+    if (slot.stale_join_token && heartbeat.has_abandoned(*slot.stale_join_token)) {
+      slot.lease_end = {};
+      stale_lease_releases_.notify_all();
+    }
+    return;
+  }
+  if (slot.is_busy) {
+    return;
+  }
+  const bool is_admitted = draft_.admits(heartbeat);
+  if (is_admitted) {
+    // Never shortened: an earlier coordinator may have granted a lease that ends later.
+    slot.lease_end = std::max(slot.lease_end, get_listening_time() + context_.timing.lease);
+  }
+  if (!publisher_.has_lease()) {
+    return;
+  }
+  if (is_admitted && heartbeat.state == PeerState::kLeaving) {
+    start_transition(node_id, remove_node(node_id));
+  } else if (draft_.is_active(node_id) && heartbeat.has_abandoned(draft_.join_tokens[node_id])) {
+    abandonment_counter.add();
+    start_transition(node_id, recover_node(node_id, "it abandoned its admission"));
+  } else if (draft_.view.nodes[node_id].state == NodeState::kAbsent &&
+             heartbeat.state == PeerState::kJoining) {
+    start_transition(node_id, admit_node(heartbeat));
+  }
+}
+
+HeartbeatReply NodeManager::make_reply(const Heartbeat& heartbeat) {
+  const uint32_t node_id = heartbeat.id;
+  const std::optional<ViewRecord>& durable = publisher_.get_durable_record();
+  if (heartbeat.state == PeerState::kLeaving) {
+    const bool has_left = durable && !durable->admits(heartbeat) && !draft_.admits(heartbeat);
+    return {.outcome = has_left ? HeartbeatOutcome::kLeft : HeartbeatOutcome::kNone};
+  }
+  const NodeEntry& entry = draft_.view.nodes[node_id];
+  // A member was told of its admission by a coordinator that had made it durable.
+  const bool is_durable =
+      heartbeat.state == PeerState::kMember || (durable && durable->view.nodes[node_id] == entry);
+  Slot& slot = slots_[node_id];
+  if (!publisher_.has_lease() || slot.is_busy || !draft_.admits(heartbeat) || !is_durable) {
+    return {};
+  }
+  slot.lease_end = std::max(slot.lease_end, get_listening_time() + context_.timing.lease);
+  return {.outcome = HeartbeatOutcome::kLeaseGranted,
+          .admission = {draft_.view.boot_id, node_id, entry.generation}};
+}
+
+void NodeManager::check_deadlines() {
+  if (!publisher_.has_lease() || draft_.view.needs_full_replay != 0) {
+    return;
+  }
+  const Duration now = get_listening_time();
+  for (uint32_t node_id = 0; node_id < context_.slot_count; ++node_id) {
+    if (slots_[node_id].is_busy) {
+      continue;
+    }
+    const NodeState state = draft_.view.nodes[node_id].state;
+    if (state == NodeState::kActive && now >= slots_[node_id].lease_end) {
+      lease_expiry_counter.add();
+      start_transition(node_id,
+                       recover_node(node_id, fmt::format("no heartbeat within its lease of {} ms",
+                                                         to_milliseconds(context_.timing.lease))));
+    } else if (state == NodeState::kRecovering) {
+      resumed_recovery_counter.add();
+      start_transition(node_id, recover_node(node_id, "its recovery was interrupted"));
+    } else {
+      update_reclaim_pause(node_id, now);
+    }
+  }
+}
+
+void NodeManager::update_reclaim_pause(uint32_t node_id, Duration now) {
+  if (draft_.has_recent_failure[node_id] == 0) {
+    return;
+  }
+  Duration& pause_end = slots_[node_id].reclaim_pause_end;
+  if (draft_.is_active(node_id)) {
+    pause_end = std::min(pause_end, now + context_.timing.lease);
+  }
+  if (now >= pause_end) {
+    draft_.has_recent_failure[node_id] = 0;
+  }
+}
+
+void NodeManager::start_transition(uint32_t node_id, Task<> transition) {
+  slots_[node_id].is_busy = true;
+  scope_.spawn(run_transition(node_id, std::move(transition)));
+}
+
+Task<> NodeManager::run_transition(uint32_t node_id, Task<> transition) {
+  co_await transition;
+  slots_[node_id].is_busy = false;
+  admit_waiting_nodes();
+}
+
+// Saves the wait for the next heartbeat of a node whose slot has just become available.
+void NodeManager::admit_waiting_nodes() {
+  for (const auto& [peer_id, peer] : context_.peers.get_peers()) {
+    const Heartbeat& heartbeat = peer.heartbeat;
+    if (peer.is_node() && heartbeat.state == PeerState::kJoining &&
+        heartbeat.id < context_.slot_count && !draft_.is_active(heartbeat.id) &&
+        context_.peers.has_heartbeat_within(peer, context_.timing.recent_heartbeat_age)) {
+      handle_heartbeat(heartbeat);
+    }
+  }
+}
+
+Task<> NodeManager::admit_node(Heartbeat heartbeat) {
+  const uint32_t node_id = heartbeat.id;
+  const Registration admission = co_await fence_slot(node_id);
+  draft_.view.nodes[node_id] = {NodeState::kActive, admission.generation};
+  draft_.join_tokens[node_id] = heartbeat.get_join_token();
+  co_await publisher_.commit_draft();
+  slots_[node_id].lease_end = get_listening_time() + context_.timing.lease;
+  admission_counter.add();
+  spdlog::info("admitted node {} with generation {}", node_id, admission.generation);
+}
+
+Task<> NodeManager::remove_node(uint32_t node_id) {
+  const Registration next = co_await fence_slot(node_id);
+  draft_.view.nodes[node_id] = {NodeState::kAbsent, next.generation};
+  draft_.has_recent_failure[node_id] = 0;
+  co_await publisher_.commit_draft();
+  departure_counter.add();
+  spdlog::info("node {} left", node_id);
+}
+
+Task<> NodeManager::recover_node(uint32_t node_id, std::string reason) {
+  spdlog::warn("fencing node {} (generation {}): {}", node_id,
+               draft_.view.nodes[node_id].generation, reason);
+  draft_.has_recent_failure[node_id] = 1;
+  co_await replay_until_complete(node_id);
+  draft_.view.nodes[node_id].state = NodeState::kAbsent;
+  slots_[node_id].reclaim_pause_end = get_listening_time() + context_.timing.max_reclaim_pause;
+  co_await publisher_.commit_draft();
+}
+
+Task<> NodeManager::recover_volume() {
+  // A candidate that loses the election must not fence the winner's nodes or replayer.
+  co_await publisher_.commit_draft();
+  if (draft_.has_unfenced_nodes != 0) {
+    TaskScope fence_scope;
+    for (uint32_t node_id = 0; node_id < context_.slot_count; ++node_id) {
+      fence_scope.spawn(discard_result(fence_slot(node_id)));
+    }
+    co_await fence_scope.join();
+    draft_.has_unfenced_nodes = 0;
+  }
+  if (draft_.has_stale_leases != 0) {
+    co_await wait_for_stale_leases();
+    draft_.has_stale_leases = 0;
+  }
+  co_await replay_until_complete(std::nullopt);
+  full_replay_counter.add();
+  for (Slot& slot : slots_) {
+    slot.reclaim_pause_end = get_listening_time() + context_.timing.max_reclaim_pause;
+  }
+  draft_.view.needs_full_replay = 0;
+  publisher_.request_write();
+  admit_waiting_nodes();
+}
+
+Task<> NodeManager::wait_for_stale_leases() {
+  stale_lease_wait_counter.add();
+  spdlog::warn("all nodes are fenced by a block-server restart; waiting for their leases to end");
+  for (const Slot& slot : slots_) {
+    while (get_listening_time() < slot.lease_end) {
+      co_await stale_lease_releases_.wait_for(context_.timing.tick_interval);
+    }
+  }
+}
+
+Task<> NodeManager::replay_until_complete(std::optional<uint32_t> node_id) {
+  const std::string subject =
+      node_id ? fmt::format("the journal of node {}", *node_id) : "all journals";
+  const Instant start_time = get_time();
+  Duration retry_delay = context_.timing.min_view_interval;
+  while (true) {
+    const Registration registration = co_await fence_slot(get_replay_slot(node_id));
+    if (node_id) {
+      draft_.view.nodes[*node_id] = {NodeState::kRecovering, registration.generation};
+    }
+    co_await publisher_.commit_draft();
+    const Instant dispatch_time = get_time();
+    const Result<uint32_t> replayer =
+        co_await dispatcher_.dispatch_ticket({registration, node_id ? *node_id : kAllJournals});
+    if (replayer) {
+      spdlog::info("node {} replayed {} in {} ms; recovery took {} ms", *replayer, subject,
+                   to_milliseconds(get_time() - dispatch_time),
+                   to_milliseconds(get_time() - start_time));
+      co_return;
+    }
+    replay_retry_counter.add();
+    spdlog::warn("replay of {} will be reassigned: {}", subject, replayer.error().to_string());
+    co_await sleep_for(retry_delay);
+    retry_delay = std::min(2 * retry_delay, context_.timing.peer_timeout);
+  }
+}
+
+// Retries until it succeeds. If the connection has failed, the coordinator is about to end.
+Task<Registration> NodeManager::fence_slot(uint32_t slot) {
+  while (true) {
+    if (publisher_.has_lease()) {
+      const Result<Registration> registration = co_await context_.array.fence(slot);
+      if (registration) {
+        co_return *registration;
+      }
+      spdlog::error("cannot fence slot {}: {}", slot, registration.error().to_string());
+    }
+    co_await sleep_for(context_.timing.record_interval);
+  }
+}
+
+}  // namespace tandemfs

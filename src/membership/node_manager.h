@@ -1,0 +1,60 @@
+#pragma once
+
+#include "membership/replay_dispatcher.h"
+#include "membership/view_publisher.h"
+#include "runtime/task_scope.h"
+
+namespace tandemfs {
+
+// The coordinator's state machine for nodes: leases, admission, departure and recovery.
+class NodeManager {
+ public:
+  // Empties the draft's node table unless `predecessor` is an intact record of this boot.
+  NodeManager(ServerContext& context, ViewPublisher& publisher, ReplayDispatcher& dispatcher,
+              const Predecessor& predecessor);
+
+  // Both require a compatible heartbeat whose node id is below the slot count.
+  void handle_heartbeat(const Heartbeat& heartbeat);
+  HeartbeatReply make_reply(const Heartbeat& heartbeat);
+
+  // Starts whatever is due by now.
+  void check_deadlines();
+
+ private:
+  // Times are those of the ListeningClock.
+  struct Slot {
+    // A transition is in progress, and no lease is granted.
+    bool is_busy = false;
+    // No lease for this node id lasts beyond this time.
+    Duration lease_end{};
+    // The join token of an admission from before the block server's restart.
+    std::optional<uint32_t> stale_join_token;
+    Duration reclaim_pause_end{};
+  };
+
+  void void_admissions(const std::optional<ViewRecord>& previous);
+  void start_transition(uint32_t node_id, Task<> transition);
+  Task<> run_transition(uint32_t node_id, Task<> transition);
+  void admit_waiting_nodes();
+
+  Task<> admit_node(Heartbeat heartbeat);
+  Task<> remove_node(uint32_t node_id);
+  Task<> recover_node(uint32_t node_id, std::string reason);
+  Task<> recover_volume();
+  Task<> wait_for_stale_leases();
+  Task<> replay_until_complete(std::optional<uint32_t> node_id);
+  Task<Registration> fence_slot(uint32_t slot);
+
+  void update_reclaim_pause(uint32_t node_id, Duration now);
+  Duration get_listening_time() { return context_.peers.get_listening_time(); }
+
+  ServerContext& context_;
+  ViewPublisher& publisher_;
+  ReplayDispatcher& dispatcher_;
+  ViewRecord& draft_;
+  std::array<Slot, kMaxNodeCount> slots_;
+  WaitQueue stale_lease_releases_;
+  TaskScope scope_;
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,71 @@
+#include "membership/peer_table.h"
+
+#include <algorithm>
+
+namespace tandemfs {
+
+PeerTable::Connection::Connection(PeerTable& table, std::unique_ptr<Stream> stream)
+    : table_(table), id_(table.next_peer_id_++) {
+  table_.peers_.emplace(
+      id_, Peer{.stream = std::move(stream), .heartbeat_time = table_.get_listening_time()});
+}
+
+Peer* PeerTable::find_peer(PeerId id) {
+  const auto position = peers_.find(id);
+  return position == peers_.end() ? nullptr : &position->second;
+}
+
+void PeerTable::record_heartbeat(Peer& peer, const Heartbeat& heartbeat) {
+  const uint64_t id_limit = heartbeat.is_from_node() ? kMaxNodeCount : settings_.lock_server_count;
+  peer.heartbeat = heartbeat;
+  peer.is_compatible = heartbeat.settings == settings_ && heartbeat.id < id_limit;
+  peer.heartbeat_time = get_listening_time();
+  peer.known_view_version =
+      std::max(peer.known_view_version, {heartbeat.view_boot_id, heartbeat.view_epoch});
+  if (peer.is_lock_server() && !is_isolated(heartbeat.heard_node_count, count_heard_nodes())) {
+    peer.reachable_time = peer.heartbeat_time;
+  }
+}
+
+uint32_t PeerTable::count_heard_nodes() {
+  const Duration oldest_time = get_listening_time() - timing_.recent_heartbeat_age;
+  return static_cast<uint32_t>(std::ranges::count_if(peers_, [&](const auto& entry) {
+    return entry.second.is_node() && entry.second.heartbeat_time > oldest_time;
+  }));
+}
+
+bool PeerTable::hears_lock_server(uint64_t instance) {
+  return std::ranges::any_of(peers_, [&](const auto& entry) {
+    const Peer& peer = entry.second;
+    return peer.is_lock_server() && peer.heartbeat.instance == instance &&
+           has_heartbeat_within(peer, timing_.peer_timeout);
+  });
+}
+
+void PeerTable::send_view(Peer& peer) {
+  const View& view = views_.get_view();
+  const std::pair version(view.boot_id, view.epoch);
+  if (peer.is_compatible && peer.known_view_version < version) {
+    peer.known_view_version = version;
+    send_membership_message(*peer.stream, MembershipMessage::kView, view);
+  }
+}
+
+void PeerTable::send_reply(Peer& peer, HeartbeatReply reply) {
+  send_view(peer);
+  reply.sequence = peer.heartbeat.sequence;
+  reply.send_time_ns = peer.heartbeat.send_time_ns;
+  reply.join_count = peer.heartbeat.join_count;
+  send_membership_message(*peer.stream, MembershipMessage::kHeartbeatReply, reply);
+}
+
+void PeerTable::close_idle_connections() {
+  const Duration oldest_time = get_listening_time() - timing_.idle_connection_timeout;
+  for (auto& [id, peer] : peers_) {
+    if (peer.heartbeat_time < oldest_time) {
+      peer.stream->close();
+    }
+  }
+}
+
+}  // namespace tandemfs

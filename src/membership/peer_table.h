@@ -1,0 +1,105 @@
+#pragma once
+
+#include <map>
+
+#include "membership/messages.h"
+#include "membership/timing.h"
+#include "membership/view_tracker.h"
+
+namespace tandemfs {
+
+// Measures the time in which this process could have received heartbeats: an interval between two
+// readings counts for at most `max_gap`. It is never faster than the monotonic clock, so a lease
+// that has expired by this clock has also expired by that one. Read it more often than `max_gap`.
+class ListeningClock {
+ public:
+  explicit ListeningClock(Duration max_gap) : max_gap_(max_gap) {}
+
+  Duration get_elapsed() {
+    const Instant now = get_time();
+    elapsed_ += std::min(now - std::exchange(last_reading_, now), max_gap_);
+    return elapsed_;
+  }
+
+ private:
+  const Duration max_gap_;
+  Instant last_reading_ = get_time();
+  Duration elapsed_{};
+};
+
+// The server's end of one ServerLink. Times are those of the ListeningClock.
+struct Peer {
+  std::unique_ptr<Stream> stream;
+  Heartbeat heartbeat;  // The latest.
+  // The settings are equal to this server's and the id is within the limits of a view.
+  bool is_compatible = false;
+  Duration heartbeat_time{};
+  // Of a lock server: its latest heartbeat at which it heard enough nodes to serve locks.
+  std::optional<Duration> reachable_time;
+  std::pair<uint64_t, uint32_t> known_view_version;  // Boot id and epoch.
+  // Heartbeats that the coordinator has since received from another process with this peer's id.
+  uint32_t conflict_count = 0;
+
+  bool is_node() const { return is_compatible && heartbeat.is_from_node(); }
+  bool is_lock_server() const { return is_compatible && !heartbeat.is_from_node(); }
+};
+
+// Whether a lock server that hears `node_count` nodes is cut off from most of the nodes, given
+// that another one hears `other_node_count`.
+constexpr bool is_isolated(uint64_t node_count, uint64_t other_node_count) {
+  return node_count < divide_rounding_up(other_node_count, 2);
+}
+
+// The open membership connections of one lock server. It is maintained whether or not the server
+// is the coordinator, so that a new coordinator knows at once who is alive.
+class PeerTable {
+ public:
+  using PeerId = uint64_t;  // Never reused.
+
+  // Keeps a peer in the table for the lifetime of the object.
+  class Connection {
+   public:
+    Connection(PeerTable& table, std::unique_ptr<Stream> stream);
+    Connection(const Connection&) = delete;
+    Connection& operator=(const Connection&) = delete;
+    ~Connection() { table_.peers_.erase(id_); }
+
+    Peer& get_peer() const { return *table_.find_peer(id_); }
+
+   private:
+    PeerTable& table_;
+    const PeerId id_;
+  };
+
+  PeerTable(const ClusterConfig& config, ViewTracker& views)
+      : settings_(get_shared_settings(config)), timing_{config.lease}, views_(views) {}
+
+  Duration get_listening_time() { return clock_.get_elapsed(); }
+
+  Peer* find_peer(PeerId id);
+  std::map<PeerId, Peer>& get_peers() { return peers_; }
+
+  void record_heartbeat(Peer& peer, const Heartbeat& heartbeat);
+  bool has_heartbeat_within(const Peer& peer, Duration max_age) {
+    return get_listening_time() - peer.heartbeat_time < max_age;
+  }
+  uint32_t count_heard_nodes();
+  bool hears_lock_server(uint64_t instance);
+
+  // Sends the current view unless the peer has it.
+  void send_view(Peer& peer);
+  // Sends the current view as above, then `reply` as the answer to the peer's latest heartbeat.
+  void send_reply(Peer& peer, HeartbeatReply reply);
+
+  void close_idle_connections();
+
+ private:
+  const SharedSettings settings_;
+  const MembershipTiming timing_;
+  ViewTracker& views_;
+  ListeningClock clock_{timing_.max_listening_gap};
+  std::map<PeerId, Peer> peers_;
+  PeerId next_peer_id_ = 0;
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,94 @@
+#include "membership/server_link.h"
+
+#include <spdlog/spdlog.h>
+
+#include "membership/view_record.h"
+
+namespace tandemfs {
+
+ServerLink::ServerLink(Network& network, const ClusterConfig& config, uint32_t server_id,
+                       ViewTracker& views, Owner& owner)
+    : network_(network),
+      config_(config),
+      timing_{config.lease},
+      server_id_(server_id),
+      views_(views),
+      owner_(owner) {
+  scope_.spawn(maintain_connection());
+}
+
+void ServerLink::send_replay_result(const ReplayResult& result) {
+  if (stream_) {
+    send_membership_message(*stream_, MembershipMessage::kReplayResult, result);
+  }
+}
+
+Task<> ServerLink::maintain_connection() {
+  const Endpoint endpoint = config_.lock_servers[server_id_];
+  while (true) {
+    const Instant next_attempt_time = get_time() + timing_.retry_interval;
+    auto connected = co_await run_with_timeout(
+        connect_to_service(network_, endpoint, Service::kMembership), timing_.peer_timeout);
+    if (connected && *connected) {
+      stream_ = std::move(**connected);
+      TaskScope sender_scope;
+      sender_scope.spawn(send_heartbeats());
+      const Error error = co_await receive_messages();
+      sender_scope.close();
+      stream_.reset();
+      spdlog::debug("membership connection to lock server {} at {} closed: {}", server_id_,
+                    endpoint.to_string(), error.to_string());
+    } else if (connected) {
+      owner_.handle_connect_error(connected->error());
+    }
+    co_await sleep_until(next_attempt_time);
+  }
+}
+
+Task<> ServerLink::send_heartbeats() {
+  while (true) {
+    const Instant send_time = get_time();
+    Heartbeat heartbeat = owner_.make_heartbeat();
+    heartbeat.sequence = latest_heartbeat_.sequence + 1;
+    heartbeat.send_time_ns = send_time.time_since_epoch().count();
+    heartbeat.settings = get_shared_settings(config_);
+    heartbeat.view_boot_id = views_.get_view().boot_id;
+    heartbeat.view_epoch = views_.get_view().epoch;
+    latest_heartbeat_ = heartbeat;
+    is_answered_.reset();
+    is_heartbeat_requested_.reset();
+    send_membership_message(*stream_, MembershipMessage::kHeartbeat, heartbeat);
+
+    if (!co_await is_answered_.wait(send_time + timing_.peer_timeout)) {
+      stream_->close();
+      co_return;
+    }
+    co_await is_heartbeat_requested_.wait(send_time + timing_.heartbeat_interval);
+  }
+}
+
+Task<Error> ServerLink::receive_messages() {
+  using enum MembershipMessage;
+  while (true) {
+    const Result<Frame> frame = co_await receive_frame(*stream_);
+    if (!frame) {
+      co_return frame.error();
+    }
+    if (const auto reply = decode_membership_message<HeartbeatReply>(*frame, kHeartbeatReply)) {
+      if (reply->sequence == latest_heartbeat_.sequence) {
+        is_answered_.set();
+      }
+      owner_.handle_reply(latest_heartbeat_, *reply);
+    } else if (const auto ticket = decode_membership_message<ReplayTicket>(*frame, kReplayTicket)) {
+      owner_.handle_ticket(*this, *ticket);
+    } else if (const auto view = decode_membership_message<View>(*frame, kView);
+               view && is_valid_view(*view, config_.lock_servers.size())) {
+      views_.offer_view(*view);
+    } else {
+      co_return Error{EPROTO, fmt::format("malformed frame of type {} and {} bytes", frame->type,
+                                          frame->payload.size())};
+    }
+  }
+}
+
+}  // namespace tandemfs

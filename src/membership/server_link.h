@@ -1,0 +1,57 @@
+#pragma once
+
+#include "membership/messages.h"
+#include "membership/timing.h"
+#include "membership/view_tracker.h"
+#include "runtime/task_scope.h"
+
+namespace tandemfs {
+
+// One process's connection to the membership service of one lock server. It reconnects
+// indefinitely, sends heartbeats and adopts the views that it receives.
+//
+// A heartbeat is sent only after the previous one was answered. A partition in either direction
+// is therefore silence at the server, and two heartbeats prove a working round trip.
+class ServerLink {
+ public:
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    // Returns the fields of the next heartbeat that ServerLink does not set.
+    virtual Heartbeat make_heartbeat() = 0;
+    // `heartbeat` is the latest that the link has sent.
+    virtual void handle_reply(const Heartbeat& heartbeat, const HeartbeatReply& reply) = 0;
+    virtual void handle_ticket(ServerLink& /*link*/, const ReplayTicket& /*ticket*/) {}
+    virtual void handle_connect_error(const Error& /*error*/) {}
+  };
+
+  // The references must outlive the link.
+  ServerLink(Network& network, const ClusterConfig& config, uint32_t server_id, ViewTracker& views,
+             Owner& owner);
+
+  // Sends the next heartbeat without waiting for the heartbeat interval.
+  void request_heartbeat() { is_heartbeat_requested_.set(); }
+
+  // Does nothing while disconnected; the coordinator then issues a new ticket.
+  void send_replay_result(const ReplayResult& result);
+
+ private:
+  Task<> maintain_connection();
+  Task<> send_heartbeats();
+  Task<Error> receive_messages();
+
+  Network& network_;
+  const ClusterConfig& config_;
+  const MembershipTiming timing_;
+  const uint32_t server_id_;
+  ViewTracker& views_;
+  Owner& owner_;
+
+  std::unique_ptr<Stream> stream_;
+  Heartbeat latest_heartbeat_;
+  Event is_answered_;
+  Event is_heartbeat_requested_;
+  TaskScope scope_;
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "runtime/scheduler.h"
+
+namespace tandemfs {
+
+// Every interval of the membership protocol, as a fraction of ClusterConfig::lease. The
+// arithmetic is in journal/membership.md.
+struct MembershipTiming {
+  // Safety. A lease is granted for one of these durations; its holder uses apply_drift_margin.
+  Duration lease;
+  Duration coordinator_lease = lease / 4;
+
+  // Liveness only.
+  Duration heartbeat_interval = lease / 10;
+  Duration record_interval = lease / 20;  // Between writes, and between polls, of the view record.
+  Duration min_view_interval = lease / 200;
+  Duration tick_interval = lease / 40;
+  Duration retry_interval = lease / 40;
+  Duration max_listening_gap = lease / 10;
+  Duration recent_heartbeat_age = lease / 4;
+  Duration peer_timeout = lease / 2;
+  Duration reconnect_grace = lease / 10;
+  Duration idle_connection_timeout = 2 * lease;
+  Duration max_reclaim_pause = 5 * lease;
+};
+
+// The part of a lease that its holder may use. 0.9 < 0.95 / 1.05, so the holder's part ends first
+// even if its clock is 5% slow and the grantor's is 5% fast.
+constexpr Duration apply_drift_margin(Duration lease) { return lease * 9 / 10; }
+
+inline int64_t to_milliseconds(Duration duration) {
+  return std::chrono::duration_cast<std::chrono::milliseconds>(duration).count();
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,89 @@
+#include "membership/view_publisher.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/counter.h"
+
+namespace tandemfs {
+namespace {
+Counter view_counter("membership.views");
+Counter takeover_counter("membership.takeovers");
+}  // namespace
+
+ViewPublisher::ViewPublisher(ServerContext& context, const Predecessor& predecessor,
+                             const ViewRecord& draft)
+    : context_(context),
+      written_block_(predecessor.block),
+      written_(predecessor.record.value_or(ViewRecord{})),
+      draft_(draft) {}
+
+bool ViewPublisher::prepare_draft() {
+  ++draft_.write_count;
+  draft_.heard_node_count = context_.peers.count_heard_nodes();
+  draft_.view.is_reclaim_paused =
+      std::ranges::any_of(draft_.has_recent_failure, std::identity()) ? 1 : 0;
+  const bool is_first_write = lease_end_ == Instant::min();
+  if (!is_first_write &&
+      std::ranges::equal(get_struct_bytes(draft_.view), get_struct_bytes(written_.view))) {
+    return false;
+  }
+  ++draft_.view.epoch;
+  assign_shards(draft_.view, written_.view);
+  return true;
+}
+
+Task<Status> ViewPublisher::write_records() {
+  while (true) {
+    is_write_requested_.reset();
+    const bool has_new_view = prepare_draft();
+    const ViewRecord record = draft_;
+    Bytes block = encode_view_record(record, context_.volume_id);
+    const Instant start_time = get_time();
+    const bool is_written = CO_TRY(co_await context_.array.compare_and_write(
+        kViewRecordOffset, written_block_, block, Durability::kVolatile));
+    const bool is_first_write = lease_end_ == Instant::min();
+    if (!is_written) {
+      spdlog::info("lock server {} {}", context_.server_id,
+                   is_first_write ? "lost the election" : "is no longer the coordinator");
+      co_return Status();
+    }
+    if (is_first_write) {
+      takeover_counter.add();
+      spdlog::info("lock server {} is the coordinator from view {}", context_.server_id,
+                   record.view.epoch);
+    }
+    written_block_ = std::move(block);
+    written_ = record;
+    lease_end_ = start_time + apply_drift_margin(context_.timing.coordinator_lease);
+    if (has_new_view) {
+      view_counter.add();
+      context_.views.offer_view(record.view);
+      is_flush_needed_.set();
+    }
+    write_completions_.notify_all();
+
+    co_await sleep_until(start_time + context_.timing.min_view_interval);
+    co_await is_write_requested_.wait(start_time + context_.timing.record_interval);
+  }
+}
+
+Task<Status> ViewPublisher::flush_next_view() {
+  co_await is_flush_needed_.wait();
+  is_flush_needed_.reset();
+  const ViewRecord record = written_;
+  CO_TRY(co_await context_.array.flush());
+  durable_ = record;
+  co_return Status();
+}
+
+Task<> ViewPublisher::commit_draft() {
+  const uint64_t next_write_count = draft_.write_count + 1;
+  request_write();
+  while (written_.write_count < next_write_count) {
+    co_await write_completions_.wait();
+  }
+}
+
+}  // namespace tandemfs

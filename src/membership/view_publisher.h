@@ -1,0 +1,52 @@
+#pragma once
+
+#include "membership/election.h"
+
+namespace tandemfs {
+
+// The coordinator's writer of the view record. Changes are made to a draft and written in batches
+// by compare-and-write, each of which also renews the coordinator's lease.
+//
+// A write is plain and a changed view is flushed afterwards, so that a slow flush cannot cost the
+// coordinator its lease. A view may be announced before it is durable, because whatever loses it
+// also changes the boot id. Only an admission must wait: the successor of a record with no active
+// node does not wait for leases.
+class ViewPublisher {
+ public:
+  // `draft` must have an epoch at least as high as any announced view of its boot id.
+  ViewPublisher(ServerContext& context, const Predecessor& predecessor, const ViewRecord& draft);
+
+  // Writes the record until a write fails. Evaluates to success if another lock server has
+  // replaced the record, and to the error if the array has failed.
+  Task<Status> write_records();
+  // Waits for a view that is not durable yet, and flushes.
+  Task<Status> flush_next_view();
+
+  // The publisher maintains the epoch and the shards.
+  ViewRecord& get_draft() { return draft_; }
+  void request_write() { is_write_requested_.set(); }
+  // Waits for a successful write that starts after the call. That write contains the draft's
+  // current changes, and proves that no other coordinator had taken over before the call.
+  Task<> commit_draft();
+
+  // The latest record that is known to be durable; initially nullopt.
+  const std::optional<ViewRecord>& get_durable_record() const { return durable_; }
+
+  bool has_lease() const { return get_time() < lease_end_; }
+
+ private:
+  // Returns whether the draft has a new view.
+  bool prepare_draft();
+
+  ServerContext& context_;
+  Bytes written_block_;
+  ViewRecord written_;
+  ViewRecord draft_;
+  std::optional<ViewRecord> durable_;
+  Instant lease_end_ = Instant::min();
+  Event is_write_requested_;
+  Event is_flush_needed_;
+  WaitQueue write_completions_;
+};
+
+}  // namespace tandemfs

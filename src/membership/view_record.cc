@@ -1,0 +1,76 @@
+#include "membership/view_record.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/checksum.h"
+
+namespace tandemfs {
+namespace {
+
+static_assert(sizeof(uint64_t) + sizeof(ViewRecord) <= kBlockBytes);
+
+uint32_t select_shard_owner(const View& view, uint32_t shard) {
+  std::optional<std::pair<uint64_t, uint32_t>> best;
+  for (uint32_t server_id = 0; server_id < kMaxLockServerCount; ++server_id) {
+    const std::pair candidate(compute_checksum(get_struct_bytes(shard), server_id), server_id);
+    if (view.lock_server_instances[server_id] != 0 && (!best || candidate > *best)) {
+      best = candidate;
+    }
+  }
+  CHECK(best.has_value());
+  return best->second;
+}
+
+}  // namespace
+
+bool ViewRecord::has_active_nodes() const {
+  return std::ranges::any_of(
+      view.nodes, [](const NodeEntry& node) { return node.state == NodeState::kActive; });
+}
+
+Bytes encode_view_record(const ViewRecord& record, uint64_t volume_id) {
+  Bytes block;
+  block.reserve(kBlockBytes);
+  append_struct(block, compute_checksum(get_struct_bytes(record), volume_id));
+  append_struct(block, record);
+  block.resize(kBlockBytes);
+  return block;
+}
+
+std::optional<ViewRecord> decode_view_record(ByteSpan block, uint64_t volume_id) {
+  if (std::ranges::all_of(block, [](uint8_t byte) { return byte == 0; })) {
+    return ViewRecord{};
+  }
+  ByteReader reader(block);
+  const auto checksum = reader.read_struct<uint64_t>();
+  const auto record = reader.read_struct<ViewRecord>();
+  if (!record || checksum != compute_checksum(get_struct_bytes(*record), volume_id) ||
+      !is_valid_view(record->view, record->settings.lock_server_count)) {
+    return std::nullopt;
+  }
+  return record;
+}
+
+bool is_valid_view(const View& view, uint64_t lock_server_count) {
+  return lock_server_count <= kMaxLockServerCount && view.coordinator < lock_server_count &&
+         std::ranges::all_of(
+             view.shards,
+             [&](const ShardEntry& shard) { return shard.lock_server < lock_server_count; }) &&
+         std::ranges::all_of(
+             view.nodes,
+             [](const NodeEntry& node) { return node.state <= NodeState::kRecovering; });
+}
+
+void assign_shards(View& view, const View& previous) {
+  for (uint32_t shard = 0; shard < kShardCount; ++shard) {
+    const uint32_t owner = select_shard_owner(view, shard);
+    const ShardEntry& previous_entry = previous.shards[shard];
+    const bool is_unchanged =
+        view.boot_id == previous.boot_id && previous_entry.lock_server == owner &&
+        view.lock_server_instances[owner] == previous.lock_server_instances[owner];
+    view.shards[shard] = is_unchanged ? previous_entry : ShardEntry{owner, view.epoch};
+  }
+}
+
+}  // namespace tandemfs

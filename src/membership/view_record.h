@@ -1,0 +1,49 @@
+#pragma once
+
+#include "membership/messages.h"
+
+namespace tandemfs {
+
+// Registration slots above those of the nodes.
+inline constexpr uint32_t kFirstLockServerSlot = kMaxNodeCount;
+inline constexpr uint32_t kFullReplaySlot = kFirstLockServerSlot + kMaxLockServerCount;
+
+// The content of the block at kViewRecordOffset: the view, and what a successor needs to continue
+// the coordinator's work. The block is a checksum, this structure and zeros. A newly formatted
+// volume has only zeros.
+struct ViewRecord {
+  uint64_t write_count = 0;  // Each write renews the coordinator's lease.
+  SharedSettings settings;
+  uint32_t heard_node_count = 0;  // Node processes with a recent heartbeat at the coordinator.
+  // Nonzero while nodes that are not in `view` may hold a lease from before a block-server restart.
+  uint16_t has_stale_leases = 0;
+  // Nonzero from the loss of the previous record until all node slots have been fenced.
+  uint16_t has_unfenced_nodes = 0;
+  View view;
+  // For each active node, Heartbeat::get_join_token of its admission.
+  std::array<uint32_t, kMaxNodeCount> join_tokens{};
+  // Nonzero for each node for which View::is_reclaim_paused is set.
+  std::array<uint8_t, kMaxNodeCount> has_recent_failure{};
+
+  bool is_active(uint32_t node_id) const { return view.nodes[node_id].state == NodeState::kActive; }
+  bool has_active_nodes() const;
+  // Whether the sender of `heartbeat` is active with the admission of its latest call of join.
+  bool admits(const Heartbeat& heartbeat) const {
+    return is_active(heartbeat.id) && join_tokens[heartbeat.id] == heartbeat.get_join_token();
+  }
+};
+
+Bytes encode_view_record(const ViewRecord& record, uint64_t volume_id);
+
+// Returns an empty record for a block of zeros, and nullopt for a torn or corrupt block.
+std::optional<ViewRecord> decode_view_record(ByteSpan block, uint64_t volume_id);
+
+// Whether every state in `view` is known and every lock-server id is below `lock_server_count`.
+bool is_valid_view(const View& view, uint64_t lock_server_count);
+
+// Assigns each shard of `view` to a live lock server by rendezvous hashing, so that a change of
+// one server moves only the shards that it loses or gains. A shard whose owner is not the same
+// process as in `previous` gets view.epoch as its epoch. Requires one live lock server.
+void assign_shards(View& view, const View& previous);
+
+}  // namespace tandemfs
