@@ -6,6 +6,7 @@
 
 #include "net/cluster_key.h"
 #include "net/network.h"
+#include "net/poller.h"
 #include "runtime/task_scope.h"
 
 namespace tandemfs {
@@ -35,6 +36,10 @@ class EventLoop final : public Scheduler, public Network {
   // Waits until `fd` is readable or has an error, which may already be the case. May wake
   // spuriously. One coroutine may wait for a descriptor at a time. Does not take ownership.
   Task<> wait_until_readable(int fd);
+
+  // For a descriptor that is awaited often: wait_until_readable makes two system calls, and the
+  // watcher's wait_for_event none. Read until EAGAIN immediately before each wait.
+  std::unique_ptr<Poller::Watcher> watch_input(int fd);
 
   // Waits for SIGINT or SIGTERM and returns its number. The handlers are installed when the
   // first call starts, and from then on a signal is queued until the next call.
@@ -68,6 +73,7 @@ class EventLoop final : public Scheduler, public Network {
   }
 
   void run_until_set(const bool& is_finished);
+  void wait_for_events();
 
   std::unique_ptr<State> state_;
 };

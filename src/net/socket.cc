@@ -1,0 +1,112 @@
+#include "net/socket.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+#include "base/counter.h"
+
+namespace tandemfs {
+namespace {
+
+Counter recv_count("net.recv_calls");
+Counter send_count("net.send_calls");
+
+// Leases detect failures. Keepalive only frees the connections of peers that lost power.
+constexpr int kKeepaliveIdleSeconds = 60;
+constexpr int kKeepaliveIntervalSeconds = 10;
+
+void set_socket_option(int fd, int level, int option, int value) {
+  setsockopt(fd, level, option, &value, sizeof(value));
+}
+
+}  // namespace
+
+Socket::Watcher::Watcher(Socket& socket)
+    : Poller::Watcher(socket.poller_, socket.descriptor_.get(), EPOLLIN | EPOLLOUT | EPOLLRDHUP),
+      socket_(socket) {}
+
+void Socket::Watcher::handle_events(uint32_t events) {
+  socket_.has_hangup_ |= (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
+  if ((events & EPOLLIN) != 0 || socket_.has_hangup_) {
+    socket_.is_readable_ = true;
+    socket_.readers_.notify_all();
+  }
+  if ((events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) != 0 && !socket_.is_writable_) {
+    socket_.is_writable_ = true;
+    socket_.schedule_flush();
+  }
+}
+
+Socket::Socket(Poller& poller, FileDescriptor descriptor, std::function<void()> flush_owner)
+    : poller_(poller), descriptor_(std::move(descriptor)), flush_owner_(std::move(flush_owner)) {
+  set_socket_option(descriptor_.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  set_socket_option(descriptor_.get(), SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_socket_option(descriptor_.get(), IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+  set_socket_option(descriptor_.get(), IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+  watcher_.emplace(*this);
+}
+
+size_t Socket::read(std::span<uint8_t> buffer) {
+  if (!unread_input_.empty()) {
+    const size_t byte_count = std::min(buffer.size(), unread_input_.size());
+    std::ranges::copy(unread_input_.get_bytes().first(byte_count), buffer.begin());
+    unread_input_.consume(byte_count);
+    return byte_count;
+  }
+  if (!is_readable_ || error_ != 0) {
+    return 0;
+  }
+  recv_count.add();
+  const ssize_t byte_count = recv(descriptor_.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+  if (byte_count > 0) {
+    // A short read has drained the socket, except for a FIN whose edge was already reported.
+    is_readable_ = has_hangup_ || byte_count == std::ssize(buffer);
+    return byte_count;
+  }
+  is_readable_ = false;
+  if (byte_count == 0 || errno != EAGAIN) {
+    error_ = byte_count == 0 ? ECONNRESET : errno;
+  }
+  return 0;
+}
+
+void Socket::unread(ByteSpan bytes) {
+  unread_input_.append(bytes);
+  is_readable_ |= !bytes.empty();
+}
+
+size_t Socket::write(ByteSpan bytes) {
+  output_.consume(send_bytes(output_.get_bytes()));
+  output_.trim_capacity();
+  return send_bytes(bytes);
+}
+
+size_t Socket::send_bytes(ByteSpan bytes) {
+  if (bytes.empty() || !is_writable_) {
+    return 0;
+  }
+  send_count.add();
+  const ssize_t byte_count =
+      send(descriptor_.get(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (byte_count < 0 && errno != EAGAIN) {
+    // The stream now has a gap, so nothing may follow it. This also wakes the reader.
+    shutdown(descriptor_.get(), SHUT_RDWR);
+    return bytes.size();
+  }
+  is_writable_ = byte_count == std::ssize(bytes);
+  return std::max<ssize_t>(byte_count, 0);
+}
+
+void Socket::close() {
+  unlink();
+  watcher_.reset();
+  descriptor_ = FileDescriptor();
+  output_ = {};
+  error_ = ENOTCONN;
+  is_writable_ = false;
+  readers_.notify_all();
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <functional>
+
+#include "net/byte_queue.h"
+#include "net/poller.h"
+
+namespace tandemfs {
+
+// A connected, non-blocking TCP socket with a send queue. It tracks readiness from epoll's
+// edges, so that it makes no system call that is known to fail with EAGAIN.
+class Socket final : Poller::DeferredOutput {
+ public:
+  // `flush_owner` runs when a scheduled flush is due, and when the socket becomes writable again.
+  Socket(Poller& poller, FileDescriptor descriptor, std::function<void()> flush_owner);
+
+  // Returns the number of bytes read, or 0 if none is available or get_error() is set.
+  size_t read(std::span<uint8_t> buffer);
+  bool is_readable() const { return is_readable_; }
+  // Puts `bytes`, which read returned, back in front of the input.
+  void unread(ByteSpan bytes);
+
+  void queue_output(ByteSpan bytes) { output_.append(bytes); }
+  size_t get_queued_bytes() const { return output_.size(); }
+  // Sends queued bytes, then `bytes`, until the socket would block, and returns the number of
+  // `bytes` sent. After a send error it discards everything; read then reports the cause.
+  size_t write(ByteSpan bytes = {});
+  bool is_writable() const { return is_writable_; }
+  void schedule_flush() { poller_.schedule_flush(*this); }
+
+  // Waits until the socket may have become readable, or is closed.
+  WaitAwaiter wait_for_input() { return readers_.wait(); }
+
+  // The errno value that ended the input, or 0. The end of the stream is ECONNRESET.
+  int get_error() const { return error_; }
+  bool is_open() const { return static_cast<bool>(descriptor_); }
+  void close();
+
+ private:
+  class Watcher final : public Poller::Watcher {
+   public:
+    explicit Watcher(Socket& socket);
+    void handle_events(uint32_t events) override;
+
+   private:
+    Socket& socket_;
+  };
+
+  void flush() override { flush_owner_(); }
+  size_t send_bytes(ByteSpan bytes);
+
+  Poller& poller_;
+  FileDescriptor descriptor_;
+  std::function<void()> flush_owner_;
+  std::optional<Watcher> watcher_;
+  ByteQueue unread_input_;
+  ByteQueue output_;
+  WaitQueue readers_;
+  int error_ = 0;
+  bool is_readable_ = false;
+  bool is_writable_ = true;
+  bool has_hangup_ = false;
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,1 @@
+add_test_program(net tandemfs_net)
