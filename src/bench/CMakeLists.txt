@@ -1,1 +1,3 @@
-add_layer(bench tandemfs_base)
+find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
+add_layer(bench tandemfs_base CLI11::CLI11 nlohmann_json::nlohmann_json)

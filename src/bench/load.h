@@ -1,0 +1,14 @@
+#pragma once
+
+#include <vector>
+
+#include "bench/report.h"
+#include "bench/run_state.h"
+
+namespace tandemfs::bench {
+
+// Runs the producers, consumers and readers on all mounts and measures the deliveries.
+// SIGINT or SIGTERM ends the load early.
+Result<LoadReport> run_load(RunState& state, const std::vector<size_t>& mount_indexes);
+
+}  // namespace tandemfs::bench

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace tandemfs::bench {
+
+enum class Layout : uint32_t { kHot, kSpread, kRace };
+enum class SizeDistribution : uint32_t { kFixed, kMixed, kMail };
+
+// Everything that determines the path and the body of each delivery. Stored in a record file.
+struct WorkloadOptions {
+  uint64_t run_id = 0;
+  uint64_t start_unix_seconds = 0;
+  Layout layout = Layout::kHot;
+  SizeDistribution sizes = SizeDistribution::kFixed;
+  uint32_t fixed_size_bytes = 4096;
+  uint32_t mailbox_count = 1000;
+  uint32_t race_name_count = 16;
+  double race_percent = 0;
+  double zipf_exponent = 1;
+  bool deliver_by_link = false;
+  // Relative to each mount.
+  std::string directory;
+};
+
+struct BenchOptions {
+  WorkloadOptions workload;
+  std::vector<std::string> mounts;
+  uint32_t threads_per_mount = 4;
+  uint32_t consumers_per_mount = 0;
+  uint32_t readers_per_mount = 1;
+  uint64_t prefill_count = 0;
+  // Deliveries a second over all mounts; 0 selects the closed loop.
+  double rate = 0;
+  double duration_seconds = 10;
+  double warmup_seconds = 0;
+  // If not 0, replaces duration_seconds.
+  uint64_t delivery_count = 0;
+  bool skip_fsync = false;
+  bool fsync_directory = false;
+  bool consumers_rename = false;
+  bool tolerate_mount_failure = false;
+  bool cleanup = false;
+  bool show_progress = true;
+  std::string record_path;
+  std::string verify_path;
+};
+
+}  // namespace tandemfs::bench

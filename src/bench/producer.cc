@@ -1,0 +1,146 @@
+#include "bench/producer.h"
+
+#include <thread>
+
+#include "bench/message.h"
+
+namespace tandemfs::bench {
+namespace {
+
+void raise_maximum(std::atomic<int64_t>& maximum, int64_t value) {
+  int64_t current = maximum.load();
+  while (current < value && !maximum.compare_exchange_weak(current, value)) {
+  }
+}
+
+class Producer {
+ public:
+  Producer(RunState& state, size_t mount_index, const Schedule& schedule)
+      : state_(state),
+        options_(state.options),
+        mount_index_(mount_index),
+        mount_(state.mounts[mount_index]),
+        schedule_(schedule) {}
+
+  void run_deliveries() {
+    Counters& counters = state_.get_counters();
+    std::this_thread::sleep_until(schedule_.start);
+    while (!mount_.has_failed && !counters.is_stop_requested &&
+           counters.next_id < state_.get_delivery_limit()) {
+      const Clock::time_point scheduled_time = take_scheduled_time();
+      if (std::max(scheduled_time, Clock::now()) >= schedule_.end) {
+        return;
+      }
+      std::this_thread::sleep_until(scheduled_time);
+      const uint64_t id = counters.next_id++;
+      if (id < state_.get_delivery_limit()) {
+        run_delivery(id, scheduled_time);
+      }
+    }
+  }
+
+ private:
+  // In the open loop, evenly spaced start times are assigned to the mounts round-robin.
+  Clock::time_point take_scheduled_time() {
+    if (options_.rate == 0) {
+      return Clock::now();
+    }
+    const uint64_t index = mount_.next_schedule_index++ * options_.mounts.size() + mount_index_;
+    return schedule_.start +
+           std::chrono::nanoseconds(std::llround(static_cast<double>(index) * 1e9 / options_.rate));
+  }
+
+  void run_delivery(uint64_t id, Clock::time_point scheduled_time) {
+    Delivery& delivery = state_.deliveries[id];
+    delivery.mount_index = mount_index_;
+    const ByteSpan body =
+        encode_message(options_.workload.run_id, id, state_.workload.get_size_bytes(id), buffer_);
+    const std::string temporary_path = state_.workload.get_temporary_path(id);
+    const Clock::time_point start_time = Clock::now();
+    step_end_time_ = start_time;
+    if (state_.report_status(mount_index_, deliver_message(id, temporary_path, body))) {
+      record_completion(scheduled_time, start_time, body.size());
+    } else if (!mount_.has_failed) {
+      state_.report_status(mount_index_, ignore_error(unlink_file(temporary_path), ENOENT));
+    }
+    delivery.flags |= Delivery::kFinished;
+  }
+
+  Status deliver_message(uint64_t id, const std::string& temporary_path, ByteSpan body) {
+    File file = TRY(File::open(temporary_path, O_WRONLY | O_CREAT | O_EXCL));
+    finish_step(Step::kCreate);
+    TRY(file.write_all(body));
+    finish_step(Step::kWrite);
+    if (!options_.skip_fsync) {
+      TRY(file.sync());
+      finish_step(Step::kFsync);
+    }
+    TRY(file.close());
+    finish_step(Step::kClose);
+    const std::string delivered_path = state_.workload.get_delivered_path(id);
+    const Delivery::Flag outcome = TRY(publish_message(id, temporary_path, delivered_path));
+    finish_step(Step::kRename);
+    if (options_.fsync_directory) {
+      TRY(sync_directory(delivered_path.substr(0, delivered_path.rfind('/'))));
+      finish_step(Step::kFsyncDirectory);
+    }
+    Counters& counters = state_.get_counters();
+    state_.deliveries[id].first_later_id = counters.next_id;
+    state_.deliveries[id].flags |= outcome;
+    counters.acknowledged_count += outcome == Delivery::kAcknowledged ? 1 : 0;
+    return {};
+  }
+
+  Result<Delivery::Flag> publish_message(uint64_t id, const std::string& temporary_path,
+                                         const std::string& delivered_path) {
+    if (!options_.workload.deliver_by_link) {
+      TRY(rename_file(temporary_path, delivered_path));
+      return Delivery::kAcknowledged;
+    }
+    const Status status = link_file(temporary_path, delivered_path);
+    TRY(state_.workload.is_raced(id) ? ignore_error(status, EEXIST) : status);
+    TRY(unlink_file(temporary_path));
+    return status ? Delivery::kAcknowledged : Delivery::kRejected;
+  }
+
+  void finish_step(Step step) {
+    const Clock::time_point now = Clock::now();
+    step_durations_[static_cast<size_t>(step)] = now - std::exchange(step_end_time_, now);
+  }
+
+  void record_completion(Clock::time_point scheduled_time, Clock::time_point start_time,
+                         size_t size_bytes) {
+    const int64_t now_ns = step_end_time_.time_since_epoch().count();
+    const int64_t previous_ns = mount_.last_completion_ns.exchange(now_ns);
+    if (step_end_time_ < schedule_.warmup_end) {
+      return;
+    }
+    const int64_t latency_ns = (step_end_time_ - scheduled_time).count();
+    mount_.latency_us.record_value(latency_ns / 1000);
+    raise_maximum(mount_.max_latency_ns, latency_ns);
+    raise_maximum(mount_.longest_stall_ns,
+                  now_ns - std::max<int64_t>(previous_ns, start_time.time_since_epoch().count()));
+    mount_.delivered_bytes += size_bytes;
+    for (size_t step = 0; step < step_durations_.size(); ++step) {
+      mount_.step_total_ns[step] += step_durations_[step].count();
+    }
+  }
+
+  RunState& state_;
+  const BenchOptions& options_;
+  const size_t mount_index_;
+  MountState& mount_;
+  const Schedule schedule_;
+  Bytes buffer_;
+  Clock::time_point step_end_time_;
+  std::array<std::chrono::nanoseconds, kStepNames.size()> step_durations_{};
+};
+
+}  // namespace
+
+void run_producer(RunState& state, size_t mount_index, const Schedule& schedule) {
+  Producer(state, mount_index, schedule).run_deliveries();
+  ++state.get_counters().finished_producer_count;
+}
+
+}  // namespace tandemfs::bench

@@ -1,0 +1,183 @@
+#include "bench/benchmark.h"
+
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <fstream>
+
+#include "bench/message.h"
+#include "bench/record_file.h"
+#include "bench/verifier.h"
+
+namespace tandemfs::bench {
+namespace {
+
+namespace fs = std::filesystem;
+using Counts = std::map<std::string, uint64_t>;
+
+class Benchmark : public testing::Test {
+ protected:
+  void SetUp() override {
+    std::string path = testing::TempDir() + "bench_test.XXXXXX";
+    ASSERT_NE(::mkdtemp(path.data()), nullptr);
+    root = path;
+    options.mounts = {path, path, path};
+    options.workload.directory = "mail";
+    options.threads_per_mount = 2;
+    options.delivery_count = 200;
+    options.skip_fsync = true;
+    options.show_progress = false;
+    options.record_path = root / "record";
+  }
+  void TearDown() override { fs::remove_all(root); }
+
+  Report run_successfully() {
+    Report report = run_benchmark(options).value();
+    EXPECT_TRUE(report.is_successful()) << format_as_text(report);
+    EXPECT_GT(report.verified_count, 0);
+    EXPECT_EQ(report.verified_count, report.acknowledged_count);
+    BenchOptions verify_options = options;
+    verify_options.verify_path = options.record_path;
+    recorded = read_record(verify_options).value();
+    return report;
+  }
+
+  Counts find_mismatches(bool were_mounts_lost = false) {
+    EXPECT_TRUE(verify_deliveries(*recorded, std::vector(kMaxMountCount, were_mounts_lost)));
+    Report report;
+    collect_counts(*recorded, report);
+    return report.mismatches;
+  }
+
+  fs::path get_path(uint64_t id) const { return root / recorded->workload.get_delivered_path(id); }
+
+  void write_message(const fs::path& path, uint64_t id, uint64_t run_id_offset = 0) const {
+    Bytes buffer;
+    std::ofstream(path) << as_string_view(
+        encode_message(recorded->options.workload.run_id + run_id_offset, id, 4096, buffer));
+  }
+
+  ptrdiff_t count_entries(const std::string& directory) const {
+    return std::distance(fs::directory_iterator(root / "mail" / directory), {});
+  }
+
+  fs::path root;
+  BenchOptions options;
+  std::unique_ptr<RunState> recorded;
+};
+
+TEST_F(Benchmark, DeliversTheRequestedCount) {
+  options.skip_fsync = false;
+  options.fsync_directory = true;
+  EXPECT_EQ(run_successfully().load->delivery_count, 200);
+  EXPECT_EQ(count_entries("new"), 200);
+  EXPECT_EQ(count_entries("tmp"), 0);
+}
+
+TEST_F(Benchmark, OpenLoopStartsNoMoreThanTheRate) {
+  options.delivery_count = 0;
+  options.rate = 300;
+  options.duration_seconds = 1;
+  const Report report = run_successfully();
+  EXPECT_EQ(report.acknowledged_count + report.load->unsent_count, 300);
+}
+
+TEST_F(Benchmark, PrefillIsReusedAndSurvivesCleanup) {
+  options.cleanup = true;
+  options.prefill_count = 50;
+  run_successfully();
+  options.prefill_count = 80;
+  run_successfully();
+  EXPECT_EQ(count_entries("new"), 80);
+}
+
+TEST_F(Benchmark, ConsumersRemoveEveryMessageOnce) {
+  options.workload.layout = Layout::kSpread;
+  options.workload.mailbox_count = 20;
+  options.workload.sizes = SizeDistribution::kMixed;
+  options.consumers_per_mount = 2;
+  options.consumers_rename = true;
+  EXPECT_EQ(run_successfully().consumed_count, 200);
+  EXPECT_EQ(count_entries("user000000/new") + count_entries("user000000/cur"), 0);
+}
+
+TEST_F(Benchmark, RacingLinksRejectOneOfEachPair) {
+  options.workload.deliver_by_link = true;
+  options.workload.race_percent = 100;
+  EXPECT_EQ(run_successfully().acknowledged_count, 100);
+  EXPECT_EQ(count_entries("new"), 100);
+}
+
+TEST_F(Benchmark, DetectsMissingMessage) {
+  run_successfully();
+  fs::remove(get_path(17));
+  options.verify_path = options.record_path;
+  const Report report = run_benchmark(options).value();
+  EXPECT_EQ(report.mismatches, (Counts{{"missing", 1}}));
+  EXPECT_EQ(report.verified_count, 199);
+  EXPECT_FALSE(report.is_successful());
+}
+
+TEST_F(Benchmark, DetectsTruncatedAndExtendedMessages) {
+  run_successfully();
+  fs::resize_file(get_path(1), 0);
+  fs::resize_file(get_path(2), 4095);
+  fs::resize_file(get_path(3), 4097);
+  EXPECT_EQ(find_mismatches(), (Counts{{"corrupt", 3}}));
+  EXPECT_EQ(recorded->get_counters().verified_count, 197);
+}
+
+TEST_F(Benchmark, DetectsContentOfAnotherRunOrName) {
+  run_successfully();
+  write_message(get_path(1), 1, 1);
+  write_message(get_path(2), 3);
+  EXPECT_EQ(find_mismatches(), (Counts{{"corrupt", 1}, {"wrong_message", 1}}));
+}
+
+TEST_F(Benchmark, DetectsRemainingTemporaryNameEvenOfALostMount) {
+  run_successfully();
+  write_message(root / recorded->workload.get_temporary_path(5), 5);
+  EXPECT_EQ(find_mismatches(true), (Counts{{"temporary_name", 1}}));
+}
+
+TEST_F(Benchmark, AcceptsAnyOutcomeOfADeliveryThatALostMountDidNotAcknowledge) {
+  run_successfully();
+  recorded->deliveries[5].flags = Delivery::kFinished;
+  recorded->deliveries[6].flags = Delivery::kFinished;
+  fs::rename(get_path(5), root / recorded->workload.get_temporary_path(5));
+  EXPECT_EQ(find_mismatches(true), Counts{});
+}
+
+TEST_F(Benchmark, DetectsConsumedMessageThatReappears) {
+  options.consumers_per_mount = 1;
+  run_successfully();
+  write_message(get_path(9), 9);
+  EXPECT_EQ(find_mismatches(), (Counts{{"duplicate", 1}}));
+}
+
+TEST_F(Benchmark, DetectsRaceWonByAReplacedMessage) {
+  options.workload.layout = Layout::kRace;
+  options.workload.race_name_count = 1;
+  options.mounts.resize(1);
+  options.threads_per_mount = 1;
+  run_successfully();
+  EXPECT_EQ(count_entries("new"), 1);
+  write_message(get_path(0), 198);
+  EXPECT_EQ(find_mismatches(), (Counts{{"wrong_message", 1}}));
+}
+
+TEST_F(Benchmark, RefusesMountsOfDifferentFilesystems) {
+  fs::create_directory(root / "other");
+  options.mounts[1] = root / "other";
+  EXPECT_EQ(run_benchmark(options).error().code, ENOENT);
+}
+
+TEST_F(Benchmark, RefusesTruncatedRecord) {
+  run_successfully();
+  fs::resize_file(options.record_path, fs::file_size(options.record_path) - sizeof(Delivery));
+  options.verify_path = options.record_path;
+  EXPECT_EQ(run_benchmark(options).error().code, EINVAL);
+}
+
+}  // namespace
+}  // namespace tandemfs::bench
