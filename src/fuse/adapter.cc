@@ -1,0 +1,301 @@
+#include "fuse/adapter.h"
+
+#include <unistd.h>
+
+#include <climits>
+#include <cstdio>
+
+#include "base/counter.h"
+#include "fuse/conversions.h"
+
+namespace tandemfs {
+namespace {
+
+constexpr double kNoCaching = 0;
+
+Counter restarted_lookup_count("fuse.restarted_lookups");
+Counter restarted_create_count("fuse.restarted_creates");
+
+pid_t get_thread_id(fuse_req_t request) { return fuse_req_ctx(request)->pid; }
+
+Task<> reply_on_failure(fuse_req_t request, Task<Status> handler) {
+  const Status status = co_await handler;
+  if (!status) {
+    fuse_reply_err(request, status.error().code);
+  }
+}
+
+Status reply_with_success(fuse_req_t request) {
+  fuse_reply_err(request, 0);
+  return {};
+}
+
+Status reply_with_attributes(fuse_req_t request, const Attributes& attributes) {
+  const struct stat converted = convert_to_stat(attributes);
+  fuse_reply_attr(request, &converted, kNoCaching);
+  return {};
+}
+
+fuse_file_info make_direct_io_file() {
+  fuse_file_info file{};
+  file.direct_io = 1;
+  return file;
+}
+
+Result<RenameMode> convert_to_rename_mode(unsigned flags) {
+  switch (flags) {
+    case 0:
+      return RenameMode::kReplace;
+    case RENAME_NOREPLACE:
+      return RenameMode::kNoReplace;
+    case RENAME_EXCHANGE:
+      return RenameMode::kExchange;
+    default:
+      return make_error(EINVAL);
+  }
+}
+
+}  // namespace
+
+FuseAdapter::FuseAdapter(FileSystem& file_system, Notifier& notifier, size_t max_node_count)
+    : file_system_(file_system),
+      nodes_(file_system.get_root()),
+      invalidator_(file_system, nodes_, notifier, max_node_count) {}
+
+void FuseAdapter::start_request(fuse_req_t request, Task<Status> handler) {
+  race_detector_.record_other_request(get_thread_id(request));
+  requests_.spawn(reply_on_failure(request, std::move(handler)));
+}
+
+void FuseAdapter::start_lookup(fuse_req_t request, NodeId parent, std::string name) {
+  requests_.spawn(serve_lookup(request, parent, std::move(name)));
+}
+
+Task<> FuseAdapter::serve_lookup(fuse_req_t request, NodeId parent, std::string name) {
+  const InodeId directory = get_inode(parent);
+  const Result<Attributes> attributes =
+      co_await file_system_.lookup(get_credentials(request), directory, name);
+  if (!attributes) {
+    race_detector_.record_failed_lookup(get_thread_id(request));
+    fuse_reply_err(request, attributes.error().code);
+  } else if (race_detector_.record_found_name(get_thread_id(request), directory, name,
+                                              *attributes)) {
+    restarted_lookup_count.add();
+    file_system_.drop_references(attributes->id, 1);
+    fuse_reply_err(request, ESTALE);
+  } else {
+    reply_with_entry(request, {parent, name}, *attributes);
+  }
+}
+
+fuse_entry_param FuseAdapter::add_entry(EntryName entry, const Attributes& attributes) {
+  fuse_entry_param parameters{.ino = nodes_.add_lookup(entry, attributes.id).id,
+                              .attr = convert_to_stat(attributes),
+                              .attr_timeout = kNoCaching,
+                              .entry_timeout = kNoCaching};
+  // A lookup returns no link count for a directory, and the kernel takes 0 for a removed inode.
+  // stat does not show this value: with timeout 0 it always sends GETATTR.
+  parameters.attr.st_nlink = std::max(attributes.link_count, 1U);
+  invalidator_.enforce_node_limit();
+  return parameters;
+}
+
+void FuseAdapter::reply_with_entry(fuse_req_t request, EntryName entry,
+                                   const Attributes& attributes) {
+  const fuse_entry_param parameters = add_entry(entry, attributes);
+  if (fuse_reply_entry(request, &parameters) != 0) {
+    forget_lookups(parameters.ino, 1);
+  }
+}
+
+void FuseAdapter::forget_lookups(NodeId node, uint64_t count) {
+  if (node != kRootNodeId) {
+    file_system_.drop_references(get_inode(node), count);
+    nodes_.forget_lookups(node, count);
+  }
+}
+
+Task<Status> FuseAdapter::get_attributes(fuse_req_t request, NodeId node) {
+  const Attributes attributes = CO_TRY(co_await file_system_.get_attributes(get_inode(node)));
+  co_return reply_with_attributes(request, attributes);
+}
+
+Task<Status> FuseAdapter::set_attributes(fuse_req_t request, NodeId node,
+                                         AttributeChanges changes) {
+  const Credentials caller = get_credentials(request);
+  const Attributes attributes =
+      CO_TRY(co_await file_system_.set_attributes(caller, get_inode(node), changes));
+  co_return reply_with_attributes(request, attributes);
+}
+
+Task<Status> FuseAdapter::check_access(fuse_req_t request, NodeId node, int mask) {
+  const Credentials caller = get_credentials(request);
+  const InodeId inode = get_inode(node);
+  CO_TRY(co_await file_system_.check_access(caller, inode, mask));
+  // chdir, fchdir and chroot send exactly this request.
+  if (inode.is_directory && mask == X_OK) {
+    nodes_.get_node(node).may_be_working_directory = true;
+  }
+  co_return reply_with_success(request);
+}
+
+Task<Status> FuseAdapter::create_inode(fuse_req_t request, NodeId parent, std::string name,
+                                       NewInode inode) {
+  const Credentials caller = get_credentials(request);
+  const Attributes attributes =
+      CO_TRY(co_await file_system_.create(caller, get_inode(parent), name, std::move(inode)));
+  reply_with_entry(request, {parent, name}, attributes);
+  co_return {};
+}
+
+Task<Status> FuseAdapter::create_and_open(fuse_req_t request, NodeId parent, std::string name,
+                                          uint32_t mode, int open_flags) {
+  const Credentials caller = get_credentials(request);
+  const InodeId directory = get_inode(parent);
+  const bool is_exclusive = (open_flags & O_EXCL) != 0;
+  Task<Result<Attributes>> operation =
+      is_exclusive ? file_system_.create(caller, directory, name, {.mode = mode})
+                   : file_system_.open_or_create(caller, directory, name, mode, open_flags);
+  Result<Attributes> result = co_await operation;
+  if (!is_exclusive && !result && result.error().code == EEXIST) {
+    // A symbolic link or special file has appeared since the kernel's lookup. Only the kernel can
+    // follow or open it, and ESTALE makes it walk the path again.
+    restarted_create_count.add();
+    race_detector_.record_restart(get_thread_id(request));
+    co_return make_error(ESTALE);
+  }
+  const Attributes attributes = CO_TRY(std::move(result));
+  const fuse_entry_param parameters = add_entry({parent, name}, attributes);
+  const fuse_file_info file = make_direct_io_file();
+  if (fuse_reply_create(request, &parameters, &file) == 0) {
+    ++nodes_.get_node(parameters.ino).open_count;
+  } else {
+    forget_lookups(parameters.ino, 1);
+  }
+  co_return {};
+}
+
+Task<Status> FuseAdapter::link_inode(fuse_req_t request, NodeId node, NodeId parent,
+                                     std::string name) {
+  const Credentials caller = get_credentials(request);
+  const Attributes attributes =
+      CO_TRY(co_await file_system_.link(caller, get_inode(node), get_inode(parent), name));
+  reply_with_entry(request, {parent, name}, attributes);
+  co_return {};
+}
+
+Task<Status> FuseAdapter::remove_entry(fuse_req_t request, NodeId parent, std::string name,
+                                       bool is_directory) {
+  const Credentials caller = get_credentials(request);
+  Task<Status> operation = is_directory
+                               ? file_system_.remove_directory(caller, get_inode(parent), name)
+                               : file_system_.unlink(caller, get_inode(parent), name);
+  CO_TRY(co_await operation);
+  nodes_.remove_entry({parent, name});
+  co_return reply_with_success(request);
+}
+
+Task<Status> FuseAdapter::rename_entry(fuse_req_t request, NodeId source_parent,
+                                       std::string source_name, NodeId target_parent,
+                                       std::string target_name, unsigned flags) {
+  const RenameMode mode = CO_TRY(convert_to_rename_mode(flags));
+  const Credentials caller = get_credentials(request);
+  CO_TRY(co_await file_system_.rename(caller, get_inode(source_parent), source_name,
+                                      get_inode(target_parent), target_name, mode));
+  // The kernel moves the dentries that it looked up, even if the rename found other inodes. The
+  // next lookup then returns another node ID, which replaces the dentry.
+  if (mode == RenameMode::kExchange) {
+    nodes_.exchange_entries({source_parent, source_name}, {target_parent, target_name});
+  } else {
+    nodes_.move_entry({source_parent, source_name}, {target_parent, target_name});
+  }
+  co_return reply_with_success(request);
+}
+
+Task<Status> FuseAdapter::open_file(fuse_req_t request, NodeId node, int open_flags) {
+  const Credentials caller = get_credentials(request);
+  const InodeId inode = get_inode(node);
+  CO_TRY(co_await file_system_.check_access(caller, inode, get_access_mask(open_flags)));
+  if ((open_flags & O_TRUNC) != 0) {
+    const AttributeChanges truncation{.size = 0,
+                                      .modification_time_ns = AttributeChanges::kCurrentTime};
+    CO_TRY(co_await file_system_.set_attributes(caller, inode, truncation));
+  }
+  const fuse_file_info file = make_direct_io_file();
+  if (fuse_reply_open(request, &file) == 0) {
+    ++nodes_.get_node(node).open_count;
+  }
+  co_return {};
+}
+
+void FuseAdapter::release_file(NodeId node) { --nodes_.get_node(node).open_count; }
+
+Task<Status> FuseAdapter::read_link(fuse_req_t request, NodeId node) {
+  const Bytes target = CO_TRY(co_await file_system_.read(get_inode(node), 0, PATH_MAX - 1));
+  fuse_reply_buf(request, reinterpret_cast<const char*>(target.data()), target.size());
+  co_return {};
+}
+
+Task<Status> FuseAdapter::read_file(fuse_req_t request, NodeId node, uint64_t offset, size_t length,
+                                    bool fills_page_cache) {
+  const Bytes data = CO_TRY(co_await file_system_.read(get_inode(node), offset, length));
+  if (fills_page_cache) {
+    invalidator_.monitor_page_cache(nodes_.get_node(node));
+  }
+  fuse_reply_buf(request, reinterpret_cast<const char*>(data.data()), data.size());
+  co_return {};
+}
+
+Task<Status> FuseAdapter::write_file(fuse_req_t request, NodeId node, uint64_t offset, Bytes data,
+                                     int open_flags) {
+  const Credentials caller = get_credentials(request);
+  const InodeId inode = get_inode(node);
+  // The kernel derives an append's offset from a size that another node may have changed.
+  const auto position = (open_flags & O_APPEND) != 0 ? std::nullopt : std::optional(offset);
+  const WriteResult result = CO_TRY(co_await file_system_.write(caller, inode, position, data));
+  // O_SYNC includes this bit. The kernel sends no FSYNC after a direct write.
+  if ((open_flags & O_DSYNC) != 0) {
+    CO_TRY(co_await file_system_.sync(inode));
+  }
+  fuse_reply_write(request, result.byte_count);
+  co_return {};
+}
+
+Task<Status> FuseAdapter::sync_inode(fuse_req_t request, NodeId node) {
+  CO_TRY(co_await file_system_.sync(get_inode(node)));
+  co_return reply_with_success(request);
+}
+
+Task<Status> FuseAdapter::open_directory(fuse_req_t request, NodeId node) {
+  const Credentials caller = get_credentials(request);
+  const InodeId inode = get_inode(node);
+  CO_TRY(co_await file_system_.check_access(caller, inode, R_OK));
+  fuse_file_info file{};
+  file.fh = next_directory_handle_++;
+  if (fuse_reply_open(request, &file) == 0) {
+    ++nodes_.get_node(node).open_count;
+    directory_handles_.emplace(file.fh,
+                               std::make_unique<DirectoryHandle>(file_system_.open_listing(inode)));
+  }
+  co_return {};
+}
+
+// The kernel serializes the READDIR and RELEASEDIR requests of one handle.
+Task<Status> FuseAdapter::read_directory(fuse_req_t request, uint64_t handle, uint64_t cookie,
+                                         size_t max_bytes) {
+  return directory_handles_.at(handle)->reply_with_entries(request, cookie, max_bytes);
+}
+
+void FuseAdapter::release_directory(NodeId node, uint64_t handle) {
+  directory_handles_.erase(handle);
+  release_file(node);
+}
+
+Task<Status> FuseAdapter::get_statistics(fuse_req_t request) {
+  const VolumeStatistics statistics = CO_TRY(co_await file_system_.get_statistics());
+  const struct statvfs converted = convert_to_statvfs(statistics);
+  fuse_reply_statfs(request, &converted);
+  co_return {};
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,73 @@
+#pragma once
+
+// Serves FUSE requests from a FileSystem, each as a coroutine on the event loop.
+//
+// The kernel caches nothing that decides a result: entries and attributes have timeout 0, and
+// every open uses direct I/O. Permissions are checked by the filesystem. Interrupts are ignored,
+// because an operation that may have committed cannot answer EINTR.
+
+#include <fuse_lowlevel.h>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "fuse/cache_invalidator.h"
+#include "fuse/directory_handle.h"
+#include "fuse/rename_race_detector.h"
+
+namespace tandemfs {
+
+class FuseAdapter {
+ public:
+  FuseAdapter(FileSystem& file_system, Notifier& notifier, size_t max_node_count);
+
+  CacheInvalidator& get_cache_invalidator() { return invalidator_; }
+
+  // Runs one of the handlers below, and replies with its error if it fails.
+  void start_request(fuse_req_t request, Task<Status> handler);
+  void start_lookup(fuse_req_t request, NodeId parent, std::string name);
+  Task<> wait_for_requests() { return requests_.join(); }
+
+  // Each handler replies if and only if it succeeds.
+  Task<Status> get_attributes(fuse_req_t request, NodeId node);
+  Task<Status> set_attributes(fuse_req_t request, NodeId node, AttributeChanges changes);
+  Task<Status> check_access(fuse_req_t request, NodeId node, int mask);
+  Task<Status> create_inode(fuse_req_t request, NodeId parent, std::string name, NewInode inode);
+  Task<Status> create_and_open(fuse_req_t request, NodeId parent, std::string name, uint32_t mode,
+                               int open_flags);
+  Task<Status> link_inode(fuse_req_t request, NodeId node, NodeId parent, std::string name);
+  Task<Status> remove_entry(fuse_req_t request, NodeId parent, std::string name, bool is_directory);
+  Task<Status> rename_entry(fuse_req_t request, NodeId source_parent, std::string source_name,
+                            NodeId target_parent, std::string target_name, unsigned flags);
+  Task<Status> open_file(fuse_req_t request, NodeId node, int open_flags);
+  Task<Status> read_link(fuse_req_t request, NodeId node);
+  Task<Status> read_file(fuse_req_t request, NodeId node, uint64_t offset, size_t length,
+                         bool fills_page_cache);
+  Task<Status> write_file(fuse_req_t request, NodeId node, uint64_t offset, Bytes data,
+                          int open_flags);
+  Task<Status> sync_inode(fuse_req_t request, NodeId node);
+  Task<Status> open_directory(fuse_req_t request, NodeId node);
+  Task<Status> read_directory(fuse_req_t request, uint64_t handle, uint64_t cookie,
+                              size_t max_bytes);
+  Task<Status> get_statistics(fuse_req_t request);
+
+  void forget_lookups(NodeId node, uint64_t count);
+  void release_file(NodeId node);
+  void release_directory(NodeId node, uint64_t handle);
+
+ private:
+  Task<> serve_lookup(fuse_req_t request, NodeId parent, std::string name);
+  InodeId get_inode(NodeId node) const { return nodes_.get_node(node).inode; }
+  // Transfers the filesystem reference that came with `attributes` to a node.
+  fuse_entry_param add_entry(EntryName entry, const Attributes& attributes);
+  void reply_with_entry(fuse_req_t request, EntryName entry, const Attributes& attributes);
+
+  FileSystem& file_system_;
+  NodeTable nodes_;
+  CacheInvalidator invalidator_;
+  RenameRaceDetector race_detector_;
+  boost::unordered_flat_map<uint64_t, std::unique_ptr<DirectoryHandle>> directory_handles_;
+  uint64_t next_directory_handle_ = 1;
+  TaskScope requests_;
+};
+
+}  // namespace tandemfs

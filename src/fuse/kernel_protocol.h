@@ -1,0 +1,25 @@
+#pragma once
+
+// Sizes of the FUSE connection, and parts of the protocol that Debian 12's headers predate.
+
+#include "base/bytes.h"
+
+namespace tandemfs {
+
+inline constexpr size_t kMaxFuseWriteBytes = kMebibyte;
+// The kernel refuses a read into less than the largest WRITE request with its headers.
+inline constexpr size_t kRequestBufferBytes = kMaxFuseWriteBytes + kBlockBytes;
+
+// FUSE_NOTIFY_PRUNE. `count` node IDs follow the structure.
+inline constexpr uint32_t kPruneMinorVersion = 45;
+inline constexpr int32_t kPruneNotificationCode = 9;
+struct PruneNotification {
+  uint32_t count = 0;
+  uint32_t padding = 0;
+  uint64_t spare = 0;
+};
+
+// __FMODE_EXEC in the flags of OPEN: the caller is execve.
+inline constexpr int kOpenFlagExecute = 0x20;
+
+}  // namespace tandemfs

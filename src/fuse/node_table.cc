@@ -1,0 +1,116 @@
+#include "fuse/node_table.h"
+
+#include <algorithm>
+#include <boost/range/iterator_range_core.hpp>
+
+#include "base/check.h"
+
+namespace tandemfs {
+
+NodeTable::NodeTable(InodeId root) { nodes_.insert({.id = kRootNodeId, .inode = root}); }
+
+const KernelNode* NodeTable::find_node(NodeId id) const {
+  const auto node = nodes_.find(id);
+  return node == nodes_.end() ? nullptr : &*node;
+}
+
+const KernelNode& NodeTable::get_node(NodeId id) const {
+  const KernelNode* node = find_node(id);
+  CHECK(node != nullptr);
+  return *node;
+}
+
+const KernelNode& NodeTable::add_lookup(EntryName entry, InodeId inode) {
+  for (const KernelNode& node :
+       boost::make_iterator_range(nodes_.get<ByName>().equal_range(entry))) {
+    if (node.inode == inode) {
+      auto& by_use = nodes_.get<ByUse>();
+      by_use.relocate(by_use.end(), by_use.iterator_to(node));
+      ++node.lookup_count;
+      return node;
+    }
+  }
+  adjust_child_count(entry.parent, 1);
+  return *nodes_
+              .insert({.id = next_id_++,
+                       .inode = inode,
+                       .parent = entry.parent,
+                       .name = std::string(entry.name),
+                       .lookup_count = 1})
+              .first;
+}
+
+void NodeTable::forget_lookups(NodeId id, uint64_t count) {
+  const KernelNode& node = get_node(id);
+  CHECK(node.lookup_count >= count);
+  node.lookup_count -= count;
+  if (node.lookup_count == 0 && id != kRootNodeId) {
+    adjust_child_count(node.parent, -1);
+    nodes_.erase(nodes_.iterator_to(node));
+  }
+}
+
+void NodeTable::remove_entry(EntryName entry) { set_entry_names(find_nodes_of_entry(entry), {}); }
+
+void NodeTable::move_entry(EntryName source, EntryName target) {
+  const std::vector<NodeId> moved = find_nodes_of_entry(source);
+  remove_entry(target);
+  set_entry_names(moved, target);
+}
+
+void NodeTable::exchange_entries(EntryName first, EntryName second) {
+  const std::vector<NodeId> first_nodes = find_nodes_of_entry(first);
+  set_entry_names(find_nodes_of_entry(second), first);
+  set_entry_names(first_nodes, second);
+}
+
+void NodeTable::append_nodes_of_inode(InodeId inode, std::vector<NodeId>& output) const {
+  for (const KernelNode& node :
+       boost::make_iterator_range(nodes_.get<ByInode>().equal_range(inode.number))) {
+    if (node.inode == inode) {
+      output.push_back(node.id);
+    }
+  }
+}
+
+bool NodeTable::is_superseded_by_directory(const KernelNode& node) const {
+  const auto [begin, end] = nodes_.get<ByName>().equal_range(node.get_entry_name());
+  return std::any_of(begin, end, [&](const KernelNode& other) {
+    return other.id > node.id && other.inode.is_directory;
+  });
+}
+
+const KernelNode& NodeTable::rotate_oldest_node() {
+  auto& by_use = nodes_.get<ByUse>();
+  by_use.relocate(by_use.end(), by_use.begin());
+  return by_use.back();
+}
+
+std::vector<NodeId> NodeTable::find_nodes_of_entry(EntryName entry) const {
+  std::vector<NodeId> ids;
+  for (const KernelNode& node :
+       boost::make_iterator_range(nodes_.get<ByName>().equal_range(entry))) {
+    ids.push_back(node.id);
+  }
+  return ids;
+}
+
+void NodeTable::set_entry_names(const std::vector<NodeId>& ids, EntryName entry) {
+  for (const NodeId id : ids) {
+    adjust_child_count(get_node(id).parent, -1);
+    adjust_child_count(entry.parent, 1);
+    nodes_.modify(nodes_.find(id), [&](KernelNode& node) {
+      node.parent = entry.parent;
+      node.name = entry.name;
+    });
+  }
+}
+
+void NodeTable::adjust_child_count(NodeId parent, int difference) {
+  // The kernel may forget a directory before its children.
+  if (const KernelNode* node = find_node(parent)) {
+    node->child_count += difference;
+  }
+}
+
+}  // namespace tandemfs

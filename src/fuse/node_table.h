@@ -1,0 +1,100 @@
+#pragma once
+
+// The node IDs that the kernel holds. There is one for each (parent node, name, inode), so the
+// kernel never sees one of its inodes under two names. With one ID for each inode, the loser of
+// two renames of one file onto one name would find source and target identical, and return
+// success without sending RENAME. IDs are never reused.
+//
+// Names mirror the kernel's dentries, not the volume: they change as the dentries do after a
+// local rename or unlink, whichever inodes that operation found on the volume.
+
+#include <boost/multi_index/hashed_index.hpp>
+#include <boost/multi_index/key.hpp>
+#include <boost/multi_index/sequenced_index.hpp>
+#include <boost/multi_index_container.hpp>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "fs/types.h"
+
+namespace tandemfs {
+
+using NodeId = uint64_t;
+inline constexpr NodeId kRootNodeId = 1;
+
+struct EntryName {
+  NodeId parent = 0;
+  std::string_view name;
+
+  bool operator==(const EntryName&) const = default;
+
+  friend size_t hash_value(const EntryName& entry) {
+    return std::hash<std::string_view>()(entry.name) + entry.parent;
+  }
+};
+
+struct KernelNode {
+  NodeId id = 0;
+  InodeId inode;
+  NodeId parent = 0;  // 0 for the root, and after the kernel has removed the dentry.
+  std::string name;
+  // The table does not index these members.
+  mutable uint64_t lookup_count = 0;  // Equals the filesystem references held for this node.
+  mutable uint32_t open_count = 0;
+  mutable uint32_t child_count = 0;
+  mutable bool may_be_working_directory = false;
+  mutable bool is_page_cache_monitored = false;
+
+  EntryName get_entry_name() const { return {parent, name}; }
+  uint64_t get_inode_number() const { return inode.number; }
+};
+
+class NodeTable {
+ public:
+  explicit NodeTable(InodeId root);
+
+  // Returns null for a node that the kernel has forgotten.
+  const KernelNode* find_node(NodeId id) const;
+  // Requires a node that the kernel holds, as it does every node named in an unanswered request.
+  const KernelNode& get_node(NodeId id) const;
+  size_t get_node_count() const { return nodes_.size(); }
+
+  // Counts one lookup of `inode` as `entry`, and marks the node as the most recently used.
+  const KernelNode& add_lookup(EntryName entry, InodeId inode);
+  // Removes the node, other than the root, when no lookup remains.
+  void forget_lookups(NodeId id, uint64_t count);
+
+  void remove_entry(EntryName entry);
+  void move_entry(EntryName source, EntryName target);
+  void exchange_entries(EntryName first, EntryName second);
+
+  void append_nodes_of_inode(InodeId inode, std::vector<NodeId>& output) const;
+  // Whether a later lookup of the node's name has returned a directory.
+  bool is_superseded_by_directory(const KernelNode& node) const;
+  // Returns the least recently used node, and marks it as the most recently used.
+  const KernelNode& rotate_oldest_node();
+
+ private:
+  struct ById {};
+  struct ByName {};
+  struct ByInode {};
+  struct ByUse {};
+  template <typename Tag, auto kKey>
+  using HashedIndex = boost::multi_index::hashed_non_unique<boost::multi_index::tag<Tag>,
+                                                            boost::multi_index::key<kKey>>;
+  using Indexes =
+      boost::multi_index::indexed_by<HashedIndex<ById, &KernelNode::id>,
+                                     HashedIndex<ByName, &KernelNode::get_entry_name>,
+                                     HashedIndex<ByInode, &KernelNode::get_inode_number>,
+                                     boost::multi_index::sequenced<boost::multi_index::tag<ByUse>>>;
+
+  std::vector<NodeId> find_nodes_of_entry(EntryName entry) const;
+  void set_entry_names(const std::vector<NodeId>& ids, EntryName entry);
+  void adjust_child_count(NodeId parent, int difference);
+
+  boost::multi_index_container<KernelNode, Indexes> nodes_;
+  NodeId next_id_ = kRootNodeId + 1;
+};
+
+}  // namespace tandemfs

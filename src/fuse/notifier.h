@@ -1,0 +1,54 @@
+#pragma once
+
+// Sends invalidations to the kernel from a child process.
+//
+// An entry invalidation waits, uninterruptibly, for the parent directory's i_rwsem, which a
+// caller may hold while it waits for this daemon. The event loop therefore cannot send one. Nor
+// can a thread: after SIGKILL it would keep the FUSE device open, so that the caller, the thread
+// and the process would hang forever. The child has its own clone of the device. When the daemon
+// exits, the kernel fails the requests that the daemon had read, and the child fails the others
+// until its invalidation has finished.
+
+#include <sys/types.h>
+
+#include <boost/noncopyable.hpp>
+#include <memory>
+#include <span>
+
+#include "base/bytes.h"
+#include "base/file_descriptor.h"
+#include "fuse/node_table.h"
+#include "runtime/task.h"
+
+namespace tandemfs {
+
+// The send functions return once the notification is queued. Failures in the kernel, such as an
+// entry that is no longer cached, are ignored.
+class Notifier : boost::noncopyable {
+ public:
+  // Forks. Requires a process with one thread.
+  static Result<std::unique_ptr<Notifier>> start_process();
+  // Waits for the child. Requires that the session's device is closed.
+  ~Notifier();
+
+  // Connects the child to the mounted session that owns `session_device`.
+  Status attach_to_session(int session_device);
+
+  // Drops those of `nodes` that nothing uses, without a kernel lock. Requires FUSE 7.45.
+  Task<> prune_nodes(std::span<const NodeId> nodes);
+  // Unhashes the dentry. FORGET follows when its last user leaves.
+  Task<> invalidate_entry(NodeId parent, std::string name);
+  Task<> invalidate_pages(NodeId node);
+
+ private:
+  Notifier(pid_t process_id, FileDescriptor socket, FileDescriptor device)
+      : process_id_(process_id), socket_(std::move(socket)), device_(std::move(device)) {}
+
+  Task<> send_notification(int32_t code, ByteSpan arguments, ByteSpan tail);
+
+  pid_t process_id_;
+  FileDescriptor socket_;
+  FileDescriptor device_;
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,170 @@
+#include "fuse/operations.h"
+
+#include <sys/file.h>
+
+#include "fuse/adapter.h"
+#include "fuse/conversions.h"
+#include "fuse/kernel_protocol.h"
+
+namespace tandemfs {
+namespace {
+
+FuseAdapter& get_adapter(fuse_req_t request) {
+  return *static_cast<FuseAdapter*>(fuse_req_userdata(request));
+}
+
+template <typename Handler, typename... Arguments>
+void start_handler(Handler handler, fuse_req_t request, Arguments&&... arguments) {
+  FuseAdapter& adapter = get_adapter(request);
+  adapter.start_request(request,
+                        (adapter.*handler)(request, std::forward<Arguments>(arguments)...));
+}
+
+void configure_connection(void* /*user_data*/, fuse_conn_info* connection) {
+  // AUTO_INVAL_DATA drops cached pages when an attribute reply shows a new modification time.
+  connection->want = connection->capable &
+                     (FUSE_CAP_ASYNC_READ | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA |
+                      FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS);
+  connection->max_write = kMaxFuseWriteBytes;
+  // RELEASE is a background request, and the default limit of 12 would delay it under load.
+  connection->max_background = 256;
+}
+
+void add_name_operations(fuse_lowlevel_ops& operations) {
+  operations.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
+    get_adapter(request).start_lookup(request, parent, name);
+  };
+  operations.forget = [](fuse_req_t request, fuse_ino_t node, uint64_t count) {
+    get_adapter(request).forget_lookups(node, count);
+    fuse_reply_none(request);
+  };
+  operations.forget_multi = [](fuse_req_t request, size_t count, fuse_forget_data* items) {
+    for (const fuse_forget_data& item : std::span(items, count)) {
+      get_adapter(request).forget_lookups(item.ino, item.nlookup);
+    }
+    fuse_reply_none(request);
+  };
+  operations.create = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
+                         fuse_file_info* file) {
+    start_handler(&FuseAdapter::create_and_open, request, parent, name, mode, file->flags);
+  };
+  operations.mknod = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
+                        dev_t device_number) {
+    start_handler(&FuseAdapter::create_inode, request, parent, name,
+                  NewInode{.mode = mode, .device_number = device_number});
+  };
+  operations.mkdir = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode) {
+    start_handler(&FuseAdapter::create_inode, request, parent, name,
+                  NewInode{.mode = S_IFDIR | mode});
+  };
+  operations.symlink = [](fuse_req_t request, const char* target, fuse_ino_t parent,
+                          const char* name) {
+    start_handler(&FuseAdapter::create_inode, request, parent, name,
+                  NewInode{.mode = S_IFLNK | ACCESSPERMS, .symlink_target = target});
+  };
+  operations.link = [](fuse_req_t request, fuse_ino_t node, fuse_ino_t parent, const char* name) {
+    start_handler(&FuseAdapter::link_inode, request, node, parent, name);
+  };
+  operations.unlink = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
+    start_handler(&FuseAdapter::remove_entry, request, parent, name, /*is_directory=*/false);
+  };
+  operations.rmdir = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
+    start_handler(&FuseAdapter::remove_entry, request, parent, name, /*is_directory=*/true);
+  };
+  operations.rename = [](fuse_req_t request, fuse_ino_t source_parent, const char* source_name,
+                         fuse_ino_t target_parent, const char* target_name, unsigned flags) {
+    start_handler(&FuseAdapter::rename_entry, request, source_parent, source_name, target_parent,
+                  target_name, flags);
+  };
+}
+
+void add_attribute_operations(fuse_lowlevel_ops& operations) {
+  operations.getattr = [](fuse_req_t request, fuse_ino_t node, fuse_file_info*) {
+    start_handler(&FuseAdapter::get_attributes, request, node);
+  };
+  operations.setattr = [](fuse_req_t request, fuse_ino_t node, struct stat* values, int field_mask,
+                          fuse_file_info* file) {
+    start_handler(&FuseAdapter::set_attributes, request, node,
+                  convert_to_attribute_changes(*values, field_mask, file != nullptr));
+  };
+  operations.access = [](fuse_req_t request, fuse_ino_t node, int mask) {
+    start_handler(&FuseAdapter::check_access, request, node, mask);
+  };
+  operations.readlink = [](fuse_req_t request, fuse_ino_t node) {
+    start_handler(&FuseAdapter::read_link, request, node);
+  };
+  operations.statfs = [](fuse_req_t request, fuse_ino_t) {
+    start_handler(&FuseAdapter::get_statistics, request);
+  };
+}
+
+void add_file_operations(fuse_lowlevel_ops& operations) {
+  operations.open = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
+    start_handler(&FuseAdapter::open_file, request, node, file->flags);
+  };
+  operations.release = [](fuse_req_t request, fuse_ino_t node, fuse_file_info*) {
+    get_adapter(request).release_file(node);
+    fuse_reply_err(request, 0);
+  };
+  operations.read = [](fuse_req_t request, fuse_ino_t node, size_t length, off_t offset,
+                       fuse_file_info* file) {
+    // Only direct reads carry a lock owner.
+    start_handler(&FuseAdapter::read_file, request, node, offset, length,
+                  /*fills_page_cache=*/file->lock_owner == 0);
+  };
+  operations.write = [](fuse_req_t request, fuse_ino_t node, const char* data, size_t length,
+                        off_t offset, fuse_file_info* file) {
+    const ByteSpan bytes = as_byte_span({data, length});
+    start_handler(&FuseAdapter::write_file, request, node, offset,
+                  Bytes(bytes.begin(), bytes.end()), file->flags);
+  };
+  operations.fsync = [](fuse_req_t request, fuse_ino_t node, int, fuse_file_info*) {
+    start_handler(&FuseAdapter::sync_inode, request, node);
+  };
+}
+
+void add_directory_operations(fuse_lowlevel_ops& operations) {
+  operations.opendir = [](fuse_req_t request, fuse_ino_t node, fuse_file_info*) {
+    start_handler(&FuseAdapter::open_directory, request, node);
+  };
+  operations.readdir = [](fuse_req_t request, fuse_ino_t, size_t max_bytes, off_t cookie,
+                          fuse_file_info* file) {
+    start_handler(&FuseAdapter::read_directory, request, file->fh, cookie, max_bytes);
+  };
+  operations.releasedir = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
+    get_adapter(request).release_directory(node, file->fh);
+    fuse_reply_err(request, 0);
+  };
+  operations.fsyncdir = operations.fsync;
+}
+
+// Without these callbacks the kernel would grant file locks that exclude no other node, and
+// programs that rely on them would corrupt their files. ENOLCK is what NFS answers when it has no
+// lock manager.
+void add_lock_refusals(fuse_lowlevel_ops& operations) {
+  operations.getlk = [](fuse_req_t request, fuse_ino_t, fuse_file_info*, struct flock*) {
+    fuse_reply_err(request, ENOLCK);
+  };
+  operations.setlk = [](fuse_req_t request, fuse_ino_t, fuse_file_info*, struct flock* lock, int) {
+    fuse_reply_err(request, lock->l_type == F_UNLCK ? 0 : ENOLCK);
+  };
+  operations.flock = [](fuse_req_t request, fuse_ino_t, fuse_file_info*, int operation) {
+    fuse_reply_err(request, (operation & LOCK_UN) != 0 ? 0 : ENOLCK);
+  };
+}
+
+}  // namespace
+
+// libfuse answers the other requests with ENOSYS, after which the kernel stops sending them. It
+// treats FLUSH as successful, and fails extended attributes and fallocate with EOPNOTSUPP.
+fuse_lowlevel_ops make_fuse_operations() {
+  fuse_lowlevel_ops operations{.init = configure_connection};
+  add_name_operations(operations);
+  add_attribute_operations(operations);
+  add_file_operations(operations);
+  add_directory_operations(operations);
+  add_lock_refusals(operations);
+  return operations;
+}
+
+}  // namespace tandemfs

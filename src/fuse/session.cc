@@ -1,0 +1,132 @@
+#include "fuse/session.h"
+
+#include <fmt/format.h>
+#include <linux/fuse.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include "base/check.h"
+#include "base/counter.h"
+#include "fuse/kernel_protocol.h"
+#include "fuse/operations.h"
+
+namespace tandemfs {
+namespace {
+
+// Requests served before the event loop sends its buffered output and polls the network.
+constexpr uint64_t kMaxRequestsBetweenPolls = 8;
+
+// libfuse 3.14 never sends these. Without the first, lookups in one directory are serialized.
+// Without the second, the kernel clears set-ID bits by a chmod that the caller may not perform.
+constexpr uint32_t kAddedInitFlags = FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV;
+
+Counter request_count("fuse.requests");
+Counter wakeup_count("fuse.wakeups");
+
+// Set while libfuse processes INIT, which it answers before it returns.
+thread_local bool is_answering_init = false;
+
+ssize_t write_reply(int device, iovec* parts, int part_count, void* /*user_data*/) {
+  if (is_answering_init && part_count == 2) {
+    static_cast<fuse_init_out*>(parts[1].iov_base)->flags |= kAddedInitFlags;
+  }
+  return writev(device, parts, part_count);
+}
+
+// Resumes after the coroutines that are ready now.
+class YieldAwaiter : public std::suspend_always {
+ public:
+  void await_suspend(std::coroutine_handle<> handle) {
+    waiter_.suspend(handle);
+    waiter_.wake();
+  }
+
+ private:
+  Waiter waiter_;
+};
+
+}  // namespace
+
+FuseSession::FuseSession(EventLoop& loop, FileSystem& file_system, Notifier& notifier,
+                         const FuseOptions& options)
+    : loop_(loop),
+      notifier_(notifier),
+      mount_point_(options.mount_point),
+      adapter_(std::in_place, file_system, notifier, options.max_node_count) {}
+
+FuseSession::~FuseSession() {
+  adapter_.reset();
+  if (session_ != nullptr) {
+    fuse_session_unmount(session_);
+    fuse_session_destroy(session_);
+  }
+}
+
+Status FuseSession::mount() {
+  std::string program = "tandemfs";
+  std::string options = "-ofsname=tandemfs,subtype=tandemfs,nosuid,nodev,noatime";
+  if (geteuid() == 0) {
+    options += ",allow_other";
+  }
+  char* values[] = {program.data(), options.data()};
+  fuse_args arguments = FUSE_ARGS_INIT(2, values);
+  const fuse_lowlevel_ops operations = make_fuse_operations();
+  session_ = fuse_session_new(&arguments, &operations, sizeof(operations), &*adapter_);
+  fuse_opt_free_args(&arguments);
+  // libfuse prints the reason of a failure to stderr.
+  if (session_ == nullptr || fuse_session_mount(session_, mount_point_.c_str()) != 0) {
+    return make_error(EIO, fmt::format("cannot mount FUSE on {}", mount_point_.string()));
+  }
+  const int device = fuse_session_fd(session_);
+  const fuse_custom_io io{
+      .writev = write_reply,
+      .read = [](int fd, void* buffer, size_t length, void*) { return read(fd, buffer, length); }};
+  CHECK(fuse_session_custom_io(session_, &io, device) == 0);
+  CHECK(fcntl(device, F_SETFL, O_NONBLOCK) == 0);
+  return notifier_.attach_to_session(device);
+}
+
+Task<Status> FuseSession::serve_requests() {
+  const int device = fuse_session_fd(session_);
+  const auto buffer = std::make_unique_for_overwrite<uint8_t[]>(kRequestBufferBytes);
+  const auto watcher = loop_.watch_input(device);
+  uint64_t served_count = 0;
+  while (true) {
+    const ssize_t byte_count = read(device, buffer.get(), kRequestBufferBytes);
+    const int error = errno;
+    if (byte_count >= 0) {
+      process_request({buffer.get(), static_cast<size_t>(byte_count)});
+      // The handler runs before the next read, which may then find its caller's next request.
+      if (++served_count % kMaxRequestsBetweenPolls == 0) {
+        co_await sleep_for(Duration::zero());
+      } else {
+        co_await YieldAwaiter();
+      }
+    } else if (error == EAGAIN) {
+      co_await watcher->wait_for_event();
+      wakeup_count.add();
+      served_count = 0;
+    } else if (error == ENODEV || error == ECONNABORTED) {
+      co_return {};
+    } else if (error != EINTR && error != ENOENT) {
+      co_return make_system_error(error, "cannot read /dev/fuse");
+    }
+  }
+}
+
+void FuseSession::process_request(std::span<uint8_t> request) {
+  request_count.add();
+  ByteReader reader(request);
+  is_answering_init = reader.read_struct<fuse_in_header>()->opcode == FUSE_INIT;
+  if (is_answering_init) {
+    const auto version = reader.read_struct<std::array<uint32_t, 2>>();  // Major and minor.
+    if ((*version)[1] >= kPruneMinorVersion) {
+      adapter_->get_cache_invalidator().enable_pruning();
+    }
+  }
+  const fuse_buf buffer{.size = request.size(), .mem = request.data()};
+  fuse_session_process_buf(session_, &buffer);
+  is_answering_init = false;
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "fuse/adapter.h"
+#include "fuse/mount.h"
+#include "net/event_loop.h"
+
+namespace tandemfs {
+
+// The kernel mount and the loop that reads its requests. Destruction cancels the requests in
+// progress and unmounts.
+class FuseSession : boost::noncopyable {
+ public:
+  FuseSession(EventLoop& loop, FileSystem& file_system, Notifier& notifier,
+              const FuseOptions& options);
+  ~FuseSession();
+
+  Status mount();
+  // Returns when the kernel has ended the connection.
+  Task<Status> serve_requests();
+
+  FuseAdapter& get_adapter() { return *adapter_; }
+
+ private:
+  void process_request(std::span<uint8_t> request);
+
+  EventLoop& loop_;
+  Notifier& notifier_;
+  std::filesystem::path mount_point_;
+  std::optional<FuseAdapter> adapter_;
+  fuse_session* session_ = nullptr;
+};
+
+}  // namespace tandemfs
