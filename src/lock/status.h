@@ -24,7 +24,7 @@ struct LockCounts {
 
 struct ContendedResource {
   ResourceId resource = 0;
-  uint64_t revocation_count = 0;  // Since the server last had no state for the resource.
+  uint64_t revocation_count = 0;  // A lower bound, since the shard epoch began.
   uint64_t waiter_count = 0;
 };
 
@@ -38,6 +38,9 @@ struct LockServerStatus {
   // At most kMaxContendedResourceCount, in descending order of revocation_count.
   std::vector<ContendedResource> contended_resources;
 };
+
+// The server's reply to a connection for Service::kStatus.
+void send_lock_server_status(Stream& stream, const LockServerStatus& status);
 
 // Has no timeout of its own; use run_with_timeout.
 Task<Result<LockServerStatus>> query_lock_server(Network& network, Endpoint endpoint);

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "lock/lock_client.h"
+#include "lock/lock_protocol.h"
+
+namespace tandemfs {
+
+class NodeLockTable;
+
+// A suspended call of LockClient::acquire. It is in its entry's queue until it is given `guard`.
+struct LocalWaiter : ListHook {
+  LockMode mode = LockMode::kNone;
+  // It waited for the current grant, and so goes before a revocation.
+  bool has_turn = false;
+  LockGuard guard;
+  WaitQueue wakeup;
+};
+
+// A node's state for one resource. The hook links it into the LRU list.
+class LockEntry : public boost::intrusive::list_base_hook<> {
+ public:
+  LockEntry(NodeLockTable& owning_table, ResourceId resource_id, LockMode initial_mode)
+      : table(owning_table), resource(resource_id), mode(initial_mode) {}
+
+  bool is_revoked() const { return revoking_mode != LockMode::kNone; }
+  bool has_request() const { return requested_mode != LockMode::kNone; }
+  bool is_contended() const { return is_revoked() || !waiters.empty(); }
+
+  // Whether the held mode and the existing guards permit a guard in `required`.
+  bool permits_guard(LockMode required) const {
+    return satisfies_mode(mode, required) && !is_writing_back &&
+           (guard_count == 0 || are_compatible(guard_mode, required));
+  }
+
+  LockGuard create_guard(LockMode required) {
+    ++guard_count;
+    guard_mode = required;
+    return {this, required};
+  }
+
+  NodeLockTable& table;
+  const ResourceId resource;
+  uint32_t guard_count = 0;
+  LockMode guard_mode = LockMode::kNone;      // Of all guards; meaningless without one.
+  LockMode mode;                              // What the node holds.
+  LockMode requested_mode = LockMode::kNone;  // Of the outstanding request.
+  LockMode revoking_mode = LockMode::kNone;   // What another node waits for.
+
+  bool is_writing_back : 1 = false;
+  bool is_evicted : 1 = false;  // To be returned when idle, unless it is used again first.
+  bool returns_when_idle : 1 = false;
+  bool has_sole_holder_notice : 1 = false;  // Cleared only by a release to kNone.
+  bool is_dereference_requested : 1 = false;
+  bool is_sole_holder : 1 = false;  // Implies kExclusive, under which no node can become a holder.
+  bool was_contended : 1 = false;
+  bool server_has_value : 1 = false;
+
+  IntrusiveList<LocalWaiter> waiters;  // Those with a turn are first.
+  WaitQueue contention_waiters;
+  LockCache cache;
+};
+
+}  // namespace tandemfs

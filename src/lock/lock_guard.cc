@@ -1,0 +1,42 @@
+#include "lock/node_lock_table.h"
+
+namespace tandemfs {
+namespace {
+
+Task<> wait_for_contention(LockEntry& entry) {
+  if (!entry.is_contended()) {
+    co_await entry.contention_waiters.wait();
+  }
+}
+
+}  // namespace
+
+LockGuard::~LockGuard() {
+  if (entry_ != nullptr && --entry_->guard_count == 0 &&
+      (entry_->is_contended() || entry_->is_evicted || entry_->returns_when_idle ||
+       entry_->has_sole_holder_notice)) {
+    entry_->table.advance_entry(*entry_);
+  }
+}
+
+LockCache& LockGuard::get_cache() const { return entry_->cache; }
+
+bool LockGuard::try_upgrade() {
+  if (entry_->mode != LockMode::kExclusive || entry_->guard_count != 1) {
+    return false;
+  }
+  mode_ = entry_->guard_mode = LockMode::kExclusive;
+  return true;
+}
+
+bool LockGuard::consume_contention_flag() const {
+  const bool was_contended = entry_->was_contended;
+  entry_->was_contended = false;
+  return was_contended;
+}
+
+void LockGuard::return_when_idle() const { entry_->returns_when_idle = true; }
+
+Task<> LockGuard::wait_until_contended() const { return wait_for_contention(*entry_); }
+
+}  // namespace tandemfs

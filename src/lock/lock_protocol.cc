@@ -1,0 +1,56 @@
+#include "lock/lock_protocol.h"
+
+#include <fmt/format.h>
+
+#include "membership/view_record.h"
+
+namespace tandemfs {
+namespace {
+
+bool has_valid_fields(LockFrameType type, LockMode mode, size_t tail_bytes) {
+  const bool is_requestable = mode > LockMode::kReference && mode <= LockMode::kExclusive;
+  switch (type) {
+    case LockFrameType::kRequest:
+    case LockFrameType::kRevoke:
+      return is_requestable && tail_bytes == 0;
+    case LockFrameType::kGrant:
+      return is_requestable && tail_bytes <= (covers_value(mode) ? kMaxValueBytes : 0);
+    case LockFrameType::kRelease:
+      return mode <= LockMode::kShared && tail_bytes <= kMaxValueBytes;
+    case LockFrameType::kSoleHolderNotice:
+      return tail_bytes == 0;
+    case LockFrameType::kSoleHolderQuery:
+    case LockFrameType::kSoleHolderReply:
+      return tail_bytes == sizeof(uint64_t);
+    default:
+      return false;
+  }
+}
+
+}  // namespace
+
+Result<ResourceFrame> decode_resource_frame(const Frame& frame) {
+  const LockFrameType type = get_lock_frame_type(frame);
+  ByteReader reader(frame.payload);
+  const auto message = reader.read_struct<LockMessage>();
+  if (!message || !has_valid_fields(type, message->mode, reader.get_remaining().size())) {
+    return make_error(EPROTO, fmt::format("malformed lock frame of type {} with {} payload bytes",
+                                          frame.type, frame.payload.size()));
+  }
+  ResourceFrame decoded{.type = type, .message = *message};
+  if (type == LockFrameType::kSoleHolderQuery || type == LockFrameType::kSoleHolderReply) {
+    decoded.query_id = *reader.read_struct<uint64_t>();
+  }
+  decoded.value = reader.get_remaining();
+  return decoded;
+}
+
+Result<View> read_view(ByteReader& reader) {
+  const auto view = reader.read_struct<View>();
+  if (!view || !is_valid_view(*view, kMaxLockServerCount)) {
+    return make_error(EPROTO, "view is truncated, or has a server id or node state out of range");
+  }
+  return *view;
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,95 @@
+#include "lock/lock_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
+#include "lock/lock_service.h"
+#include "membership/membership_server.h"
+#include "membership/messages.h"
+
+namespace tandemfs {
+namespace {
+
+// For a status client to read the reply and close.
+constexpr Duration kStatusTimeout = std::chrono::seconds(10);
+
+Counter refused_connections("lock.server.refused_connections");
+
+// Accepts connections and passes each to the service that it names.
+class ConnectionDispatcher {
+ public:
+  ConnectionDispatcher(Listener& listener, MembershipServer& membership, LockService& locks,
+                       size_t max_connection_count)
+      : membership_(membership), locks_(locks) {
+    tasks_.spawn(accept_connections(listener, max_connection_count));
+  }
+
+ private:
+  Task<> accept_connections(Listener& listener, size_t max_connection_count) {
+    while (true) {
+      std::unique_ptr<Stream> stream = co_await listener.accept();
+      if (connection_count_ < max_connection_count) {
+        ++connection_count_;
+        tasks_.spawn(serve_counted_connection(std::move(stream)));
+      } else {
+        refused_connections.add();
+        spdlog::warn("refusing the connection from {}: max_connection_count {} is reached",
+                     stream->get_peer_name(), max_connection_count);
+      }
+    }
+  }
+
+  Task<> serve_counted_connection(std::unique_ptr<Stream> stream) {
+    co_await serve_connection(std::move(stream));
+    --connection_count_;
+  }
+
+  Task<> serve_connection(std::unique_ptr<Stream> stream) {
+    const Result<Service> service = co_await accept_service(*stream);
+    if (!service) {
+      refused_connections.add();
+      spdlog::warn("refusing the connection from {}: {}", stream->get_peer_name(),
+                   service.error().to_string());
+      co_return;
+    }
+    switch (*service) {
+      case Service::kMembership:
+        co_await membership_.serve_connection(std::move(stream));
+        break;
+      case Service::kLock:
+        co_await locks_.serve_connection(std::move(stream));
+        break;
+      case Service::kStatus:
+        send_lock_server_status(*stream, locks_.get_status());
+        co_await run_with_timeout(stream->receive(1), kStatusTimeout);
+        break;
+    }
+  }
+
+  MembershipServer& membership_;
+  LockService& locks_;
+  size_t connection_count_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+Task<Status> run_lock_server(Network& network, ClusterConfig config, uint32_t server_id,
+                             LockServerOptions options) {
+  CO_TRY(validate_cluster_config(config));
+  if (server_id >= config.lock_servers.size()) {
+    co_return make_error(
+        EINVAL, fmt::format("server_id {} is not an index into the {} lock servers", server_id,
+                            config.lock_servers.size()));
+  }
+  const auto listener = CO_TRY(network.listen(config.lock_servers[server_id]));
+  const auto membership = MembershipServer::create(network, config, server_id);
+  LockService locks(membership->get_view_tracker(), server_id, membership->get_instance(),
+                    config.lease, options);
+  const ConnectionDispatcher dispatcher(*listener, *membership, locks,
+                                        options.max_connection_count);
+  spdlog::info("lock server {} listens on {}", server_id, listener->get_endpoint().to_string());
+  co_return tl::unexpected(co_await membership->wait_for_failure());
+}
+
+}  // namespace tandemfs

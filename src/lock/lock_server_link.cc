@@ -1,0 +1,96 @@
+#include "lock/lock_server_link.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
+
+namespace tandemfs {
+namespace {
+
+constexpr int kPingsPerLease = 8;
+// Leaves time for two new connections before the silence is reported.
+constexpr int kSilentIntervalsBeforeReconnect = 5;
+// 1.5 leases. Dropping a dead server from the view takes up to 1.3, with a coordinator takeover.
+constexpr int kSilentIntervalsBeforeFailure = 12;
+constexpr int kConnectAttemptsPerLease = 32;
+
+Counter connections("lock.client.connections");
+Counter silence_reconnects("lock.client.silence_reconnects");
+Counter protocol_errors("lock.client.protocol_errors");
+
+}  // namespace
+
+// Publishes a stream to the link and its observer, until the connection ends or is cancelled.
+class LockServerLink::ScopedConnection {
+ public:
+  ScopedConnection(LockServerLink& link, Stream& stream) : link_(link) {
+    link_.stream_ = &stream;
+    link_.observer_.handle_connection(stream);
+  }
+  ScopedConnection(const ScopedConnection&) = delete;
+  ScopedConnection& operator=(const ScopedConnection&) = delete;
+  ~ScopedConnection() { link_.observer_.handle_disconnection(*std::exchange(link_.stream_, {})); }
+
+ private:
+  LockServerLink& link_;
+};
+
+LockServerLink::LockServerLink(Network& network, const ClusterConfig& config, uint32_t server_id,
+                               Observer& observer)
+    : network_(network),
+      endpoint_(config.lock_servers[server_id]),
+      lease_(config.lease),
+      server_id_(server_id),
+      observer_(observer) {
+  tasks_.spawn(monitor_silence());
+}
+
+Task<> LockServerLink::monitor_silence() {
+  int silent_interval_count = 0;
+  while (true) {
+    TaskScope connection_scope;
+    connection_scope.spawn(maintain_connection());
+    do {
+      has_received_frame_ = false;
+      if (stream_ != nullptr) {
+        send_lock_frame(*stream_, LockFrameType::kPing);
+      }
+      co_await sleep_for(lease_ / kPingsPerLease);
+      silent_interval_count = has_received_frame_ ? 0 : silent_interval_count + 1;
+      if (silent_interval_count == kSilentIntervalsBeforeFailure) {
+        observer_.handle_silence(server_id_);
+      }
+    } while (silent_interval_count == 0 ||
+             silent_interval_count % kSilentIntervalsBeforeReconnect != 0);
+    silence_reconnects.add();
+  }
+}
+
+Task<> LockServerLink::maintain_connection() {
+  while (true) {
+    const Status status = co_await run_connection();
+    spdlog::debug("connection to lock server {} at {} ended: {}", server_id_, endpoint_.to_string(),
+                  status.error().to_string());
+    co_await sleep_for(lease_ / kConnectAttemptsPerLease);
+  }
+}
+
+// Returns only errors.
+Task<Status> LockServerLink::run_connection() {
+  const auto stream = CO_TRY(co_await connect_to_service(network_, endpoint_, Service::kLock));
+  connections.add();
+  const ScopedConnection connection(*this, *stream);
+  send_lock_frame(*stream, LockFrameType::kPing);
+  while (true) {
+    const Frame frame = CO_TRY(co_await receive_frame(*stream));
+    if (Status status = observer_.handle_frame(*stream, frame); !status) {
+      protocol_errors.add();
+      spdlog::warn("closing the connection to lock server {}: {}", server_id_,
+                   status.error().to_string());
+      co_return status;
+    }
+    has_received_frame_ = true;
+  }
+}
+
+}  // namespace tandemfs

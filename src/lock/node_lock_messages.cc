@@ -1,0 +1,201 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/counter.h"
+#include "base/planted_bug.h"
+#include "lock/node_lock_table.h"
+
+namespace tandemfs {
+namespace {
+
+Counter received_revocations("lock.client.revocations");
+Counter crossed_revocations("lock.client.crossed_revocations");
+Counter ignored_frames("lock.client.ignored_frames");
+Counter sent_queries("lock.client.sole_holder_queries");
+
+// Keeps `key` in `map` for its own lifetime.
+template <typename Map>
+class ScopedMapElement {
+ public:
+  ScopedMapElement(Map& map, Map::key_type key, Map::mapped_type value)
+      : map_(map), element_(map.emplace(key, value).first) {}
+  ScopedMapElement(const ScopedMapElement&) = delete;
+  ScopedMapElement& operator=(const ScopedMapElement&) = delete;
+  ~ScopedMapElement() { map_.erase(element_); }
+
+ private:
+  Map& map_;
+  Map::iterator element_;
+};
+
+// Moves the waiters that the entry's mode satisfies to the front of the queue, in their order.
+void assign_turns(LockEntry& entry) {
+  IntrusiveList<LocalWaiter> unsatisfied_waiters;
+  for (auto iterator = entry.waiters.begin(); iterator != entry.waiters.end();) {
+    LocalWaiter& waiter = *iterator++;
+    waiter.has_turn = satisfies_mode(entry.mode, waiter.mode);
+    if (!waiter.has_turn) {
+      waiter.unlink();
+      unsatisfied_waiters.push_back(waiter);
+    }
+  }
+  entry.waiters.splice(entry.waiters.end(), unsatisfied_waiters);
+}
+
+}  // namespace
+
+void NodeLockTable::send_message(LockFrameType type, ResourceId resource, LockMode mode,
+                                 ByteSpan tail) {
+  const Shard& shard = get_shard(resource);
+  if (shard.stream != nullptr) {
+    const LockMessage message{.resource = resource, .shard_epoch = shard.epoch, .mode = mode};
+    send_lock_frame(*shard.stream, type, get_struct_bytes(message), tail);
+  }
+}
+
+void NodeLockTable::attach_shard(uint32_t shard_index, Stream& stream, uint32_t epoch) {
+  Shard& shard = shards_[shard_index];
+  if (shard.stream == &stream && shard.epoch == epoch) {
+    return;
+  }
+  shard.stream = &stream;
+  shard.epoch = epoch;
+  send_report(shard_index);
+  std::vector<LockEntry*> revoked_entries;
+  for (const auto& [resource, entry] : shard.entries) {
+    entry->server_has_value = false;
+    // The server forgets the revocation too, so an answer to it could cross a grant.
+    if (std::exchange(entry->revoking_mode, LockMode::kNone) != LockMode::kNone) {
+      revoked_entries.push_back(entry.get());
+    }
+    if (entry->has_request()) {
+      send_message(LockFrameType::kRequest, resource, entry->requested_mode);
+    }
+  }
+  for (const auto& [key, answered] : shard.queries) {
+    send_message(LockFrameType::kSoleHolderQuery, key.first, LockMode::kNone,
+                 get_struct_bytes(key.second));
+  }
+  for (LockEntry* entry : revoked_entries) {
+    advance_entry(*entry);
+  }
+}
+
+void NodeLockTable::send_report(uint32_t shard_index) {
+  const Shard& shard = shards_[shard_index];
+  Bytes holds;
+  const auto send_holds = [&](bool is_last_frame) {
+    const ReportHeader header{shard_index, shard.epoch, is_last_frame};
+    send_lock_frame(*shard.stream, LockFrameType::kReport, get_struct_bytes(header), holds);
+    holds.clear();
+  };
+  const auto append_hold = [&](ResourceId resource, LockMode mode) {
+    append_struct(holds, ReportedHold{resource, mode});
+    if (holds.size() == kMaxHoldsPerReportFrame * sizeof(ReportedHold)) {
+      send_holds(/*is_last_frame=*/false);
+    }
+  };
+  for (const auto& [resource, entry] : shard.entries) {
+    if (entry->mode != LockMode::kNone) {
+      append_hold(resource, entry->mode);
+    }
+  }
+  for (const ResourceId resource : shard.references) {
+    append_hold(resource, LockMode::kReference);
+  }
+  send_holds(/*is_last_frame=*/true);
+}
+
+Status NodeLockTable::handle_frame(const Stream& stream, const ResourceFrame& frame) {
+  const Shard& shard = get_shard(frame.message.resource);
+  if (shard.stream != &stream || shard.epoch != frame.message.shard_epoch) {
+    ignored_frames.add();
+    return {};
+  }
+  switch (frame.type) {
+    case LockFrameType::kGrant:
+      return handle_grant(frame);
+    case LockFrameType::kRevoke:
+      handle_revocation(frame.message);
+      return {};
+    case LockFrameType::kSoleHolderNotice:
+      handle_notice(frame.message.resource);
+      return {};
+    case LockFrameType::kSoleHolderReply:
+      handle_query_reply(frame.message.resource, frame.query_id);
+      return {};
+    default:
+      return make_error(EPROTO, fmt::format("node frame type {} from a lock server",
+                                            static_cast<int>(frame.type)));
+  }
+}
+
+Status NodeLockTable::handle_grant(const ResourceFrame& frame) {
+  const LockMessage& message = frame.message;
+  LockEntry* entry = find_entry(message.resource);
+  if (entry == nullptr || entry->requested_mode != message.mode || entry->is_revoked()) {
+    return make_error(EPROTO, fmt::format("unexpected grant of resource {:#x} in mode {}",
+                                          message.resource, static_cast<int>(message.mode)));
+  }
+  const bool keeps_stale_value =
+      is_bug_planted(PlantedBug::kKeepPageAfterRevocation) && entry->cache.value;
+  if (!frame.value.empty() && !keeps_stale_value) {
+    entry->cache.value = share_bytes(Bytes(frame.value.begin(), frame.value.end()));
+  }
+  const bool is_exclusive = message.mode == LockMode::kExclusive;
+  entry->mode = message.mode;
+  entry->requested_mode = LockMode::kNone;
+  entry->server_has_value = !is_exclusive && !frame.value.empty();
+  entry->is_sole_holder = is_exclusive && message.is_sole_holder != 0;
+  entry->was_contended = message.was_contended != 0;
+  assign_turns(*entry);
+  mark_recently_used(*entry);
+  advance_entry(*entry);
+  return {};
+}
+
+void NodeLockTable::handle_revocation(const LockMessage& message) {
+  received_revocations.add();
+  LockEntry* entry = find_entry(message.resource);
+  if (entry == nullptr || are_compatible(entry->mode, message.mode)) {
+    // It crossed a voluntary release, which the server takes as the answer.
+    crossed_revocations.add();
+    return;
+  }
+  entry->revoking_mode = message.mode;
+  entry->server_has_value = message.server_has_value != 0;
+  advance_entry(*entry);
+}
+
+void NodeLockTable::handle_notice(ResourceId resource) {
+  // In kNone it crossed a release. The server repeats the notice after any later grant.
+  if (get_cached_mode(resource) != LockMode::kNone) {
+    LockEntry& entry = find_or_create_entry(resource);
+    entry.has_sole_holder_notice = true;
+    advance_entry(entry);
+  }
+}
+
+// A call that started after query `query_id` is not answered by it: another node may have been
+// granted the lock in between.
+void NodeLockTable::handle_query_reply(ResourceId resource, uint64_t query_id) {
+  const auto& queries = get_shard(resource).queries;
+  std::for_each(queries.lower_bound({resource, 0}), queries.upper_bound({resource, query_id}),
+                [](const auto& query) { query.second->set(); });
+}
+
+Task<> NodeLockTable::wait_until_sole_holder(ResourceId resource) {
+  if (const LockEntry* entry = find_entry(resource); entry != nullptr && entry->is_sole_holder) {
+    co_return;
+  }
+  sent_queries.add();
+  const uint64_t query_id = ++last_query_id_;
+  Event answered;
+  const ScopedMapElement query(get_shard(resource).queries, {resource, query_id}, &answered);
+  send_message(LockFrameType::kSoleHolderQuery, resource, LockMode::kNone,
+               get_struct_bytes(query_id));
+  co_await answered.wait();
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,306 @@
+#include "lock/node_lock_table.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/counter.h"
+#include "base/planted_bug.h"
+
+namespace tandemfs {
+namespace {
+
+// The releases of one batch share system calls, and their write-backs share a journal flush.
+constexpr size_t kMaxEvictionBatchSize = 64;
+
+Counter sent_requests("lock.client.requests");
+Counter sent_releases("lock.client.releases");
+Counter sent_values("lock.client.sent_values");
+Counter write_backs("lock.client.write_backs");
+Counter evictions("lock.client.evictions");
+
+// Takes a waiter that was cancelled before it was chosen out of the queue. One that is cancelled
+// later already owns a guard, whose destructor passes the turn on.
+struct QueuedWaiter : LocalWaiter {
+  QueuedWaiter(LockEntry& queue_entry, LockMode required_mode) : entry(queue_entry) {
+    mode = required_mode;
+    entry.waiters.push_back(*this);
+  }
+  QueuedWaiter(const QueuedWaiter&) = delete;
+  QueuedWaiter& operator=(const QueuedWaiter&) = delete;
+  ~QueuedWaiter() {
+    if (is_linked()) {
+      unlink();
+      entry.table.advance_entry(entry);
+    }
+  }
+
+  LockEntry& entry;
+};
+
+}  // namespace
+
+NodeLockTable::NodeLockTable(LockOwner& owner, LockClient::Options options)
+    : owner_(owner), options_(options) {
+  tasks_.spawn(evict_excess_locks());
+}
+
+void NodeLockTable::close() {
+  is_closed_ = true;
+  tasks_.close();
+}
+
+LockEntry* NodeLockTable::find_entry(ResourceId resource) const {
+  const auto& entries = shards_[get_shard_index(resource)].entries;
+  const auto found = entries.find(resource);
+  return found == entries.end() ? nullptr : found->second.get();
+}
+
+LockEntry& NodeLockTable::find_or_create_entry(ResourceId resource) {
+  Shard& shard = get_shard(resource);
+  std::unique_ptr<LockEntry>& entry = shard.entries[resource];
+  if (!entry) {
+    const bool is_reference = shard.references.erase(resource) != 0;
+    entry = std::make_unique<LockEntry>(*this, resource,
+                                        is_reference ? LockMode::kReference : LockMode::kNone);
+  }
+  return *entry;
+}
+
+void NodeLockTable::erase_entry_if_idle(LockEntry& entry) {
+  if (entry.mode > LockMode::kReference || entry.has_request() || entry.has_sole_holder_notice ||
+      is_bug_planted(PlantedBug::kKeepPageAfterRevocation)) {
+    return;
+  }
+  CHECK(entry.guard_count == 0 && entry.waiters.empty());
+  const ResourceId resource = entry.resource;
+  Shard& shard = get_shard(resource);
+  if (entry.mode == LockMode::kReference) {
+    shard.references.insert(resource);
+  }
+  shard.entries.erase(resource);
+}
+
+LockGuard NodeLockTable::try_acquire(ResourceId resource, LockMode mode) {
+  CHECK(mode > LockMode::kReference);
+  LockEntry* entry = find_entry(resource);
+  if (entry == nullptr || entry->is_contended() || !entry->permits_guard(mode) || is_closed_) {
+    return {};
+  }
+  mark_recently_used(*entry);
+  return entry->create_guard(mode);
+}
+
+Task<LockGuard> NodeLockTable::acquire(ResourceId resource, LockMode mode) {
+  if (LockGuard guard = try_acquire(resource, mode)) {
+    co_return guard;
+  }
+  QueuedWaiter waiter(find_or_create_entry(resource), mode);
+  advance_entry(waiter.entry);
+  if (!waiter.guard) {
+    co_await waiter.wakeup.wait();
+  }
+  co_return std::move(waiter.guard);
+}
+
+void NodeLockTable::prefetch(ResourceId resource, LockMode mode) {
+  CHECK(mode > LockMode::kReference);
+  if (is_closed_) {
+    return;
+  }
+  LockEntry& entry = find_or_create_entry(resource);
+  if (entry.mode != mode && satisfies_mode(mode, entry.mode) && !entry.has_request() &&
+      !entry.is_contended()) {
+    request_mode(entry, mode);
+  }
+}
+
+LockMode NodeLockTable::get_cached_mode(ResourceId resource) const {
+  if (const LockEntry* entry = find_entry(resource)) {
+    return entry->mode;
+  }
+  return shards_[get_shard_index(resource)].references.contains(resource) ? LockMode::kReference
+                                                                          : LockMode::kNone;
+}
+
+void NodeLockTable::notify_dereferenced(ResourceId resource) {
+  if (is_closed_ || get_cached_mode(resource) == LockMode::kNone) {
+    return;
+  }
+  LockEntry& entry = find_or_create_entry(resource);
+  entry.is_dereference_requested = false;
+  if (entry.mode == LockMode::kReference && !entry.has_request()) {
+    demote_entry(entry, LockMode::kNone);
+  }
+  advance_entry(entry);
+}
+
+void NodeLockTable::advance_entry(LockEntry& entry) {
+  if (is_closed_ || entry.is_writing_back) {
+    return;
+  }
+  admit_waiters(entry);
+  if (const std::optional<LockMode> retained_mode = choose_demotion(entry)) {
+    if (entry.mode != LockMode::kExclusive || !owner_.is_dirty(entry.resource) ||
+        is_bug_planted(PlantedBug::kReleaseBeforeWriteHome)) {
+      demote_entry(entry, *retained_mode);
+      admit_waiters(entry);
+    } else if (entry.guard_count == 0) {
+      entry.is_writing_back = true;
+      tasks_.spawn(write_back(entry));
+    }
+  }
+  if (!entry.has_request() && !entry.is_revoked()) {
+    const LockMode mode = choose_request_mode(entry);
+    if (mode != LockMode::kNone && satisfies_mode(mode, entry.mode)) {
+      request_mode(entry, mode);
+    }
+  }
+  if (entry.has_sole_holder_notice && !entry.is_dereference_requested &&
+      owner_.is_referenced(entry.resource)) {
+    entry.is_dereference_requested = true;
+    tasks_.spawn(request_dereference(entry.resource));
+  }
+  if (entry.is_contended()) {
+    entry.contention_waiters.notify_all();
+  }
+  erase_entry_if_idle(entry);
+}
+
+void NodeLockTable::admit_waiters(LockEntry& entry) {
+  while (!entry.waiters.empty()) {
+    LocalWaiter& waiter = entry.waiters.front();
+    if ((entry.is_revoked() && !waiter.has_turn) || !entry.permits_guard(waiter.mode)) {
+      return;
+    }
+    entry.waiters.pop_front();
+    mark_recently_used(entry);
+    waiter.guard = entry.create_guard(waiter.mode);
+    waiter.wakeup.notify_all();
+  }
+}
+
+// Returns kNone if the first waiter needs no grant. One kExclusive grant serves the whole queue.
+LockMode NodeLockTable::choose_request_mode(const LockEntry& entry) {
+  if (entry.waiters.empty() || satisfies_mode(entry.mode, entry.waiters.front().mode)) {
+    return LockMode::kNone;
+  }
+  const bool needs_exclusive = std::ranges::any_of(
+      entry.waiters, [](const LocalWaiter& waiter) { return waiter.mode == LockMode::kExclusive; });
+  return needs_exclusive ? LockMode::kExclusive : entry.waiters.front().mode;
+}
+
+// Returns the mode to retain, or nullopt if the node must or may keep its mode for now.
+std::optional<LockMode> NodeLockTable::choose_demotion(const LockEntry& entry) {
+  if (entry.mode == LockMode::kNone || (!entry.waiters.empty() && entry.waiters.front().has_turn)) {
+    return std::nullopt;
+  }
+  const bool may_keep_shared =
+      entry.mode == LockMode::kExclusive && entry.revoking_mode == LockMode::kShared;
+  if (entry.guard_count > 0) {
+    return may_keep_shared && entry.guard_mode == LockMode::kShared
+               ? std::optional(LockMode::kShared)
+               : std::nullopt;
+  }
+  bool is_voluntary = false;
+  if (!entry.has_request() && entry.waiters.empty()) {
+    is_voluntary = entry.is_evicted || entry.returns_when_idle ||
+                   (entry.has_sole_holder_notice && !owner_.is_referenced(entry.resource));
+  } else if (!entry.has_request()) {
+    // kShared and kSharedWrite are incomparable: one is given up before the other is requested.
+    const LockMode mode = choose_request_mode(entry);
+    is_voluntary = mode != LockMode::kNone && !satisfies_mode(mode, entry.mode);
+  }
+  if (!is_voluntary && !entry.is_revoked()) {
+    return std::nullopt;
+  }
+  if (!is_voluntary && may_keep_shared) {
+    return LockMode::kShared;
+  }
+  return owner_.is_referenced(entry.resource) ? LockMode::kReference : LockMode::kNone;
+}
+
+void NodeLockTable::demote_entry(LockEntry& entry, LockMode retained_mode) {
+  // The value of an evicted lock is cold, and one under a notice is about to be freed. Either
+  // would only displace a hot value from the server.
+  const bool is_value_useful = entry.is_revoked() || entry.returns_when_idle;
+  ByteSpan value;
+  if (is_value_useful && covers_value(entry.mode) && entry.cache.value && !entry.server_has_value) {
+    value = *entry.cache.value;
+    CHECK(value.size() <= kMaxValueBytes);
+    entry.server_has_value = true;
+    sent_values.add();
+  }
+  sent_releases.add();
+  send_message(LockFrameType::kRelease, entry.resource, retained_mode, value);
+  entry.mode = retained_mode;
+  entry.revoking_mode = LockMode::kNone;
+  entry.is_sole_holder = false;
+  if (retained_mode <= LockMode::kReference) {
+    if (!is_bug_planted(PlantedBug::kKeepPageAfterRevocation)) {
+      entry.cache = {};
+    }
+    entry.is_evicted = false;
+    entry.returns_when_idle = false;
+    if (entry.is_linked()) {
+      lru_list_.erase(lru_list_.iterator_to(entry));
+    }
+  }
+  if (retained_mode == LockMode::kNone) {
+    entry.has_sole_holder_notice = false;
+    entry.is_dereference_requested = false;
+  }
+}
+
+void NodeLockTable::request_mode(LockEntry& entry, LockMode mode) {
+  sent_requests.add();
+  entry.requested_mode = mode;
+  send_message(LockFrameType::kRequest, entry.resource, mode);
+}
+
+// The reason for leaving kExclusive is evaluated again afterwards: a report may have cancelled
+// the revocation, or a local request the eviction.
+Task<> NodeLockTable::write_back(LockEntry& entry) {
+  write_backs.add();
+  co_await owner_.write_back(entry.resource);
+  entry.is_writing_back = false;
+  advance_entry(entry);
+}
+
+// A task of its own, so that the owner is not modified from inside a guard's destructor.
+Task<> NodeLockTable::request_dereference(ResourceId resource) {
+  if (owner_.is_referenced(resource)) {
+    owner_.request_dereference(resource);
+  }
+  co_return;
+}
+
+void NodeLockTable::mark_recently_used(LockEntry& entry) {
+  if (entry.is_linked()) {
+    lru_list_.splice(lru_list_.end(), lru_list_, lru_list_.iterator_to(entry));
+    return;
+  }
+  entry.is_evicted = false;
+  lru_list_.push_back(entry);
+  if (lru_list_.size() > options_.max_cached_locks) {
+    eviction_wakeup_.notify_all();
+  }
+}
+
+Task<> NodeLockTable::evict_excess_locks() {
+  const size_t limit = options_.max_cached_locks;
+  const size_t low_watermark = limit - std::min(limit / 8, kMaxEvictionBatchSize);
+  while (true) {
+    while (lru_list_.size() <= limit) {
+      co_await eviction_wakeup_.wait();
+    }
+    while (lru_list_.size() > low_watermark) {
+      evictions.add();
+      LockEntry& entry = lru_list_.front();
+      lru_list_.pop_front();
+      entry.is_evicted = true;
+      advance_entry(entry);
+    }
+  }
+}
+
+}  // namespace tandemfs

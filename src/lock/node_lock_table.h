@@ -1,0 +1,94 @@
+#pragma once
+
+// The locks that one node holds, has requested or waits for. node_lock_table.cc has the local
+// state machine, and node_lock_messages.cc what the lock servers' frames do to it.
+//
+// Invariants:
+// - Every guard's mode is satisfied by the node's mode, and the guards are compatible.
+// - The node leaves kExclusive only while LockOwner::is_dirty is false. During write_back there
+//   is no guard and no request.
+// - At most one request is outstanding for a resource. While it is, the node releases only in
+//   answer to a revocation, so a release never crosses a grant.
+// - The state changes whether or not a shard is attached to a connection. What could not be sent,
+//   or was lost, is superseded by the report that starts the next attachment.
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "lock/lock_entry.h"
+#include "runtime/task_scope.h"
+
+namespace tandemfs {
+
+class NodeLockTable {
+ public:
+  NodeLockTable(LockOwner& owner, LockClient::Options options);
+
+  // As in LockClient.
+  Task<LockGuard> acquire(ResourceId resource, LockMode mode);
+  LockGuard try_acquire(ResourceId resource, LockMode mode);
+  void prefetch(ResourceId resource, LockMode mode);
+  LockMode get_cached_mode(ResourceId resource) const;
+  void notify_dereferenced(ResourceId resource);
+  Task<> wait_until_sole_holder(ResourceId resource);
+  void close();
+
+  // Reports the shard on `stream` and repeats its requests, unless it is already attached to that
+  // stream in `epoch`. The shard's messages use the stream until detach_shard.
+  void attach_shard(uint32_t shard_index, Stream& stream, uint32_t epoch);
+  void detach_shard(uint32_t shard_index) { shards_[shard_index].stream = nullptr; }
+  const Stream* get_shard_stream(uint32_t shard_index) const { return shards_[shard_index].stream; }
+
+  // Ignores a frame of another stream or epoch. Fails with EPROTO, and changes nothing, if the
+  // frame contradicts the node's state.
+  Status handle_frame(const Stream& stream, const ResourceFrame& frame);
+
+  // Takes every step that the entry's state permits. May destroy the entry.
+  void advance_entry(LockEntry& entry);
+
+ private:
+  struct Shard {
+    Stream* stream = nullptr;
+    uint32_t epoch = 0;
+    boost::unordered_flat_map<ResourceId, std::unique_ptr<LockEntry>> entries;
+    // Idle locks in kReference, which have no entry.
+    boost::unordered_flat_set<ResourceId> references;
+    // The pending calls of wait_until_sole_holder, by resource and query id.
+    std::map<std::pair<ResourceId, uint64_t>, Event*> queries;
+  };
+
+  Shard& get_shard(ResourceId resource) { return shards_[get_shard_index(resource)]; }
+  LockEntry* find_entry(ResourceId resource) const;
+  LockEntry& find_or_create_entry(ResourceId resource);
+  void erase_entry_if_idle(LockEntry& entry);
+
+  void admit_waiters(LockEntry& entry);
+  static LockMode choose_request_mode(const LockEntry& entry);
+  std::optional<LockMode> choose_demotion(const LockEntry& entry);
+  void demote_entry(LockEntry& entry, LockMode retained_mode);
+  void request_mode(LockEntry& entry, LockMode mode);
+  Task<> write_back(LockEntry& entry);
+  Task<> request_dereference(ResourceId resource);
+
+  void mark_recently_used(LockEntry& entry);
+  Task<> evict_excess_locks();
+
+  Status handle_grant(const ResourceFrame& frame);
+  void handle_revocation(const LockMessage& message);
+  void handle_notice(ResourceId resource);
+  void handle_query_reply(ResourceId resource, uint64_t query_id);
+  void send_report(uint32_t shard_index);
+  void send_message(LockFrameType type, ResourceId resource, LockMode mode, ByteSpan tail = {});
+
+  LockOwner& owner_;
+  LockClient::Options options_;
+  bool is_closed_ = false;
+  uint64_t last_query_id_ = 0;
+  std::array<Shard, kShardCount> shards_;
+  // The entries above kReference that are not evicted, least recently used first.
+  boost::intrusive::list<LockEntry> lru_list_;
+  WaitQueue eviction_wakeup_;
+  TaskScope tasks_;
+};
+
+}  // namespace tandemfs

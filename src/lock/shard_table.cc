@@ -1,0 +1,324 @@
+#include "lock/shard_table.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/counter.h"
+#include "base/planted_bug.h"
+
+namespace tandemfs {
+namespace {
+
+Counter applied_reports("lock.server.reports");
+Counter granted_values("lock.server.granted_values");
+
+template <typename Container, typename Predicate>
+void erase_matching(Container& container, Predicate predicate) {
+  container.erase(std::remove_if(container.begin(), container.end(), predicate), container.end());
+}
+
+tl::unexpected<Error> make_state_error(std::string_view problem, ResourceId resource,
+                                       LockMode mode) {
+  return make_error(EPROTO, fmt::format("{}: resource {:#x}, mode {}", problem, resource,
+                                        static_cast<int>(mode)));
+}
+
+}  // namespace
+
+ShardTable::ShardTable(ShardContext& context, uint32_t shard_index, uint32_t epoch,
+                       NodeSet unreported_nodes)
+    : context_(context),
+      shard_index_(shard_index),
+      epoch_(epoch),
+      unreported_nodes_(unreported_nodes) {}
+
+void ShardTable::apply_report(uint32_t slot, Stream& stream, std::span<const ReportedHold> holds) {
+  applied_reports.add();
+  const NodeSet node = NodeSet().set(slot);
+  detach_nodes(node);
+  erase_holds(node);
+  for (const ReportedHold& hold : holds) {
+    find_or_add_holder(holders_[hold.resource], slot).mode = hold.mode;
+  }
+  streams_[slot] = &stream;
+  unreported_nodes_.reset(slot);
+  process_all_queues();
+}
+
+void ShardTable::detach_nodes(const NodeSet& slots) {
+  bool was_attached = false;
+  for (uint32_t slot = 0; slot < kMaxNodeCount; ++slot) {
+    if (slots[slot] && std::exchange(streams_[slot], nullptr) != nullptr) {
+      was_attached = true;
+    }
+  }
+  if (!was_attached) {
+    return;
+  }
+  const auto is_detached = [&](const auto& waiter) { return slots[waiter.slot]; };
+  for (auto& [resource, queue] : queues_) {
+    erase_matching(queue.requests, is_detached);
+    erase_matching(queue.queries, is_detached);
+  }
+  process_all_queues();
+}
+
+void ShardTable::drop_nodes(const NodeSet& slots) {
+  erase_holds(slots);
+  unreported_nodes_ &= ~slots;
+  process_all_queues();
+}
+
+void ShardTable::erase_holds(const NodeSet& slots) {
+  if ((nodes_with_holds_ & slots).none()) {
+    return;
+  }
+  nodes_with_holds_ &= ~slots;
+  boost::unordered::erase_if(holders_, [&](auto& element) {
+    erase_matching(element.second, [&](const Holder& holder) { return slots[holder.slot]; });
+    return element.second.empty();
+  });
+}
+
+Status ShardTable::handle_frame(uint32_t slot, const ResourceFrame& frame) {
+  const LockMessage& message = frame.message;
+  if (streams_[slot] == nullptr) {
+    return make_state_error("message before the shard's report", message.resource, message.mode);
+  }
+  switch (frame.type) {
+    case LockFrameType::kRequest:
+      return handle_request(slot, message.resource, message.mode);
+    case LockFrameType::kRelease:
+      return handle_release(slot, message.resource, message.mode, frame.value);
+    case LockFrameType::kSoleHolderQuery:
+      handle_query(slot, message.resource, frame.query_id);
+      return {};
+    default:
+      return make_state_error("server frame type from a node", message.resource, message.mode);
+  }
+}
+
+Status ShardTable::handle_request(uint32_t slot, ResourceId resource, LockMode mode) {
+  const auto queued = queues_.find(resource);
+  if (queued != queues_.end() &&
+      std::ranges::count(queued->second.requests, slot, &Request::slot)) {
+    return make_state_error("second outstanding request", resource, mode);
+  }
+  Holders& holders = holders_[resource];
+  const Holder* holder = find_holder(holders, slot);
+  if (holder != nullptr && (holder->mode == mode || !satisfies_mode(mode, holder->mode))) {
+    return make_state_error("request is not stronger than the hold", resource, mode);
+  }
+  if (queued == queues_.end() && is_open() && is_grantable(holders, slot, mode)) {
+    grant_lock(resource, holders, slot, mode, /*was_contended=*/false);
+    return {};
+  }
+  Queue& queue = queues_[resource];
+  queue.requests.push_back({static_cast<uint16_t>(slot), mode, queue.conflict_count});
+  process_queue(resource);
+  return {};
+}
+
+Status ShardTable::handle_release(uint32_t slot, ResourceId resource, LockMode mode,
+                                  ByteSpan value) {
+  const auto held = holders_.find(resource);
+  Holder* holder = held == holders_.end() ? nullptr : find_holder(held->second, slot);
+  if (holder == nullptr || holder->mode == mode || !satisfies_mode(holder->mode, mode)) {
+    return make_state_error("release is not weaker than the hold", resource, mode);
+  }
+  if (!value.empty()) {
+    if (!covers_value(holder->mode)) {
+      return make_state_error("value block from a hold that covers none", resource, holder->mode);
+    }
+    context_.values.store_value(resource, value);
+  }
+  holder->mode = mode;
+  // A voluntary release that crossed a revocation answers it too; the node ignores the revocation.
+  holder->is_revoked = false;
+  if (mode == LockMode::kNone) {
+    *holder = held->second.back();
+    held->second.pop_back();
+    if (held->second.empty()) {
+      holders_.erase(held);
+    }
+  }
+  process_queue(resource);
+  return {};
+}
+
+void ShardTable::handle_query(uint32_t slot, ResourceId resource, uint64_t query_id) {
+  auto& queries = queues_[resource].queries;
+  erase_matching(queries, [&](const SoleHolderQuery& query) { return query.slot == slot; });
+  queries.push_back({slot, query_id});
+  process_queue(resource);
+}
+
+bool ShardTable::is_open() const {
+  return unreported_nodes_.none() || is_bug_planted(PlantedBug::kGrantBeforeAllReports);
+}
+
+ShardTable::Holder* ShardTable::find_holder(Holders& holders, uint32_t slot) {
+  const auto found = std::ranges::find(holders, slot, &Holder::slot);
+  return found == holders.end() ? nullptr : &*found;
+}
+
+bool ShardTable::is_grantable(const Holders& holders, uint32_t slot, LockMode mode) {
+  return std::ranges::all_of(holders, [&](const Holder& holder) {
+    return holder.slot == slot ? !holder.is_revoked : are_compatible(holder.mode, mode);
+  });
+}
+
+ShardTable::Holder& ShardTable::find_or_add_holder(Holders& holders, uint32_t slot) {
+  if (Holder* holder = find_holder(holders, slot)) {
+    return *holder;
+  }
+  nodes_with_holds_.set(slot);
+  return holders.emplace_back(Holder{.slot = static_cast<uint16_t>(slot)});
+}
+
+void ShardTable::process_all_queues() {
+  std::vector<ResourceId> resources;
+  resources.reserve(queues_.size());
+  for (const auto& [resource, queue] : queues_) {
+    resources.push_back(resource);
+  }
+  for (const ResourceId resource : resources) {
+    process_queue(resource);
+  }
+}
+
+void ShardTable::process_queue(ResourceId resource) {
+  const auto queued = queues_.find(resource);
+  if (queued == queues_.end()) {
+    return;
+  }
+  Queue& queue = queued->second;
+  const auto held = holders_.try_emplace(resource).first;
+  Holders& holders = held->second;
+  if (is_open()) {
+    answer_queries(resource, holders, queue);
+    auto head = queue.requests.begin();
+    for (; head != queue.requests.end() && is_grantable(holders, head->slot, head->mode); ++head) {
+      grant_lock(resource, holders, head->slot, head->mode,
+                 head->initial_conflict_count != queue.conflict_count);
+    }
+    queue.requests.erase(queue.requests.begin(), head);
+    revoke_conflicting_holds(resource, holders, queue);
+    send_notices(resource, holders, queue);
+  }
+  if (holders.empty()) {
+    holders_.erase(held);
+  }
+  if (queue.requests.empty() && queue.queries.empty()) {
+    queues_.erase(queued);
+  }
+}
+
+void ShardTable::grant_lock(ResourceId resource, Holders& holders, uint32_t slot, LockMode mode,
+                            bool was_contended) {
+  Holder& holder = find_or_add_holder(holders, slot);
+  ByteSpan value;
+  if (covers_value(mode) && !covers_value(holder.mode)) {
+    value = context_.values.find_value(resource);
+  }
+  if (!value.empty()) {
+    granted_values.add();
+  }
+  holder.mode = mode;
+  ++context_.grant_count;
+  send_message(slot, LockFrameType::kGrant,
+               {.resource = resource,
+                .mode = mode,
+                .was_contended = was_contended,
+                .is_sole_holder = holders.size() == 1},
+               value);
+  if (mode == LockMode::kExclusive) {
+    context_.values.erase_value(resource);
+  }
+}
+
+void ShardTable::revoke_conflicting_holds(ResourceId resource, Holders& holders, Queue& queue) {
+  if (queue.requests.empty()) {
+    return;
+  }
+  const Request& head = queue.requests.front();
+  for (Holder& holder : holders) {
+    if (holder.slot == head.slot || are_compatible(holder.mode, head.mode)) {
+      continue;
+    }
+    if (covers_value(holder.mode)) {
+      ++queue.conflict_count;
+    }
+    if (!holder.is_revoked && streams_[holder.slot] != nullptr) {
+      holder.is_revoked = true;
+      record_revocation(resource);
+      send_message(holder.slot, LockFrameType::kRevoke,
+                   {.resource = resource,
+                    .mode = head.mode,
+                    .server_has_value = !context_.values.find_value(resource).empty()});
+    }
+  }
+}
+
+void ShardTable::answer_queries(ResourceId resource, const Holders& holders, Queue& queue) {
+  erase_matching(queue.queries, [&](const SoleHolderQuery& query) {
+    const bool is_sole_holder =
+        holders.empty() || (holders.size() == 1 && holders.front().slot == query.slot);
+    if (is_sole_holder) {
+      send_message(query.slot, LockFrameType::kSoleHolderReply, {.resource = resource},
+                   get_struct_bytes(query.query_id));
+    }
+    return is_sole_holder;
+  });
+}
+
+void ShardTable::send_notices(ResourceId resource, Holders& holders, const Queue& queue) {
+  if (queue.queries.empty()) {
+    return;
+  }
+  for (Holder& holder : holders) {
+    const bool blocks_query = queue.queries.size() > 1 || queue.queries.front().slot != holder.slot;
+    if (blocks_query && !holder.has_sole_holder_notice && streams_[holder.slot] != nullptr) {
+      holder.has_sole_holder_notice = true;
+      send_message(holder.slot, LockFrameType::kSoleHolderNotice, {.resource = resource});
+    }
+  }
+}
+
+void ShardTable::record_revocation(ResourceId resource) {
+  ++context_.revocation_count;
+  ContendedResource& candidate =
+      contended_resources_[hash_resource(resource) / kShardCount % contended_resources_.size()];
+  if (candidate.resource == resource || candidate.revocation_count == 0) {
+    candidate.resource = resource;
+    ++candidate.revocation_count;
+  } else {
+    --candidate.revocation_count;
+  }
+}
+
+void ShardTable::send_message(uint32_t slot, LockFrameType type, LockMessage message,
+                              ByteSpan tail) {
+  message.shard_epoch = epoch_;
+  send_lock_frame(*streams_[slot], type, get_struct_bytes(message), tail);
+}
+
+void ShardTable::add_to_status(LockServerStatus& status) const {
+  ++status.counts.shard_count;
+  status.counts.rebuilding_shard_count += is_open() ? 0 : 1;
+  status.counts.lock_count += holders_.size();
+  for (const auto& [resource, queue] : queues_) {
+    status.counts.lock_count += holders_.contains(resource) ? 0 : 1;
+    status.counts.waiter_count += queue.requests.size() + queue.queries.size();
+  }
+  for (ContendedResource candidate : contended_resources_) {
+    if (candidate.revocation_count > 0) {
+      const auto queued = queues_.find(candidate.resource);
+      candidate.waiter_count = queued == queues_.end() ? 0 : queued->second.requests.size();
+      status.contended_resources.push_back(candidate);
+    }
+  }
+}
+
+}  // namespace tandemfs
