@@ -14,6 +14,14 @@ inline constexpr std::array<char, 8> kSuperblockMagic = {'t', 'a', 'n', 'd', 'e'
 inline constexpr uint64_t kChunksPerRegion = 224;
 // The occupancy of a chunk of inodes must fit in ChunkSummary::free_unit_count.
 inline constexpr uint64_t kMaxChunkBytes = 8 * kMebibyte;
+inline constexpr uint64_t kMinChunkBytes = 16 * kKibibyte;
+// One chunk each of inodes, pages and data.
+inline constexpr uint64_t kMinChunkCount = 3;
+inline constexpr uint64_t kMinJournalBytes = 64 * kKibibyte;
+inline constexpr uint64_t kMaxJournalBytes = kGibibyte;
+inline constexpr uint32_t kMaxSlotCount = 256;
+// Leaves the high bits of a lock resource for its class.
+inline constexpr uint64_t kMaxVolumeBytes = uint64_t{1} << 56;
 
 // Occupies one sector. All offsets and addresses are in bytes from the start of the volume.
 struct Superblock {
@@ -78,6 +86,10 @@ struct Superblock {
     return std::min(kMebibyte, round_down(journal_bytes / 4, kBlockBytes));
   }
 };
+
+// Check that a value is within the format's limits. The error is EINVAL and names the field.
+Status validate_sizes(uint32_t slot_count, uint64_t journal_bytes, uint64_t chunk_bytes);
+Status validate_geometry(const Superblock& superblock);
 
 Bytes encode_superblock(const Superblock& superblock);
 

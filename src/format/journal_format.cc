@@ -1,0 +1,114 @@
+#include "format/journal_format.h"
+
+#include <fmt/format.h>
+
+#include "base/checksum.h"
+#include "format/page_address.h"
+
+namespace tandemfs {
+namespace {
+
+// Both headers start with the checksum of what follows it.
+uint64_t compute_header_checksum(ByteSpan header, uint64_t seed) {
+  return compute_checksum(header.subspan(sizeof(uint64_t)), seed);
+}
+
+uint64_t compute_body_checksum(ByteSpan record, uint64_t journal_id) {
+  return compute_checksum(record.subspan(sizeof(RecordHeader)), journal_id);
+}
+
+}  // namespace
+
+Bytes encode_journal_header(const Superblock& superblock, uint32_t slot, JournalHeader header) {
+  Bytes sector;
+  append_struct(sector, header);
+  sector.resize(kSectorBytes);
+  header.checksum = compute_header_checksum(sector, superblock.volume_id + slot);
+  std::memcpy(sector.data(), &header, sizeof(header));
+  return sector;
+}
+
+Result<JournalHeader> decode_journal_header(const Superblock& superblock, uint32_t slot,
+                                            ByteSpan sector) {
+  const auto header = ByteReader(sector).read_struct<JournalHeader>();
+  if (!header || header->checksum != compute_header_checksum(sector, superblock.volume_id + slot) ||
+      (header->state != JournalState::kClosed && header->state != JournalState::kOpen) ||
+      header->start_sequence == 0 || header->start_position % kSectorBytes != 0 ||
+      header->start_position > INT64_MAX) {
+    return make_error(EIO, fmt::format("the journal header of slot {} at {:#x} is corrupt", slot,
+                                       superblock.get_journal_header_address(slot)));
+  }
+  return *header;
+}
+
+Bytes encode_record(uint64_t journal_id, uint64_t sequence, uint64_t durable_sequence,
+                    const RecordBody& body) {
+  uint64_t body_bytes = body.blocks.size() * kEncodedBlockBytes;
+  for (const ByteSpan image : body.images) {
+    body_bytes += image.size();
+  }
+  RecordHeader header{.journal_id = journal_id,
+                      .sequence = sequence,
+                      .durable_sequence = durable_sequence,
+                      .record_bytes = get_record_bytes(body_bytes),
+                      .page_count = static_cast<uint32_t>(body.images.size()),
+                      .block_count = static_cast<uint32_t>(body.blocks.size())};
+  Bytes record;
+  record.reserve(header.record_bytes);
+  record.resize(sizeof(header));
+  for (const ByteSpan image : body.images) {
+    append_bytes(record, image);
+  }
+  for (const RecordBlock& block : body.blocks) {
+    append_struct<BlockDescriptor>(record, block);
+    append_bytes(record, block.content);
+  }
+  record.resize(header.record_bytes);
+  header.body_checksum = compute_body_checksum(record, journal_id);
+  header.header_checksum = compute_header_checksum(get_struct_bytes(header), journal_id);
+  std::memcpy(record.data(), &header, sizeof(header));
+  return record;
+}
+
+std::optional<RecordHeader> decode_record_header(ByteSpan bytes, uint64_t journal_id) {
+  const auto header = ByteReader(bytes).read_struct<RecordHeader>();
+  if (!header || header->journal_id != journal_id ||
+      header->header_checksum != compute_header_checksum(get_struct_bytes(*header), journal_id) ||
+      header->record_bytes == 0 || header->record_bytes % kSectorBytes != 0 ||
+      header->record_bytes > kMaxJournalBytes) {
+    return std::nullopt;
+  }
+  return header;
+}
+
+bool is_intact_record(const RecordHeader& header, ByteSpan record) {
+  return record.size() == header.record_bytes &&
+         header.body_checksum == compute_body_checksum(record, header.journal_id);
+}
+
+std::optional<RecordBody> decode_record_body(const Superblock& superblock,
+                                             const RecordHeader& header, ByteSpan record) {
+  RecordBody body;
+  ByteReader reader(record.subspan(sizeof(RecordHeader)));
+  for (uint32_t index = 0; index < header.page_count; ++index) {
+    const auto page = ByteReader(reader.get_remaining()).read_struct<PageHeader>();
+    const auto image = page ? reader.read_bytes(page->image_bytes) : std::nullopt;
+    if (!image || !is_valid_image(*image, page->address, superblock.volume_id) ||
+        !is_page_address(superblock, page->type, page->address)) {
+      return std::nullopt;
+    }
+    body.images.push_back(*image);
+  }
+  for (uint32_t index = 0; index < header.block_count; ++index) {
+    const auto descriptor = reader.read_struct<BlockDescriptor>();
+    const auto content = reader.read_bytes(kBlockBytes);
+    if (!descriptor || !content ||
+        !is_unit_address(superblock, ChunkKind::kData, descriptor->address)) {
+      return std::nullopt;
+    }
+    body.blocks.push_back({*descriptor, *content});
+  }
+  return body;
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,78 @@
+#pragma once
+
+// The header and the records of a slot's journal. See docs/format.md.
+
+#include "format/superblock.h"
+
+namespace tandemfs {
+
+enum class JournalState : uint64_t { kClosed = 1, kOpen };
+
+// Occupies one sector, so an update is atomic.
+struct JournalHeader {
+  uint64_t checksum = 0;    // Of the rest of the sector, seeded with the volume id plus the slot.
+  uint64_t journal_id = 0;  // 0 if the slot has never been used.
+  JournalState state = JournalState::kClosed;
+  // The first record that replay needs. In a closed journal, one more than the last record.
+  uint64_t start_sequence = 1;
+  // Of that record. Positions count bytes since the journal was opened and never wrap.
+  uint64_t start_position = 0;
+};
+
+Bytes encode_journal_header(const Superblock& superblock, uint32_t slot, JournalHeader header);
+// Fails with EIO and a message that names the slot and the header's address.
+Result<JournalHeader> decode_journal_header(const Superblock& superblock, uint32_t slot,
+                                            ByteSpan sector);
+
+// Starts a sector. It is followed by the page images, the data blocks, and zeros up to a sector
+// boundary. It has a checksum of its own so that a search for records can test each sector.
+struct RecordHeader {
+  uint64_t header_checksum = 0;  // Of the rest of this structure, seeded with the journal id.
+  uint64_t body_checksum = 0;    // Of the rest of the record, seeded with the journal id.
+  uint64_t journal_id = 0;
+  uint64_t sequence = 0;
+  // Every record up to this one was durable before the write of this record started.
+  uint64_t durable_sequence = 0;
+  uint64_t record_bytes = 0;
+  uint32_t page_count = 0;
+  uint32_t block_count = 0;
+};
+
+// Precedes each data block. The record also holds an image of the inode.
+struct BlockDescriptor {
+  uint64_t address = 0;
+  uint64_t inode_address = 0;
+  uint64_t data_epoch = 0;
+};
+
+inline constexpr uint64_t kEncodedBlockBytes = sizeof(BlockDescriptor) + kBlockBytes;
+
+struct RecordBlock : BlockDescriptor {
+  ByteSpan content;
+};
+
+// The content of a record. It does not own the bytes.
+struct RecordBody {
+  std::vector<ByteSpan> images;
+  std::vector<RecordBlock> blocks;
+};
+
+// `body_bytes` is the sum of the image sizes plus kEncodedBlockBytes for each block.
+constexpr uint64_t get_record_bytes(uint64_t body_bytes) {
+  return round_up(sizeof(RecordHeader) + body_bytes, kSectorBytes);
+}
+
+Bytes encode_record(uint64_t journal_id, uint64_t sequence, uint64_t durable_sequence,
+                    const RecordBody& body);
+
+// Returns nullopt unless `bytes` starts with an intact header of the journal `journal_id`.
+std::optional<RecordHeader> decode_record_header(ByteSpan bytes, uint64_t journal_id);
+
+// Whether `record`, of header.record_bytes bytes, was written completely.
+bool is_intact_record(const RecordHeader& header, ByteSpan record);
+
+// Requires an intact record. Returns nullopt if an image or an address in it is invalid.
+std::optional<RecordBody> decode_record_body(const Superblock& superblock,
+                                             const RecordHeader& header, ByteSpan record);
+
+}  // namespace tandemfs

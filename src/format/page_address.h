@@ -1,0 +1,18 @@
+#pragma once
+
+// Where the volume geometry allows each type of page.
+
+#include "format/space_pages.h"
+#include "format/superblock.h"
+
+namespace tandemfs {
+
+// The kind of chunk that holds pages of `type`, or nullopt if they have fixed addresses.
+std::optional<ChunkKind> get_required_chunk_kind(PageType type);
+
+// Whether `address` can be a unit of a chunk of `kind`.
+bool is_unit_address(const Superblock& superblock, ChunkKind kind, uint64_t address);
+
+bool is_page_address(const Superblock& superblock, PageType type, uint64_t address);
+
+}  // namespace tandemfs
