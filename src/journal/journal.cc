@@ -1,0 +1,390 @@
+// The ring holds three consecutive ranges of records, and a record moves only from each to the
+// previous one:
+//
+//   checkpoint_ .. durable_   durable, and needed by replay
+//   durable_ .. issued_       being written; these complete in any order
+//   after issued_             in memory; all are sealed except possibly the last
+//
+// Ring space is reused only after the header that releases it is durable, and that header is
+// written only after the released records' updates have been written home and flushed.
+
+#include "journal/journal.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "base/counter.h"
+#include "base/planted_bug.h"
+#include "format/page.h"
+#include "journal/journal_area.h"
+#include "journal/write_back.h"
+
+namespace tandemfs {
+namespace {
+
+// Beyond this many, transactions accumulate in the open record.
+constexpr uint64_t kMaxRecordsInFlight = 16;
+// A record is sealed at this size, so that a small commit is not held up by a large transfer.
+constexpr uint64_t kMaxSharedRecordBytes = 256 * kKibibyte;
+constexpr uint64_t kMaxUndurableBytes = 8 * kMebibyte;
+
+Counter transaction_count("journal.transactions");
+Counter record_count("journal.records");
+Counter record_byte_count("journal.record_bytes");
+Counter checkpoint_count("journal.checkpoints");
+Counter ring_full_count("journal.ring_full");
+Counter capacity_wait_count("journal.capacity_waits");
+
+// The end of a record in the journal.
+struct Boundary {
+  uint64_t sequence = 0;
+  uint64_t position = 0;
+};
+
+struct RecordEntry {
+  HomeUpdate update;
+  // For data only.
+  uint64_t inode_address = 0;
+  uint64_t data_epoch = 0;
+
+  uint64_t get_encoded_bytes() const {
+    return update.is_data ? kEncodedBlockBytes : update.content->size();
+  }
+};
+
+struct Record {
+  std::vector<RecordEntry> entries;
+  uint64_t body_bytes = 0;
+  bool is_written = false;
+  WaitQueue durability_waiters;
+};
+
+class RingJournal final : public Journal {
+ public:
+  RingJournal(BlockDevice& device, const JournalArea& area, uint64_t id, Options options)
+      : device_(device), area_(area), id_(id), options_(options), write_back_(device) {
+    scope_.spawn(run_commits());
+    scope_.spawn(run_checkpoints());
+  }
+
+  uint64_t get_id() const override { return id_; }
+  uint64_t get_appended_sequence() const override { return durable_.sequence + records_.size(); }
+  uint64_t get_durable_sequence() const override { return durable_.sequence; }
+  uint64_t get_dirty_sequence(uint64_t owner) const override {
+    return write_back_.get_dirty_sequence(owner);
+  }
+  SharedBytes find_dirty(uint64_t owner, uint64_t address) const override {
+    return write_back_.find_dirty(owner, address);
+  }
+
+  Task<> wait_for_capacity() override {
+    while (undurable_bytes_ > std::min(kMaxUndurableBytes, area_.get_ring_bytes() / 2)) {
+      capacity_wait_count.add();
+      co_await records_.front().durability_waiters.wait();
+    }
+  }
+
+  uint64_t append(std::vector<PageUpdate> pages, std::vector<DataUpdate> data) override {
+    CHECK(!is_closed_);
+    const uint64_t transaction_bytes = measure_transaction(pages, data);
+    if (transaction_bytes == 0) {
+      return get_appended_sequence();
+    }
+    transaction_count.add();
+    if (has_open_record_ && records_.back().body_bytes + transaction_bytes > get_seal_bytes()) {
+      seal_record();
+    }
+    if (!has_open_record_) {
+      open_record();
+    }
+    const uint64_t sequence = get_appended_sequence();
+    for (PageUpdate& page : pages) {
+      add_entry({.update = {make_page_write(std::move(page.image)), page.owner, sequence, false}});
+    }
+    for (DataUpdate& block : data) {
+      DiskWrite write{block.address, kBlockBytes, std::move(block.block)};
+      add_entry({.update = {std::move(write), block.owner, sequence, true},
+                 .inode_address = block.inode_address,
+                 .data_epoch = block.data_epoch});
+    }
+    if (records_.back().body_bytes >= get_seal_bytes()) {
+      seal_record();
+    }
+    return sequence;
+  }
+
+  Task<> wait_until_durable(uint64_t sequence) override {
+    CHECK(sequence <= get_appended_sequence());
+    if (has_open_record_ && sequence == get_appended_sequence()) {
+      commit_deadline_ = Instant::min();
+      commit_waiters_.notify_all();
+    }
+    while (durable_.sequence < sequence) {
+      co_await get_record(sequence).durability_waiters.wait();
+    }
+  }
+
+  Task<> write_home(uint64_t owner) override {
+    const uint64_t sequence = write_back_.get_dirty_sequence(owner);
+    co_await wait_until_durable(sequence);
+    co_await write_back_.write_owner(owner, sequence);
+  }
+
+  Task<> write_all_home() override {
+    const uint64_t sequence = get_appended_sequence();
+    co_await wait_until_durable(sequence);
+    co_await write_back_.write_all(sequence);
+  }
+
+  Task<> close() override {
+    is_close_requested_ = true;
+    checkpoint_waiters_.notify_all();
+    co_await close_completion_.wait();
+  }
+
+ private:
+  uint64_t get_seal_bytes() const {
+    return std::min(kMaxSharedRecordBytes, area_.get_ring_bytes() / 8);
+  }
+  // A record of at most three quarters of the ring finds space, because a checkpoint is due
+  // whenever this much is in use.
+  uint64_t get_checkpoint_bytes() const { return area_.get_ring_bytes() / 4; }
+  Record& get_record(uint64_t sequence) { return records_[sequence - durable_.sequence - 1]; }
+
+  // Checks the contract of append, since replay cannot apply a record that violates it.
+  uint64_t measure_transaction(std::span<const PageUpdate> pages,
+                               std::span<const DataUpdate> data) const {
+    uint64_t bytes = data.size() * kEncodedBlockBytes;
+    for (const PageUpdate& page : pages) {
+      bytes += page.image->size();
+    }
+    for (const DataUpdate& block : data) {
+      CHECK(block.block->size() == kBlockBytes);
+      CHECK(std::ranges::any_of(pages, [&](const PageUpdate& page) {
+        return page.owner == block.owner &&
+               get_page_header(*page.image).address == block.inode_address;
+      }));
+    }
+    CHECK(get_record_bytes(bytes) <= area_.get_ring_bytes() - get_checkpoint_bytes());
+    return bytes;
+  }
+
+  void open_record() {
+    records_.emplace_back().entries.reserve(8);
+    has_open_record_ = true;
+    commit_deadline_ = get_time() + options_.commit_delay;
+    commit_waiters_.notify_all();
+  }
+
+  void add_entry(RecordEntry entry) {
+    write_back_.add_appended(entry.update);
+    Record& record = records_.back();
+    record.body_bytes += entry.get_encoded_bytes();
+    undurable_bytes_ += entry.get_encoded_bytes();
+    const auto [index, is_new] =
+        open_entry_indexes_.emplace(entry.update.address, record.entries.size());
+    if (is_new) {
+      record.entries.push_back(std::move(entry));
+      return;
+    }
+    RecordEntry& replaced = record.entries[index->second];
+    record.body_bytes -= replaced.get_encoded_bytes();
+    undurable_bytes_ -= replaced.get_encoded_bytes();
+    replaced = std::move(entry);
+  }
+
+  void seal_record() {
+    for (const RecordEntry& entry : records_.back().entries) {
+      open_entry_indexes_.erase(entry.update.address);
+    }
+    has_open_record_ = false;
+    commit_waiters_.notify_all();
+  }
+
+  // Runs from the ready queue, so all transactions of one event-loop iteration share a record.
+  Task<> run_commits() {
+    while (true) {
+      const bool is_open_record_due = has_open_record_ && get_time() >= commit_deadline_;
+      issue_records(is_open_record_due);
+      co_await commit_waiters_.wait_until(has_open_record_ && !is_open_record_due ? commit_deadline_
+                                                                                  : Instant::max());
+    }
+  }
+
+  // The open record is sealed only when it can be written, and accepts transactions until then.
+  void issue_records(bool is_open_record_due) {
+    while (issued_.sequence < get_appended_sequence() &&
+           issued_.sequence - durable_.sequence < kMaxRecordsInFlight) {
+      const bool is_open = has_open_record_ && issued_.sequence + 1 == get_appended_sequence();
+      if (is_open && !is_open_record_due) {
+        return;
+      }
+      const uint64_t end_position =
+          issued_.position + get_record_bytes(get_record(issued_.sequence + 1).body_bytes);
+      if (end_position - checkpoint_.position > area_.get_ring_bytes()) {
+        ring_full_count.add();
+        return;
+      }
+      if (is_open) {
+        seal_record();
+      }
+      scope_.spawn(write_record(issued_.sequence + 1, issued_.position));
+      issued_ = {issued_.sequence + 1, end_position};
+      update_ring_pressure();
+    }
+  }
+
+  void update_ring_pressure() {
+    write_back_.set_ring_pressure(issued_.position - checkpoint_.position >
+                                  area_.get_ring_bytes() / 2);
+  }
+
+  Bytes encode_entries(uint64_t sequence) {
+    const std::vector<RecordEntry>& entries = get_record(sequence).entries;
+    RecordBody body;
+    body.images.reserve(entries.size());
+    for (const auto& [update, inode_address, data_epoch] : entries) {
+      if (update.is_data) {
+        body.blocks.push_back({{update.address, inode_address, data_epoch}, *update.content});
+      } else {
+        body.images.emplace_back(*update.content);
+      }
+    }
+    return encode_record(id_, sequence, durable_.sequence, body);
+  }
+
+  Task<> write_record(uint64_t sequence, uint64_t position) {
+    const Bytes bytes = encode_entries(sequence);
+    record_count.add();
+    record_byte_count.add(bytes.size());
+    const Durability durability = is_bug_planted(PlantedBug::kAcknowledgeBeforeFlush)
+                                      ? Durability::kVolatile
+                                      : Durability::kDurable;
+    if (const Status status = co_await area_.write_ring(position, bytes, durability); !status) {
+      spdlog::debug("write of journal record {} failed: {}", sequence, status.error().to_string());
+      co_return;
+    }
+    get_record(sequence).is_written = true;
+    while (!records_.empty() && records_.front().is_written) {
+      retire_record();
+    }
+    if (issued_.sequence < get_appended_sequence()) {
+      commit_waiters_.notify_all();
+    }
+  }
+
+  void retire_record() {
+    Record& record = records_.front();
+    record.durability_waiters.notify_all();
+    for (RecordEntry& entry : record.entries) {
+      write_back_.add_ready(std::move(entry.update));
+    }
+    undurable_bytes_ -= record.body_bytes;
+    durable_ = {durable_.sequence + 1, durable_.position + get_record_bytes(record.body_bytes)};
+    records_.pop_front();
+    if (checkpoint_deadline_ == Instant::max()) {
+      checkpoint_deadline_ = get_time() + options_.checkpoint_interval;
+      checkpoint_waiters_.notify_all();
+    } else if (is_checkpoint_due_to_size()) {
+      checkpoint_waiters_.notify_all();
+    }
+  }
+
+  bool is_checkpoint_due_to_size() const {
+    return durable_.position - checkpoint_.position >= get_checkpoint_bytes();
+  }
+
+  // The only writer of the header, so header writes are never concurrent.
+  Task<> run_checkpoints() {
+    Status status;
+    while (status && !is_closed_) {
+      if (is_close_requested_) {
+        co_await wait_until_durable(get_appended_sequence());
+        status = co_await write_checkpoint();
+      } else if (is_checkpoint_due_to_size() || get_time() >= checkpoint_deadline_) {
+        status = co_await write_checkpoint();
+      } else {
+        co_await checkpoint_waiters_.wait_until(checkpoint_deadline_);
+      }
+    }
+    if (status) {
+      close_completion_.set();
+    } else {
+      spdlog::debug("checkpoint failed: {}", status.error().to_string());
+    }
+  }
+
+  Task<Status> write_checkpoint() {
+    checkpoint_count.add();
+    const Boundary target = durable_;
+    checkpoint_deadline_ = Instant::max();
+    co_await write_back_.write_all(target.sequence);
+    if (!is_bug_planted(PlantedBug::kTrimJournalBeforeFlush)) {
+      CO_TRY(co_await device_.flush());
+    }
+    is_closed_ = is_close_requested_ && target.sequence == get_appended_sequence();
+    const JournalHeader header{.journal_id = id_,
+                               .state = is_closed_ ? JournalState::kClosed : JournalState::kOpen,
+                               .start_sequence = target.sequence + 1,
+                               .start_position = target.position};
+    CO_TRY(co_await area_.write_header(header));
+    checkpoint_ = target;
+    update_ring_pressure();
+    commit_waiters_.notify_all();
+    co_return Status();
+  }
+
+  BlockDevice& device_;
+  const JournalArea area_;
+  const uint64_t id_;
+  const Options options_;
+
+  Boundary checkpoint_;
+  Boundary durable_;
+  Boundary issued_;
+  std::deque<Record> records_;  // Those after durable_.
+  uint64_t undurable_bytes_ = 0;
+
+  bool has_open_record_ = false;
+  boost::unordered_flat_map<uint64_t, size_t> open_entry_indexes_;  // By address.
+  Instant commit_deadline_;
+  WaitQueue commit_waiters_;
+
+  Instant checkpoint_deadline_ = Instant::max();
+  WaitQueue checkpoint_waiters_;
+  bool is_close_requested_ = false;
+  bool is_closed_ = false;
+  Event close_completion_;
+
+  WriteBack write_back_;
+  TaskScope scope_;
+};
+
+}  // namespace
+
+Task<Result<JournalOutcome>> Journal::read_outcome(BlockDevice& device,
+                                                   const Superblock& superblock, uint32_t slot) {
+  const JournalArea area(device, superblock, slot);
+  const JournalHeader header = CO_TRY(co_await area.read_header());
+  if (header.state != JournalState::kClosed) {
+    co_return make_error(EIO, fmt::format("the journal of slot {} has not been replayed", slot));
+  }
+  co_return JournalOutcome{header.journal_id, header.start_sequence - 1};
+}
+
+Task<Result<std::unique_ptr<Journal>>> Journal::open(BlockDevice& device,
+                                                     const Superblock& superblock, uint32_t slot,
+                                                     Options options) {
+  // Overwriting the header of an open journal would discard acknowledged records.
+  CO_TRY(co_await read_outcome(device, superblock, slot));
+  const JournalArea area(device, superblock, slot);
+  const JournalHeader header{.journal_id = generate_random() % UINT64_MAX + 1,
+                             .state = JournalState::kOpen};
+  CO_TRY(co_await area.write_header(header));
+  co_return std::make_unique<RingJournal>(device, area, header.journal_id, options);
+}
+
+}  // namespace tandemfs

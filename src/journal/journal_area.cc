@@ -1,0 +1,74 @@
+#include "journal/journal_area.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+
+#include "journal/batch_io.h"
+
+namespace tandemfs {
+namespace {
+
+// Small enough that the server reads one part while it sends another.
+constexpr uint64_t kMaxReadBytes = 512 * kKibibyte;
+
+// One request: `length` bytes at `offset` of the caller's buffer.
+struct RingPart {
+  uint64_t address = 0;
+  uint64_t offset = 0;
+  uint64_t length = 0;
+};
+
+auto split_transfer(const JournalArea& area, uint64_t position, uint64_t length,
+                    uint64_t max_part_bytes) {
+  boost::container::small_vector<RingPart, 2> parts;
+  for (uint64_t offset = 0; offset < length; offset += parts.back().length) {
+    const uint64_t bytes_to_wrap =
+        area.get_ring_bytes() - (position + offset) % area.get_ring_bytes();
+    parts.push_back({area.get_ring_address(position + offset), offset,
+                     std::min({length - offset, bytes_to_wrap, max_part_bytes})});
+  }
+  return parts;
+}
+
+}  // namespace
+
+Task<Result<JournalHeader>> JournalArea::read_header() const {
+  if (slot_ >= superblock_.slot_count) {
+    co_return make_error(EINVAL, fmt::format("slot {} does not exist: the volume has slot_count {}",
+                                             slot_, superblock_.slot_count));
+  }
+  const Bytes sector =
+      CO_TRY(co_await device_.read(superblock_.get_journal_header_address(slot_), kSectorBytes));
+  co_return decode_journal_header(superblock_, slot_, sector);
+}
+
+Task<Status> JournalArea::write_header(JournalHeader header) const {
+  const Bytes sector = encode_journal_header(superblock_, slot_, header);
+  co_return co_await device_.write(superblock_.get_journal_header_address(slot_), sector,
+                                   Durability::kDurable);
+}
+
+Task<Status> JournalArea::read_ring(uint64_t position, std::span<uint8_t> output) const {
+  const auto parts = split_transfer(*this, position, output.size(), kMaxReadBytes);
+  const auto read_part = [&](size_t index) -> Task<Status> {
+    const RingPart& part = parts[index];
+    const Bytes bytes = CO_TRY(co_await device_.read(part.address, part.length));
+    std::ranges::copy(bytes, output.subspan(part.offset).begin());
+    co_return Status();
+  };
+  co_return co_await run_concurrently(parts.size(), parts.size(), std::cref(read_part));
+}
+
+Task<Status> JournalArea::write_ring(uint64_t position, ByteSpan bytes,
+                                     Durability durability) const {
+  const auto parts = split_transfer(*this, position, bytes.size(), BlockDevice::kMaxTransferBytes);
+  const auto write_part = [&](size_t index) {
+    const RingPart& part = parts[index];
+    return device_.write(part.address, bytes.subspan(part.offset, part.length), durability);
+  };
+  co_return co_await run_concurrently(parts.size(), parts.size(), std::cref(write_part));
+}
+
+}  // namespace tandemfs

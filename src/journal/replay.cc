@@ -1,0 +1,180 @@
+// Replay has four steps, and each covers all journals before the next starts:
+//
+//   1. Flush, and summarize the records of every open journal.
+//   2. Compare the summaries with the disk, and select what to write (replay_plan.h).
+//   3. Read the selected records again, write their data and then their pages, and flush.
+//   4. Close the journals.
+//
+// An interruption before step 4 leaves every journal unchanged. One during step 4 leaves some open,
+// but the disk then durably holds the final image of every page: a repetition selects no page, and
+// rewrites data only with the same bytes, because a file's live data is all in one journal.
+
+#include "journal/replay.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/counter.h"
+#include "journal/batch_io.h"
+#include "journal/record_reader.h"
+#include "journal/replay_plan.h"
+
+namespace tandemfs {
+namespace {
+
+// Bounds memory: each journal in progress holds a read buffer and what it is about to write.
+constexpr size_t kJournalConcurrency = 8;
+
+Counter replayed_journal_count("replay.journals");
+Counter replayed_record_count("replay.records");
+Counter written_page_count("replay.pages_written");
+Counter written_block_count("replay.blocks_written");
+
+struct OpenJournal {
+  JournalArea area;
+  JournalHeader header;
+  // The position of each record from header.start_sequence on, and then the end position.
+  std::vector<uint64_t> positions;
+
+  JournalHeader get_cursor(uint64_t sequence) const {
+    JournalHeader cursor = header;
+    cursor.start_sequence = sequence;
+    cursor.start_position = positions[sequence - header.start_sequence];
+    return cursor;
+  }
+};
+
+Task<Result<std::vector<OpenJournal>>> find_open_journals(BlockDevice& device,
+                                                          const Superblock& superblock,
+                                                          std::optional<uint32_t> slot) {
+  const size_t slot_count = slot ? 1 : superblock.slot_count;
+  const auto get_area = [&](size_t index) {
+    return JournalArea(device, superblock, slot.value_or(static_cast<uint32_t>(index)));
+  };
+  std::vector<JournalHeader> headers(slot_count);
+  const auto read_header = [&](size_t index) -> Task<Status> {
+    const JournalArea area = get_area(index);
+    headers[index] = CO_TRY(co_await area.read_header());
+    co_return Status();
+  };
+  CO_TRY(co_await run_concurrently(slot_count, slot_count, read_header));
+  std::vector<OpenJournal> journals;
+  for (size_t index = 0; index < slot_count; ++index) {
+    if (headers[index].state == JournalState::kOpen) {
+      journals.push_back({.area = get_area(index), .header = headers[index]});
+    }
+  }
+  co_return journals;
+}
+
+Task<Status> scan_journal(OpenJournal& journal, ReplayPlan& plan) {
+  RecordReader reader(journal.area, journal.header);
+  while (true) {
+    const JournalHeader cursor = reader.get_cursor();
+    journal.positions.push_back(cursor.start_position);
+    const auto body = CO_TRY(co_await reader.read_record());
+    if (!body) {
+      co_return co_await reader.verify_end();
+    }
+    replayed_record_count.add();
+    CO_TRY(plan.add_record({journal.area.get_slot(), cursor.start_sequence}, *body));
+  }
+}
+
+struct SelectedWrites {
+  std::vector<DiskWrite> blocks;
+  std::vector<DiskWrite> pages;
+
+  void add_record(const RecordBody& body, std::span<const uint64_t> addresses) {
+    const auto copy_bytes = [](ByteSpan bytes) {
+      return share_bytes(Bytes(bytes.begin(), bytes.end()));
+    };
+    for (const RecordBlock& block : body.blocks) {
+      if (std::ranges::binary_search(addresses, block.address)) {
+        blocks.push_back({block.address, kBlockBytes, copy_bytes(block.content)});
+      }
+    }
+    for (const ByteSpan image : body.images) {
+      if (std::ranges::binary_search(addresses, get_page_header(image).address)) {
+        pages.push_back(make_page_write(copy_bytes(image)));
+      }
+    }
+  }
+};
+
+Task<Status> apply_journal(BlockDevice& device, const OpenJournal& journal,
+                           const ReplayPlan::Selection& selection) {
+  const uint32_t slot = journal.area.get_slot();
+  auto selected = selection.lower_bound({slot, 0});
+  const auto selected_end = selection.lower_bound({slot + 1, 0});
+  if (selected == selected_end) {
+    co_return Status();
+  }
+  SelectedWrites writes;
+  RecordReader reader(journal.area, journal.get_cursor(selected->first.sequence));
+  while (selected != selected_end) {
+    const uint64_t sequence = reader.get_cursor().start_sequence;
+    const auto body = CO_TRY(co_await reader.read_record());
+    if (!body) {
+      co_return make_error(
+          EIO,
+          fmt::format("record {} in the journal of slot {} changed during replay", sequence, slot));
+    }
+    if (sequence == selected->first.sequence) {
+      writes.add_record(*body, selected->second);
+      ++selected;
+    }
+  }
+  written_block_count.add(writes.blocks.size());
+  written_page_count.add(writes.pages.size());
+  // A repeated live replay infers from an inode at home that its data is at home.
+  CO_TRY(co_await write_ranges(device, std::move(writes.blocks), kBulkBurstBytes));
+  co_return co_await write_ranges(device, std::move(writes.pages), kBulkBurstBytes);
+}
+
+Task<Status> close_journal(const OpenJournal& journal) {
+  JournalHeader header =
+      journal.get_cursor(journal.header.start_sequence + journal.positions.size() - 1);
+  header.state = JournalState::kClosed;
+  replayed_journal_count.add();
+  return journal.area.write_header(header);
+}
+
+}  // namespace
+
+Task<Result<Superblock>> read_superblock(BlockDevice& device) {
+  Bytes sector;
+  if (device.get_size() >= kSectorBytes) {
+    sector = CO_TRY(co_await device.read(0, kSectorBytes));
+  }
+  co_return decode_superblock(sector, device.get_size());
+}
+
+Task<Status> replay_journals(BlockDevice& device, std::optional<uint32_t> slot) {
+  const Superblock superblock = CO_TRY(co_await read_superblock(device));
+  // A record or a header can be visible and not yet durable.
+  CO_TRY(co_await device.flush());
+  auto journals = CO_TRY(co_await find_open_journals(device, superblock, slot));
+  if (journals.empty()) {
+    co_return Status();
+  }
+
+  ReplayPlan plan(superblock, slot.has_value());
+  const auto scan = [&](size_t index) { return scan_journal(journals[index], plan); };
+  CO_TRY(co_await run_concurrently(journals.size(), kJournalConcurrency, scan));
+  const ReplayPlan::Selection selection = CO_TRY(co_await plan.select_writes(device));
+
+  const auto apply = [&](size_t index) {
+    return apply_journal(device, journals[index], selection);
+  };
+  CO_TRY(co_await run_concurrently(journals.size(), kJournalConcurrency, apply));
+  // Also needed if nothing was selected: a page may have been skipped in favour of a live node's
+  // volatile write.
+  CO_TRY(co_await device.flush());
+
+  const auto close = [&](size_t index) { return close_journal(journals[index]); };
+  co_return co_await run_concurrently(journals.size(), journals.size(), close);
+}
+
+}  // namespace tandemfs

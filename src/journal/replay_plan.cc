@@ -1,0 +1,157 @@
+#include "journal/replay_plan.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/counter.h"
+#include "base/planted_bug.h"
+#include "format/inode_pages.h"
+#include "format/page_address.h"
+#include "journal/batch_io.h"
+
+namespace tandemfs {
+namespace {
+
+Counter converted_chunk_count("replay.images_in_converted_chunks");
+Counter stale_epoch_count("replay.blocks_of_stale_epochs");
+Counter invalid_page_count("replay.invalid_pages_replaced");
+
+}  // namespace
+
+Status ReplayPlan::add_record(RecordId record, const RecordBody& body) {
+  boost::unordered_flat_map<uint64_t, uint64_t> inode_versions;
+  for (const ByteSpan image : body.images) {
+    const PageHeader header = get_page_header(image);
+    PageState& page = pages_[header.address];
+    if (header.version > page.journal.version) {
+      page = {.journal = summarize_image(image), .record = record};
+    }
+    if (!body.blocks.empty() && get_required_chunk_kind(header.type) == ChunkKind::kInodes) {
+      inode_versions[header.address] = header.version;
+    }
+  }
+  for (const RecordBlock& block : body.blocks) {
+    const auto version = inode_versions.find(block.inode_address);
+    if (version == inode_versions.end()) {
+      return make_error(
+          EIO, fmt::format("record {} in the journal of slot {} has data without its inode {:#x}",
+                           record.sequence, record.slot, block.inode_address));
+    }
+    blocks_.push_back({block, version->second, record});
+  }
+  return {};
+}
+
+Task<Result<ReplayPlan::Selection>> ReplayPlan::select_writes(BlockDevice& device) {
+  std::vector<uint64_t> page_addresses;
+  std::vector<uint64_t> header_addresses;
+  for (const auto& [address, page] : pages_) {
+    const bool is_header = page.journal.type == PageType::kChunkHeader;
+    (is_header ? header_addresses : page_addresses).push_back(address);
+    if (get_required_chunk_kind(page.journal.type)) {
+      header_addresses.push_back(get_header_address(address));
+    }
+  }
+  // Pages first: if another node has reused a page's address for data, then the header that
+  // records the conversion was at home before, and the later read sees it.
+  CO_TRY(co_await read_disk_pages(device, std::move(page_addresses)));
+  CO_TRY(co_await read_disk_pages(device, std::move(header_addresses)));
+
+  Selection selection;
+  for (const auto& [address, page] : pages_) {
+    if (page.get_final().version == 0) {
+      co_return make_error(
+          EIO, fmt::format("the chunk header at {:#x} is corrupt, and a journal holds pages of "
+                           "that chunk",
+                           address));
+    }
+    if (is_page_needed(address, page)) {
+      invalid_page_count.add(page.disk.version == 0 ? 1 : 0);
+      selection[page.record].push_back(address);
+    }
+  }
+  boost::unordered_flat_map<uint64_t, RecordId> last_block_records;
+  for (const BlockState& block : blocks_) {
+    if (is_block_needed(block)) {
+      last_block_records[block.address] = block.record;
+    }
+  }
+  for (const auto& [address, record] : last_block_records) {
+    selection[record].push_back(address);
+  }
+  for (auto& [record, addresses] : selection) {
+    std::ranges::sort(addresses);
+  }
+  co_return selection;
+}
+
+ReplayPlan::ImageSummary ReplayPlan::summarize_image(ByteSpan image) {
+  ByteReader reader(image);
+  const PageHeader header = *reader.read_struct<PageHeader>();
+  ImageSummary summary{.version = header.version, .type = header.type};
+  if (header.type == PageType::kInode) {
+    summary.data_epoch = reader.read_struct<InodeFields>().value_or(InodeFields()).data_epoch;
+  } else if (header.type == PageType::kChunkHeader) {
+    const auto fields = reader.read_struct<ChunkHeaderFields>().value_or(ChunkHeaderFields());
+    summary.chunk_kind = fields.kind;
+    summary.version_floor = fields.version_floor;
+  }
+  return summary;
+}
+
+uint64_t ReplayPlan::get_header_address(uint64_t unit_address) const {
+  return superblock_.get_chunk_address(superblock_.get_chunk_index(unit_address));
+}
+
+Task<Status> ReplayPlan::read_disk_pages(BlockDevice& device, std::vector<uint64_t> addresses) {
+  std::ranges::sort(addresses);
+  addresses.erase(std::unique(addresses.begin(), addresses.end()), addresses.end());
+  std::vector<DiskRange> ranges;
+  ranges.reserve(addresses.size());
+  for (const uint64_t address : addresses) {
+    // This adds an entry for a chunk header that no journal holds.
+    const ImageSummary& image = pages_[address].journal;
+    ranges.push_back(
+        {address, get_page_bytes(image.version == 0 ? PageType::kChunkHeader : image.type)});
+  }
+  co_return co_await read_ranges(device, ranges, [&](size_t index, ByteSpan page) {
+    if (const auto image = extract_image(page, addresses[index], superblock_.volume_id)) {
+      pages_.at(addresses[index]).disk = summarize_image(*image);
+    }
+  });
+}
+
+bool ReplayPlan::is_in_current_chunk(uint64_t address, const ImageSummary& image) const {
+  const auto kind = get_required_chunk_kind(image.type);
+  if (!kind) {
+    return true;
+  }
+  const auto header = pages_.find(get_header_address(address));
+  const bool is_current = header != pages_.end() && header->second.get_final().chunk_kind == kind &&
+                          header->second.get_final().version_floor < image.version;
+  converted_chunk_count.add(is_current ? 0 : 1);
+  return is_current;
+}
+
+bool ReplayPlan::is_page_needed(uint64_t address, const PageState& page) const {
+  const uint64_t disk_version =
+      is_bug_planted(PlantedBug::kReplayIgnoresVersion) ? 0 : page.disk.version;
+  return page.journal.version > disk_version && is_in_current_chunk(address, page.journal);
+}
+
+bool ReplayPlan::is_block_needed(const BlockState& block) const {
+  const PageState& inode = pages_.at(block.inode_address);
+  // The block went home before this inode did, and another node may have changed the file since.
+  if (is_live_ && inode.disk.version >= block.inode_version) {
+    return false;
+  }
+  const ImageSummary& final_inode = inode.get_final();
+  if (final_inode.type != PageType::kInode || final_inode.data_epoch != block.data_epoch) {
+    stale_epoch_count.add();
+    return false;
+  }
+  return is_in_current_chunk(block.inode_address, final_inode);
+}
+
+}  // namespace tandemfs

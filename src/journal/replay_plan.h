@@ -1,0 +1,77 @@
+#pragma once
+
+// Decides which page images and data blocks of the journals are written home. It holds a summary
+// of each and not its bytes, so its memory is a small fraction of the journals' size. The rules
+// and the argument for them are in journal/recovery.md.
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+
+#include "block/block_device.h"
+#include "format/journal_format.h"
+#include "format/space_pages.h"
+
+namespace tandemfs {
+
+struct RecordId {
+  uint32_t slot = 0;
+  uint64_t sequence = 0;
+
+  auto operator<=>(const RecordId&) const = default;
+};
+
+class ReplayPlan {
+ public:
+  // For each record, the sorted home addresses of what is written from it.
+  using Selection = std::map<RecordId, std::vector<uint64_t>>;
+
+  // `is_live`: other nodes are running, and no volatile write has been lost.
+  ReplayPlan(const Superblock& superblock, bool is_live)
+      : superblock_(superblock), is_live_(is_live) {}
+
+  // The records of one journal are added in sequence order.
+  Status add_record(RecordId record, const RecordBody& body);
+
+  // Compares the added records with the disk.
+  Task<Result<Selection>> select_writes(BlockDevice& device);
+
+ private:
+  // What replay needs to know about an image. Version 0 stands for no valid image.
+  struct ImageSummary {
+    uint64_t version = 0;
+    PageType type{};
+    ChunkKind chunk_kind = ChunkKind::kFree;  // Of a chunk header.
+    uint64_t version_floor = 0;               // Of a chunk header.
+    uint64_t data_epoch = 0;                  // Of an inode.
+  };
+
+  struct PageState {
+    ImageSummary journal;  // The highest version in any journal.
+    ImageSummary disk;
+    RecordId record;
+
+    const ImageSummary& get_final() const {
+      return journal.version > disk.version ? journal : disk;
+    }
+  };
+
+  struct BlockState : BlockDescriptor {
+    uint64_t inode_version = 0;  // In the block's record.
+    RecordId record;
+  };
+
+  static ImageSummary summarize_image(ByteSpan image);
+  uint64_t get_header_address(uint64_t unit_address) const;
+  Task<Status> read_disk_pages(BlockDevice& device, std::vector<uint64_t> addresses);
+  // Whether `image` belongs to the current use of its chunk.
+  bool is_in_current_chunk(uint64_t address, const ImageSummary& image) const;
+  bool is_page_needed(uint64_t address, const PageState& page) const;
+  bool is_block_needed(const BlockState& block) const;
+
+  const Superblock& superblock_;
+  bool is_live_;
+  boost::unordered_flat_map<uint64_t, PageState> pages_;
+  std::vector<BlockState> blocks_;
+};
+
+}  // namespace tandemfs
