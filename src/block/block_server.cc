@@ -33,7 +33,7 @@ Task<> BlockServer::serve_listener(Listener& listener) {
   }
 }
 
-Task<> BlockServer::serve_connection(std::unique_ptr<Stream> stream) {
+Task<> BlockServer::serve_connection(std::unique_ptr<Stream> stream, BlockDevice& device) {
   struct CountGuard {
     std::atomic<uint32_t>& count;
     ~CountGuard() { --count; }
@@ -46,7 +46,7 @@ Task<> BlockServer::serve_connection(std::unique_ptr<Stream> stream) {
     co_return;
   }
 
-  const nbd::Export served_export{.size = device_.get_size(), .boot_id = get_boot_id()};
+  const nbd::Export served_export{.size = device.get_size(), .boot_id = get_boot_id()};
   const auto outcome = co_await run_with_timeout(nbd::negotiate_as_server(*stream, served_export),
                                                  settings_.handshake_timeout);
   const Result<bool> is_transmitting = outcome.value_or(make_error(ETIMEDOUT));
@@ -54,7 +54,7 @@ Task<> BlockServer::serve_connection(std::unique_ptr<Stream> stream) {
     failed_handshake_counter.add();
     spdlog::warn("handshake with {} failed: {}", peer_name, is_transmitting.error().to_string());
   } else if (*is_transmitting) {
-    ServerSession session(*stream, device_, registry_, settings_.flush_latency);
+    ServerSession session(*stream, device, registry_, settings_.flush_latency);
     co_await session.serve_requests();
   }
 }

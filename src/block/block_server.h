@@ -16,8 +16,7 @@ struct BlockServerSettings {
   uint32_t max_connection_count = 4 * kRegistrationSlotCount;
 };
 
-// One boot of the block server. Several threads may serve connections if the device is
-// thread-safe. The server must outlive the tasks that it returns.
+// One boot of the block server. It must outlive the tasks that it returns.
 class BlockServer {
  public:
   // Selects and saves the boot id. Needs a current scheduler, for the wall clock.
@@ -31,7 +30,12 @@ class BlockServer {
 
   // Returns when the connection has closed and its requests have completed. Cancel it only to
   // stop the whole server, because a fence does not wait for a cancelled write.
-  Task<> serve_connection(std::unique_ptr<Stream> stream);
+  Task<> serve_connection(std::unique_ptr<Stream> stream) {
+    return serve_connection(std::move(stream), device_);
+  }
+
+  // May be called on any thread. `device` is that thread's access to the server's disk.
+  Task<> serve_connection(std::unique_ptr<Stream> stream, BlockDevice& device);
 
  private:
   BlockServer(BlockDevice& device, uint64_t boot_id, BlockServerSettings settings)

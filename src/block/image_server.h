@@ -6,25 +6,42 @@
 #include <functional>
 
 #include "block/block_server.h"
+#include "block/storage/durability_mode.h"
 #include "net/cluster_key.h"
 
 namespace tandemfs {
 
 struct BlockServerOptions {
   std::filesystem::path image_path;
-  // The directory for the sidecar files NAME.fence and NAME.log. The default is the image's own
-  // directory; a raw device has no default.
+  // The directory of the fence state, NAME.fence. The default is the image's own directory; a
+  // raw device has no default. The intent log is always IMAGE.log.
   std::filesystem::path state_directory;
   Endpoint endpoint;  // Port 0 selects a free port.
   ClusterKey key;
   Duration flush_latency{};
   uint32_t thread_count = 0;  // Event loops; 0 selects a number from the count of CPUs.
+  std::optional<DurabilityMode> durability_mode;
+  uint64_t log_bytes = 0;  // 0 selects 1/32 of the image, from 16 MiB to 2 GiB.
   // Called once, when the server accepts connections.
   std::function<void(const Endpoint&)> on_listening;
 };
 
-// Serves until SIGINT or SIGTERM, then makes the image durable and complete by itself.
-// Fails with EBUSY if another process has the image open.
-Status run_block_server(BlockServerOptions options);
+// Serves from its own threads between `start` and `stop`.
+class ImageServer {
+ public:
+  // Fails with EBUSY if another process has the image open.
+  static Result<std::unique_ptr<ImageServer>> start(const BlockServerOptions& options);
+
+  // Without `stop`, leaves the files as a killed process would.
+  virtual ~ImageServer() = default;
+
+  virtual Endpoint get_endpoint() const = 0;
+
+  // Closes all connections, makes the image durable and removes the intent log. Call it once.
+  virtual Status stop() = 0;
+};
+
+// Runs an ImageServer until SIGINT or SIGTERM.
+Status run_block_server(const BlockServerOptions& options);
 
 }  // namespace tandemfs

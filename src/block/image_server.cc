@@ -1,0 +1,220 @@
+#include "block/image_server.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+
+#include <boost/asio/ip/tcp.hpp>
+
+#include "base/file_descriptor.h"
+#include "block/storage/loop_device.h"
+#include "block/storage/sidecar_files.h"
+
+namespace tandemfs {
+namespace {
+
+using boost::asio::ip::tcp;
+
+// The disk's queue depth for uncached reads.
+constexpr size_t kWorkerCount = 32;
+
+// One event loop with the connections that were assigned to it.
+class ServerThread {
+ public:
+  ServerThread(const ClusterKey& key, ImageStore& store, boost::asio::thread_pool& workers)
+      : loop_(key), device_(loop_, store, workers), thread_([this] {
+          prctl(PR_SET_NAME, "block-loop");
+          loop_.run(serve_until_stopped());
+        }) {}
+
+  void assign_connection(BlockServer& server, int fd) {
+    loop_.post([this, &server, fd] {
+      connections_.spawn(server.serve_connection(loop_.adopt_socket(fd), device_));
+    });
+  }
+
+  void stop() {
+    if (thread_.joinable()) {
+      loop_.post([this] { stop_event_.set(); });
+      thread_.join();
+    }
+  }
+
+  EventLoop& get_loop() { return loop_; }
+  BlockDevice& get_device() { return device_; }
+
+ private:
+  Task<> serve_until_stopped() {
+    co_await stop_event_.wait();
+    connections_.close();
+  }
+
+  EventLoop loop_;
+  LoopDevice device_;
+  Event stop_event_;
+  TaskScope connections_;
+  std::thread thread_;
+};
+
+class ThreadedImageServer final : public ImageServer {
+ public:
+  ~ThreadedImageServer() override { stop_threads(); }
+
+  Status initialize(const BlockServerOptions& options) {
+    image_ = TRY(open_file(options.image_path, FileAccess::kReadWrite));
+    if (image_->get_size() < kSectorBytes) {
+      return make_error(EINVAL, options.image_path.string() + " is smaller than one sector");
+    }
+    FileFenceStore fence_store(TRY(get_fence_path(options)));
+    TRY(bind_acceptor(options.endpoint));
+    TRY(open_store(options));
+
+    const uint32_t thread_count = options.thread_count != 0
+                                      ? options.thread_count
+                                      : std::clamp(std::thread::hardware_concurrency() / 4, 1U, 8U);
+    for (uint32_t index = 0; index < thread_count; ++index) {
+      threads_.push_back(std::make_unique<ServerThread>(options.key, *store_, workers_));
+    }
+    const Scheduler::Activation wall_clock_source(threads_.front()->get_loop());
+    server_ = TRY(BlockServer::create(threads_.front()->get_device(), fence_store,
+                                      {.flush_latency = options.flush_latency}));
+    boost::system::error_code error;
+    if (acceptor_.listen(tcp::acceptor::max_listen_connections, error)) {
+      return make_system_error(error.value(), "cannot listen on " + endpoint_.to_string());
+    }
+    accept_next_connection();
+    spdlog::info("serving {} ({} bytes) on {} with boot id {}", options.image_path.string(),
+                 store_->get_size(), endpoint_.to_string(), server_->get_boot_id());
+    return {};
+  }
+
+  Endpoint get_endpoint() const override { return endpoint_; }
+
+  Status stop() override {
+    stop_threads();
+    TRY(store_->sync());  // After a failure the log stays, since it may hold the only copy.
+    store_.reset();
+    return log_ ? remove_file(log_->get_path()) : Status();
+  }
+
+ private:
+  bool is_raw_device() const { return image_->get_id() == FileId(); }
+
+  Result<std::filesystem::path> get_fence_path(const BlockServerOptions& options) const {
+    const std::filesystem::path path = options.image_path.string() + ".fence";
+    if (!options.state_directory.empty()) {
+      return options.state_directory / path.filename();
+    }
+    if (is_raw_device()) {
+      return make_error(EINVAL,
+                        "the device " + options.image_path.string() + " needs a state directory");
+    }
+    return path;
+  }
+
+  // Binds without listening, so that clients are refused while the log is replayed.
+  Status bind_acceptor(const Endpoint& endpoint) {
+    boost::system::error_code error;
+    const auto addresses = tcp::resolver(acceptor_thread_)
+                               .resolve(endpoint.host, std::to_string(endpoint.port), error);
+    // Accepted sockets inherit keep_alive, which ends the connections of vanished hosts.
+    if (error || acceptor_.open(addresses->endpoint().protocol(), error) ||
+        acceptor_.set_option(tcp::acceptor::reuse_address(true), error) ||
+        acceptor_.set_option(tcp::acceptor::keep_alive(true), error) ||
+        acceptor_.bind(addresses->endpoint(), error)) {
+      return make_error(
+          error.category() == boost::system::system_category() ? error.value() : EINVAL,
+          "cannot listen on " + endpoint.to_string() + ": " + error.message());
+    }
+    endpoint_ = {endpoint.host, acceptor_.local_endpoint().port()};
+    return {};
+  }
+
+  Status open_store(const BlockServerOptions& options) {
+    const DurabilityMode mode = options.durability_mode.value_or(
+        is_raw_device() ? DurabilityMode::kGroupSync : DurabilityMode::kIntentLog);
+    TRY(recover_image(*image_));
+    if (mode == DurabilityMode::kIntentLog) {
+      if (is_raw_device()) {
+        return make_error(EINVAL, "the intent log needs an image file, not a device");
+      }
+      const uint64_t log_bytes = options.log_bytes != 0
+                                     ? options.log_bytes
+                                     : std::min(image_->get_size() / 32, 2 * kGibibyte);
+      const std::filesystem::path log_path = get_log_path(options.image_path);
+      TRY(create_file(log_path, round_down(std::max(log_bytes, kMinLogBytes), kBlockBytes),
+                      Allocation::kReserved));
+      log_ = TRY(open_file(log_path, FileAccess::kDirect));
+    }
+    // Replies are held for flush_latency anyway, so part of it is spent on forming larger groups.
+    store_ = TRY(ImageStore::create(
+        *image_, log_.get(), {.mode = mode, .min_commit_interval = options.flush_latency / 3}));
+    return {};
+  }
+
+  void accept_next_connection() {
+    acceptor_.async_accept([this](const boost::system::error_code& error, tcp::socket socket) {
+      if (error) {
+        spdlog::warn("cannot accept a connection: {}", error.message());
+        std::this_thread::sleep_for(std::chrono::milliseconds(100));  // Such as EMFILE.
+      } else {
+        threads_[accepted_count_++ % threads_.size()]->assign_connection(*server_,
+                                                                         socket.release());
+      }
+      accept_next_connection();
+    });
+  }
+
+  void stop_threads() {
+    acceptor_thread_.stop();
+    acceptor_thread_.join();
+    acceptor_.close();
+    for (const auto& thread : threads_) {
+      thread->stop();
+    }
+    workers_.join();
+  }
+
+  std::unique_ptr<File> image_;
+  std::unique_ptr<File> log_;
+  std::vector<std::unique_ptr<ServerThread>> threads_;  // The store's threads post to their loops.
+  std::unique_ptr<ImageStore> store_;
+  std::unique_ptr<BlockServer> server_;
+  boost::asio::thread_pool workers_{kWorkerCount};
+  boost::asio::thread_pool acceptor_thread_{1};
+  tcp::acceptor acceptor_{acceptor_thread_};
+  Endpoint endpoint_;
+  size_t accepted_count_ = 0;
+};
+
+Task<> set_event_on_signal(EventLoop& loop, Event& event) {
+  spdlog::info("stopping on signal {}", co_await loop.wait_for_termination_signal());
+  event.set();
+}
+
+Task<Status> serve_until_signal(EventLoop& loop, const BlockServerOptions& options) {
+  Event termination;
+  TaskScope signal_scope;
+  signal_scope.spawn(set_event_on_signal(loop, termination));
+  co_await sleep_for(Duration::zero());  // Lets that task install the handlers.
+  const auto server = CO_TRY(ImageServer::start(options));
+  if (options.on_listening) {
+    options.on_listening(server->get_endpoint());
+  }
+  co_await termination.wait();
+  co_return server->stop();
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ImageServer>> ImageServer::start(const BlockServerOptions& options) {
+  auto server = std::make_unique<ThreadedImageServer>();
+  TRY(server->initialize(options));
+  return server;
+}
+
+Status run_block_server(const BlockServerOptions& options) {
+  EventLoop loop(options.key);
+  return loop.run(serve_until_signal(loop, options));
+}
+
+}  // namespace tandemfs

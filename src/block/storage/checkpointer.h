@@ -1,0 +1,65 @@
+#pragma once
+
+// Frees the intent log by making the image durable, without delaying the log's commits.
+//
+// One fdatasync of the image would queue hundreds of megabytes in front of the next commit. A
+// checkpoint instead sweeps the dirty extents in address order, a small slice at a time, just
+// fast enough to finish before the log is full. It then moves the log's tail to where the head
+// was when the sweep began.
+
+#include <functional>
+#include <map>
+#include <thread>
+
+#include "block/storage/log_writer.h"
+#include "block/storage/sync_guard.h"
+
+namespace tandemfs {
+
+// The unit in which the image is locked and its dirty data is tracked.
+inline constexpr uint64_t kExtentBytes = 128 * kKibibyte;
+
+// Thread-safe.
+class Checkpointer {
+ public:
+  // `wait_for_writes` returns once mark_dirty has been called for every appended record.
+  Checkpointer(File& image, LogWriter& log, SyncGuard& sync_guard,
+               std::function<void()> wait_for_writes);
+  ~Checkpointer();
+
+  // Call it after writing the range, which lies within one extent, to the image.
+  void mark_dirty(uint64_t offset, uint64_t length);
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  // Adjacent dirty extents, with the clean ones between them.
+  struct Slice {
+    uint64_t begin = 0;
+    uint64_t end = 0;
+    uint64_t cost_bytes = 0;
+  };
+
+  void run_checkpoints();
+  Status run_checkpoint();
+  // Removes the first dirty extents in [begin, end) from the map. The cost is 0 if there is none.
+  Slice take_slice(uint64_t begin, uint64_t end);
+  // Returns false if the checkpointer is stopping.
+  bool sleep_briefly(Clock::duration duration);
+
+  File& image_;
+  LogWriter& log_;
+  SyncGuard& sync_guard_;
+  const std::function<void()> wait_for_writes_;
+  uint64_t tail_position_ = 0;
+
+  std::mutex dirty_mutex_;  // Guards the next two members.
+  // By offset, an estimate of the disk's work to write each dirty extent, in bytes.
+  std::map<uint64_t, uint64_t> dirty_costs_;
+  uint64_t total_cost_bytes_ = 0;
+
+  std::atomic<bool> is_stopping_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,182 @@
+#include "block/storage/file.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+
+#include "base/file_descriptor.h"
+
+namespace tandemfs {
+namespace {
+
+tl::unexpected<Error> make_file_error(std::string_view call, const std::filesystem::path& path) {
+  const int code = errno;
+  return make_system_error(code, fmt::format("cannot {} {}", call, path.string()));
+}
+
+class SystemFile final : public File {
+ public:
+  SystemFile(std::filesystem::path path, FileDescriptor descriptor, FileId id,
+             std::span<uint8_t> mapping)
+      : path_(std::move(path)), descriptor_(std::move(descriptor)), id_(id), mapping_(mapping) {}
+  ~SystemFile() override {
+    if (!mapping_.empty()) {
+      munmap(mapping_.data(), mapping_.size());
+    }
+  }
+
+  const std::filesystem::path& get_path() const override { return path_; }
+  FileId get_id() const override { return id_; }
+  uint64_t get_size() const override { return mapping_.size(); }
+
+  Status read(uint64_t offset, std::span<uint8_t> output) override {
+    return transfer("read", preadv2, offset, output, 0);
+  }
+
+  bool read_if_cached(uint64_t offset, std::span<uint8_t> output) override {
+    const iovec vector{output.data(), output.size()};
+    return preadv2(descriptor_.get(), &vector, 1, static_cast<off_t>(offset), RWF_NOWAIT) ==
+           std::ssize(output);
+  }
+
+  Status write(uint64_t offset, ByteSpan data, Durability durability) override {
+    return transfer("write", pwritev2, offset, data,
+                    durability == Durability::kDurable ? RWF_DSYNC : 0);
+  }
+
+  Status discard(uint64_t offset, uint64_t length) override {
+    const int result = fallocate(descriptor_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                                 static_cast<off_t>(offset), static_cast<off_t>(length));
+    return check_result(result != 0 && errno == EOPNOTSUPP ? 0 : result, "deallocate in");
+  }
+
+  Status sync() override { return check_result(fdatasync(descriptor_.get()), "sync"); }
+
+  // Linux implements msync as an fdatasync of the range, however its pages were written.
+  Status sync_range(uint64_t offset, uint64_t length) override {
+    const uint64_t begin = round_down(offset, sysconf(_SC_PAGESIZE));
+    const uint64_t end = std::min(offset + length, get_size());
+    return check_result(msync(mapping_.data() + begin, end - begin, MS_SYNC), "sync");
+  }
+
+  Status write_back(uint64_t offset, uint64_t length) override {
+    return check_result(
+        sync_file_range(descriptor_.get(), static_cast<off_t>(offset), static_cast<off_t>(length),
+                        SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER),
+        "write back");
+  }
+
+ private:
+  Status check_result(int result, std::string_view call) const {
+    if (result != 0) {
+      return make_file_error(call, path_);
+    }
+    return {};
+  }
+
+  Status transfer(std::string_view call, decltype(preadv2) function, uint64_t offset,
+                  ByteSpan buffer, int flags) const {
+    while (!buffer.empty()) {
+      const iovec vector{const_cast<uint8_t*>(buffer.data()), buffer.size()};
+      const ssize_t count =
+          function(descriptor_.get(), &vector, 1, static_cast<off_t>(offset), flags);
+      if (count < 0) {
+        return make_file_error(call, path_);
+      }
+      if (count == 0) {
+        return make_error(EIO, fmt::format("{} ends before offset {}", path_.string(), offset));
+      }
+      offset += count;
+      buffer = buffer.subspan(count);
+    }
+    return {};
+  }
+
+  std::filesystem::path path_;
+  FileDescriptor descriptor_;
+  FileId id_;
+  std::span<uint8_t> mapping_;  // Inaccessible; it only gives msync its addresses.
+};
+
+Status sync_parent_directory(const std::filesystem::path& path) {
+  const auto directory = path.has_parent_path() ? path.parent_path() : ".";
+  const FileDescriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!descriptor || fsync(descriptor.get()) != 0) {
+    return make_file_error("sync", directory);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<File>> open_file(const std::filesystem::path& path, FileAccess access) {
+  const bool is_read_only = access == FileAccess::kReadOnly;
+  struct statx attributes{};
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_TYPE | STATX_INO | STATX_BTIME, &attributes) != 0) {
+    return make_file_error("open", path);
+  }
+  const bool is_device = S_ISBLK(attributes.stx_mode);
+  if (!is_device && !S_ISREG(attributes.stx_mode)) {
+    return make_error(EINVAL, path.string() + " is neither a regular file nor a block device");
+  }
+  // O_EXCL refuses a device that the kernel has mounted.
+  FileDescriptor descriptor(open(path.c_str(), O_CLOEXEC | (is_read_only ? O_RDONLY : O_RDWR) |
+                                                   (is_device && !is_read_only ? O_EXCL : 0) |
+                                                   (access == FileAccess::kDirect ? O_DIRECT : 0)));
+  if (!descriptor) {
+    return make_file_error("open", path);
+  }
+  if (flock(descriptor.get(), (is_read_only ? LOCK_SH : LOCK_EX) | LOCK_NB) != 0) {
+    if (errno == EWOULDBLOCK) {
+      return make_error(EBUSY, path.string() + " is in use by a block server, mkfs or fsck");
+    }
+    return make_file_error("lock", path);
+  }
+  const off_t size = lseek(descriptor.get(), 0, SEEK_END);
+  if (size < 0) {
+    return make_file_error("seek in", path);
+  }
+  void* mapping =
+      size == 0 ? nullptr : mmap(nullptr, size, PROT_NONE, MAP_SHARED, descriptor.get(), 0);
+  if (mapping == MAP_FAILED) {
+    return make_file_error("map", path);
+  }
+  const uint64_t birth_time_ns =
+      attributes.stx_btime.tv_sec * 1'000'000'000 + attributes.stx_btime.tv_nsec;
+  return std::make_unique<SystemFile>(
+      path, std::move(descriptor), is_device ? FileId() : FileId{attributes.stx_ino, birth_time_ns},
+      std::span(static_cast<uint8_t*>(mapping), size));
+}
+
+Status create_file(const std::filesystem::path& path, uint64_t size, Allocation allocation) {
+  const FileDescriptor descriptor(
+      open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!descriptor) {
+    return make_file_error("create", path);
+  }
+  const auto length = static_cast<off_t>(size);
+  const int result = allocation == Allocation::kSparse ? ftruncate(descriptor.get(), length)
+                                                       : fallocate(descriptor.get(), 0, 0, length);
+  if (result != 0 || fsync(descriptor.get()) != 0) {
+    const int code = errno;
+    unlink(path.c_str());
+    return make_system_error(code,
+                             fmt::format("cannot create {} with {} bytes", path.string(), size));
+  }
+  return sync_parent_directory(path);
+}
+
+Status remove_file(const std::filesystem::path& path) {
+  if (unlink(path.c_str()) == 0) {
+    return sync_parent_directory(path);
+  }
+  if (errno != ENOENT) {
+    return make_file_error("remove", path);
+  }
+  return {};
+}
+
+}  // namespace tandemfs

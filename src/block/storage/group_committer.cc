@@ -1,0 +1,64 @@
+#include "block/storage/group_committer.h"
+
+#include <sys/prctl.h>
+
+#include "base/counter.h"
+
+namespace tandemfs {
+namespace {
+
+Counter commit_counter("block.storage.commits");
+Counter commit_time_counter("block.storage.commit_microseconds");
+
+}  // namespace
+
+GroupCommitter::GroupCommitter(std::function<Status()> commit, Duration min_interval)
+    : commit_(std::move(commit)), min_interval_(min_interval), thread_([this] { run_commits(); }) {}
+
+GroupCommitter::~GroupCommitter() {
+  const std::lock_guard lock(mutex_);
+  is_stopping_ = true;
+  request_arrived_.notify_one();
+}
+
+uint64_t GroupCommitter::request_commit(Callback callback) {
+  std::unique_lock lock(mutex_);
+  if (callback) {
+    callbacks_.push_back(std::move(callback));
+  }
+  const uint64_t commit_number = next_commit_number_;
+  if (!std::exchange(is_requested_, true)) {
+    lock.unlock();
+    request_arrived_.notify_one();
+  }
+  return commit_number;
+}
+
+void GroupCommitter::run_commits() {
+  prctl(PR_SET_NAME, "block-commit");
+  prctl(PR_SET_TIMERSLACK, 1);  // The default of 50 us would lengthen every interval.
+  std::vector<Callback> callbacks;
+  while (true) {
+    {
+      std::unique_lock lock(mutex_);
+      request_arrived_.wait(lock, [this] { return is_requested_ || is_stopping_; });
+      if (!std::exchange(is_requested_, false)) {
+        return;
+      }
+      callbacks.swap(callbacks_);
+      ++next_commit_number_;
+    }
+    const auto start_time = std::chrono::steady_clock::now();
+    const Status status = commit_();
+    commit_counter.add();
+    commit_time_counter.add((std::chrono::steady_clock::now() - start_time) /
+                            std::chrono::microseconds(1));
+    for (const Callback& callback : callbacks) {
+      callback(status);
+    }
+    callbacks.clear();
+    std::this_thread::sleep_until(start_time + min_interval_);
+  }
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,206 @@
+#include "block/storage/image_store.h"
+
+#include <algorithm>
+#include <boost/container/static_vector.hpp>
+
+#include "base/counter.h"
+
+namespace tandemfs {
+namespace {
+
+Counter omitted_sector_counter("block.storage.unchanged_sectors");
+Counter full_buffer_counter("block.storage.full_buffer_waits");
+
+// Plain writes start a commit at this size, so a durable write never waits behind many of them.
+constexpr uint64_t kEagerCommitBytes = 256 * kKibibyte;
+
+using RecordList = boost::container::static_vector<LogWriter::Record, kBlockBytes / kSectorBytes>;
+
+uint64_t hash_extent(uint64_t offset) { return (offset / kExtentBytes * 0x9e3779b97f4a7c15) >> 32; }
+
+// One record for each run of sectors in which `block` differs from `previous`.
+RecordList find_changed_runs(uint64_t offset, ByteSpan block, ByteSpan previous) {
+  RecordList records;
+  uint64_t unchanged_count = 0;
+  for (uint64_t begin = 0; begin < block.size(); begin += kSectorBytes) {
+    if (std::memcmp(&block[begin], &previous[begin], kSectorBytes) == 0) {
+      ++unchanged_count;
+    } else if (!records.empty() && records.back().data.end() == block.subspan(begin).begin()) {
+      records.back().data = {records.back().data.data(), records.back().data.size() + kSectorBytes};
+    } else {
+      records.push_back({offset + begin, block.subspan(begin, kSectorBytes)});
+    }
+  }
+  omitted_sector_counter.add(unchanged_count);
+  return records;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ImageStore>> ImageStore::create(File& image, File* log,
+                                                       ImageStoreOptions options) {
+  TRY(image.sync());  // A commit covers only the writes of this process.
+  std::unique_ptr<LogWriter> writer;
+  if (options.mode == DurabilityMode::kIntentLog) {
+    writer = TRY(LogWriter::create(*log, image));
+  }
+  return std::unique_ptr<ImageStore>(new ImageStore(image, std::move(writer), options));
+}
+
+ImageStore::ImageStore(File& image, std::unique_ptr<LogWriter> log, ImageStoreOptions options)
+    : image_(image),
+      mode_(options.mode),
+      log_(std::move(log)),
+      committer_([this] { return commit(); }, options.min_commit_interval) {
+  if (log_) {
+    checkpointer_.emplace(image_, *log_, sync_guard_, [this] { wait_for_writes(); });
+  }
+}
+
+uint64_t& ImageStore::Stripe::get_recent_block_entry(uint64_t offset) {
+  const uint64_t index = hash_extent(offset) / kStripeCount + offset / kBlockBytes;
+  return recent_blocks[index % kRecentBlocksPerStripe];
+}
+
+ImageStore::Stripe& ImageStore::get_stripe(uint64_t offset) {
+  return stripes_[hash_extent(offset) % kStripeCount];
+}
+
+template <typename Visitor>
+Result<uint64_t> ImageStore::visit_extents(uint64_t offset, uint64_t length, const Visitor& visit) {
+  uint64_t done = 0;
+  while (done < length) {
+    const uint64_t part_offset = offset + done;
+    const uint64_t part_bytes = std::min(length - done, kExtentBytes - part_offset % kExtentBytes);
+    Stripe& stripe = get_stripe(part_offset);
+    const std::lock_guard lock(stripe.mutex);
+    if (!TRY(Result<bool>(visit(stripe, part_offset, part_bytes)))) {
+      break;
+    }
+    done += part_bytes;
+  }
+  TRY(sync_guard_.get_status());
+  return done;
+}
+
+bool ImageStore::read_if_cached(uint64_t offset, std::span<uint8_t> output) {
+  return output.size() ==
+         visit_extents(offset, output.size(),
+                       [&](Stripe&, uint64_t part_offset, uint64_t part_bytes) {
+                         return image_.read_if_cached(
+                             part_offset, output.subspan(part_offset - offset, part_bytes));
+                       });
+}
+
+Status ImageStore::read(uint64_t offset, std::span<uint8_t> output) {
+  // The first read fills the page cache, so that no stripe is locked while the disk works.
+  TRY(image_.read(offset, output));
+  TRY(visit_extents(offset, output.size(), [&](Stripe&, uint64_t part_offset, uint64_t part_bytes) {
+    return image_.read(part_offset, output.subspan(part_offset - offset, part_bytes)).map([] {
+      return true;
+    });
+  }));
+  return {};
+}
+
+Result<size_t> ImageStore::write_some(uint64_t offset, ByteSpan data) {
+  return visit_extents(
+      offset, data.size(), [&](Stripe& stripe, uint64_t part_offset, uint64_t part_bytes) {
+        const ByteSpan part = data.subspan(part_offset - offset, part_bytes);
+        return log_ ? write_logged(stripe, part_offset, part)
+                    : image_.write(part_offset, part, Durability::kVolatile).map([] {
+                        return true;
+                      });
+      });
+}
+
+Result<bool> ImageStore::write_logged(Stripe& stripe, uint64_t offset, ByteSpan data) {
+  if (offset == 0) {
+    TRY(write_first_sector(data.first(kSectorBytes)));
+    offset += kSectorBytes;
+    data = data.subspan(kSectorBytes);
+    if (data.empty()) {
+      return true;
+    }
+  }
+  // A directory page is rewritten whole for each change, though most of its sectors stay equal.
+  const bool is_whole_block = offset % kBlockBytes == 0 && data.size() == kBlockBytes;
+  uint64_t& recent_block = stripe.get_recent_block_entry(offset);
+  RecordList records{{offset, data}};
+  if (std::array<uint8_t, kBlockBytes> previous; is_whole_block &&
+                                                 recent_block == offset + kBlockBytes &&
+                                                 image_.read_if_cached(offset, previous)) {
+    records = find_changed_runs(offset, data, previous);
+  }
+  const std::optional<uint64_t> group_bytes = log_->try_append({records.data(), records.size()});
+  if (!group_bytes) {
+    full_buffer_counter.add();
+    return false;
+  }
+  const Status status = image_.write(offset, data, Durability::kVolatile);
+  checkpointer_->mark_dirty(offset, data.size());
+  if (!status) {
+    stripe.recent_blocks = {};  // The image may now differ from the log.
+    return tl::unexpected(status.error());
+  }
+  if (is_whole_block) {
+    recent_block = offset + kBlockBytes;
+  }
+  if (*group_bytes >= kEagerCommitBytes) {
+    committer_.request_commit({});
+  }
+  return true;
+}
+
+// The log identifies its image by the first sector, so that sector bypasses the log, and the
+// log's header accepts both its contents while it changes.
+Status ImageStore::write_first_sector(ByteSpan sector) {
+  const uint64_t old_checksum = TRY(read_first_sector_checksum(image_));
+  const uint64_t new_checksum = compute_checksum(sector, 0);
+  if (new_checksum == old_checksum) {
+    return {};
+  }
+  return sync_guard_.run_sync([&]() -> Status {
+    TRY(log_->set_first_sector_checksums({old_checksum, new_checksum}));
+    TRY(image_.write(0, sector, Durability::kDurable));
+    return log_->set_first_sector_checksums({new_checksum, new_checksum});
+  });
+}
+
+// A discarded range has unspecified content, so a discard is not logged.
+Status ImageStore::discard(uint64_t offset, uint64_t length) {
+  const uint64_t begin = round_up(std::max(offset, kSectorBytes), kBlockBytes);
+  const uint64_t end = std::max(begin, round_down(offset + length, kBlockBytes));
+  TRY(visit_extents(begin, end - begin, [&](Stripe& stripe, uint64_t part_offset, uint64_t bytes) {
+    stripe.recent_blocks = {};
+    return image_.discard(part_offset, bytes).map([] { return true; });
+  }));
+  return {};
+}
+
+Status ImageStore::sync_range(uint64_t offset, uint64_t length) {
+  return sync_guard_.run_sync([&] { return image_.sync_range(offset, length); });
+}
+
+Status ImageStore::sync() {
+  return sync_guard_.run_sync([this] { return image_.sync(); });
+}
+
+Status ImageStore::commit() {
+  if (!log_) {
+    return sync();
+  }
+  TRY(sync_guard_.get_status());
+  if (const Status status = log_->commit(); !status) {
+    sync_guard_.fail(status.error());
+  }
+  return sync_guard_.get_status();
+}
+
+void ImageStore::wait_for_writes() {
+  for (Stripe& stripe : stripes_) {
+    const std::lock_guard lock(stripe.mutex);
+  }
+}
+
+}  // namespace tandemfs

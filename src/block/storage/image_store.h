@@ -1,0 +1,86 @@
+#pragma once
+
+// The image as the block server's threads share it. A write goes to the image's page cache, so
+// it is visible at once and survives the death of the process. DurabilityMode selects how it
+// then reaches the disk.
+//
+// Invariants with the intent log:
+// - An extent's mutex is held from a write's append until it is in the image and marked dirty,
+//   so the log and the image agree on the order of overlapping writes.
+// - Every write is logged, and a flush is a commit. Replay thus leaves each sector with its last
+//   committed content and never undoes a flushed write.
+// - A sector is omitted from a record only if the log, or the durable image, already ends with
+//   the same content for it.
+
+#include "block/storage/checkpointer.h"
+#include "block/storage/durability_mode.h"
+#include "block/storage/group_committer.h"
+
+namespace tandemfs {
+
+struct ImageStoreOptions {
+  DurabilityMode mode = DurabilityMode::kIntentLog;
+  Duration min_commit_interval{};
+};
+
+// Thread-safe. After a sync or a commit has failed, every call fails.
+class ImageStore {
+ public:
+  // `log` is needed for kIntentLog only; its former content must have been replayed.
+  static Result<std::unique_ptr<ImageStore>> create(File& image, File* log,
+                                                    ImageStoreOptions options);
+
+  uint64_t get_size() const { return round_down(image_.get_size(), kSectorBytes); }
+  DurabilityMode get_mode() const { return mode_; }
+  // A commit makes durable every write that returned before it started.
+  GroupCommitter& get_committer() { return committer_; }
+
+  // These may wait for the disk.
+  Status read(uint64_t offset, std::span<uint8_t> output);
+  Status discard(uint64_t offset, uint64_t length);
+  Status sync_range(uint64_t offset, uint64_t length);
+  Status sync();
+
+  // Returns false if the caller must use `read`.
+  bool read_if_cached(uint64_t offset, std::span<uint8_t> output);
+
+  // Writes a prefix of `data` and returns its length. If that is not all, the log's buffer is
+  // full; continue after a commit.
+  Result<size_t> write_some(uint64_t offset, ByteSpan data);
+
+ private:
+  static constexpr size_t kStripeCount = 1024;
+  static constexpr size_t kRecentBlocksPerStripe = 256;  // 1 GiB of blocks in 2 MiB of memory.
+
+  // The state of every kStripeCount-th extent, in hash order.
+  struct Stripe {
+    std::mutex mutex;
+    // A direct-mapped set of the end offsets of blocks whose whole content has been logged.
+    std::array<uint64_t, kRecentBlocksPerStripe> recent_blocks{};
+
+    uint64_t& get_recent_block_entry(uint64_t offset);
+  };
+
+  ImageStore(File& image, std::unique_ptr<LogWriter> log, ImageStoreOptions options);
+
+  Stripe& get_stripe(uint64_t offset);
+  // Calls `visit(stripe, offset, length)` for each part of a range within one extent, with the
+  // stripe locked, until it returns false. Returns the length of the parts that it accepted.
+  template <typename Visitor>
+  Result<uint64_t> visit_extents(uint64_t offset, uint64_t length, const Visitor& visit);
+
+  Result<bool> write_logged(Stripe& stripe, uint64_t offset, ByteSpan data);
+  Status write_first_sector(ByteSpan sector);
+  Status commit();
+  void wait_for_writes();
+
+  File& image_;
+  const DurabilityMode mode_;
+  const std::unique_ptr<LogWriter> log_;
+  std::array<Stripe, kStripeCount> stripes_;
+  SyncGuard sync_guard_;
+  std::optional<Checkpointer> checkpointer_;
+  GroupCommitter committer_;
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,121 @@
+#include "block/storage/log_reader.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/counter.h"
+
+namespace tandemfs {
+namespace {
+
+Counter replayed_record_counter("block.storage.replayed_records");
+
+// If both files are new, they were copied together. If only the image is, it was replaced.
+Result<bool> belongs_to_image(const LogHeader& header, const File& log, File& image) {
+  if (header.image_bytes > image.get_size() ||
+      (header.log_file_id == log.get_id() && header.image_file_id != image.get_id())) {
+    return false;
+  }
+  const uint64_t checksum = TRY(read_first_sector_checksum(image));
+  return std::ranges::count(header.first_sector_checksums, checksum) > 0;
+}
+
+}  // namespace
+
+Result<std::optional<LogReader>> LogReader::open(File& log, File& image) {
+  std::array<uint8_t, sizeof(LogHeader)> bytes{};
+  if (log.get_size() > 0) {
+    TRY(log.read(0, bytes));
+  }
+  if (bytes == decltype(bytes){}) {
+    return std::nullopt;
+  }
+  const auto header = std::bit_cast<LogHeader>(bytes);
+  if (header.magic != kLogMagic || header.checksum != compute_header_checksum(header) ||
+      header.version != kLogVersion || header.ring_bytes < kMaxLogGroupBytes ||
+      header.ring_bytes + kBlockBytes != log.get_size()) {
+    return make_error(EUCLEAN, fmt::format("{} is not a valid intent log of version {}",
+                                           log.get_path().string(), kLogVersion));
+  }
+  if (!TRY(belongs_to_image(header, log, image))) {
+    return make_error(
+        EXDEV, fmt::format("the intent log {} belongs to another image than {}; restore that "
+                           "image, or delete the log to discard its writes",
+                           log.get_path().string(), image.get_path().string()));
+  }
+  return LogReader(log, header);
+}
+
+Status LogReader::read_ring(uint64_t position, std::span<uint8_t> output) const {
+  return transfer_ring_range(header_, position, output, std::bind_front(&File::read, log_));
+}
+
+Result<Bytes> LogReader::read_group(uint64_t position) const {
+  Bytes group(sizeof(LogGroupHeader));
+  TRY(read_ring(position, group));
+  const auto group_header = *ByteReader(group).read_struct<LogGroupHeader>();
+  if (group_header.position != position || group_header.length < sizeof(LogGroupHeader) ||
+      group_header.length > kMaxLogGroupBytes) {
+    return Bytes();
+  }
+  group.resize(group_header.length);
+  TRY(read_ring(position, group));
+  if (group_header.checksum != compute_group_checksum(header_, group)) {
+    group.clear();
+  }
+  return group;
+}
+
+Status LogReader::visit_records(const RecordVisitor& visit) const {
+  uint64_t position = header_.tail_position;
+  while (true) {
+    const Bytes group = TRY(read_group(position));
+    if (group.empty()) {
+      break;
+    }
+    for (ByteReader reader(ByteSpan(group).subspan(sizeof(LogGroupHeader))); !reader.empty();) {
+      const auto record = reader.read_struct<LogRecordHeader>();
+      const auto data = record ? reader.read_bytes(record->length) : std::nullopt;
+      if (!data || record->image_offset > header_.image_bytes ||
+          record->length > header_.image_bytes - record->image_offset) {
+        return make_corruption_error(position);
+      }
+      TRY(visit(record->image_offset, *data, position + (data->data() - group.data())));
+    }
+    position += round_up(group.size(), kBlockBytes);
+  }
+  // A group is written only after its predecessor is durable, so a torn group has no successor.
+  for (uint64_t distance = kBlockBytes; distance <= kMaxLogGroupBytes; distance += kBlockBytes) {
+    if (!TRY(read_group(position + distance)).empty()) {
+      return make_corruption_error(position);
+    }
+  }
+  return {};
+}
+
+tl::unexpected<Error> LogReader::make_corruption_error(uint64_t position) const {
+  return make_error(EUCLEAN, fmt::format("the intent log {} is corrupt at position {}",
+                                         log_->get_path().string(), position));
+}
+
+Status replay_log(File& log, File& image) {
+  const std::optional<LogReader> reader = TRY(LogReader::open(log, image));
+  if (!reader) {
+    return {};
+  }
+  // Verified first, because a prefix of the log would replace newer data with older.
+  uint64_t record_count = 0;
+  TRY(reader->visit_records([&](uint64_t, ByteSpan, uint64_t) {
+    ++record_count;
+    return Status();
+  }));
+  spdlog::info("replaying {} writes from {}", record_count, log.get_path().string());
+  replayed_record_counter.add(record_count);
+  TRY(reader->visit_records([&](uint64_t image_offset, ByteSpan data, uint64_t) {
+    return image.write(image_offset, data, Durability::kVolatile);
+  }));
+  return image.sync();
+}
+
+}  // namespace tandemfs

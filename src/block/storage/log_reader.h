@@ -1,0 +1,39 @@
+#pragma once
+
+// Reads the intent log that a block server left when it did not stop cleanly.
+
+#include <functional>
+
+#include "block/storage/log_format.h"
+
+namespace tandemfs {
+
+class LogReader {
+ public:
+  // Returns nullopt if the log was never initialized. Fails with EXDEV if it belongs to another
+  // image, and with EUCLEAN if its header is invalid.
+  static Result<std::optional<LogReader>> open(File& log, File& image);
+
+  using RecordVisitor =
+      std::function<Status(uint64_t image_offset, ByteSpan data, uint64_t data_position)>;
+
+  // Visits the committed records in order. Fails with EUCLEAN if a committed group is corrupt.
+  Status visit_records(const RecordVisitor& visit) const;
+
+  Status read_ring(uint64_t position, std::span<uint8_t> output) const;
+
+ private:
+  LogReader(File& log, const LogHeader& header) : log_(&log), header_(header) {}
+
+  // Returns no bytes unless a valid group starts at `position`.
+  Result<Bytes> read_group(uint64_t position) const;
+  tl::unexpected<Error> make_corruption_error(uint64_t position) const;
+
+  File* log_;
+  LogHeader header_;
+};
+
+// Makes `image` durable and complete by itself. Can be repeated after a crash.
+Status replay_log(File& log, File& image);
+
+}  // namespace tandemfs

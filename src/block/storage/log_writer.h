@@ -1,0 +1,69 @@
+#pragma once
+
+// Appends to the intent log. Records collect in one buffer while the previous group is written
+// from the other.
+
+#include <condition_variable>
+#include <mutex>
+
+#include "block/storage/log_format.h"
+
+namespace tandemfs {
+
+// Thread-safe, but only one thread may commit.
+class LogWriter {
+ public:
+  struct Record {
+    uint64_t image_offset = 0;
+    ByteSpan data;
+  };
+
+  // Durably starts an empty log in `log`, which has at least kMinLogBytes.
+  static Result<std::unique_ptr<LogWriter>> create(File& log, File& image);
+
+  // Buffers all of `records` and returns the size of the next group, or buffers none and returns
+  // nullopt if that group is full.
+  std::optional<uint64_t> try_append(std::span<const Record> records);
+
+  // Makes the appended records durable. Blocks while the ring is full.
+  Status commit();
+
+  // Durably releases the ring before `position`, which is a former head position.
+  Status advance_tail(uint64_t position);
+
+  // Durably sets the checksums by which replay recognizes the image.
+  Status set_first_sector_checksums(std::array<uint64_t, 2> checksums);
+
+  // Fails a commit that waits, or would wait, for space in the ring.
+  void cancel_space_waits();
+
+  uint64_t get_ring_bytes() const { return ring_.ring_bytes; }
+  // The end of the durable groups.
+  uint64_t get_head_position() const { return head_position_; }
+
+ private:
+  struct alignas(kBlockBytes) GroupBuffer : std::array<uint8_t, kMaxLogGroupBytes> {};
+
+  LogWriter(File& log, const LogHeader& header) : log_(log), ring_(header), header_(header) {}
+
+  Status write_header();
+
+  File& log_;
+  const LogHeader ring_;  // For the fields that never change.
+  std::atomic<uint64_t> head_position_ = 0;
+  std::unique_ptr<GroupBuffer> committing_buffer_ = std::make_unique<GroupBuffer>();
+
+  std::mutex buffer_mutex_;  // Guards the next two members.
+  std::unique_ptr<GroupBuffer> open_buffer_ = std::make_unique<GroupBuffer>();
+  uint64_t open_bytes_ = sizeof(LogGroupHeader);
+
+  std::mutex header_mutex_;  // Guards header_, also while it is written.
+  LogHeader header_;
+
+  std::mutex space_mutex_;  // Guards the next two members.
+  uint64_t durable_tail_position_ = 0;
+  bool are_space_waits_cancelled_ = false;
+  std::condition_variable space_changed_;
+};
+
+}  // namespace tandemfs

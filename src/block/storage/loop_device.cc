@@ -1,0 +1,80 @@
+#include "block/storage/loop_device.h"
+
+#include <boost/asio/post.hpp>
+
+#include "base/counter.h"
+
+namespace tandemfs {
+namespace {
+
+Counter worker_read_counter("block.storage.worker_reads");
+
+// Longer reads would keep the loop from its other connections.
+constexpr uint64_t kMaxInlineReadBytes = 256 * kKibibyte;
+
+}  // namespace
+
+GroupCommitter::Callback LoopDevice::create_callback(
+    const std::shared_ptr<Completion>& completion) {
+  return [&loop = loop_, completion](const Status& status) {
+    loop.post([completion, status] {
+      completion->status = status;
+      completion->event.set();
+    });
+  };
+}
+
+Task<Status> LoopDevice::run_on_worker(std::function<Status()> job) {
+  const auto completion = std::make_shared<Completion>();
+  boost::asio::post(workers_, [job = std::move(job), callback = create_callback(completion)] {
+    callback(job());
+  });
+  co_await completion->event.wait();
+  co_return completion->status;
+}
+
+Task<Result<Bytes>> LoopDevice::read(uint64_t offset, uint64_t length) {
+  Bytes data(length);
+  if (length <= kMaxInlineReadBytes && store_.read_if_cached(offset, data)) {
+    co_return std::move(data);
+  }
+  worker_read_counter.add();
+  const auto buffer = std::make_shared<Bytes>(std::move(data));
+  CO_TRY(co_await run_on_worker(
+      [&store = store_, offset, buffer] { return store.read(offset, *buffer); }));
+  co_return std::move(*buffer);
+}
+
+Task<Status> LoopDevice::write(uint64_t offset, ByteSpan data, Durability durability) {
+  size_t done = CO_TRY(store_.write_some(offset, data));
+  while (done < data.size()) {
+    CO_TRY(co_await flush());
+    const size_t byte_count = CO_TRY(store_.write_some(offset + done, data.subspan(done)));
+    done += byte_count;
+  }
+  if (durability == Durability::kVolatile) {
+    co_return Status();
+  }
+  if (store_.get_mode() == DurabilityMode::kWriteThrough) {
+    co_return co_await run_on_worker(
+        [&store = store_, offset, done] { return store.sync_range(offset, done); });
+  }
+  co_return co_await flush();
+}
+
+Task<Status> LoopDevice::flush() {
+  GroupCommitter& committer = store_.get_committer();
+  if (commit_number_ != committer.get_next_commit_number()) {
+    commit_completion_ = std::make_shared<Completion>();
+    commit_number_ = committer.request_commit(create_callback(commit_completion_));
+  }
+  const auto completion = commit_completion_;
+  co_await completion->event.wait();
+  co_return completion->status;
+}
+
+Task<Status> LoopDevice::discard(uint64_t offset, uint64_t length) {
+  return run_on_worker([&store = store_, offset, length] { return store.discard(offset, length); });
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <boost/asio/thread_pool.hpp>
+
+#include "block/storage/image_store.h"
+#include "net/event_loop.h"
+
+namespace tandemfs {
+
+// One event loop's BlockDevice over a shared ImageStore. Writes and cached reads run on the loop,
+// other reads and discards on `workers`. The loop must outlive the store and the workers' jobs.
+class LoopDevice final : public BlockDevice {
+ public:
+  LoopDevice(EventLoop& loop, ImageStore& store, boost::asio::thread_pool& workers)
+      : loop_(loop), store_(store), workers_(workers) {}
+
+  uint64_t get_size() const override { return store_.get_size(); }
+  Task<Result<Bytes>> read(uint64_t offset, uint64_t length) override;
+  Task<Status> write(uint64_t offset, ByteSpan data, Durability durability) override;
+  Task<Status> flush() override;
+  Task<Status> discard(uint64_t offset, uint64_t length) override;
+
+ private:
+  // Shared with another thread, because the waiting coroutines may be cancelled.
+  struct Completion {
+    Event event;
+    Status status;
+  };
+
+  // Returns a function that any thread may call to set `completion`.
+  GroupCommitter::Callback create_callback(const std::shared_ptr<Completion>& completion);
+  Task<Status> run_on_worker(std::function<Status()> job);
+
+  EventLoop& loop_;
+  ImageStore& store_;
+  boost::asio::thread_pool& workers_;
+  // This loop's latest request. All its writes for one commit share one wakeup.
+  std::shared_ptr<Completion> commit_completion_;
+  uint64_t commit_number_ = 0;
+};
+
+}  // namespace tandemfs
