@@ -8,6 +8,7 @@
 #include "base/file_descriptor.h"
 #include "block/storage/loop_device.h"
 #include "block/storage/sidecar_files.h"
+#include "net/tcp.h"
 
 namespace tandemfs {
 namespace {
@@ -114,16 +115,14 @@ class ThreadedImageServer final : public ImageServer {
   // Binds without listening, so that clients are refused while the log is replayed.
   Status bind_acceptor(const Endpoint& endpoint) {
     boost::system::error_code error;
-    const auto addresses = tcp::resolver(acceptor_thread_)
-                               .resolve(endpoint.host, std::to_string(endpoint.port), error);
+    const Endpoint numeric = TRY(resolve_endpoint(endpoint)).front();
+    const tcp::endpoint address(boost::asio::ip::make_address(numeric.host), numeric.port);
     // Accepted sockets inherit keep_alive, which ends the connections of vanished hosts.
-    if (error || acceptor_.open(addresses->endpoint().protocol(), error) ||
+    if (acceptor_.open(address.protocol(), error) ||
         acceptor_.set_option(tcp::acceptor::reuse_address(true), error) ||
         acceptor_.set_option(tcp::acceptor::keep_alive(true), error) ||
-        acceptor_.bind(addresses->endpoint(), error)) {
-      return make_error(
-          error.category() == boost::system::system_category() ? error.value() : EINVAL,
-          "cannot listen on " + endpoint.to_string() + ": " + error.message());
+        acceptor_.bind(address, error)) {
+      return make_system_error(error.value(), "cannot listen on " + endpoint.to_string());
     }
     endpoint_ = {endpoint.host, acceptor_.local_endpoint().port()};
     return {};
@@ -157,6 +156,7 @@ class ThreadedImageServer final : public ImageServer {
         spdlog::warn("cannot accept a connection: {}", error.message());
         std::this_thread::sleep_for(std::chrono::milliseconds(100));  // Such as EMFILE.
       } else {
+        socket.native_non_blocking(true);
         threads_[accepted_count_++ % threads_.size()]->assign_connection(*server_,
                                                                          socket.release());
       }

@@ -17,7 +17,7 @@ Result<std::unique_ptr<File>> open_log_file(const File& image);
 // Replays and removes the image's log, if it has one.
 Status recover_image(File& image);
 
-// Keeps the boot id in one sector, which is replaced atomically.
+// Keeps the boot id as one decimal line in a file that is replaced atomically.
 class FileFenceStore final : public FenceStore {
  public:
   explicit FileFenceStore(std::filesystem::path path) : path_(std::move(path)) {}
