@@ -1,0 +1,84 @@
+#include "cli/daemon.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <thread>
+
+#include "base/counter.h"
+
+namespace tandemfs {
+namespace {
+
+void log_counters() {
+  std::string text;
+  for (const auto& [name, value] : Counter::get_all_values()) {
+    if (value != 0) {
+      text += fmt::format(" {}={}", name, value);
+    }
+  }
+  spdlog::info("counters:{}", text);
+}
+
+// Logs the counters on SIGUSR1 and on destruction, from a thread that takes no other signal.
+class CounterLogger {
+ public:
+  CounterLogger() {
+    sigset_t all_signals;
+    sigset_t caller_mask;
+    sigfillset(&all_signals);
+    pthread_sigmask(SIG_SETMASK, &all_signals, &caller_mask);
+    thread_ = std::jthread(log_counters_on_signal);
+    sigaddset(&caller_mask, SIGUSR1);
+    pthread_sigmask(SIG_SETMASK, &caller_mask, nullptr);
+  }
+  ~CounterLogger() {
+    thread_.request_stop();
+    pthread_kill(thread_.native_handle(), SIGUSR1);
+  }
+
+ private:
+  static void log_counters_on_signal(const std::stop_token& stop_token) {
+    sigset_t signals;
+    sigemptyset(&signals);
+    sigaddset(&signals, SIGUSR1);
+    do {
+      int signal_number = 0;
+      sigwait(&signals, &signal_number);
+      log_counters();
+    } while (!stop_token.stop_requested());
+  }
+
+  std::jthread thread_;
+};
+
+Task<> close_scope_on_signal(EventLoop& loop, TaskScope& scope) {
+  spdlog::info("stopping on signal {}", co_await loop.wait_for_termination_signal());
+  scope.close();
+}
+
+Task<std::optional<Status>> race_termination_signal(EventLoop& loop, Task<Status> task) {
+  TaskScope task_scope;
+  TaskScope signal_scope;
+  signal_scope.spawn(close_scope_on_signal(loop, task_scope));
+  co_return co_await task_scope.run(std::move(task));
+}
+
+}  // namespace
+
+Status run_as_daemon(const std::function<Status()>& serve) {
+  std::signal(SIGPIPE, SIG_IGN);
+  if (rlimit limit{}; getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &limit);
+  }
+  const CounterLogger counter_logger;
+  return serve();
+}
+
+std::optional<Status> run_until_termination_signal(EventLoop& loop, Task<Status> task) {
+  return loop.run(race_termination_signal(loop, std::move(task)));
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <functional>
+
+#include "net/event_loop.h"
+
+namespace tandemfs {
+
+// Calls `serve` with SIGPIPE ignored and the descriptor limit raised, and logs the counters on
+// SIGUSR1 and on return. Call it before any thread has started.
+Status run_as_daemon(const std::function<Status()>& serve);
+
+// Runs `task` on `loop`. On SIGINT or SIGTERM, cancels it and returns nullopt.
+std::optional<Status> run_until_termination_signal(EventLoop& loop, Task<Status> task);
+
+}  // namespace tandemfs

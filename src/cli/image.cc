@@ -1,0 +1,74 @@
+#include "cli/image.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "block/image_file.h"
+#include "cli/units.h"
+#include "net/event_loop.h"
+
+namespace tandemfs {
+namespace {
+
+// Covers the signatures of partition tables, LVM, ext4, XFS and Btrfs.
+constexpr uint64_t kSignatureAreaBytes = kMebibyte;
+
+Task<Status> require_blank_device(BlockDevice& device) {
+  const Bytes bytes = CO_TRY(co_await device.read(
+      0, std::min(kSignatureAreaBytes, round_down(device.get_size(), kSectorBytes))));
+  if (std::ranges::all_of(bytes, [](uint8_t byte) { return byte == 0; })) {
+    co_return Status();
+  }
+  const bool is_volume = as_string_view(bytes).starts_with(
+      std::string_view(kSuperblockMagic.data(), kSuperblockMagic.size()));
+  co_return make_error(EEXIST, fmt::format("already holds {}; --force destroys it",
+                                           is_volume ? "a tandemfs volume" : "other data"));
+}
+
+Result<Superblock> format_existing_image(const MkfsOptions& options) {
+  EventLoop loop(generate_cluster_key());
+  const auto device = TRY(open_image_file(options.image_path, ImageAccess::kExclusive));
+  if (!options.should_overwrite) {
+    TRY(add_image_context(options.image_path, loop.run(require_blank_device(*device))));
+  }
+  if (options.size_bytes != 0 && options.size_bytes != device->get_size()) {
+    return make_error(EINVAL, fmt::format("{} exists with a size of {}; omit --size, or remove the "
+                                          "image first",
+                                          options.image_path, format_size(device->get_size())));
+  }
+  return add_image_context(options.image_path, loop.run(format_volume(*device, options.format)));
+}
+
+}  // namespace
+
+Result<Superblock> format_image(MkfsOptions options) {
+  options.format.root_uid = geteuid();
+  options.format.root_gid = getegid();
+  options.size_bytes = round_up(options.size_bytes, kBlockBytes);
+  if (std::filesystem::exists(options.image_path)) {
+    return format_existing_image(options);
+  }
+  if (options.size_bytes == 0) {
+    return make_error(ENOENT, options.image_path + " does not exist; give --size to create it");
+  }
+  TRY(create_image_file(options.image_path, options.size_bytes));
+  Result<Superblock> superblock = format_existing_image(options);
+  if (!superblock) {
+    std::filesystem::remove(options.image_path);
+  }
+  return superblock;
+}
+
+Result<Superblock> read_image_superblock(const std::filesystem::path& path) {
+  const auto device = TRY(open_image_file(path, ImageAccess::kReadOnly));
+  Bytes sector(kSectorBytes);
+  if (device->get_size() >= kSectorBytes) {
+    EventLoop loop(generate_cluster_key());
+    sector = TRY(add_image_context(path, loop.run(device->read(0, kSectorBytes))));
+  }
+  return add_image_context(path, decode_superblock(sector, device->get_size()));
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,33 @@
+#pragma once
+
+// Operations on the volume of an image that no block server has open.
+
+#include <filesystem>
+
+#include "journal/mkfs.h"
+
+namespace tandemfs {
+
+struct MkfsOptions {
+  std::string image_path;
+  uint64_t size_bytes = 0;  // 0 keeps the size of an existing image.
+  FormatOptions format;
+  bool should_overwrite = false;
+};
+
+// Creates the image if it is absent, and removes it again on failure. The root directory belongs
+// to the calling user.
+Result<Superblock> format_image(MkfsOptions options);
+
+Result<Superblock> read_image_superblock(const std::filesystem::path& path);
+
+// Prefixes the error of `result`, if any, with the image's path.
+template <typename T>
+Result<T> add_image_context(const std::filesystem::path& path, Result<T> result) {
+  if (!result) {
+    result.error().message = path.string() + ": " + result.error().to_string();
+  }
+  return result;
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,213 @@
+#include <spdlog/spdlog.h>
+
+#include <deque>
+#include <fstream>
+
+#include "block/block_client.h"
+#include "cli/daemon.h"
+#include "cli/local/mounts.h"
+#include "cli/local/preparation.h"
+#include "cli/local/process.h"
+#include "cli/local/shutdown.h"
+#include "cli/units.h"
+#include "lock/status.h"
+
+namespace tandemfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kProbeTimeout = 1s;
+// For each role. Nodes may also have to wait for leases to expire.
+constexpr Duration kStartTimeout = 60s;
+constexpr size_t kQuotedLineCount = 5;
+
+void log_cleanup_failure(const Status& status) {
+  if (!status) {
+    spdlog::error("cleanup failed: {}", status.error().to_string());
+  }
+}
+
+class ClusterStarter {
+ public:
+  ClusterStarter(Network& network, const ClusterDirectory& directory, const Settings& settings)
+      : network_(network), directory_(directory), settings_(settings) {}
+
+  Task<Status> start_all_processes() {
+    CO_TRY(co_await start_role(Role::kBlockServer, 1));
+    CO_TRY(co_await start_role(Role::kLockServer, settings_.cluster.lock_servers.size()));
+    co_return co_await start_role(Role::kNode, settings_.node_count);
+  }
+
+  std::vector<ProcessId> list_started_processes() const {
+    std::vector<ProcessId> processes;
+    processes.reserve(children_.size());
+    for (const auto& [process, child] : children_) {
+      processes.push_back(process);
+    }
+    return processes;
+  }
+
+ private:
+  struct Child {
+    pid_t pid = 0;
+    std::streamoff log_offset = 0;
+  };
+
+  ProcessState get_state(ProcessId process) const {
+    return get_process_state(directory_.get_pid_path(process));
+  }
+
+  // Polls, so that a process which is still exiting is restarted once it is dead.
+  Task<Status> start_role(Role role, uint32_t count) {
+    const Duration timeout = kStartTimeout + 3 * settings_.cluster.lease;
+    const Instant deadline = get_time() + timeout;
+    while (true) {
+      CO_TRY(require_live_children());
+      CO_TRY(spawn_dead_processes(role, count));
+      const std::optional<ProcessId> pending = co_await find_unready_process(role, count);
+      if (!pending) {
+        co_return Status();
+      }
+      if (get_time() > deadline) {
+        co_return make_process_error(*pending, "was not ready after " + format_duration(timeout));
+      }
+      co_await sleep_for(kProcessPollInterval);
+    }
+  }
+
+  Status require_live_children() const {
+    for (const auto& [process, child] : children_) {
+      if (get_state(process) == ProcessState::kDead) {
+        return make_process_error(process, reap_child(child.pid));
+      }
+    }
+    return {};
+  }
+
+  Status spawn_dead_processes(Role role, uint32_t count) {
+    std::vector<ProcessId> dead_processes;
+    for (ProcessId process{role}; process.index < count; ++process.index) {
+      if (!children_.contains(process) && get_state(process) == ProcessState::kDead) {
+        dead_processes.push_back(process);
+      }
+    }
+    if (role == Role::kNode && !dead_processes.empty()) {
+      TRY(detach_stale_mounts(directory_));
+    }
+    for (const ProcessId process : dead_processes) {
+      if (role == Role::kNode) {
+        std::error_code ignored;  // The node reports an unusable mount point.
+        std::filesystem::create_directory(directory_.get_mount_point(process.index), ignored);
+      }
+      const std::filesystem::path log_path = directory_.get_log_path(process);
+      const std::streamoff log_offset =
+          std::ofstream(log_path, std::ios::app | std::ios::ate).tellp();
+      const pid_t pid =
+          TRY(spawn_daemon(get_arguments(process), log_path, directory_.get_pid_path(process)));
+      children_[process] = {pid, log_offset};
+    }
+    return {};
+  }
+
+  std::vector<std::string> get_arguments(ProcessId process) const {
+    const std::string program = std::filesystem::read_symlink("/proc/self/exe");
+    const std::string config = directory_.get_config_path();
+    const std::string id = std::to_string(process.index);
+    if (process.role == Role::kBlockServer) {
+      return {program, "block-server", "--config", config, directory_.get_image_path()};
+    }
+    if (process.role == Role::kLockServer) {
+      return {program, "lock-server", "--config", config, "--id", id};
+    }
+    return {program,
+            "mount",
+            "--config",
+            config,
+            "--id",
+            id,
+            directory_.get_mount_point(process.index)};
+  }
+
+  // A server that was already running is not probed, since it may be paused on purpose.
+  Task<std::optional<ProcessId>> find_unready_process(Role role, uint32_t count) {
+    const std::set<uint32_t> mounted_nodes = list_mounted_nodes(directory_);
+    for (ProcessId process{role}; process.index < count; ++process.index) {
+      bool is_ready = get_state(process) == ProcessState::kRunning;
+      if (is_ready && role == Role::kNode) {
+        is_ready = mounted_nodes.contains(process.index);
+      } else if (is_ready && children_.contains(process)) {
+        is_ready =
+            (co_await run_with_timeout(probe_server(process), kProbeTimeout)).value_or(false);
+      }
+      if (!is_ready) {
+        co_return process;
+      }
+    }
+    co_return std::nullopt;
+  }
+
+  Task<bool> probe_server(ProcessId process) {
+    const ClusterConfig& config = settings_.cluster;
+    if (process.role == Role::kBlockServer) {
+      co_return (co_await BlockClient::connect(network_, config.block_server, kProbeTimeout))
+          .has_value();
+    }
+    co_return (co_await query_lock_server(network_, config.lock_servers[process.index]))
+        .has_value();
+  }
+
+  // Quotes the last warnings and errors that the process has logged since it was started.
+  tl::unexpected<Error> make_process_error(ProcessId process, const std::string& outcome) const {
+    const std::filesystem::path log_path = directory_.get_log_path(process);
+    std::ifstream log(log_path);
+    if (const auto child = children_.find(process); child != children_.end()) {
+      log.seekg(child->second.log_offset);
+    }
+    std::deque<std::string> lines;
+    for (std::string line; std::getline(log, line);) {
+      if (line.find("[info]") == std::string::npos) {
+        lines.push_back("\n  " + line);
+      }
+      if (lines.size() > kQuotedLineCount) {
+        lines.pop_front();
+      }
+    }
+    return make_error(EIO, fmt::format("{} {}; its log is {}{}", process.get_name(), outcome,
+                                       log_path.string(), fmt::join(lines, "")));
+  }
+
+  Network& network_;
+  const ClusterDirectory& directory_;
+  const Settings& settings_;
+  std::map<ProcessId, Child> children_;
+};
+
+}  // namespace
+
+Status start_local_cluster(const ClusterUpOptions& options) {
+  TRY(load_settings(options.sources));  // Rejects an invalid flag before anything is created.
+  const ClusterDirectory directory = TRY(ClusterDirectory::open(options.directory));
+  const Settings settings = TRY(prepare_cluster(directory, options));
+  const ClusterKey key = TRY(load_cluster_key(settings));
+  const Result<Settings> previous = load_settings({.config_file = directory.get_config_path()});
+  TRY(save_cluster_settings(directory, settings));
+
+  EventLoop loop(key);
+  ClusterStarter starter(loop, directory, settings);
+  Status status = run_until_termination_signal(loop, starter.start_all_processes())
+                      .value_or(make_error(EINTR, "interrupted"));
+  if (!status) {
+    log_cleanup_failure(stop_processes(directory, starter.list_started_processes()));
+    if (previous) {
+      log_cleanup_failure(save_cluster_settings(directory, *previous));
+    }
+    return status;
+  }
+  fmt::print(
+      "{} nodes are mounted at {}\n", settings.node_count,
+      (directory.get_path() / "mnt" / fmt::format("{{0..{}}}", settings.node_count - 1)).string());
+  return {};
+}
+
+}  // namespace tandemfs

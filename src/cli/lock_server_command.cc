@@ -1,0 +1,48 @@
+#include <fmt/format.h>
+
+#include "cli/commands.h"
+#include "cli/daemon.h"
+#include "lock/lock_server.h"
+
+namespace tandemfs {
+namespace {
+
+struct Arguments {
+  SettingSources sources;
+  uint32_t server_id = 0;
+  LockServerOptions options;
+};
+
+Status run_lock_server_command(const Arguments& arguments) {
+  const Settings settings = TRY(load_settings(arguments.sources));
+  TRY(require_block_server(settings));
+  TRY(require_lock_servers(settings));
+  if (arguments.server_id >= settings.cluster.lock_servers.size()) {
+    return make_error(EINVAL,
+                      fmt::format("--id {} is out of range: the lock servers have ids 0 to {}",
+                                  arguments.server_id, settings.cluster.lock_servers.size() - 1));
+  }
+  const ClusterKey key = TRY(load_cluster_key(settings));
+  return run_as_daemon([&] {
+    EventLoop loop(key);
+    return run_until_termination_signal(
+               loop,
+               run_lock_server(loop, settings.cluster, arguments.server_id, arguments.options))
+        .value_or(Status());
+  });
+}
+
+}  // namespace
+
+void add_lock_server_command(CLI::App& app, int& exit_code) {
+  CLI::App& command = *app.add_subcommand("lock-server", "Serve locks and membership");
+  Arguments& arguments = bind_command(command, exit_code, run_lock_server_command);
+  command
+      .add_option("--id", arguments.server_id, "This server's index in the list of lock servers")
+      ->required();
+  add_cluster_options(command, arguments.sources);
+  add_size_option(command, "--cache-size", arguments.options.max_value_bytes,
+                  "Memory for cached page images (default: 512M)");
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,51 @@
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "bench/command.h"
+#include "cli/commands.h"
+
+namespace tandemfs {
+namespace {
+
+int run_command_line(int argument_count, char** arguments) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("tandemfs"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ [%l] %v", spdlog::pattern_time_type::utc);
+
+  CLI::App app("A shared-disk cluster filesystem", "tandemfs");
+  app.set_version_flag("--version", "tandemfs " TANDEMFS_VERSION);
+  app.require_subcommand(0, 1);
+  int exit_code = 0;
+  add_keygen_command(app, exit_code);
+  add_mkfs_command(app, exit_code);
+  add_block_server_command(app, exit_code);
+  add_lock_server_command(app, exit_code);
+  add_mount_command(app, exit_code);
+  add_status_command(app, exit_code);
+  add_fsck_command(app, exit_code);
+  add_bench_command(app, exit_code);
+  add_cluster_command(app, exit_code);
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    if (app.exit(error) == 0) {
+      return 0;
+    }
+    return app.got_subcommand("fsck") ? kFsckUsageExitCode : kUsageExitCode;
+  }
+  if (app.get_subcommands().empty()) {
+    fmt::print(stderr, "{}", app.help());
+    return kUsageExitCode;
+  }
+  return exit_code;
+}
+
+}  // namespace
+}  // namespace tandemfs
+
+int main(int argument_count, char** arguments) {
+  try {
+    return tandemfs::run_command_line(argument_count, arguments);
+  } catch (const std::exception& error) {  // Such as std::filesystem::filesystem_error.
+    return tandemfs::report_status(tandemfs::make_error(EIO, error.what()));
+  }
+}

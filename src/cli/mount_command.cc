@@ -1,0 +1,37 @@
+#include "cli/commands.h"
+#include "cli/daemon.h"
+#include "fuse/mount.h"
+
+namespace tandemfs {
+namespace {
+
+struct Arguments {
+  SettingSources sources;
+  std::string mount_point;
+  uint32_t node_id = 0;
+};
+
+Status run_mount_command(const Arguments& arguments) {
+  const Settings settings = TRY(load_settings(arguments.sources));
+  TRY(require_block_server(settings));
+  TRY(require_lock_servers(settings));
+  const ClusterKey key = TRY(load_cluster_key(settings));
+  return run_as_daemon([&] {
+    return run_mount(key, {.cluster = settings.cluster, .node_id = arguments.node_id},
+                     {.mount_point = arguments.mount_point});
+  });
+}
+
+}  // namespace
+
+void add_mount_command(CLI::App& app, int& exit_code) {
+  CLI::App& command = *app.add_subcommand("mount", "Join the cluster and serve a mount");
+  Arguments& arguments = bind_command(command, exit_code, run_mount_command);
+  command.add_option("DIRECTORY", arguments.mount_point, "The mount point")->required();
+  command.add_option("--id", arguments.node_id, "This node's id, unique in the cluster")
+      ->check(CLI::Range(0U, kMaxNodeCount - 1))
+      ->required();
+  add_cluster_options(command, arguments.sources);
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,206 @@
+#include "cli/settings.h"
+
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include <boost/algorithm/string.hpp>
+#include <charconv>
+#include <sstream>
+
+#include "base/text_file.h"
+#include "cli/units.h"
+#include "net/endpoint.h"
+
+namespace tandemfs {
+namespace {
+
+constexpr std::chrono::milliseconds kMinLease(100);
+constexpr std::chrono::seconds kMaxLease(600);
+
+Result<Endpoint> parse_server_address(std::string_view text) {
+  Endpoint endpoint = TRY(parse_endpoint(boost::algorithm::trim_copy(std::string(text))));
+  if (endpoint.port == 0) {
+    return make_error(EINVAL, fmt::format("invalid address {:?}: the port must not be 0", text));
+  }
+  return endpoint;
+}
+
+Status parse_key_file(std::string_view text, Settings& settings) {
+  settings.key_file = text;
+  return {};
+}
+
+Status parse_block_server(std::string_view text, Settings& settings) {
+  settings.cluster.block_server = TRY(parse_server_address(text));
+  return {};
+}
+
+Status parse_lock_servers(std::string_view text, Settings& settings) {
+  std::vector<std::string> addresses;
+  boost::algorithm::split(addresses, text, [](char character) { return character == ','; });
+  if (text.empty() || addresses.size() > kMaxLockServerCount) {
+    return make_error(EINVAL, fmt::format("expected 1 to {} addresses", kMaxLockServerCount));
+  }
+  std::vector<Endpoint> endpoints;
+  for (const std::string& address : addresses) {
+    Endpoint endpoint = TRY(parse_server_address(address));
+    if (std::ranges::count(endpoints, endpoint) > 0) {
+      return make_error(EINVAL, fmt::format("{} is listed twice", endpoint.to_string()));
+    }
+    endpoints.push_back(std::move(endpoint));
+  }
+  settings.cluster.lock_servers = std::move(endpoints);
+  return {};
+}
+
+Status parse_lease(std::string_view text, Settings& settings) {
+  settings.cluster.lease = TRY(parse_duration(text));
+  if (settings.cluster.lease < kMinLease || settings.cluster.lease > kMaxLease) {
+    return make_error(EINVAL, fmt::format("{} is outside the range {} to {}", text,
+                                          format_duration(kMinLease), format_duration(kMaxLease)));
+  }
+  return {};
+}
+
+Status parse_flush_latency(std::string_view text, Settings& settings) {
+  settings.flush_latency = TRY(parse_duration(text));
+  return {};
+}
+
+Status parse_node_count(std::string_view text, Settings& settings) {
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), settings.node_count);
+  if (error != std::errc() || end != text.end() || settings.node_count == 0 ||
+      settings.node_count > kMaxNodeCount) {
+    return make_error(EINVAL,
+                      fmt::format("expected a count from 1 to {}, not {:?}", kMaxNodeCount, text));
+  }
+  return {};
+}
+
+constexpr std::array<SettingDefinition, 6> kSettings = {{
+    {"key_file", "FILE", "The cluster key, from keygen", parse_key_file},
+    {"block_server", "HOST:PORT", "Address of the block server", parse_block_server},
+    {"lock_servers", "HOST:PORT,...", "Addresses of the lock servers, in order of id",
+     parse_lock_servers},
+    {"lease", "DURATION", "Lease of a node; equal on all processes (default: 2s)", parse_lease},
+    {"flush_latency", "DURATION", "Least duration of a durable write, such as 1ms (default: 0)",
+     parse_flush_latency},
+    {"nodes", "COUNT", "Number of nodes, each with a mount (default: 3)", parse_node_count},
+}};
+
+Result<std::string> convert_value_to_text(const toml::node& value) {
+  if (const auto* text = value.as_string()) {
+    return text->get();
+  }
+  if (const auto* integer = value.as_integer()) {
+    return std::to_string(integer->get());
+  }
+  const toml::array* const array = value.as_array();
+  if (array == nullptr || (!array->empty() && !array->is_homogeneous<std::string>())) {
+    return make_error(EINVAL, "expected a quoted string, an integer or an array of strings");
+  }
+  std::vector<std::string> elements;
+  for (const toml::node& element : *array) {
+    elements.push_back(element.as_string()->get());
+  }
+  return boost::algorithm::join(elements, ",");
+}
+
+Status apply_config_entry(std::string_view name, const toml::node& value, Settings& settings) {
+  const SettingDefinition* const setting = find_setting(name);
+  if (setting == nullptr) {
+    std::array<std::string_view, kSettings.size()> names;
+    std::ranges::transform(kSettings, names.begin(), &SettingDefinition::name);
+    return make_error(EINVAL, fmt::format("unknown key; the keys are {}", fmt::join(names, ", ")));
+  }
+  const std::string text = TRY(convert_value_to_text(value));
+  return setting->parse(text, settings);
+}
+
+Result<Settings> read_config_file(const std::filesystem::path& path) {
+  const std::string text = TRY(read_text_file(path));
+  toml::table table;
+  try {
+    table = toml::parse(text);
+  } catch (const toml::parse_error& error) {
+    return make_error(EINVAL, fmt::format("{}:{}: {}", path.string(), error.source().begin.line,
+                                          error.description()));
+  }
+  Settings settings;
+  for (const auto& [key, value] : table) {
+    if (const Status status = apply_config_entry(key.str(), value, settings); !status) {
+      return make_error(EINVAL, fmt::format("{}:{}: {}: {}", path.string(), key.source().begin.line,
+                                            key.str(), status.error().to_string()));
+    }
+  }
+  if (!settings.key_file.empty()) {
+    settings.key_file = path.parent_path() / settings.key_file;
+  }
+  return settings;
+}
+
+Status require_setting(bool is_present, std::string_view name) {
+  if (is_present) {
+    return {};
+  }
+  return make_error(EINVAL, fmt::format("missing {}, or {} in the file given by --config",
+                                        find_setting(name)->get_flag(), name));
+}
+
+}  // namespace
+
+std::string SettingDefinition::get_flag() const {
+  return "--" + boost::algorithm::replace_all_copy(std::string(name), "_", "-");
+}
+
+const SettingDefinition* find_setting(std::string_view name) {
+  const auto* const setting = std::ranges::find(kSettings, name, &SettingDefinition::name);
+  return setting == kSettings.end() ? nullptr : setting;
+}
+
+Result<Settings> load_settings(const SettingSources& sources) {
+  Settings settings;
+  if (!sources.config_file.empty()) {
+    settings = TRY(read_config_file(sources.config_file));
+  }
+  for (const auto& [name, text] : sources.flags) {
+    const SettingDefinition& setting = *find_setting(name);
+    if (const Status status = setting.parse(text, settings); !status) {
+      return make_error(EINVAL, setting.get_flag() + ": " + status.error().to_string());
+    }
+  }
+  return settings;
+}
+
+std::string format_config_file(const Settings& settings) {
+  toml::array lock_servers;
+  for (const Endpoint& endpoint : settings.cluster.lock_servers) {
+    lock_servers.push_back(endpoint.to_string());
+  }
+  std::ostringstream text;
+  text << toml::toml_formatter(
+              toml::table{{"key_file", settings.key_file.string()},
+                          {"block_server", settings.cluster.block_server.to_string()},
+                          {"lock_servers", lock_servers},
+                          {"lease", format_duration(settings.cluster.lease)},
+                          {"flush_latency", format_duration(settings.flush_latency)},
+                          {"nodes", settings.node_count}},
+              toml::format_flags::allow_unicode_strings)
+       << '\n';
+  return text.str();
+}
+
+Result<ClusterKey> load_cluster_key(const Settings& settings) {
+  TRY(require_setting(!settings.key_file.empty(), "key_file"));
+  return read_cluster_key(settings.key_file);
+}
+
+Status require_block_server(const Settings& settings) {
+  return require_setting(!settings.cluster.block_server.host.empty(), "block_server");
+}
+
+Status require_lock_servers(const Settings& settings) {
+  return require_setting(!settings.cluster.lock_servers.empty(), "lock_servers");
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,49 @@
+#pragma once
+
+// The settings that a cluster's processes share. Each is a key of the configuration file and a
+// flag, with one parser for both.
+
+#include <filesystem>
+#include <map>
+
+#include "membership/view.h"
+#include "net/cluster_key.h"
+
+namespace tandemfs {
+
+struct Settings {
+  ClusterConfig cluster;
+  std::filesystem::path key_file;
+  Duration flush_latency{};
+  uint32_t node_count = 3;  // Of a local cluster.
+};
+
+struct SettingDefinition {
+  std::string_view name;
+  std::string_view value_name;
+  std::string_view description;
+  // A list is given as comma-separated text.
+  Status (*parse)(std::string_view text, Settings& settings);
+
+  std::string get_flag() const;
+};
+
+// Returns nullptr for an unknown name.
+const SettingDefinition* find_setting(std::string_view name);
+
+struct SettingSources {
+  std::string config_file;  // Empty if there is none.
+  std::map<std::string_view, std::string> flags;
+};
+
+// Applies the file, then the flags. An error names the line or the flag.
+Result<Settings> load_settings(const SettingSources& sources);
+
+std::string format_config_file(const Settings& settings);
+
+// These fail with a message that names the flag and the key if the setting is absent.
+Result<ClusterKey> load_cluster_key(const Settings& settings);
+Status require_block_server(const Settings& settings);
+Status require_lock_servers(const Settings& settings);
+
+}  // namespace tandemfs

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/result.h"
+#include "runtime/scheduler.h"
+
+namespace tandemfs {
+
+// Parses "0", or a non-negative number of at most one day with the unit ns, us, ms or s.
+Result<Duration> parse_duration(std::string_view text);
+
+// The inverse of parse_duration, in the largest unit that is exact.
+std::string format_duration(Duration duration);
+
+// Such as "1.5 GiB".
+std::string format_size(uint64_t bytes);
+
+}  // namespace tandemfs
