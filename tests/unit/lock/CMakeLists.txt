@@ -1,0 +1,6 @@
+add_library(lock_test_support STATIC test_cluster.cc)
+target_link_libraries(lock_test_support PUBLIC tandemfs_lock tandemfs_simulator)
+add_test_program(lock lock_test_support)
+
+add_executable(lock_benchmark lock_benchmark.cc)
+target_link_libraries(lock_benchmark PRIVATE lock_test_support)
