@@ -139,15 +139,18 @@ void NodeLockTable::advance_entry(LockEntry& entry) {
     return;
   }
   admit_waiters(entry);
-  if (const std::optional<LockMode> retained_mode = choose_demotion(entry)) {
-    if (entry.mode != LockMode::kExclusive || !owner_.is_dirty(entry.resource) ||
-        is_bug_planted(PlantedBug::kReleaseBeforeWriteHome)) {
-      demote_entry(entry, *retained_mode);
-      admit_waiters(entry);
-    } else if (entry.guard_count == 0) {
-      entry.is_writing_back = true;
-      tasks_.spawn(write_back(entry));
+  // A demotion to kShared can be followed by a second one, for a kSharedWrite waiter.
+  while (const std::optional<LockMode> retained_mode = choose_demotion(entry)) {
+    if (entry.mode == LockMode::kExclusive && owner_.is_dirty(entry.resource) &&
+        !is_bug_planted(PlantedBug::kReleaseBeforeWriteHome)) {
+      if (entry.guard_count == 0) {
+        entry.is_writing_back = true;
+        tasks_.spawn(write_back(entry));
+      }
+      break;
     }
+    demote_entry(entry, *retained_mode);
+    admit_waiters(entry);
   }
   if (!entry.has_request() && !entry.is_revoked()) {
     const LockMode mode = choose_request_mode(entry);

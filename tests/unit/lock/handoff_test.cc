@@ -98,6 +98,18 @@ TEST_F(HandoffTest, ConcurrentUpgradesBothSucceed) {
   EXPECT_NE(first.is_granted(), second.is_granted());
 }
 
+TEST_F(HandoffTest, SharedWriteWaiterProceedsAfterDemotionToShared) {
+  TestCluster cluster;
+  Acquisition holder(*cluster.nodes[0], kResource, kExclusive);
+  cluster.run_until_quiescent();
+  const Acquisition local_waiter(*cluster.nodes[0], kResource, kSharedWrite);
+  cluster.nodes[1]->client->prefetch(kResource, kShared);
+  cluster.run_until_quiescent();
+  holder.release();
+  cluster.run_until_quiescent();
+  EXPECT_TRUE(local_waiter.is_granted());
+}
+
 TEST_F(HandoffTest, ValueTravelsWithTheLockAndIsSentOnce) {
   TestCluster cluster;
   const CounterDelta sent_values("lock.client.sent_values");
