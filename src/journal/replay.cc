@@ -169,8 +169,6 @@ Task<Status> replay_journals(BlockDevice& device, std::optional<uint32_t> slot) 
     return apply_journal(device, journals[index], selection);
   };
   CO_TRY(co_await run_concurrently(journals.size(), kJournalConcurrency, apply));
-  // Also needed if nothing was selected: a page may have been skipped in favour of a live node's
-  // volatile write.
   CO_TRY(co_await device.flush());
 
   const auto close = [&](size_t index) { return close_journal(journals[index]); };

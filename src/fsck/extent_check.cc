@@ -1,0 +1,108 @@
+#include "fsck/extent_check.h"
+
+#include <algorithm>
+
+namespace tandemfs {
+namespace {
+
+constexpr uint64_t kMaxFileBlockCount = kMaxFileBytes / kBlockBytes;
+
+// The file blocks at which the extents of a subtree may start.
+struct KeyRange {
+  uint64_t first_block = 0;
+  uint64_t end_block = kMaxFileBlockCount;
+};
+
+// Visits the extents of one file in order.
+struct ExtentWalk {
+  CheckContext& context;
+  SpaceMap& space;
+  uint64_t inode_address = 0;
+  uint64_t block_count = 0;
+  uint64_t end_block = 0;  // Of the extents so far.
+
+  void visit_leaf(std::span<const Extent> extents, KeyRange range) {
+    for (const Extent& extent : extents) {
+      if (extent.file_block < std::max(end_block, range.first_block) ||
+          extent.file_block >= range.end_block) {
+        context.add_error("inode {:#x} has a misordered or overlapping extent at file block {}",
+                          inode_address, extent.file_block);
+      }
+      end_block = std::max(end_block, extent.get_end_block());
+      block_count += extent.block_count;
+      space.claim_run({extent.address, extent.block_count, ChunkKind::kData},
+                      {"inode", inode_address});
+    }
+  }
+
+  Task<Status> visit_index(std::span<const Extent> entries, uint64_t depth, KeyRange range) {
+    for (size_t index = 0; index < entries.size(); ++index) {
+      const Extent& entry = entries[index];
+      if (entry.block_count != 0 ||
+          (index > 0 && entry.file_block <= entries[index - 1].file_block)) {
+        context.add_error("inode {:#x} has a malformed index entry for extent node {:#x}",
+                          inode_address, entry.address);
+      }
+      KeyRange child_range = range;
+      if (index > 0) {
+        child_range.first_block = std::max(range.first_block, entry.file_block);
+      }
+      if (index + 1 < entries.size()) {
+        child_range.end_block = std::min(range.end_block, entries[index + 1].file_block);
+      }
+      CO_TRY(co_await visit_node(entry.address, depth - 1, child_range));
+    }
+    co_return Status();
+  }
+
+  Task<Status> visit_node(uint64_t address, uint64_t depth, KeyRange range) {
+    ++block_count;
+    // A node is claimed at most once, so a cycle ends here.
+    if (!space.claim_run({address, 1, ChunkKind::kPages}, {"inode", inode_address})) {
+      co_return Status();
+    }
+    const Bytes page = CO_TRY(co_await context.device.read(address, kBlockBytes));
+    const auto node = space.decode_unit<ExtentNodePage>(page, address, "extent node");
+    if (!node) {
+      co_return Status();
+    }
+    if (node->inode_address != inode_address || node->depth != depth || node->items.empty()) {
+      context.add_error(
+          "extent node {:#x} has inode {:#x}, depth {} and {} entries, expected inode {:#x}, "
+          "depth {} and at least one entry",
+          address, node->inode_address, node->depth, node->items.size(), inode_address, depth);
+    } else if (depth == 0) {
+      visit_leaf(node->items, range);
+    } else {
+      CO_TRY(co_await visit_index(node->items, depth, range));
+    }
+    co_return Status();
+  }
+};
+
+}  // namespace
+
+Task<Status> check_extent_tree(CheckContext& context, SpaceMap& space, uint64_t address,
+                               const InodePage& inode) {
+  ExtentWalk walk{context, space, address};
+  if (inode.extent_depth == 0) {
+    walk.visit_leaf(inode.items, {});
+  } else if (inode.extent_depth > kMaxExtentDepth || inode.items.empty()) {
+    context.add_error("inode {:#x} has an invalid extent root: extent_depth {} with {} entries",
+                      address, inode.extent_depth, inode.items.size());
+  } else {
+    CO_TRY(co_await walk.visit_index(inode.items, inode.extent_depth, {}));
+  }
+  if (walk.block_count != inode.block_count) {
+    context.add_error("inode {:#x} has block_count {}, but owns {} blocks", address,
+                      inode.block_count, walk.block_count);
+  }
+  if (walk.end_block > divide_rounding_up(inode.size, kBlockBytes) &&
+      (inode.flags & kInodeFlagTruncating) == 0) {
+    context.add_error("inode {:#x} maps file block {}, beyond its size {}", address,
+                      walk.end_block - 1, inode.size);
+  }
+  co_return Status();
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "format/inode_pages.h"
+#include "fsck/space_map.h"
+
+namespace tandemfs {
+
+// Checks the extent tree and block_count of the inode at `address`, and claims its blocks.
+Task<Status> check_extent_tree(CheckContext& context, SpaceMap& space, uint64_t address,
+                               const InodePage& inode);
+
+}  // namespace tandemfs

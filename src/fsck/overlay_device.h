@@ -1,0 +1,26 @@
+#pragma once
+
+#include <array>
+#include <map>
+
+#include "block/block_device.h"
+
+namespace tandemfs {
+
+// Keeps writes in memory and only ever reads from `base`.
+class OverlayDevice final : public BlockDevice {
+ public:
+  explicit OverlayDevice(BlockDevice& base) : base_(base) {}
+
+  uint64_t get_size() const override { return base_.get_size(); }
+  Task<Result<Bytes>> read(uint64_t offset, uint64_t length) override;
+  Task<Status> write(uint64_t offset, ByteSpan data, Durability durability) override;
+  Task<Status> flush() override { co_return Status(); }
+  Task<Status> discard(uint64_t /*offset*/, uint64_t /*length*/) override { co_return Status(); }
+
+ private:
+  BlockDevice& base_;
+  std::map<uint64_t, std::array<uint8_t, kSectorBytes>> sectors_;  // By offset.
+};
+
+}  // namespace tandemfs
