@@ -2,18 +2,25 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 namespace tandemfs {
 namespace {
 
 // A process has one heartbeat in flight on a connection, so this many cannot all have been sent
 // before it exited.
 constexpr uint32_t kMaxConflictCount = 4;
+// More than one, so that an admission does not queue behind the slow flush of an earlier view.
+constexpr uint32_t kMaxConcurrentFlushCount = 4;
 
 ViewRecord make_first_draft(const ServerContext& context, const Predecessor& predecessor) {
   ViewRecord draft = predecessor.record.value_or(ViewRecord{});
   draft.settings = context.settings;
   draft.view.boot_id = context.array.get_boot_id();
   draft.view.coordinator = context.server_id;
+  // The predecessor may have been configured with more lock servers.
+  std::ranges::fill(
+      std::span(draft.view.lock_server_instances).subspan(context.settings.lock_server_count), 0);
   // A power loss may have reverted or torn the record; the epoch still advances for its observers.
   draft.view.epoch = std::max(draft.view.epoch, context.views.get_view().epoch);
   for (const auto& [peer_id, peer] : context.peers.get_peers()) {
@@ -36,7 +43,9 @@ Coordinator::Coordinator(ServerContext& context, const Predecessor& predecessor)
 Task<Status> Coordinator::run_term() {
   lock_servers_.update_live_servers();
   TaskScope scope;
-  scope.spawn(flush_views());
+  for (uint32_t index = 0; index < kMaxConcurrentFlushCount; ++index) {
+    scope.spawn(flush_views());
+  }
   co_return co_await publisher_.write_records();
 }
 

@@ -112,7 +112,7 @@ const char* Election::find_takeover_reason(const Observation& observation) {
     return "the coordinator is cut off from most nodes";
   }
   uint32_t timeout_polls = kTimeoutPolls;
-  if (record.has_active_nodes() &&
+  if (record.count_active_nodes() > 0 &&
       is_isolated(context_.peers.count_heard_nodes(), record.heard_node_count)) {
     timeout_polls = kIsolatedCandidateTimeoutPolls;
   } else if (!context_.peers.hears_lock_server(coordinator_instance)) {

@@ -1,31 +1,20 @@
 #include "membership/lock_server_monitor.h"
 
-#include <spdlog/spdlog.h>
-
-#include "base/counter.h"
-
 namespace tandemfs {
-namespace {
-Counter drop_counter("membership.lock_server_drops");
-}  // namespace
 
 void LockServerMonitor::update_live_servers() {
-  for (uint32_t server_id = 0; server_id < kMaxLockServerCount; ++server_id) {
+  // A coordinator that hears few of the members is probably the one that is cut off, and is about
+  // to be replaced. If the members are dead instead, moved shards would wait for their recovery.
+  const bool may_drop_servers =
+      !is_isolated(context_.peers.count_heard_nodes(), publisher_.get_draft().count_active_nodes());
+  for (uint32_t server_id = 0; server_id < context_.settings.lock_server_count; ++server_id) {
     uint64_t& instance = publisher_.get_draft().view.lock_server_instances[server_id];
     const uint64_t selected =
         server_id == context_.server_id ? context_.instance : select_instance(server_id, instance);
-    if (selected == instance) {
-      continue;
+    if (selected != instance && (selected != 0 || may_drop_servers)) {
+      instance = selected;
+      publisher_.request_write();
     }
-    if (selected == 0) {
-      drop_counter.add();
-      spdlog::warn("dropping lock server {}: disconnected, silent or cut off from most nodes",
-                   server_id);
-    } else {
-      spdlog::info("adding lock server {} with instance {:016x}", server_id, selected);
-    }
-    instance = selected;
-    publisher_.request_write();
   }
 }
 

@@ -123,8 +123,16 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
   }
 
   Task<> run_ticks() {
+    uint32_t heard_node_count = 0;
     while (true) {
       co_await sleep_for(timing_.tick_interval);
+      // The coordinator gives this server no shards until it knows that nodes can reach it.
+      const uint32_t previous_count = std::exchange(heard_node_count, peers_.count_heard_nodes());
+      if (heard_node_count > previous_count) {
+        for (ServerLink& link : links_) {
+          link.request_heartbeat();
+        }
+      }
       peers_.close_idle_connections();
       if (coordinator_) {
         coordinator_->handle_tick();

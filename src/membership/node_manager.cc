@@ -79,7 +79,7 @@ void NodeManager::void_admissions(const std::optional<ViewRecord>& previous) {
       draft_.has_recent_failure[node_id] = 1;
     }
   }
-  if (!previous || previous->has_active_nodes()) {
+  if (!previous || previous->count_active_nodes() > 0) {
     draft_.has_stale_leases = 1;
   }
   // A block that was corrupted without a restart of the block server has fenced nobody.

@@ -45,9 +45,9 @@ struct Peer {
 };
 
 // Whether a lock server that hears `node_count` nodes is cut off from most of the nodes, given
-// that another one hears `other_node_count`.
-constexpr bool is_isolated(uint64_t node_count, uint64_t other_node_count) {
-  return node_count < divide_rounding_up(other_node_count, 2);
+// that there are at least `total_node_count`.
+constexpr bool is_isolated(uint64_t node_count, uint64_t total_node_count) {
+  return node_count < divide_rounding_up(total_node_count, 2);
 }
 
 // The open membership connections of one lock server. It is maintained whether or not the server

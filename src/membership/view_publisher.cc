@@ -8,8 +8,28 @@
 
 namespace tandemfs {
 namespace {
+
 Counter view_counter("membership.views");
 Counter takeover_counter("membership.takeovers");
+Counter drop_counter("membership.lock_server_drops");
+
+void log_lock_server_changes(const View& view, const View& previous) {
+  for (uint32_t server_id = 0; server_id < kMaxLockServerCount; ++server_id) {
+    const uint64_t instance = view.lock_server_instances[server_id];
+    if (instance == previous.lock_server_instances[server_id]) {
+      continue;
+    }
+    if (instance == 0) {
+      drop_counter.add();
+      spdlog::warn("view {} drops lock server {}: disconnected, silent or cut off from most nodes",
+                   view.epoch, server_id);
+    } else {
+      spdlog::info("view {} adds lock server {} with instance {:016x}", view.epoch, server_id,
+                   instance);
+    }
+  }
+}
+
 }  // namespace
 
 ViewPublisher::ViewPublisher(ServerContext& context, const Predecessor& predecessor,
@@ -54,6 +74,7 @@ Task<Status> ViewPublisher::write_records() {
       spdlog::info("lock server {} is the coordinator from view {}", context_.server_id,
                    record.view.epoch);
     }
+    log_lock_server_changes(record.view, written_.view);
     written_block_ = std::move(block);
     written_ = record;
     lease_end_ = start_time + apply_drift_margin(context_.timing.coordinator_lease);
@@ -74,7 +95,9 @@ Task<Status> ViewPublisher::flush_next_view() {
   is_flush_needed_.reset();
   const ViewRecord record = written_;
   CO_TRY(co_await context_.array.flush());
-  durable_ = record;
+  if (!durable_ || durable_->write_count < record.write_count) {
+    durable_ = record;
+  }
   co_return Status();
 }
 

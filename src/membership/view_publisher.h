@@ -19,7 +19,7 @@ class ViewPublisher {
   // Writes the record until a write fails. Evaluates to success if another lock server has
   // replaced the record, and to the error if the array has failed.
   Task<Status> write_records();
-  // Waits for a view that is not durable yet, and flushes.
+  // Waits for a view that is not durable yet, and flushes. Calls may be concurrent.
   Task<Status> flush_next_view();
 
   // The publisher maintains the epoch and the shards.

@@ -24,9 +24,9 @@ uint32_t select_shard_owner(const View& view, uint32_t shard) {
 
 }  // namespace
 
-bool ViewRecord::has_active_nodes() const {
-  return std::ranges::any_of(
-      view.nodes, [](const NodeEntry& node) { return node.state == NodeState::kActive; });
+uint32_t ViewRecord::count_active_nodes() const {
+  return static_cast<uint32_t>(
+      std::ranges::count(view.nodes, NodeState::kActive, &NodeEntry::state));
 }
 
 Bytes encode_view_record(const ViewRecord& record, uint64_t volume_id) {

@@ -26,7 +26,7 @@ struct ViewRecord {
   std::array<uint8_t, kMaxNodeCount> has_recent_failure{};
 
   bool is_active(uint32_t node_id) const { return view.nodes[node_id].state == NodeState::kActive; }
-  bool has_active_nodes() const;
+  uint32_t count_active_nodes() const;
   // Whether the sender of `heartbeat` is active with the admission of its latest call of join.
   bool admits(const Heartbeat& heartbeat) const {
     return is_active(heartbeat.id) && join_tokens[heartbeat.id] == heartbeat.get_join_token();

@@ -1,0 +1,2 @@
+add_test_program(membership tandemfs_membership tandemfs_journal tandemfs_simulator)
+target_sources(membership_test PRIVATE checked_disk.cc test_cluster.cc)
