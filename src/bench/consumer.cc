@@ -68,7 +68,7 @@ class Consumer {
 
   Status claim_message(uint64_t name_id) {
     Delivery& delivery = state_.deliveries[name_id];
-    if ((delivery.flags.fetch_or(Delivery::kClaimed) & Delivery::kClaimed) != 0) {
+    if (!delivery.set_flag(Delivery::kClaimed)) {
       return {};
     }
     delivery.consumer_mount_index = mount_index_;
@@ -89,7 +89,8 @@ class Consumer {
     }
     state_.verify_content(mount_index_, name_id, path, TRY(read_file(path, buffer_)));
     TRY(unlink_file(path));
-    state_.deliveries[name_id].flags |= Delivery::kConsumed;
+    state_.get_counters().backlog -=
+        state_.deliveries[name_id].set_flag(Delivery::kConsumed) ? 1 : 0;
     ++state_.get_counters().consumed_count;
     return {};
   }

@@ -73,9 +73,7 @@ class LoadMonitor {
     }
     if (!is_draining_ && state_.are_producers_finished()) {
       is_draining_ = true;
-      const uint64_t consumed_count = counters_.consumed_count;
-      report_.consumer_backlog =
-          std::max(counters_.acknowledged_count.load(), consumed_count) - consumed_count;
+      report_.consumer_backlog = std::max<int64_t>(counters_.backlog, 0);
     }
   }
 

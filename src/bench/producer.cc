@@ -87,7 +87,11 @@ class Producer {
     Counters& counters = state_.get_counters();
     state_.deliveries[id].first_later_id = counters.next_id;
     state_.deliveries[id].flags |= outcome;
-    counters.acknowledged_count += outcome == Delivery::kAcknowledged ? 1 : 0;
+    if (outcome == Delivery::kAcknowledged) {
+      ++counters.acknowledged_count;
+      Delivery& name = state_.deliveries[state_.workload.get_name_id(id)];
+      counters.backlog += name.set_flag(Delivery::kNameAcknowledged) ? 1 : 0;
+    }
     return {};
   }
 

@@ -30,7 +30,7 @@ struct LoadReport {
   std::array<double, kStepNames.size()> mean_step_ms{};
   // Open loop: deliveries of live mounts that were scheduled before the end and never started.
   uint64_t unsent_count = 0;
-  // Acknowledged deliveries minus consumed ones when the producers finished.
+  // Acknowledged names minus consumed ones when the producers finished.
   uint64_t consumer_backlog = 0;
   double generator_cpu_cores = 0;
   double generator_cpu_us_per_delivery = 0;

@@ -22,12 +22,15 @@ struct Delivery {
     kAcknowledged = 2,
     // Its link failed with EEXIST, because the other racer held the name.
     kRejected = 4,
-    // The last two are set on the delivery whose id is the name id.
+    // The remaining flags are set on the delivery whose id is the name id.
     kClaimed = 8,
     kConsumed = 16,
+    kNameAcknowledged = 32,
   };
 
   bool has_flag(Flag flag) const { return (flags.load() & flag) != 0; }
+  // Returns false if the flag was set already.
+  bool set_flag(Flag flag) { return (flags.fetch_or(flag) & flag) == 0; }
 
   // Deliveries with this id or a higher one started after this one was acknowledged.
   uint32_t first_later_id;
@@ -66,6 +69,8 @@ struct Counters {
   std::atomic<bool> is_stop_requested;
   std::atomic<uint64_t> acknowledged_count;
   std::atomic<uint64_t> consumed_count;
+  // Acknowledged names minus consumed names.
+  std::atomic<int64_t> backlog;
   std::atomic<uint64_t> read_count;
   std::atomic<uint64_t> verified_count;
   // Errors plus mismatches.
