@@ -1,0 +1,1 @@
+add_test_program(fsck tandemfs_fsck tandemfs_simulator)

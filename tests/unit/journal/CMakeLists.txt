@@ -1,0 +1,1 @@
+add_test_program(journal tandemfs_journal tandemfs_simulator)

@@ -1,0 +1,212 @@
+#include <gtest/gtest.h>
+
+#include "unit/journal/gated_device.h"
+#include "unit/journal/test_volume.h"
+
+namespace tandemfs {
+namespace {
+
+using namespace std::chrono_literals;
+using Write = GatedDevice::Write;
+
+bool is_durable_write(const Write& write) { return write.durability == Durability::kDurable; }
+bool is_home_write(const Write& write) { return write.durability == Durability::kVolatile; }
+
+class JournalTest : public testing::Test, public TestVolume {
+ protected:
+  void SetUp() override {
+    journal = simulator.run(Journal::open(device, superblock, 0, {})).value();
+    device.take_writes();
+  }
+
+  // Cancels `task` and returns false if it has not finished after `timeout`.
+  bool run_within(Task<> task, Duration timeout) {
+    return simulator.run(run_with_timeout(std::move(task), timeout)).has_value();
+  }
+
+  Task<> commit_page(PageUpdate update) {
+    co_await journal->wait_until_durable(journal->append({std::move(update)}, {}));
+  }
+
+  GatedDevice device{disk};
+  std::unique_ptr<Journal> journal;
+  const uint64_t page = get_page_address(0);
+  const uint64_t inode = get_inode_address(0);
+  const uint64_t block = get_block_address(0);
+};
+
+TEST_F(JournalTest, CommitIsOneDurableWriteAndNoFlush) {
+  const uint64_t flush_count = disk.get_statistics().flush_count;
+  commit(*journal, {make_inode(inode, 2, 7), make_page(page, 2)}, {make_data(inode, 7, block, 1)});
+  const auto writes = device.take_writes();
+  ASSERT_EQ(writes.size(), 1);
+  EXPECT_TRUE(is_durable_write(writes[0]));
+  EXPECT_EQ(writes[0].offset, superblock.get_journal_ring_offset(0));
+  EXPECT_EQ(disk.get_statistics().flush_count, flush_count);
+  EXPECT_EQ(journal->get_durable_sequence(), 1);
+}
+
+TEST_F(JournalTest, ReadyCoroutinesShareARecordWithOneImageForEachPage) {
+  for (uint64_t version = 2; version < 12; ++version) {
+    simulator.get_main_process().spawn(commit_page(make_page(page, version)));
+  }
+  simulator.run_for(10ms);
+  EXPECT_EQ(journal->get_durable_sequence(), 1);
+  const auto writes = device.take_writes();
+  ASSERT_EQ(writes.size(), 1);
+  EXPECT_LT(writes[0].length, kBlockBytes);
+}
+
+TEST_F(JournalTest, RecordWithoutWaiterIsCommittedAfterCommitDelay) {
+  journal->append({make_page(page, 2)}, {});
+  simulator.run_for(19ms);
+  EXPECT_TRUE(device.take_writes().empty());
+  simulator.run_for(10ms);
+  EXPECT_EQ(journal->get_durable_sequence(), 1);
+}
+
+TEST_F(JournalTest, RecordsInFlightAreBoundedAndBecomeDurableInOrder) {
+  device.block_writes(
+      [&](const Write& write) { return write.offset == superblock.get_journal_ring_offset(0); });
+  for (uint64_t version = 2; version < 42; ++version) {
+    EXPECT_FALSE(run_within(commit_page(make_inode(inode, version, 0)), 1ms));
+  }
+  EXPECT_EQ(device.take_writes().size(), 16);
+  EXPECT_EQ(journal->get_appended_sequence(), 17);
+  EXPECT_EQ(journal->get_durable_sequence(), 0);
+  device.unblock_writes();
+  simulator.run_for(15ms);
+  EXPECT_EQ(journal->get_durable_sequence(), 17);
+}
+
+TEST_F(JournalTest, NothingGoesHomeBeforeItsRecordIsDurable) {
+  device.block_writes(is_durable_write);
+  journal->append({make_page(page, 2)}, {});
+  EXPECT_FALSE(run_within(journal->write_home(page), 10s));
+  EXPECT_TRUE(std::ranges::none_of(device.take_writes(), is_home_write));
+}
+
+TEST_F(JournalTest, InodeWaitsForDataThatAnotherCallerIsWriting) {
+  device.block_writes([&](const Write& write) { return write.offset == block; });
+  commit(*journal, {make_inode(inode, 2, 7)}, {make_data(inode, 7, block, 1)});
+  EXPECT_FALSE(run_within(journal->write_all_home(), 1s));
+  const PageUpdate latest = make_inode(inode, 3, 7);
+  commit(*journal, {latest});
+  EXPECT_FALSE(run_within(journal->write_home(inode), 10s));
+  EXPECT_EQ(std::ranges::count_if(device.take_writes(), is_home_write), 1);
+  EXPECT_EQ(*journal->find_dirty(inode, block), make_block(1));
+  EXPECT_EQ(journal->find_dirty(inode, inode), latest.image);
+  EXPECT_EQ(journal->get_dirty_sequence(inode), 2);
+
+  device.unblock_writes();
+  simulator.run(journal->write_home(inode));
+  EXPECT_TRUE(has_block(block, 1));
+  EXPECT_TRUE(is_at_home(latest));
+  EXPECT_EQ(journal->find_dirty(inode, block), nullptr);
+  EXPECT_EQ(journal->find_dirty(inode, inode), nullptr);
+  EXPECT_EQ(journal->get_dirty_sequence(inode), 0);
+}
+
+TEST_F(JournalTest, WriteHomeDoesNotWaitForOtherOwners) {
+  device.block_writes([&](const Write& write) { return write.offset == page; });
+  commit(*journal, {make_page(page, 2)});
+  simulator.run_for(1s);
+  journal->append({make_inode(inode, 3, 0)}, {});
+  EXPECT_TRUE(run_within(journal->write_home(inode), 15ms));
+  EXPECT_TRUE(is_at_home(make_inode(inode, 3, 0)));
+}
+
+TEST_F(JournalTest, CheckpointWritesTheDurableImageBehindAnUndurableOne) {
+  commit(*journal, {make_page(page, 2)});
+  device.block_writes([&](const Write& write) {
+    return is_durable_write(write) && write.offset != superblock.get_journal_header_address(0);
+  });
+  journal->append({make_page(page, 3)}, {});
+  const uint64_t checkpoint_count = get_counter("journal.checkpoints");
+  simulator.run_for(6s);
+  EXPECT_EQ(get_counter("journal.checkpoints"), checkpoint_count + 1);
+  EXPECT_EQ(*journal->find_dirty(page, page), *make_page(page, 3).image);
+  disk.lose_power(PowerLossMode::kDropAll);
+  EXPECT_TRUE(is_at_home(make_page(page, 2)));
+}
+
+TEST_F(JournalTest, BackgroundWriteMergesAdjacentPagesAndDoesNotFlush) {
+  const uint64_t flush_count = disk.get_statistics().flush_count;
+  for (uint64_t index = 0; index < 10; ++index) {
+    commit(*journal, {make_inode(get_inode_address(index), 2, 0)});
+  }
+  device.take_writes();
+  simulator.run_for(300ms);
+  const auto writes = device.take_writes();
+  ASSERT_EQ(writes.size(), 1);
+  EXPECT_EQ(writes[0].offset, inode);
+  EXPECT_EQ(writes[0].length, 10 * kSectorBytes);
+  EXPECT_EQ(disk.get_statistics().flush_count, flush_count);
+}
+
+TEST_F(JournalTest, IdleJournalDoesNoIo) {
+  commit(*journal, {make_page(page, 2)});
+  simulator.run_for(6s);
+  const SimulatedDisk::Statistics before = disk.get_statistics();
+  simulator.run_for(1h);
+  EXPECT_EQ(disk.get_statistics().write_count, before.write_count);
+  EXPECT_EQ(disk.get_statistics().flush_count, before.flush_count);
+}
+
+TEST_F(JournalTest, FullRingHoldsRecordsUntilACheckpointCompletes) {
+  device.block_writes(is_home_write);
+  // Each transaction is almost half the ring.
+  for (uint64_t version = 2; version < 12; ++version) {
+    std::vector<DataUpdate> data;
+    data.reserve(15);
+    for (uint64_t index = 0; index < 15; ++index) {
+      data.push_back(make_data(inode, 7, get_block_address(index), version));
+    }
+    journal->append({make_inode(inode, version, 7)}, std::move(data));
+  }
+  EXPECT_FALSE(run_within(journal->wait_for_capacity(), 10s));
+  EXPECT_EQ(journal->get_durable_sequence(), 2);
+  device.unblock_writes();
+  EXPECT_TRUE(run_within(journal->wait_for_capacity(), 1s));
+  EXPECT_TRUE(run_within(journal->write_all_home(), 1s));
+  EXPECT_TRUE(has_block(get_block_address(14), 11));
+}
+
+TEST_F(JournalTest, FailedRecordIsNeverAcknowledged) {
+  disk.set_writes_failing(true);
+  EXPECT_FALSE(run_within(commit_page(make_page(page, 2)), 1s));
+  disk.set_writes_failing(false);
+  EXPECT_FALSE(run_within(commit_page(make_page(page, 3)), 10s));
+  EXPECT_FALSE(run_within(journal->close(), 10s));
+  EXPECT_EQ(journal->get_durable_sequence(), 0);
+}
+
+TEST_F(JournalTest, FailedHomeWriteStopsCheckpoints) {
+  commit(*journal, {make_page(page, 2)});
+  disk.set_writes_failing(true);
+  EXPECT_FALSE(run_within(journal->write_home(page), 1s));
+  disk.set_writes_failing(false);
+  EXPECT_FALSE(run_within(journal->close(), 10s));
+  journal.reset();
+  ASSERT_TRUE(replay(0));
+  EXPECT_TRUE(is_at_home(make_page(page, 2)));
+}
+
+TEST_F(JournalTest, CloseMakesEverythingDurableAtHome) {
+  journal->append({make_page(page, 2)}, {});
+  simulator.run(journal->close());
+  disk.lose_power(PowerLossMode::kDropAll);
+  EXPECT_TRUE(is_at_home(make_page(page, 2)));
+  const JournalOutcome outcome = read_outcome(0).value();
+  EXPECT_EQ(outcome.journal_id, journal->get_id());
+  EXPECT_EQ(outcome.last_sequence, 1);
+}
+
+TEST_F(JournalTest, OpenRefusesAnUnreplayedOrMissingSlot) {
+  EXPECT_EQ(read_outcome(0).error().code, EIO);
+  EXPECT_EQ(simulator.run(Journal::open(disk, superblock, 0, {})).error().code, EIO);
+  EXPECT_EQ(simulator.run(Journal::open(disk, superblock, 3, {})).error().code, EINVAL);
+}
+
+}  // namespace
+}  // namespace tandemfs

@@ -1,0 +1,206 @@
+#include <gmock/gmock.h>
+
+#include "format/journal_format.h"
+#include "unit/journal/gated_device.h"
+#include "unit/journal/test_volume.h"
+
+namespace tandemfs {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+// The parameter selects live replay of slot 0 or full replay.
+class ReplayTest : public testing::TestWithParam<bool>, public TestVolume {
+ protected:
+  Status crash_and_replay() {
+    journal.reset();
+    return replay(GetParam() ? std::optional<uint32_t>(0) : std::nullopt);
+  }
+
+  PageUpdate make_chunk_header(uint64_t chunk, ChunkKind kind, uint64_t version_floor) const {
+    ChunkHeaderPage header;
+    header.kind = kind;
+    header.version_floor = version_floor;
+    return seal_update(superblock.get_chunk_address(chunk), version_floor + 1, header.encode());
+  }
+
+  // Each record is one sector.
+  void commit_inode_versions(uint64_t first_version, uint64_t count) {
+    for (uint64_t version = first_version; version < first_version + count; ++version) {
+      commit(*journal, {make_inode(inode, version, 0)});
+    }
+  }
+
+  std::unique_ptr<Journal> journal = open_journal(0);
+  const uint64_t page = get_page_address(0);
+  const uint64_t inode = get_inode_address(0);
+  const uint64_t block = get_block_address(0);
+  const uint64_t ring = superblock.get_journal_ring_offset(0);
+};
+
+INSTANTIATE_TEST_SUITE_P(Modes, ReplayTest, testing::Bool(),
+                         [](const auto& info) { return info.param ? "Live" : "Full"; });
+
+TEST_P(ReplayTest, WritesTheLatestContentDurablyAndClosesTheJournal) {
+  const uint64_t journal_id = journal->get_id();
+  commit(*journal, {make_inode(inode, 2, 7), make_page(page, 2)}, {make_data(inode, 7, block, 1)});
+  commit(*journal, {make_inode(inode, 3, 7)}, {make_data(inode, 7, block, 2)});
+  journal->append({make_page(page, 4)}, {});
+  ASSERT_TRUE(crash_and_replay());
+  disk.lose_power(PowerLossMode::kDropAll);
+  EXPECT_TRUE(is_at_home(make_page(page, 2)));
+  EXPECT_TRUE(is_at_home(make_inode(inode, 3, 7)));
+  EXPECT_TRUE(has_block(block, 2));
+  EXPECT_EQ(read_outcome(0).value().journal_id, journal_id);
+  EXPECT_EQ(read_outcome(0).value().last_sequence, 2);
+
+  const uint64_t write_count = disk.get_statistics().write_count;
+  ASSERT_TRUE(crash_and_replay());
+  EXPECT_EQ(disk.get_statistics().write_count, write_count);
+}
+
+TEST_P(ReplayTest, KeepsANewerPageAndRepairsATornOne) {
+  const uint64_t torn_page = get_page_address(1);
+  commit(*journal, {make_page(page, 2), make_page(torn_page, 2)});
+  store_page(make_page(page, 3));
+  store_page(make_page(torn_page, 2));
+  flip_bit(torn_page + kBlockBytes - 1);
+  ASSERT_TRUE(crash_and_replay());
+  EXPECT_TRUE(is_at_home(make_page(page, 3)));
+  EXPECT_TRUE(is_at_home(make_page(torn_page, 2)));
+}
+
+TEST_P(ReplayTest, DoesNotWriteAPageOverDataInAConvertedChunk) {
+  commit(*journal, {make_page(page, 2)});
+  store_page(make_chunk_header(kPageChunk, ChunkKind::kData, 5));
+  disk.write_immediately(page, make_block(9));
+  ASSERT_TRUE(crash_and_replay());
+  EXPECT_TRUE(has_block(page, 9));
+}
+
+TEST_P(ReplayTest, SkipsInodeAndDataFromAnEarlierUseOfTheChunk) {
+  commit(*journal, {make_inode(inode, 5, 7)}, {make_data(inode, 7, block, 1)});
+  store_page(make_chunk_header(kInodeChunk, ChunkKind::kInodes, 5));
+  disk.write_immediately(block, make_block(9));
+  ASSERT_TRUE(crash_and_replay());
+  EXPECT_FALSE(is_at_home(make_inode(inode, 5, 7)));
+  EXPECT_TRUE(has_block(block, 9));
+}
+
+TEST_P(ReplayTest, UsesAChunkHeaderThatIsOnlyInTheJournal) {
+  const uint64_t new_page = get_unit_address(5, ChunkKind::kPages, 0);
+  commit(*journal, {make_chunk_header(5, ChunkKind::kPages, 5)});
+  commit(*journal, {make_page(new_page, 7)});
+  ASSERT_TRUE(crash_and_replay());
+  EXPECT_TRUE(is_at_home(make_page(new_page, 7)));
+}
+
+TEST_P(ReplayTest, SkipsDataOfAFreedInodeOrAnEarlierEpoch) {
+  const uint64_t other_inode = get_inode_address(1);
+  const uint64_t other_block = get_block_address(1);
+  commit(*journal, {make_inode(inode, 2, 7), make_inode(other_inode, 2, 8)},
+         {make_data(inode, 7, block, 1), make_data(other_inode, 8, other_block, 1)});
+  commit(*journal, {seal_update(inode, 3, encode_empty_page(PageType::kFreedInode)),
+                    make_inode(other_inode, 3, 9)});
+  ASSERT_TRUE(crash_and_replay());
+  EXPECT_TRUE(has_block(block, 0));
+  EXPECT_TRUE(has_block(other_block, 0));
+}
+
+TEST_P(ReplayTest, InodeAtHomeImpliesDataAtHomeOnlyInLiveReplay) {
+  commit(*journal, {make_inode(inode, 2, 7)}, {make_data(inode, 7, block, 1)});
+  store_page(make_inode(inode, 2, 7));
+  disk.write_immediately(block, make_block(9));
+  ASSERT_TRUE(crash_and_replay());
+  EXPECT_TRUE(has_block(block, GetParam() ? 9 : 1));
+}
+
+TEST_P(ReplayTest, OldRecordsDoNotContinueANewJournal) {
+  commit_inode_versions(10, 5);
+  ASSERT_TRUE(crash_and_replay());
+  journal = open_journal(0);
+  commit_inode_versions(20, 2);
+  ASSERT_TRUE(crash_and_replay());
+  EXPECT_EQ(read_outcome(0).value().last_sequence, 2);
+}
+
+TEST_P(ReplayTest, StopsAtAMissingRecordThatWasNeverDurable) {
+  ASSERT_TRUE(crash_and_replay());
+  GatedDevice device(disk);
+  journal = simulator.run(Journal::open(device, superblock, 0, {})).value();
+  device.block_writes([&](const auto& write) { return write.offset == ring + kSectorBytes; });
+  for (uint64_t version = 2; version < 6; ++version) {
+    journal->append({make_inode(inode, version, 0)}, {});
+    simulator.run_for(30ms);
+  }
+  const uint64_t discarded_count = get_counter("replay.discarded_records");
+  ASSERT_TRUE(crash_and_replay());
+  EXPECT_EQ(get_counter("replay.discarded_records"), discarded_count + 2);
+  EXPECT_EQ(read_outcome(0).value().last_sequence, 1);
+  EXPECT_TRUE(is_at_home(make_inode(inode, 2, 0)));
+}
+
+TEST_P(ReplayTest, FailsWithoutWritingIfADurableRecordIsDamaged) {
+  commit_inode_versions(2, 4);
+  const uint64_t write_count = disk.get_statistics().write_count;
+  for (const uint64_t offset : {offsetof(RecordHeader, record_bytes), sizeof(RecordHeader) + 50}) {
+    flip_bit(ring + kSectorBytes + offset);
+    EXPECT_THAT(crash_and_replay().error().message,
+                HasSubstr("slot 0 is corrupt: record 3 states that it was durable"));
+    flip_bit(ring + kSectorBytes + offset);
+  }
+  EXPECT_EQ(disk.get_statistics().write_count, write_count);
+  EXPECT_TRUE(crash_and_replay());
+}
+
+TEST_P(ReplayTest, FailsOnACorruptJournalHeader) {
+  flip_bit(superblock.get_journal_header_address(0) + 300);
+  EXPECT_THAT(crash_and_replay().error().message, HasSubstr("journal header of slot 0 at 0x10000"));
+}
+
+TEST_P(ReplayTest, FailsOnACorruptChunkHeaderInsteadOfDroppingItsPages) {
+  commit(*journal, {make_page(page, 2)});
+  flip_bit(superblock.get_chunk_address(kPageChunk));
+  EXPECT_THAT(crash_and_replay().error().message, HasSubstr("chunk header"));
+}
+
+TEST_P(ReplayTest, RefusesAnImageAddressedToTheSuperblock) {
+  commit(*journal, {make_page(0, 2)});
+  EXPECT_THAT(crash_and_replay().error().message, HasSubstr("is malformed"));
+  EXPECT_TRUE(simulator.run(read_superblock(disk)));
+}
+
+TEST(LargeReplayTest, ReadsRecordsAcrossReadAheadBoundariesAndTheWrap) {
+  TestVolume volume(1, {.slot_count = 1, .journal_bytes = 16 * kMebibyte}, 64 * kMebibyte);
+  GatedDevice device(volume.disk);
+  auto journal = volume.simulator.run(Journal::open(device, volume.superblock, 0, {})).value();
+  const uint64_t inode = volume.get_inode_address(0);
+  // 100 records of 200 KiB. The last 50 stay in the ring only.
+  for (uint64_t version = 2; version < 102; ++version) {
+    if (version == 52) {
+      volume.simulator.run_for(6s);
+      device.block_writes(
+          [](const auto& write) { return write.durability != Durability::kDurable; });
+    }
+    std::vector<DataUpdate> data;
+    data.reserve(50);
+    for (uint64_t index = 0; index < 50; ++index) {
+      const uint64_t address = volume.get_unit_address(version, ChunkKind::kData, index);
+      data.push_back(TestVolume::make_data(inode, 7, address, address));
+    }
+    volume.commit(*journal, {volume.make_inode(inode, version, 7)}, std::move(data));
+  }
+  journal.reset();
+  ASSERT_TRUE(volume.replay(0));
+  EXPECT_EQ(volume.read_outcome(0).value().last_sequence, 100);
+  for (uint64_t chunk = 2; chunk < 102; ++chunk) {
+    for (uint64_t index = 0; index < 50; ++index) {
+      const uint64_t address = volume.get_unit_address(chunk, ChunkKind::kData, index);
+      ASSERT_TRUE(volume.has_block(address, address));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tandemfs
