@@ -1,0 +1,100 @@
+/*
+ * The lease of one node across any number of coordinator takeovers; see journal/membership.md.
+ *
+ * Property: the node has no lease once its expulsion has been published.
+ *
+ * Messages, compare-and-writes and their replies may be delayed without limit, and a takeover may
+ * happen at any time. A deposed coordinator continues to grant leases within its own lease. All
+ * clocks advance by one common tick; under drift, the implementation's margin makes a holder's
+ * lease end no later than here.
+ *
+ * Each MUTATE_ macro removes one rule. model/check expects a counterexample for each.
+ */
+
+#define LEASE 4
+#define COORDINATOR_LEASE 2
+
+#define MAX(left, right) ((left) > (right) -> (left) : (right))
+#define DECREMENT(timer) timer = (timer > 0 -> timer - 1 : 0)
+
+/* Remaining ticks. */
+byte node_lease;
+byte heartbeat_lease; /* What the heartbeat in flight can yield, counted from its send time. */
+byte expulsion_timer;
+byte coordinator_lease;
+byte deposed_lease; /* The longest among the deposed coordinators that still grant. */
+byte write_lease;   /* What the compare-and-write in flight can yield, counted from its start. */
+
+bool is_heartbeat_answered;
+bool is_write_applied;
+bool is_expelling; /* In the coordinator's memory only. */
+bool is_expelled;  /* In the view record. */
+bool has_coordinator_changed;
+
+active proctype run_clock() {
+  do
+  :: d_step {
+       DECREMENT(node_lease); DECREMENT(heartbeat_lease); DECREMENT(expulsion_timer);
+       DECREMENT(coordinator_lease); DECREMENT(deposed_lease); DECREMENT(write_lease)
+     }
+  od
+}
+
+active proctype run_node() {
+  do
+  :: d_step { heartbeat_lease = LEASE; is_heartbeat_answered = false }
+  :: d_step {
+       is_heartbeat_answered ->
+#ifdef MUTATE_LEASE_FROM_REPLY_TIME
+       node_lease = LEASE;
+#else
+       node_lease = MAX(node_lease, heartbeat_lease);
+#endif
+       is_heartbeat_answered = false
+     }
+  :: assert(!is_expelled || node_lease == 0)
+#ifdef WITNESS_EXPULSION_AFTER_TAKEOVER
+  :: assert(!(is_expelled && has_coordinator_changed)) /* Must fail. */
+#endif
+  od
+}
+
+active proctype run_coordinators() {
+  do
+  :: d_step { write_lease = COORDINATOR_LEASE; is_write_applied = false }
+  :: is_write_applied = true
+  :: d_step { is_write_applied -> coordinator_lease = MAX(coordinator_lease, write_lease) }
+  :: d_step {
+       coordinator_lease > 0 && !is_expelling && !is_expelled ->
+       expulsion_timer = MAX(expulsion_timer, LEASE);
+       is_heartbeat_answered = true
+     }
+  :: d_step {
+#ifdef MUTATE_GRANT_WITHOUT_OWN_LEASE
+       has_coordinator_changed ->
+#else
+       deposed_lease > 0 ->
+#endif
+       is_heartbeat_answered = true
+     }
+  :: d_step {
+#ifndef MUTATE_NO_LEASE_WAIT
+       expulsion_timer == 0 ->
+#endif
+       is_expelling = true
+     }
+  :: d_step { is_expelling -> is_expelled = true }
+  :: d_step { /* A takeover. The predecessor's write in flight fails unless it has been applied. */
+       !is_expelled ->
+       coordinator_lease = MAX(coordinator_lease, (is_write_applied -> write_lease : 0));
+       deposed_lease = MAX(deposed_lease, (is_expelling -> 0 : coordinator_lease));
+#ifdef MUTATE_NO_COORDINATOR_LEASE_WAIT
+       expulsion_timer = LEASE;
+#else
+       expulsion_timer = COORDINATOR_LEASE + LEASE;
+#endif
+       coordinator_lease = 0; write_lease = 0; is_write_applied = false; is_expelling = false;
+       has_coordinator_changed = true
+     }
+  od
+}
