@@ -15,10 +15,11 @@ constexpr int kFaultCount = 30;
 
 class RandomSchedule {
  public:
-  explicit RandomSchedule(uint64_t seed)
+  explicit RandomSchedule(uint64_t seed, Duration lease = ClusterConfig().lease)
       : cluster_({.seed = seed,
                   .server_count = kServerCount,
                   .node_count = kNodeCount,
+                  .lease = lease,
                   .server = {.max_value_bytes = seed % 4 * 2 * kMaxValueBytes},
                   .client = {.max_cached_locks = seed % 3 == 0 ? 2U : 100U}}),
         random_(cluster_.simulator.get_random()),
@@ -253,22 +254,32 @@ class RandomSchedule {
 
 using RandomScheduleTest = LockFixture;
 
-TEST_F(RandomScheduleTest, KeepsExclusionFreshnessAndProgress) {
+// Also verifies that the schedules reached the paths that `counter_names` count.
+void run_schedules(Duration lease, std::initializer_list<const char*> counter_names) {
   const char* seed_count_text = std::getenv("TANDEMFS_LOCK_SEED_COUNT");
   const uint64_t seed_count = seed_count_text == nullptr ? 200 : std::stoull(seed_count_text);
   std::map<std::string, CounterDelta> rare_paths;
-  for (const char* name : {"lock.client.crossed_revocations", "lock.client.evictions",
-                           "lock.client.ignored_frames", "lock.client.silence_reconnects",
-                           "lock.server.evicted_values", "lock.server.granted_values",
-                           "lock.server.ignored_frames", "lock.server.replaced_connections"}) {
+  for (const char* name : counter_names) {
     rare_paths.emplace(name, name);
   }
   for (uint64_t seed = 1; seed <= seed_count; ++seed) {
-    ASSERT_THAT(RandomSchedule(seed).run_schedule(), testing::IsEmpty()) << "seed " << seed;
+    ASSERT_THAT(RandomSchedule(seed, lease).run_schedule(), testing::IsEmpty()) << "seed " << seed;
   }
   for (const auto& [name, delta] : rare_paths) {
     EXPECT_GT(delta.get_value(), 0) << name;
   }
+}
+
+TEST_F(RandomScheduleTest, KeepsExclusionFreshnessAndProgress) {
+  run_schedules(ClusterConfig().lease, {"lock.client.crossed_revocations", "lock.client.evictions",
+                                        "lock.client.ignored_frames", "lock.server.evicted_values",
+                                        "lock.server.granted_values", "lock.server.ignored_frames",
+                                        "lock.server.replaced_connections"});
+}
+
+// The partitions and pauses of a schedule outlast the ping timeout only with a short lease.
+TEST_F(RandomScheduleTest, KeepsExclusionFreshnessAndProgressThroughPingTimeouts) {
+  run_schedules(100ms, {"lock.client.silence_reconnects", "lock.server.replaced_connections"});
 }
 
 TEST_F(RandomScheduleTest, IsDeterministic) {

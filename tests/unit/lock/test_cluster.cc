@@ -89,6 +89,7 @@ TestCluster::TestCluster(const TestClusterOptions& options)
       servers(options.server_count),
       nodes(options.node_count),
       options_(options) {
+  config.lease = options.lease;
   view.boot_id = 1;
   for (uint32_t id = 0; id < options.server_count; ++id) {
     config.lock_servers.push_back({get_server_host(id), 7000});

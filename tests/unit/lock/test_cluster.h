@@ -84,6 +84,7 @@ struct TestClusterOptions {
   uint64_t seed = 1;
   uint32_t server_count = 1;
   uint32_t node_count = 3;
+  Duration lease = ClusterConfig().lease;
   LockServerOptions server;
   LockClient::Options client;
 };
