@@ -20,7 +20,7 @@ struct FuseOptions {
 
 // Joins the cluster, then mounts, and serves until SIGTERM, SIGINT or an external unmount. The
 // mount point appears in the mount table, with type fuse.tandemfs, only once the node has joined.
-// Sets `mount_options.on_inode_unlinked`. Call it before starting any thread.
+// Sets `mount_options.on_inode_unlinked`. Forks, so no other thread may hold a lock.
 Status run_mount(const ClusterKey& key, MountOptions mount_options,
                  const FuseOptions& fuse_options);
 

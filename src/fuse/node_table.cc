@@ -4,8 +4,14 @@
 #include <boost/range/iterator_range_core.hpp>
 
 #include "base/check.h"
+#include "base/counter.h"
 
 namespace tandemfs {
+namespace {
+
+Counter removed_node_count("fuse.removed_nodes");
+
+}  // namespace
 
 NodeTable::NodeTable(InodeId root) { nodes_.insert({.id = kRootNodeId, .inode = root}); }
 
@@ -45,6 +51,7 @@ void NodeTable::forget_lookups(NodeId id, uint64_t count) {
   CHECK(node.lookup_count >= count);
   node.lookup_count -= count;
   if (node.lookup_count == 0 && id != kRootNodeId) {
+    removed_node_count.add();
     adjust_child_count(node.parent, -1);
     nodes_.erase(nodes_.iterator_to(node));
   }

@@ -26,7 +26,7 @@ namespace tandemfs {
 // entry that is no longer cached, are ignored.
 class Notifier : boost::noncopyable {
  public:
-  // Forks. Requires a process with one thread.
+  // Forks, so no other thread may hold a lock.
   static Result<std::unique_ptr<Notifier>> start_process();
   // Waits for the child. Requires that the session's device is closed.
   ~Notifier();

@@ -1,0 +1,1 @@
+add_test_program(fuse tandemfs_fuse)
