@@ -21,8 +21,12 @@ constexpr size_t kWorkerCount = 32;
 // One event loop with the connections that were assigned to it.
 class ServerThread {
  public:
-  ServerThread(const ClusterKey& key, ImageStore& store, boost::asio::thread_pool& workers)
-      : loop_(key), device_(loop_, store, workers), thread_([this] {
+  ServerThread(const BlockServerOptions& options, ImageStore& store,
+               boost::asio::thread_pool& workers)
+      : loop_(options.key),
+        device_(loop_, store, workers),
+        thread_([this, polling_duration = options.polling_duration] {
+          loop_.set_polling_duration(polling_duration);
           prctl(PR_SET_NAME, "block-loop");
           loop_.run(serve_until_stopped());
         }) {}
@@ -73,7 +77,7 @@ class ThreadedImageServer final : public ImageServer {
                                       ? options.thread_count
                                       : std::clamp(std::thread::hardware_concurrency() / 4, 1U, 8U);
     for (uint32_t index = 0; index < thread_count; ++index) {
-      threads_.push_back(std::make_unique<ServerThread>(options.key, *store_, workers_));
+      threads_.push_back(std::make_unique<ServerThread>(options, *store_, workers_));
     }
     const Scheduler::Activation wall_clock_source(threads_.front()->get_loop());
     server_ = TRY(BlockServer::create(threads_.front()->get_device(), fence_store,

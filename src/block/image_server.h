@@ -20,6 +20,7 @@ struct BlockServerOptions {
   ClusterKey key;
   Duration flush_latency{};
   uint32_t thread_count = 0;  // Event loops; 0 selects a number from the count of CPUs.
+  Duration polling_duration{};
   std::optional<DurabilityMode> durability_mode;
   uint64_t log_bytes = 0;  // 0 selects 1/32 of the image, from 16 MiB to 2 GiB.
   // Called once, when the server accepts connections.

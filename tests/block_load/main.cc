@@ -230,6 +230,7 @@ int main(int argc, char** argv) try {
   LoadOptions load;
   std::string mode = "log";
   uint64_t flush_latency_us = 1000;
+  uint64_t polling_us = 0;
   const std::map<std::string, DurabilityMode> modes = {
       {"log", DurabilityMode::kIntentLog},
       {"group-sync", DurabilityMode::kGroupSync},
@@ -239,6 +240,7 @@ int main(int argc, char** argv) try {
   app.add_option("image", server.image_path, "Image to create and then delete")->required();
   app.add_option("--mode", mode)->check(CLI::IsMember(modes));
   app.add_option("--flush-latency-us", flush_latency_us);
+  app.add_option("--polling-us", polling_us);
   app.add_option("--server-threads", server.thread_count);
   app.add_option("--log-bytes", server.log_bytes)->transform(CLI::AsSizeValue(false));
   for (int kind = 0; kind < kKindCount; ++kind) {
@@ -256,6 +258,7 @@ int main(int argc, char** argv) try {
 
   server.durability_mode = modes.at(mode);
   server.flush_latency = std::chrono::microseconds(flush_latency_us);
+  server.polling_duration = std::chrono::microseconds(polling_us);
   spdlog::set_level(spdlog::level::warn);
   run_load(server, load);
 } catch (const std::exception& error) {

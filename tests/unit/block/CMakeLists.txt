@@ -1,0 +1,1 @@
+add_test_program(block tandemfs_block tandemfs_simulator)

@@ -1,0 +1,244 @@
+#include <algorithm>
+
+#include "block/nbd_handshake.h"
+#include "block/nbd_protocol.h"
+#include "protocol_fixture.h"
+
+namespace tandemfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+class BlockServerTest : public ProtocolFixture {
+ protected:
+  // Completes the greeting, and leaves the options to the test.
+  std::unique_ptr<Stream> connect_for_options() {
+    auto stream = require_value(run(node.connect(endpoint)));
+    require_value(run(nbd::receive_struct<nbd::Greeting>(*stream)));
+    stream->send(get_struct_bytes(nbd::Big32(nbd::kHandshakeFixedNewstyle)));
+    return stream;
+  }
+
+  std::unique_ptr<Stream> connect_for_requests() {
+    auto stream = require_value(run(node.connect(endpoint)));
+    require_value(run(nbd::negotiate_as_client(*stream)));
+    return stream;
+  }
+
+  // Returns the type of the first reply.
+  uint32_t send_option(Stream& stream, uint32_t option, ByteSpan payload = {}) {
+    stream.send(get_struct_bytes(
+        nbd::OptionHeader{.option = option, .length = static_cast<uint32_t>(payload.size())}));
+    stream.send(payload);
+    const auto reply = require_value(run(nbd::receive_struct<nbd::OptionReplyHeader>(stream)));
+    require_value(run(nbd::receive_payload(stream, reply.length)));
+    return reply.type;
+  }
+
+  // Returns the error of the reply.
+  uint32_t send_request(Stream& stream, nbd::Request request, ByteSpan payload = {}) {
+    stream.send(get_struct_bytes(request));
+    stream.send(payload);
+    return require_value(run(nbd::receive_struct<nbd::Reply>(stream))).error;
+  }
+
+  bool is_closed_by_server(Stream& stream) {
+    const auto result = run(run_with_timeout(stream.receive(1), kTimeout));
+    return result && !*result;
+  }
+};
+
+TEST_F(BlockServerTest, DurableAndFlushedWritesSurvivePowerLoss) {
+  const auto client = connect_writer(0);
+  ASSERT_TRUE(run(client->write(0, ones, Durability::kVolatile)));
+  ASSERT_TRUE(run(client->flush()));
+  ASSERT_TRUE(run(client->write(kBlockBytes, twos, Durability::kDurable)));
+  ASSERT_TRUE(run(client->write(2 * kBlockBytes, twos, Durability::kVolatile)));
+  disk.lose_power(PowerLossMode::kDropAll);
+  EXPECT_EQ(disk.read_immediately(0, kSectorBytes), ones);
+  EXPECT_EQ(disk.read_immediately(kBlockBytes, kSectorBytes), twos);
+  EXPECT_EQ(disk.read_immediately(2 * kBlockBytes, kSectorBytes), zeros);
+}
+
+TEST_F(BlockServerTest, UnregisteredConnectionMayOnlyRead) {
+  const auto stream = connect_for_requests();
+  EXPECT_EQ(send_request(*stream, {.command = nbd::kWrite, .length = 512}, ones), EPERM);
+  EXPECT_EQ(send_request(*stream, {.command = nbd::kTrim, .length = 512}), EPERM);
+  EXPECT_EQ(send_request(*stream, {.command = nbd::kCompareAndWrite, .length = 1024}, Bytes(1024)),
+            EPERM);
+  EXPECT_EQ(send_request(*stream, {.command = nbd::kRead, .length = 512}), 0);
+  EXPECT_EQ(disk.get_statistics().write_count + disk.get_statistics().discard_count, 0);
+}
+
+TEST_F(BlockServerTest, OnlyTheLatestIssuedRegistrationIsCurrent) {
+  const auto client = connect_reader();
+  const uint64_t boot_id = client->get_boot_id();
+  const Registration first = require_value(run(client->fence(1)));
+  const Registration second = require_value(run(client->fence(1)));
+  for (const Registration& stale :
+       {first, Registration{boot_id, 2, 0}, Registration{boot_id, 1, second.generation + 1},
+        Registration{boot_id, kRegistrationSlotCount, 1}}) {
+    EXPECT_EQ(get_error_code(run(client->register_writer(stale))), ESTALE);
+  }
+  EXPECT_EQ(get_error_code(run(client->fence(kRegistrationSlotCount))), EINVAL);
+  EXPECT_TRUE(run(client->register_writer(second)));
+}
+
+TEST_F(BlockServerTest, FenceRejectsOnlyItsSlot) {
+  const auto victim = connect_writer(1);
+  const auto other = connect_writer(2);
+  ASSERT_TRUE(run(other->fence(1)));
+  EXPECT_EQ(get_error_code(run(victim->write(0, ones, Durability::kDurable))), ENOTCONN);
+  EXPECT_EQ(disk.read_immediately(0, kSectorBytes), zeros);
+  EXPECT_TRUE(run(other->write(0, twos, Durability::kDurable)));
+}
+
+TEST_F(BlockServerTest, FenceDrainsWritesOfAClosedConnection) {
+  const auto victim = connect_writer(1);
+  const auto coordinator = connect_reader();
+  set_disk_latency(200ms);
+  start(victim->write(0, ones, Durability::kVolatile));
+  simulator.run_for(30ms);
+  victim->close();
+  simulator.run_for(30ms);
+  ASSERT_EQ(disk.read_immediately(0, kSectorBytes), zeros);
+  ASSERT_TRUE(run(coordinator->fence(1)));
+  EXPECT_EQ(disk.read_immediately(0, kSectorBytes), ones);
+}
+
+TEST_F(BlockServerTest, FenceSurvivesRestartWithAClockStepBack) {
+  const Registration old_registration = require_value(run(connect_reader()->fence(1)));
+  restart_server({}, -24h);
+  const auto client = connect_writer(1);
+  EXPECT_GT(client->get_boot_id(), old_registration.boot_id);
+  EXPECT_EQ(get_error_code(run(client->register_writer(old_registration))), ESTALE);
+}
+
+TEST_F(BlockServerTest, OneOfRacingCompareAndWritesSucceeds) {
+  const auto first = connect_writer(1);
+  const auto second = connect_writer(2);
+  set_disk_latency(50ms);
+  const auto first_result = start(first->compare_and_write(0, zeros, ones, Durability::kDurable));
+  const auto second_result = start(second->compare_and_write(0, zeros, twos, Durability::kDurable));
+  simulator.run_for(1s);
+  const bool has_first_won = require_value(first_result->value());
+  EXPECT_NE(has_first_won, require_value(second_result->value()));
+  disk.lose_power(PowerLossMode::kDropAll);
+  EXPECT_EQ(disk.read_immediately(0, kSectorBytes), has_first_won ? ones : twos);
+}
+
+TEST_F(BlockServerTest, PlainWriteCannotSplitACompareAndWrite) {
+  const auto client = connect_writer(1);
+  set_disk_latency(50ms);
+  const auto swap = start(client->compare_and_write(0, zeros, ones, Durability::kVolatile));
+  simulator.run_for(20ms);
+  ASSERT_TRUE(run(client->write(0, twos, Durability::kVolatile)));
+  simulator.run_for(1s);
+  EXPECT_TRUE(require_value(swap->value()));
+  EXPECT_EQ(disk.read_immediately(0, kSectorBytes), twos);
+}
+
+TEST_F(BlockServerTest, FlushLatencyHoldsDurableRequestsConcurrently) {
+  restart_server({.flush_latency = 100ms});
+  const auto client = connect_writer(0);
+  const std::array held = {start(client->flush()),
+                           start(client->write(0, ones, Durability::kDurable)),
+                           start(client->write(kBlockBytes, ones, Durability::kDurable))};
+  const auto plain = start(client->write(2 * kBlockBytes, ones, Durability::kVolatile));
+  simulator.run_for(99ms);
+  EXPECT_TRUE(plain->has_value());
+  EXPECT_EQ(std::ranges::count_if(held, [](auto& result) { return result->has_value(); }), 0);
+  simulator.run_for(50ms);
+  EXPECT_EQ(std::ranges::count_if(held, [](auto& result) { return result->has_value(); }), 3);
+}
+
+TEST_F(BlockServerTest, InvalidRequestsGetErrors) {
+  const auto stream = connect_for_requests();
+  const Registration registration = require_value(run(connect_reader()->fence(0)));
+  const nbd::RegistrationPayload payload{registration.boot_id, 0, registration.generation};
+  ASSERT_EQ(
+      send_request(*stream, {.command = nbd::kRegister, .length = 16}, get_struct_bytes(payload)),
+      0);
+  EXPECT_EQ(send_request(*stream, {.command = 99}), EINVAL);
+  EXPECT_EQ(send_request(*stream, {.flags = 2, .command = nbd::kFlush}), EINVAL);
+  EXPECT_EQ(send_request(*stream, {.command = nbd::kRead, .offset = 1, .length = 512}), EINVAL);
+  EXPECT_EQ(send_request(*stream, {.command = nbd::kRead, .offset = -512ULL, .length = 1024}),
+            EINVAL);
+  EXPECT_EQ(
+      send_request(*stream, {.command = nbd::kWrite, .offset = kDiskBytes, .length = 512}, ones),
+      ENOSPC);
+  EXPECT_EQ(send_request(*stream, {.command = nbd::kRegister, .length = 512}, ones), EINVAL);
+  EXPECT_EQ(
+      send_request(*stream, {.command = nbd::kCompareAndWrite, .offset = 3584, .length = 2048},
+                   Bytes(2048)),
+      EINVAL);
+  EXPECT_EQ(disk.get_statistics().write_count, 0);
+}
+
+TEST_F(BlockServerTest, MalformedRequestClosesOnlyItsConnection) {
+  const auto client = connect_writer(0);
+  for (const nbd::Request& request :
+       {nbd::Request{.magic = 1}, nbd::Request{.command = nbd::kWrite, .length = 1 << 30}}) {
+    const uint64_t count = get_counter_value("block.server.malformed_requests");
+    const auto stream = connect_for_requests();
+    stream->send(get_struct_bytes(request));
+    EXPECT_TRUE(is_closed_by_server(*stream));
+    EXPECT_EQ(get_counter_value("block.server.malformed_requests"), count + 1);
+  }
+  EXPECT_TRUE(run(client->write(0, ones, Durability::kDurable)));
+}
+
+TEST_F(BlockServerTest, OptionsRequireTls) {
+  const auto stream = connect_for_options();
+  for (const uint32_t option :
+       {nbd::kOptionGo, nbd::kOptionInfo, nbd::kOptionList, nbd::kOptionIdentify}) {
+    EXPECT_EQ(send_option(*stream, option), nbd::kReplyErrorTlsRequired);
+  }
+  stream->send(get_struct_bytes(nbd::OptionHeader{.option = nbd::kOptionExportName}));
+  EXPECT_TRUE(is_closed_by_server(*stream));
+}
+
+TEST_F(BlockServerTest, ExportNameFollowsRejectedOptions) {
+  const auto stream = connect_for_options();
+  ASSERT_EQ(send_option(*stream, nbd::kOptionStartTls), nbd::kReplyAck);
+  ASSERT_TRUE(run(stream->start_tls()));
+  EXPECT_EQ(send_option(*stream, nbd::kOptionStartTls), nbd::kReplyErrorInvalid);
+  EXPECT_EQ(send_option(*stream, 12345), nbd::kReplyErrorUnsupported);
+  EXPECT_EQ(send_option(*stream, nbd::kOptionGo, Bytes(6, 0xff)), nbd::kReplyErrorInvalid);
+  EXPECT_EQ(send_option(*stream, nbd::kOptionGo, Bytes{0, 0, 0, 1, 'x', 0, 0}),
+            nbd::kReplyErrorUnknownExport);
+  stream->send(get_struct_bytes(nbd::OptionHeader{.option = nbd::kOptionExportName}));
+  EXPECT_EQ(require_value(run(nbd::receive_struct<nbd::ExportDescription>(*stream))).size,
+            kDiskBytes);
+  EXPECT_EQ(run(nbd::receive_payload(*stream, 124)).value_or(ones), Bytes(124));
+  EXPECT_EQ(send_request(*stream, {.command = nbd::kPing}), 0);
+}
+
+TEST_F(BlockServerTest, OversizedOptionClosesTheConnection) {
+  const auto stream = connect_for_options();
+  stream->send(get_struct_bytes(nbd::OptionHeader{.option = nbd::kOptionGo, .length = 1 << 30}));
+  EXPECT_TRUE(is_closed_by_server(*stream));
+}
+
+TEST_F(BlockServerTest, HandshakeTimeoutFreesTheConnectionLimit) {
+  restart_server({.handshake_timeout = 500ms, .max_connection_count = 1});
+  const auto idle = connect_for_options();
+  EXPECT_FALSE(run(BlockClient::connect(node, endpoint, kTimeout)));
+  EXPECT_TRUE(is_closed_by_server(*idle));
+  EXPECT_TRUE(run(BlockClient::connect(node, endpoint, kTimeout)));
+}
+
+TEST_F(BlockServerTest, RequestsInFlightAreBounded) {
+  const auto stream = connect_for_requests();
+  set_disk_latency(1s);
+  for (uint32_t index = 0; index <= nbd::kMaxRequestsInFlight; ++index) {
+    stream->send(get_struct_bytes(nbd::Request{.command = nbd::kRead, .length = 512}));
+  }
+  simulator.run_for(900ms);
+  EXPECT_EQ(disk.get_statistics().read_count, nbd::kMaxRequestsInFlight);
+  simulator.run_for(5s);
+  EXPECT_EQ(disk.get_statistics().read_count, nbd::kMaxRequestsInFlight + 1);
+}
+
+}  // namespace
+}  // namespace tandemfs

@@ -1,0 +1,291 @@
+// The threaded server on real files and loopback sockets.
+
+#include "block/image_server.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <fstream>
+#include <thread>
+
+#include "base/text_file.h"
+#include "block/image_file.h"
+#include "net/event_loop.h"
+#include "test_support.h"
+
+namespace tandemfs {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+constexpr uint64_t kImageBytes = 48 * kMebibyte;
+
+// A client with its own event loop and a blocking interface.
+class Writer {
+ public:
+  Writer(const ClusterKey& key, const Endpoint& endpoint, uint32_t slot) : loop_(key) {
+    client_ = require_value(run(BlockClient::connect(loop_, endpoint, std::chrono::minutes(1))));
+    registration_ = require_value(run(client_->fence(slot)));
+    require_value(run(client_->register_writer(registration_)));
+  }
+
+  template <typename T>
+  T run(Task<T> task) {
+    return loop_.run(std::move(task));
+  }
+  BlockClient& get_client() { return *client_; }
+  Registration get_registration() const { return registration_; }
+  Bytes read(uint64_t offset, uint64_t length) {
+    return require_value(run(client_->read(offset, length)));
+  }
+  void write(uint64_t offset, ByteSpan data, Durability durability = Durability::kDurable) {
+    require_value(run(client_->write(offset, data, durability)));
+  }
+
+ private:
+  EventLoop loop_;
+  std::unique_ptr<BlockClient> client_;
+  Registration registration_;
+};
+
+class ImageServerTest : public testing::Test {
+ protected:
+  ImageServerTest() { require_value(create_image_file(image_path, kImageBytes)); }
+
+  void start_server() { server = require_value(ImageServer::start(options)); }
+  Writer connect_writer(uint32_t slot = 0) { return {options.key, server->get_endpoint(), slot}; }
+
+  static Bytes read_file(const fs::path& path, uint64_t offset, uint64_t length) {
+    Bytes data(length);
+    std::ifstream(path)
+        .seekg(std::streamoff(offset))
+        .read(reinterpret_cast<char*>(data.data()), std::ssize(data));
+    return data;
+  }
+
+  void overwrite_image(uint64_t offset, ByteSpan data) {
+    std::fstream(image_path).seekp(std::streamoff(offset)) << as_string_view(data);
+  }
+
+  Bytes read_offline(ImageAccess access, uint64_t offset) {
+    const auto device = require_value(open_image_file(image_path, access));
+    return require_value(EventLoop(options.key).run(device->read(offset, kBlockBytes)));
+  }
+
+  // Leaves a committed write of `ones` at kBlockBytes in the log only, as a power loss may.
+  void crash_with_logged_write() {
+    start_server();
+    connect_writer().write(kBlockBytes, ones);
+    server.reset();
+    ASSERT_EQ(read_file(image_path, kBlockBytes, kBlockBytes), ones);
+    overwrite_image(kBlockBytes, zeros);
+  }
+
+  // Runs a shell command and returns whether it succeeded.
+  bool run_command(const std::string& command) {
+    const fs::path output_path = directory.get_path("output");
+    const int status =
+        std::system(fmt::format("timeout 60 {} >{} 2>&1", command, output_path.string()).c_str());
+    command_output = require_value(read_text_file(output_path));
+    return status == 0;
+  }
+
+  std::string create_uri(const ClusterKey& key, std::string_view file_name) {
+    require_value(write_cluster_key(directory.get_path(file_name), key));
+    return fmt::format("'nbds://tandemfs@{}/?tls-psk-file={}'", server->get_endpoint().to_string(),
+                       directory.get_path(file_name).string());
+  }
+
+  TemporaryDirectory directory;
+  const fs::path image_path = directory.get_path("disk.img");
+  const fs::path log_path = directory.get_path("disk.img.log");
+  BlockServerOptions options{.image_path = image_path,
+                             .endpoint = {"127.0.0.1", 0},
+                             .key = generate_cluster_key(),
+                             .thread_count = 4};
+  std::unique_ptr<ImageServer> server;
+  std::string command_output;
+  const Bytes zeros = Bytes(kBlockBytes, 0);
+  const Bytes ones = Bytes(kBlockBytes, 1);
+};
+
+class ImageServerModeTest : public ImageServerTest,
+                            public testing::WithParamInterface<DurabilityMode> {};
+
+TEST_P(ImageServerModeTest, LargestWriteReachesTheImageAndCleanStopLeavesNoLog) {
+  options.durability_mode = GetParam();
+  start_server();
+  Bytes data(BlockDevice::kMaxTransferBytes);  // Twice the log.
+  for (size_t index = 0; index < data.size(); index += 61) {
+    data[index] = static_cast<uint8_t>(index / 251);
+  }
+  Writer writer = connect_writer();
+  writer.write(kSectorBytes, data);
+  writer.write(40 * kMebibyte, ones);
+  EXPECT_TRUE(writer.run(writer.get_client().discard(40 * kMebibyte, kMebibyte)));
+  EXPECT_TRUE(writer.read(kSectorBytes, data.size()) == data);
+  ASSERT_TRUE(server->stop());
+  EXPECT_TRUE(read_file(image_path, kSectorBytes, data.size()) == data);
+  EXPECT_EQ(fs::file_size(image_path), kImageBytes);
+  EXPECT_FALSE(fs::exists(log_path));
+}
+
+INSTANTIATE_TEST_SUITE_P(Modes, ImageServerModeTest,
+                         testing::Values(DurabilityMode::kIntentLog, DurabilityMode::kGroupSync,
+                                         DurabilityMode::kWriteThrough));
+
+TEST_F(ImageServerTest, StandardToolsNeedTheKey) {
+  start_server();
+  connect_writer().write(0, ones, Durability::kVolatile);
+  connect_writer().write(kImageBytes - kBlockBytes, ones);
+  const std::string uri = create_uri(options.key, "key");
+  ASSERT_TRUE(run_command("nbdinfo " + uri)) << command_output;
+  for (const std::string_view line :
+       {"export-size: 50331648", "can_fua: true", "can_flush: true", "can_trim: true",
+        "can_multi_conn: true", "block_size_minimum: 512"}) {
+    EXPECT_THAT(command_output, HasSubstr(line));
+  }
+  EXPECT_TRUE(run_command("nbdinfo --list " + uri)) << command_output;
+  const fs::path copy_path = directory.get_path("copy");
+  ASSERT_TRUE(run_command(fmt::format("nbdcopy {} {}", uri, copy_path.string()))) << command_output;
+  EXPECT_TRUE(run_command(fmt::format("cmp {} {}", copy_path.string(), image_path.string())));
+
+  for (const std::string& refused_uri : {create_uri(generate_cluster_key(), "wrong-key"),
+                                         "nbd://" + server->get_endpoint().to_string()}) {
+    EXPECT_FALSE(run_command("nbdinfo " + refused_uri)) << command_output;
+    EXPECT_FALSE(run_command("nbdcopy " + refused_uri + " null:")) << command_output;
+  }
+}
+
+TEST_F(ImageServerTest, ConcurrentReaderSeesWholeBlocks) {
+  start_server();
+  std::vector<std::jthread> threads;
+  for (uint8_t slot = 0; slot < 4; ++slot) {
+    threads.emplace_back([this, slot] {
+      Writer writer = connect_writer(slot);
+      constexpr uint64_t kLength = 32 * kBlockBytes;
+      for (int round = 0; round < 1000; ++round) {
+        if (slot % 2 == 0) {
+          writer.write(kBlockBytes, Bytes(kLength, round + slot), Durability::kVolatile);
+          continue;
+        }
+        const Bytes data = writer.read(kBlockBytes, kLength);
+        for (uint64_t offset = 0; offset < kLength; offset += kBlockBytes) {
+          ASSERT_EQ(std::memcmp(&data[offset], &data[offset + 1], kBlockBytes - 1), 0);
+        }
+      }
+    });
+  }
+}
+
+TEST_F(ImageServerTest, CompareAndWriteCountsExactlyAcrossThreads) {
+  start_server();
+  std::vector<std::jthread> threads;
+  for (uint32_t slot = 0; slot < 4; ++slot) {
+    threads.emplace_back([this, slot] {
+      Writer writer = connect_writer(slot);
+      for (int success_count = 0; success_count < 60;) {
+        const Bytes expected = writer.read(kBlockBytes, kSectorBytes);
+        const Bytes replacement(kSectorBytes, expected[0] + 1);
+        success_count += require_value(writer.run(writer.get_client().compare_and_write(
+            kBlockBytes, expected, replacement, Durability::kDurable)));
+      }
+    });
+  }
+  threads.clear();
+  EXPECT_EQ(connect_writer().read(kBlockBytes, kSectorBytes), Bytes(kSectorBytes, 240));
+}
+
+TEST_F(ImageServerTest, NoWriteLandsAfterAFenceFromAnotherThread) {
+  start_server();
+  Writer coordinator = connect_writer(0);
+  constexpr uint64_t kLength = 8 * kMebibyte;  // Several log groups, so the write suspends.
+  for (int round = 0; round < 5; ++round) {
+    coordinator.write(kLength, zeros);
+    std::jthread victim([this] {
+      Writer writer = connect_writer(1);
+      for (uint8_t value = 1; writer.run(
+               writer.get_client().write(kLength, Bytes(kLength, value), Durability::kVolatile));) {
+        value = value % 100 + 1;
+      }
+    });
+    while (coordinator.read(kLength, kBlockBytes) == zeros) {
+    }
+    ASSERT_TRUE(coordinator.run(coordinator.get_client().fence(1)));
+    const Bytes last_block = coordinator.read(2 * kLength - kBlockBytes, kBlockBytes);
+    victim.join();
+    EXPECT_TRUE(coordinator.read(kLength, kLength) == Bytes(kLength, last_block[0]));
+  }
+}
+
+TEST_F(ImageServerTest, BootIdExceedsTheSavedOneAndInvalidatesRegistrations) {
+  const fs::path fence_path = directory.get_path("disk.img.fence");
+  require_value(write_text_file(fence_path, "9000000000000000000\n", 0600, IfExists::kFail));
+  start_server();
+  const Registration old_registration = connect_writer().get_registration();
+  server.reset();
+  start_server();
+  Writer writer = connect_writer();
+  EXPECT_EQ(writer.get_client().get_boot_id(), 9000000000000000002);
+  EXPECT_EQ(get_error_code(writer.run(writer.get_client().register_writer(old_registration))),
+            ESTALE);
+  server.reset();
+  require_value(write_text_file(fence_path, "x", 0600, IfExists::kReplace));
+  EXPECT_EQ(get_error_code(ImageServer::start(options)), EUCLEAN);
+}
+
+TEST_F(ImageServerTest, ServedImageIsLocked) {
+  start_server();
+  EXPECT_EQ(get_error_code(ImageServer::start(options)), EBUSY);
+  EXPECT_EQ(get_error_code(open_image_file(image_path, ImageAccess::kReadOnly)), EBUSY);
+  EXPECT_EQ(get_error_code(open_image_file(image_path, ImageAccess::kExclusive)), EBUSY);
+  EXPECT_TRUE(fs::exists(log_path));
+}
+
+TEST_F(ImageServerTest, ReadOnlyAccessOverlaysTheLogAndRestartReplaysIt) {
+  crash_with_logged_write();
+  EXPECT_EQ(read_offline(ImageAccess::kReadOnly, kBlockBytes), ones);
+  EXPECT_EQ(read_file(image_path, kBlockBytes, kBlockBytes), zeros);
+  start_server();
+  EXPECT_EQ(connect_writer().read(kBlockBytes, kBlockBytes), ones);
+}
+
+TEST_F(ImageServerTest, ExclusiveAccessAppliesAndRemovesTheLog) {
+  crash_with_logged_write();
+  EXPECT_EQ(read_offline(ImageAccess::kExclusive, kBlockBytes), ones);
+  EXPECT_FALSE(fs::exists(log_path));
+}
+
+TEST_F(ImageServerTest, LogIsNotAppliedToAReformattedImage) {
+  crash_with_logged_write();
+  overwrite_image(0, ones);
+  EXPECT_EQ(get_error_code(ImageServer::start(options)), EXDEV);
+  EXPECT_EQ(read_offline(ImageAccess::kReadOnly, kBlockBytes), zeros);
+}
+
+TEST_F(ImageServerTest, LogIsAppliedToACopyOfTheImageOnlyIfItWasCopiedToo) {
+  crash_with_logged_write();
+  const auto replace_with_copy = [this](const fs::path& path) {
+    fs::copy_file(path, directory.get_path("copy"));
+    fs::rename(directory.get_path("copy"), path);
+  };
+  replace_with_copy(image_path);
+  EXPECT_EQ(get_error_code(ImageServer::start(options)), EXDEV);
+  replace_with_copy(log_path);
+  EXPECT_EQ(read_offline(ImageAccess::kExclusive, kBlockBytes), ones);
+}
+
+TEST_F(ImageServerTest, SigtermStopsCleanly) {
+  options.on_listening = [this](const Endpoint& endpoint) {
+    Writer(options.key, endpoint, 0).write(kBlockBytes, ones, Durability::kVolatile);
+    std::raise(SIGTERM);
+  };
+  EXPECT_TRUE(run_block_server(options));
+  EXPECT_FALSE(fs::exists(log_path));
+  EXPECT_EQ(read_file(image_path, kBlockBytes, kBlockBytes), ones);
+}
+
+}  // namespace
+}  // namespace tandemfs

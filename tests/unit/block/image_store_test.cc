@@ -1,0 +1,252 @@
+// Crash consistency of ImageStore, with its real threads, on files that lose unsynced writes.
+
+#include "block/storage/image_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include <future>
+
+#include "block/storage/log_reader.h"
+#include "lossy_file.h"
+#include "test_support.h"
+
+namespace tandemfs {
+namespace {
+
+constexpr uint64_t kImageBytes = 8 * kMebibyte;
+constexpr uint64_t kSectorCount = kImageBytes / kSectorBytes;
+
+Bytes create_sector(uint64_t index, uint64_t version) {
+  Bytes sector(kSectorBytes, static_cast<uint8_t>(version * (index + 1)));
+  std::memcpy(sector.data(), &version, sizeof(version));
+  return sector;
+}
+
+class ImageStoreTest : public testing::Test {
+ protected:
+  ImageStoreTest() { spdlog::set_level(spdlog::level::warn); }
+
+  void open_store(DurabilityMode mode = DurabilityMode::kIntentLog) {
+    store = require_value(ImageStore::create(image, &log, {.mode = mode}));
+  }
+
+  Status commit() {
+    const auto promise = std::make_shared<std::promise<Status>>();
+    auto future = promise->get_future();
+    store->get_committer().request_commit(
+        [promise](const Status& status) { promise->set_value(status); });
+    return future.get();
+  }
+
+  Status write(uint64_t offset, ByteSpan data) {
+    size_t done = TRY(store->write_some(offset, data));
+    while (done < data.size()) {
+      TRY(commit());
+      done += TRY(store->write_some(offset + done, data.subspan(done)));
+    }
+    return {};
+  }
+
+  static Result<Bytes> recover(Bytes image_content, Bytes log_content) {
+    LossyDisk new_disk;
+    LossyFile new_image(new_disk, "image", std::move(image_content));
+    LossyFile new_log(new_disk, "log", std::move(log_content));
+    TRY(replay_log(new_log, new_image));
+    Random unused(0);
+    return new_image.create_crash_content(unused, 0);
+  }
+
+  // The image after a power loss and a replay. The disk's mutex must be locked.
+  Result<Bytes> recover_from_crash(double survival_probability) {
+    return recover(image.create_crash_content(crash_random, survival_probability),
+                   log.create_crash_content(crash_random, survival_probability));
+  }
+
+  Bytes recover_without_unsynced_writes() {
+    const std::lock_guard lock(disk.mutex);
+    return require_value(recover_from_crash(0));
+  }
+
+  void set_request_hook(decltype(LossyDisk::on_request) hook) {
+    const std::lock_guard lock(disk.mutex);
+    disk.on_request = std::move(hook);
+  }
+
+  void fail_next_sync_of(const File& target) {
+    set_request_hook([&target, has_failed = false](const File& file, bool is_sync) mutable {
+      return is_sync && &file == &target && !std::exchange(has_failed, true) ? make_error(EIO)
+                                                                             : Status();
+    });
+  }
+
+  LossyDisk disk;
+  LossyFile image{disk, "image", Bytes(kImageBytes)};
+  LossyFile log{disk, "log", Bytes(kMinLogBytes)};
+  Random crash_random{1};
+  std::unique_ptr<ImageStore> store;
+};
+
+class CrashTest : public ImageStoreTest, public testing::WithParamInterface<DurabilityMode> {
+ protected:
+  void verify_crash() {
+    ++crash_count;
+    const Bytes content =
+        require_value(recover_from_crash(crash_random.draw_element(std::array{0.0, 0.5, 0.99})));
+    for (uint64_t index = 0; index < kSectorCount; ++index) {
+      const ByteSpan sector = ByteSpan(content).subspan(index * kSectorBytes, kSectorBytes);
+      const uint64_t version = *ByteReader(sector).read_struct<uint64_t>();
+      ASSERT_GE(version, committed_versions[index]) << "sector " << index;
+      ASSERT_TRUE(std::ranges::equal(sector, create_sector(index, version))) << "sector " << index;
+    }
+  }
+
+  // Rewrites a range with a new version of about half of its sectors. Whole blocks are written
+  // to few addresses, so that their unchanged sectors are omitted from the log.
+  void write_random_range(Random& random) {
+    const bool is_block = random.draw_chance(0.7);
+    const uint64_t count = is_block ? 8 : random.draw_between(1, 400);
+    const uint64_t first =
+        is_block ? 8 * 31 * random.draw_below(64) : random.draw_below(kSectorCount - count);
+    Bytes data;
+    for (uint64_t index = first; index < first + count; ++index) {
+      versions[index] += random.draw_below(2);
+      append_bytes(data, create_sector(index, versions[index]));
+    }
+    require_value(write(first * kSectorBytes, data));
+  }
+
+  std::vector<uint64_t> versions = std::vector<uint64_t>(kSectorCount);
+  std::vector<uint64_t> committed_versions = versions;  // Guarded by the disk's mutex.
+  int crash_count = 0;                                  // Guarded by the disk's mutex.
+};
+
+TEST_P(CrashTest, CommittedSectorsSurvivePowerLossAtAnyRequest) {
+  open_store(GetParam());
+  const bool has_log = GetParam() == DurabilityMode::kIntentLog;
+  const uint64_t checkpoint_count = get_counter_value("block.storage.checkpoints");
+  const uint64_t omitted_count = get_counter_value("block.storage.unchanged_sectors");
+  set_request_hook([this](const File&, bool is_sync) {
+    if (crash_random.draw_chance(is_sync ? 0.15 : 0.005) && !HasFailure()) {
+      verify_crash();
+    }
+    return Status();
+  });
+  Random random(2);
+  for (int step = 0; step < 3000; ++step) {  // About six laps of the log.
+    write_random_range(random);
+    if (random.draw_chance(0.05)) {
+      require_value(commit());
+      const std::lock_guard lock(disk.mutex);
+      committed_versions = versions;
+    }
+  }
+  store.reset();
+  EXPECT_GE(crash_count, 10);
+  EXPECT_EQ(get_counter_value("block.storage.checkpoints") >= checkpoint_count + 4, has_log);
+  EXPECT_EQ(get_counter_value("block.storage.unchanged_sectors") > omitted_count, has_log);
+}
+
+TEST_P(CrashTest, FailedCommitIsNeverFollowedBySuccess) {
+  open_store(GetParam());
+  Bytes block(kBlockBytes, 1);
+  ASSERT_TRUE(write(kBlockBytes, block));
+  fail_next_sync_of(GetParam() == DurabilityMode::kIntentLog ? log : image);
+  EXPECT_FALSE(commit());
+  EXPECT_FALSE(commit());
+  EXPECT_FALSE(store->sync());
+  EXPECT_FALSE(write(kBlockBytes, block));
+  EXPECT_FALSE(store->read(kBlockBytes, block));
+}
+
+INSTANTIATE_TEST_SUITE_P(Modes, CrashTest,
+                         testing::Values(DurabilityMode::kIntentLog, DurabilityMode::kGroupSync));
+
+TEST_F(ImageStoreTest, FailedCheckpointKeepsCommittedWritesInTheLog) {
+  open_store();
+  fail_next_sync_of(image);
+  uint8_t value = 1;
+  const auto get_offset = [](uint64_t index) { return (1 + index % 7) * kMebibyte; };
+  while (write(get_offset(value), Bytes(kMebibyte, value)) && commit()) {
+    ASSERT_LT(++value, 20) << "the log was reused after the failure";
+  }
+  const Bytes content = recover_without_unsynced_writes();
+  for (uint8_t committed = value - 6; committed < value; ++committed) {
+    EXPECT_EQ(content[get_offset(committed)], committed);
+  }
+}
+
+TEST_F(ImageStoreTest, ReplayRepeatsTheOrderOfRacingWrites) {
+  open_store();
+  constexpr uint64_t kBlockCount = 1000;
+  std::vector<std::jthread> threads;
+  for (uint8_t value = 1; value <= 3; ++value) {
+    threads.emplace_back([this, value] {
+      for (uint64_t block = 1; block <= kBlockCount; ++block) {
+        require_value(write(block * kBlockBytes, Bytes(kBlockBytes, value)));
+      }
+    });
+  }
+  threads.clear();
+  ASSERT_TRUE(commit());
+  EXPECT_TRUE(recover_without_unsynced_writes() == image.get_visible_content());
+}
+
+TEST_F(ImageStoreTest, ZerosWrittenAfterADiscardAreDurable) {
+  open_store();
+  ASSERT_TRUE(write(kBlockBytes, Bytes(kBlockBytes, 1)));
+  ASSERT_TRUE(store->discard(kBlockBytes, kBlockBytes));
+  ASSERT_TRUE(write(kBlockBytes, Bytes(kBlockBytes, 0)));
+  ASSERT_TRUE(commit());
+  EXPECT_EQ(recover_without_unsynced_writes()[kBlockBytes], 0);
+}
+
+TEST_F(ImageStoreTest, LogMatchesItsImageThroughoutARewriteOfTheFirstSector) {
+  open_store();
+  int crash_count = 0;
+  set_request_hook([&](const File&, bool) {
+    ++crash_count;
+    EXPECT_TRUE(recover_from_crash(0));
+    EXPECT_TRUE(recover_from_crash(1));
+    return Status();
+  });
+  ASSERT_TRUE(write(0, Bytes(kSectorBytes, 1)));
+  set_request_hook({});
+  EXPECT_EQ(crash_count, 3);
+  EXPECT_EQ(recover_without_unsynced_writes()[0], 1);
+  EXPECT_EQ(get_error_code(recover(Bytes(kImageBytes), log.get_visible_content())), EXDEV);
+}
+
+TEST_F(ImageStoreTest, CorruptionBeforeTheEndOfTheLogIsDetected) {
+  open_store();
+  for (uint8_t value = 1; value <= 2; ++value) {
+    ASSERT_TRUE(write(kBlockBytes, Bytes(kSectorBytes, value)));
+    ASSERT_TRUE(commit());
+  }
+  for (const uint64_t offset : {offsetof(LogHeader, tail_position), kBlockBytes + 100}) {
+    Bytes corrupt_log = log.get_visible_content();
+    corrupt_log[offset] ^= 1;
+    EXPECT_EQ(get_error_code(recover(Bytes(kImageBytes), corrupt_log)), EUCLEAN);
+  }
+}
+
+TEST(SyncGuardTest, SyncFailsIfAConcurrentOneConsumedTheError) {
+  SyncGuard guard;
+  std::promise<void> first_started;
+  std::promise<void> second_ran;
+  const std::jthread first([&] {
+    EXPECT_FALSE(guard.run_sync([&] {
+      first_started.set_value();
+      second_ran.get_future().wait();
+      std::this_thread::sleep_for(std::chrono::milliseconds(50));
+      return Status(make_error(EIO));
+    }));
+  });
+  first_started.get_future().wait();
+  EXPECT_FALSE(guard.run_sync([&] {
+    second_ran.set_value();
+    return Status();
+  }));
+}
+
+}  // namespace
+}  // namespace tandemfs

@@ -1,0 +1,96 @@
+#pragma once
+
+// An in-memory File that keeps only what the interface promises across a simulated power loss.
+
+#include <functional>
+#include <map>
+#include <mutex>
+
+#include "block/storage/file.h"
+#include "simulator/random.h"
+
+namespace tandemfs {
+
+// The state that the files of one disk share, so that a crash affects them at one instant.
+struct LossyDisk {
+  std::mutex mutex;
+  // Called with `mutex` locked when a write or sync is in progress. An error fails it.
+  std::function<Status(const File& file, bool is_sync)> on_request;
+};
+
+class LossyFile final : public File {
+ public:
+  LossyFile(LossyDisk& disk, std::filesystem::path path, Bytes content)
+      : disk_(disk), path_(std::move(path)), visible_(content), durable_(std::move(content)) {}
+
+  // Each sector has its durable content or that of any later write. Lock the disk's mutex first.
+  Bytes create_crash_content(Random& random, double survival_probability) const {
+    Bytes content = durable_;
+    for (const auto& [offset, versions] : unsynced_sectors_) {
+      if (random.draw_chance(survival_probability)) {
+        std::ranges::copy(random.draw_element(versions), &content[offset]);
+      }
+    }
+    return content;
+  }
+  const Bytes& get_visible_content() const { return visible_; }
+
+  const std::filesystem::path& get_path() const override { return path_; }
+  FileId get_id() const override { return {}; }
+  uint64_t get_size() const override { return visible_.size(); }
+
+  Status read(uint64_t offset, std::span<uint8_t> output) override {
+    const std::lock_guard lock(disk_.mutex);
+    std::copy_n(&visible_[offset], output.size(), output.data());
+    return {};
+  }
+  bool read_if_cached(uint64_t offset, std::span<uint8_t> output) override {
+    return read(offset, output).has_value();
+  }
+
+  Status write(uint64_t offset, ByteSpan data, Durability durability) override {
+    const std::lock_guard lock(disk_.mutex);
+    std::ranges::copy(data, &visible_[offset]);
+    for (uint64_t done = 0; done < data.size(); done += kSectorBytes) {
+      std::copy_n(&data[done], kSectorBytes,
+                  unsynced_sectors_[offset + done].emplace_back().data());
+    }
+    return durability == Durability::kDurable ? make_durable(offset, data.size()) : notify(false);
+  }
+  Status discard(uint64_t offset, uint64_t length) override {
+    return write(offset, Bytes(length), Durability::kVolatile);
+  }
+
+  Status sync() override { return sync_range(0, get_size()); }
+  Status sync_range(uint64_t offset, uint64_t length) override {
+    const std::lock_guard lock(disk_.mutex);
+    return make_durable(offset, length);
+  }
+  Status write_back(uint64_t /*offset*/, uint64_t /*length*/) override { return {}; }
+
+ private:
+  Status notify(bool is_sync) {
+    return disk_.on_request ? disk_.on_request(*this, is_sync) : Status();
+  }
+
+  // As on Linux, a failed sync also marks its sectors clean.
+  Status make_durable(uint64_t offset, uint64_t length) {
+    Status status = notify(true);
+    const auto end = unsynced_sectors_.lower_bound(offset + length);
+    for (auto sector = unsynced_sectors_.lower_bound(offset); sector != end;
+         sector = unsynced_sectors_.erase(sector)) {
+      if (status) {
+        std::ranges::copy(sector->second.back(), &durable_[sector->first]);
+      }
+    }
+    return status;
+  }
+
+  LossyDisk& disk_;
+  std::filesystem::path path_;
+  Bytes visible_;
+  Bytes durable_;
+  std::map<uint64_t, std::vector<std::array<uint8_t, kSectorBytes>>> unsynced_sectors_;
+};
+
+}  // namespace tandemfs

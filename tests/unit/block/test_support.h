@@ -1,0 +1,45 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+#include <filesystem>
+
+#include "base/check.h"
+#include "base/counter.h"
+#include "base/result.h"
+
+namespace tandemfs {
+
+// Returns the value of a result that the rest of the test depends on.
+template <typename T>
+T require_value(Result<T> result) {
+  EXPECT_TRUE(result) << result.error().to_string();
+  CHECK(result);
+  return take_value(result);
+}
+
+template <typename T>
+int get_error_code(const Result<T>& result) {
+  return result ? 0 : result.error().code;
+}
+
+inline uint64_t get_counter_value(const std::string& name) {
+  return Counter::get_all_values().at(name);
+}
+
+// In /var/tmp, because /tmp may be a tmpfs without O_DIRECT.
+class TemporaryDirectory {
+ public:
+  TemporaryDirectory() { CHECK(mkdtemp(path_.data()) != nullptr); }
+  ~TemporaryDirectory() { std::filesystem::remove_all(path_); }
+
+  std::filesystem::path get_path(std::string_view name) const {
+    return std::filesystem::path(path_) / name;
+  }
+
+ private:
+  std::string path_ = "/var/tmp/tandemfs-block-XXXXXX";
+};
+
+}  // namespace tandemfs
