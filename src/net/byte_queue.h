@@ -37,7 +37,7 @@ class ByteQueue {
   void commit(size_t byte_count) { end_ += byte_count; }
 
   void append(ByteSpan bytes) {
-    std::ranges::copy(bytes, reserve(bytes.size()).begin());
+    std::copy_n(bytes.data(), bytes.size(), reserve(bytes.size()).data());
     commit(bytes.size());
   }
 
@@ -54,7 +54,7 @@ class ByteQueue {
   static constexpr size_t kMaxRetainedCapacity = 2 * kMebibyte;
 
   void move_bytes_to(uint8_t* destination) {
-    std::ranges::copy(get_bytes(), destination);
+    std::copy_n(get_bytes().data(), size(), destination);
     end_ = size();
     begin_ = 0;
   }
