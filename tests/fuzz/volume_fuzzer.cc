@@ -1,0 +1,83 @@
+// Corrupts the superblock, pages and a journal record of a populated volume, with valid checksums.
+// fsck must terminate and write nothing, and a volume that it accepts must replay and stay clean.
+
+#include "format/journal_format.h"
+#include "fsck/fsck.h"
+#include "fuzz/fuzz_input.h"
+#include "unit/fsck/sample_volume.h"
+
+namespace tandemfs {
+namespace {
+
+constexpr uint32_t kJournalSlot = 2;
+constexpr uint64_t kJournalId = 5;
+
+Bytes mutate_page(const SampleVolume& volume, FuzzInput& input, uint64_t version) {
+  const std::array addresses = {
+      volume.root,        volume.root_page,    volume.index_page, volume.low_bucket,
+      volume.high_bucket, volume.file,         volume.sparse,     volume.extent_node,
+      volume.outer,       volume.outer_page,   volume.orphan,     volume.reservation,
+      volume.free_queue,  volume.orphan_table, volume.region,     volume.data_header};
+  const uint64_t address = input.select_element(addresses);
+  Bytes image = volume.disk.read_immediately(address, kBlockBytes);
+  image.resize(
+      std::clamp<size_t>(get_page_header(image).image_bytes, sizeof(PageHeader), image.size()));
+  image = input.mutate_bytes(std::move(image), sizeof(PageHeader));
+  seal_page(image, address, version, volume.superblock.volume_id);
+  return image;
+}
+
+void write_journal(SampleVolume& volume, FuzzInput& input) {
+  const Superblock& superblock = volume.superblock;
+  const Bytes first_image = mutate_page(volume, input, 4);
+  const Bytes second_image = mutate_page(volume, input, 5);
+  const Bytes content(kBlockBytes);
+  const Bytes descriptor =
+      input.mutate_bytes(concatenate_structs(BlockDescriptor{volume.file_blocks, volume.file, 1}),
+                         sizeof(BlockDescriptor));
+  const RecordBody body{{first_image, second_image},
+                        {{*ByteReader(descriptor).read_struct<BlockDescriptor>(), content}}};
+  volume.disk.write_immediately(superblock.get_journal_ring_offset(kJournalSlot),
+                                input.mutate_bytes(encode_record(kJournalId, 1, 0, body)));
+  const Bytes header = input.mutate_bytes(
+      concatenate_structs(JournalHeader{.journal_id = kJournalId, .state = JournalState::kOpen}),
+      sizeof(JournalHeader));
+  volume.disk.write_immediately(
+      superblock.get_journal_header_address(kJournalSlot),
+      encode_journal_header(superblock, kJournalSlot,
+                            *ByteReader(header).read_struct<JournalHeader>()));
+}
+
+bool is_volume_clean(SampleVolume& volume) {
+  const uint64_t write_count = volume.disk.get_statistics().write_count;
+  const Result<FsckReport> report = volume.simulator.run(check_volume(volume.disk));
+  CHECK(volume.disk.get_statistics().write_count == write_count);
+  return report && report->error_count == 0;
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  FuzzInput input(data, size);
+  SampleVolume volume;
+  if (input.ConsumeBool()) {
+    write_journal(volume, input);
+  }
+  while (input.ConsumeBool()) {
+    const Bytes image = mutate_page(volume, input, 3);
+    volume.disk.write_immediately(get_page_header(image).address, image);
+  }
+  if (input.ConsumeIntegralInRange(0, 3) == 3) {
+    const Bytes fields =
+        input.mutate_bytes(concatenate_structs(volume.superblock), sizeof(Superblock));
+    volume.disk.write_immediately(0,
+                                  encode_superblock(*ByteReader(fields).read_struct<Superblock>()));
+  }
+
+  const bool was_clean = is_volume_clean(volume);
+  const Status replay_status = volume.replay(std::nullopt);
+  CHECK(!was_clean || (replay_status && is_volume_clean(volume)));
+  return 0;
+}
+
+}  // namespace tandemfs
