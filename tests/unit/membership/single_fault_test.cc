@@ -143,7 +143,7 @@ TEST_P(SingleFault, StallIsBoundedAndNoSurvivorLosesItsLease) {
     // For a node this includes a replay of 0.2 leases.
     EXPECT_LT(longest_stall, victim == Victim::kNode ? lease * 14 / 10 : lease);
     RecordProperty(fmt::format("stall_ms_at_lease_{}_ms", to_milliseconds(lease)),
-                   to_milliseconds(longest_stall));
+                   std::to_string(to_milliseconds(longest_stall)));
   }
 }
 
