@@ -12,8 +12,8 @@ Task<> serve_lock_connection(std::unique_ptr<Stream> stream, LockService& servic
 }
 
 template <typename Process>
-void offer_view_later(Simulator& simulator, std::weak_ptr<Process> receiver, const View& view,
-                      Duration max_delay) {
+void offer_view_later(Simulator& simulator, const std::weak_ptr<Process>& receiver,
+                      const View& view, Duration max_delay) {
   simulator.schedule(simulator.get_random().draw_duration({}, max_delay), [receiver, view] {
     if (const auto process = receiver.lock()) {
       process->views.offer_view(view);
