@@ -76,6 +76,7 @@ Status run_mount(const ClusterKey& key, MountOptions mount_options,
   }
   const std::unique_ptr<Notifier> notifier = TRY(Notifier::start_process());
   EventLoop loop(key);
+  loop.set_polling_duration(fuse_options.polling_duration);
   NodeProcess process(loop, *notifier, fuse_options);
   return loop.run(process.run_until_stopped(std::move(mount_options)));
 }

@@ -16,6 +16,9 @@ struct FuseOptions {
   // Limit on leaving the cluster at shutdown. After it the node exits and is recovered as after
   // a crash.
   Duration unmount_timeout = std::chrono::seconds(10);
+  // Polling this long after each event saves the daemon's wakeup for a caller's next request. It is
+  // off because it needs a spare core for each busy daemon; see journal/fuse-adapter.md.
+  Duration polling_duration{};
 };
 
 // Joins the cluster, then mounts, and serves until SIGTERM, SIGINT or an external unmount. The
