@@ -1,0 +1,9 @@
+# Uses the filesystem only through POSIX calls and the command line, so it links none of its layers.
+file(GLOB sources CONFIGURE_DEPENDS recorder/*.cc checker/*.cc driver/*.cc)
+add_library(tandemfs_history STATIC record.cc log_file.cc fault_file.cc ${sources})
+target_link_libraries(tandemfs_history PUBLIC tandemfs_bench)
+
+add_executable(tandemfs-history main.cc)
+target_link_libraries(tandemfs-history PRIVATE tandemfs_history)
+
+add_test_program(history_checker tandemfs_history)

@@ -1,0 +1,156 @@
+// Relates the history to the faults: stalls, and crashes or fences that no fault explains.
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "history/checker/checker.h"
+
+namespace tandemfs::history {
+namespace {
+
+class FaultChecker {
+ public:
+  FaultChecker(const History& history, Verdict& verdict)
+      : history_(history),
+        options_(history.get_options()),
+        faults_(*history.get_faults()),
+        verdict_(verdict) {
+    constexpr Time kMinStall = 20 * kMillisecond;
+    for (const Operation& operation : history.get_operations()) {
+      if (operation.duration_us != kNoResponse && operation.kind != Kind::kAudit &&
+          get_response_time(operation) - operation.start > kMinStall) {
+        slow_operations_.push_back(&operation);
+      }
+    }
+  }
+
+  void check_fault(const Fault& fault) {
+    ++verdict_.counts[fmt::format("{} {}", fault.is_injected() ? "injected" : "observed",
+                                  get_fault_name(fault.kind))];
+    if (fault.kind == FaultKind::kExit) {
+      verdict_.add_violation("crash", describe_fault(fault));
+    } else if (fault.kind != FaultKind::kFence) {
+      measure_stall(fault);
+    } else if (!has_earlier_cause(fault)) {
+      verdict_.add_violation("healthy-node-fenced",
+                             describe_fault(fault) + describe_faults_near(fault.start));
+    }
+  }
+
+  void check_interruptions() {
+    std::vector<Time> reported_session_end(history_.get_node_count());
+    for (const Operation& operation : history_.get_operations()) {
+      if (!operation.is_interrupted() || reported_session_end[operation.node] == operation.end) {
+        continue;
+      }
+      const bool has_response = operation.duration_us != kNoResponse;
+      const Time latest_time = has_response ? get_response_time(operation) : operation.end;
+      const auto is_cause = [&](const Fault& fault) {
+        return (fault.kind == FaultKind::kKill || fault.kind == FaultKind::kExit) &&
+               fault.target.role != Target::Role::kBlockServer &&
+               is_node_affected(fault, operation.node) &&
+               overlaps(fault, operation.start - options_.fence_delay, latest_time);
+      };
+      if (std::ranges::none_of(faults_, is_cause)) {
+        reported_session_end[operation.node] = operation.end;
+        verdict_.add_violation(has_response ? "crash" : "progress", describe_operation(operation));
+      }
+    }
+  }
+
+ private:
+  static Time get_response_time(const Operation& operation) {
+    return operation.start + Time{operation.duration_us} * 1000;
+  }
+
+  bool overlaps(const Fault& fault, Time start, Time end) const {
+    return fault.start - 2 * options_.clock_error <= end &&
+           fault.end + 2 * options_.clock_error >= start;
+  }
+
+  bool has_earlier_cause(const Fault& fence) const {
+    // The fence itself disturbs the node from just after this time.
+    const Time time = fence.start - 2 * options_.clock_error - 1;
+    return fence.target.id < history_.get_node_count() &&
+           history_.find_disturbance(fence.target.id, time, time);
+  }
+
+  bool is_node_faulty(uint32_t node, Time start, Time end) const {
+    return std::ranges::any_of(faults_, [&](const Fault& fault) {
+      return fault.kind != FaultKind::kFence && is_node_affected(fault, node) &&
+             overlaps(fault, start, end);
+    });
+  }
+
+  std::string describe_faults_near(Time time) const {
+    std::string text;
+    for (const Fault& fault : faults_) {
+      if (fault.is_injected() && overlaps(fault, time - 3 * options_.fence_delay, time)) {
+        text += "\n    " + describe_fault(fault);
+      }
+    }
+    return text;
+  }
+
+  // A fault of the block server or of everything has no survivors, so all nodes are measured.
+  void measure_stall(const Fault& fault) {
+    const Target::Role role = fault.target.role;
+    const bool has_survivors = role == Target::Role::kNode || role == Target::Role::kLockServer;
+    Time longest_stall = 0;
+    const Operation* longest = nullptr;
+    for (const Operation* operation : slow_operations_) {
+      const Time end = get_response_time(*operation);
+      const Time stall = end - std::max(operation->start, fault.start);
+      if (stall > longest_stall && overlaps(fault, operation->start, end) &&
+          !(has_survivors && is_node_faulty(operation->node, fault.start, end))) {
+        longest_stall = stall;
+        longest = operation;
+      }
+    }
+    const Time end = std::max(fault.end, longest != nullptr ? get_response_time(*longest) : 0);
+    const bool is_isolated = std::ranges::none_of(faults_, [&](const Fault& other) {
+      return &other != &fault && other.kind != FaultKind::kFence &&
+             overlaps(other, fault.start, end);
+    });
+    const std::string line =
+        fmt::format("stall {:5.2f} s {} {}", convert_to_seconds(longest_stall),
+                    is_isolated ? "isolated  " : "concurrent", describe_fault(fault));
+    verdict_.stall_lines.push_back(line);
+    if (is_isolated && has_survivors) {
+      uint64_t& maximum = verdict_.counts[fmt::format(
+          "ms longest survivor stall, isolated {} of a {}", get_fault_name(fault.kind),
+          role == Target::Role::kNode ? "node" : "lock server")];
+      maximum = std::max<uint64_t>(maximum, longest_stall / kMillisecond);
+      if (options_.max_stall != 0 && longest_stall > options_.max_stall) {
+        verdict_.add_violation("stall", line + "\n    " + describe_operation(*longest));
+      }
+    }
+  }
+
+  const History& history_;
+  const CheckOptions& options_;
+  const std::vector<Fault>& faults_;
+  Verdict& verdict_;
+  std::vector<const Operation*> slow_operations_;
+};
+
+}  // namespace
+
+void check_faults(const History& history, Verdict& verdict) {
+  uint64_t& longest_ms = verdict.counts["ms longest call"];
+  for (const Operation& operation : history.get_operations()) {
+    if (!operation.is_interrupted() && operation.kind != Kind::kAudit) {
+      longest_ms = std::max<uint64_t>(longest_ms, operation.duration_us / 1000);
+    }
+  }
+  if (history.get_faults()) {
+    FaultChecker checker(history, verdict);
+    for (const Fault& fault : *history.get_faults()) {
+      checker.check_fault(fault);
+    }
+    checker.check_interruptions();
+  }
+}
+
+}  // namespace tandemfs::history

@@ -1,0 +1,148 @@
+// Checks of errno values and of what became of each temporary file.
+
+#include <fmt/format.h>
+
+#include <cstring>
+
+#include "history/checker/checker.h"
+
+namespace tandemfs::history {
+namespace {
+
+bool has_file_id(Kind kind) {
+  return kind == Kind::kWriteTemporary || kind == Kind::kClose || kind == Kind::kRemoveTemporary ||
+         kind == Kind::kDeliver || kind == Kind::kLink || kind == Kind::kSeeTemporary;
+}
+
+// A node that rejoins may fail a file whose creation or writes it had not made durable.
+bool is_file_lost_to_fence(const History& history, const FileIndex& index,
+                           const Operation& operation) {
+  if (!has_file_id(operation.kind) || operation.kind == Kind::kSeeTemporary) {
+    return false;
+  }
+  const Operation* write = index.files.at(operation.value).write;
+  const int allowed_error = operation.kind == Kind::kRemoveTemporary ? ENOENT : EIO;
+  if (write == nullptr || write->source != kCreated || operation.error != allowed_error) {
+    return false;
+  }
+  const auto disturbance = history.find_disturbance(operation.node, write->start, operation.end);
+  return disturbance && disturbance->may_rejoin;
+}
+
+std::string describe_file(const FileLife& file) {
+  std::string text;
+  for (const Operation* operation :
+       {file.write, file.publication, file.removal, file.audit_entry}) {
+    text += operation != nullptr ? "\n    " + describe_operation(*operation) : "";
+  }
+  return text;
+}
+
+void check_temporary_name(const History& history, const FileLife& file, Verdict& verdict) {
+  const Operation* rename = file.publication != nullptr && file.publication->kind == Kind::kDeliver
+                                ? file.publication
+                                : nullptr;
+  const bool is_present = file.audit_entry != nullptr;
+  const bool is_published = file.publication != nullptr && file.publication->is_successful();
+  const bool is_durable = is_published || (file.write != nullptr && file.write->source == kSynced);
+  const bool may_be_gone =
+      file.removal != nullptr || (rename != nullptr && (is_published || rename->is_interrupted()));
+  const auto report = [&](const char* rule, const char* description) {
+    verdict.add_violation(rule, description + describe_file(file));
+  };
+  if (file.write == nullptr) {
+    report("temporary-name", "nobody created this file");
+  } else if (is_present && rename != nullptr && is_published) {
+    report("temporary-name", "a renamed file still has its old name");
+  } else if (is_present && file.removal != nullptr && file.removal->is_successful() &&
+             !history.find_undoing_disturbance(*file.removal)) {
+    report("temporary-name", "an unlink was lost although its node had no fault");
+  } else if (is_present && is_durable && file.audit_entry->error == EBADMSG) {
+    report("fsync", "a durable file is not whole");
+  } else if (is_durable && !may_be_gone) {
+    ++verdict.counts["fsynced files audited in tmp"];
+    if (!is_present) {
+      report("fsync", "a durable file is missing from tmp");
+    }
+  }
+}
+
+}  // namespace
+
+FileIndex::FileIndex(const History& history) {
+  for (const Operation& operation : history.get_operations()) {
+    if (operation.kind == Kind::kAudit && operation.is_successful()) {
+      audit = &operation;
+    }
+    if (!has_file_id(operation.kind)) {
+      continue;
+    }
+    FileLife& file = files[operation.value];
+    if (operation.kind == Kind::kWriteTemporary) {
+      file.write = &operation;
+    } else if (operation.kind == Kind::kRemoveTemporary) {
+      file.removal = &operation;
+    } else if (operation.kind == Kind::kSeeTemporary) {
+      file.audit_entry = &operation;
+    } else if (operation.kind != Kind::kClose) {
+      file.publication = &operation;
+    }
+  }
+}
+
+bool is_expected_result(const Operation& operation) {
+  if (operation.is_interrupted() || operation.error == 0) {
+    return operation.is_successful();
+  }
+  switch (operation.kind) {
+    case Kind::kLink:
+      return operation.error == EEXIST;
+    case Kind::kMove:
+    case Kind::kUnlink:
+    case Kind::kRead:
+    case Kind::kStat:
+    case Kind::kRenameToken:
+    case Kind::kListTree:
+      return operation.error == ENOENT;
+    case Kind::kMoveDirectory:
+      return operation.error == ENOENT || operation.error == EINVAL;
+    case Kind::kSeeTemporary:
+      return operation.error == EBADMSG;
+    default:
+      return false;
+  }
+}
+
+void check_errors(const History& history, const FileIndex& index, Verdict& verdict) {
+  for (const Operation& operation : history.get_operations()) {
+    if (operation.is_interrupted() || is_expected_result(operation)) {
+      continue;
+    }
+    if (is_file_lost_to_fence(history, index, operation)) {
+      ++verdict
+            .counts[fmt::format("allowed {} from {} on a fenced node",
+                                ::strerrorname_np(operation.error), get_kind_name(operation.kind))];
+    } else if (operation.kind == Kind::kRead && operation.error == EBADMSG) {
+      verdict.add_violation("whole-file", describe_operation(operation));
+    } else {
+      const char* name = ::strerrorname_np(operation.error);
+      verdict.add_violation(
+          fmt::format("errno ({} from {})", name != nullptr ? name : "invalid",
+                      get_kind_name(operation.kind)),
+          describe_operation(operation) +
+              (has_file_id(operation.kind) ? describe_file(index.files.at(operation.value)) : ""));
+    }
+  }
+}
+
+void check_temporary_names(const History& history, const FileIndex& index, Verdict& verdict) {
+  verdict.counts["complete audits"] = index.audit != nullptr ? 1 : 0;
+  if (index.audit == nullptr) {
+    return;
+  }
+  for (const auto& [file_id, file] : index.files) {
+    check_temporary_name(history, file, verdict);
+  }
+}
+
+}  // namespace tandemfs::history

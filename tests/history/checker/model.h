@@ -1,0 +1,58 @@
+#pragma once
+
+// The sequential specification of one partition: a group of file names, or the directory tree.
+
+#include <array>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "history/checker/history.h"
+
+namespace tandemfs::history {
+
+// An operation as the linearizability search sees it.
+struct Step {
+  enum class Outcome {
+    kAsLogged,
+    // Interrupted, but known to have succeeded.
+    kSucceeded,
+    // Either succeeded or had no effect.
+    kUnknown,
+  };
+
+  const Operation* operation = nullptr;
+  Outcome outcome = Outcome::kAsLogged;
+  // For an unlink that its node may lose.
+  std::optional<Disturbance> disturbance;
+};
+
+// An unlink that has taken effect, and that P3 still allows to be undone or applied late.
+struct VolatileUnlink {
+  auto operator<=>(const VolatileUnlink&) const = default;
+
+  const Step* step = nullptr;
+  uint64_t file_id = 0;
+  bool is_undone = false;
+};
+
+struct State {
+  auto operator<=>(const State&) const = default;
+
+  // For a group, the file id at each name, or 0. For the tree, the parent of each directory.
+  std::array<uint64_t, kTreeDirectoryCount + 1> slots{};
+  std::vector<VolatileUnlink> volatile_unlinks;
+};
+
+// Whether the step leaves State::slots unchanged.
+bool is_observation(const Step& step);
+
+// Applies the step. Returns false, leaving `state` unspecified, if its result is impossible there.
+bool apply_step(const Step& step, State& state);
+
+// Returns the states that one undone or late unlink leads to, no later than time `now`.
+std::vector<State> list_recovery_transitions(const State& state, Time now);
+
+std::string describe_state(const State& state);
+
+}  // namespace tandemfs::history

@@ -1,0 +1,353 @@
+// Each test builds a small history, and states the rules that the checker must find violated.
+
+#include "history/checker/checker.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+#include <sstream>
+
+namespace tandemfs::history {
+namespace {
+
+using Rules = std::set<std::string>;
+
+constexpr uint32_t kNodeCount = 3;
+constexpr uint64_t kGroup = 1;
+constexpr uint64_t kUnrelatedGroup = 99;
+const Rules kNotLinearizable = {"linearizable"};
+
+class Checker : public testing::Test {
+ protected:
+  // The node and the interval of an operation, in milliseconds.
+  struct Call {
+    uint32_t node;
+    Time start_ms;
+    Time end_ms;
+    int error = 0;
+  };
+
+  void add_record(Call call, Record record) {
+    record.start = call.start_ms * kMillisecond;
+    record.duration_us = (call.end_ms - call.start_ms) * 1000;
+    record.error = call.error;
+    records[call.node].push_back(record);
+  }
+
+  uint64_t add_delivery(Call call, uint8_t name = 0, Kind kind = Kind::kDeliver,
+                        WriteProgress progress = kSynced, uint64_t group = kGroup) {
+    const uint64_t file_id = make_file_id(call.node, records[call.node].size());
+    add_record({call.node, call.start_ms - 1, call.start_ms},
+               {.kind = Kind::kWriteTemporary, .source = progress, .value = file_id});
+    add_record(call, {.kind = kind, .target = name, .key = group, .value = file_id});
+    return file_id;
+  }
+
+  // File id 0 stands for ENOENT.
+  void add_read(Call call, uint8_t name, uint64_t file_id) {
+    call.error = file_id == 0 ? ENOENT : call.error;
+    add_record(call, {.kind = Kind::kRead, .target = name, .key = kGroup, .value = file_id});
+  }
+  void add_move(Call call, uint8_t source, uint8_t target) {
+    add_record(call, {.kind = Kind::kMove, .source = source, .target = target, .key = kGroup});
+  }
+  void add_unlink(Call call) { add_record(call, {.kind = Kind::kUnlink, .key = kGroup}); }
+  void add_session(uint32_t node, Time time_ms) {
+    add_record({node, time_ms, time_ms}, {.kind = Kind::kSession});
+  }
+  void add_audit(std::optional<uint64_t> temporary_file_id = {}, uint64_t tree_mask = 0b111111) {
+    add_record({0, 90'000, 90'010}, {.kind = Kind::kAudit, .value = tree_mask});
+    if (temporary_file_id) {
+      add_record({0, 90'001, 90'002}, {.kind = Kind::kSeeTemporary, .value = *temporary_file_id});
+    }
+  }
+  void add_stat(Call call, uint64_t mtime) {
+    add_record(call, {.kind = Kind::kStatDirectory, .key = kPolledKeyBase, .value = mtime});
+  }
+  void add_directory_move(Call call, uint64_t source_path, uint64_t target_path) {
+    add_record(call, {.kind = Kind::kMoveDirectory, .key = source_path, .value = target_path});
+  }
+
+  // Every node also completes an unrelated delivery at 20 s, which ends its recovery.
+  Verdict get_verdict() {
+    const auto original_records = records;
+    std::vector<Log> logs;
+    for (uint32_t node = 0; node < kNodeCount; ++node) {
+      add_delivery({node, 20'000, 20'001}, 0, Kind::kDeliver, kSynced, kUnrelatedGroup);
+      logs.push_back({node, kNodeCount, records[node]});
+    }
+    records = original_records;
+    std::optional<std::vector<Fault>> parsed_faults;
+    if (faults) {
+      std::istringstream input(*faults);
+      parsed_faults = parse_faults(input).value();
+    }
+    return check_history(History::merge_logs(logs, parsed_faults, options).value());
+  }
+
+  Rules find_violated_rules() {
+    Rules rules;
+    for (const Violation& violation : get_verdict().violations) {
+      rules.insert(violation.rule);
+    }
+    return rules;
+  }
+
+  std::array<std::vector<Record>, kNodeCount> records;
+  std::optional<std::string> faults = "";
+  CheckOptions options;
+};
+
+TEST_F(Checker, RaceHasOneWinnerForAllReaders) {
+  const uint64_t first = add_delivery({0, 10, 20});
+  const uint64_t second = add_delivery({1, 11, 19});
+  add_read({2, 30, 31}, 0, first);
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  add_read({1, 32, 33}, 0, second);
+  EXPECT_EQ(find_violated_rules(), kNotLinearizable);
+}
+
+TEST_F(Checker, StaleReadIsLegalOnlyWithinTheClockErrorOfAnotherMachine) {
+  add_delivery({0, 10, 20});
+  add_read({1, 23, 24}, 0, 0);
+  EXPECT_EQ(find_violated_rules(), kNotLinearizable);
+  options.clock_error = 2 * kMillisecond;
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  add_read({0, 21, 22}, 0, 0);
+  EXPECT_EQ(find_violated_rules(), kNotLinearizable);
+}
+
+TEST_F(Checker, DetectsBothNames) {
+  const uint64_t file = add_delivery({0, 10, 11});
+  add_move({0, 20, 40}, 0, 2);
+  add_read({1, 21, 22}, 2, file);
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  add_read({1, 23, 24}, 0, file);
+  EXPECT_EQ(find_violated_rules(), kNotLinearizable);
+}
+
+TEST_F(Checker, DetectsNeitherNameAfterACrashInRename) {
+  faults = "0.025 3 kill node-0";
+  add_delivery({0, 10, 11});
+  add_move({0, 20, 25, ENOTCONN}, 0, 2);
+  add_session(0, 3000);
+  add_read({1, 30, 2500}, 0, 0);
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  add_read({1, 2600, 2601}, 2, 0);
+  EXPECT_EQ(find_violated_rules(), kNotLinearizable);
+}
+
+TEST_F(Checker, InterruptedRenameCannotTakeEffectAfterItsNodeIsBack) {
+  faults = "0.025 3 kill node-0";
+  const uint64_t file = add_delivery({0, 20, 25, ECONNABORTED});
+  add_session(0, 3000);
+  add_read({1, 3100, 3101}, 0, 0);
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  add_read({1, 3200, 3201}, 0, file);
+  EXPECT_EQ(find_violated_rules(), kNotLinearizable);
+}
+
+TEST_F(Checker, TemporaryNameDecidesAnInterruptedDelivery) {
+  faults = "0.025 3 kill node-0";
+  const uint64_t file = add_delivery({0, 20, 25, ENOTCONN});
+  add_session(0, 3000);
+  add_read({1, 3100, 3101}, 0, 0);
+  add_audit();
+  EXPECT_EQ(find_violated_rules(), kNotLinearizable);
+  add_audit(file);
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  records[1].clear();
+  add_read({1, 3100, 3101}, 0, file);
+  EXPECT_EQ(find_violated_rules(), kNotLinearizable);
+}
+
+TEST_F(Checker, DetectsTwoClaimsOfOneName) {
+  add_delivery({0, 10, 11});
+  add_move({1, 20, 30}, 0, 2);
+  add_move({0, 20, 30, ENOENT}, 0, 2);
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  add_move({2, 20, 30}, 0, 2);
+  EXPECT_EQ(find_violated_rules(), kNotLinearizable);
+}
+
+TEST_F(Checker, DetectsTwoLinksOntoOneName) {
+  add_delivery({0, 10, 20}, 0, Kind::kLink);
+  add_delivery({1, 10, 20, EEXIST}, 0, Kind::kLink);
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  add_delivery({2, 10, 20}, 0, Kind::kLink);
+  EXPECT_EQ(find_violated_rules(), kNotLinearizable);
+}
+
+TEST_F(Checker, DetectsAcknowledgedDeliveryLostInACrash) {
+  faults = "0.021 3 kill node-0";
+  add_delivery({0, 10, 20});
+  add_session(0, 3000);
+  add_read({1, 30, 2500}, 0, 0);
+  EXPECT_EQ(find_violated_rules(), kNotLinearizable);
+}
+
+TEST_F(Checker, UnlinkMayVanishOnlyInAFaultAndOnlyIfNoOtherNodeSawIt) {
+  const uint64_t file = add_delivery({1, 10, 11});
+  add_unlink({0, 20, 21});
+  add_read({0, 22, 23}, 0, 0);
+  add_read({1, 40, 2500}, 0, file);
+  EXPECT_EQ(find_violated_rules(), kNotLinearizable);
+  add_session(0, 3000);
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  add_read({2, 24, 25}, 0, 0);
+  EXPECT_EQ(find_violated_rules(), kNotLinearizable);
+}
+
+TEST_F(Checker, UnlinkMustSurviveAFaultAfterTheCommitWindow) {
+  const uint64_t file = add_delivery({1, 10, 11});
+  add_unlink({0, 20, 21});
+  add_read({1, 2000, 4500}, 0, file);
+  faults = "0.9 5 stop node-0";
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  faults = "1.1 5 stop node-0";
+  EXPECT_EQ(find_violated_rules(), kNotLinearizable);
+}
+
+TEST_F(Checker, OnlyAFencedNodeMayApplyAnUnlinkLate) {
+  const uint64_t file = add_delivery({1, 10, 11});
+  add_unlink({0, 20, 21});
+  add_read({1, 40, 2500}, 0, file);
+  add_read({1, 2800, 2801}, 0, 0);
+  faults = "0.03 2.7 partition node-0";
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  faults = "0.03 2.7 kill node-0";
+  add_session(0, 3000);
+  EXPECT_EQ(find_violated_rules(), kNotLinearizable);
+}
+
+TEST_F(Checker, LateUnlinkMustNotRemoveAnotherFile) {
+  faults = "0.03 2.7 stop node-0";
+  add_delivery({1, 10, 11});
+  add_unlink({0, 20, 21});
+  add_delivery({1, 40, 2500});
+  add_read({1, 2800, 2801}, 0, 0);
+  EXPECT_EQ(find_violated_rules(), kNotLinearizable);
+}
+
+TEST_F(Checker, EioIsAllowedOnlyForAnUnsyncedFileOfAFencedNode) {
+  const Rules spurious_eio = {"errno (EIO from deliver)"};
+  add_delivery({0, 20, 3000, EIO}, 0, Kind::kDeliver, kCreated);
+  EXPECT_EQ(find_violated_rules(), spurious_eio);
+  faults = "0.02 2.9 stop node-1";
+  EXPECT_EQ(find_violated_rules(), spurious_eio);
+  faults = "0.02 2.9 stop node-0";
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  EXPECT_EQ(get_verdict().counts["allowed EIO from deliver on a fenced node"], 1);
+  faults.reset();
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  add_delivery({0, 20, 3000, EIO}, 0, Kind::kDeliver, kSynced);
+  EXPECT_EQ(find_violated_rules(), spurious_eio);
+}
+
+TEST_F(Checker, FailedRenameMustHaveNoEffect) {
+  faults = "0.02 2.9 stop node-0";
+  add_read({1, 4000, 4001}, 0, add_delivery({0, 20, 3000, EIO}, 0, Kind::kDeliver, kCreated));
+  EXPECT_EQ(find_violated_rules(), kNotLinearizable);
+}
+
+TEST_F(Checker, DetectsPartialFileWrongSizeAndSpuriousError) {
+  const uint64_t file = add_delivery({0, 10, 11});
+  add_read({1, 20, 21, EBADMSG}, 0, file);
+  add_read({1, 22, 23, ESTALE}, 0, file);
+  add_record({1, 24, 25}, {.kind = Kind::kStat, .key = kGroup, .value = get_file_size(file) - 1});
+  EXPECT_EQ(find_violated_rules(),
+            (Rules{"whole-file", "errno (ESTALE from read)", "linearizable"}));
+}
+
+TEST_F(Checker, AuditDetectsOldNameLostFileAndLostDirectory) {
+  add_record({1, 5, 6},
+             {.kind = Kind::kWriteTemporary, .source = kSynced, .value = make_file_id(1, 1000)});
+  add_audit(add_delivery({0, 10, 11}), 0b100111);
+  EXPECT_EQ(find_violated_rules(), (Rules{"temporary-name", "fsync", "reachable"}));
+}
+
+TEST_F(Checker, ListingMustShowExactlyOneFreshName) {
+  add_record({0, 10, 20}, {.kind = Kind::kRenameToken, .key = 7});
+  add_record({1, 15, 25}, {.kind = Kind::kSeeToken, .source = 1, .key = 7, .value = 0});
+  add_record({2, 15, 25}, {.kind = Kind::kSeeToken, .source = 1, .key = 7, .value = 1});
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  for (const auto [name_count, version] : {std::pair{0, 1}, {2, 1}, {1, 0}, {1, 2}}) {
+    add_record({1, 21, 22}, {.kind = Kind::kSeeToken,
+                             .source = static_cast<uint8_t>(name_count),
+                             .key = 7,
+                             .value = static_cast<uint64_t>(version)});
+    EXPECT_EQ(find_violated_rules(), Rules{"listing"}) << name_count << " " << version;
+    records[1].pop_back();
+  }
+}
+
+TEST_F(Checker, TokenIsClaimedExactlyOnce) {
+  add_record({0, 10, 20, ENOENT}, {.kind = Kind::kRenameToken});
+  EXPECT_EQ(find_violated_rules(), Rules{"claim"});
+  add_record({1, 10, 20}, {.kind = Kind::kRenameToken});
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  add_record({2, 10, 20}, {.kind = Kind::kRenameToken});
+  EXPECT_EQ(find_violated_rules(), Rules{"claim"});
+}
+
+TEST_F(Checker, MtimeMustAdvanceAndThenBeStable) {
+  add_stat({0, 1, 2}, 100);
+  add_delivery({1, 10, 20}, 0, Kind::kDeliver, kSynced, kPolledKeyBase);
+  add_stat({0, 19, 21}, 100);
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  add_stat({2, 21, 22}, 100);
+  EXPECT_EQ(find_violated_rules(), Rules{"mtime (missed a change)"});
+  records[2].back().value = 300;
+  add_stat({0, 30, 31}, 200);
+  EXPECT_EQ(find_violated_rules(), Rules{"mtime (went back)"});
+  records[0].back().value = 400;
+  add_stat({0, 5000, 5001}, 500);
+  add_stat({1, 6000, 6001}, 500);
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  add_stat({2, 7000, 7001}, 501);
+  EXPECT_EQ(find_violated_rules(), Rules{"mtime (changed in a quiet directory)"});
+}
+
+TEST_F(Checker, DetectsDirectoryCycleAndSpuriousErrorsOfAMove) {
+  const Rules not_linearizable = {"linearizable (tree)"};
+  add_directory_move({0, 10, 20, EINVAL}, 0x1, 0x2);
+  EXPECT_EQ(find_violated_rules(), not_linearizable);
+  records[0].back().error = ENOENT;
+  EXPECT_EQ(find_violated_rules(), not_linearizable);
+  add_directory_move({1, 10, 20}, 0x2, 0x1);
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  records[0].back().error = 0;
+  EXPECT_EQ(find_violated_rules(), not_linearizable);
+}
+
+TEST_F(Checker, DetectsFenceAndCrashThatNoFaultExplains) {
+  faults = "1 4 stop node-0\n3 3 fence node-0\n1 4 kill lock-1";
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  *faults += "\n3 3 fence node-1";
+  add_move({2, 10, 11, ENOTCONN}, 0, 1);
+  EXPECT_EQ(find_violated_rules(), (Rules{"healthy-node-fenced", "crash"}));
+}
+
+TEST_F(Checker, StallCountsForSurvivorsOnly) {
+  options.max_stall = 3 * kSecond;
+  faults = "1 6 stop node-0";
+  add_read({0, 1001, 6000}, 0, 0);
+  add_read({1, 900, 3900}, 0, 0);
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  add_read({2, 1100, 4200}, 0, 0);
+  EXPECT_EQ(find_violated_rules(), Rules{"stall"});
+}
+
+TEST(History, RefusesMissingLogAndMalformedFault) {
+  EXPECT_FALSE(History::merge_logs({{.node = 0, .node_count = 2}}, std::nullopt, {}));
+  std::istringstream input("# comment\n1 2 kill node-0\n3 4 melt node-0");
+  EXPECT_NE(parse_faults(input).error().message.find("line 3"), std::string::npos);
+}
+
+TEST(History, EmptyHistoryDoesNotPass) {
+  const History history = History::merge_logs({{.node_count = 1}}, std::nullopt, {}).value();
+  EXPECT_EQ(check_history(history).violations.at(0).rule, "progress");
+}
+
+}  // namespace
+}  // namespace tandemfs::history

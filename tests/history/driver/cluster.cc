@@ -1,0 +1,183 @@
+#include "history/driver/cluster.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+
+#include <cmath>
+#include <csignal>
+#include <fstream>
+#include <regex>
+
+namespace tandemfs::history {
+namespace {
+
+using Role = Target::Role;
+
+constexpr Target kBlockServer{Role::kBlockServer};
+
+std::string format_quoted_endpoint(Target host) {
+  return fmt::format("\"{}:7000\"", PrivateNetwork::get_address(host));
+}
+
+}  // namespace
+
+std::vector<Target> list_hosts(const DriverOptions& options) {
+  std::vector<Target> hosts = {kBlockServer};
+  for (uint32_t id = 0; id < options.lock_server_count; ++id) {
+    hosts.push_back({Role::kLockServer, id});
+  }
+  for (uint32_t id = 0; id < options.node_count; ++id) {
+    hosts.push_back({Role::kNode, id});
+  }
+  return hosts;
+}
+
+Cluster::~Cluster() {
+  kill_daemon({Role::kAll});
+  for (uint32_t node = 0; node < options_.node_count; ++node) {
+    ::umount2(get_mount_point(node).c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
+  }
+}
+
+std::string Cluster::get_mount_point(uint32_t node) const {
+  return options_.directory / "mnt" / std::to_string(node);
+}
+
+std::string Cluster::get_log_path(const std::string& name) const {
+  return options_.directory / "log" / (name + ".log");
+}
+
+std::vector<Target> Cluster::expand_target(Target target) const {
+  return target.role == Role::kAll ? list_hosts(options_) : std::vector{target};
+}
+
+Status Cluster::create_volume() {
+  std::filesystem::create_directories(options_.directory / "log");
+  for (uint32_t node = 0; node < options_.node_count; ++node) {
+    std::filesystem::create_directories(get_mount_point(node));
+  }
+  network_ = TRY(PrivateNetwork::create(list_hosts(options_), get_log_path("network")));
+  std::vector<std::string> lock_servers(options_.lock_server_count);
+  for (uint32_t id = 0; id < lock_servers.size(); ++id) {
+    lock_servers[id] = format_quoted_endpoint({Role::kLockServer, id});
+  }
+  std::ofstream(get_config_path()) << fmt::format(
+      "key_file = \"cluster.key\"\nblock_server = {}\nlock_servers = [{}]\nlease = \"{}ms\"\n"
+      "flush_latency = {:?}\n",
+      format_quoted_endpoint(kBlockServer), fmt::join(lock_servers, ", "),
+      std::llround(options_.lease_seconds * 1000), options_.flush_latency);
+  TRY(run_tool({"keygen", options_.directory / "cluster.key"}, 60 * kSecond));
+  std::vector<std::string> mkfs = {"mkfs",    get_image_path(),
+                                   "--size",  options_.volume_size,
+                                   "--nodes", std::to_string(options_.node_count)};
+  if (!options_.journal_size.empty()) {
+    mkfs.insert(mkfs.end(), {"--journal-size", options_.journal_size});
+  }
+  return run_tool(mkfs, 60 * kSecond);
+}
+
+void Cluster::start_daemon(Target target) {
+  for (const Target host : expand_target(target)) {
+    const std::string id = std::to_string(host.id);
+    std::vector<std::string> arguments = {"block-server", get_image_path()};
+    if (host.role == Role::kLockServer) {
+      arguments = {"lock-server", "--id", id};
+    } else if (host.role == Role::kNode) {
+      arguments = {"mount", "--id", id, get_mount_point(host.id)};
+      // Fails harmlessly unless an earlier process has left its mount behind.
+      ::umount2(get_mount_point(host.id).c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
+    }
+    arguments.insert(arguments.begin(), options_.program);
+    arguments.insert(arguments.end(), {"--config", get_config_path()});
+    daemons_.try_emplace(
+        host, Command{arguments, get_log_path(format_target(host)), network_->get_namespace(host)});
+  }
+}
+
+void Cluster::kill_daemon(Target target) {
+  signal_daemon(target, SIGKILL);
+  for (const Target host : expand_target(target)) {
+    daemons_.erase(host);
+  }
+}
+
+void Cluster::signal_daemon(Target target, int signal_number) {
+  for (const Target host : expand_target(target)) {
+    if (const auto daemon = daemons_.find(host); daemon != daemons_.end()) {
+      daemon->second.send_signal(signal_number);
+    }
+  }
+}
+
+std::map<Target, int> Cluster::reap_exited_daemons() {
+  std::map<Target, int> exit_codes;
+  for (auto& [host, daemon] : daemons_) {
+    if (const auto exit_code = daemon.poll_exit_code()) {
+      exit_codes[host] = *exit_code;
+    }
+  }
+  std::erase_if(daemons_, [&](const auto& entry) { return exit_codes.contains(entry.first); });
+  return exit_codes;
+}
+
+bool Cluster::are_all_nodes_mounted() const {
+  for (uint32_t node = 0; node < options_.node_count; ++node) {
+    // With these arguments the kernel sends no request to a daemon that may not answer.
+    struct statx attributes{};
+    if (::statx(AT_FDCWD, get_mount_point(node).c_str(), AT_STATX_DONT_SYNC, 0, &attributes) != 0 ||
+        (attributes.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0) {
+      return false;
+    }
+  }
+  return true;
+}
+
+Status Cluster::stop_daemons() {
+  // The map is ordered by role, in this order.
+  while (!daemons_.empty()) {
+    Process& daemon = daemons_.begin()->second;
+    daemon.send_signal(SIGTERM);
+    TRY(daemon.wait_for_success(convert_from_seconds(options_.recovery_timeout_seconds)));
+    daemons_.erase(daemons_.begin());
+  }
+  return {};
+}
+
+Status Cluster::run_tool(std::vector<std::string> arguments, Time timeout) const {
+  const std::string log_path = get_log_path(arguments[0]);
+  arguments.insert(arguments.begin(), options_.program);
+  return run_command({arguments, log_path, network_->get_namespace(kBlockServer)}, timeout);
+}
+
+Status Cluster::run_fsck() const { return run_tool({"fsck", get_image_path()}, 600 * kSecond); }
+
+void Cluster::log_status() const {
+  std::ignore = run_tool({"status", "--config", get_config_path()}, 10 * kSecond);
+}
+
+std::vector<Fault> Cluster::read_fences() const {
+  const std::regex pattern(R"((\S+)\.(\d{3})Z \[\w+\] fencing node (\d+) (.*))");
+  std::vector<Fault> fences;
+  for (uint32_t id = 0; id < options_.lock_server_count; ++id) {
+    std::ifstream log(get_log_path(format_target({Role::kLockServer, id})));
+    std::smatch match;
+    for (std::string line; std::getline(log, line);) {
+      std::tm date{};
+      if (std::regex_match(line, match, pattern) &&
+          ::strptime(match.str(1).c_str(), "%Y-%m-%dT%H:%M:%S", &date) != nullptr) {
+        // The logged time is rounded down.
+        const Time time = ::timegm(&date) * kSecond + (std::stol(match[2]) + 1) * kMillisecond;
+        fences.push_back({time,
+                          time,
+                          FaultKind::kFence,
+                          {Role::kNode, static_cast<uint32_t>(std::stoul(match[3]))},
+                          fmt::format("by lock-{} {}", id, match.str(4))});
+      }
+    }
+  }
+  return fences;
+}
+
+}  // namespace tandemfs::history

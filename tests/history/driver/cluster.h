@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "history/driver/network.h"
+#include "history/driver/options.h"
+#include "history/driver/process.h"
+
+namespace tandemfs::history {
+
+std::vector<Target> list_hosts(const DriverOptions& options);
+
+// The daemons of one volume, each in its own network namespace, run through the command line only.
+// Destruction kills them and detaches their mounts.
+class Cluster {
+ public:
+  explicit Cluster(const DriverOptions& options) : options_(options) {}
+  ~Cluster();
+
+  // Creates the network, the key and the volume. Starts no daemon.
+  Status create_volume();
+  PrivateNetwork& get_network() { return *network_; }
+  std::string get_mount_point(uint32_t node) const;
+  std::string get_log_path(const std::string& name) const;
+
+  // These three accept the target "all".
+  void start_daemon(Target target);
+  void kill_daemon(Target target);
+  void signal_daemon(Target target, int signal_number);
+
+  // Returns each daemon that has exited without kill_daemon, with its exit code, and forgets it.
+  std::map<Target, int> reap_exited_daemons();
+  bool are_all_nodes_mounted() const;
+  // Stops the nodes, the lock servers and the block server in turn with SIGTERM.
+  Status stop_daemons();
+
+  // Runs a subcommand of the program, with the output in the log that is named after it.
+  Status run_tool(std::vector<std::string> arguments, Time timeout) const;
+  Status run_fsck() const;
+  // Appends the output of `tandemfs status` to its log.
+  void log_status() const;
+  // Returns the fences that the lock servers have logged.
+  std::vector<Fault> read_fences() const;
+
+ private:
+  std::vector<Target> expand_target(Target target) const;
+  std::string get_config_path() const { return options_.directory / "cluster.toml"; }
+  std::string get_image_path() const { return options_.directory / "disk.img"; }
+
+  const DriverOptions& options_;
+  std::unique_ptr<PrivateNetwork> network_;
+  std::map<Target, Process> daemons_;
+};
+
+}  // namespace tandemfs::history

@@ -1,0 +1,288 @@
+#include "history/driver/driver.h"
+
+#include <fmt/format.h>
+
+#include <fstream>
+#include <list>
+
+#include "history/checker/checker.h"
+#include "history/driver/cluster.h"
+#include "history/driver/fault_plan.h"
+#include "history/recorder/layout.h"
+#include "history/stop_signal.h"
+
+namespace tandemfs::history {
+namespace {
+
+using Role = Target::Role;
+
+constexpr Target kAllHosts{Role::kAll};
+constexpr size_t kTailRecordCount = 512;
+
+class FaultDriver {
+ public:
+  explicit FaultDriver(const DriverOptions& options)
+      : options_(options),
+        recovery_timeout_(convert_from_seconds(options.recovery_timeout_seconds)),
+        cluster_(options) {}
+
+  Result<Verdict> run_test() {
+    TRY(cluster_.create_volume());
+    fault_file_.open(get_fault_path());
+    TRY(start_cluster());
+    TRY(prefill_directory());
+    for (uint32_t node = 0; node < options_.node_count; ++node) {
+      recorders_.emplace_back(make_recorder_command("record", node, {"--duration", "1000000"}));
+    }
+    const Status load_status = inject_faults().and_then([&] { return stop_recorders(); });
+    if (!check_step("progress", load_status)) {
+      cluster_.log_status();
+    }
+    kill_everything();
+    check_step("fsck", cluster_.run_fsck());
+    if (check_step("progress", start_cluster().and_then([&] { return run_audits(); })) &&
+        check_step("shutdown", cluster_.stop_daemons())) {
+      check_step("fsck", cluster_.run_fsck());
+    }
+    cluster_.kill_daemon(kAllHosts);
+    return check_logs();
+  }
+
+ private:
+  std::string get_fault_path() const { return options_.directory / "faults.txt"; }
+
+  std::string get_history_path(uint32_t node) const {
+    return options_.directory / fmt::format("history-{}.bin", node);
+  }
+
+  bool check_step(const char* rule, const Status& status) {
+    if (!status) {
+      fmt::print(stderr, "{}: {}\n", rule, status.error().to_string());
+      violations_.push_back({rule, status.error().to_string()});
+    }
+    return status.has_value();
+  }
+
+  void write_fault(const Fault& fault) { fault_file_ << format_fault_line(fault) << std::flush; }
+
+  Command make_recorder_command(const std::string& subcommand, uint32_t node,
+                                const std::vector<std::string>& extra_arguments) const {
+    const RecorderOptions& recorder = options_.recorder;
+    Command command{{std::filesystem::read_symlink("/proc/self/exe"), subcommand,
+                     "--mount=" + cluster_.get_mount_point(node), "--log=" + get_history_path(node),
+                     fmt::format("--id={}", node), fmt::format("--count={}", options_.node_count),
+                     fmt::format("--threads={}", recorder.thread_count),
+                     fmt::format("--groups={}", recorder.group_count),
+                     fmt::format("--rate={}", recorder.steps_per_second),
+                     fmt::format("--seed={}", recorder.seed)},
+                    cluster_.get_log_path(fmt::format("recorder-{}", node))};
+    command.arguments.insert(command.arguments.end(), extra_arguments.begin(),
+                             extra_arguments.end());
+    return command;
+  }
+
+  // A daemon that exits by itself is a violation. It is restarted so that the test can go on.
+  void restart_exited_daemons() {
+    for (const auto& [host, exit_code] : cluster_.reap_exited_daemons()) {
+      const Time now = get_wall_time();
+      const Fault exit{now, now, FaultKind::kExit, host, fmt::format("with code {}", exit_code)};
+      fmt::print(stderr, "{}\n", describe_fault(exit));
+      write_fault(exit);
+      sleep_for(100 * kMillisecond);
+      cluster_.start_daemon(host);
+    }
+  }
+
+  bool wait_until(const std::function<bool()>& condition, Time timeout) {
+    for (const Time deadline = get_wall_time() + timeout; get_wall_time() < deadline;) {
+      restart_exited_daemons();
+      if (condition()) {
+        return true;
+      }
+      sleep_for(std::min(10 * kMillisecond, deadline - get_wall_time()));
+    }
+    return false;
+  }
+
+  void wait_for_duration(Time duration) {
+    wait_until([] { return false; }, duration);
+  }
+
+  Status start_cluster() {
+    cluster_.start_daemon(kAllHosts);
+    if (!wait_until([&] { return cluster_.are_all_nodes_mounted(); }, recovery_timeout_)) {
+      cluster_.log_status();
+      return make_error(ETIMEDOUT, "not every node mounted the volume");
+    }
+    return {};
+  }
+
+  Status prefill_directory() const {
+    if (options_.prefill_count == 0) {
+      return {};
+    }
+    fmt::print(stderr, "creating {} files; progress is in {}\n", options_.prefill_count,
+               cluster_.get_log_path("bench"));
+    std::vector<std::string> arguments = {"bench", "--count=1", "--threads=2",
+                                          fmt::format("--directory={}", kRootDirectory),
+                                          fmt::format("--prefill={}", options_.prefill_count)};
+    for (uint32_t node = 0; node < options_.node_count; ++node) {
+      arguments.push_back("--mounts=" + cluster_.get_mount_point(node));
+    }
+    return cluster_.run_tool(
+        arguments,
+        recovery_timeout_ + static_cast<Time>(options_.prefill_count) * 10 * kMillisecond);
+  }
+
+  bool has_recent_record(uint32_t node, const std::function<bool(const Record&)>& predicate) const {
+    return std::ranges::any_of(read_log_tail(get_history_path(node), kTailRecordCount), predicate);
+  }
+
+  Status wait_for_deliveries() {
+    const Time start = get_wall_time();
+    const auto is_new_delivery = [&](const Record& record) {
+      return record.kind == Kind::kDeliver && record.start > start &&
+             record.duration_us != kNoResponse && record.error == 0;
+    };
+    for (uint32_t node = 0; node < options_.node_count; ++node) {
+      if (!wait_until([&] { return has_recent_record(node, is_new_delivery); },
+                      recovery_timeout_)) {
+        return make_error(ETIMEDOUT,
+                          fmt::format("node-{} delivered nothing in the {} s after {}", node,
+                                      options_.recovery_timeout_seconds, format_time(start)));
+      }
+    }
+    return {};
+  }
+
+  // Returns when the node is in a rename, or after a short timeout.
+  void wait_for_rename(uint32_t node) const {
+    const Time deadline = get_wall_time() + 200 * kMillisecond;
+    const auto is_running_rename = [](const Record& record) {
+      return (record.kind == Kind::kDeliver || record.kind == Kind::kMove ||
+              record.kind == Kind::kRenameToken || record.kind == Kind::kMoveDirectory) &&
+             record.duration_us == kNoResponse && get_wall_time() > record.start + kMillisecond / 2;
+    };
+    while (get_wall_time() < deadline && !has_recent_record(node, is_running_rename)) {
+      sleep_for(kMillisecond / 2);
+    }
+  }
+
+  Status start_fault(PlannedFault& fault) {
+    if (fault.target.role == Role::kNode && fault.kind != FaultKind::kPartition) {
+      wait_for_rename(fault.target.id);
+    }
+    fault.start = get_wall_time();
+    if (fault.kind == FaultKind::kKill) {
+      cluster_.kill_daemon(fault.target);
+    } else if (fault.kind == FaultKind::kStop) {
+      cluster_.signal_daemon(fault.target, SIGSTOP);
+    }
+    return cluster_.get_network().block_links(fault.blocked_links);
+  }
+
+  Status end_fault(PlannedFault& fault) {
+    if (fault.kind == FaultKind::kKill) {
+      cluster_.start_daemon(fault.target);
+    } else if (fault.kind == FaultKind::kStop) {
+      cluster_.signal_daemon(fault.target, SIGCONT);
+    }
+    TRY(cluster_.get_network().unblock_links(fault.blocked_links));
+    fault.end = get_wall_time();
+    write_fault(fault);
+    fmt::print(stderr, "fault {}/{}: {}\n", ++ended_fault_count_, options_.fault_count,
+               describe_fault(fault));
+    return {};
+  }
+
+  Status run_round(Round round) {
+    std::multimap<Time, std::function<Status()>> actions;
+    for (PlannedFault& fault : round) {
+      actions.emplace(fault.start, [&] { return start_fault(fault); });
+      actions.emplace(fault.end, [&] { return end_fault(fault); });
+    }
+    Time previous_offset = 0;
+    for (const auto& [offset, action] : actions) {
+      wait_for_duration(offset - std::exchange(previous_offset, offset));
+      TRY(action());
+    }
+    return {};
+  }
+
+  Status inject_faults() {
+    TRY(wait_for_deliveries());
+    // Only a period without faults shows whether a quiet directory's mtime is stable.
+    wait_for_duration(options_.check.mtime_settle_time + 2 * kSecond);
+    for (const Round& round : plan_faults(options_)) {
+      if (is_stop_requested) {
+        break;
+      }
+      TRY(run_round(round));
+      TRY(wait_for_deliveries());
+      wait_for_duration(kSecond / 2);
+    }
+    return {};
+  }
+
+  Status stop_recorders() {
+    for (Process& recorder : recorders_) {
+      recorder.send_signal(SIGTERM);
+    }
+    for (Process& recorder : recorders_) {
+      TRY(recorder.wait_for_success(recovery_timeout_));
+    }
+    return {};
+  }
+
+  void kill_everything() {
+    const Time start = get_wall_time();
+    cluster_.kill_daemon(kAllHosts);
+    recorders_.clear();
+    write_fault({start, get_wall_time(), FaultKind::kKill, kAllHosts, "before the audit"});
+  }
+
+  Status run_audits() {
+    for (uint32_t node = 0; node < options_.node_count; ++node) {
+      recorders_.emplace_back(make_recorder_command(
+          "audit", node, {get_history_path((node + 1) % options_.node_count)}));
+    }
+    for (Process& auditor : recorders_) {
+      wait_until([&] { return auditor.poll_exit_code().has_value(); }, 3 * recovery_timeout_);
+      TRY(auditor.wait_for_success(0));
+    }
+    return {};
+  }
+
+  Result<Verdict> check_logs() {
+    for (const Fault& fence : cluster_.read_fences()) {
+      write_fault(fence);
+    }
+    std::vector<std::string> log_paths(options_.node_count);
+    for (uint32_t node = 0; node < options_.node_count; ++node) {
+      log_paths[node] = get_history_path(node);
+    }
+    CheckOptions check_options = options_.check;
+    check_options.fence_delay = convert_from_seconds(options_.lease_seconds);
+    Verdict verdict = check_history(TRY(load_history(log_paths, get_fault_path(), check_options)));
+    verdict.violations.insert(verdict.violations.end(), violations_.begin(), violations_.end());
+    return verdict;
+  }
+
+  const DriverOptions& options_;
+  const Time recovery_timeout_;
+  // Destroyed after the cluster: a recorder cannot exit while a live daemon holds its request.
+  std::list<Process> recorders_;
+  Cluster cluster_;
+  std::ofstream fault_file_;
+  uint32_t ended_fault_count_ = 0;
+  std::vector<Violation> violations_;
+};
+
+}  // namespace
+
+Result<Verdict> run_fault_test(const DriverOptions& options) {
+  install_stop_handler();
+  return FaultDriver(options).run_test();
+}
+
+}  // namespace tandemfs::history

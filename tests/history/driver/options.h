@@ -1,0 +1,35 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "history/checker/history.h"
+#include "history/recorder/recorder.h"
+
+namespace tandemfs::history {
+
+struct DriverOptions {
+  // The tandemfs program.
+  std::filesystem::path program;
+  // Receives the image, the logs and the fault file. If empty, a temporary directory is used, and
+  // removed unless the run fails.
+  std::filesystem::path directory;
+  uint32_t node_count = 4;
+  uint32_t lock_server_count = 3;
+  double lease_seconds = 2;
+  std::string flush_latency = "1ms";
+  std::string volume_size = "64G";
+  std::string journal_size;
+  uint64_t prefill_count = 0;
+  uint32_t fault_count = 20;
+  uint32_t max_concurrent_faults = 3;
+  // Names from get_fault_type_names(); empty selects all.
+  std::vector<std::string> fault_types;
+  double recovery_timeout_seconds = 60;
+  // Its seed also determines the faults.
+  RecorderOptions recorder;
+  CheckOptions check;
+};
+
+}  // namespace tandemfs::history

@@ -1,0 +1,69 @@
+#include "history/fault_file.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <regex>
+
+namespace tandemfs::history {
+namespace {
+
+constexpr std::array<std::string_view, 5> kFaultNames = {"kill", "stop", "partition", "fence",
+                                                         "exit"};
+constexpr std::array<std::string_view, 4> kRoleNames = {"node-", "lock-", "block", "all"};
+
+template <typename Enum>
+Enum find_enumerator(const auto& names, const std::string& name) {
+  return static_cast<Enum>(std::ranges::find(names, name) - names.begin());
+}
+
+}  // namespace
+
+const char* get_fault_name(FaultKind kind) { return kFaultNames[static_cast<size_t>(kind)].data(); }
+
+std::string format_target(Target target) {
+  const std::string_view role = kRoleNames[static_cast<size_t>(target.role)];
+  return role.ends_with('-') ? fmt::format("{}{}", role, target.id) : std::string(role);
+}
+
+std::string format_fault_line(const Fault& fault) {
+  return fmt::format("{:.6f} {:.6f} {} {} {}\n", convert_to_seconds(fault.start),
+                     convert_to_seconds(fault.end), get_fault_name(fault.kind),
+                     format_target(fault.target), fault.detail);
+}
+
+std::string describe_fault(const Fault& fault) {
+  return fmt::format("{} +{:.2f}s {} {}{}{}", format_time(fault.start),
+                     convert_to_seconds(fault.end - fault.start), get_fault_name(fault.kind),
+                     format_target(fault.target), fault.detail.empty() ? "" : " ", fault.detail);
+}
+
+Result<std::vector<Fault>> parse_faults(std::istream& input) {
+  const std::regex pattern(
+      R"(\s*(\d{1,10}(?:\.\d*)?)\s+(\d{1,10}(?:\.\d*)?)\s+(kill|stop|partition|fence|exit)\s+)"
+      R"((?:(node-|lock-)(\d{1,4})|(block|all))(?:\s+(.*))?)");
+  std::vector<Fault> faults;
+  std::string line;
+  for (size_t line_number = 1; std::getline(input, line); ++line_number) {
+    std::smatch match;
+    if (line.empty() || line.starts_with('#')) {
+      continue;
+    }
+    if (!std::regex_match(line, match, pattern) || std::stod(match[1]) > std::stod(match[2])) {
+      return make_error(EINVAL, fmt::format("fault line {} is {:?}, expected START END KIND TARGET",
+                                            line_number, line));
+    }
+    const bool has_id = match[4].matched;
+    faults.push_back({convert_from_seconds(std::stod(match[1])),
+                      convert_from_seconds(std::stod(match[2])),
+                      find_enumerator<FaultKind>(kFaultNames, match[3]),
+                      {find_enumerator<Target::Role>(kRoleNames, match[has_id ? 4 : 6]),
+                       has_id ? static_cast<uint32_t>(std::stoul(match[5])) : 0},
+                      match[7]});
+  }
+  std::ranges::sort(faults, {}, &Fault::start);
+  return faults;
+}
+
+}  // namespace tandemfs::history

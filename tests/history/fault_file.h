@@ -1,0 +1,53 @@
+#pragma once
+
+// A fault file has one event on each line: START END KIND TARGET [DETAIL], with times in seconds
+// since the Unix epoch. Blank lines and lines that start with # are ignored.
+
+#include <istream>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "history/record.h"
+
+namespace tandemfs::history {
+
+enum class FaultKind {
+  kKill,
+  kStop,
+  kPartition,
+  // Observed, not injected: the cluster expelled the node.
+  kFence,
+  // Observed, not injected: the process exited by itself.
+  kExit,
+};
+
+// Written as node-N, lock-N, block or all.
+struct Target {
+  enum class Role { kNode, kLockServer, kBlockServer, kAll };
+
+  auto operator<=>(const Target&) const = default;
+
+  Role role = Role::kNode;
+  uint32_t id = 0;
+};
+
+struct Fault {
+  bool is_injected() const { return kind != FaultKind::kFence && kind != FaultKind::kExit; }
+
+  Time start = 0;
+  // When the process was restarted or resumed, or the partition healed.
+  Time end = 0;
+  FaultKind kind = FaultKind::kKill;
+  Target target;
+  std::string detail;
+};
+
+const char* get_fault_name(FaultKind kind);
+std::string format_target(Target target);
+std::string format_fault_line(const Fault& fault);
+// For a reader: the time of day, the duration, the kind and the target.
+std::string describe_fault(const Fault& fault);
+Result<std::vector<Fault>> parse_faults(std::istream& input);
+
+}  // namespace tandemfs::history

@@ -1,0 +1,94 @@
+#pragma once
+
+// The log format that the recorder writes and the checker reads.
+
+#include <chrono>
+#include <cstdint>
+#include <string>
+
+namespace tandemfs::history {
+
+// Nanoseconds of the wall clock.
+using Time = int64_t;
+inline constexpr Time kMillisecond = 1'000'000;
+inline constexpr Time kSecond = 1000 * kMillisecond;
+inline constexpr Time kEndOfTime = INT64_MAX / 2;
+
+inline Time get_wall_time() {
+  return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+inline double convert_to_seconds(Time time) { return static_cast<double>(time) / kSecond; }
+inline Time convert_from_seconds(double seconds) { return static_cast<Time>(seconds * kSecond); }
+// Formats the UTC time of day with microseconds.
+std::string format_time(Time time);
+
+// File names form groups, and no operation involves two groups. A group's key is one of:
+//   below kPolledKeyBase   kNamesPerGroup names that all nodes use, two in new/ and two in cur/
+//   kPolledKeyBase + d     the only name in directory polled/d
+//   a file id              a name in new/ to which only that file is delivered
+inline constexpr uint8_t kNamesPerGroup = 4;
+inline constexpr uint64_t kPolledKeyBase = uint64_t{1} << 32;
+inline constexpr uint64_t kPolledDirectoryCount = 16;
+inline constexpr uint64_t kTokenCount = 300;
+
+// A file id is unique in a history: the recorder id and the log index of its kWriteTemporary.
+inline constexpr int kLogIndexBits = 40;
+constexpr uint64_t make_file_id(uint32_t node, uint64_t log_index) {
+  return (uint64_t{node} + 1) << kLogIndexBits | log_index;
+}
+constexpr bool is_file_id(uint64_t key) { return key >> kLogIndexBits != 0; }
+constexpr bool is_polled_key(uint64_t key) { return key >= kPolledKeyBase && !is_file_id(key); }
+size_t get_file_size(uint64_t file_id);
+
+// The movable directories are numbered from 1; 0 is their common root. A tree path has one
+// hexadecimal digit for each component, and the last component is the lowest digit.
+inline constexpr uint64_t kTreeDirectoryCount = 5;
+constexpr uint64_t get_last_component(uint64_t tree_path) { return tree_path & 0xf; }
+constexpr uint64_t get_parent_path(uint64_t tree_path) { return tree_path >> 4; }
+
+enum class Kind : uint8_t {
+  kNone,             // A gap that a killed recorder left in its log.
+  kHeader,           // key: recorder count << 32 | recorder id. value: kLogMagic.
+  kSession,          // The recorder found its mount alive, at its start or after a mount failure.
+  kWriteTemporary,   // Create, write and perhaps fsync file `value` in tmp/. source: WriteProgress.
+  kClose,            // Close file `value`.
+  kRemoveTemporary,  // Unlink the temporary name of file `value`.
+  kDeliver,          // Rename file `value` from tmp/ to name `target` of group `key`.
+  kLink,             // As kDeliver, by link.
+  kMove,             // Rename name `source` of group `key` to name `target`.
+  kUnlink,           // Unlink name `target` of group `key`.
+  kRead,             // Open name `target` and find file `value`. EBADMSG: not one whole file.
+  kStat,             // Stat name `target` and find size `value`.
+  kListTokens,       // List tokens/.
+  kSeeToken,         // That listing had `source` names of token `key`, the last of version `value`.
+  kRenameToken,      // Rename token `key` from version `value` to the next.
+  kStatDirectory,    // Stat the directory of polled group `key` and find mtime `value`.
+  kListTree,         // List tree path `key`.
+  kSeeDirectory,     // That listing showed the last component of tree path `key`.
+  kMoveDirectory,    // Rename tree path `key` into tree path `value`.
+  kSeeTemporary,     // The audit found file `value` in tmp/. EBADMSG: not whole.
+  kAudit,            // The audit ended, having reached the tree directories in bit mask `value`.
+  kCount,
+};
+
+enum WriteProgress : uint8_t { kNotCreated, kCreated, kSynced };
+
+inline constexpr uint64_t kLogMagic = 0x31'74'73'69'68'73'66'74;
+inline constexpr uint32_t kNoResponse = UINT32_MAX;
+
+// Written before the call with duration_us = kNoResponse, and again after it.
+struct Record {
+  Time start = 0;
+  uint32_t duration_us = kNoResponse;  // Rounded up.
+  Kind kind = Kind::kNone;
+  uint8_t source = 0;
+  uint8_t target = 0;
+  uint8_t error = 0;  // An errno value.
+  uint64_t key = 0;
+  uint64_t value = 0;
+};
+static_assert(sizeof(Record) == 32);
+
+const char* get_kind_name(Kind kind);
+
+}  // namespace tandemfs::history

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <vector>
+
+#include "base/bytes.h"
+#include "history/log_file.h"
+
+namespace tandemfs::history {
+
+struct DeliveryOptions {
+  enum class Method { kRename, kLink, kLeaveInTemporary };
+
+  Method method = Method::kRename;
+  bool use_fsync = true;
+  bool keep_open = false;
+  // The delay between the file's two writes.
+  std::chrono::microseconds write_gap{};
+  // The file's own id is used if this is kOwnGroup.
+  static constexpr uint64_t kOwnGroup = UINT64_MAX;
+  uint64_t group_key = kOwnGroup;
+  uint8_t name = 0;
+};
+
+// Makes POSIX calls under the working directory and logs each one. It judges no result.
+// One instance serves one thread.
+class Client {
+ public:
+  // Sets `has_mount_failed` when a call finds the mount's daemon dead.
+  Client(LogWriter& log, std::atomic<bool>& has_mount_failed)
+      : log_(log), has_mount_failed_(has_mount_failed) {}
+
+  void deliver_file(const DeliveryOptions& options);
+  void move_name(uint64_t group_key, uint8_t source, uint8_t target);
+  void unlink_name(uint64_t group_key, uint8_t name);
+  // Holds the file open for `read_delay` before reading it.
+  void read_name(uint64_t group_key, uint8_t name, std::chrono::microseconds read_delay = {});
+  void stat_name(uint64_t group_key, uint8_t name);
+  void stat_directory(uint64_t group_key);
+
+  // Logs the listed names of `sampled_tokens` and of each token that did not have exactly one.
+  // Returns the version of every token, or nothing if the listing failed.
+  std::vector<uint64_t> list_tokens(const std::vector<uint64_t>& sampled_tokens);
+  void rename_token(uint64_t token, uint64_t version);
+
+  // Returns the tree paths below `tree_path`, and that path itself.
+  std::vector<uint64_t> list_tree(uint64_t tree_path = 0);
+  void move_directory(uint64_t source_path, uint64_t target_parent_path);
+
+  // Logs every name in tmp/ and every tree directory. No other client may be running.
+  void audit_directories();
+
+ private:
+  using Call = std::function<Status(Record& record)>;
+
+  // Logs the invocation, makes the call, logs the response and returns it.
+  Record record_call(Record record, const Call& call);
+  Record record_call(uint64_t log_index, Record record, const Call& call);
+  Result<uint64_t> decode_file(const Result<ByteSpan>& content) const;
+
+  LogWriter& log_;
+  std::atomic<bool>& has_mount_failed_;
+  Bytes buffer_;
+};
+
+}  // namespace tandemfs::history

@@ -1,0 +1,102 @@
+#include "history/recorder/layout.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+
+#include "bench/posix.h"
+#include "history/record.h"
+
+namespace tandemfs::history {
+namespace {
+
+// Returns the hexadecimal number after the first occurrence of `marker`.
+std::optional<uint64_t> parse_field(std::string_view name, std::string_view marker) {
+  const size_t offset = name.find(marker);
+  uint64_t value = 0;
+  if (offset == std::string_view::npos ||
+      std::from_chars(name.begin() + offset + marker.size(), name.end(), value, 16).ec !=
+          std::errc()) {
+    return std::nullopt;
+  }
+  return value;
+}
+
+Status create_durable_file(const std::string& path) {
+  return TRY(bench::File::open(path, O_WRONLY | O_CREAT)).sync();
+}
+
+Status create_durable_directory(const std::string& path) {
+  TRY(bench::create_directory(path));
+  return bench::sync_directory(path);
+}
+
+}  // namespace
+
+std::string get_temporary_path(uint64_t file_id) {
+  return fmt::format("{}/file-{:x}.mx.mail.example", kTemporaryDirectory, file_id);
+}
+
+std::string get_polled_directory(uint64_t group_key) {
+  return fmt::format("{}/polled/{}", kRootDirectory, group_key - kPolledKeyBase);
+}
+
+std::string get_name_path(uint64_t group_key, uint8_t name) {
+  if (is_polled_key(group_key)) {
+    return get_polled_directory(group_key) + "/message";
+  }
+  return fmt::format("{}/{}/group-{:x}-{}.mx.mail.example", kRootDirectory,
+                     name < kNamesPerGroup / 2 ? "new" : "cur", group_key, name);
+}
+
+std::string get_token_path(TokenName name) {
+  // The length makes one listing span several FUSE requests and several directory pages.
+  return fmt::format("{}/token-{:x}.mx.mail.example,S=4096,W=4183:2,version-{:x}", kTokenDirectory,
+                     name.token, name.version);
+}
+
+std::string format_tree_path(uint64_t tree_path) {
+  return tree_path == 0 ? fmt::format("{}/tree", kRootDirectory)
+                        : fmt::format("{}/branch-{}", format_tree_path(get_parent_path(tree_path)),
+                                      get_last_component(tree_path));
+}
+
+std::optional<uint64_t> parse_temporary_name(std::string_view name) {
+  return parse_field(name, "file-");
+}
+
+std::optional<TokenName> parse_token_name(std::string_view name) {
+  const auto token = parse_field(name, "token-");
+  const auto version = parse_field(name, "version-");
+  if (!token || !version || *token >= kTokenCount) {
+    return std::nullopt;
+  }
+  return TokenName{*token, *version};
+}
+
+std::optional<uint64_t> parse_tree_name(std::string_view name) {
+  const auto directory = parse_field(name, "branch-");
+  return directory >= 1U && directory <= kTreeDirectoryCount ? directory : std::nullopt;
+}
+
+Status create_layout() {
+  if (::access(kReadyPath, F_OK) == 0) {
+    return make_error(EEXIST, fmt::format("{} exists: remove {}/, which an earlier recording used",
+                                          kReadyPath, kRootDirectory));
+  }
+  for (const char* suffix : {"", "/tmp", "/new", "/cur", "/tokens", "/polled", "/tree"}) {
+    TRY(create_durable_directory(fmt::format("{}{}", kRootDirectory, suffix)));
+  }
+  for (uint64_t index = 0; index < kPolledDirectoryCount; ++index) {
+    TRY(create_durable_directory(get_polled_directory(kPolledKeyBase + index)));
+  }
+  for (uint64_t directory = 1; directory <= kTreeDirectoryCount; ++directory) {
+    TRY(create_durable_directory(format_tree_path(directory)));
+  }
+  for (uint64_t token = 0; token < kTokenCount; ++token) {
+    TRY(create_durable_file(get_token_path({token, 0})));
+  }
+  return create_durable_file(kReadyPath);
+}
+
+}  // namespace tandemfs::history

@@ -1,0 +1,141 @@
+#include "history/recorder/recorder.h"
+
+#include <fmt/format.h>
+
+#include <filesystem>
+#include <numeric>
+#include <set>
+#include <thread>
+
+#include "bench/posix.h"
+#include "history/recorder/layout.h"
+#include "history/recorder/workload.h"
+#include "history/stop_signal.h"
+
+namespace tandemfs::history {
+namespace {
+
+using bench::Clock;
+using Seconds = std::chrono::duration<double>;
+
+Clock::time_point get_deadline(double seconds) {
+  return Clock::now() + std::chrono::round<Clock::duration>(Seconds(seconds));
+}
+
+// The working directory pins one instance of the mount, so all calls of a session reach one daemon.
+Status change_directory(const std::string& path) {
+  return bench::check_call(::chdir(path.c_str()), "chdir", path);
+}
+
+// Returns false if the deadline passes or a stop is requested before the mount shows the layout.
+bool start_session(LogWriter& log, const std::string& mount, Clock::time_point deadline) {
+  while (!is_stop_requested && Clock::now() < deadline) {
+    if (change_directory(mount) && ::access(kReadyPath, F_OK) == 0) {
+      log.append_record({.start = get_wall_time(), .duration_us = 0, .kind = Kind::kSession});
+      return true;
+    }
+    // Lets the dead mount be unmounted.
+    std::ignore = change_directory("/");
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
+  return false;
+}
+
+// Runs `worker` on each thread, with a Client of its own, and waits for all of them.
+void run_clients(LogWriter& log, uint32_t thread_count, std::atomic<bool>& has_mount_failed,
+                 const std::function<void(Client&, uint32_t thread_index)>& worker) {
+  const sigset_t stop_signals = install_stop_handler();
+  std::vector<std::jthread> threads;
+  threads.reserve(thread_count);
+  for (uint32_t thread_index = 0; thread_index < thread_count; ++thread_index) {
+    threads.emplace_back([&, thread_index] {
+      ::pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+      Client client(log, has_mount_failed);
+      worker(client, thread_index);
+    });
+  }
+}
+
+Error make_mount_timeout_error(const RecorderOptions& options) {
+  return {ETIMEDOUT, fmt::format("{:?} did not show {} within {} s", options.mount, kReadyPath,
+                                 options.mount_timeout_seconds)};
+}
+
+// Returns each name of the shared groups and each name that a delivery in the logs targeted.
+Result<std::vector<std::pair<uint64_t, uint8_t>>> find_audited_names(
+    const RecorderOptions& options) {
+  std::set<std::pair<uint64_t, uint8_t>> names;
+  for (uint64_t index = 0; index < options.group_count * kNamesPerGroup; ++index) {
+    names.emplace(index / kNamesPerGroup, index % kNamesPerGroup);
+  }
+  std::vector<std::string> paths = options.audited_log_paths;
+  paths.push_back(options.log_path);
+  for (const std::string& path : paths) {
+    const Log log = TRY(read_log(path));
+    for (const Record& record : log.records) {
+      if (record.kind == Kind::kDeliver || record.kind == Kind::kLink) {
+        names.emplace(record.key, record.target);
+      }
+    }
+  }
+  return std::vector(names.begin(), names.end());
+}
+
+}  // namespace
+
+Status run_recorder(const RecorderOptions& options) {
+  const auto log = TRY(LogWriter::open(options.log_path, options.id, options.count));
+  const std::string mount = std::filesystem::absolute(options.mount);
+  install_stop_handler();
+  if (options.id == 0 && !log->has_operations()) {
+    TRY(change_directory(mount));
+    TRY(create_layout());
+  }
+  if (!start_session(*log, mount, get_deadline(options.mount_timeout_seconds))) {
+    return tl::unexpected(make_mount_timeout_error(options));
+  }
+  const Clock::time_point end_time = get_deadline(options.duration_seconds);
+  do {
+    std::atomic<bool> has_mount_failed = false;
+    const uint64_t session_seed = make_file_id(options.id, log->reserve_index());
+    run_clients(
+        *log, options.thread_count, has_mount_failed, [&](Client& client, uint32_t thread_index) {
+          std::seed_seq seed{options.seed, session_seed, uint64_t{options.id},
+                             uint64_t{thread_index}};
+          std::mt19937_64 random(seed);
+          std::exponential_distribution<> delay(options.steps_per_second / options.thread_count);
+          while (!has_mount_failed && !is_stop_requested && Clock::now() < end_time) {
+            run_random_step(client, random, options.group_count);
+            std::this_thread::sleep_for(Seconds(delay(random)));
+          }
+        });
+  } while (start_session(*log, mount, end_time));
+  return {};
+}
+
+Status run_audit(const RecorderOptions& options) {
+  const auto log = TRY(LogWriter::open(options.log_path, options.id, options.count));
+  const auto names = TRY(find_audited_names(options));
+  if (!start_session(*log, std::filesystem::absolute(options.mount),
+                     get_deadline(options.mount_timeout_seconds))) {
+    return tl::unexpected(make_mount_timeout_error(options));
+  }
+  std::atomic<bool> has_mount_failed = false;
+  std::atomic<size_t> next_index = 0;
+  run_clients(*log, options.thread_count, has_mount_failed, [&](Client& client, uint32_t) {
+    for (size_t index = 0; (index = next_index++) < names.size();) {
+      client.read_name(names[index].first, names[index].second);
+    }
+  });
+  Client client(*log, has_mount_failed);
+  std::vector<uint64_t> tokens(kTokenCount);
+  std::iota(tokens.begin(), tokens.end(), 0);
+  client.list_tokens(tokens);
+  for (uint64_t index = 0; index < kPolledDirectoryCount; ++index) {
+    client.stat_directory(kPolledKeyBase + index);
+  }
+  client.audit_directories();
+  return has_mount_failed ? make_error(ENOTCONN, "the mount failed during the audit") : Status{};
+}
+
+}  // namespace tandemfs::history

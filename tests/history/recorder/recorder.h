@@ -1,0 +1,35 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace tandemfs::history {
+
+struct RecorderOptions {
+  std::string mount;
+  std::string log_path;
+  // Equals the id of the node that serves `mount`.
+  uint32_t id = 0;
+  uint32_t count = 1;
+  uint32_t thread_count = 3;
+  uint64_t group_count = 128;
+  // An upper bound: each thread sleeps for a random time between steps.
+  double steps_per_second = 400;
+  double duration_seconds = 60;
+  double mount_timeout_seconds = 120;
+  uint64_t seed = 1;
+  // Logs whose deliveries the audit reads, besides this recorder's own.
+  std::vector<std::string> audited_log_paths;
+};
+
+// Runs the workload until the duration ends or SIGTERM arrives, and resumes it whenever a failed
+// mount is back. Recorder 0 first creates the directories, for which the others wait.
+// Changes the working directory.
+Status run_recorder(const RecorderOptions& options);
+
+// Appends the final state of the filesystem to the log. All recorders must have ended.
+Status run_audit(const RecorderOptions& options);
+
+}  // namespace tandemfs::history

@@ -1,0 +1,133 @@
+#include "history/recorder/workload.h"
+
+#include <array>
+#include <bit>
+
+namespace tandemfs::history {
+namespace {
+
+using Method = DeliveryOptions::Method;
+using std::chrono::microseconds;
+
+class RandomStep {
+ public:
+  RandomStep(Client& client, std::mt19937_64& random, uint64_t group_count)
+      : client_(client),
+        random_(random),
+        group_(draw_below(draw_percent(50) ? kHotGroupCount : group_count)),
+        name_(draw_below(kNamesPerGroup)),
+        other_name_((name_ + 1 + draw_below(kNamesPerGroup - 1)) % kNamesPerGroup) {}
+
+  void run_step() {
+    using Action = void (RandomStep::*)();
+    static constexpr std::array<std::pair<uint64_t, Action>, 10> kActionsPerMille = {{
+        {330, &RandomStep::read_name},
+        {120, &RandomStep::read_both_names},
+        {170, &RandomStep::deliver_to_group},
+        {35, &RandomStep::deliver_to_own_name},
+        {130, &RandomStep::move_name},
+        {60, &RandomStep::unlink_name},
+        {20, &RandomStep::rename_tokens},
+        {45, &RandomStep::move_directory},
+        {80, &RandomStep::poll_directory},
+        {10, &RandomStep::change_polled_directory},
+    }};
+    uint64_t draw = draw_below(1000);
+    for (const auto& [weight, action] : kActionsPerMille) {
+      if (draw < weight) {
+        (this->*action)();
+        return;
+      }
+      draw -= weight;
+    }
+  }
+
+ private:
+  uint64_t draw_below(uint64_t limit) { return random_() % limit; }
+  bool draw_percent(uint64_t percent) { return draw_below(100) < percent; }
+  // Long enough for a fault or a replacement to fall between two calls on one descriptor.
+  microseconds draw_delay() { return microseconds(draw_percent(5) ? draw_below(50'000) : 0); }
+
+  DeliveryOptions draw_delivery(uint64_t group_key, uint8_t name) {
+    return {.method = draw_percent(25) ? Method::kLink : Method::kRename,
+            .use_fsync = draw_percent(60),
+            .keep_open = draw_percent(20),
+            .write_gap = draw_delay(),
+            .group_key = group_key,
+            .name = name};
+  }
+
+  void read_name() {
+    if (draw_percent(25)) {
+      client_.stat_name(group_, name_);
+    } else {
+      client_.read_name(group_, name_, draw_delay());
+    }
+  }
+
+  void read_both_names() {
+    client_.read_name(group_, name_);
+    client_.read_name(group_, other_name_);
+  }
+
+  void deliver_to_group() { client_.deliver_file(draw_delivery(group_, name_)); }
+
+  void deliver_to_own_name() {
+    client_.deliver_file(draw_percent(5) ? DeliveryOptions{.method = Method::kLeaveInTemporary}
+                                         : draw_delivery(DeliveryOptions::kOwnGroup, 0));
+  }
+
+  void move_name() { client_.move_name(group_, name_, other_name_); }
+  void unlink_name() { client_.unlink_name(group_, name_); }
+
+  void rename_tokens() {
+    // Every node tries to claim token 0.
+    const std::vector<uint64_t> tokens = {0, draw_below(8), draw_below(kTokenCount),
+                                          draw_below(kTokenCount)};
+    if (const auto versions = client_.list_tokens(tokens); !versions.empty()) {
+      for (const uint64_t token : tokens) {
+        client_.rename_token(token, versions[token]);
+      }
+    }
+  }
+
+  void move_directory() {
+    const std::vector<uint64_t> paths = client_.list_tree();
+    if (paths.size() > 1) {
+      const uint64_t source = paths[1 + draw_below(paths.size() - 1)];
+      const uint64_t target = paths[draw_below(paths.size())];
+      if (get_last_component(target) != get_last_component(get_parent_path(source))) {
+        client_.move_directory(source, target);
+      }
+    }
+  }
+
+  void poll_directory() {
+    client_.stat_directory(kPolledKeyBase + draw_below(kPolledDirectoryCount));
+  }
+
+  // Each pair of directories changes half as often as the one before, so that some become quiet.
+  void change_polled_directory() {
+    const uint64_t index = 2 * std::countr_zero(random_()) + draw_below(2);
+    const uint64_t key = kPolledKeyBase + index % kPolledDirectoryCount;
+    client_.stat_directory(key);
+    client_.deliver_file({.group_key = key});
+    if (draw_percent(50)) {
+      client_.stat_directory(key);
+    }
+  }
+
+  Client& client_;
+  std::mt19937_64& random_;
+  const uint64_t group_;
+  const uint8_t name_;
+  const uint8_t other_name_;
+};
+
+}  // namespace
+
+void run_random_step(Client& client, std::mt19937_64& random, uint64_t group_count) {
+  RandomStep(client, random, group_count).run_step();
+}
+
+}  // namespace tandemfs::history
