@@ -108,7 +108,7 @@ class RandomStep {
 
   // Each pair of directories changes half as often as the one before, so that some become quiet.
   void change_polled_directory() {
-    const uint64_t index = 2 * std::countr_zero(random_()) + draw_below(2);
+    const uint64_t index = uint64_t{2} * std::countr_zero(random_()) + draw_below(2);
     const uint64_t key = kPolledKeyBase + index % kPolledDirectoryCount;
     client_.stat_directory(key);
     client_.deliver_file({.group_key = key});
