@@ -52,6 +52,8 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
     co_return *admission_;
   }
 
+  void abandon() override { set_state(PeerState::kIdleNode); }
+
   Task<> leave() override {
     if (state_ == PeerState::kIdleNode) {
       co_return;

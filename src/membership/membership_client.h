@@ -25,6 +25,10 @@ class MembershipClient {
   // configuration that differs from the coordinator's.
   virtual Task<Result<Registration>> join() = 0;
 
+  // Stops renewing the admission, which the coordinator then ends after one lease, or at the
+  // next call of join.
+  virtual void abandon() = 0;
+
   // Abandons the admission after the caller has closed its journal and stopped answering, so
   // that its locks are reassigned without a lease wait or a replay.
   virtual Task<> leave() = 0;

@@ -1,0 +1,228 @@
+#include "fs/directory.h"
+
+#include <algorithm>
+
+#include "base/counter.h"
+#include "fs/directory_structure.h"
+
+namespace tandemfs {
+namespace {
+
+Counter index_lookup_count("fs.locked_index_lookups");
+
+constexpr int64_t kRecentChangeNs = 20'000'000;
+constexpr int64_t kContentionResetNs = 1'000'000'000;
+// Reached when more than about 6% of a bucket's changes wait for another writer.
+constexpr uint16_t kSplitContentionLevel = 4 * kContentionStep;
+
+}  // namespace
+
+void DirectoryNode::store(Transaction& transaction) const {
+  transaction.write_image(resource, get_address(), encode());
+  if (role == DirectoryRole::kIndex) {
+    transaction.get_session().hints.erase_index(get_address());
+  }
+}
+
+Result<std::vector<DirectoryEntry>> DirectoryNode::get_entries() const {
+  auto entries = decode_entries(*this);
+  if (!entries) {
+    return report_corrupt_page(get_address());
+  }
+  return std::move(*entries);
+}
+
+Result<std::vector<DirectoryChild>> DirectoryNode::get_children() const {
+  auto children = decode_children(*this);
+  if (!children) {
+    return report_corrupt_page(get_address());
+  }
+  return std::move(*children);
+}
+
+ResourceId get_child_resource(const DirectoryChild& child) {
+  return make_resource(child.is_index ? ResourceClass::kIndex : ResourceClass::kBucket,
+                       child.address);
+}
+
+size_t find_child_index(const std::vector<DirectoryChild>& children, uint64_t hash) {
+  return std::ranges::upper_bound(children, hash, {}, &DirectoryChild::first_hash) -
+         children.begin() - 1;
+}
+
+uint16_t update_contention(Transaction& transaction, DirectoryNode& node) {
+  const int64_t now_ns = get_wall_time_ns();
+  const int64_t interval_ns = std::abs(now_ns - std::exchange(node.contention_time_ns, now_ns));
+  const bool has_waited = transaction.get_guard(node.resource).consume_contention_flag();
+  if (interval_ns > kContentionResetNs) {
+    node.contention_count = 0;
+  } else if (has_waited && interval_ns < kRecentChangeNs) {
+    node.contention_count =
+        std::min<uint16_t>(node.contention_count + kContentionStep, 2 * kSplitContentionLevel);
+  } else if (node.contention_count > 0) {
+    --node.contention_count;
+  }
+  return node.contention_count;
+}
+
+Task<Result<Directory>> Directory::open(Transaction& transaction, InodeId id) {
+  if (!id.is_directory) {
+    co_return make_error(ENOTDIR);
+  }
+  Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
+  co_return Directory(transaction, std::move(inode));
+}
+
+bool Directory::owns_page(const DirectoryFields& fields) const {
+  return fields.inode_address == inode.get_address() && fields.inode_generation == inode.generation;
+}
+
+Task<Result<std::optional<DirectoryNode>>> Directory::try_read_node(ResourceId resource,
+                                                                    DirectoryRole role,
+                                                                    LockMode mode) const {
+  CO_TRY(co_await transaction_->lock(resource, mode));
+  const SharedBytes image = CO_TRY(
+      co_await transaction_->read_image(resource, get_resource_address(resource), kBlockBytes));
+  auto page = image ? DirectoryPage::decode(*image) : std::nullopt;
+  if (!page || page->role != role || !owns_page(*page)) {
+    co_return std::nullopt;
+  }
+  co_return DirectoryNode{std::move(*page), resource};
+}
+
+Task<Result<DirectoryNode>> Directory::read_node(ResourceId resource, DirectoryRole role,
+                                                 LockMode mode) const {
+  auto node = CO_TRY(co_await try_read_node(resource, role, mode));
+  if (!node) {
+    co_return report_corrupt_page(get_resource_address(resource));
+  }
+  if (role == DirectoryRole::kRoot) {
+    transaction_->get_session().hints.set_shared(node->get_address(),
+                                                 node->write_window_end_ns != 0);
+  }
+  co_return std::move(*node);
+}
+
+Task<Result<DirectoryNode>> Directory::read_root(LockMode mode) const {
+  return read_node(get_root_resource(), DirectoryRole::kRoot, mode);
+}
+
+Task<Result<DirectoryNode>> Directory::read_child(const DirectoryChild& child,
+                                                  LockMode mode) const {
+  return read_node(get_child_resource(child),
+                   child.is_index ? DirectoryRole::kIndex : DirectoryRole::kBucket, mode);
+}
+
+Task<Result<std::vector<DirectoryNode>>> Directory::read_path(uint64_t hash,
+                                                              LockMode bucket_mode) const {
+  std::vector<DirectoryNode> path;
+  DirectoryNode root = CO_TRY(co_await read_root(LockMode::kShared));
+  if (root.has_children == 0) {
+    CO_TRY(co_await transaction_->lock(root.resource, bucket_mode));
+  }
+  path.push_back(std::move(root));
+  while (path.back().has_children != 0) {
+    const DirectoryNode& parent = path.back();
+    auto children = CO_TRY(parent.get_children());
+    const DirectoryChild child = children[find_child_index(children, hash)];
+    if (parent.role == DirectoryRole::kIndex) {
+      transaction_->get_session().hints.store_index(parent.get_address(),
+                                                    {parent, std::move(children)});
+    }
+    DirectoryNode node =
+        CO_TRY(co_await read_child(child, child.is_index ? LockMode::kShared : bucket_mode));
+    if (!node.covers_hash(hash) || path.size() == kMaxDirectoryDepth) {
+      co_return report_corrupt_page(node.get_address());
+    }
+    path.push_back(std::move(node));
+  }
+  co_return path;
+}
+
+Task<Result<DirectoryNode>> Directory::find_bucket(uint64_t hash, LockMode mode) const {
+  DirectoryNode root = CO_TRY(co_await read_root(LockMode::kShared));
+  if (root.has_children == 0) {
+    CO_TRY(co_await transaction_->lock(root.resource, mode));
+    co_return root;
+  }
+  DirectoryHints& hints = transaction_->get_session().hints;
+  const auto children = CO_TRY(root.get_children());
+  DirectoryChild child = children[find_child_index(children, hash)];
+  uint64_t hint_address = 0;
+  for (size_t depth = 0; child.is_index && depth < kMaxDirectoryDepth; ++depth) {
+    const DirectoryHints::Index* hint = hints.find_index(child.address);
+    if (hint == nullptr || !owns_page(hint->fields) || !hint->fields.covers_hash(hash)) {
+      break;
+    }
+    hint_address = child.address;
+    child = hint->children[find_child_index(hint->children, hash)];
+  }
+  if (!child.is_index) {
+    auto bucket =
+        CO_TRY(co_await try_read_node(get_child_resource(child), DirectoryRole::kBucket, mode));
+    if (bucket && bucket->covers_hash(hash)) {
+      co_return std::move(*bucket);
+    }
+    hints.erase_index(hint_address);
+  }
+  index_lookup_count.add();
+  auto path = CO_TRY(co_await read_path(hash, mode));
+  co_return std::move(path.back());
+}
+
+Task<Result<std::optional<EntryTarget>>> Directory::find_entry(std::string_view name,
+                                                               LockMode mode) const {
+  const uint64_t hash = hash_name(transaction_->get_session().superblock, name);
+  const DirectoryNode bucket = CO_TRY(co_await find_bucket(hash, mode));
+  const auto entries = CO_TRY(bucket.get_entries());
+  for (const DirectoryEntry& entry : entries) {
+    if (entry.hash == hash && entry.name == name) {
+      co_return EntryTarget{entry.inode_address, entry.type};
+    }
+  }
+  co_return std::nullopt;
+}
+
+Task<Status> Directory::set_entry(std::string_view name, std::optional<EntryTarget> target,
+                                  ChangeKind kind) const {
+  Session& session = transaction_->get_session();
+  const uint64_t hash = hash_name(session.superblock, name);
+  DirectoryNode bucket = CO_TRY(co_await find_bucket(hash, LockMode::kExclusive));
+  auto entries = CO_TRY(bucket.get_entries());
+  std::erase_if(entries,
+                [&](const auto& entry) { return entry.hash == hash && entry.name == name; });
+  if (target) {
+    entries.insert(std::ranges::upper_bound(entries, hash, {}, &DirectoryEntry::hash),
+                   {hash, target->inode_address, target->type, name});
+  }
+  bucket.items = encode_entries(entries);
+  const InodeId id = inode.id;
+  if (bucket.items.size() > DirectoryPage::kCapacity) {
+    co_return transaction_->restart_after([&session, id, hash, name_bytes = name.size()] {
+      return split_full_bucket(session, id, hash, name_bytes);
+    });
+  }
+
+  bucket.rename_count += kind == ChangeKind::kRenameWithinDirectory ? 1 : 0;
+  const bool is_shared = session.hints.is_shared(inode.directory_root_address);
+  if (update_contention(*transaction_, bucket) >= kSplitContentionLevel &&
+      can_split_for_contention(bucket)) {
+    bucket.contention_count = 0;
+    transaction_->run_after_commit(
+        [&session, id, hash, width = bucket.last_hash - bucket.first_hash] {
+          session.scope.spawn(split_contended_bucket(session, id, hash, width));
+        });
+  } else if (bucket.items.empty() && bucket.role == DirectoryRole::kBucket && !is_shared) {
+    transaction_->run_after_commit(
+        [&session, id, hash] { session.scope.spawn(merge_bucket_if_empty(session, id, hash)); });
+  } else if (is_shared && kind != ChangeKind::kCreation) {
+    transaction_->run_after_commit([transaction = transaction_, resource = bucket.resource] {
+      transaction->get_guard(resource).return_when_idle();
+    });
+  }
+  bucket.store(*transaction_);
+  transaction_->note_directory_change(id);
+  co_return {};
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,104 @@
+#pragma once
+
+// A directory as one transaction sees it.
+//
+// Finding a name takes the directory's inode and root page shared, follows unlocked hints of the
+// index pages, and locks one bucket. The bucket states its directory and hash range, so a stale
+// hint is detected, and the index is then read again under its locks.
+//
+// The root page holds the times. A single writer locks it exclusively and updates them. When
+// several nodes write, one opens a write window, during which writers share the root's lock and
+// leave it unchanged, and stat reports the current time. See journal/directory-times.md.
+
+#include <string_view>
+
+#include "format/directory_page.h"
+#include "fs/inode.h"
+
+namespace tandemfs {
+
+// A directory page that a transaction has locked and read.
+struct DirectoryNode : DirectoryPage {
+  ResourceId resource = 0;
+
+  uint64_t get_address() const { return get_resource_address(resource); }
+  void store(Transaction& transaction) const;
+  Result<std::vector<DirectoryEntry>> get_entries() const;
+  Result<std::vector<DirectoryChild>> get_children() const;
+};
+
+ResourceId get_child_resource(const DirectoryChild& child);
+size_t find_child_index(const std::vector<DirectoryChild>& children, uint64_t hash);
+
+// What a name refers to.
+struct EntryTarget {
+  uint64_t inode_address = 0;
+  uint8_t type = 0;
+
+  static EntryTarget from_inode(const Inode& inode) {
+    return {inode.get_address(), static_cast<uint8_t>(inode.mode >> 12)};
+  }
+  bool is_directory() const { return type == S_IFDIR >> 12; }
+};
+
+class Directory {
+ public:
+  // Locks the inode shared. Fails with ENOTDIR for another type.
+  static Task<Result<Directory>> open(Transaction& transaction, InodeId id);
+  Directory(Transaction& transaction, Inode locked_inode)
+      : inode(std::move(locked_inode)), transaction_(&transaction) {}
+
+  Transaction& get_transaction() const { return *transaction_; }
+  ResourceId get_root_resource() const {
+    return make_resource(ResourceClass::kRoot, inode.directory_root_address);
+  }
+
+  Task<Result<DirectoryNode>> read_root(LockMode mode) const;
+  Task<Result<DirectoryNode>> read_child(const DirectoryChild& child, LockMode mode) const;
+  // The pages from the root to the bucket of `hash`, with the root and indexes locked shared.
+  Task<Result<std::vector<DirectoryNode>>> read_path(uint64_t hash, LockMode bucket_mode) const;
+  Task<Result<DirectoryNode>> find_bucket(uint64_t hash, LockMode mode) const;
+
+  // Locks the root in the mode that record_change will need. Call it before find_entry.
+  Task<Status> prepare_change() const;
+
+  // Pass kExclusive for a name that will be changed.
+  Task<Result<std::optional<EntryTarget>>> find_entry(std::string_view name, LockMode mode) const;
+
+  enum class ChangeKind : uint8_t {
+    kCreation,  // The node is likely to rename the entry next, so it keeps the bucket's lock.
+    kRenameWithinDirectory,
+    kOther,
+  };
+  // Adds or replaces the entry, or removes it if `target` is nullopt.
+  Task<Status> set_entry(std::string_view name, std::optional<EntryTarget> target,
+                         ChangeKind kind) const;
+
+  // Updates the times after set_entry.
+  Task<Status> record_change(int subdirectory_count_change = 0) const;
+  Task<Status> set_modification_time(int64_t time_ns) const;
+  Task<Result<Attributes>> get_attributes() const;
+
+  Inode inode;
+
+ private:
+  // Returns nullopt unless the page is one of this directory with the role that its lock names.
+  Task<Result<std::optional<DirectoryNode>>> try_read_node(ResourceId resource, DirectoryRole role,
+                                                           LockMode mode) const;
+  Task<Result<DirectoryNode>> read_node(ResourceId resource, DirectoryRole role,
+                                        LockMode mode) const;
+  bool owns_page(const DirectoryFields& fields) const;
+
+  Transaction* transaction_;
+};
+
+// Counts a change of `node`, which the transaction holds exclusively, and returns the resulting
+// contention level. The level rises by kContentionStep for a wait behind another node's recent
+// change, and falls by one otherwise.
+inline constexpr uint16_t kContentionStep = 16;
+uint16_t update_contention(Transaction& transaction, DirectoryNode& node);
+
+// Starts or extends the write window of `root`.
+void open_write_window(DirectoryNode& root);
+
+}  // namespace tandemfs

@@ -1,0 +1,25 @@
+#pragma once
+
+// Splits and merges of directory pages. Each step is a transaction of its own that changes no
+// name, so the operations that change names never allocate or free a page.
+
+#include "fs/directory.h"
+
+namespace tandemfs {
+
+// Splits pages until the bucket of `hash` has room for a name of `name_bytes`.
+Task<Status> split_full_bucket(Session& session, InodeId id, uint64_t hash, size_t name_bytes);
+
+bool can_split_for_contention(const DirectoryNode& bucket);
+
+// Splits the bucket of `hash` several ways, if last_hash - first_hash is still `width` or more.
+Task<> split_contended_bucket(Session& session, InodeId id, uint64_t hash, uint64_t width);
+
+// Gives the range of the bucket of `hash`, if that is empty, to a neighbor.
+Task<> merge_bucket_if_empty(Session& session, InodeId id, uint64_t hash);
+
+// Fails with ENOTEMPTY unless the directory, whose inode is locked exclusively, has no entry. On
+// success it consists of its root page alone.
+Task<Status> require_empty_directory(const Directory& directory);
+
+}  // namespace tandemfs

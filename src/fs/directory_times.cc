@@ -1,0 +1,115 @@
+// The members of Directory that keep its times. See journal/directory-times.md.
+
+#include "base/counter.h"
+#include "fs/directory.h"
+
+namespace tandemfs {
+namespace {
+
+Counter window_open_count("fs.write_windows_opened");
+Counter window_close_count("fs.write_windows_closed");
+
+constexpr int64_t kWindowNs = 1'000'000'000;
+// A writer this soon after the end of a window extends it, and a later one closes it.
+constexpr int64_t kWindowExtensionNs = kWindowNs / 10;
+constexpr uint16_t kWindowContentionLevel = 3 * kContentionStep;
+
+// Nodes renew a window at different times, so that usually only one asks for the exclusive lock.
+bool is_window_current(const Session& session, const DirectoryNode& root) {
+  const int64_t margin_ns = kWindowNs / 4 - session.node.options.node_id % 64 * (kWindowNs / 256);
+  return get_wall_time_ns() < root.write_window_end_ns - margin_ns;
+}
+
+void advance_times(DirectoryNode& root) {
+  root.change_time_ns = std::max(get_wall_time_ns(), root.change_time_ns + 1);
+  root.modification_time_ns = root.change_time_ns;
+}
+
+// Sets the times to the end of the window, which is later than any time reported within it.
+void close_write_window(DirectoryNode& root) {
+  if (root.write_window_end_ns != 0) {
+    window_close_count.add();
+    root.change_time_ns = std::max(root.change_time_ns, std::exchange(root.write_window_end_ns, 0));
+    root.modification_time_ns = root.change_time_ns;
+  }
+}
+
+}  // namespace
+
+void open_write_window(DirectoryNode& root) {
+  window_open_count.add();
+  advance_times(root);
+  root.write_window_end_ns = std::max(root.write_window_end_ns, root.change_time_ns + kWindowNs);
+}
+
+Task<Status> Directory::prepare_change() const {
+  const Session& session = transaction_->get_session();
+  if (session.hints.is_shared(inode.directory_root_address) ||
+      session.locks->get_cached_mode(get_root_resource()) == LockMode::kShared) {
+    const DirectoryNode root = CO_TRY(co_await read_root(LockMode::kShared));
+    if (is_window_current(session, root)) {
+      co_return {};
+    }
+  }
+  co_return co_await transaction_->lock(get_root_resource(), LockMode::kExclusive);
+}
+
+Task<Status> Directory::record_change(int subdirectory_count_change) const {
+  // A window stays valid until it is closed, even after its end, so the shared lock suffices.
+  if (subdirectory_count_change == 0 &&
+      transaction_->get_guard(get_root_resource()).get_mode() == LockMode::kShared) {
+    co_return {};
+  }
+  DirectoryNode root = CO_TRY(co_await read_root(LockMode::kExclusive));
+  root.subdirectory_count += subdirectory_count_change;
+  const bool is_in_window = get_wall_time_ns() < root.write_window_end_ns + kWindowExtensionNs;
+  if (is_window_current(transaction_->get_session(), root)) {
+    if (subdirectory_count_change == 0) {
+      co_return {};
+    }
+  } else if (root.has_children != 0 &&
+             (is_in_window || update_contention(*transaction_, root) >= kWindowContentionLevel)) {
+    open_write_window(root);
+  } else {
+    close_write_window(root);
+    advance_times(root);
+  }
+  root.store(*transaction_);
+  co_return {};
+}
+
+Task<Status> Directory::set_modification_time(int64_t time_ns) const {
+  DirectoryNode root = CO_TRY(co_await read_root(LockMode::kExclusive));
+  close_write_window(root);
+  root.modification_time_ns = time_ns;
+  root.store(*transaction_);
+  co_return {};
+}
+
+Task<Result<Attributes>> Directory::get_attributes() const {
+  DirectoryNode root = CO_TRY(co_await read_root(LockMode::kShared));
+  if (root.write_window_end_ns != 0) {
+    int64_t& last_time_ns = transaction_->get_session().node.last_window_time_ns;
+    const int64_t time_ns =
+        std::max({get_wall_time_ns(), last_time_ns + 1, root.change_time_ns + 1});
+    if (time_ns < root.write_window_end_ns) {
+      root.modification_time_ns = root.change_time_ns = last_time_ns = time_ns;
+    } else {
+      // From now on, every change must update the times.
+      CO_TRY(co_await transaction_->lock(root.resource, LockMode::kExclusive));
+      close_write_window(root);
+      root.store(*transaction_);
+    }
+  }
+  Attributes attributes = inode.get_attributes();
+  attributes.link_count =
+      inode.link_count == 0
+          ? 0
+          : static_cast<uint32_t>(std::min<uint64_t>(2 + root.subdirectory_count, UINT32_MAX));
+  attributes.size = attributes.allocated_bytes = kBlockBytes;
+  attributes.modification_time_ns = root.modification_time_ns;
+  attributes.change_time_ns = std::max(attributes.change_time_ns, root.change_time_ns);
+  co_return attributes;
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,22 @@
+#pragma once
+
+// A file's map from file blocks to disk blocks: a B+ tree with its root in the inode. The inode's
+// lock covers all its nodes. The functions that change the tree leave storing the inode to the
+// caller.
+
+#include "fs/inode.h"
+
+namespace tandemfs {
+
+// Returns, in order, the extents that overlap the file blocks [first_block, end_block).
+Task<Result<std::vector<Extent>>> find_extents(Transaction& transaction, const Inode& inode,
+                                               uint64_t first_block, uint64_t end_block);
+
+// Maps blocks that are not mapped yet.
+Task<Status> insert_extent(Transaction& transaction, Inode& inode, Extent extent);
+
+// Frees blocks from the end of the file down to `first_block`, as many as one transaction may.
+// Returns whether none is left. Never allocates.
+Task<Result<bool>> free_extents(Transaction& transaction, Inode& inode, uint64_t first_block);
+
+}  // namespace tandemfs

@@ -1,0 +1,293 @@
+#include "fs/file_data.h"
+
+#include <algorithm>
+
+#include "base/counter.h"
+#include "fs/block_io.h"
+#include "fs/extent_tree.h"
+
+namespace tandemfs {
+namespace {
+
+Counter direct_write_count("fs.direct_writes");
+Counter epoch_flush_count("fs.data_epoch_flushes");
+Counter deferred_truncation_count("fs.deferred_truncations");
+
+// Up to this size, new data is durable in one flush time, at the cost of being written twice.
+constexpr uint64_t kMaxJournaledHoleBytes = 64 * kKibibyte + kBlockBytes;
+
+// The disk address of each file block of a range; 0 for a hole.
+using BlockAddresses = std::vector<uint64_t>;
+
+Task<Result<BlockAddresses>> map_blocks(Transaction& transaction, const Inode& inode,
+                                        uint64_t first_block, uint64_t end_block) {
+  const auto extents = CO_TRY(co_await find_extents(transaction, inode, first_block, end_block));
+  BlockAddresses addresses(end_block - first_block);
+  for (const Extent& extent : extents) {
+    for (uint64_t block = std::max(first_block, extent.file_block);
+         block < std::min(end_block, extent.get_end_block()); ++block) {
+      addresses[block - first_block] = extent.address + (block - extent.file_block) * kBlockBytes;
+    }
+  }
+  co_return addresses;
+}
+
+// Calls `visit(index, block_count)` for each run of consecutive, nonzero addresses.
+template <typename Visitor>
+void for_each_address_run(const BlockAddresses& addresses, Visitor visit) {
+  for (size_t index = 0; index < addresses.size();) {
+    size_t count = 1;
+    if (addresses[index] != 0) {
+      while (index + count < addresses.size() &&
+             addresses[index + count] == addresses[index] + count * kBlockBytes) {
+        ++count;
+      }
+      visit(index, count);
+    }
+    index += count;
+  }
+}
+
+Task<> read_run(Session& session, uint64_t address, std::span<uint8_t> output, Status& status) {
+  const auto blocks = co_await read_blocks(session, address, output.size());
+  if (blocks) {
+    std::ranges::copy(*blocks, output.begin());
+  } else {
+    status = tl::unexpected(blocks.error());
+  }
+}
+
+// Fills the zeroed `output` with the current content of the blocks.
+Task<Status> read_mapped_blocks(Session& session, const Inode& inode, BlockAddresses addresses,
+                                std::span<uint8_t> output) {
+  if (session.journal->get_dirty_sequence(inode.get_resource()) != 0) {
+    for (size_t index = 0; index < addresses.size(); ++index) {
+      if (const auto block = session.journal->find_dirty(inode.get_resource(), addresses[index])) {
+        std::ranges::copy(*block, &output[index * kBlockBytes]);
+        addresses[index] = 0;
+      }
+    }
+  }
+  Status status;
+  TaskScope scope;
+  for_each_address_run(addresses, [&](size_t index, size_t count) {
+    scope.spawn(read_run(session, addresses[index],
+                         output.subspan(index * kBlockBytes, count * kBlockBytes), status));
+  });
+  co_await scope.join();
+  co_return status;
+}
+
+// Makes the journaled data of the current epoch durable at home, so that replay may ignore it.
+Task<> end_data_epoch(Session& session, Inode& inode) {
+  if (inode.data_epoch != 0 && inode.size > 0) {
+    epoch_flush_count.add();
+    co_await session.journal->write_home(inode.get_resource());
+    co_await flush_array(session);
+  }
+  inode.data_epoch = 0;
+  inode.data_journal_id = 0;
+}
+
+Task<> journal_block(Transaction& transaction, Inode& inode, uint64_t address, ByteSpan block) {
+  Session& session = transaction.get_session();
+  if (inode.data_journal_id != session.journal->get_id()) {
+    co_await end_data_epoch(session, inode);
+    inode.data_epoch = generate_random() | 1;
+    inode.data_journal_id = session.journal->get_id();
+  }
+  transaction.write_data({inode.get_resource(), inode.get_address(), inode.data_epoch, address,
+                          share_bytes({block.begin(), block.end()})});
+}
+
+// Frees the next batch of blocks beyond the size. Returns whether none is left.
+Task<Result<bool>> free_blocks_beyond_size(Transaction& transaction, Inode& inode) {
+  const bool is_done = CO_TRY(
+      co_await free_extents(transaction, inode, divide_rounding_up(inode.size, kBlockBytes)));
+  inode.flags = is_done ? inode.flags & ~kInodeFlagTruncating : inode.flags | kInodeFlagTruncating;
+  co_return is_done;
+}
+
+Task<Status> finish_truncation(Session& session, InodeId id) {
+  const auto body = [id](Transaction& transaction) -> Task<Result<bool>> {
+    Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kExclusive));
+    if ((inode.flags & kInodeFlagTruncating) == 0) {
+      co_return true;
+    }
+    const bool is_done = CO_TRY(co_await free_blocks_beyond_size(transaction, inode));
+    inode.store(transaction);
+    co_return is_done;
+  };
+  for (bool is_done = false; !is_done;) {
+    is_done = CO_TRY(co_await run_transaction(session, body));
+  }
+  co_return {};
+}
+
+Task<> finish_truncation_in_background(Session& session, InodeId id) {
+  // ESTALE means that the file has been freed, and corruption has been logged.
+  std::ignore = co_await finish_truncation(session, id);
+}
+
+Status require_finished_truncation(Transaction& transaction, const Inode& inode) {
+  if ((inode.flags & kInodeFlagTruncating) == 0) {
+    return {};
+  }
+  return transaction.restart_after([&session = transaction.get_session(), id = inode.id] {
+    return finish_truncation(session, id);
+  });
+}
+
+void store_changed_data(Transaction& transaction, Inode& inode) {
+  ++inode.data_change_count;
+  inode.modification_time_ns = inode.change_time_ns = get_wall_time_ns();
+  inode.store(transaction);
+}
+
+// Maps the holes among `addresses` and returns their new addresses, with 0 for the other blocks.
+// Shortens `addresses` if space is short.
+Task<Result<BlockAddresses>> allocate_holes(Transaction& transaction, Inode& inode,
+                                            uint64_t first_block, BlockAddresses& addresses) {
+  uint64_t unit_count =
+      CO_TRY(transaction.claim_units(ChunkKind::kData, std::ranges::count(addresses, 0)));
+  BlockAddresses new_addresses(addresses.size());
+  for (size_t index = 0; index < addresses.size();) {
+    size_t hole_count = 0;
+    while (index + hole_count < addresses.size() && addresses[index + hole_count] == 0) {
+      ++hole_count;
+    }
+    if (hole_count == 0) {
+      ++index;
+    } else if (unit_count == 0) {
+      addresses.resize(index);
+      new_addresses.resize(index);
+    } else {
+      const Run run = transaction.allocate_run(ChunkKind::kData, std::min(hole_count, unit_count));
+      CO_TRY(co_await insert_extent(transaction, inode,
+                                    {first_block + index, run.address, run.unit_count}));
+      unit_count -= run.unit_count;
+      for (uint64_t address = run.address; address < run.get_end(); address += kBlockBytes) {
+        new_addresses[index++] = address;
+      }
+    }
+  }
+  co_return new_addresses;
+}
+
+Task<> write_new_blocks_directly(Session& session, const BlockAddresses& addresses,
+                                 ByteSpan blocks) {
+  direct_write_count.add();
+  TaskScope scope;
+  for_each_address_run(addresses, [&](size_t index, size_t count) {
+    scope.spawn(write_blocks_durably(session, addresses[index],
+                                     blocks.subspan(index * kBlockBytes, count * kBlockBytes)));
+  });
+  co_await scope.join();
+}
+
+Task<Status> zero_block_tail(Transaction& transaction, Inode& inode) {
+  const uint64_t block = inode.size / kBlockBytes;
+  const auto addresses = CO_TRY(co_await map_blocks(transaction, inode, block, block + 1));
+  if (addresses[0] != 0) {
+    Bytes content(kBlockBytes);
+    CO_TRY(co_await read_mapped_blocks(transaction.get_session(), inode, addresses, content));
+    std::ranges::fill(std::span(content).subspan(inode.size % kBlockBytes), 0);
+    co_await journal_block(transaction, inode, addresses[0], content);
+  }
+  co_return {};
+}
+
+}  // namespace
+
+Task<Result<Bytes>> read_file_data(Transaction& transaction, const Inode& inode, uint64_t offset,
+                                   uint64_t length) {
+  if (offset >= inode.size || length == 0) {
+    co_return Bytes();
+  }
+  length = std::min(length, inode.size - offset);
+  BlockAddresses addresses = CO_TRY(co_await map_blocks(
+      transaction, inode, offset / kBlockBytes, divide_rounding_up(offset + length, kBlockBytes)));
+  Bytes content(addresses.size() * kBlockBytes);
+  CO_TRY(
+      co_await read_mapped_blocks(transaction.get_session(), inode, std::move(addresses), content));
+  content.erase(content.begin(), content.begin() + static_cast<ptrdiff_t>(offset % kBlockBytes));
+  content.resize(length);
+  co_return content;
+}
+
+Task<Result<uint64_t>> write_file_data(Transaction& transaction, Inode& inode, uint64_t offset,
+                                       ByteSpan data) {
+  Session& session = transaction.get_session();
+  if (offset > kMaxFileBytes - data.size()) {
+    co_return make_error(EFBIG);
+  }
+  CO_TRY(require_finished_truncation(transaction, inode));
+  const uint64_t first_block = offset / kBlockBytes;
+  const uint64_t head_bytes = offset % kBlockBytes;
+  BlockAddresses old_addresses = CO_TRY(co_await map_blocks(
+      transaction, inode, first_block, divide_rounding_up(offset + data.size(), kBlockBytes)));
+  const BlockAddresses new_addresses =
+      CO_TRY(co_await allocate_holes(transaction, inode, first_block, old_addresses));
+  const size_t block_count = old_addresses.size();
+  data = data.first(std::min(data.size(), block_count * kBlockBytes - head_bytes));
+
+  // Completes the first and last block with their old content.
+  Bytes padded_data;
+  ByteSpan blocks = data;
+  if (data.size() != block_count * kBlockBytes) {
+    BlockAddresses partial_blocks(block_count);
+    if (head_bytes != 0) {
+      partial_blocks.front() = old_addresses.front();
+    }
+    if ((head_bytes + data.size()) % kBlockBytes != 0) {
+      partial_blocks.back() = old_addresses.back();
+    }
+    padded_data.resize(block_count * kBlockBytes);
+    CO_TRY(co_await read_mapped_blocks(session, inode, std::move(partial_blocks), padded_data));
+    std::ranges::copy(data, &padded_data[head_bytes]);
+    blocks = padded_data;
+  }
+
+  const uint64_t hole_bytes = std::ranges::count(old_addresses, 0) * kBlockBytes;
+  const bool is_direct =
+      hole_bytes > std::min(kMaxJournaledHoleBytes, session.superblock.get_max_write_bytes() / 2);
+  if (is_direct) {
+    co_await write_new_blocks_directly(session, new_addresses, blocks);
+  }
+  for (size_t index = 0; index < block_count; ++index) {
+    if (old_addresses[index] != 0 || !is_direct) {
+      co_await journal_block(transaction, inode, old_addresses[index] | new_addresses[index],
+                             blocks.subspan(index * kBlockBytes, kBlockBytes));
+    }
+  }
+  inode.size = std::max(inode.size, offset + data.size());
+  store_changed_data(transaction, inode);
+  co_return data.size();
+}
+
+Task<Status> resize_file(Transaction& transaction, Inode& inode, uint64_t size) {
+  if (size > kMaxFileBytes) {
+    co_return make_error(EFBIG);
+  }
+  CO_TRY(require_finished_truncation(transaction, inode));
+  Session& session = transaction.get_session();
+  if (size < std::exchange(inode.size, size)) {
+    const bool is_done = CO_TRY(co_await free_blocks_beyond_size(transaction, inode));
+    if (!transaction.ledger_changes.freed.empty()) {
+      co_await end_data_epoch(session, inode);
+    }
+    if (size % kBlockBytes != 0) {
+      CO_TRY(co_await zero_block_tail(transaction, inode));
+    }
+    if (!is_done) {
+      transaction.run_after_commit([&session, id = inode.id] {
+        deferred_truncation_count.add();
+        session.scope.spawn(finish_truncation_in_background(session, id));
+      });
+    }
+  }
+  store_changed_data(transaction, inode);
+  co_return {};
+}
+
+}  // namespace tandemfs

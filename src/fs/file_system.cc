@@ -1,0 +1,153 @@
+#include "fs/file_system.h"
+
+#include "fs/directory_listing.h"
+#include "fs/inode_operations.h"
+#include "fs/name_operations.h"
+#include "fs/rename.h"
+
+namespace tandemfs {
+namespace {
+
+// Each operation is one transaction body, which the supervisor runs exactly once.
+class ClusterFileSystem final : public FileSystem {
+ public:
+  ClusterFileSystem(Network& network, MountOptions options)
+      : supervisor_(network, std::move(options)), node_(supervisor_.get_node()) {}
+
+  Task<Status> start() { return supervisor_.start(); }
+  Task<> unmount() override { return supervisor_.stop(); }
+
+  InodeId get_root() const override {
+    return {node_.superblock.root_inode_address / kSectorBytes,
+            static_cast<uint32_t>(node_.superblock.root_inode_generation), true};
+  }
+
+  void drop_references(InodeId inode, uint64_t count) override {
+    node_.references.drop_references(inode, count);
+  }
+
+  Task<Result<Attributes>> lookup(const Credentials& caller, InodeId directory,
+                                  std::string_view name) override {
+    return supervisor_.run_operation([=, &caller](Transaction& transaction) {
+      return look_up_name(transaction, caller, directory, name);
+    });
+  }
+
+  Task<Result<Attributes>> get_attributes(InodeId inode) override {
+    return supervisor_.run_operation(
+        [=](Transaction& transaction) { return get_inode_attributes(transaction, inode); });
+  }
+
+  Task<Result<Attributes>> set_attributes(const Credentials& caller, InodeId inode,
+                                          AttributeChanges changes) override {
+    return supervisor_.run_operation([=, &caller](Transaction& transaction) {
+      return set_inode_attributes(transaction, caller, inode, changes);
+    });
+  }
+
+  Task<Status> check_access(const Credentials& caller, InodeId inode, int mask) override {
+    return supervisor_.run_operation([=, &caller](Transaction& transaction) {
+      return check_inode_access(transaction, caller, inode, mask);
+    });
+  }
+
+  Task<Result<Attributes>> create(const Credentials& caller, InodeId directory,
+                                  std::string_view name, NewInode inode) override {
+    return supervisor_.run_operation(
+        [=, &caller, inode = std::move(inode)](Transaction& transaction) {
+          return create_inode(transaction, caller, directory, name, inode, std::nullopt);
+        });
+  }
+
+  Task<Result<Attributes>> open_or_create(const Credentials& caller, InodeId directory,
+                                          std::string_view name, uint32_t mode,
+                                          int open_flags) override {
+    return supervisor_.run_operation(
+        [=, &caller, inode = NewInode{S_IFREG | (mode & 07777)}](Transaction& transaction) {
+          return create_inode(transaction, caller, directory, name, inode, open_flags);
+        });
+  }
+
+  Task<Result<Attributes>> link(const Credentials& caller, InodeId inode, InodeId directory,
+                                std::string_view name) override {
+    return supervisor_.run_operation([=, &caller](Transaction& transaction) {
+      return link_inode(transaction, caller, inode, directory, name);
+    });
+  }
+
+  Task<Status> unlink(const Credentials& caller, InodeId directory,
+                      std::string_view name) override {
+    return supervisor_.run_operation([=, &caller](Transaction& transaction) {
+      return remove_name(transaction, caller, directory, name, false);
+    });
+  }
+
+  Task<Status> remove_directory(const Credentials& caller, InodeId directory,
+                                std::string_view name) override {
+    return supervisor_.run_operation([=, &caller](Transaction& transaction) {
+      return remove_name(transaction, caller, directory, name, true);
+    });
+  }
+
+  Task<Result<RenameResult>> rename(const Credentials& caller, InodeId source_directory,
+                                    std::string_view source_name, InodeId target_directory,
+                                    std::string_view target_name, RenameMode mode) override {
+    const RenameRequest request{source_directory, source_name, target_directory, target_name, mode};
+    return supervisor_.run_operation([request, &caller](Transaction& transaction) {
+      return rename_entry(transaction, caller, request);
+    });
+  }
+
+  Task<Result<Bytes>> read(InodeId inode, uint64_t offset, uint64_t length) override {
+    return supervisor_.run_operation(
+        [=](Transaction& transaction) { return read_inode(transaction, inode, offset, length); });
+  }
+
+  Task<Result<WriteResult>> write(const Credentials& caller, InodeId inode,
+                                  std::optional<uint64_t> offset, ByteSpan data) override {
+    WriteResult total{.end_offset = offset.value_or(0)};
+    while (total.byte_count < data.size()) {
+      const ByteSpan part = data.subspan(
+          total.byte_count,
+          std::min(data.size() - total.byte_count, node_.superblock.get_max_write_bytes()));
+      const Result<WriteResult> written =
+          co_await supervisor_.run_operation([&](Transaction& transaction) {
+            return write_inode(transaction, caller, inode,
+                               offset ? std::optional(total.end_offset) : std::nullopt, part);
+          });
+      if (!written) {
+        co_return total.byte_count > 0 ? total : written;
+      }
+      total = {total.byte_count + written->byte_count, written->end_offset};
+    }
+    co_return total;
+  }
+
+  Task<Status> sync(InodeId inode) override {
+    return supervisor_.run_operation(
+        [=](Transaction& transaction) { return sync_inode(transaction, inode); });
+  }
+
+  std::unique_ptr<DirectoryListing> open_listing(InodeId directory) override {
+    return create_directory_listing(supervisor_, directory);
+  }
+
+  Task<Result<VolumeStatistics>> get_statistics() override {
+    return supervisor_.run_in_session(compute_volume_statistics);
+  }
+
+ private:
+  SessionSupervisor supervisor_;
+  LocalNode& node_;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<FileSystem>>> FileSystem::mount(Network& network,
+                                                            MountOptions options) {
+  auto file_system = std::make_unique<ClusterFileSystem>(network, std::move(options));
+  CO_TRY(co_await file_system->start());
+  co_return std::move(file_system);
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,83 @@
+#include "fs/inode.h"
+
+namespace tandemfs {
+namespace {
+
+// Returns nullopt unless `image` is an inode of the class that `id` names.
+std::optional<Inode> decode_inode(const SharedBytes& image, InodeId id) {
+  auto page = image ? InodePage::decode(*image) : std::nullopt;
+  if (!page || S_ISDIR(page->mode) != id.is_directory) {
+    return std::nullopt;
+  }
+  id.generation = page->generation;
+  return Inode{std::move(*page), id};
+}
+
+Task<Result<SharedBytes>> read_inode_image(Transaction& transaction, InodeId id, LockMode mode) {
+  const ResourceId resource = get_inode_resource(id);
+  CO_TRY(co_await transaction.lock(resource, mode));
+  co_return co_await transaction.read_image(resource, get_inode_address(id), kSectorBytes);
+}
+
+}  // namespace
+
+Attributes Inode::get_attributes() const {
+  return {.id = id,
+          .mode = mode,
+          .link_count = link_count,
+          .uid = uid,
+          .gid = gid,
+          .size = size,
+          .allocated_bytes = block_count * kBlockBytes,
+          .device_number = device_number,
+          .access_time_ns = access_time_ns,
+          .modification_time_ns = modification_time_ns,
+          .change_time_ns = change_time_ns};
+}
+
+Task<Result<Inode>> load_inode(Transaction& transaction, InodeId id, LockMode mode) {
+  const LocalNode& node = transaction.get_session().node;
+  id = node.references.resolve_alias(id);
+  const SharedBytes image = CO_TRY(co_await read_inode_image(transaction, id, mode));
+  auto inode = decode_inode(image, id);
+  if (inode && inode->id == id) {
+    co_return std::move(*inode);
+  }
+  // A freed inode's chunk may since hold anything. That needs a lost or missing reference.
+  const bool is_protected =
+      !node.has_rejoined && node.references.find_referenced_inode(get_inode_resource(id));
+  if (!image && is_protected) {
+    co_return report_corrupt_page(get_inode_address(id));
+  }
+  co_return make_error(ESTALE);
+}
+
+Task<Result<Inode>> load_linked_inode(Transaction& transaction, uint64_t address, bool is_directory,
+                                      LockMode mode) {
+  const InodeId id{.number = address / kSectorBytes, .is_directory = is_directory};
+  const SharedBytes image = CO_TRY(co_await read_inode_image(transaction, id, mode));
+  auto inode = decode_inode(image, id);
+  if (!inode || inode->link_count == 0) {
+    co_return report_corrupt_page(address);
+  }
+  co_return std::move(*inode);
+}
+
+void remove_link(Transaction& transaction, Inode& inode) {
+  inode.change_time_ns = get_wall_time_ns();
+  if (--inode.link_count == 0) {
+    transaction.ledger_changes.added_orphan = {inode.get_address(), inode.generation,
+                                               inode.id.is_directory};
+  }
+  inode.store(transaction);
+}
+
+Status check_complete(const Transaction& transaction, InodeId id) {
+  const LocalNode& node = transaction.get_session().node;
+  if (node.incomplete_inodes.contains(node.references.resolve_alias(id))) {
+    return make_error(EIO);
+  }
+  return {};
+}
+
+}  // namespace tandemfs

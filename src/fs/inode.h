@@ -1,0 +1,35 @@
+#pragma once
+
+#include "format/inode_pages.h"
+#include "fs/transaction.h"
+
+namespace tandemfs {
+
+// An inode that a transaction has locked and read.
+struct Inode : InodePage {
+  InodeId id;
+
+  uint64_t get_address() const { return get_inode_address(id); }
+  ResourceId get_resource() const { return get_inode_resource(id); }
+
+  // For a directory, omits what is stored in its root page.
+  Attributes get_attributes() const;
+  void store(Transaction& transaction) const {
+    transaction.write_image(get_resource(), get_address(), encode());
+  }
+};
+
+// Follows aliases. Fails with ESTALE if the inode has been freed.
+Task<Result<Inode>> load_inode(Transaction& transaction, InodeId id, LockMode mode);
+
+// Loads the inode that a directory entry or parent link, held under its lock, points to.
+Task<Result<Inode>> load_linked_inode(Transaction& transaction, uint64_t address, bool is_directory,
+                                      LockMode mode);
+
+// Removes one link and stores the inode. An inode with no link becomes an orphan.
+void remove_link(Transaction& transaction, Inode& inode);
+
+// Fails with EIO if the inode lost an acknowledged change while this node was fenced.
+Status check_complete(const Transaction& transaction, InodeId id);
+
+}  // namespace tandemfs

@@ -1,0 +1,199 @@
+#include "fs/inode_operations.h"
+
+#include <unistd.h>
+
+#include "fs/directory.h"
+#include "fs/file_data.h"
+#include "fs/permissions.h"
+
+namespace tandemfs {
+namespace {
+
+Status require_regular_file(const Inode& inode) {
+  if (!S_ISREG(inode.mode)) {
+    return make_error(inode.id.is_directory ? EISDIR : EINVAL);
+  }
+  return {};
+}
+
+Task<Result<Attributes>> collect_attributes(Transaction& transaction, Inode inode) {
+  if (inode.id.is_directory) {
+    co_return co_await Directory(transaction, std::move(inode)).get_attributes();
+  }
+  co_return inode.get_attributes();
+}
+
+Status check_attribute_permissions(const Credentials& caller, const Inode& inode,
+                                   const AttributeChanges& changes) {
+  if (changes.size) {
+    TRY(require_regular_file(inode));
+    if (!changes.is_open_for_writing) {
+      TRY(check_permission(caller, inode, W_OK));
+    }
+  }
+  if (caller.uid == 0) {
+    return {};
+  }
+  const auto is_explicit = [](const std::optional<int64_t>& time_ns) {
+    return time_ns && *time_ns != AttributeChanges::kCurrentTime;
+  };
+  const bool has_time = changes.access_time_ns || changes.modification_time_ns;
+  // With a size, the times are the ones that truncation sets anyway.
+  const bool needs_ownership = changes.uid || changes.gid || is_explicit(changes.access_time_ns) ||
+                               is_explicit(changes.modification_time_ns) ||
+                               (!changes.size && changes.access_time_ns.has_value() !=
+                                                     changes.modification_time_ns.has_value());
+  if (caller.uid != inode.uid) {
+    // A writer's kernel clears the privilege bits with a mode change of its own.
+    const bool only_clears_privileges =
+        changes.mode && (inode.mode & 07777) != (*changes.mode & 07777) &&
+        (clear_privilege_bits(inode.mode) & 07777) == (*changes.mode & 07777) &&
+        check_permission(caller, inode, W_OK);
+    if (needs_ownership || (changes.mode && !only_clears_privileges)) {
+      return make_error(EPERM);
+    }
+    return has_time && !changes.size ? check_permission(caller, inode, W_OK) : Status();
+  }
+  if (changes.uid.value_or(inode.uid) != inode.uid ||
+      (changes.gid.value_or(inode.gid) != inode.gid && !is_group_member(caller, *changes.gid))) {
+    return make_error(EPERM);
+  }
+  return {};
+}
+
+// Adds the mode change that `changes` implies, so that a redo needs no credentials.
+void add_implied_mode(const Credentials& caller, const Inode& inode, AttributeChanges& changes) {
+  if (changes.mode) {
+    if (caller.uid != 0 && (*changes.mode & S_ISGID) != 0 &&
+        !is_group_member(caller, changes.gid.value_or(inode.gid))) {
+      *changes.mode &= ~S_ISGID;
+    }
+  } else if (!inode.id.is_directory && clear_privilege_bits(inode.mode) != inode.mode &&
+             (changes.uid || changes.gid || (changes.size && caller.uid != 0))) {
+    changes.mode = clear_privilege_bits(inode.mode);
+  }
+}
+
+// Loads an inode for a redo that depends on its content. Fails if another node has changed that.
+Task<Result<Inode>> load_unchanged_inode(Transaction& transaction, InodeId id,
+                                         std::optional<uint64_t> data_change_count) {
+  CO_TRY(check_complete(transaction, id));
+  Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kExclusive));
+  if (data_change_count.value_or(inode.data_change_count) != inode.data_change_count) {
+    co_return make_error(EIO, "another node has written the file");
+  }
+  co_return inode;
+}
+
+Task<Status> apply_attribute_changes(Transaction& transaction, Inode& inode,
+                                     const AttributeChanges& changes) {
+  const auto data_change_count =
+      changes.size ? std::optional(inode.data_change_count) : std::nullopt;
+  if (changes.size) {
+    CO_TRY(co_await resize_file(transaction, inode, *changes.size));
+  }
+  inode.change_time_ns = get_wall_time_ns();
+  const auto resolve_time = [&](int64_t time_ns) {
+    return time_ns == AttributeChanges::kCurrentTime ? inode.change_time_ns : time_ns;
+  };
+  inode.mode = (inode.mode & S_IFMT) | (changes.mode.value_or(inode.mode) & 07777);
+  inode.uid = changes.uid.value_or(inode.uid);
+  inode.gid = changes.gid.value_or(inode.gid);
+  if (changes.access_time_ns) {
+    inode.access_time_ns = resolve_time(*changes.access_time_ns);
+  }
+  if (changes.modification_time_ns) {
+    inode.modification_time_ns = resolve_time(*changes.modification_time_ns);
+    if (inode.id.is_directory) {
+      CO_TRY(
+          co_await Directory(transaction, inode).set_modification_time(inode.modification_time_ns));
+    }
+  }
+  inode.store(transaction);
+  transaction.set_redo(
+      {[id = inode.id, data_change_count, changes](Transaction& redo) -> Task<Status> {
+         Inode current = CO_TRY(co_await load_unchanged_inode(redo, id, data_change_count));
+         co_return co_await apply_attribute_changes(redo, current, changes);
+       },
+       inode.id});
+  co_return {};
+}
+
+Task<Result<uint64_t>> apply_write(Transaction& transaction, Inode& inode, uint64_t offset,
+                                   ByteSpan data, bool clears_privileges) {
+  const uint64_t data_change_count = inode.data_change_count;
+  if (clears_privileges) {
+    inode.mode = clear_privilege_bits(inode.mode);
+  }
+  const uint64_t byte_count = CO_TRY(co_await write_file_data(transaction, inode, offset, data));
+  transaction.set_redo(
+      {[id = inode.id, data_change_count, offset, clears_privileges,
+        written = Bytes(data.data(), data.data() + byte_count)](Transaction& redo) -> Task<Status> {
+         Inode current = CO_TRY(co_await load_unchanged_inode(redo, id, data_change_count));
+         const uint64_t count =
+             CO_TRY(co_await apply_write(redo, current, offset, written, clears_privileges));
+         co_return count == written.size() ? Status() : make_error(ENOSPC);
+       },
+       inode.id});
+  co_return byte_count;
+}
+
+}  // namespace
+
+Task<Result<Attributes>> get_inode_attributes(Transaction& transaction, InodeId id) {
+  Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
+  co_return co_await collect_attributes(transaction, std::move(inode));
+}
+
+Task<Result<Attributes>> set_inode_attributes(Transaction& transaction, const Credentials& caller,
+                                              InodeId id, AttributeChanges changes) {
+  if (changes.size) {
+    CO_TRY(check_complete(transaction, id));
+  }
+  Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kExclusive));
+  CO_TRY(check_attribute_permissions(caller, inode, changes));
+  add_implied_mode(caller, inode, changes);
+  CO_TRY(co_await apply_attribute_changes(transaction, inode, changes));
+  co_return co_await collect_attributes(transaction, std::move(inode));
+}
+
+Task<Status> check_inode_access(Transaction& transaction, const Credentials& caller, InodeId id,
+                                int mask) {
+  const Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
+  co_return check_permission(caller, inode, mask);
+}
+
+Task<Result<Bytes>> read_inode(Transaction& transaction, InodeId id, uint64_t offset,
+                               uint64_t length) {
+  const Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
+  if (!S_ISLNK(inode.mode)) {
+    CO_TRY(require_regular_file(inode));
+  }
+  co_return co_await read_file_data(transaction, inode, offset, length);
+}
+
+Task<Result<WriteResult>> write_inode(Transaction& transaction, const Credentials& caller,
+                                      InodeId id, std::optional<uint64_t> offset, ByteSpan data) {
+  Inode inode = CO_TRY(co_await load_unchanged_inode(transaction, id, std::nullopt));
+  CO_TRY(require_regular_file(inode));
+  const uint64_t first_offset = offset.value_or(inode.size);
+  const uint64_t byte_count =
+      CO_TRY(co_await apply_write(transaction, inode, first_offset, data, caller.uid != 0));
+  co_return WriteResult{byte_count, first_offset + byte_count};
+}
+
+Task<Status> sync_inode(Transaction& transaction, InodeId id) {
+  CO_TRY(check_complete(transaction, id));
+  // Taking a lock makes the changes of its previous holder durable.
+  const Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
+  const Session& session = transaction.get_session();
+  transaction.depend_on_record(session.journal->get_dirty_sequence(inode.get_resource()));
+  if (inode.id.is_directory) {
+    const ResourceId root = Directory(transaction, inode).get_root_resource();
+    CO_TRY(co_await transaction.lock(root, LockMode::kShared));
+    transaction.depend_on_record(session.get_directory_change_sequence(inode.id));
+  }
+  co_return {};
+}
+
+}  // namespace tandemfs

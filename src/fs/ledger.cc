@@ -1,0 +1,219 @@
+#include "fs/ledger.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace tandemfs {
+namespace {
+
+// The shares of the reservation page. The remainder absorbs the runs that claims divide.
+constexpr PerKind<size_t> kMaxRunCounts = {{48, 32, 128}};
+
+// Inserts `run` in address order and merges it with its neighbors. Runs of different chunks are
+// never adjacent, because a chunk starts with its header.
+void insert_run(std::vector<Run>& runs, Run run) {
+  auto next = std::ranges::lower_bound(runs, run.address, {}, &Run::address);
+  if (next != runs.end() && next->address == run.get_end()) {
+    run.unit_count += next->unit_count;
+    next = runs.erase(next);
+  }
+  if (next != runs.begin() && std::prev(next)->get_end() == run.address) {
+    std::prev(next)->unit_count += run.unit_count;
+  } else {
+    runs.insert(next, run);
+  }
+}
+
+void erase_run(std::vector<Run>& runs, const Run& run) {
+  const auto found = std::ranges::find(runs, run.address, &Run::address);
+  CHECK(found != runs.end());
+  runs.erase(found);
+}
+
+// Removes the first `unit_count` units from `run` and returns them.
+Run split_run(Run& run, uint32_t unit_count) {
+  const Run head{run.address, unit_count, run.kind};
+  run.address = head.get_end();
+  run.unit_count -= unit_count;
+  return head;
+}
+
+}  // namespace
+
+Ledger::Ledger(const Superblock& superblock, uint32_t slot, const ReservationPage& reservation,
+               const FreeQueuePage& free_queue, std::vector<OrphanPage> orphan_pages)
+    : superblock_(superblock), slot_(slot), orphan_pages_(std::move(orphan_pages)) {
+  for (const Run& run : reservation.items) {
+    insert_run(available_[run.kind], run);
+  }
+  for (const Run& run : free_queue.items) {
+    insert_run(queued_, run);
+  }
+  for (size_t index = 0; index < orphan_pages_.size(); ++index) {
+    orphan_count_ += orphan_pages_[index].items.size();
+    if (orphan_pages_[index].items.size() < OrphanPage::kCapacity) {
+      unfilled_orphan_pages_.insert(index);
+    }
+  }
+}
+
+uint64_t Ledger::get_available_unit_count(ChunkKind kind) const {
+  return std::accumulate(available_[kind].begin(), available_[kind].end(), uint64_t{0},
+                         [](uint64_t sum, const Run& run) { return sum + run.unit_count; });
+}
+
+size_t Ledger::count_reservation_runs() const {
+  size_t run_count = claimed_.size();
+  for (const auto& runs : available_.values) {
+    run_count += runs.size();
+  }
+  return run_count;
+}
+
+size_t Ledger::get_run_capacity(ChunkKind kind) const {
+  const size_t run_count = available_[kind].size() + std::ranges::count(claimed_, kind, &Run::kind);
+  return std::min(kMaxRunCounts[kind] - std::min(run_count, kMaxRunCounts[kind]),
+                  ReservationPage::kCapacity - count_reservation_runs());
+}
+
+void Ledger::claim_units(ChunkKind kind, uint64_t unit_count, std::vector<Claim>& claims) {
+  std::vector<Run>& runs = available_[kind];
+  while (unit_count > 0 && !runs.empty()) {
+    Run run = runs.front();
+    if (unit_count < run.unit_count && count_reservation_runs() < ReservationPage::kCapacity) {
+      run = split_run(runs.front(), static_cast<uint32_t>(unit_count));
+    } else {
+      runs.erase(runs.begin());
+    }
+    unit_count -= std::min<uint64_t>(unit_count, run.unit_count);
+    claimed_.push_back(run);
+    claims.push_back({run});
+  }
+  claim_times[kind] = get_time();
+  reservation_changed.notify_all();
+}
+
+bool Ledger::claim_inode_at(uint64_t address, std::vector<Claim>& claims) {
+  std::vector<Run>& runs = available_[ChunkKind::kInodes];
+  const auto found = std::ranges::find_if(
+      runs, [&](const Run& run) { return run.address <= address && address < run.get_end(); });
+  if (found == runs.end() || count_reservation_runs() + 2 > ReservationPage::kCapacity) {
+    return false;
+  }
+  Run after = *found;
+  runs.erase(found);
+  const Run before =
+      split_run(after, static_cast<uint32_t>((address - after.address) / kSectorBytes));
+  claimed_.push_back(split_run(after, 1));
+  claims.push_back({claimed_.back()});
+  for (const Run& run : {before, after}) {
+    if (run.unit_count > 0) {
+      insert_run(runs, run);
+    }
+  }
+  return true;
+}
+
+void Ledger::release_claims(std::vector<Claim>& claims) {
+  for (Claim& claim : claims) {
+    erase_run(claimed_, claim.run);
+    split_run(claim.run, claim.used_unit_count);
+    if (claim.run.unit_count > 0) {
+      insert_run(available_[claim.run.kind], claim.run);
+    }
+  }
+  if (!claims.empty()) {
+    reservation_changed.notify_all();
+  }
+  claims.clear();
+}
+
+bool Ledger::has_free_queue_capacity(size_t run_count) const {
+  return get_queued_run_count() + run_count <= FreeQueuePage::kCapacity;
+}
+
+std::vector<Run> Ledger::begin_drain() {
+  draining_.insert(draining_.end(), queued_.begin(), queued_.end());
+  queued_.clear();
+  std::ranges::sort(draining_, {}, &Run::address);
+  return draining_;
+}
+
+size_t Ledger::get_orphan_capacity() const {
+  return superblock_.orphan_table_bytes / kSectorBytes * OrphanPage::kCapacity;
+}
+
+size_t Ledger::add_orphan(const Orphan& orphan) {
+  if (unfilled_orphan_pages_.empty()) {
+    unfilled_orphan_pages_.insert(orphan_pages_.size());
+    orphan_pages_.emplace_back();
+  }
+  const size_t index = *unfilled_orphan_pages_.begin();
+  orphan_pages_[index].items.push_back(orphan);
+  if (orphan_pages_[index].items.size() == OrphanPage::kCapacity) {
+    unfilled_orphan_pages_.erase(index);
+  }
+  ++orphan_count_;
+  on_orphan_added(index, orphan);
+  return index;
+}
+
+Bytes Ledger::encode_reservation() const {
+  ReservationPage page{{orphan_pages_.size()}, claimed_};
+  for (const auto& runs : available_.values) {
+    page.items.insert(page.items.end(), runs.begin(), runs.end());
+  }
+  return page.encode();
+}
+
+Bytes Ledger::encode_free_queue() const {
+  FreeQueuePage page{{}, queued_};
+  page.items.insert(page.items.end(), draining_.begin(), draining_.end());
+  return page.encode();
+}
+
+void Ledger::apply_changes(std::vector<Claim>& claims, const LedgerChanges& changes,
+                           const PageWriter& write_page) {
+  const size_t orphan_page_count = orphan_pages_.size();
+  const auto write_orphan_page = [&](size_t index) {
+    write_page(superblock_.get_orphan_page_address(slot_, index), orphan_pages_[index].encode());
+  };
+  if (changes.added_orphan) {
+    write_orphan_page(add_orphan(*changes.added_orphan));
+  }
+  if (changes.removed_orphan) {
+    const auto& [index, orphan] = *changes.removed_orphan;
+    std::vector<Orphan>& orphans = orphan_pages_[index].items;
+    orphans.erase(std::ranges::find(orphans, orphan));
+    unfilled_orphan_pages_.insert(index);
+    --orphan_count_;
+    write_orphan_page(index);
+    orphan_removed.notify_all();
+  }
+
+  const bool has_used_claim =
+      std::ranges::any_of(claims, [](const Claim& claim) { return claim.used_unit_count > 0; });
+  release_claims(claims);
+  for (const Run& run : changes.reserved) {
+    insert_run(available_[run.kind], run);
+  }
+  if (has_used_claim || !changes.reserved.empty() || orphan_pages_.size() != orphan_page_count) {
+    write_page(superblock_.get_reservation_address(slot_), encode_reservation());
+  }
+
+  for (const Run& run : changes.freed) {
+    insert_run(queued_, run);
+  }
+  for (const Run& run : changes.returned) {
+    erase_run(draining_, run);
+  }
+  if (!changes.returned.empty()) {
+    free_queue_waiters.notify_all();
+  }
+  if (!changes.freed.empty() || !changes.returned.empty()) {
+    write_page(superblock_.get_free_queue_address(slot_), encode_free_queue());
+    free_queue_changed.notify_all();
+  }
+}
+
+}  // namespace tandemfs

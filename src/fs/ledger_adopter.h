@@ -1,0 +1,31 @@
+#pragma once
+
+#include <map>
+
+#include "fs/ledger_service.h"
+
+namespace tandemfs {
+
+// Reclaims the reservations, free queues and orphans of absent nodes. The active node with the
+// lowest id does so after the grace period, and any node does when it finds no free space.
+class LedgerAdopter {
+ public:
+  explicit LedgerAdopter(Session& session);
+
+  // Returns when the space that absent nodes hold is in the bitmaps, except referenced orphans.
+  Task<> release_absent_space();
+
+ private:
+  bool is_absent(uint32_t slot) const;
+  Task<> watch_views();
+  Task<> adopt_ledger(uint32_t slot);
+  Task<> drain_ledger(uint32_t slot, Ledger& ledger);
+
+  Session& session_;
+  // For each slot being adopted, whether its space has been released.
+  std::map<uint32_t, bool> adoptions_;
+  WaitQueue adoption_changed_;
+  TaskScope scope_;
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,223 @@
+#include "fs/ledger_service.h"
+
+#include "base/counter.h"
+#include "format/directory_page.h"
+#include "fs/block_io.h"
+#include "fs/extent_tree.h"
+#include "fs/regions.h"
+
+namespace tandemfs {
+namespace {
+
+using std::chrono::milliseconds;
+
+Counter freed_orphan_count("fs.orphans_freed");
+Counter drain_count("fs.free_queue_drains");
+
+// A drain costs a lock handoff for each region, so frees are batched.
+constexpr Duration kDrainDelay = milliseconds(250);
+constexpr size_t kDrainRunCount = FreeQueuePage::kCapacity * 2 / 3;
+constexpr Duration kDrainRetryDelay = std::chrono::seconds(1);
+// The kernel forgets an inode that it unlinked itself well within this time.
+constexpr Duration kDereferenceTimeout = milliseconds(100);
+// Long enough for another node's kernel to forget an inode on request.
+constexpr Duration kOrphanProgressTimeout = milliseconds(150);
+
+bool are_valid_runs(const Superblock& superblock, const std::vector<Run>& runs) {
+  return std::ranges::all_of(runs, [&](const Run& run) {
+    return std::ranges::count(kUnitKinds, run.kind) == 1 && run.unit_count > 0 &&
+           superblock.is_allocatable_range(run.address, run.get_end() - run.address);
+  });
+}
+
+// Frees part of an orphan. Returns whether it is gone.
+Task<Result<bool>> free_orphan(Transaction& transaction, InodeId id) {
+  const ResourceId resource = get_inode_resource(id);
+  CO_TRY(co_await transaction.lock(resource, LockMode::kExclusive));
+  Inode inode{CO_TRY(co_await transaction.read_page<InodePage>(resource, get_inode_address(id))),
+              id};
+  if (inode.generation != id.generation || inode.link_count != 0) {
+    co_return report_corrupt_page(inode.get_address());
+  }
+  if (id.is_directory) {
+    const ResourceId root = make_resource(ResourceClass::kRoot, inode.directory_root_address);
+    CO_TRY(co_await transaction.lock(root, LockMode::kExclusive));
+    CO_TRY(co_await transaction.read_page<DirectoryPage>(root, inode.directory_root_address));
+    transaction.free_page(root, inode.directory_root_address, ChunkKind::kPages);
+  }
+  const bool is_empty = CO_TRY(co_await free_extents(transaction, inode, 0));
+  if (is_empty) {
+    transaction.free_page(resource, inode.get_address(), ChunkKind::kInodes);
+    // The next user of the address then gets the lock without a revocation.
+    transaction.get_guard(resource).return_when_idle();
+  } else {
+    inode.size = inode.data_epoch = inode.data_journal_id = 0;
+    inode.flags |= kInodeFlagTruncating;
+    inode.store(transaction);
+  }
+  co_return is_empty;
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Ledger>>> load_ledger(Session& session, uint32_t slot) {
+  const Superblock& superblock = session.superblock;
+  co_await session.journal->write_home(Ledger::get_resource(superblock, slot));
+
+  const auto decode = [&]<typename PageT>(ByteSpan bytes, uint64_t address, PageT& page) -> Status {
+    const auto image = extract_image(bytes, address, superblock.volume_id);
+    auto decoded = image ? PageT::decode(*image) : std::nullopt;
+    if (!decoded) {
+      return report_corrupt_page(address);
+    }
+    session.highest_version = std::max(session.highest_version, get_page_header(*image).version);
+    page = std::move(*decoded);
+    return {};
+  };
+  const uint64_t address = superblock.get_reservation_address(slot);
+  const Bytes pages = CO_TRY(co_await read_blocks(session, address, 2 * kBlockBytes));
+  ReservationPage reservation;
+  FreeQueuePage free_queue;
+  CO_TRY(decode(ByteSpan(pages).first(kBlockBytes), address, reservation));
+  CO_TRY(decode(ByteSpan(pages).last(kBlockBytes), superblock.get_free_queue_address(slot),
+                free_queue));
+  if (reservation.orphan_page_count > superblock.orphan_table_bytes / kSectorBytes ||
+      !are_valid_runs(superblock, reservation.items) ||
+      !are_valid_runs(superblock, free_queue.items)) {
+    co_return report_corrupt_page(address);
+  }
+
+  std::vector<OrphanPage> orphan_pages(reservation.orphan_page_count);
+  if (!orphan_pages.empty()) {
+    const Bytes table = CO_TRY(co_await read_blocks(
+        session, superblock.get_orphan_page_address(slot, 0), orphan_pages.size() * kSectorBytes));
+    for (size_t index = 0; index < orphan_pages.size(); ++index) {
+      CO_TRY(decode(ByteSpan(table).subspan(index * kSectorBytes, kSectorBytes),
+                    superblock.get_orphan_page_address(slot, index), orphan_pages[index]));
+    }
+  }
+  co_return std::make_unique<Ledger>(superblock, slot, reservation, free_queue,
+                                     std::move(orphan_pages));
+}
+
+LedgerService::LedgerService(Session& session, Ledger& ledger)
+    : session_(session), ledger_(ledger) {
+  ledger.on_orphan_added = [this](size_t page_index, Orphan orphan) {
+    scope_.spawn(collect_orphan(page_index, orphan));
+  };
+  for (size_t index = 0; index < ledger.get_orphan_pages().size(); ++index) {
+    for (const Orphan& orphan : ledger.get_orphan_pages()[index].items) {
+      ledger.on_orphan_added(index, orphan);
+    }
+  }
+  scope_.spawn(drain_free_queue());
+}
+
+Task<> LedgerService::wait_for_grace_period() {
+  const View& view = session_.node.membership->get_view_tracker().get_view();
+  const Duration poll_interval = session_.node.options.cluster.lease / 4;
+  while (view.is_reclaim_paused != 0 &&
+         ledger_.get_orphan_count() < ledger_.get_orphan_capacity() * 3 / 4 &&
+         !co_await is_urgent_.wait(get_time() + poll_interval)) {
+  }
+}
+
+Task<> LedgerService::collect_orphan(size_t page_index, Orphan orphan) {
+  const InodeId id{orphan.address / kSectorBytes, orphan.generation, orphan.is_directory != 0};
+  const ResourceId resource = get_inode_resource(id);
+  // With no link left, the inode can gain no reference, except from a node that rejoins.
+  ReferenceTable& references = session_.node.references;
+  if (!co_await references.wait_until_dereferenced(resource, get_time() + kDereferenceTimeout)) {
+    session_.request_dereference(resource);
+    co_await references.wait_until_dereferenced(resource, Instant::max());
+  }
+  const View& view = session_.node.membership->get_view_tracker().get_view();
+  for (uint32_t epoch = 0; epoch != view.epoch;) {
+    epoch = view.epoch;
+    co_await wait_for_grace_period();
+    co_await session_.locks->wait_until_sole_holder(resource);
+  }
+
+  const auto body = [&](Transaction& transaction) -> Task<Result<bool>> {
+    const bool is_freed = CO_TRY(co_await free_orphan(transaction, id));
+    if (is_freed) {
+      transaction.ledger_changes.removed_orphan = {page_index, orphan};
+    }
+    co_return is_freed;
+  };
+  // A corrupt orphan stays in the table for fsck.
+  for (Result<bool> is_freed = false; is_freed && !*is_freed;) {
+    is_freed = co_await run_transaction(session_, body, &ledger_);
+  }
+  session_.node.incomplete_inodes.erase(id);
+  freed_orphan_count.add();
+}
+
+Task<> LedgerService::drain_free_queue() {
+  for (;;) {
+    while (ledger_.get_queued_run_count() == 0) {
+      co_await ledger_.free_queue_changed.wait();
+    }
+    const Instant deadline = get_time() + kDrainDelay;
+    while (ledger_.get_queued_run_count() < kDrainRunCount && drain_finished_.empty() &&
+           ledger_.free_queue_waiters.empty() &&
+           co_await ledger_.free_queue_changed.wait_until(deadline)) {
+    }
+    drain_count.add();
+    ++started_drain_count_;
+    const std::vector<Run> runs = ledger_.begin_drain();
+    // No write to a freed unit may be pending when another node reserves it.
+    co_await session_.journal->write_all_home();
+    const Status status = co_await return_runs(session_, ledger_, runs);
+    ++finished_drain_count_;
+    drain_finished_.notify_all();
+    if (!status) {
+      co_await sleep_for(kDrainRetryDelay);
+    }
+  }
+}
+
+Task<> LedgerService::wait_for_drain() {
+  const uint64_t drain_number = started_drain_count_ + 1;
+  while (ledger_.get_queued_run_count() > 0 && finished_drain_count_ < drain_number) {
+    ledger_.free_queue_changed.notify_all();
+    co_await drain_finished_.wait();
+  }
+}
+
+Task<> LedgerService::release_reservation(ChunkKind kind) {
+  const auto body = [&](Transaction& transaction) -> Task<Status> {
+    transaction.free_available_units(kind);
+    co_return {};
+  };
+  while (!ledger_.get_available_runs(kind).empty()) {
+    std::ignore = co_await run_transaction(session_, body, &ledger_);
+  }
+}
+
+Task<> LedgerService::release_all_space() {
+  is_urgent_.set();
+  for (const ChunkKind kind : kUnitKinds) {
+    co_await release_reservation(kind);
+  }
+  // Stops waiting for orphans that stay referenced, or that keep arriving.
+  for (size_t remaining_count = ledger_.get_orphan_count();
+       remaining_count > 0 && ledger_.get_orphan_count() > 0; --remaining_count) {
+    if (!co_await ledger_.orphan_removed.wait_for(kOrphanProgressTimeout) &&
+        ledger_.free_queue_waiters.empty() && started_drain_count_ == finished_drain_count_) {
+      break;
+    }
+  }
+  co_await wait_for_drain();
+  co_await session_.journal->write_all_home();
+  is_urgent_.reset();
+}
+
+Task<> LedgerService::wait_until_empty() {
+  while (ledger_.get_orphan_count() > 0) {
+    co_await ledger_.orphan_removed.wait();
+  }
+  co_await wait_for_drain();
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "fs/file_system.h"
+#include "fs/reference_table.h"
+#include "membership/membership_client.h"
+
+namespace tandemfs {
+
+class Transaction;
+
+// An operation that returned before it was durable, in a form that can be applied again.
+struct Redo {
+  // Fails if another node's change conflicts with the operation.
+  std::function<Task<Status>(Transaction&)> apply;
+  // The inode that is incomplete if the operation is lost.
+  std::optional<InodeId> affected_inode;
+  uint64_t sequence = 0;
+};
+
+// The state of a node that survives the loss of its admission.
+struct LocalNode {
+  MountOptions options;
+  Superblock superblock;
+  std::unique_ptr<MembershipClient> membership;
+  ReferenceTable references;
+  // Of the current journal, in commit order.
+  std::deque<Redo> redo_log;
+  // Inodes that lost an acknowledged change. They can be neither changed nor published.
+  std::set<InodeId> incomplete_inodes;
+  // Whether a referenced inode may have been freed while this node was not a member.
+  bool has_rejoined = false;
+  // The latest time reported for a directory with an open write window.
+  int64_t last_window_time_ns = 0;
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,283 @@
+#include "fs/name_operations.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <climits>
+
+#include "base/counter.h"
+#include "fs/directory_structure.h"
+#include "fs/file_data.h"
+#include "fs/inode_operations.h"
+#include "fs/permissions.h"
+
+namespace tandemfs {
+namespace {
+
+Counter alias_count("fs.inodes_recreated_elsewhere");
+
+const Credentials kRootCredentials;
+
+Status validate_name(std::string_view name) {
+  if (name.size() > kMaxNameBytes) {
+    return make_error(ENAMETOOLONG);
+  }
+  if (name.empty() || name == "." || name == ".." ||
+      name.find_first_of(std::string_view("/\0", 2)) != std::string_view::npos) {
+    return make_error(EINVAL);
+  }
+  return {};
+}
+
+Status validate_new_inode(const Credentials& caller, const NewInode& request) {
+  switch (request.mode & S_IFMT) {
+    case S_IFLNK:
+      if (request.symlink_target.empty()) {
+        return make_error(ENOENT);
+      }
+      return request.symlink_target.size() < PATH_MAX ? Status() : make_error(ENAMETOOLONG);
+    case S_IFCHR:
+    case S_IFBLK:
+      return caller.uid == 0 ? Status() : make_error(EPERM);
+    case S_IFREG:
+    case S_IFDIR:
+    case S_IFIFO:
+    case S_IFSOCK:
+      return {};
+    default:
+      return make_error(EINVAL);
+  }
+}
+
+InodeFields make_inode_fields(const Credentials& caller, const Inode& parent,
+                              const NewInode& request) {
+  const int64_t now_ns = get_wall_time_ns();
+  InodeFields fields{.generation = static_cast<uint32_t>(generate_random()),
+                     .mode = request.mode & (S_IFMT | 07777),
+                     .uid = caller.uid,
+                     .gid = caller.gid,
+                     .link_count = 1,
+                     .device_number = request.device_number,
+                     .access_time_ns = now_ns,
+                     .modification_time_ns = now_ns,
+                     .change_time_ns = now_ns,
+                     .birth_time_ns = now_ns};
+  if ((parent.mode & S_ISGID) != 0) {
+    fields.gid = parent.gid;
+    if (S_ISDIR(fields.mode)) {
+      fields.mode |= S_ISGID;
+    } else if ((fields.mode & (S_ISGID | S_IXGRP)) == (S_ISGID | S_IXGRP) && caller.uid != 0 &&
+               !is_group_member(caller, fields.gid)) {
+      fields.mode &= ~S_ISGID;
+    }
+  }
+  return fields;
+}
+
+Task<Status> create_root_page(Transaction& transaction, Inode& inode) {
+  DirectoryNode root;
+  root.resource = make_resource(ResourceClass::kRoot, inode.directory_root_address);
+  root.inode_address = inode.get_address();
+  root.inode_generation = inode.generation;
+  root.modification_time_ns = root.change_time_ns = inode.birth_time_ns;
+  CO_TRY(co_await transaction.lock(root.resource, LockMode::kExclusive));
+  root.store(transaction);
+  co_return {};
+}
+
+// What is needed to repeat a creation.
+struct Creation {
+  InodeId directory;
+  std::string name;
+  InodeFields fields;
+  std::string symlink_target;
+  std::optional<InodeId> earlier_id;
+};
+
+Task<Status> repeat_creation(Transaction& transaction, const Creation& creation);
+
+// Requires that the name is absent and locked.
+Task<Result<Inode>> insert_new_inode(const Directory& directory, Creation creation) {
+  Transaction& transaction = directory.get_transaction();
+  const uint64_t address = CO_TRY(transaction.allocate_unit(ChunkKind::kInodes));
+  Inode inode{{creation.fields},
+              {address / kSectorBytes, creation.fields.generation, S_ISDIR(creation.fields.mode)}};
+  if (inode.id.is_directory) {
+    inode.parent_address = directory.inode.get_address();
+    inode.directory_root_address = CO_TRY(transaction.allocate_unit(ChunkKind::kPages));
+    transaction.get_session().locks->prefetch(
+        make_resource(ResourceClass::kRoot, inode.directory_root_address), LockMode::kExclusive);
+  }
+  CO_TRY(co_await transaction.lock(inode.get_resource(), LockMode::kExclusive));
+  if (inode.id.is_directory) {
+    CO_TRY(co_await create_root_page(transaction, inode));
+  } else if (S_ISLNK(inode.mode)) {
+    CO_TRY(co_await write_file_data(transaction, inode, 0, as_byte_span(creation.symlink_target)));
+  }
+  inode.store(transaction);
+  CO_TRY(co_await directory.set_entry(creation.name, EntryTarget::from_inode(inode),
+                                      Directory::ChangeKind::kCreation));
+  CO_TRY(co_await directory.record_change(inode.id.is_directory ? 1 : 0));
+
+  if (creation.earlier_id && *creation.earlier_id != inode.id) {
+    transaction.run_after_commit(
+        [&node = transaction.get_session().node, from = *creation.earlier_id, to = inode.id] {
+          alias_count.add();
+          node.references.add_alias(from, to);
+        });
+  }
+  creation.earlier_id = inode.id;
+  transaction.set_redo({[creation = std::move(creation)](Transaction& redo_transaction) {
+                          return repeat_creation(redo_transaction, creation);
+                        },
+                        inode.id});
+  co_return inode;
+}
+
+Task<Status> repeat_creation(Transaction& transaction, const Creation& creation) {
+  const Directory directory = CO_TRY(
+      co_await open_parent(transaction, kRootCredentials, creation.directory, creation.name));
+  CO_TRY(co_await directory.prepare_change());
+  const auto existing = CO_TRY(co_await directory.find_entry(creation.name, LockMode::kExclusive));
+  if (existing) {
+    co_return make_error(EEXIST);
+  }
+  transaction.prefer_inode(get_inode_address(*creation.earlier_id));
+  CO_TRY(co_await insert_new_inode(directory, creation));
+  co_return {};
+}
+
+Task<Result<Attributes>> open_existing_file(Transaction& transaction, const Credentials& caller,
+                                            EntryTarget target, int open_flags) {
+  if (target.type != S_IFREG >> 12) {
+    co_return make_error(target.is_directory() ? EISDIR : EEXIST);
+  }
+  const bool is_truncating = (open_flags & O_TRUNC) != 0;
+  const Inode inode = CO_TRY(co_await load_entry_target(
+      transaction, target, is_truncating ? LockMode::kExclusive : LockMode::kShared));
+  const int access_mode = open_flags & O_ACCMODE;
+  CO_TRY(check_permission(
+      caller, inode, (access_mode != O_WRONLY ? R_OK : 0) | (access_mode != O_RDONLY ? W_OK : 0)));
+  transaction.add_reference(inode.id);
+  if (is_truncating) {
+    co_return co_await set_inode_attributes(transaction, caller, inode.id, {.size = 0});
+  }
+  co_return inode.get_attributes();
+}
+
+}  // namespace
+
+Task<Result<Directory>> open_parent(Transaction& transaction, const Credentials& caller, InodeId id,
+                                    std::string_view name) {
+  Directory directory = CO_TRY(co_await Directory::open(transaction, id));
+  CO_TRY(check_permission(caller, directory.inode, X_OK));
+  if (directory.inode.link_count == 0) {
+    co_return make_error(ENOENT);
+  }
+  CO_TRY(validate_name(name));
+  co_return directory;
+}
+
+Task<Result<Inode>> load_entry_target(Transaction& transaction, EntryTarget target, LockMode mode) {
+  return load_linked_inode(transaction, target.inode_address, target.is_directory(), mode);
+}
+
+Task<Result<Attributes>> look_up_name(Transaction& transaction, const Credentials& caller,
+                                      InodeId directory_id, std::string_view name) {
+  const Directory directory = CO_TRY(co_await open_parent(transaction, caller, directory_id, name));
+  const auto target = CO_TRY(co_await directory.find_entry(name, LockMode::kShared));
+  if (!target) {
+    co_return make_error(ENOENT);
+  }
+  const Inode inode = CO_TRY(co_await load_entry_target(transaction, *target, LockMode::kShared));
+  transaction.add_reference(inode.id);
+  co_return inode.get_attributes();
+}
+
+Task<Result<Attributes>> create_inode(Transaction& transaction, const Credentials& caller,
+                                      InodeId directory_id, std::string_view name,
+                                      const NewInode& request, std::optional<int> open_flags) {
+  const Directory directory = CO_TRY(co_await open_parent(transaction, caller, directory_id, name));
+  CO_TRY(co_await directory.prepare_change());
+  const auto existing = CO_TRY(co_await directory.find_entry(name, LockMode::kExclusive));
+  if (existing && open_flags) {
+    co_return co_await open_existing_file(transaction, caller, *existing, *open_flags);
+  }
+  if (existing) {
+    co_return make_error(EEXIST);
+  }
+  CO_TRY(check_permission(caller, directory.inode, W_OK | X_OK));
+  CO_TRY(validate_new_inode(caller, request));
+  Creation creation{directory.inode.id, std::string(name),
+                    make_inode_fields(caller, directory.inode, request), request.symlink_target};
+  const Inode inode = CO_TRY(co_await insert_new_inode(directory, std::move(creation)));
+  transaction.add_reference(inode.id);
+  if (inode.id.is_directory) {
+    co_return co_await Directory(transaction, inode).get_attributes();
+  }
+  co_return inode.get_attributes();
+}
+
+Task<Result<Attributes>> link_inode(Transaction& transaction, const Credentials& caller,
+                                    InodeId inode_id, InodeId directory_id, std::string_view name) {
+  const Directory directory = CO_TRY(co_await open_parent(transaction, caller, directory_id, name));
+  CO_TRY(co_await directory.prepare_change());
+  const auto existing = CO_TRY(co_await directory.find_entry(name, LockMode::kExclusive));
+  if (existing) {
+    co_return make_error(EEXIST);
+  }
+  CO_TRY(check_permission(caller, directory.inode, W_OK | X_OK));
+  if (inode_id.is_directory) {
+    co_return make_error(EPERM);
+  }
+  CO_TRY(check_complete(transaction, inode_id));
+  Inode inode = CO_TRY(co_await load_inode(transaction, inode_id, LockMode::kExclusive));
+  if (inode.link_count == 0) {
+    co_return make_error(ENOENT);
+  }
+  if (inode.link_count >= kMaxLinkCount) {
+    co_return make_error(EMLINK);
+  }
+  ++inode.link_count;
+  inode.change_time_ns = get_wall_time_ns();
+  inode.store(transaction);
+  CO_TRY(co_await directory.set_entry(name, EntryTarget::from_inode(inode),
+                                      Directory::ChangeKind::kOther));
+  CO_TRY(co_await directory.record_change());
+  transaction.require_durability();
+  transaction.add_reference(inode.id);
+  co_return inode.get_attributes();
+}
+
+Task<Status> remove_name(Transaction& transaction, const Credentials& caller, InodeId directory_id,
+                         std::string_view name, bool is_directory,
+                         std::optional<InodeId> expected_inode) {
+  const Directory directory = CO_TRY(co_await open_parent(transaction, caller, directory_id, name));
+  CO_TRY(co_await directory.prepare_change());
+  const auto target = CO_TRY(co_await directory.find_entry(name, LockMode::kExclusive));
+  if (!target) {
+    co_return make_error(ENOENT);
+  }
+  Inode inode = CO_TRY(co_await load_entry_target(transaction, *target, LockMode::kExclusive));
+  const ReferenceTable& references = transaction.get_session().node.references;
+  if (expected_inode && references.resolve_alias(*expected_inode) != inode.id) {
+    co_return make_error(ENOENT);
+  }
+  CO_TRY(check_removal_permission(caller, directory.inode, inode));
+  if (inode.id.is_directory != is_directory) {
+    co_return make_error(is_directory ? ENOTDIR : EISDIR);
+  }
+  if (is_directory) {
+    CO_TRY(co_await require_empty_directory(Directory(transaction, inode)));
+  }
+  remove_link(transaction, inode);
+  CO_TRY(co_await directory.set_entry(name, std::nullopt, Directory::ChangeKind::kOther));
+  CO_TRY(co_await directory.record_change(is_directory ? -1 : 0));
+  transaction.set_redo({[directory_id, name = std::string(name),
+                         id = inode.id](Transaction& redo_transaction) {
+    return remove_name(redo_transaction, kRootCredentials, directory_id, name, id.is_directory, id);
+  }});
+  co_return {};
+}
+
+}  // namespace tandemfs

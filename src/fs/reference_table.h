@@ -1,0 +1,60 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "fs/resource.h"
+#include "runtime/wait.h"
+
+namespace tandemfs {
+
+// The inodes that this node's callers reference. It outlives the node's sessions.
+class ReferenceTable {
+ public:
+  // One reference, which is dropped on destruction unless it has been passed to a caller.
+  class Hold {
+   public:
+    Hold(ReferenceTable& table, InodeId inode);
+    Hold(const Hold&) = delete;
+    Hold& operator=(const Hold&) = delete;
+    ~Hold();
+
+    void pass_to_caller() { table_ = nullptr; }
+
+   private:
+    ReferenceTable* table_;
+    InodeId inode_;
+  };
+
+  // Called when the last reference under a lock has been dropped.
+  std::function<void(ResourceId)> on_dereferenced;
+
+  void drop_references(InodeId inode, uint64_t count);
+  void drop_all_references();
+
+  std::optional<InodeId> find_referenced_inode(ResourceId resource) const;
+  std::vector<ResourceId> get_referenced_resources() const;
+
+  // Returns false if `resource` is still referenced at `deadline`.
+  Task<bool> wait_until_dereferenced(ResourceId resource, Instant deadline);
+
+  // Redirects `original`, whose creation was lost and has been repeated at another address.
+  void add_alias(InodeId original, InodeId replacement);
+  InodeId resolve_alias(InodeId inode) const;
+
+ private:
+  struct Entry {
+    InodeId inode;
+    uint64_t count = 0;
+    std::unique_ptr<WaitQueue> waiters;
+  };
+
+  void add_references(InodeId inode, uint64_t count);
+
+  boost::unordered_flat_map<ResourceId, Entry> entries_;
+  std::map<InodeId, InodeId> aliases_;
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,299 @@
+#include "fs/regions.h"
+
+#include "base/counter.h"
+#include "fs/block_io.h"
+#include "fs/transaction.h"
+
+namespace tandemfs {
+namespace {
+
+Counter chunk_format_count("fs.chunks_formatted");
+Counter chunk_release_count("fs.chunks_emptied");
+Counter region_transaction_count("fs.region_transactions");
+
+constexpr uint64_t kRegionsPerRead = 1024;
+// Keeps a transaction's chunk headers well within the smallest journal.
+constexpr size_t kMaxChunksPerTransaction = 8;
+
+bool is_allocated(const ChunkHeaderPage& header, uint64_t unit) {
+  return (header.items[unit / 64] >> (unit % 64) & 1) != 0;
+}
+
+void flip_bit(ChunkHeaderPage& header, uint64_t unit) {
+  header.items[unit / 64] ^= uint64_t{1} << (unit % 64);
+}
+
+// Returns the index in `page` of the chunk to allocate from.
+std::optional<size_t> choose_chunk(const Superblock& superblock, const RegionPage& page,
+                                   ChunkKind kind, ChunkChoice choice) {
+  std::optional<size_t> emptiest;
+  std::optional<size_t> first_free;
+  uint64_t most_free_units = 0;
+  for (size_t index = 0; index < page.items.size(); ++index) {
+    const ChunkSummary summary = page.items[index];
+    if (summary.kind == ChunkKind::kFree && !first_free) {
+      first_free = index;
+    } else if (summary.kind == kind && summary.free_unit_count > most_free_units) {
+      emptiest = index;
+      most_free_units = summary.free_unit_count;
+    }
+  }
+  if (most_free_units * 8 >= get_units_per_chunk(kind, superblock.chunk_bytes)) {
+    return emptiest;
+  }
+  return first_free || choice == ChunkChoice::kContiguous ? first_free : emptiest;
+}
+
+// Calls `visit(region, page)` for the regions from `first_region` around the volume, until it
+// returns false. Skips corrupt pages.
+template <typename Visitor>
+Task<Status> scan_region_table(Session& session, uint64_t first_region, Visitor visit) {
+  const Superblock& superblock = session.superblock;
+  const uint64_t region_count = superblock.get_region_count();
+  for (uint64_t scanned = 0; scanned < region_count;) {
+    const uint64_t first = (first_region + scanned) % region_count;
+    const uint64_t count =
+        std::min({kRegionsPerRead, region_count - first, region_count - scanned});
+    const Bytes table = CO_TRY(
+        co_await read_blocks(session, superblock.get_region_address(first), count * kSectorBytes));
+    for (uint64_t index = 0; index < count; ++index) {
+      const uint64_t address = superblock.get_region_address(first + index);
+      const auto image = extract_image(ByteSpan(table).subspan(index * kSectorBytes, kSectorBytes),
+                                       address, superblock.volume_id);
+      const auto page = image ? RegionPage::decode(*image) : std::nullopt;
+      if (!page) {
+        report_corrupt_page(address);
+      } else if (!visit(first + index, *page)) {
+        co_return {};
+      }
+    }
+    scanned += count;
+  }
+  co_return {};
+}
+
+// One region, locked by a transaction.
+class LockedRegion {
+ public:
+  LockedRegion(Transaction& transaction, uint64_t region)
+      : transaction_(transaction),
+        superblock_(transaction.get_session().superblock),
+        first_chunk_(region * kChunksPerRegion),
+        address_(superblock_.get_region_address(region)),
+        resource_(make_resource(ResourceClass::kRegion, address_)) {}
+
+  Task<Status> lock() {
+    region_transaction_count.add();
+    CO_TRY(co_await transaction_.lock(resource_, LockMode::kExclusive));
+    transaction_.get_guard(resource_).return_when_idle();
+    page_ = CO_TRY(co_await transaction_.read_page<RegionPage>(resource_, address_));
+    if (page_.items.size() != std::min(kChunksPerRegion, superblock_.chunk_count - first_chunk_)) {
+      co_return report_corrupt_page(address_);
+    }
+    co_return {};
+  }
+
+  ResourceId get_resource() const { return resource_; }
+  const RegionPage& get_page() const { return page_; }
+
+  // Gives a free chunk its kind.
+  void format_chunk(size_t index, ChunkKind kind) {
+    chunk_format_count.add();
+    const uint64_t unit_count = get_units_per_chunk(kind, superblock_.chunk_bytes);
+    const ChunkHeaderPage header{{transaction_.get_session().highest_version, kind},
+                                 std::vector<uint64_t>(divide_rounding_up(unit_count, 64))};
+    write_chunk(index, header, unit_count);
+  }
+
+  Task<Status> reserve_units(size_t index, ChunkKind kind, uint64_t unit_count, size_t run_count) {
+    ChunkHeaderPage header = CO_TRY(co_await read_chunk_header(index, kind));
+    std::vector<Run>& runs = transaction_.ledger_changes.reserved;
+    const uint64_t chunk_unit_count = get_units_per_chunk(kind, superblock_.chunk_bytes);
+    uint64_t reserved_count = 0;
+    for (uint64_t unit = 0; unit < chunk_unit_count && reserved_count < unit_count; ++unit) {
+      if (is_allocated(header, unit)) {
+        continue;
+      }
+      const uint64_t address = get_chunk_address(index) + kBlockBytes + unit * get_unit_bytes(kind);
+      if (!runs.empty() && runs.back().get_end() == address) {
+        ++runs.back().unit_count;
+      } else if (runs.size() < run_count) {
+        runs.push_back({address, 1, kind});
+      } else {
+        break;
+      }
+      flip_bit(header, unit);
+      ++reserved_count;
+    }
+    if (reserved_count == 0 || reserved_count > page_.items[index].free_unit_count) {
+      co_return report_corrupt_page(get_chunk_address(index));
+    }
+    write_chunk(index, header, page_.items[index].free_unit_count - reserved_count);
+    co_return {};
+  }
+
+  // `runs` lie in one chunk.
+  Task<Status> return_runs(std::span<const Run> runs) {
+    const size_t index = superblock_.get_chunk_index(runs.front().address) - first_chunk_;
+    const ChunkKind kind = runs.front().kind;
+    ChunkHeaderPage header = CO_TRY(co_await read_chunk_header(index, kind));
+    uint64_t free_count = page_.items[index].free_unit_count;
+    for (const Run& run : runs) {
+      const uint64_t first_unit =
+          (run.address - get_chunk_address(index) - kBlockBytes) / get_unit_bytes(kind);
+      for (uint64_t unit = first_unit; unit < first_unit + run.unit_count; ++unit) {
+        if (run.kind != kind || !is_allocated(header, unit)) {
+          co_return report_corrupt_page(get_chunk_address(index));
+        }
+        flip_bit(header, unit);
+      }
+      free_count += run.unit_count;
+      transaction_.ledger_changes.returned.push_back(run);
+    }
+    if (free_count == get_units_per_chunk(kind, superblock_.chunk_bytes)) {
+      chunk_release_count.add();
+      write_chunk(index, {}, 0);
+    } else {
+      write_chunk(index, header, free_count);
+    }
+    co_return {};
+  }
+
+ private:
+  uint64_t get_chunk_address(size_t index) const {
+    return superblock_.get_chunk_address(first_chunk_ + index);
+  }
+
+  Task<Result<ChunkHeaderPage>> read_chunk_header(size_t index, ChunkKind kind) {
+    auto header = CO_TRY(
+        co_await transaction_.read_page<ChunkHeaderPage>(resource_, get_chunk_address(index)));
+    const uint64_t unit_count = get_units_per_chunk(kind, superblock_.chunk_bytes);
+    if (header.kind != kind || page_.items[index].kind != kind ||
+        header.items.size() != divide_rounding_up(unit_count, 64)) {
+      co_return report_corrupt_page(get_chunk_address(index));
+    }
+    co_return header;
+  }
+
+  void write_chunk(size_t index, const ChunkHeaderPage& header, uint64_t free_unit_count) {
+    page_.items[index] = {header.kind, static_cast<uint16_t>(free_unit_count)};
+    transaction_.write_image(resource_, get_chunk_address(index), header.encode());
+    transaction_.write_image(resource_, address_, page_.encode());
+  }
+
+  Transaction& transaction_;
+  const Superblock& superblock_;
+  uint64_t first_chunk_;
+  uint64_t address_;
+  ResourceId resource_;
+  RegionPage page_;
+};
+
+// `chunks` holds the runs of each of a few chunks of one region.
+Task<> return_region_runs(Session& session, Ledger& ledger, uint64_t region_index,
+                          std::vector<std::span<const Run>> chunks, Status& first_failure) {
+  const auto body = [&](Transaction& transaction) -> Task<Status> {
+    LockedRegion region(transaction, region_index);
+    CO_TRY(co_await region.lock());
+    for (const auto runs : chunks) {
+      CO_TRY(co_await region.return_runs(runs));
+    }
+    co_return {};
+  };
+  const Status status = co_await run_transaction(session, body, &ledger);
+  if (first_failure && !status) {
+    first_failure = status;
+  }
+}
+
+}  // namespace
+
+Task<Result<std::optional<RegionCandidate>>> find_region(Session& session, uint64_t first_region,
+                                                         ChunkKind kind) {
+  std::optional<RegionCandidate> candidate;
+  const auto visit = [&](uint64_t region, const RegionPage& page) {
+    if (choose_chunk(session.superblock, page, kind, ChunkChoice::kContiguous)) {
+      candidate = {region, ChunkChoice::kContiguous};
+      return false;
+    }
+    if (!candidate && choose_chunk(session.superblock, page, kind, ChunkChoice::kAny)) {
+      candidate = {region, ChunkChoice::kAny};
+    }
+    return true;
+  };
+  CO_TRY(co_await scan_region_table(session, first_region, visit));
+  co_return candidate;
+}
+
+Task<Result<bool>> reserve_units(Session& session, RegionCandidate candidate, ChunkKind kind,
+                                 uint64_t unit_count) {
+  const auto body = [&](Transaction& transaction) -> Task<Result<bool>> {
+    LockedRegion region(transaction, candidate.region);
+    CO_TRY(co_await region.lock());
+    const auto index = choose_chunk(session.superblock, region.get_page(), kind, candidate.choice);
+    if (!index) {
+      co_return false;
+    }
+    const bool is_free = region.get_page().items[*index].kind == ChunkKind::kFree;
+    if (is_free) {
+      // Replay must find the header of an emptied chunk on the disk before file data is there.
+      co_await session.journal->write_home(region.get_resource());
+    }
+    if (const size_t run_count = session.ledger->get_run_capacity(kind); run_count > 0) {
+      if (is_free) {
+        region.format_chunk(*index, kind);
+      }
+      CO_TRY(co_await region.reserve_units(*index, kind, unit_count, run_count));
+    }
+    co_return true;
+  };
+  co_return co_await run_transaction(session, body);
+}
+
+Task<Status> return_runs(Session& session, Ledger& ledger, std::span<const Run> runs) {
+  const Superblock& superblock = session.superblock;
+  Status status;
+  TaskScope scope;
+  while (!runs.empty()) {
+    const uint64_t region = superblock.get_chunk_index(runs.front().address) / kChunksPerRegion;
+    std::vector<std::span<const Run>> chunks;
+    while (!runs.empty() && chunks.size() < kMaxChunksPerTransaction) {
+      const uint64_t chunk = superblock.get_chunk_index(runs.front().address);
+      if (chunk / kChunksPerRegion != region) {
+        break;
+      }
+      const auto end = std::ranges::find_if(
+          runs, [&](const Run& run) { return superblock.get_chunk_index(run.address) != chunk; });
+      chunks.emplace_back(runs.begin(), end);
+      runs = {end, runs.end()};
+    }
+    scope.spawn(return_region_runs(session, ledger, region, std::move(chunks), status));
+  }
+  co_await scope.join();
+  co_return status;
+}
+
+Task<Result<VolumeStatistics>> compute_volume_statistics(Session& session) {
+  const uint64_t chunk_bytes = session.superblock.chunk_bytes;
+  const uint64_t inodes_per_chunk = get_units_per_chunk(ChunkKind::kInodes, chunk_bytes);
+  VolumeStatistics statistics{.total_bytes =
+                                  session.superblock.chunk_count * (chunk_bytes - kBlockBytes)};
+  const auto visit = [&](uint64_t /*region*/, const RegionPage& page) {
+    for (const ChunkSummary summary : page.items) {
+      if (summary.kind == ChunkKind::kFree) {
+        statistics.free_bytes += chunk_bytes - kBlockBytes;
+        statistics.free_inode_count += inodes_per_chunk;
+      }
+      statistics.free_bytes += summary.free_unit_count * get_unit_bytes(summary.kind);
+      if (summary.kind == ChunkKind::kInodes) {
+        statistics.free_inode_count += summary.free_unit_count;
+        statistics.used_inode_count += inodes_per_chunk - summary.free_unit_count;
+      }
+    }
+    return true;
+  };
+  CO_TRY(co_await scan_region_table(session, 0, visit));
+  co_return statistics;
+}
+
+}  // namespace tandemfs

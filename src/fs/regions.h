@@ -1,0 +1,37 @@
+#pragma once
+
+// The allocation bitmaps. One region lock covers a region page and its chunks' header pages. The
+// lock is returned after each transaction, which writes the pages home, so the region table on
+// the disk is a prompt, lock-free hint of where space is.
+
+#include "fs/session.h"
+
+namespace tandemfs {
+
+// How much of a chunk must be free for it to be used.
+enum class ChunkChoice : uint8_t {
+  kContiguous,  // An eighth or more, which keeps runs long.
+  kAny,
+};
+
+struct RegionCandidate {
+  uint64_t region = 0;
+  ChunkChoice choice = ChunkChoice::kContiguous;
+};
+
+// Searches the region table, from `first_region` around the volume, for units of `kind`.
+Task<Result<std::optional<RegionCandidate>>> find_region(Session& session, uint64_t first_region,
+                                                         ChunkKind kind);
+
+// Moves up to `unit_count` units of one chunk into the session's reservation. Returns false if the
+// region has no suitable chunk.
+Task<Result<bool>> reserve_units(Session& session, RegionCandidate candidate, ChunkKind kind,
+                                 uint64_t unit_count);
+
+// Returns `runs`, from Ledger::begin_drain, to the bitmaps.
+Task<Status> return_runs(Session& session, Ledger& ledger, std::span<const Run> runs);
+
+// Sums the region table. Reservations and free queues count as used.
+Task<Result<VolumeStatistics>> compute_volume_statistics(Session& session);
+
+}  // namespace tandemfs

@@ -1,0 +1,160 @@
+#include "fs/rename.h"
+
+#include <unistd.h>
+
+#include "base/planted_bug.h"
+#include "fs/directory_structure.h"
+#include "fs/name_operations.h"
+#include "fs/permissions.h"
+
+namespace tandemfs {
+namespace {
+
+// Bounds the walk up a corrupt chain of parent links.
+constexpr size_t kMaxAncestorCount = 65536;
+
+// Whether `entry` is `directory` or one of its ancestors. Leaves the ancestors locked.
+Task<Result<bool>> is_ancestor(EntryTarget entry, const Directory& directory) {
+  if (!entry.is_directory() || is_bug_planted(PlantedBug::kSkipAncestorCheck)) {
+    co_return false;
+  }
+  uint64_t address = directory.inode.get_address();
+  for (size_t depth = 0; depth < kMaxAncestorCount; ++depth) {
+    if (address == entry.inode_address) {
+      co_return true;
+    }
+    const Inode ancestor = CO_TRY(
+        co_await load_linked_inode(directory.get_transaction(), address, true, LockMode::kShared));
+    if (ancestor.parent_address == address) {
+      co_return false;
+    }
+    address = ancestor.parent_address;
+  }
+  co_return make_error(ELOOP);
+}
+
+Task<Status> check_ancestry(const Directory& source_directory, EntryTarget source,
+                            const Directory& target_directory, std::optional<EntryTarget> target,
+                            RenameMode mode) {
+  const bool is_source_ancestor = CO_TRY(co_await is_ancestor(source, target_directory));
+  if (is_source_ancestor) {
+    co_return make_error(EINVAL);
+  }
+  if (target) {
+    const bool is_target_ancestor = CO_TRY(co_await is_ancestor(*target, source_directory));
+    if (is_target_ancestor) {
+      co_return make_error(mode == RenameMode::kExchange ? EINVAL : ENOTEMPTY);
+    }
+  }
+  co_return {};
+}
+
+// Keeps scans of a directory with several buckets from overlapping a rename within it.
+Task<Status> exclude_listings(const Directory& directory) {
+  const DirectoryNode root = CO_TRY(co_await directory.read_root(LockMode::kShared));
+  if (root.has_children == 0 || is_bug_planted(PlantedBug::kSkipListingLock)) {
+    co_return {};
+  }
+  co_return co_await directory.get_transaction().lock(get_listing_resource(directory.inode.id),
+                                                      LockMode::kSharedWrite);
+}
+
+Status check_target(const Credentials& caller, const Directory& directory, const Inode& source,
+                    const std::optional<Inode>& target, RenameMode mode) {
+  if (!target) {
+    return check_permission(caller, directory.inode, W_OK | X_OK);
+  }
+  TRY(check_removal_permission(caller, directory.inode, *target));
+  if (mode != RenameMode::kExchange && source.id.is_directory != target->id.is_directory) {
+    return make_error(source.id.is_directory ? ENOTDIR : EISDIR);
+  }
+  return {};
+}
+
+// Updates `inode` for its new name in `destination`.
+Status move_inode(const Credentials& caller, Inode& inode, const Directory& destination) {
+  Transaction& transaction = destination.get_transaction();
+  TRY(check_complete(transaction, inode.id));
+  if (inode.id.is_directory && inode.parent_address != destination.inode.get_address()) {
+    TRY(check_permission(caller, inode, W_OK));
+    inode.parent_address = destination.inode.get_address();
+  }
+  inode.change_time_ns = get_wall_time_ns();
+  inode.store(transaction);
+  return {};
+}
+
+int count_directories(const std::optional<EntryTarget>& entry) {
+  return entry && entry->is_directory() ? 1 : 0;
+}
+
+}  // namespace
+
+Task<Result<RenameResult>> rename_entry(Transaction& transaction, const Credentials& caller,
+                                        const RenameRequest& request) {
+  const Directory from = CO_TRY(
+      co_await open_parent(transaction, caller, request.source_directory, request.source_name));
+  const Directory to = CO_TRY(
+      co_await open_parent(transaction, caller, request.target_directory, request.target_name));
+  const bool is_one_directory = from.inode.id == to.inode.id;
+  const bool is_exchange = request.mode == RenameMode::kExchange;
+  CO_TRY(co_await from.prepare_change());
+  CO_TRY(co_await (is_one_directory ? exclude_listings(from) : to.prepare_change()));
+
+  const auto source_entry =
+      CO_TRY(co_await from.find_entry(request.source_name, LockMode::kExclusive));
+  if (!source_entry) {
+    co_return make_error(ENOENT);
+  }
+  const auto target_entry =
+      CO_TRY(co_await to.find_entry(request.target_name, LockMode::kExclusive));
+  if (target_entry && request.mode == RenameMode::kNoReplace) {
+    co_return make_error(EEXIST);
+  }
+  if (!target_entry && is_exchange) {
+    co_return make_error(ENOENT);
+  }
+  if (!is_one_directory) {
+    CO_TRY(co_await check_ancestry(from, *source_entry, to, target_entry, request.mode));
+  }
+
+  Inode source =
+      CO_TRY(co_await load_entry_target(transaction, *source_entry, LockMode::kExclusive));
+  std::optional<Inode> target;
+  if (target_entry) {
+    target = CO_TRY(co_await load_entry_target(transaction, *target_entry, LockMode::kExclusive));
+  }
+  const RenameResult result{source.id, target ? std::optional(target->id) : std::nullopt};
+  transaction.require_durability();
+  if (result.target == source.id) {
+    co_return result;
+  }
+  CO_TRY(check_removal_permission(caller, from.inode, source));
+  CO_TRY(check_target(caller, to, source, target, request.mode));
+  CO_TRY(move_inode(caller, source, to));
+  if (is_exchange) {
+    CO_TRY(move_inode(caller, *target, from));
+  } else if (target) {
+    if (target->id.is_directory) {
+      CO_TRY(co_await require_empty_directory(Directory(transaction, *target)));
+    }
+    remove_link(transaction, *target);
+  }
+
+  const auto kind = is_one_directory ? Directory::ChangeKind::kRenameWithinDirectory
+                                     : Directory::ChangeKind::kOther;
+  const auto new_source_entry = is_exchange ? target_entry : std::nullopt;
+  CO_TRY(co_await from.set_entry(request.source_name, new_source_entry, kind));
+  CO_TRY(co_await to.set_entry(request.target_name, source_entry, kind));
+  const int from_change = count_directories(new_source_entry) - count_directories(source_entry);
+  const int to_change = count_directories(source_entry) - count_directories(target_entry);
+  if (is_one_directory) {
+    CO_TRY(co_await from.record_change(from_change + to_change));
+  } else {
+    CO_TRY(co_await from.record_change(from_change));
+    CO_TRY(co_await to.record_change(to_change));
+  }
+  co_return result;
+}
+
+}  // namespace tandemfs

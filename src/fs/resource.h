@@ -1,0 +1,47 @@
+#pragma once
+
+// The names of the filesystem's locks. The reasons for the order are in journal/lock-order.md.
+
+#include "base/bytes.h"
+#include "fs/types.h"
+#include "lock/lock_types.h"
+
+namespace tandemfs {
+
+// In lock order.
+enum class ResourceClass : uint8_t {
+  kLedger = 1,
+  kSpace,
+  kListing,
+  kDirectory,
+  kRoot,
+  kIndex,
+  kBucket,
+  kFile,
+  kRegion,
+};
+
+inline constexpr int kResourceClassShift = 56;
+
+constexpr ResourceId make_resource(ResourceClass resource_class, uint64_t address) {
+  return uint64_t{static_cast<uint8_t>(resource_class)} << kResourceClassShift |
+         address / kSectorBytes;
+}
+
+// The address of the page that is the resource's value block.
+constexpr uint64_t get_resource_address(ResourceId resource) {
+  return resource % (uint64_t{1} << kResourceClassShift) * kSectorBytes;
+}
+
+constexpr uint64_t get_inode_address(InodeId inode) { return inode.number * kSectorBytes; }
+
+constexpr ResourceId get_inode_resource(InodeId inode) {
+  return make_resource(inode.is_directory ? ResourceClass::kDirectory : ResourceClass::kFile,
+                       get_inode_address(inode));
+}
+
+constexpr ResourceId get_listing_resource(InodeId directory) {
+  return make_resource(ResourceClass::kListing, get_inode_address(directory));
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,75 @@
+#include "fs/session.h"
+
+#include "base/counter.h"
+#include "base/planted_bug.h"
+
+namespace tandemfs {
+namespace {
+
+Counter handoff_count("fs.dirty_handoffs");
+Counter handoff_flush_count("fs.handoffs_of_uncommitted_pages");
+
+}  // namespace
+
+Session::Session(LocalNode& local_node, Network& network, std::unique_ptr<BlockClient> block_client,
+                 Registration admission)
+    : node(local_node),
+      superblock(local_node.superblock),
+      device(std::move(block_client)),
+      locks(LockClient::create(network, node.options.cluster, node.membership->get_view_tracker(),
+                               admission, *this, node.options.locks)) {
+  node.references.on_dereferenced = [this](ResourceId resource) {
+    locks->notify_dereferenced(resource);
+  };
+}
+
+Session::~Session() { close(); }
+
+void Session::close() {
+  // Cancelled transactions destroy their guards, which must no longer release anything.
+  node.references.on_dereferenced = nullptr;
+  locks->close();
+  device->close();
+  scope.close();
+}
+
+void Session::note_directory_change(InodeId directory, uint64_t sequence) {
+  const uint64_t durable_sequence = journal->get_durable_sequence();
+  if (directory_change_sequences_.try_emplace(directory.number).second &&
+      directory_change_sequences_.size() % 1024 == 0) {
+    erase_if(directory_change_sequences_,
+             [&](const auto& entry) { return entry.second <= durable_sequence; });
+  }
+  directory_change_sequences_[directory.number] = sequence;
+}
+
+uint64_t Session::get_directory_change_sequence(InodeId directory) const {
+  const auto found = directory_change_sequences_.find(directory.number);
+  return found == directory_change_sequences_.end() ? 0 : found->second;
+}
+
+bool Session::is_dirty(ResourceId resource) {
+  return journal && journal->get_dirty_sequence(resource) != 0 &&
+         !is_bug_planted(PlantedBug::kReleaseBeforeWriteHome);
+}
+
+Task<> Session::write_back(ResourceId resource) {
+  handoff_count.add();
+  if (journal->get_dirty_sequence(resource) > journal->get_durable_sequence()) {
+    handoff_flush_count.add();
+  }
+  return journal->write_home(resource);
+}
+
+bool Session::is_referenced(ResourceId resource) {
+  return node.references.find_referenced_inode(resource).has_value();
+}
+
+void Session::request_dereference(ResourceId resource) {
+  const auto inode = node.references.find_referenced_inode(resource);
+  if (inode && node.options.on_inode_unlinked) {
+    node.options.on_inode_unlinked(*inode);
+  }
+}
+
+}  // namespace tandemfs

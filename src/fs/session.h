@@ -1,0 +1,51 @@
+#pragma once
+
+#include "block/block_client.h"
+#include "fs/directory_hints.h"
+#include "fs/ledger.h"
+#include "fs/local_node.h"
+#include "runtime/task_scope.h"
+
+namespace tandemfs {
+
+// Everything that is valid for one admission only: the array connection, the journal, the locks
+// and the work that uses them. Destroying a session cancels that work and writes nothing.
+class Session final : LockOwner {
+ public:
+  Session(LocalNode& local_node, Network& network, std::unique_ptr<BlockClient> block_client,
+          Registration admission);
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+  ~Session() override;
+
+  // Stops all communication and cancels the tasks of `scope`.
+  void close();
+
+  // Records that record `sequence` changes the entries of a directory and nobody waits for it.
+  void note_directory_change(InodeId directory, uint64_t sequence);
+  uint64_t get_directory_change_sequence(InodeId directory) const;
+
+  // Asks the node's caller to drop its references to the inode under `resource`.
+  void request_dereference(ResourceId resource) override;
+
+  LocalNode& node;
+  const Superblock& superblock;
+  const std::unique_ptr<BlockClient> device;
+  std::unique_ptr<Journal> journal;
+  const std::unique_ptr<LockClient> locks;
+  LockGuard ledger_guard;
+  std::unique_ptr<Ledger> ledger;
+  DirectoryHints hints;
+  // At least the version of every page that this session has read or written.
+  uint64_t highest_version = 0;
+  TaskScope scope;
+
+ private:
+  bool is_dirty(ResourceId resource) override;
+  Task<> write_back(ResourceId resource) override;
+  bool is_referenced(ResourceId resource) override;
+
+  boost::unordered_flat_map<uint64_t, uint64_t> directory_change_sequences_;
+};
+
+}  // namespace tandemfs

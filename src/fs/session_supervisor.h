@@ -1,0 +1,107 @@
+#pragma once
+
+// Keeps a node a member of the cluster, and hides the gaps from its callers.
+//
+// When a session ends, all its work is cancelled and the node joins again. The replayed journal
+// tells which records took effect. An operation that waited for such a record returns its result,
+// and any other runs again. Operations that had returned without being durable are applied again
+// first. See "Rejoin" in journal/recovery.md.
+
+#include <map>
+
+#include "base/planted_bug.h"
+#include "fs/space_manager.h"
+#include "fs/transaction.h"
+
+namespace tandemfs {
+
+class SessionSupervisor {
+ public:
+  SessionSupervisor(Network& network, MountOptions options);
+  SessionSupervisor(const SessionSupervisor&) = delete;
+  SessionSupervisor& operator=(const SessionSupervisor&) = delete;
+  ~SessionSupervisor();
+
+  // Waits for the first session, or a permanent refusal.
+  Task<Status> start();
+  // Closes the journal and leaves the cluster.
+  Task<> stop();
+
+  LocalNode& get_node() { return node_; }
+
+  // Runs `work(session)`, from the start in each new session, until it finishes.
+  template <typename Work>
+  std::invoke_result_t<Work&, Session&> run_in_session(Work work) {
+    for (;;) {
+      while (!is_ready_) {
+        CO_TRY(co_await wait_for_state_change());
+      }
+      if (auto result = co_await session_->scope.run(work(*session_))) {
+        co_return std::move(*result);
+      }
+    }
+  }
+
+  // Runs the transaction `body` exactly once, however many sessions that takes.
+  template <typename Body>
+  std::invoke_result_t<Body&, Transaction&> run_operation(Body body) {
+    using OperationResult =
+        decltype(std::declval<std::invoke_result_t<Body&, Transaction&>>().await_resume());
+    std::optional<OperationResult> result;
+    std::optional<Completion> completion;
+    uint64_t journal_id = 0;
+    const auto attempt = [&](Session& session) -> Task<Status> {
+      if (result) {
+        const bool has_taken_effect = CO_TRY(is_record_committed(journal_id, completion->sequence));
+        if (has_taken_effect && !is_bug_planted(PlantedBug::kReexecuteCommittedOperation)) {
+          co_return {};
+        }
+        result.reset();
+      }
+      journal_id = session.journal->get_id();
+      completion.emplace();
+      result = co_await Transaction(session, *completion).run(body);
+      if (completion->sequence != 0) {
+        co_await session.journal->wait_until_durable(completion->sequence);
+      }
+      co_return {};
+    };
+    CO_TRY(co_await run_in_session(attempt));
+    if (completion->reference) {
+      completion->reference->pass_to_caller();
+    }
+    co_return std::move(*result);
+  }
+
+ private:
+  // Fails with EIO once the node has been refused for good.
+  Task<Status> wait_for_state_change();
+  // Fails with EIO if the outcome of the journal is unknown.
+  Result<bool> is_record_committed(uint64_t journal_id, uint64_t sequence) const;
+
+  Task<> supervise();
+  Task<Result<std::unique_ptr<BlockClient>>> connect_to_array();
+  // Returns why the session ended. Fails only for a permanent refusal.
+  Task<Result<Error>> run_session();
+  Task<Status> open_session(Registration admission);
+  Task<Status> read_previous_outcome();
+  Task<> apply_redo_log();
+  void end_session();
+
+  Network& network_;
+  LocalNode node_;
+  // The journal of the last session, until its outcome has been read.
+  std::optional<uint64_t> unresolved_journal_id_;
+  // The last sequence that took effect, for each earlier journal of this process.
+  std::map<uint64_t, uint64_t> journal_outcomes_;
+  // Acknowledged operations that no journal holds.
+  std::deque<Redo> lost_operations_;
+  std::unique_ptr<Session> session_;
+  std::unique_ptr<SpaceManager> space_manager_;
+  bool is_ready_ = false;
+  std::optional<Error> refusal_;
+  WaitQueue state_changed_;
+  TaskScope scope_;
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,215 @@
+#include "fs/space_manager.h"
+
+#include "base/counter.h"
+
+namespace tandemfs {
+namespace {
+
+using std::chrono::seconds;
+
+Counter shortage_count("fs.space_shortages");
+
+constexpr PerKind<uint64_t> kMinTargetUnitCounts = {{32, 4, 32}};
+constexpr PerKind<uint64_t> kMaxTargetUnitCounts = {{1024, 128, 4096}};
+constexpr Duration kFrequentRefillInterval = seconds(1);
+// An unused reservation is returned after this time, so that an idle volume reports its space.
+constexpr Duration kIdleTimeout = seconds(3);
+constexpr Duration kSearchInterval = seconds(10);
+constexpr uint64_t kPrefetchedInodeCount = 32;
+
+constexpr ResourceId kSpaceResource = make_resource(ResourceClass::kSpace, 0);
+
+Task<> watch_contention(const LockGuard& guard, bool& is_contended, WaitQueue& waiters) {
+  co_await guard.wait_until_contended();
+  is_contended = true;
+  waiters.notify_all();
+}
+
+}  // namespace
+
+SpaceManager::SpaceManager(Session& session)
+    : session_(session), ledger_(*session.ledger), service_(session, ledger_), adopter_(session) {
+  for (const ChunkKind kind : kUnitKinds) {
+    kinds_[kind].candidate.region =
+        session.node.options.node_id % session.superblock.get_region_count();
+    ledger_.claim_times[kind] = get_time();
+  }
+  scope_.spawn(manage_reservation());
+  scope_.spawn(prefetch_inode_locks());
+}
+
+void SpaceManager::reset_targets() {
+  for (KindState& state : kinds_.values) {
+    state.target_unit_count = 0;
+  }
+}
+
+Task<> SpaceManager::release_all_space() {
+  scope_.close();
+  co_await service_.release_all_space();
+}
+
+Task<> SpaceManager::manage_reservation() {
+  for (;;) {
+    LockGuard guard = co_await session_.locks->acquire(kSpaceResource, LockMode::kShared);
+    const bool is_short = co_await serve_while_uncontended(guard);
+    reset_targets();
+    if (is_short) {
+      guard = {};
+      co_await serve_exclusively();
+    } else {
+      co_await service_.release_all_space();
+    }
+  }
+}
+
+Task<bool> SpaceManager::serve_while_uncontended(const LockGuard& guard) {
+  bool is_contended = false;
+  TaskScope watcher;
+  watcher.spawn(watch_contention(guard, is_contended, ledger_.reservation_changed));
+  for (;;) {
+    while (!ledger_.claim_requests.empty()) {
+      if (!co_await serve_first_request(false)) {
+        co_return true;
+      }
+      if (is_contended) {
+        co_return false;
+      }
+    }
+    Instant deadline = Instant::max();
+    for (const ChunkKind kind : kUnitKinds) {
+      deadline = std::min(deadline, co_await maintain_kind(kind));
+    }
+    if (is_contended) {
+      co_return false;
+    }
+    if (ledger_.claim_requests.empty() && deadline > get_time()) {
+      co_await ledger_.reservation_changed.wait_until(deadline);
+    }
+  }
+}
+
+Task<> SpaceManager::serve_exclusively() {
+  shortage_count.add();
+  // Only for requests made before this time have the other nodes returned everything.
+  const Instant request_time = get_time();
+  // A node that waits here has given up its shared hold, so it must hold no space either.
+  co_await service_.release_all_space();
+  const LockGuard guard = co_await session_.locks->acquire(kSpaceResource, LockMode::kExclusive);
+  co_await adopter_.release_absent_space();
+  while (!ledger_.claim_requests.empty() &&
+         ledger_.claim_requests.front().start_time <= request_time) {
+    co_await serve_first_request(true);
+  }
+}
+
+Task<bool> SpaceManager::serve_first_request(bool is_exclusive) {
+  const ChunkKind kind = ledger_.claim_requests.front().kind;
+  const uint64_t unit_count = ledger_.claim_requests.front().unit_count;
+  if (!is_exclusive) {
+    kinds_[kind].target_unit_count =
+        std::max(kinds_[kind].target_unit_count, kMinTargetUnitCounts[kind]);
+  }
+  const Result<bool> is_filled = co_await fill_reservation(kind, unit_count);
+  if (is_filled && !*is_filled && !is_exclusive) {
+    co_return false;
+  }
+  // The request may have been cancelled meanwhile.
+  if (ledger_.claim_requests.empty() || ledger_.claim_requests.front().kind != kind) {
+    co_return true;
+  }
+  ClaimRequest& request = ledger_.claim_requests.front();
+  if (ledger_.get_available_unit_count(kind) > 0) {
+    ledger_.claim_units(kind, request.unit_count, *request.claims);
+  } else if (!is_filled) {
+    request.status = tl::unexpected(is_filled.error());
+  } else if (!*is_filled) {
+    request.status = make_error(ENOSPC);
+  } else {
+    // Claims fill the reservation page, and their transactions may be queued behind this request.
+    request.unlink();
+    ledger_.claim_requests.push_back(request);
+    co_await ledger_.reservation_changed.wait_for(std::chrono::milliseconds(1));
+    co_return true;
+  }
+  request.unlink();
+  request.completed.set();
+  co_return true;
+}
+
+Task<Result<bool>> SpaceManager::fill_reservation(ChunkKind kind, uint64_t unit_count) {
+  KindState& state = kinds_[kind];
+  while (ledger_.get_available_unit_count(kind) < unit_count &&
+         ledger_.get_run_capacity(kind) > 0) {
+    const Instant now = get_time();
+    if (now - std::exchange(state.refill_time, now) < kFrequentRefillInterval) {
+      state.target_unit_count = std::min(2 * state.target_unit_count, kMaxTargetUnitCounts[kind]);
+    }
+    if (now - state.search_time > kSearchInterval) {
+      state.candidate.choice = ChunkChoice::kContiguous;
+    }
+    const uint64_t missing_count =
+        std::max(unit_count, state.target_unit_count) - ledger_.get_available_unit_count(kind);
+    const Result<bool> has_reserved =
+        co_await reserve_units(session_, state.candidate, kind, missing_count);
+    if (has_reserved && *has_reserved) {
+      continue;
+    }
+    state.search_time = now;
+    const auto candidate = CO_TRY(co_await find_region(session_, state.candidate.region + 1, kind));
+    if (!has_reserved && (!candidate || candidate->region == state.candidate.region)) {
+      co_return tl::unexpected(has_reserved.error());
+    }
+    if (!candidate) {
+      co_return false;
+    }
+    state.candidate = *candidate;
+  }
+  co_return true;
+}
+
+Task<Instant> SpaceManager::maintain_kind(ChunkKind kind) {
+  KindState& state = kinds_[kind];
+  const Instant now = get_time();
+  const uint64_t available_count = ledger_.get_available_unit_count(kind);
+  const Instant idle_time = ledger_.claim_times[kind] + kIdleTimeout;
+  if (now >= idle_time) {
+    state.target_unit_count = 0;
+    if (available_count > 0) {
+      co_await service_.release_reservation(kind);
+    }
+    co_return Instant::max();
+  }
+  if (2 * available_count < state.target_unit_count && now >= state.next_attempt_time) {
+    const auto is_filled = co_await fill_reservation(kind, state.target_unit_count / 2 + 1);
+    if (!is_filled || !*is_filled) {
+      state.next_attempt_time = now + kFrequentRefillInterval;
+    }
+  }
+  co_return idle_time;
+}
+
+Task<> SpaceManager::prefetch_inode_locks() {
+  const std::vector<Run>& runs = ledger_.get_available_runs(ChunkKind::kInodes);
+  std::vector<ResourceId> upcoming;
+  for (;;) {
+    co_await ledger_.reservation_changed.wait();
+    upcoming.clear();
+    for (const Run& run : runs) {
+      for (uint64_t address = run.address;
+           address < run.get_end() && upcoming.size() < kPrefetchedInodeCount;
+           address += kSectorBytes) {
+        upcoming.push_back(make_resource(ResourceClass::kFile, address));
+      }
+    }
+    // Requests a batch once half of the previous one has been used.
+    if (!upcoming.empty() &&
+        session_.locks->get_cached_mode(upcoming[upcoming.size() / 2]) != LockMode::kExclusive) {
+      for (const ResourceId resource : upcoming) {
+        session_.locks->prefetch(resource, LockMode::kExclusive);
+      }
+    }
+  }
+}
+
+}  // namespace tandemfs

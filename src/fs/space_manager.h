@@ -1,0 +1,54 @@
+#pragma once
+
+// Keeps the session's reservation filled ahead of demand, so that transactions allocate without a
+// lock or a round trip.
+//
+// ENOSPC must mean that the volume is full. Every node therefore holds the space lock shared while
+// it has a reservation. A node that finds nothing in the bitmaps takes that lock exclusively, which
+// makes the others return all that they hold, and searches again.
+
+#include "fs/ledger_adopter.h"
+#include "fs/regions.h"
+
+namespace tandemfs {
+
+class SpaceManager {
+ public:
+  explicit SpaceManager(Session& session);
+
+  // Stops reserving, and returns all space that the node holds.
+  Task<> release_all_space();
+
+ private:
+  struct KindState {
+    uint64_t target_unit_count = 0;  // Doubles while refills are frequent.
+    RegionCandidate candidate;
+    Instant refill_time;
+    Instant search_time;        // Of the last search of the region table.
+    Instant next_attempt_time;  // Of a refill that nobody waits for.
+  };
+
+  Task<> manage_reservation();
+  // Returns true if a request cannot be met from the bitmaps, and false once the space lock is
+  // contended.
+  Task<bool> serve_while_uncontended(const LockGuard& guard);
+  Task<> serve_exclusively();
+  // Refills until `unit_count` units are available or the reservation can take no more. Returns
+  // false if the bitmaps ran out.
+  Task<Result<bool>> fill_reservation(ChunkKind kind, uint64_t unit_count);
+  // Returns false if the request must be served under the exclusive space lock instead.
+  Task<bool> serve_first_request(bool is_exclusive);
+  // Refills or releases one kind. Returns when it needs attention next.
+  Task<Instant> maintain_kind(ChunkKind kind);
+  void reset_targets();
+  Task<> prefetch_inode_locks();
+
+  Session& session_;
+  Ledger& ledger_;
+  LedgerService service_;
+  LedgerAdopter adopter_;
+  PerKind<KindState> kinds_;
+  TaskScope scope_;
+};
+
+}  // namespace tandemfs

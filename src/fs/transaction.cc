@@ -1,0 +1,365 @@
+#include "fs/transaction.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/counter.h"
+#include "fs/block_io.h"
+
+namespace tandemfs {
+namespace {
+
+Counter restart_count("fs.transaction_restarts");
+Counter commit_count("fs.transaction_commits");
+Counter page_read_count("fs.page_reads");
+Counter claim_wait_count("fs.waits_for_reservation");
+Counter free_queue_wait_count("fs.waits_for_free_queue");
+Counter orphan_table_wait_count("fs.waits_for_orphan_table");
+
+// Limit on the pages cached under one lock besides its value block.
+constexpr size_t kMaxCachedPageCount = 32;
+
+Task<Status> wait_for_free_queue(Ledger& ledger, size_t run_count) {
+  free_queue_wait_count.add();
+  while (!ledger.has_free_queue_capacity(run_count)) {
+    ledger.free_queue_changed.notify_all();
+    co_await ledger.free_queue_waiters.wait();
+  }
+  co_return {};
+}
+
+// The table stays full only if all its inodes are open. The timeout outlasts a recovery.
+Task<Status> wait_for_orphan_table(Ledger& ledger, Duration timeout) {
+  orphan_table_wait_count.add();
+  while (ledger.get_orphan_count() >= ledger.get_orphan_capacity()) {
+    if (!co_await ledger.orphan_removed.wait_for(timeout)) {
+      spdlog::error("cannot unlink: all {} entries of the orphan table are referenced inodes",
+                    ledger.get_orphan_capacity());
+      co_return make_error(ENOSPC);
+    }
+  }
+  co_return {};
+}
+
+}  // namespace
+
+tl::unexpected<Error> report_corrupt_page(uint64_t address) {
+  std::string message = fmt::format("corrupt metadata page at offset {0} ({0:#x})", address);
+  spdlog::error("{}; run tandemfs fsck", message);
+  return make_error(EIO, std::move(message));
+}
+
+Transaction::Transaction(Session& session, Completion& completion, Ledger* ledger)
+    : session_(session),
+      completion_(completion),
+      ledger_(ledger != nullptr ? ledger : session.ledger.get()) {}
+
+Transaction::~Transaction() {
+  if (!claims_.empty()) {
+    discard_changes();
+    ledger_->release_claims(claims_);
+  }
+}
+
+tl::unexpected<Error> Transaction::restart_after(std::function<Task<Status>()> precondition) {
+  precondition_ = std::move(precondition);
+  return make_error(kRestart);
+}
+
+Transaction::HeldLock* Transaction::find_lock(ResourceId resource) {
+  const auto found = std::ranges::find(locks_, resource, &HeldLock::resource);
+  return found == locks_.end() ? nullptr : &*found;
+}
+
+const LockGuard& Transaction::get_guard(ResourceId resource) {
+  const HeldLock* held = find_lock(resource);
+  CHECK(held != nullptr && held->guard);
+  return held->guard;
+}
+
+Task<Status> Transaction::lock(ResourceId resource, LockMode mode) {
+  if (HeldLock* held = find_lock(resource)) {
+    if (held->mode == mode || held->mode == LockMode::kExclusive) {
+      co_return {};
+    }
+    CHECK(mode == LockMode::kExclusive);
+    held->mode = mode;
+    co_return held->guard.try_upgrade() ? Status() : make_error(kRestart);
+  }
+  const bool is_in_order =
+      std::ranges::all_of(locks_, [&](const HeldLock& held) { return held.resource < resource; });
+  LockGuard guard = session_.locks->try_acquire(resource, mode);
+  if (!guard && is_in_order) {
+    guard = co_await session_.locks->acquire(resource, mode);
+  }
+  locks_.push_back({resource, mode, std::move(guard)});
+  co_return locks_.back().guard ? Status() : make_error(kRestart);
+}
+
+void Transaction::cache_image(ResourceId owner, uint64_t address, SharedBytes image) {
+  const HeldLock* held = find_lock(owner);
+  if (held == nullptr) {
+    return;  // A ledger page; the Ledger is its cache.
+  }
+  LockCache& cache = held->guard.get_cache();
+  if (address == get_resource_address(owner)) {
+    cache.value = std::move(image);
+    return;
+  }
+  if (cache.pages.size() >= kMaxCachedPageCount) {
+    cache.pages.clear();  // The journal still has the dirty ones.
+  }
+  cache.pages[address] = std::move(image);
+}
+
+Task<Result<SharedBytes>> Transaction::read_image(ResourceId owner, uint64_t address,
+                                                  uint64_t page_bytes) {
+  if (const auto buffered = std::ranges::find(pages_, address, &BufferedPage::address);
+      buffered != pages_.end()) {
+    co_return share_bytes(buffered->image);
+  }
+  const LockCache& cache = get_guard(owner).get_cache();
+  depend_on_record(cache.visible_sequence);
+  SharedBytes image;
+  if (address == get_resource_address(owner)) {
+    image = cache.value;
+  } else if (const auto cached = cache.pages.find(address); cached != cache.pages.end()) {
+    image = cached->second;
+  }
+  if (!image) {
+    image = session_.journal->find_dirty(owner, address);
+  }
+  if (!image) {
+    if (address % kSectorBytes != 0 || address > session_.device->get_size() - page_bytes) {
+      co_return nullptr;
+    }
+    page_read_count.add();
+    const Bytes page = CO_TRY(co_await read_blocks(session_, address, page_bytes));
+    const auto extracted = extract_image(page, address, session_.superblock.volume_id);
+    if (!extracted) {
+      co_return nullptr;
+    }
+    image = share_bytes({extracted->begin(), extracted->end()});
+    cache_image(owner, address, image);
+  }
+  session_.highest_version = std::max(session_.highest_version, get_page_header(*image).version);
+  co_return image;
+}
+
+void Transaction::write_image(ResourceId owner, uint64_t address, Bytes image) {
+  CHECK(get_guard(owner).get_mode() == LockMode::kExclusive);
+  const auto buffered = std::ranges::find(pages_, address, &BufferedPage::address);
+  if (buffered == pages_.end()) {
+    pages_.push_back({owner, address, std::move(image)});
+  } else {
+    buffered->image = std::move(image);
+  }
+}
+
+void Transaction::free_page(ResourceId owner, uint64_t address, ChunkKind kind) {
+  const PageType type = kind == ChunkKind::kInodes ? PageType::kFreedInode : PageType::kFreedPage;
+  write_image(owner, address, encode_empty_page(type));
+  free_run({address, 1, kind});
+}
+
+void Transaction::free_available_units(ChunkKind kind) {
+  const std::vector<Run>& runs = ledger_->get_available_runs(kind);
+  while (!runs.empty() && claims_.size() < Ledger::kMaxFreedRunCount) {
+    ledger_->claim_units(kind, runs.front().unit_count, claims_);
+  }
+  for (Claim& claim : claims_) {
+    claim.used_unit_count = claim.run.unit_count;
+    free_run(claim.run);
+  }
+}
+
+uint64_t Transaction::count_unused_units(ChunkKind kind) const {
+  uint64_t unit_count = 0;
+  for (const Claim& claim : claims_) {
+    unit_count += claim.run.kind == kind ? claim.run.unit_count - claim.used_unit_count : 0;
+  }
+  return unit_count;
+}
+
+Result<uint64_t> Transaction::claim_units(ChunkKind kind, uint64_t unit_count) {
+  const uint64_t unused_count = count_unused_units(kind);
+  if (unused_count >= unit_count) {
+    return unit_count;
+  }
+  const uint64_t missing_count = unit_count - unused_count;
+  if (ledger_->get_available_unit_count(kind) >= missing_count) {
+    ledger_->claim_units(kind, missing_count, claims_);
+    return unit_count;
+  }
+  if (unused_count > 0 && has_waited_for_claim_[kind]) {
+    return unused_count;
+  }
+  return restart_after([=, this] { return wait_for_claim(kind, missing_count); });
+}
+
+Task<Status> Transaction::wait_for_claim(ChunkKind kind, uint64_t unit_count) {
+  claim_wait_count.add();
+  has_waited_for_claim_[kind] = true;
+  ClaimRequest request{
+      .kind = kind, .unit_count = unit_count, .claims = &claims_, .start_time = get_time()};
+  ledger_->claim_requests.push_back(request);
+  ledger_->reservation_changed.notify_all();
+  co_await request.completed.wait();
+  co_return request.status;
+}
+
+Run Transaction::allocate_run(ChunkKind kind, uint64_t max_unit_count) {
+  const auto claim = std::ranges::find_if(claims_, [&](const Claim& candidate) {
+    return candidate.run.kind == kind && candidate.used_unit_count < candidate.run.unit_count;
+  });
+  CHECK(claim != claims_.end());
+  const auto unit_count = static_cast<uint32_t>(
+      std::min<uint64_t>(max_unit_count, claim->run.unit_count - claim->used_unit_count));
+  const uint64_t address = claim->run.address + claim->used_unit_count * get_unit_bytes(kind);
+  claim->used_unit_count += unit_count;
+  return {address, unit_count, kind};
+}
+
+Result<uint64_t> Transaction::allocate_unit(ChunkKind kind) {
+  TRY(claim_units(kind, 1));
+  return allocate_run(kind, 1).address;
+}
+
+void Transaction::prefer_inode(uint64_t address) {
+  if (count_unused_units(ChunkKind::kInodes) == 0) {
+    ledger_->claim_inode_at(address, claims_);
+  }
+}
+
+bool Transaction::is_ready_to_finish() {
+  return (pages_.empty() || has_journal_capacity_) && session_.node.membership->has_lease();
+}
+
+Task<> Transaction::wait_until_ready_to_finish() {
+  if (!pages_.empty() && !has_journal_capacity_) {
+    co_await session_.journal->wait_for_capacity();
+    has_journal_capacity_ = true;
+  } else {
+    co_await session_.node.membership->wait_for_lease();
+  }
+}
+
+bool Transaction::check_ledger_capacity() {
+  const size_t freed_count = ledger_changes.freed.size();
+  CHECK(freed_count <= Ledger::kMaxFreedRunCount);
+  if (!ledger_->has_free_queue_capacity(freed_count)) {
+    precondition_ = [=, this] { return wait_for_free_queue(*ledger_, freed_count); };
+  } else if (ledger_changes.added_orphan &&
+             ledger_->get_orphan_count() >= ledger_->get_orphan_capacity()) {
+    precondition_ = [this] {
+      return wait_for_orphan_table(*ledger_, 10 * session_.node.options.cluster.lease);
+    };
+  }
+  return !precondition_;
+}
+
+bool Transaction::finish(bool succeeded) {
+  if (succeeded) {
+    if (ledger_ != nullptr) {
+      if (!check_ledger_capacity()) {
+        return false;
+      }
+      ledger_->apply_changes(claims_, ledger_changes, [this](uint64_t address, Bytes image) {
+        pages_.push_back({ledger_->get_resource(), address, std::move(image)});
+      });
+    }
+    if (!pages_.empty()) {
+      append_to_journal();
+    }
+    if (is_durability_required_) {
+      depend_on_record(session_.journal->get_appended_sequence());
+    }
+    if (referenced_inode_) {
+      completion_.reference.emplace(session_.node.references, *referenced_inode_);
+    }
+    for (const auto& action : commit_actions_) {
+      action();
+    }
+  }
+  completion_.sequence = dependency_ > session_.journal->get_durable_sequence() ? dependency_ : 0;
+  locks_.clear();
+  return true;
+}
+
+void Transaction::append_to_journal() {
+  commit_count.add();
+  Journal& journal = *session_.journal;
+  const uint64_t version = ++session_.highest_version;
+  std::vector<PageUpdate> updates;
+  updates.reserve(pages_.size());
+  for (BufferedPage& page : pages_) {
+    seal_page(page.image, page.address, version, session_.superblock.volume_id);
+    updates.push_back({page.owner, share_bytes(std::move(page.image))});
+    cache_image(page.owner, page.address, updates.back().image);
+  }
+  const uint64_t sequence = journal.append(std::move(updates), std::move(data_));
+
+  // A change that builds on one that may yet be executed again cannot be acknowledged early either.
+  const uint64_t durable_sequence = journal.get_durable_sequence();
+  if (is_durability_required_ || dependency_ > durable_sequence) {
+    dependency_ = sequence;
+    for (const BufferedPage& page : pages_) {
+      if (const HeldLock* held = find_lock(page.owner)) {
+        held->guard.get_cache().visible_sequence = sequence;
+      }
+    }
+    return;
+  }
+  if (changed_directory_) {
+    session_.note_directory_change(*changed_directory_, sequence);
+  }
+  std::deque<Redo>& redo_log = session_.node.redo_log;
+  while (!redo_log.empty() && redo_log.front().sequence <= durable_sequence) {
+    redo_log.pop_front();
+  }
+  if (redo_) {
+    redo_->sequence = sequence;
+    redo_log.push_back(std::move(*redo_));
+  }
+}
+
+void Transaction::discard_changes() {
+  pages_.clear();
+  data_.clear();
+  ledger_changes = {};
+  for (Claim& claim : claims_) {
+    claim.used_unit_count = 0;
+  }
+  commit_actions_.clear();
+  redo_.reset();
+  referenced_inode_.reset();
+  changed_directory_.reset();
+  is_durability_required_ = false;
+  has_journal_capacity_ = false;
+}
+
+Task<Status> Transaction::restart() {
+  restart_count.add();
+  discard_changes();
+  for (HeldLock& held : locks_) {
+    held.guard = {};
+  }
+  if (precondition_) {
+    // The precondition may change which pages the body needs, so the lock set starts afresh.
+    locks_.clear();
+    const auto precondition = std::exchange(precondition_, nullptr);
+    Status status = co_await precondition();
+    while (!status && !is_ready_to_finish()) {
+      co_await wait_until_ready_to_finish();
+    }
+    co_return status;
+  }
+  std::ranges::sort(locks_, {}, &HeldLock::resource);
+  for (HeldLock& held : locks_) {
+    held.guard = co_await session_.locks->acquire(held.resource, held.mode);
+  }
+  co_return {};
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,173 @@
+#pragma once
+
+// A transaction takes locks, reads pages, buffers changes and appends them to the journal as one
+// unit. Its body may run several times: it has no effect before the commit, and passes on the
+// error kRestart like any other.
+//
+// Deadlock is excluded because a transaction waits only for a lock above all that it holds, and
+// waits for space with no lock at all. See journal/lock-order.md.
+
+#include <boost/container/small_vector.hpp>
+
+#include "fs/session.h"
+
+namespace tandemfs {
+
+// An Error code that never leaves Transaction::run.
+inline constexpr int kRestart = -1;
+
+// Logs that the page at `address` is corrupt and returns EIO.
+tl::unexpected<Error> report_corrupt_page(uint64_t address);
+
+// What must still happen after a transaction before its result may be given to a caller.
+struct Completion {
+  // The journal record that must be durable.
+  uint64_t sequence = 0;
+  std::optional<ReferenceTable::Hold> reference;
+};
+
+class Transaction {
+ public:
+  // Uses the session's own ledger unless `ledger` is given.
+  Transaction(Session& session, Completion& completion, Ledger* ledger = nullptr);
+  Transaction(const Transaction&) = delete;
+  Transaction& operator=(const Transaction&) = delete;
+  ~Transaction();
+
+  // Runs `body(*this)` until it needs no restart, commits if it succeeded, and releases the locks.
+  // The result was valid at a moment when the node had its lease.
+  template <typename Body>
+  std::invoke_result_t<Body&, Transaction&> run(Body& body) {
+    for (;;) {
+      auto result = co_await body(*this);
+      if (result || result.error().code != kRestart) {
+        while (!is_ready_to_finish()) {
+          co_await wait_until_ready_to_finish();
+        }
+        if (finish(result.has_value())) {
+          co_return result;
+        }
+      }
+      if (Status status = co_await restart(); !status) {
+        co_return tl::unexpected(std::move(status.error()));
+      }
+    }
+  }
+
+  Session& get_session() const { return session_; }
+
+  // Releases all locks, runs `precondition` and runs the body again, unless `precondition` fails.
+  tl::unexpected<Error> restart_after(std::function<Task<Status>()> precondition);
+
+  Task<Status> lock(ResourceId resource, LockMode mode);
+  const LockGuard& get_guard(ResourceId resource);
+
+  // Returns the image of a page under the held lock `owner`, or null if the page is invalid.
+  Task<Result<SharedBytes>> read_image(ResourceId owner, uint64_t address, uint64_t page_bytes);
+
+  // Fails with EIO unless the page is valid and has the expected type.
+  template <typename PageT>
+  Task<Result<PageT>> read_page(ResourceId owner, uint64_t address) {
+    const SharedBytes image =
+        CO_TRY(co_await read_image(owner, address, get_page_bytes(PageT::kType)));
+    auto page = image ? PageT::decode(*image) : std::nullopt;
+    if (!page) {
+      co_return report_corrupt_page(address);
+    }
+    co_return std::move(*page);
+  }
+
+  // Requires `owner` in kExclusive, and that the page has been read unless it is newly allocated.
+  void write_image(ResourceId owner, uint64_t address, Bytes image);
+  void write_data(DataUpdate update) { data_.push_back(std::move(update)); }
+
+  // Ensures that allocate_run can supply `unit_count` units and returns that count. Returns a
+  // smaller, positive count if the volume is nearly full or extremely fragmented.
+  Result<uint64_t> claim_units(ChunkKind kind, uint64_t unit_count);
+  // Takes consecutive claimed units, at most `max_unit_count`.
+  Run allocate_run(ChunkKind kind, uint64_t max_unit_count);
+  // Claims and takes one unit, and returns its address.
+  Result<uint64_t> allocate_unit(ChunkKind kind);
+  // Makes the next inode allocation return `address`, if the ledger has it available.
+  void prefer_inode(uint64_t address);
+
+  void free_run(Run run) { ledger_changes.freed.push_back(run); }
+  // Frees some of the ledger's available units of `kind`, and all of them if it can.
+  void free_available_units(ChunkKind kind);
+  // Replaces a page that has been read with a tombstone, and frees it.
+  void free_page(ResourceId owner, uint64_t address, ChunkKind kind);
+
+  // The caller is answered, and local callers see the change, only once it is durable.
+  void require_durability() { is_durability_required_ = true; }
+  // The caller is answered only once record `sequence` is durable.
+  void depend_on_record(uint64_t sequence) { dependency_ = std::max(dependency_, sequence); }
+  // How to apply the transaction again if it is acknowledged and then lost.
+  void set_redo(Redo redo) { redo_ = std::move(redo); }
+  void add_reference(InodeId inode) { referenced_inode_ = inode; }
+  void note_directory_change(InodeId directory) { changed_directory_ = directory; }
+  // Runs `action` after a successful commit, with the locks still held.
+  void run_after_commit(std::function<void()> action) {
+    commit_actions_.push_back(std::move(action));
+  }
+
+  LedgerChanges ledger_changes;
+
+ private:
+  struct HeldLock {
+    ResourceId resource = 0;
+    LockMode mode = LockMode::kNone;
+    LockGuard guard;  // Empty if the lock is needed and could not be taken in order.
+  };
+  struct BufferedPage {
+    ResourceId owner = 0;
+    uint64_t address = 0;
+    Bytes image;
+  };
+
+  HeldLock* find_lock(ResourceId resource);
+  void cache_image(ResourceId owner, uint64_t address, SharedBytes image);
+  uint64_t count_unused_units(ChunkKind kind) const;
+  Task<Status> wait_for_claim(ChunkKind kind, uint64_t unit_count);
+  bool check_ledger_capacity();
+
+  bool is_ready_to_finish();
+  Task<> wait_until_ready_to_finish();
+  // Returns false if the transaction must restart instead.
+  bool finish(bool succeeded);
+  void append_to_journal();
+  void discard_changes();
+  Task<Status> restart();
+
+  Session& session_;
+  Completion& completion_;
+  Ledger* ledger_;
+  boost::container::small_vector<HeldLock, 8> locks_;
+  std::vector<BufferedPage> pages_;
+  std::vector<DataUpdate> data_;
+  // Claims survive restarts, so that waiting for space makes progress.
+  std::vector<Claim> claims_;
+  PerKind<bool> has_waited_for_claim_;
+  std::function<Task<Status>()> precondition_;
+  std::vector<std::function<void()>> commit_actions_;
+  std::optional<Redo> redo_;
+  std::optional<InodeId> referenced_inode_;
+  std::optional<InodeId> changed_directory_;
+  uint64_t dependency_ = 0;
+  bool is_durability_required_ = false;
+  bool has_journal_capacity_ = false;
+};
+
+// Runs a transaction that no caller of the filesystem is waiting to be answered for exactly once:
+// it is simply cancelled with the session.
+template <typename Body>
+std::invoke_result_t<Body&, Transaction&> run_transaction(Session& session, Body body,
+                                                          Ledger* ledger = nullptr) {
+  Completion completion;
+  auto result = co_await Transaction(session, completion, ledger).run(body);
+  if (completion.sequence != 0) {
+    co_await session.journal->wait_until_durable(completion.sequence);
+  }
+  co_return result;
+}
+
+}  // namespace tandemfs
