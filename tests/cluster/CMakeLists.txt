@@ -1,0 +1,9 @@
+find_package(nlohmann_json REQUIRED)
+add_library(tandemfs_cluster_fixture STATIC file_helpers.cc local_cluster.cc subprocess.cc)
+target_link_libraries(tandemfs_cluster_fixture PUBLIC tandemfs_base GTest::gmock
+                                                      nlohmann_json::nlohmann_json)
+target_compile_definitions(tandemfs_cluster_fixture
+                           PRIVATE TANDEMFS_PROGRAM="$<TARGET_FILE:tandemfs>")
+add_dependencies(tandemfs_cluster_fixture tandemfs)
+
+add_test_program(cluster tandemfs_cluster_fixture tandemfs_cli)

@@ -1,0 +1,105 @@
+// A full volume, and the return of space that files and failed nodes held.
+
+#include "cluster/local_cluster.h"
+
+namespace tandemfs {
+namespace {
+
+class SpaceTest : public ClusterTest {
+ protected:
+  void start_small_cluster(const std::string& volume_size) {
+    start_cluster({.node_count = 2, .volume_size = volume_size});
+    initial_free_bytes = get_free_bytes(get_mount(0));
+  }
+
+  // Writes `path` until the first error, which must be ENOSPC, and returns the file's size.
+  static uint64_t fill_with_data(const Path& path) {
+    const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644));
+    int error = get_errno(file.get());
+    while (error == 0) {
+      error = try_write(file, generate_data(256 * kKibibyte, 1));
+    }
+    EXPECT_EQ(error, ENOSPC);
+    return file ? get_status(file).st_size : 0;
+  }
+
+  // Expects that a file on `node` can soon take almost all of the initial free space.
+  void expect_all_space_is_usable(size_t node) {
+    uint64_t byte_count = 0;
+    EXPECT_TRUE(wait_until([&] {
+      byte_count = fill_with_data(get_mount(node) / "filler");
+      std::filesystem::remove(get_mount(node) / "filler");
+      return byte_count > initial_free_bytes * 9 / 10;
+    })) << "wrote "
+        << byte_count << " of " << initial_free_bytes << " bytes";
+  }
+
+  uint64_t initial_free_bytes = 0;
+};
+
+TEST_F(SpaceTest, LargeFileFillsTheVolumeDespiteAnotherNodesReservation) {
+  start_small_cluster("256M");
+  const std::string data = generate_data(kMebibyte, 2);
+  write_file(get_mount(1) / "kept", data);  // Node 1 now holds a reservation.
+  const uint64_t byte_count = fill_with_data(get_mount(0) / "large");
+  EXPECT_GT(byte_count, initial_free_bytes * 9 / 10);
+  EXPECT_LT(fill_with_data(get_mount(1) / "rest"), kMebibyte) << "ENOSPC came too early";
+  EXPECT_TRUE(read_file(get_mount(0) / "kept") == data);
+  EXPECT_EQ(get_status(get_mount(1) / "large").st_size, byte_count);
+
+  ASSERT_EQ(unlink((get_mount(1) / "large").c_str()), 0);
+  expect_all_space_is_usable(1);
+}
+
+TEST_F(SpaceTest, EmptyFilesFillTheVolumeAndTheirSpaceBecomesData) {
+  start_small_cluster(select_size(0, 1) == 0 ? "32M" : "256M");
+  uint64_t file_counts[2] = {};
+  const auto get_path = [&](size_t mount, size_t creator, uint64_t index) {
+    return get_mount(mount) / std::to_string(creator) / std::to_string(index);
+  };
+  for (size_t node = 0; node < 2; ++node) {
+    std::filesystem::create_directory(get_mount(node) / std::to_string(node));
+  }
+  run_in_parallel(2, [&](size_t node) {
+    int error = 0;
+    while ((error = try_open(get_path(node, node, file_counts[node]), O_CREAT | O_EXCL)) == 0) {
+      ++file_counts[node];
+    }
+    EXPECT_EQ(error, ENOSPC);
+  });
+  // An inode takes one sector, and its entry a small part of a bucket.
+  EXPECT_GT(file_counts[0] + file_counts[1], initial_free_bytes / kSectorBytes * 3 / 4);
+  run_in_parallel(2, [&](size_t node) {
+    EXPECT_EQ(std::filesystem::remove_all(get_mount(1 - node) / std::to_string(node)),
+              file_counts[node] + 1);
+  });
+  expect_all_space_is_usable(0);
+}
+
+TEST_F(SpaceTest, UnlinkedFileKeepsItsSpaceUntilAnotherNodeClosesIt) {
+  start_small_cluster("256M");
+  const uint64_t byte_count = fill_with_data(get_mount(0) / "large");
+  FileDescriptor file = open_file(get_mount(1) / "large", O_RDONLY);
+  ASSERT_EQ(unlink((get_mount(0) / "large").c_str()), 0);
+  EXPECT_LT(fill_with_data(get_mount(0) / "rest"), kMebibyte);
+  EXPECT_EQ(read_contents(file).size(), byte_count);
+  file = FileDescriptor();
+  expect_all_space_is_usable(0);
+}
+
+TEST_F(SpaceTest, OrphansAndReservationsOfADeadNodeAreReclaimed) {
+  start_small_cluster("256M");
+  const FileDescriptor orphan = open_file(get_mount(1) / "orphan", O_WRONLY | O_CREAT);
+  ASSERT_EQ(try_write(orphan, generate_data(initial_free_bytes / 3, 1)), 0);
+  ASSERT_EQ(unlink((get_mount(1) / "orphan").c_str()), 0);
+  ASSERT_EQ(fsync(orphan.get()), 0);
+  write_file(get_mount(0) / "referenced", generate_data(initial_free_bytes / 3, 2));
+  const FileDescriptor referenced = open_file(get_mount(1) / "referenced", O_RDONLY);
+  ASSERT_EQ(unlink((get_mount(0) / "referenced").c_str()), 0);
+
+  kill_processes({"node-1"});
+  expect_all_space_is_usable(0);
+}
+
+}  // namespace
+}  // namespace tandemfs
