@@ -48,11 +48,12 @@ void write_journal(SampleVolume& volume, FuzzInput& input) {
                             *ByteReader(header).read_struct<JournalHeader>()));
 }
 
-bool is_volume_clean(SampleVolume& volume) {
+// Fails with fsck's first error.
+Status check_without_writes(SampleVolume& volume) {
   const uint64_t write_count = volume.disk.get_statistics().write_count;
   const Result<FsckReport> report = volume.simulator.run(check_volume(volume.disk));
   CHECK(volume.disk.get_statistics().write_count == write_count);
-  return report && report->error_count == 0;
+  return TRY(report).errors.empty() ? Status() : make_error(EIO, report->errors.front());
 }
 
 }  // namespace
@@ -74,9 +75,13 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
                                   encode_superblock(*ByteReader(fields).read_struct<Superblock>()));
   }
 
-  const bool was_clean = is_volume_clean(volume);
-  const Status replay_status = volume.replay(std::nullopt);
-  CHECK(!was_clean || (replay_status && is_volume_clean(volume)));
+  const bool was_clean = check_without_writes(volume).has_value();
+  const Status status =
+      volume.replay(std::nullopt).and_then([&] { return check_without_writes(volume); });
+  if (was_clean && !status) {
+    spdlog::critical("fsck accepted the volume before replay: {}", status.error().to_string());
+    std::abort();
+  }
   return 0;
 }
 
