@@ -4,7 +4,7 @@ find_package(tomlplusplus REQUIRED)
 add_layer(cli tandemfs_fuse tandemfs_fsck tandemfs_bench CLI11::CLI11 nlohmann_json::nlohmann_json
           tomlplusplus::tomlplusplus)
 
-add_executable(tandemfs EXCLUDE_FROM_ALL main.cc)
+add_executable(tandemfs main.cc)
 target_compile_definitions(tandemfs PRIVATE TANDEMFS_VERSION="${PROJECT_VERSION}")
 target_link_libraries(tandemfs PRIVATE tandemfs_cli)
 # The sanitizers replace the allocator themselves.
