@@ -194,6 +194,9 @@ class DirectoryChecker {
       context_.add_error("removed directory {:#x} has entries in page {:#x}", page.inode_address,
                          reference.address);
     }
+    for (const DirectoryEntry& entry : *entries) {
+      inodes_.prefetch_inode(entry.inode_address);
+    }
     for (size_t index = 0; index < entries->size(); ++index) {
       check_name(reference, std::span(*entries).first(index), (*entries)[index]);
       check_target(reference, (*entries)[index]);

@@ -82,7 +82,7 @@ bool InodeTable::check_fields(uint64_t address, const InodePage& inode) {
   return false;
 }
 
-InodeState* InodeTable::find_inode(uint64_t address) {
+InodeState* InodeTable::find_state(uint64_t address) {
   if (!is_unit_address(context_.superblock, ChunkKind::kInodes, address)) {
     return nullptr;
   }
@@ -92,8 +92,12 @@ InodeState* InodeTable::find_inode(uint64_t address) {
     return nullptr;
   }
   const uint64_t unit = (address - space_.get_unit_address(chunk, 0)) / kSectorBytes;
-  return unit < states->second.size() && states->second[unit].type != 0 ? &states->second[unit]
-                                                                        : nullptr;
+  return unit < states->second.size() ? &states->second[unit] : nullptr;
+}
+
+InodeState* InodeTable::find_inode(uint64_t address) {
+  InodeState* state = find_state(address);
+  return state != nullptr && state->type != 0 ? state : nullptr;
 }
 
 void InodeTable::mark_orphans(std::span<const Orphan> orphans) {

@@ -33,6 +33,8 @@ class InodeTable {
 
   // Returns null unless `address` holds a valid inode.
   InodeState* find_inode(uint64_t address);
+  // Starts the cache miss of a later find_inode. A bucket's inodes are scattered over the table.
+  void prefetch_inode(uint64_t address) { __builtin_prefetch(find_state(address)); }
   // Sorted by address.
   const std::vector<DirectoryState>& get_directories() const { return directories_; }
 
@@ -41,6 +43,7 @@ class InodeTable {
   void check_link_counts();
 
  private:
+  InodeState* find_state(uint64_t address);
   Task<Status> load_chunk(uint64_t chunk);
   bool check_fields(uint64_t address, const InodePage& inode);
   void check_link_count(uint64_t address, const InodeState& inode);

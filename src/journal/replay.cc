@@ -12,6 +12,7 @@
 #include "journal/replay.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -19,6 +20,7 @@
 #include "journal/batch_io.h"
 #include "journal/record_reader.h"
 #include "journal/replay_plan.h"
+#include "runtime/scheduler.h"
 
 namespace tandemfs {
 namespace {
@@ -152,6 +154,10 @@ Task<Result<Superblock>> read_superblock(BlockDevice& device) {
 }
 
 Task<Status> replay_journals(BlockDevice& device, std::optional<uint32_t> slot) {
+  const auto log_progress = [start = get_time()](std::string_view step) {
+    spdlog::debug("replay {} after {} ms", step,
+                  (get_time() - start) / std::chrono::milliseconds(1));
+  };
   const Superblock superblock = CO_TRY(co_await read_superblock(device));
   // A record or a header can be visible and not yet durable.
   CO_TRY(co_await device.flush());
@@ -159,17 +165,21 @@ Task<Status> replay_journals(BlockDevice& device, std::optional<uint32_t> slot) 
   if (journals.empty()) {
     co_return Status();
   }
+  log_progress("found open journals");
 
   ReplayPlan plan(superblock, slot.has_value());
   const auto scan = [&](size_t index) { return scan_journal(journals[index], plan); };
   CO_TRY(co_await run_concurrently(journals.size(), kJournalConcurrency, scan));
+  log_progress("read the records");
   const ReplayPlan::Selection selection = CO_TRY(co_await plan.select_writes(device));
+  log_progress("selected the writes");
 
   const auto apply = [&](size_t index) {
     return apply_journal(device, journals[index], selection);
   };
   CO_TRY(co_await run_concurrently(journals.size(), kJournalConcurrency, apply));
   CO_TRY(co_await device.flush());
+  log_progress("wrote and flushed");
 
   const auto close = [&](size_t index) { return close_journal(journals[index]); };
   co_return co_await run_concurrently(journals.size(), journals.size(), close);

@@ -96,7 +96,7 @@ void WriteBack::add_to_batch(Batch& batch, Owner& owner) {
   uint64_t last_sequence = 0;
   for (auto& [address, update] : owner.ready_updates) {
     last_sequence = std::max(last_sequence, update.sequence);
-    batch.cost += update.length;
+    batch.cost += get_burst_cost(update.length);
     batch.updates.push_back(std::move(update));
   }
   batch.owners.emplace_back(&owner, last_sequence);

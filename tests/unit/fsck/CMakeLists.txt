@@ -1,1 +1,4 @@
 add_test_program(fsck tandemfs_fsck tandemfs_simulator)
+
+add_executable(fsck_benchmark fsck_benchmark.cc)
+target_link_libraries(fsck_benchmark PRIVATE tandemfs_fsck)

@@ -1,1 +1,4 @@
 add_test_program(journal tandemfs_journal tandemfs_simulator)
+
+add_executable(journal_benchmark journal_benchmark.cc)
+target_link_libraries(journal_benchmark PRIVATE tandemfs_journal)

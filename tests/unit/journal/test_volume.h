@@ -63,11 +63,10 @@ struct TestVolume {
     return seal_update(address, version, inode.encode());
   }
   static Bytes make_block(uint64_t pattern) {
-    Bytes block;
-    while (block.size() < kBlockBytes) {
-      append_struct(block, pattern);
-    }
-    return block;
+    std::array<uint64_t, kBlockBytes / sizeof(pattern)> words{};
+    words.fill(pattern);
+    const ByteSpan bytes = get_struct_bytes(words);
+    return {bytes.begin(), bytes.end()};
   }
   static DataUpdate make_data(uint64_t inode_address, uint64_t data_epoch, uint64_t address,
                               uint64_t pattern) {
