@@ -94,6 +94,9 @@ Task<Status> SimulatedDisk::write(uint64_t offset, ByteSpan data, Durability dur
     }
     apply_write(write_id, offset, data.first(split - offset));
   }
+  if (write_observer_) {
+    write_observer_(offset);
+  }
   count_request();
   if (!co_await wait_for_latency()) {
     co_return make_io_error();

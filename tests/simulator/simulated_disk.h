@@ -48,6 +48,11 @@ class SimulatedDisk final : public BlockDevice {
   // discards have reached the disk, before the last of them completes.
   void schedule_after_requests(uint64_t count, std::function<void()> callback);
 
+  // Calls `observer` with the offset of each write at the moment when it is completely visible.
+  void set_write_observer(std::function<void(uint64_t offset)> observer) {
+    write_observer_ = std::move(observer);
+  }
+
   // Access without latency or alignment rules, for setup, inspection and corruption. The write
   // is durable.
   Bytes read_immediately(uint64_t offset, uint64_t length) const;
@@ -94,6 +99,7 @@ class SimulatedDisk final : public BlockDevice {
   uint64_t power_loss_count_ = 0;
   uint64_t request_count_ = 0;
   std::multimap<uint64_t, std::function<void()>> callbacks_by_request_count_;
+  std::function<void(uint64_t)> write_observer_;
   bool are_reads_failing_ = false;
   bool are_writes_failing_ = false;
   Statistics statistics_;

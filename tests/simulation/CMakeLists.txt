@@ -1,0 +1,26 @@
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc *.h)
+list(FILTER sources EXCLUDE REGEX "(_test|/main)\\.cc$")
+add_library(tandemfs_simulation STATIC ${sources})
+target_link_libraries(tandemfs_simulation PUBLIC tandemfs_simulator tandemfs_fs tandemfs_fsck)
+
+add_executable(simulate main.cc)
+target_link_libraries(simulate PRIVATE tandemfs_simulation)
+
+add_test_program(simulation tandemfs_simulation)
+target_compile_definitions(
+  simulation_test PRIVATE TANDEMFS_FAILED_SEEDS_PATH="${CMAKE_CURRENT_SOURCE_DIR}/failed_seeds.txt")
+
+# For each bug after kNone, some seed must fail. The list is read from the enumeration.
+if(TANDEMFS_PLANTED_BUGS)
+  file(STRINGS ${PROJECT_SOURCE_DIR}/src/base/planted_bug.h bugs REGEX "^  k[A-Za-z]+,$")
+  list(TRANSFORM bugs REPLACE "^  k|,$" "")
+  foreach(bug ${bugs})
+    list(FIND bugs ${bug} bug_index)
+    if(bug_index GREATER 0)
+      add_test(NAME planted.${bug} COMMAND simulate --planted-bug ${bug_index} --seeds 2000
+                                           --max-failures 1)
+      set_tests_properties(planted.${bug} PROPERTIES LABELS planted TIMEOUT 900
+                                                     PASS_REGULAR_EXPRESSION "FAILED seed")
+    endif()
+  endforeach()
+endif()

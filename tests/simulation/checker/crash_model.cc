@@ -1,0 +1,298 @@
+#include "simulation/checker/crash_model.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace tandemfs {
+namespace {
+
+bool have_common_key(const std::vector<KeyValue>& first, const std::vector<KeyValue>& second) {
+  return std::ranges::any_of(first, [&](const KeyValue& left) {
+    return std::ranges::any_of(second,
+                               [&](const KeyValue& right) { return left.key.overlaps(right.key); });
+  });
+}
+
+// The inodes that `change` modifies or moves.
+std::set<FileTag> get_changed_files(const CrashModel::Change& change) {
+  std::set<FileTag> files;
+  for (const auto& [key, previous] : change.previous_values) {
+    files.insert(key.field == Field::kEntry ? static_cast<FileTag>(previous) : key.file);
+  }
+  files.erase(kNoFile);
+  return files;
+}
+
+uint64_t hash_change(const CrashModel::Change& change) {
+  uint64_t hash = change.operation->invoke_time.order;
+  for (const auto* values : {&change.reads, &change.previous_values}) {
+    for (const auto& [key, value] : *values) {
+      hash = combine_hashes(hash, hash_key_value(key, value));
+    }
+  }
+  return hash;
+}
+
+}  // namespace
+
+bool CrashModel::Change::writes_any(const std::vector<KeyValue>& keys) const {
+  return have_common_key(previous_values, keys);
+}
+
+bool CrashModel::Change::conflicts_with(const Change& other) const {
+  return writes_any(other.reads) || writes_any(other.previous_values) || other.writes_any(reads);
+}
+
+bool CrashModel::Change::must_precede(const Change& later) const {
+  if (operation->node != later.operation->node) {
+    return false;
+  }
+  return (operation->return_time && *operation->return_time < later.operation->invoke_time) ||
+         conflicts_with(later);
+}
+
+void CrashModel::restore_snapshot(const Snapshot& snapshot) {
+  model_.get_store().undo_to(snapshot.undo_log_size);
+  state_ = snapshot.state;
+}
+
+bool CrashModel::has_changed_since(const Snapshot& snapshot) {
+  return model_.get_store().get_undo_log().size() != snapshot.undo_log_size ||
+         state_.volatile_changes.size() != snapshot.state.volatile_changes.size();
+}
+
+uint64_t CrashModel::compute_hash() {
+  uint64_t hash = model_.get_store().get_hash();
+  for (const auto& change : state_.volatile_changes) {
+    hash += hash_change(*change);
+  }
+  for (const RolledBackChange& rolled_back : state_.rolled_back_changes) {
+    hash += combine_hashes(hash_change(*rolled_back.change), rolled_back.has_conflict ? 2 : 1);
+  }
+  for (const auto& listing : state_.listings) {
+    hash += listing->compute_hash();
+  }
+  return hash;
+}
+
+std::string CrashModel::TransientState::describe(const History& history) const {
+  std::string text;
+  for (const auto& change : volatile_changes) {
+    text += fmt::format("  volatile: {}\n", history.describe(*change->operation));
+  }
+  for (const RolledBackChange& rolled_back : rolled_back_changes) {
+    text += fmt::format("  rolled back: {}\n", history.describe(*rolled_back.change->operation));
+  }
+  for (const auto& listing : listings) {
+    text += fmt::format("  listing of #{} by node{}:{}\n", listing->get_listing().directory,
+                        listing->get_listing().node, listing->describe_differences(history));
+  }
+  return text;
+}
+
+bool CrashModel::has_rolled_back_changes(uint32_t node) const {
+  return std::ranges::any_of(state_.rolled_back_changes, [&](const RolledBackChange& rolled_back) {
+    return rolled_back.change->operation->node == node;
+  });
+}
+
+void CrashModel::commit_changes(const std::function<bool(const Change&)>& is_selected) {
+  auto& changes = state_.volatile_changes;
+  std::vector<std::shared_ptr<const Change>> committed;
+  for (auto change = changes.end(); change != changes.begin();) {
+    --change;
+    if (is_selected(**change) || std::ranges::any_of(committed, [&](const auto& later) {
+          return (*change)->must_precede(*later);
+        })) {
+      committed.push_back(std::move(*change));
+      change = changes.erase(change);
+    }
+  }
+}
+
+void CrashModel::update_listings(const std::vector<KeyValue>& previous_values) {
+  if (state_.listings.empty()) {
+    return;
+  }
+  std::vector<EntryChange> changes;
+  for (const auto& [key, previous] : previous_values) {
+    if (key.field == Field::kEntry) {
+      changes.push_back({key.file, key.subkey, static_cast<FileTag>(previous),
+                         static_cast<FileTag>(model_.get_store().get(key))});
+    }
+  }
+  for (auto& listing : state_.listings) {
+    if (!changes.empty() && !listing->is_explained()) {
+      auto updated = std::make_shared<ListingModel>(*listing);
+      updated->apply_changes(changes);
+      listing = std::move(updated);
+    }
+  }
+}
+
+void CrashModel::record_change(Change change, size_t undo_log_size, bool is_volatile) {
+  const Operation& operation = *change.operation;
+  const std::vector<KeyValue>& undo_log = model_.get_store().get_undo_log();
+  change.previous_values.assign(undo_log.begin() + static_cast<int64_t>(undo_log_size),
+                                undo_log.end());
+  const bool has_writes = !change.previous_values.empty();
+  const bool is_sync = operation.type == OperationType::kSync && operation.error == 0;
+  commit_changes([&](const Change& earlier) {
+    const bool is_observed =
+        earlier.writes_any(change.reads) || earlier.writes_any(change.previous_values);
+    if (earlier.operation->node != operation.node) {
+      return is_observed;
+    }
+    if (is_sync) {
+      return is_observed ||
+             earlier.writes_any({{.key = {Field::kEntry, operation.file, ModelKey::kAllNames}}});
+    }
+    return has_writes && !is_volatile && earlier.must_precede(change);
+  });
+  if (!has_writes) {
+    return;
+  }
+  update_listings(change.previous_values);
+  for (RolledBackChange& rolled_back : state_.rolled_back_changes) {
+    if (rolled_back.change->operation->node != operation.node) {
+      const std::set<FileTag> files = get_changed_files(*rolled_back.change);
+      rolled_back.has_conflict |= rolled_back.change->conflicts_with(change) ||
+                                  std::ranges::any_of(get_changed_files(change), [&](FileTag file) {
+                                    return files.contains(file);
+                                  });
+    }
+  }
+  if (is_volatile) {
+    state_.volatile_changes.push_back(std::make_shared<Change>(std::move(change)));
+  }
+}
+
+bool CrashModel::apply_operation(const Operation& operation) {
+  const size_t undo_log_size = model_.get_store().get_undo_log().size();
+  Change change{.operation = &operation};
+  if (has_rolled_back_changes(operation.node) || !model_.apply(operation, change.reads)) {
+    return false;
+  }
+  record_change(std::move(change), undo_log_size, faults_.may_be_lost(operation));
+  return true;
+}
+
+void CrashModel::start_listing(const Operation& listing) {
+  state_.listings.push_back(
+      std::make_shared<ListingModel>(listing, model_.get_store(), model_.get_inodes()));
+}
+
+bool CrashModel::finish_listing(const Operation& listing) {
+  const auto model = std::ranges::find_if(
+      state_.listings, [&](const auto& open) { return &open->get_listing() == &listing; });
+  if (!(*model)->is_explained()) {
+    return false;
+  }
+  state_.listings.erase(model);
+  // A creation whose result the listing returns has been observed.
+  commit_changes([&](const Change& change) {
+    const Operation& creation = *change.operation;
+    return creation.node != listing.node && creation.type == OperationType::kCreate &&
+           creation.directory == listing.directory &&
+           std::ranges::count(listing.listed_names,
+                              ListedName{creation.name, creation.attributes.id.number}) > 0;
+  });
+  return true;
+}
+
+bool CrashModel::roll_back_change(size_t volatile_index, const NodeFailure& failure) {
+  auto& changes = state_.volatile_changes;
+  const auto position = changes.begin() + static_cast<int64_t>(volatile_index);
+  const std::shared_ptr<const Change> change = *position;
+  if (change->operation->node != failure.node ||
+      std::any_of(position + 1, changes.end(),
+                  [&](const auto& later) { return change->must_precede(*later); })) {
+    return false;
+  }
+  changes.erase(position);
+  ModelStore& store = model_.get_store();
+  std::vector<KeyValue> replaced_values;
+  for (const auto& [key, previous] : change->previous_values) {
+    replaced_values.push_back({key, store.get(key)});
+    store.set(key, previous);
+  }
+  update_listings(replaced_values);
+  state_.rolled_back_changes.insert(state_.rolled_back_changes.begin(),
+                                    {change, failure.timestamp.order});
+  return true;
+}
+
+void CrashModel::finish_failure(const NodeFailure& failure) {
+  commit_changes([&](const Change& change) { return change.operation->node == failure.node; });
+  if (failure.type == NodeFailure::Type::kKilled) {
+    std::erase_if(state_.rolled_back_changes, [&](const RolledBackChange& rolled_back) {
+      return rolled_back.change->operation->node == failure.node;
+    });
+  }
+}
+
+bool CrashModel::is_next_to_repeat(size_t rolled_back_index) const {
+  const auto& changes = state_.rolled_back_changes;
+  const auto position = changes.begin() + static_cast<int64_t>(rolled_back_index);
+  return std::none_of(changes.begin(), position, [&](const RolledBackChange& earlier) {
+    return earlier.change->must_precede(*position->change);
+  });
+}
+
+bool CrashModel::has_conflict(const RolledBackChange& rolled_back) {
+  const ModelStore& store = model_.get_store();
+  const Change& change = *rolled_back.change;
+  const auto has_other_value = [&](const KeyValue& read) {
+    return read.key.subkey == ModelKey::kAllNames ? !store.get_entries(read.key.file, 1).empty()
+                                                  : store.get(read.key) != read.value;
+  };
+  const auto is_lost = [&](FileTag file) {
+    return store.get({Field::kLostOnNode, file, change.operation->node}) != 0;
+  };
+  // Another node may have taken the space, or freed a file that is open and unlinked.
+  const FileTag file = change.operation->file;
+  const bool is_unlinked =
+      change.operation->directory == kNoFile && store.get({Field::kLinkCount, file}) == 0;
+  return rolled_back.has_conflict || faults_.may_run_out_of_space || is_unlinked ||
+         std::ranges::any_of(change.reads, has_other_value) ||
+         std::ranges::any_of(get_changed_files(change), is_lost);
+}
+
+bool CrashModel::repeat_change(size_t rolled_back_index) {
+  if (!is_next_to_repeat(rolled_back_index)) {
+    return false;
+  }
+  auto& changes = state_.rolled_back_changes;
+  const std::shared_ptr<const Change> original = changes[rolled_back_index].change;
+  changes.erase(changes.begin() + static_cast<int64_t>(rolled_back_index));
+  const ModelStore& store = model_.get_store();
+  const bool resolves_to_other_file = std::ranges::any_of(original->reads, [&](const auto& read) {
+    return read.key.field == Field::kEntry && store.get(read.key) != read.value;
+  });
+  const size_t undo_log_size = store.get_undo_log().size();
+  Change change{.operation = original->operation};
+  if (resolves_to_other_file || !model_.reapply(*change.operation, change.reads)) {
+    return false;
+  }
+  record_change(std::move(change), undo_log_size, true);
+  return true;
+}
+
+bool CrashModel::drop_change(size_t rolled_back_index) {
+  auto& changes = state_.rolled_back_changes;
+  const RolledBackChange dropped = changes[rolled_back_index];
+  if (!is_next_to_repeat(rolled_back_index) || !has_conflict(dropped)) {
+    return false;
+  }
+  changes.erase(changes.begin() + static_cast<int64_t>(rolled_back_index));
+  for (const auto& [key, previous] : dropped.change->previous_values) {
+    if (key.field == Field::kContent || key.field == Field::kPermissions) {
+      model_.get_store().set({Field::kLostOnNode, key.file, dropped.change->operation->node},
+                             dropped.failure_order);
+    }
+  }
+  return true;
+}
+
+}  // namespace tandemfs

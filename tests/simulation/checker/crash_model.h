@@ -1,0 +1,80 @@
+#pragma once
+
+// The reference model extended by node failures (promise P3) and by listings.
+//
+// A change is *volatile* from the moment it is applied until another node observes it, or a
+// durable operation of its node depends on it or starts after it returned. Only changes for which
+// FaultLog::may_be_lost holds start out volatile. When a node fails, a suffix of its volatile
+// changes is rolled back, each one whole. If the process survives, it repeats them in order
+// before any new operation. One that conflicts with what happened meanwhile may instead be
+// dropped, which makes its file fail with EIO on that node.
+
+#include <memory>
+
+#include "simulation/checker/listing_model.h"
+#include "simulation/checker/reference_model.h"
+
+namespace tandemfs {
+
+class CrashModel {
+ public:
+  struct Change {
+    const Operation* operation = nullptr;
+    ReadSet reads;
+    std::vector<KeyValue> previous_values;
+
+    bool writes_any(const std::vector<KeyValue>& keys) const;
+    bool conflicts_with(const Change& other) const;
+    bool must_precede(const Change& later) const;
+  };
+  struct RolledBackChange {
+    std::shared_ptr<const Change> change;
+    uint64_t failure_order = 0;
+    bool has_conflict = false;
+  };
+  // Everything but the store, which has its own undo log. Changes are in the order of application.
+  struct TransientState {
+    std::vector<std::shared_ptr<const Change>> volatile_changes;
+    std::vector<RolledBackChange> rolled_back_changes;
+    std::vector<std::shared_ptr<const ListingModel>> listings;
+
+    std::string describe(const History& history) const;
+  };
+  struct Snapshot {
+    size_t undo_log_size = 0;
+    TransientState state;
+  };
+
+  CrashModel(const History& history, const FaultLog& faults)
+      : faults_(faults), model_(history, faults) {}
+
+  Snapshot take_snapshot() { return {model_.get_store().get_undo_log().size(), state_}; }
+  void restore_snapshot(const Snapshot& snapshot);
+  // Whether a step since `snapshot` has changed the store or made a change durable.
+  bool has_changed_since(const Snapshot& snapshot);
+  uint64_t compute_hash();
+  const TransientState& get_state() const { return state_; }
+
+  // The steps. Each returns whether it is legal; if not, the caller must restore a snapshot.
+  bool apply_operation(const Operation& operation);
+  void start_listing(const Operation& listing);
+  bool finish_listing(const Operation& listing);
+  bool roll_back_change(size_t volatile_index, const NodeFailure& failure);
+  void finish_failure(const NodeFailure& failure);
+  bool repeat_change(size_t rolled_back_index);
+  bool drop_change(size_t rolled_back_index);
+
+ private:
+  bool has_rolled_back_changes(uint32_t node) const;
+  bool is_next_to_repeat(size_t rolled_back_index) const;
+  bool has_conflict(const RolledBackChange& rolled_back);
+  void commit_changes(const std::function<bool(const Change&)>& is_selected);
+  void record_change(Change change, size_t undo_log_size, bool is_volatile);
+  void update_listings(const std::vector<KeyValue>& previous_values);
+
+  const FaultLog& faults_;
+  ReferenceModel model_;
+  TransientState state_;
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,135 @@
+#include "simulation/checker/directory_times.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+namespace tandemfs {
+namespace {
+
+// Each stat is compared with this many of its successors.
+constexpr size_t kComparedStatCount = 16;
+
+struct DirectoryAccesses {
+  std::vector<const Operation*> stats;
+  std::vector<const Operation*> possible_changes;
+};
+
+bool may_change_entries(const Operation& operation) {
+  return operation.is_mutation() && operation.directory != kNoFile && operation.error == 0;
+}
+
+bool has_changed_entries(const Operation& operation, const FaultLog& faults) {
+  if (!operation.return_time || faults.may_be_lost(operation)) {
+    return false;
+  }
+  if (operation.type == OperationType::kOpenOrCreate) {
+    return operation.attributes.gid == operation.file;
+  }
+  return operation.type != OperationType::kRename ||
+         operation.renamed.target != operation.renamed.source;
+}
+
+class DirectoryTimeCheck {
+ public:
+  DirectoryTimeCheck(const DirectoryAccesses& accesses, const FaultLog& faults)
+      : accesses_(accesses), faults_(faults) {}
+
+  // Returns the violated rule, or null.
+  const char* compare_stats(const Operation& first, const Operation& second) const {
+    if (second.invoke_time < *first.return_time || may_have_seen_lost_change(first)) {
+      return nullptr;
+    }
+    const Duration advance(second.attributes.modification_time_ns -
+                           first.attributes.modification_time_ns);
+    if (advance == Duration()) {
+      return has_change_between(first, second) ? "misses a change" : nullptr;
+    }
+    const size_t writer_count = count_recent_writers(first, second);
+    if (writer_count == 0) {
+      return "changes in a quiet directory";
+    }
+    const Duration tolerance = writer_count > 1 ? faults_.max_wall_clock_skew : Duration();
+    return advance < -tolerance ? "goes back" : nullptr;
+  }
+
+ private:
+  bool may_have_seen_lost_change(const Operation& stat) const {
+    const NodeFailure* next_failure = faults_.find_next_failure(stat.node, stat.invoke_time);
+    return next_failure != nullptr &&
+           faults_.is_impaired(stat.node, stat.invoke_time.time - FaultLog::kCommitDeadline,
+                               stat.return_time->time + FaultLog::kCommitDeadline) &&
+           std::ranges::any_of(accesses_.possible_changes, [&](const Operation* change) {
+             return change->node == stat.node && change->invoke_time < *stat.return_time &&
+                    faults_.may_be_lost(*change);
+           });
+  }
+
+  bool has_change_between(const Operation& first, const Operation& second) const {
+    return std::ranges::any_of(accesses_.possible_changes, [&](const Operation* change) {
+      return *first.return_time < change->invoke_time && has_changed_entries(*change, faults_) &&
+             *change->return_time < second.invoke_time;
+    });
+  }
+
+  // A change that a rejoin may repeat has no known end.
+  Duration get_latest_effect_time(const Operation& change) const {
+    if (change.return_time) {
+      return faults_.may_be_lost(change) ? Duration::max() : change.return_time->time;
+    }
+    const NodeFailure* failure = faults_.find_interruption(change);
+    return failure == nullptr ? Duration::max() : failure->timestamp.time;
+  }
+
+  size_t count_recent_writers(const Operation& first, const Operation& second) const {
+    std::set<uint32_t> nodes;
+    for (const Operation* change : accesses_.possible_changes) {
+      if (change->invoke_time < *second.return_time &&
+          first.invoke_time.time - kDirectoryTimeSettleDelay < get_latest_effect_time(*change)) {
+        nodes.insert(change->node);
+      }
+    }
+    return nodes.size();
+  }
+
+  const DirectoryAccesses& accesses_;
+  const FaultLog& faults_;
+};
+
+}  // namespace
+
+Status check_directory_times(const History& history, const FaultLog& faults) {
+  std::map<FileTag, DirectoryAccesses> directories;
+  for (const Operation& operation : history.get_operations()) {
+    if (operation.type == OperationType::kGetAttributes && is_directory_tag(operation.file) &&
+        operation.attributes.link_count > 0) {
+      directories[operation.file].stats.push_back(&operation);
+    } else if (may_change_entries(operation)) {
+      directories[operation.directory].possible_changes.push_back(&operation);
+      directories[operation.target_directory].possible_changes.push_back(&operation);
+      // A directory that a rejoin creates again has a new time.
+      if (operation.type == OperationType::kCreate && faults.may_be_lost(operation)) {
+        directories[operation.file].possible_changes.push_back(&operation);
+      }
+    }
+  }
+  for (const auto& [directory, accesses] : directories) {
+    const DirectoryTimeCheck check(accesses, faults);
+    const std::vector<const Operation*>& stats = accesses.stats;
+    for (size_t first = 0; first < stats.size(); ++first) {
+      const size_t end = std::min(stats.size(), first + 1 + kComparedStatCount);
+      for (size_t second = first + 1; second < end; ++second) {
+        if (const char* violation = check.compare_stats(*stats[first], *stats[second])) {
+          return make_error(
+              EPROTO, fmt::format("history '{}': the directory's mtime {}:\n  {}\n  {}",
+                                  history.get_title(), violation, history.describe(*stats[first]),
+                                  history.describe(*stats[second])));
+        }
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace tandemfs

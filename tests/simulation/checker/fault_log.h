@@ -1,0 +1,49 @@
+#pragma once
+
+#include <vector>
+
+#include "simulation/checker/history.h"
+
+namespace tandemfs {
+
+// The end of one admission of a node.
+struct NodeFailure {
+  enum class Type : uint8_t {
+    kKilled,     // The process is gone, and with it everything that was not durable.
+    kRecovered,  // The published view shows that its journal has been replayed.
+  };
+
+  Type type = Type::kKilled;
+  uint32_t node = 0;
+  Timestamp timestamp;
+};
+
+// A period in which an injected fault may have kept a node from committing its journal.
+struct Impairment {
+  std::optional<uint32_t> node;  // Unset: every node.
+  Duration start{};
+  Duration end{};
+};
+
+// What happened to the cluster during a run. It decides which deviations from a fault-free
+// history the promises permit.
+struct FaultLog {
+  // An operation is durable this long after its return, unless its node is impaired.
+  static constexpr Duration kCommitDeadline = std::chrono::milliseconds(100);
+
+  std::vector<NodeFailure> failures;  // In time order.
+  std::vector<Impairment> impairments;
+  bool may_run_out_of_space = false;
+  // The greatest difference between two readings of wall clocks that is not elapsed time.
+  Duration max_wall_clock_skew{};
+
+  bool is_impaired(uint32_t node, Duration start, Duration end) const;
+  // Returns the first failure of `node` after `timestamp`, or null.
+  const NodeFailure* find_next_failure(uint32_t node, Timestamp timestamp) const;
+  // Returns the kill that interrupted `operation`, or null.
+  const NodeFailure* find_interruption(const Operation& operation) const;
+  // Whether `operation` may have been volatile when its node failed.
+  bool may_be_lost(const Operation& operation) const;
+};
+
+}  // namespace tandemfs

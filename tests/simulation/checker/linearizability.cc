@@ -1,0 +1,287 @@
+// The search of Wing and Gong, with Lowe's cache of visited states.
+//
+// Each event has an interval, and may be next if it starts before every remaining event ends.
+// Events are tried in the order of their ends, which is nearly always a valid order already.
+
+#include "simulation/checker/linearizability.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "base/counter.h"
+#include "simulation/checker/crash_model.h"
+
+namespace tandemfs {
+namespace {
+
+constexpr size_t kMaxStateCount = 20'000'000;
+
+Counter visited_states("checker.visited_states");
+Counter rolled_back_changes("checker.rolled_back_changes");
+Counter repeated_changes("checker.repeated_changes");
+Counter dropped_changes("checker.dropped_changes");
+
+struct HistoryEvent {
+  enum class Type : uint8_t { kOperation, kListingStart, kListingEnd, kFailure };
+
+  Type type;
+  uint64_t start;
+  uint64_t end;
+  const Operation* operation = nullptr;
+  const NodeFailure* failure = nullptr;
+};
+
+struct Step {
+  enum class Type : uint8_t { kEvent, kSkipEvent, kRollBack, kRepeat, kDrop };
+
+  Type type;
+  size_t event_index = 0;
+  size_t change_index = 0;
+};
+
+// The events that have started and are not yet in the order, and the first that has not started.
+struct Frontier {
+  std::vector<size_t> pending;
+  size_t next_index = 0;
+  // Set between the first rollback of a failure and its completion, which are one atomic step.
+  bool is_in_failure = false;
+};
+
+struct SearchFrame {
+  Frontier frontier;
+  CrashModel::Snapshot snapshot;
+  std::vector<Step> steps;
+  size_t next_step = 0;
+};
+
+// Orders are doubled, so that an interrupted operation can end just before its node's failure.
+std::vector<HistoryEvent> collect_events(const History& history, const FaultLog& faults) {
+  using Type = HistoryEvent::Type;
+  std::vector<HistoryEvent> events;
+  std::set<uint32_t> nodes;
+  for (const Operation& operation : history.get_operations()) {
+    nodes.insert(operation.node);
+    const uint64_t start = 2 * operation.invoke_time.order;
+    if (operation.return_time) {
+      const uint64_t end = 2 * operation.return_time->order;
+      if (operation.type == OperationType::kList && operation.error == 0) {
+        events.push_back({Type::kListingStart, start, start, &operation});
+        events.push_back({Type::kListingEnd, end, end, &operation});
+      } else {
+        events.push_back({Type::kOperation, start, end, &operation});
+      }
+    } else if (operation.is_mutation()) {
+      const NodeFailure* kill = faults.find_interruption(operation);
+      const uint64_t end = kill == nullptr ? UINT64_MAX : 2 * kill->timestamp.order - 1;
+      events.push_back({Type::kOperation, start, end, &operation});
+    }
+  }
+  for (const NodeFailure& failure : faults.failures) {
+    if (nodes.contains(failure.node)) {
+      const uint64_t order = 2 * failure.timestamp.order;
+      events.push_back({Type::kFailure, order, order, nullptr, &failure});
+    }
+  }
+  std::ranges::sort(events, {}, &HistoryEvent::start);
+  return events;
+}
+
+class Search {
+ public:
+  Search(const History& history, const FaultLog& faults)
+      : history_(history), events_(collect_events(history, faults)), model_(history, faults) {}
+
+  Status run() {
+    Frontier initial;
+    advance_frontier(initial);
+    push_frame(std::move(initial));
+    while (!stack_.empty() && visited_.size() < kMaxStateCount) {
+      SearchFrame& frame = stack_.back();
+      if (frame.frontier.pending.empty()) {
+        count_recovery_steps();
+        return {};
+      }
+      if (frame.next_step == frame.steps.size()) {
+        stack_.pop_back();
+        continue;
+      }
+      model_.restore_snapshot(frame.snapshot);
+      Frontier frontier = frame.frontier;
+      if (take_step(frame.steps[frame.next_step++], frontier) &&
+          visited_.insert(compute_hash(frontier)).second) {
+        visited_states.add();
+        push_frame(std::move(frontier));
+      }
+    }
+    return make_error(
+        EPROTO,
+        fmt::format("history '{}' {}; no order passes the first of:\n{}", history_.get_title(),
+                    stack_.empty() ? "is not linearizable" : "exceeds the search's state limit",
+                    describe_furthest_point()));
+  }
+
+ private:
+  // Adds the events that may be next, and sorts them by their ends.
+  void advance_frontier(Frontier& frontier) const {
+    const auto get_end = [&](size_t index) { return events_[index].end; };
+    while (frontier.next_index < events_.size() &&
+           (frontier.pending.empty() ||
+            events_[frontier.next_index].start < get_end(frontier.pending.front()))) {
+      const size_t index = frontier.next_index++;
+      frontier.pending.insert(
+          std::ranges::upper_bound(frontier.pending, get_end(index), {}, get_end), index);
+    }
+  }
+
+  uint64_t compute_hash(const Frontier& frontier) {
+    uint64_t hash = combine_hashes(model_.compute_hash(),
+                                   2 * frontier.next_index + (frontier.is_in_failure ? 1 : 0));
+    for (const size_t index : frontier.pending) {
+      hash = combine_hashes(hash, index);
+    }
+    return hash;
+  }
+
+  // An operation that is legal now and changes nothing loses no order by being next.
+  std::optional<Step> find_read_only_step(const SearchFrame& frame) {
+    for (const size_t index : frame.frontier.pending) {
+      const HistoryEvent& event = events_[index];
+      if (event.type != HistoryEvent::Type::kOperation ||
+          (event.operation->is_mutation() && event.operation->error == 0)) {
+        continue;
+      }
+      const bool is_read_only =
+          model_.apply_operation(*event.operation) && !model_.has_changed_since(frame.snapshot);
+      model_.restore_snapshot(frame.snapshot);
+      if (is_read_only) {
+        return Step{Step::Type::kEvent, index};
+      }
+    }
+    return std::nullopt;
+  }
+
+  std::vector<Step> list_steps(const SearchFrame& frame) {
+    const Frontier& frontier = frame.frontier;
+    if (const auto step = frontier.is_in_failure ? std::nullopt : find_read_only_step(frame)) {
+      return {*step};
+    }
+    std::vector<Step> steps;
+    const CrashModel::TransientState& state = model_.get_state();
+    for (const size_t index : frontier.pending) {
+      const HistoryEvent& event = events_[index];
+      // An event without duration has the earliest end, or else cannot be next.
+      if (event.start == event.end && index != frontier.pending.front()) {
+        continue;
+      }
+      steps.push_back({Step::Type::kEvent, index});
+      if (event.type == HistoryEvent::Type::kFailure) {
+        for (size_t change = state.volatile_changes.size(); change-- > 0;) {
+          steps.push_back({Step::Type::kRollBack, index, change});
+        }
+      } else if (!event.operation->return_time && index == frontier.pending.front()) {
+        steps.push_back({Step::Type::kSkipEvent, index});
+      }
+      if (frontier.is_in_failure) {
+        return steps;
+      }
+    }
+    for (size_t change = 0; change < state.rolled_back_changes.size(); ++change) {
+      steps.push_back({Step::Type::kRepeat, 0, change});
+      steps.push_back({Step::Type::kDrop, 0, change});
+    }
+    return steps;
+  }
+
+  bool apply_event(const HistoryEvent& event) {
+    switch (event.type) {
+      case HistoryEvent::Type::kOperation:
+        return model_.apply_operation(*event.operation);
+      case HistoryEvent::Type::kListingStart:
+        model_.start_listing(*event.operation);
+        return true;
+      case HistoryEvent::Type::kListingEnd:
+        return model_.finish_listing(*event.operation);
+      case HistoryEvent::Type::kFailure:
+        model_.finish_failure(*event.failure);
+        return true;
+    }
+    return false;
+  }
+
+  bool take_step(const Step& step, Frontier& frontier) {
+    frontier.is_in_failure = step.type == Step::Type::kRollBack;
+    switch (step.type) {
+      case Step::Type::kRollBack:
+        return model_.roll_back_change(step.change_index, *events_[step.event_index].failure);
+      case Step::Type::kRepeat:
+        return model_.repeat_change(step.change_index);
+      case Step::Type::kDrop:
+        return model_.drop_change(step.change_index);
+      case Step::Type::kEvent:
+      case Step::Type::kSkipEvent:
+        std::erase(frontier.pending, step.event_index);
+        advance_frontier(frontier);
+        return step.type == Step::Type::kSkipEvent || apply_event(events_[step.event_index]);
+    }
+    return false;
+  }
+
+  void push_frame(Frontier frontier) {
+    SearchFrame frame{std::move(frontier), model_.take_snapshot()};
+    frame.steps = list_steps(frame);
+    if (!frame.frontier.pending.empty()) {
+      record_if_furthest(frame.frontier);
+    }
+    stack_.push_back(std::move(frame));
+  }
+
+  void record_if_furthest(const Frontier& frontier) {
+    const uint64_t end = events_[frontier.pending.front()].end;
+    if (end <= furthest_end_) {
+      return;
+    }
+    furthest_end_ = end;
+    furthest_frontier_ = frontier;
+    furthest_state_ = model_.get_state();
+  }
+
+  std::string describe_furthest_point() const {
+    std::string text;
+    for (const size_t index : furthest_frontier_.pending) {
+      if (const Operation* operation = events_[index].operation) {
+        text += fmt::format("  {}\n", history_.describe(*operation));
+      }
+    }
+    return text + furthest_state_.describe(history_);
+  }
+
+  void count_recovery_steps() const {
+    for (const SearchFrame& frame : stack_) {
+      if (frame.next_step > 0) {
+        const Step::Type type = frame.steps[frame.next_step - 1].type;
+        rolled_back_changes.add(type == Step::Type::kRollBack ? 1 : 0);
+        repeated_changes.add(type == Step::Type::kRepeat ? 1 : 0);
+        dropped_changes.add(type == Step::Type::kDrop ? 1 : 0);
+      }
+    }
+  }
+
+  const History& history_;
+  const std::vector<HistoryEvent> events_;
+  CrashModel model_;
+  std::vector<SearchFrame> stack_;
+  boost::unordered_flat_set<uint64_t> visited_;
+  uint64_t furthest_end_ = 0;
+  Frontier furthest_frontier_;
+  CrashModel::TransientState furthest_state_;
+};
+
+}  // namespace
+
+Status check_linearizability(const History& history, const FaultLog& faults) {
+  return Search(history, faults).run();
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,356 @@
+#include "simulation/checker/reference_model.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+
+namespace tandemfs {
+
+// The evaluation of one operation. It reads only the state that the recorded result depends on,
+// because a read by another node makes the writer of that state durable.
+class OperationCheck {
+ public:
+  OperationCheck(ReferenceModel& model, const Operation& operation, ReadSet& reads,
+                 bool compares_attributes)
+      : model_(model),
+        operation_(operation),
+        reads_(reads),
+        compares_attributes_(compares_attributes) {}
+
+  bool run() {
+    if (operation_.error == ENOSPC) {
+      return model_.faults_.may_run_out_of_space && may_allocate();
+    }
+    if (operation_.error == ESTALE) {
+      return is_reference_lost();
+    }
+    if (fails_with(EIO, [&] { return has_lost_data(); })) {
+      return operation_.error != 0;
+    }
+    const bool is_success_legal = apply();
+    return operation_.error == 0 ? is_success_legal && !has_failed_ : has_failed_;
+  }
+
+ private:
+  uint64_t get(Field field, FileTag file, uint32_t subkey = 0) {
+    const ModelKey key{field, file, subkey};
+    const uint64_t value = model_.store_.get(key);
+    const auto writes = std::span(model_.store_.get_undo_log()).subspan(undo_log_size_);
+    if (std::ranges::count(writes, key, &KeyValue::key) == 0) {
+      reads_.push_back({key, value});
+    }
+    return value;
+  }
+  void set(Field field, FileTag file, uint64_t value) { model_.store_.set({field, file}, value); }
+  FileTag get_entry() { return get(Field::kEntry, operation_.directory, operation_.name); }
+  void set_entry(FileTag directory, NameIndex name, FileTag file) {
+    model_.store_.set({Field::kEntry, directory, name}, file);
+    if (is_directory_tag(file)) {
+      set(Field::kParent, file, directory);
+    }
+  }
+  void change_link_count(FileTag file, int change) {
+    set(Field::kLinkCount, file, get(Field::kLinkCount, file) + change);
+  }
+  bool is_unlinked(FileTag file) { return get(Field::kLinkCount, file) == 0; }
+  uint64_t get_size(FileTag file) { return model_.contents_.get_size(get(Field::kContent, file)); }
+
+  // Evaluates a precondition unless the operation is recorded with another error.
+  template <typename Condition>
+  bool fails_with(int error, Condition is_violated) {
+    if (!has_failed_ && (operation_.error == 0 || operation_.error == error)) {
+      has_failed_ = is_violated();
+    }
+    return has_failed_;
+  }
+  // Whether the preconditions have decided the outcome.
+  bool is_decided() const { return has_failed_ || operation_.error != 0; }
+
+  bool may_allocate() const {
+    return operation_.is_mutation() && operation_.type != OperationType::kUnlink &&
+           operation_.type != OperationType::kRemoveDirectory &&
+           operation_.type != OperationType::kChangeMode && operation_.type != OperationType::kSync;
+  }
+
+  // A fenced node holds no reference, so an unlinked inode that it uses may have been freed.
+  bool is_reference_lost() {
+    const NodeFailure* failure =
+        model_.faults_.find_next_failure(operation_.node, operation_.reference_time);
+    if (failure == nullptr || *operation_.return_time < failure->timestamp) {
+      return false;
+    }
+    const bool is_new_file = operation_.type == OperationType::kCreate ||
+                             operation_.type == OperationType::kOpenOrCreate;
+    return std::ranges::any_of(std::array{is_new_file ? kNoFile : operation_.file,
+                                          operation_.directory, operation_.target_directory},
+                               [&](FileTag file) { return file != kNoFile && is_unlinked(file); });
+  }
+
+  // A file whose changes a rejoin could not repeat fails on that node, so that it is never
+  // published partial. The error is mandatory for a reference that is older than the failure.
+  bool has_lost_data() {
+    const bool is_rename = operation_.type == OperationType::kRename;
+    const FileTag file =
+        is_rename ? model_.store_.get({Field::kEntry, operation_.directory, operation_.name})
+                  : operation_.file;
+    const uint64_t failure_order = model_.store_.get({Field::kLostOnNode, file, operation_.node});
+    if (failure_order == 0) {
+      return false;
+    }
+    const bool is_publishing =
+        operation_.is_durable_on_return() || operation_.type == OperationType::kWrite;
+    return operation_.error == EIO ||
+           (is_publishing && operation_.file_reference_time.order < failure_order &&
+            (!is_rename || operation_.file == file));
+  }
+
+  bool is_nonempty(FileTag directory) {
+    if (!model_.store_.get_entries(directory, 1).empty()) {
+      return true;
+    }
+    get(Field::kEntry, directory, ModelKey::kAllNames);
+    return false;
+  }
+
+  bool is_ancestor_or_self(FileTag ancestor, FileTag directory) {
+    if (!is_directory_tag(ancestor)) {
+      return false;
+    }
+    while (directory != kNoFile && directory != ancestor) {
+      directory = get(Field::kParent, directory);
+    }
+    return directory == ancestor;
+  }
+
+  uint64_t count_subdirectories(FileTag directory) {
+    return std::ranges::count_if(model_.store_.get_entries(directory), [&](const KeyValue& entry) {
+      return is_directory_tag(entry.value) &&
+             get(Field::kEntry, directory, entry.key.subkey) != kNoFile;
+    });
+  }
+
+  bool matches_attributes(FileTag file) {
+    if (!compares_attributes_) {
+      return true;
+    }
+    const Attributes& actual = operation_.attributes;
+    const uint32_t type = is_directory_tag(file) ? S_IFDIR : S_IFREG;
+    if (file != kRootTag && (actual.gid != file || get(Field::kIsCreated, file) == 0 ||
+                             actual.mode != (type | get(Field::kPermissions, file)) ||
+                             !model_.inodes_.may_have_number(file, actual.id.number))) {
+      return false;
+    }
+    if (!is_directory_tag(file)) {
+      return actual.size == get_size(file) && actual.link_count == get(Field::kLinkCount, file);
+    }
+    return operation_.type != OperationType::kGetAttributes ||
+           actual.link_count == (is_unlinked(file) ? 0 : 2 + count_subdirectories(file));
+  }
+
+  bool apply_lookup() {
+    const FileTag file = get_entry();
+    fails_with(ENOENT, [&] { return file == kNoFile; });
+    return !is_decided() && matches_attributes(file);
+  }
+
+  bool apply_read() {
+    const Bytes data = model_.contents_.read(get(Field::kContent, operation_.file),
+                                             operation_.offset, operation_.length);
+    return data.size() == operation_.byte_count && compute_checksum(data, 0) == operation_.checksum;
+  }
+
+  void check_name_is_free() {
+    fails_with(ENOENT, [&] { return is_unlinked(operation_.directory); });
+    fails_with(EEXIST, [&] { return get_entry() != kNoFile; });
+  }
+
+  bool apply_create() {
+    check_name_is_free();
+    if (is_decided()) {
+      return false;
+    }
+    set_entry(operation_.directory, operation_.name, operation_.file);
+    set(Field::kIsCreated, operation_.file, 1);
+    set(Field::kLinkCount, operation_.file, 1);
+    set(Field::kPermissions, operation_.file, operation_.permissions);
+    set(Field::kContent, operation_.file, 0);
+    return matches_attributes(operation_.file);
+  }
+
+  bool apply_open_or_create() {
+    const FileTag file = get_entry();
+    if (file == kNoFile) {
+      return apply_create();
+    }
+    fails_with(EISDIR, [&] { return is_directory_tag(file); });
+    if (is_decided()) {
+      return false;
+    }
+    if (operation_.is_truncating) {
+      set(Field::kContent, file, 0);
+    }
+    return matches_attributes(file);
+  }
+
+  bool apply_link() {
+    check_name_is_free();
+    fails_with(ENOENT, [&] { return is_unlinked(operation_.file); });
+    if (is_decided()) {
+      return false;
+    }
+    get(Field::kContent, operation_.file);
+    set_entry(operation_.directory, operation_.name, operation_.file);
+    change_link_count(operation_.file, 1);
+    return matches_attributes(operation_.file);
+  }
+
+  void check_removable(FileTag file, bool expects_directory) {
+    fails_with(EISDIR, [&] { return !expects_directory && is_directory_tag(file); });
+    fails_with(ENOTDIR,
+               [&] { return expects_directory && file != kNoFile && !is_directory_tag(file); });
+    fails_with(ENOTEMPTY,
+               [&] { return expects_directory && is_directory_tag(file) && is_nonempty(file); });
+  }
+
+  bool apply_remove() {
+    const FileTag file = get_entry();
+    fails_with(ENOENT, [&] { return file == kNoFile; });
+    check_removable(file, operation_.type == OperationType::kRemoveDirectory);
+    if (is_decided()) {
+      return false;
+    }
+    set_entry(operation_.directory, operation_.name, kNoFile);
+    change_link_count(file, -1);
+    return true;
+  }
+
+  bool matches_renamed(FileTag source, FileTag target) const {
+    const RenameResult& actual = operation_.renamed;
+    return !operation_.return_time ||
+           (model_.inodes_.may_have_number(source, actual.source.number) &&
+            actual.target.has_value() == (target != kNoFile) &&
+            (target == kNoFile || model_.inodes_.may_have_number(target, actual.target->number)));
+  }
+
+  bool apply_rename() {
+    const FileTag source = get_entry();
+    if (source == kNoFile) {
+      fails_with(ENOENT, [] { return true; });
+      return false;
+    }
+    const FileTag target_directory = operation_.target_directory;
+    if (fails_with(ENOENT, [&] { return is_unlinked(target_directory); })) {
+      return false;
+    }
+    const FileTag target = get(Field::kEntry, target_directory, operation_.target_name);
+    const bool is_exchange = operation_.rename_mode == RenameMode::kExchange;
+    const bool changes_parent = operation_.directory != target_directory;
+    fails_with(ENOENT, [&] { return is_exchange && target == kNoFile; });
+    fails_with(EEXIST, [&] {
+      return operation_.rename_mode == RenameMode::kNoReplace && target != kNoFile;
+    });
+    fails_with(EINVAL,
+               [&] { return changes_parent && is_ancestor_or_self(source, target_directory); });
+    fails_with(is_exchange ? EINVAL : ENOTEMPTY,
+               [&] { return changes_parent && is_ancestor_or_self(target, operation_.directory); });
+    if (!is_exchange && source != target) {
+      check_removable(target, is_directory_tag(source));
+    }
+    if (is_decided() || source == target) {
+      return !is_decided();
+    }
+    get(Field::kContent, source);
+    set_entry(target_directory, operation_.target_name, source);
+    set_entry(operation_.directory, operation_.name, is_exchange ? target : kNoFile);
+    if (!is_exchange && target != kNoFile) {
+      change_link_count(target, -1);
+    }
+    return matches_renamed(source, target);
+  }
+
+  // A write may be short only if the volume is full.
+  bool apply_write() {
+    const uint64_t offset = operation_.is_append ? get_size(operation_.file) : operation_.offset;
+    const uint64_t length = operation_.return_time ? operation_.byte_count : operation_.length;
+    set(Field::kContent, operation_.file,
+        model_.contents_.write(get(Field::kContent, operation_.file), offset, length,
+                               operation_.data_seed));
+    const uint64_t min_length = model_.faults_.may_run_out_of_space ? 1 : operation_.length;
+    return min_length <= length && length <= operation_.length &&
+           (!operation_.return_time || operation_.end_offset == offset + length);
+  }
+
+  bool apply_sync() {
+    get(Field::kContent, operation_.file);
+    get(Field::kPermissions, operation_.file);
+    return true;
+  }
+
+  // Returns whether success with the recorded values is legal.
+  bool apply() {
+    const FileTag file = operation_.file;
+    switch (operation_.type) {
+      case OperationType::kLookup:
+        return apply_lookup();
+      case OperationType::kGetAttributes:
+        return matches_attributes(file);
+      case OperationType::kRead:
+        return apply_read();
+      case OperationType::kList:
+        return !fails_with(ENOENT, [&] { return is_unlinked(operation_.directory); });
+      case OperationType::kCreate:
+        return apply_create();
+      case OperationType::kOpenOrCreate:
+        return apply_open_or_create();
+      case OperationType::kLink:
+        return apply_link();
+      case OperationType::kUnlink:
+      case OperationType::kRemoveDirectory:
+        return apply_remove();
+      case OperationType::kRename:
+        return apply_rename();
+      case OperationType::kWrite:
+        return get(Field::kIsCreated, file) != 0 && apply_write();
+      case OperationType::kTruncate:
+        set(Field::kContent, file,
+            model_.contents_.truncate(get(Field::kContent, file), operation_.length));
+        return get(Field::kIsCreated, file) != 0 && matches_attributes(file);
+      case OperationType::kChangeMode:
+        set(Field::kPermissions, file, operation_.permissions);
+        return get(Field::kIsCreated, file) != 0 && matches_attributes(file);
+      case OperationType::kSync:
+        return apply_sync();
+    }
+    return false;
+  }
+
+  ReferenceModel& model_;
+  const Operation& operation_;
+  ReadSet& reads_;
+  bool compares_attributes_;
+  size_t undo_log_size_ = model_.store_.get_undo_log().size();
+  bool has_failed_ = false;
+};
+
+ReferenceModel::ReferenceModel(const History& history, const FaultLog& faults)
+    : faults_(faults), inodes_(history, faults) {
+  store_.set({Field::kIsCreated, kRootTag}, 1);
+  store_.set({Field::kLinkCount, kRootTag}, 1);
+  for (const auto& [name, directory] : history.get_initial_directories()) {
+    store_.set({Field::kEntry, kRootTag, name}, directory);
+    store_.set({Field::kIsCreated, directory}, 1);
+    store_.set({Field::kLinkCount, directory}, 1);
+    store_.set({Field::kParent, directory}, kRootTag);
+    store_.set({Field::kPermissions, directory}, kInitialPermissions);
+  }
+}
+
+bool ReferenceModel::apply(const Operation& operation, ReadSet& reads) {
+  return OperationCheck(*this, operation, reads, operation.return_time.has_value()).run();
+}
+
+bool ReferenceModel::reapply(const Operation& operation, ReadSet& reads) {
+  return OperationCheck(*this, operation, reads, false).run();
+}
+
+}  // namespace tandemfs

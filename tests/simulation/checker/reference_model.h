@@ -1,0 +1,37 @@
+#pragma once
+
+// The sequential specification: what a local POSIX filesystem does with one operation.
+
+#include "simulation/checker/file_content.h"
+#include "simulation/checker/inode_table.h"
+#include "simulation/checker/model_store.h"
+
+namespace tandemfs {
+
+// The part of the state on which an operation's result depends.
+using ReadSet = std::vector<KeyValue>;
+
+class ReferenceModel {
+ public:
+  ReferenceModel(const History& history, const FaultLog& faults);
+
+  // Applies `operation` and returns whether its recorded result is legal in the current state.
+  // If several errors apply, each is legal. An operation without a result must succeed. After a
+  // return of false the caller must undo the store.
+  bool apply(const Operation& operation, ReadSet& reads);
+  // Applies an operation that has returned once more. Its attributes are not compared.
+  bool reapply(const Operation& operation, ReadSet& reads);
+
+  ModelStore& get_store() { return store_; }
+  const InodeTable& get_inodes() const { return inodes_; }
+
+ private:
+  friend class OperationCheck;
+
+  const FaultLog& faults_;
+  InodeTable inodes_;
+  ModelStore store_;
+  ContentTable contents_;
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,71 @@
+#pragma once
+
+#include "simulation/cluster/simulated_cluster.h"
+
+namespace tandemfs {
+
+enum class FaultType : uint8_t {
+  kKillNode,
+  kKillSeveralNodes,
+  kKillReplayer,
+  kPauseNode,
+  kPauseReplayer,
+  kRemountNode,
+  kKillLockServer,
+  kPauseLockServer,
+  kIsolateHost,
+  kPartitionNodeFromLockServers,
+  kPartitionPair,
+  kResetConnections,
+  kPauseBlockServer,
+  kRestartBlockServer,
+  kArrayPowerLoss,
+  kClusterPowerLoss,
+  kWallClockJump,
+};
+inline constexpr size_t kFaultTypeCount = static_cast<size_t>(FaultType::kWallClockJump) + 1;
+
+// Injects faults into a cluster, records them in its FaultLog, and ends each after a random time.
+// Faults may overlap. It must outlive the last advance of the simulation.
+class FaultInjector {
+ public:
+  explicit FaultInjector(SimulatedCluster& cluster);
+
+  // Injects the fault after `delay`, at a random instant or disk request soon after it.
+  void schedule_fault(FaultType type, Duration delay);
+  void inject_fault(FaultType type);
+  // Kills a node and does not restart it.
+  void retire_node(uint32_t node);
+  // Cancels the faults that have not started, ends all others and starts every process.
+  void heal_cluster();
+
+ private:
+  // Calls `callback` after `delay` unless the cluster is healed first.
+  void schedule(Duration delay, std::function<void()> callback);
+  std::function<void()> guard_callback(std::function<void()> callback);
+  Duration draw_fault_duration();
+  HostId draw_node();
+  HostId draw_lock_server();
+  HostId draw_host();
+  std::pair<HostId, HostId> draw_connected_hosts();
+
+  void record_impairment(HostId host, Duration duration);
+  void kill_host(HostId host, KillMode mode);
+  void pause_host(HostId host);
+  void isolate_host(HostId host);
+  void partition_hosts(HostId first, const std::vector<HostId>& others);
+  void remount_node(HostId host);
+  void restart_after_exit(HostId host);
+  void lose_array_power();
+  void shift_wall_clock(HostId host);
+  void interrupt_replayer();
+
+  SimulatedCluster& cluster_;
+  Simulator& simulator_;
+  Random& random_;
+  uint64_t heal_count_ = 0;
+  // Injected when the next journal replay has begun.
+  std::vector<FaultType> replayer_faults_;
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,117 @@
+#include "simulation/scenario.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+namespace tandemfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The search for a linearization is exponential in the number of clients of one workload.
+constexpr uint64_t kMaxClientsPerWorkload = 6;
+
+LatencyDistribution draw_latency(Random& random) {
+  return {.minimum = 10us,
+          .maximum = random.draw_element(std::array<Duration, 3>{50us, 300us, 1ms}),
+          .spike_probability = random.draw_element(std::array{0.0, 0.02, 0.1}),
+          .spike = random.draw_element(std::array<Duration, 2>{2ms, 8ms})};
+}
+
+ClusterSettings draw_cluster_settings(Random& random, bool is_disk_small) {
+  ClusterSettings settings;
+  settings.node_count = random.draw_between(2, 4);
+  settings.lock_server_count = random.draw_between(1, 3);
+  settings.lease = random.draw_element(std::array<Duration, 3>{500ms, 1s, 2s});
+  settings.format.journal_bytes = random.draw_element(std::array{256, 512, 1024}) * kKibibyte;
+  settings.format.chunk_bytes = random.draw_element(std::array{64, 128, 256}) * kKibibyte;
+  settings.disk_bytes = settings.node_count * settings.format.journal_bytes +
+                        (is_disk_small ? random.draw_between(5, 10) : 256) * kMebibyte;
+  settings.locks.max_cached_locks = random.draw_element(std::array{4, 32, 16384});
+  settings.journal.commit_delay = random.draw_element(std::array<Duration, 3>{1ms, 20ms, 20ms});
+  settings.journal.checkpoint_interval =
+      random.draw_element(std::array<Duration, 3>{10ms, 500ms, 5s});
+  settings.lock_server.max_value_bytes =
+      random.draw_element(std::array<uint64_t, 3>{0, 16 * kKibibyte, 16 * kMebibyte});
+  settings.flush_latency = random.draw_element(std::array<Duration, 2>{0ms, 1ms});
+  settings.network_latency = draw_latency(random);
+  settings.disk_latency = draw_latency(random);
+  settings.max_clock_drift_ppm = random.draw_element(std::array{0, 10'000});
+  return settings;
+}
+
+void add_workload(Scenario& scenario, Random& random, const std::string& type_name) {
+  WorkloadPlan plan{type_name, type_name + std::to_string(scenario.workloads.size())};
+  for (uint64_t count = random.draw_between(2, kMaxClientsPerWorkload); count > 0; --count) {
+    plan.client_nodes.push_back(random.draw_below(scenario.cluster.node_count));
+  }
+  scenario.workloads.push_back(std::move(plan));
+}
+
+// Each run uses a few types of fault, so that some runs have many of one type.
+void add_faults(Scenario& scenario, Random& random) {
+  std::vector<FaultType> types(random.draw_between(1, 5));
+  for (FaultType& type : types) {
+    type = static_cast<FaultType>(random.draw_below(kFaultTypeCount));
+  }
+  for (uint64_t count = random.draw_below(9); count > 0; --count) {
+    scenario.faults.push_back({random.draw_element(types),
+                               static_cast<uint32_t>(random.draw_below(scenario.burst_count))});
+  }
+}
+
+}  // namespace
+
+std::string Scenario::describe() const {
+  std::string text = fmt::format(
+      "seed {}: {} nodes, {} lock servers, lease {} ms, disk {} KiB, journal {} KiB, chunk {} KiB, "
+      "{} cached locks, {} faults;",
+      seed, cluster.node_count, cluster.lock_server_count, cluster.lease / 1ms,
+      cluster.disk_bytes / kKibibyte, cluster.format.journal_bytes / kKibibyte,
+      cluster.format.chunk_bytes / kKibibyte, cluster.locks.max_cached_locks, faults.size());
+  for (const WorkloadPlan& workload : workloads) {
+    text += fmt::format(" {}{}", workload.type_name, workload.client_nodes);
+  }
+  return text;
+}
+
+Scenario draw_scenario(uint64_t seed) {
+  Random random(~seed);
+  Scenario scenario{.seed = seed};
+  scenario.is_disk_small = random.draw_chance(0.15);
+  scenario.cluster = draw_cluster_settings(random, scenario.is_disk_small);
+  scenario.burst_count = random.draw_between(15, 45);
+  scenario.loses_power_before_audit = random.draw_chance(0.3);
+  if (random.draw_chance(0.2)) {
+    scenario.retired_node = random.draw_below(scenario.cluster.node_count);
+  }
+  if (scenario.is_disk_small) {
+    add_workload(scenario, random, "fill");
+  } else if (random.draw_chance(0.03)) {
+    add_workload(scenario, random, "deep_directory");
+  }
+  for (uint64_t count = random.draw_between(1, 3); count > 0; --count) {
+    add_workload(scenario, random,
+                 random.draw_element(std::array{"delivery", "race", "names", "tree", "polling",
+                                                "listing", "data"}));
+  }
+  add_faults(scenario, random);
+  return scenario;
+}
+
+Scenario make_large_cluster_scenario(uint64_t seed, uint32_t node_count) {
+  Scenario scenario{.seed = seed, .burst_count = 10};
+  scenario.cluster = {.node_count = node_count,
+                      .lock_server_count = 3,
+                      .disk_bytes = 4 * kGibibyte,
+                      .flush_latency = 1ms};
+  for (uint32_t node = 0; node < node_count; node += 2) {
+    scenario.workloads.push_back({"private_delivery", "spool", {node, (node + 1) % node_count}});
+  }
+  scenario.faults = {{FaultType::kKillSeveralNodes, 1},
+                     {FaultType::kPauseNode, 2},
+                     {FaultType::kKillLockServer, 6}};
+  return scenario;
+}
+
+}  // namespace tandemfs

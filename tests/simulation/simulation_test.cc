@@ -1,0 +1,56 @@
+#include "simulation/simulation.h"
+
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "base/counter.h"
+
+namespace tandemfs {
+namespace {
+
+constexpr uint64_t kFixedSeedCount = 200;
+
+void expect_simulation_passes(const Scenario& scenario) {
+  const Result<uint64_t> result = run_simulation(scenario);
+  EXPECT_TRUE(result) << scenario.describe() << "\n" << result.error().to_string();
+}
+
+TEST(SimulationTest, FixedSeedsPassAndReachRarePaths) {
+  for (uint64_t seed = 1; seed <= kFixedSeedCount; ++seed) {
+    expect_simulation_passes(draw_scenario(seed));
+  }
+  const std::map<std::string, uint64_t> counters = Counter::get_all_values();
+  for (const char* name : {"checker.rolled_back_changes"}) {
+    ASSERT_TRUE(counters.contains(name)) << name;
+    EXPECT_GT(counters.at(name), 0U) << name;
+  }
+}
+
+TEST(SimulationTest, SeedsThatOnceFailedPass) {
+  std::ifstream file(TANDEMFS_FAILED_SEEDS_PATH);
+  ASSERT_TRUE(file.is_open());
+  for (std::string line; std::getline(file, line);) {
+    if (!line.starts_with('#')) {
+      expect_simulation_passes(draw_scenario(std::stoull(line)));
+    }
+  }
+}
+
+TEST(SimulationTest, SameSeedGivesSameTrace) {
+  std::set<uint64_t> trace_hashes;
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    const Result<uint64_t> first = run_simulation(draw_scenario(seed));
+    const Result<uint64_t> second = run_simulation(draw_scenario(seed));
+    ASSERT_TRUE(first && second) << "seed " << seed;
+    EXPECT_EQ(*first, *second) << "seed " << seed;
+    EXPECT_TRUE(trace_hashes.insert(*first).second) << "seed " << seed;
+  }
+}
+
+TEST(SimulationTest, LargestClusterPasses) {
+  expect_simulation_passes(make_large_cluster_scenario(1, kMaxNodeCount));
+}
+
+}  // namespace
+}  // namespace tandemfs

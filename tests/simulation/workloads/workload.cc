@@ -1,0 +1,99 @@
+#include "simulation/workloads/workload.h"
+
+#include <algorithm>
+
+namespace tandemfs {
+namespace {
+
+constexpr size_t kMaxOpenInodeCount = 3;
+constexpr uint64_t kAuditReadBytes = kMebibyte;
+
+Task<> audit_file(ClientSession& session, Handle file) {
+  co_await session.client.read(file, 0, kAuditReadBytes);
+  const auto attributes = co_await session.client.get_attributes(file);
+  if (attributes && attributes->size > kAuditReadBytes) {
+    co_await session.client.read(file, attributes->size - kAuditReadBytes, kAuditReadBytes);
+  }
+}
+
+Task<> audit_directory(ClientSession& session, Handle directory, size_t max_entry_count) {
+  const std::vector<std::string> names = co_await session.client.list(directory);
+  co_await session.client.get_attributes(directory);
+  for (const std::string& name : std::span(names).first(std::min(names.size(), max_entry_count))) {
+    const Handle inode = co_await session.client.lookup({directory, name});
+    if (inode && inode->id.is_directory) {
+      co_await audit_directory(session, inode, max_entry_count);
+    } else if (inode && session.workload.type.peak_entry_count == 0) {
+      co_await audit_file(session, inode);
+    }
+  }
+}
+
+}  // namespace
+
+void ClientSession::keep_open(Handle inode) {
+  if (!inode) {
+    return;
+  }
+  if (open_inodes.size() == kMaxOpenInodeCount) {
+    open_inodes[random.draw_below(kMaxOpenInodeCount)] = std::move(inode);
+  } else {
+    open_inodes.push_back(std::move(inode));
+  }
+}
+
+Handle ClientSession::draw_open_inode() {
+  return open_inodes.empty() ? nullptr : random.draw_element(open_inodes);
+}
+
+std::span<const WorkloadType> list_workload_types() {
+  static const std::vector<WorkloadType> types = {
+      {"delivery", {"tmp", "new", "cur"}, run_delivery_step, 2},
+      {"private_delivery", {"tmp", "new"}, run_private_delivery_step, 2, 0, true},
+      {"race", {"tmp", "new"}, run_race_step, 3},
+      {"names", {"left", "right"}, run_name_step, 8},
+      {"tree", {}, run_tree_step, 3},
+      {"polling", {"tmp", "new"}, run_polling_step, 3},
+      {"listing", {"entries"}, run_large_directory_step, 8, 60},
+      // A root page has about 250 children, and a bucket up to 14 of these names.
+      {"deep_directory", {"entries"}, run_large_directory_step, 150, 3200},
+      {"data", {}, run_data_step, 5},
+      {"fill", {}, run_fill_step, 3},
+  };
+  return types;
+}
+
+const WorkloadType& get_workload_type(std::string_view name) {
+  const auto types = list_workload_types();
+  const auto type = std::ranges::find(types, name, &WorkloadType::name);
+  CHECK(type != types.end());
+  return *type;
+}
+
+Task<> audit_workload(ClientSession& session, size_t max_entry_count) {
+  if (!session.workload.type.shares_directory) {
+    co_return co_await audit_directory(session, session.root, max_entry_count);
+  }
+  std::vector<std::string> names = session.workload.known_names;
+  names.resize(std::min(names.size(), max_entry_count));
+  for (const std::string& name : names) {
+    if (const Handle file = co_await session.client.lookup({session.directories.back(), name})) {
+      co_await audit_file(session, file);
+    }
+  }
+}
+
+Task<> clear_directory(ClientSession& session, Handle directory) {
+  const std::vector<std::string> names = co_await session.client.list(directory);
+  for (const std::string& name : names) {
+    if (co_await session.client.unlink({directory, name})) {
+      continue;
+    }
+    if (const Handle child = co_await session.client.lookup({directory, name})) {
+      co_await clear_directory(session, child);
+      co_await session.client.remove_directory({directory, name});
+    }
+  }
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,1 @@
+add_test_program(fs tandemfs_simulation)

@@ -1,0 +1,132 @@
+#include "file_system_fixture.h"
+
+namespace tandemfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The longest stall of a survivor with the default lease, in simulated time.
+constexpr Duration kMaxStall = 3s;
+
+class RecoveryTest : public FileSystemTest {
+ protected:
+  // Cuts node 0 off before its open journal record is written, until it has been recovered.
+  void isolate_first_node() {
+    expect_faults();
+    simulator.get_network().isolate("node0");
+    simulator.run_for(kMaxStall);
+  }
+  void end_isolation() { simulator.get_network().heal_all(); }
+
+  void lose_all_power() {
+    expect_faults();
+    for (const HostId host : cluster.list_hosts()) {
+      cluster.kill_process(host, KillMode::kHost);
+    }
+    cluster.get_disk().lose_power(PowerLossMode::kDropAll);
+  }
+};
+
+TEST_F(RecoveryTest, RenameWithoutSyncSurvivesPowerLoss) {
+  const std::string large_content(200'000, 'x');
+  create_file(0, root, "small.tmp", "content");
+  create_file(0, root, "large.tmp", large_content);
+  ASSERT_TRUE(rename(0, root, "small.tmp", root, "small"));
+  ASSERT_TRUE(rename(0, root, "large.tmp", root, "large"));
+  lose_all_power();
+  mount_all_nodes();
+  EXPECT_EQ(read_path(1, root, "small"), "content");
+  EXPECT_TRUE(read_path(1, root, "large") == large_content);
+  EXPECT_EQ(get_error(lookup(1, root, "small.tmp")), ENOENT);
+}
+
+TEST_F(RecoveryTest, SurvivorContinuesAfterNodeIsKilled) {
+  expect_faults();
+  ASSERT_TRUE(sync(0, create_file(0, root, "file", "content")));
+  cluster.kill_process({Role::kNode, 0}, KillMode::kHost);
+  const Duration kill_time = simulator.get_elapsed_time();
+  EXPECT_EQ(read_path(1, root, "file"), "content");
+  EXPECT_LT(simulator.get_elapsed_time() - kill_time, kMaxStall);
+}
+
+TEST_F(RecoveryTest, LockServerFailureExpelsNoNode) {
+  for (uint32_t index = 0; index < 4; ++index) {
+    const std::string name = std::to_string(index);
+    create_file(0, root, name, "content");
+    cluster.kill_process({Role::kLockServer, cluster.get_coordinator()}, KillMode::kHost);
+    const Duration kill_time = simulator.get_elapsed_time();
+    EXPECT_EQ(read_path(1, root, name), "content");
+    EXPECT_LT(simulator.get_elapsed_time() - kill_time, kMaxStall);
+    simulator.run_for(kMaxStall);
+    mount_all_nodes();
+    simulator.run_for(kMaxStall);
+  }
+  EXPECT_THAT(cluster.get_fault_log().failures, testing::IsEmpty());
+}
+
+TEST_F(RecoveryTest, FileWrittenAcrossFenceIsDeliveredWhole) {
+  const InodeId file = create_file(0, root, "temporary", "first ");
+  isolate_first_node();
+  EXPECT_EQ(get_error(lookup(1, root, "temporary")), ENOENT);
+  end_isolation();
+  EXPECT_TRUE(write(0, file, std::nullopt, "second"));
+  EXPECT_TRUE(rename(0, root, "temporary", root, "message"));
+  EXPECT_EQ(read_path(1, root, "message"), "first second");
+}
+
+TEST_F(RecoveryTest, FileWithConflictingWriteIsNeverPublished) {
+  const InodeId file = create_file(0, root, "temporary", "first ");
+  ASSERT_TRUE(lookup(1, root, "temporary"));
+  ASSERT_TRUE(write(0, file, std::nullopt, "lost "));
+  isolate_first_node();
+  ASSERT_TRUE(write(1, file, std::nullopt, "other"));
+  end_isolation();
+  EXPECT_EQ(get_error(write(0, file, std::nullopt, "more")), EIO);
+  EXPECT_EQ(get_error(sync(0, file)), EIO);
+  EXPECT_EQ(get_error(link(0, file, root, "message")), EIO);
+  EXPECT_EQ(get_error(rename(0, root, "temporary", root, "message")), EIO);
+  EXPECT_EQ(read(1, file), "first other");
+}
+
+TEST_F(RecoveryTest, OrphanOfDeadNodeIsFreed) {
+  expect_faults();
+  const InodeId file = create_file(0, root, "file", "content");
+  ASSERT_TRUE(unlink(0, root, "file"));
+  ASSERT_TRUE(sync(0, file));
+  cluster.kill_process({Role::kNode, 0});
+  EXPECT_EQ(check_crash_image().orphan_count, 1U);
+  simulator.run_for(30s);
+  EXPECT_EQ(check_crash_image().orphan_count, 0U);
+}
+
+TEST_F(RecoveryTest, CorruptInodeFailsOnlyItsFile) {
+  const InodeId file = create_file(0, root, "corrupt", "content");
+  create_file(0, root, "intact", "content");
+  cluster.request_unmount(0);
+  cluster.request_unmount(1);
+  ASSERT_TRUE(simulator.run_until([this] { return !cluster.has_node_processes(); }));
+  lose_all_power();
+  SimulatedDisk& disk = cluster.get_disk();
+  const uint64_t address = file.number * kSectorBytes;
+  const Bytes original = disk.read_immediately(address, kSectorBytes);
+  Bytes corrupted = original;
+  corrupted[60] ^= 1;
+  disk.write_immediately(address, corrupted);
+  mount_all_nodes();
+  EXPECT_EQ(get_error(lookup(1, root, "corrupt")), EIO);
+  EXPECT_EQ(read_path(1, root, "intact"), "content");
+  EXPECT_THAT(check_crash_image().errors, testing::Not(testing::IsEmpty()));
+  disk.write_immediately(address, original);
+}
+
+TEST_F(RecoveryTest, MountRefusesDuplicateNodeIdAndWrongKey) {
+  SimulatedProcess& duplicate = simulator.create_process("duplicate");
+  const MountOptions options{.cluster = cluster.get_config(), .node_id = 0};
+  EXPECT_EQ(get_error(duplicate.run(FileSystem::mount(duplicate, options))), EEXIST);
+  SimulatedProcess& outsider = simulator.create_process("outsider", {.cluster_key = 1});
+  EXPECT_EQ(get_error(outsider.run(FileSystem::mount(outsider, options))), EACCES);
+  EXPECT_TRUE(create(0, root, "file"));
+}
+
+}  // namespace
+}  // namespace tandemfs
