@@ -42,7 +42,7 @@ std::optional<std::vector<DirectoryChild>> decode_children(const DirectoryPage& 
   };
   if (children.front().first_hash != page.first_hash ||
       children.back().first_hash > page.last_hash ||
-      std::adjacent_find(children.begin(), children.end(), is_misordered) != children.end()) {
+      std::ranges::adjacent_find(children, is_misordered) != children.end()) {
     return std::nullopt;
   }
   return children;
@@ -60,7 +60,7 @@ Bytes encode_entries(std::span<const DirectoryEntry> entries) {
     std::memcpy(output + 8, &entry.inode_address, 8);
     output[16] = entry.type;
     output[17] = static_cast<uint8_t>(entry.name.size());
-    output = std::copy(entry.name.begin(), entry.name.end(), output + 18);
+    output = std::ranges::copy(entry.name, output + 18).out;
   }
   return items;
 }

@@ -4,6 +4,7 @@
 // used bytes, as held in caches, journal records and value blocks. On the disk, zeros pad the
 // image to the page size.
 
+#include <algorithm>
 #include <optional>
 
 #include "base/bytes.h"
@@ -93,7 +94,7 @@ struct Page : FieldsType {
       return std::nullopt;
     }
     Page page{*fields, std::vector<Item>(body.size() / sizeof(Item))};
-    std::copy(body.begin(), body.end(), reinterpret_cast<uint8_t*>(page.items.data()));
+    std::ranges::copy(body, reinterpret_cast<uint8_t*>(page.items.data()));
     return page;
   }
 };

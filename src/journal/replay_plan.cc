@@ -106,7 +106,7 @@ uint64_t ReplayPlan::get_header_address(uint64_t unit_address) const {
 
 Task<Status> ReplayPlan::read_disk_pages(BlockDevice& device, std::vector<uint64_t> addresses) {
   std::ranges::sort(addresses);
-  addresses.erase(std::unique(addresses.begin(), addresses.end()), addresses.end());
+  addresses.erase(std::ranges::unique(addresses).begin(), addresses.end());
   std::vector<DiskRange> ranges;
   ranges.reserve(addresses.size());
   for (const uint64_t address : addresses) {
