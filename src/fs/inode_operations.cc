@@ -44,12 +44,7 @@ Status check_attribute_permissions(const Credentials& caller, const Inode& inode
                                (!changes.size && changes.access_time_ns.has_value() !=
                                                      changes.modification_time_ns.has_value());
   if (caller.uid != inode.uid) {
-    // A writer's kernel clears the privilege bits with a mode change of its own.
-    const bool only_clears_privileges =
-        changes.mode && (inode.mode & 07777) != (*changes.mode & 07777) &&
-        (clear_privilege_bits(inode.mode) & 07777) == (*changes.mode & 07777) &&
-        check_permission(caller, inode, W_OK);
-    if (needs_ownership || (changes.mode && !only_clears_privileges)) {
+    if (needs_ownership || changes.mode) {
       return make_error(EPERM);
     }
     return has_time && !changes.size ? check_permission(caller, inode, W_OK) : Status();
