@@ -23,6 +23,7 @@ struct Outcome {
 struct Operation {
   std::string description;
   std::function<Outcome(const Path& root)> apply;
+  bool has_missing_source = false;
 };
 
 Outcome convert_result(int64_t result) { return {get_errno(result)}; }
@@ -51,11 +52,12 @@ std::map<Path, std::string> describe_tree(const Path& root) {
   return descriptions;
 }
 
-// Where an operation lacks permission and also has the wrong file type, POSIX allows either
-// error. The kernel checks the type before it sends a FUSE request.
-bool is_permitted_alternative(int expected_error, int actual_error) {
+// Where an operation lacks permission and also has a wrong file type or no source, POSIX allows
+// either error. The kernel finds the latter two before it sends the operation's FUSE request.
+bool is_permitted_alternative(const Operation& operation, int expected_error, int actual_error) {
   return (expected_error == EACCES || expected_error == EPERM) &&
-         (actual_error == EISDIR || actual_error == ENOTDIR);
+         (actual_error == EISDIR || actual_error == ENOTDIR ||
+          (actual_error == ENOENT && operation.has_missing_source));
 }
 
 class OperationGenerator {
@@ -154,7 +156,8 @@ class OperationGenerator {
     const auto flags = choose_from<unsigned>({0, 0, RENAME_NOREPLACE, RENAME_EXCHANGE});
     return {
         fmt::format("rename {} {} flags {}", path.string(), target.string(), flags),
-        [=](const Path& root) { return Outcome{try_rename(root / path, root / target, flags)}; }};
+        [=](const Path& root) { return Outcome{try_rename(root / path, root / target, flags)}; },
+        try_open(reference_ / path, O_PATH | O_NOFOLLOW) == ENOENT};
   }
 
   Operation generate_data_operation() {
@@ -254,7 +257,7 @@ class DifferentialTest : public ClusterTest {
       });
       SCOPED_TRACE(
           fmt::format("seed {}, step {}, uid {}: {}", seed, step, user.uid, operation.description));
-      if (!is_permitted_alternative(expected.error, actual.error)) {
+      if (!is_permitted_alternative(operation, expected.error, actual.error)) {
         ASSERT_STREQ(strerrorname_np(actual.error), strerrorname_np(expected.error));
       }
       ASSERT_EQ(actual.value, expected.value);
