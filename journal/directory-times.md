@@ -1,0 +1,42 @@
+# Directory times without an exclusive lock for each change
+
+## Problem
+
+Mail readers poll a directory's mtime, so a stat that starts after a change must show a new value,
+the value must not go back, and a quiet directory's must be stable. If every change updates one
+page, that page's lock moves for each delivery and a directory takes at most one change for each
+flush time, about 800 a second.
+
+## Options
+
+All four were worked through on paper; only the last was built.
+
+| Option | Cost of a stat on a busy directory | Problem |
+| --- | --- | --- |
+| A time in each bucket; stat takes the maximum | A lock for each bucket: 32,000 for 2 million entries | Too slow |
+| Writers keep a local time; stat asks them all | 128 messages with 64 writers | A crashed writer's time is lost, so mtime goes back |
+| Report the current time while a writer is registered, and store it when the last goes idle | None | Needs a registration protocol and its recovery. Two stats after one create differ |
+| A write window in the root page (chosen) | None | Keeps advancing for up to a second after a burst from several nodes |
+
+## The write window
+
+Without contention the root page is locked exclusively and holds the exact time, as on a local disk.
+That covers every directory of one page, and any directory with one writer.
+
+When writers of a directory with several buckets keep waiting for the root, one stores the end of a
+window, a second ahead, in the root. While a window is open, writers hold the root shared and do not
+change it, and stat reports the current time, strictly increasing on each node. Writers renew the
+window before its end, each node at a different offset so that usually one asks for the lock.
+
+A stat that finds the end passed closes the window under the exclusive lock and makes the end the
+mtime. That is later than every time reported in the window, on any node and with any clock. The
+first idea was to skip this step and just report the earlier of the current time and the end. A
+node with a fast clock would then report the end, a node with a slow clock would go on writing in
+the window, and the poller would miss those changes.
+
+The window is journaled like any page, so a crash needs no recovery step.
+
+## What remains inexact
+
+Within a window, two nodes report their own clocks. The mtime seen through one node never goes
+back, but a stat on a second node can be earlier by the difference between their clocks.
