@@ -12,22 +12,61 @@ using namespace std::chrono_literals;
 
 Counter checkpoint_counter("block.storage.checkpoints");
 Counter slice_counter("block.storage.checkpoint_slices");
-Counter late_slice_counter("block.storage.late_checkpoint_slices");
+Counter swept_byte_counter("block.storage.checkpoint_cost_bytes");
 
-// A commit waits behind at most one slice: about 0.1 ms at 1.5 GB/s.
-constexpr uint64_t kSliceBytes = 128 * kKibibyte;
+// A commit may wait behind one slice: 0.1 ms for the smallest at 1.5 GB/s. Slices grow only when
+// the sweep falls behind its plan.
+constexpr uint64_t kMinSliceBytes = kExtentBytes;
 // A disk request costs about as much time as transferring this much.
 constexpr uint64_t kRequestCostBytes = 16 * kKibibyte;
 // Each sync flushes the disk's cache and writes file metadata, so it covers many slices.
 constexpr uint64_t kSyncBytes = 4 * kMebibyte;
 // A checkpoint starts at this fill level. The rest of the ring absorbs writes until it ends.
 constexpr double kStartFraction = 0.45;
-// The sweep plans to end when this part of the free ring is used, and is late beyond kLateMargin.
+// The sweep plans to end when this part of the free ring is used.
 constexpr double kPlannedFraction = 0.8;
-constexpr double kLateMargin = 0.1;
 // Under a light load, these bound the work of a replay.
 constexpr auto kMaxStartInterval = 10s;
 constexpr auto kMaxSweepTime = 10s;
+
+// Spreads what remains of a sweep evenly over the log space, or the time, that remains for it.
+class SweepPacer {
+ public:
+  SweepPacer(const LogWriter& log, uint64_t tail_position)
+      : log_(log),
+        start_position_(log.get_head_position()),
+        // A commit blocks when less than its group is free.
+        planned_log_bytes_(kPlannedFraction *
+                           (double(tail_position + log.get_ring_bytes() - start_position_) -
+                            double(kMaxLogGroupBytes))) {}
+
+  // Returns the cost that the next slice should have, at most kSyncBytes.
+  uint64_t compute_due_bytes(uint64_t remaining_bytes) {
+    const double fraction =
+        std::max(double(log_.get_head_position() - start_position_) / planned_log_bytes_,
+                 std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time_) /
+                     kMaxSweepTime);
+    if (planned_log_bytes_ <= 0 || fraction >= 1 || remaining_bytes <= kMinSliceBytes) {
+      return kSyncBytes;
+    }
+    const double undue_bytes = std::max(double(remaining_bytes) - due_bytes_, 0.0);
+    due_bytes_ += undue_bytes * (fraction - fraction_) / (1 - fraction_);
+    fraction_ = fraction;
+    return std::min(static_cast<uint64_t>(due_bytes_), kSyncBytes);
+  }
+
+  void add_progress(uint64_t cost_bytes) {
+    due_bytes_ = std::max(due_bytes_ - double(cost_bytes), 0.0);
+  }
+
+ private:
+  const LogWriter& log_;
+  const uint64_t start_position_;
+  const double planned_log_bytes_;
+  const std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
+  double fraction_ = 0;  // Of the plan that has elapsed.
+  double due_bytes_ = 0;
+};
 
 }  // namespace
 
@@ -43,9 +82,14 @@ Checkpointer::~Checkpointer() { is_stopping_ = true; }
 
 void Checkpointer::mark_dirty(uint64_t offset, uint64_t length) {
   const std::lock_guard lock(dirty_mutex_);
-  uint64_t& cost = dirty_costs_[round_down(offset, kExtentBytes)];
+  const uint64_t extent_offset = round_down(offset, kExtentBytes);
+  uint64_t& cost = dirty_costs_[extent_offset];
   const uint64_t new_cost = std::min(std::max(cost, kRequestCostBytes) + length, kExtentBytes);
-  total_cost_bytes_ += new_cost - std::exchange(cost, new_cost);
+  total_cost_bytes_ += new_cost - cost;
+  if (extent_offset >= sweep_begin_ && extent_offset < sweep_end_) {
+    sweep_cost_bytes_ += new_cost - cost;
+  }
+  cost = new_cost;
 }
 
 bool Checkpointer::sleep_briefly(Clock::duration duration) {
@@ -71,67 +115,56 @@ void Checkpointer::run_checkpoints() {
   log_.cancel_space_waits();
 }
 
-Checkpointer::Slice Checkpointer::take_slice(uint64_t begin, uint64_t end) {
+Checkpointer::Slice Checkpointer::take_slice(uint64_t max_cost_bytes) {
   const std::lock_guard lock(dirty_mutex_);
-  Slice slice{.begin = begin, .end = begin};
-  for (auto extent = dirty_costs_.lower_bound(begin);
-       extent != dirty_costs_.end() && extent->first < end &&
-       slice.cost_bytes + extent->second <= kSliceBytes;
+  Slice slice{.begin = sweep_begin_, .end = sweep_begin_};
+  for (auto extent = dirty_costs_.lower_bound(sweep_begin_);
+       extent != dirty_costs_.end() && extent->first < sweep_end_ &&
+       slice.cost_bytes + extent->second <= max_cost_bytes;
        extent = dirty_costs_.erase(extent)) {
     slice.begin = slice.cost_bytes == 0 ? extent->first : slice.begin;
     slice.end = extent->first + kExtentBytes;
     slice.cost_bytes += extent->second;
   }
+  sweep_begin_ = slice.end;
+  sweep_cost_bytes_ -= slice.cost_bytes;
   total_cost_bytes_ -= slice.cost_bytes;
   return slice;
 }
 
 Status Checkpointer::run_checkpoint() {
-  static_assert(kSliceBytes >= kExtentBytes, "every extent must fit in a slice");
   const uint64_t start_position = log_.get_head_position();
   wait_for_writes_();
-  std::unique_lock lock(dirty_mutex_);
-  const auto planned_cost = static_cast<double>(total_cost_bytes_ + 1);
-  const uint64_t sweep_end = dirty_costs_.empty() ? 0 : dirty_costs_.rbegin()->first + 1;
-  lock.unlock();
-
-  const auto start_time = Clock::now();
-  const double free_bytes =
-      double(log_.get_ring_bytes() - (start_position - tail_position_)) - double(kMaxLogGroupBytes);
-  const auto get_due_fraction = [&] {
-    const auto consumed_bytes = static_cast<double>(log_.get_head_position() - start_position);
-    return std::max((consumed_bytes + 1) / std::max(kPlannedFraction * free_bytes, 1.0),
-                    std::chrono::duration<double>(Clock::now() - start_time) / kMaxSweepTime);
-  };
-
+  {
+    const std::lock_guard lock(dirty_mutex_);
+    sweep_begin_ = 0;
+    sweep_end_ = dirty_costs_.empty() ? 0 : dirty_costs_.rbegin()->first + kExtentBytes;
+    sweep_cost_bytes_ = total_cost_bytes_;
+  }
+  SweepPacer pacer(log_, tail_position_);
   Slice unsynced;
-  uint64_t swept_cost = 0;
   for (bool has_more = true; has_more;) {
-    // Extents that became dirty during the sweep add to its cost, so the plan may be exceeded.
-    const double done_fraction = std::min(static_cast<double>(swept_cost) / planned_cost, 1.0);
-    while (get_due_fraction() < done_fraction) {
-      if (!sleep_briefly(100us)) {
+    uint64_t due_bytes = 0;
+    while ((due_bytes = pacer.compute_due_bytes(sweep_cost_bytes_)) < kMinSliceBytes) {
+      if (!sleep_briefly(200us)) {
         return {};
       }
     }
-    const Slice slice = take_slice(unsynced.end, sweep_end);
+    const Slice slice = take_slice(due_bytes);
+    pacer.add_progress(slice.cost_bytes);
     has_more = slice.cost_bytes > 0;
-    swept_cost += slice.cost_bytes;
     unsynced = {.begin = unsynced.cost_bytes == 0 ? slice.begin : unsynced.begin,
                 .end = slice.end,
                 .cost_bytes = unsynced.cost_bytes + slice.cost_bytes};
-    // A late sweep leaves the slice to the sync, which uses the disk better and delays commits.
-    if (get_due_fraction() > done_fraction + kLateMargin) {
-      late_slice_counter.add();
-    } else if (has_more) {
-      slice_counter.add();
-      TRY(sync_guard_.run_sync(
-          [&] { return image_.write_back(slice.begin, slice.end - slice.begin); }));
-    }
+    slice_counter.add();
+    swept_byte_counter.add(slice.cost_bytes);
     if (unsynced.cost_bytes >= (has_more ? kSyncBytes : 1)) {
       TRY(sync_guard_.run_sync(
           [&] { return image_.sync_range(unsynced.begin, unsynced.end - unsynced.begin); }));
       unsynced.cost_bytes = 0;
+    } else if (has_more) {
+      TRY(sync_guard_.run_sync(
+          [&] { return image_.write_back(slice.begin, slice.end - slice.begin); }));
     }
   }
   TRY(log_.advance_tail(start_position));

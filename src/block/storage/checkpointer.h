@@ -42,8 +42,9 @@ class Checkpointer {
 
   void run_checkpoints();
   Status run_checkpoint();
-  // Removes the first dirty extents in [begin, end) from the map. The cost is 0 if there is none.
-  Slice take_slice(uint64_t begin, uint64_t end);
+  // Advances the sweep over dirty extents that cost at most `max_cost_bytes`, and removes them
+  // from the map. The cost is 0 at the end of the sweep.
+  Slice take_slice(uint64_t max_cost_bytes);
   // Returns false if the checkpointer is stopping.
   bool sleep_briefly(Clock::duration duration);
 
@@ -53,10 +54,14 @@ class Checkpointer {
   const std::function<void()> wait_for_writes_;
   uint64_t tail_position_ = 0;
 
-  std::mutex dirty_mutex_;  // Guards the next two members.
+  std::mutex dirty_mutex_;  // Guards the next five members.
   // By offset, an estimate of the disk's work to write each dirty extent, in bytes.
   std::map<uint64_t, uint64_t> dirty_costs_;
   uint64_t total_cost_bytes_ = 0;
+  // The range that the current sweep has yet to cover, and the cost of its dirty extents.
+  uint64_t sweep_begin_ = 0;
+  uint64_t sweep_end_ = 0;
+  std::atomic<uint64_t> sweep_cost_bytes_ = 0;
 
   std::atomic<bool> is_stopping_ = false;
   std::jthread thread_;

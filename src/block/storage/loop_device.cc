@@ -46,18 +46,26 @@ Task<Result<Bytes>> LoopDevice::read(uint64_t offset, uint64_t length) {
 }
 
 Task<Status> LoopDevice::write(uint64_t offset, ByteSpan data, Durability durability) {
-  size_t done = CO_TRY(store_.write_some(offset, data));
-  while (done < data.size()) {
+  for (size_t done = 0; true;) {
+    // Waiters retry in FIFO order after each commit, and only until one finds the group full.
+    const uint64_t commit_number = store_.get_committer().get_next_commit_number();
+    if (commit_number != full_commit_number_) {
+      const size_t byte_count = CO_TRY(store_.write_some(offset + done, data.subspan(done)));
+      done += byte_count;
+      if (done == data.size()) {
+        break;
+      }
+      full_commit_number_ = commit_number;
+    }
     CO_TRY(co_await flush());
-    const size_t byte_count = CO_TRY(store_.write_some(offset + done, data.subspan(done)));
-    done += byte_count;
   }
   if (durability == Durability::kVolatile) {
     co_return Status();
   }
   if (store_.get_mode() == DurabilityMode::kWriteThrough) {
-    co_return co_await run_on_worker(
-        [&store = store_, offset, done] { return store.sync_range(offset, done); });
+    co_return co_await run_on_worker([&store = store_, offset, length = data.size()] {
+      return store.sync_range(offset, length);
+    });
   }
   co_return co_await flush();
 }

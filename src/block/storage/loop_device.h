@@ -37,6 +37,7 @@ class LoopDevice final : public BlockDevice {
   // This loop's latest request. All its writes for one commit share one wakeup.
   std::shared_ptr<Completion> commit_completion_;
   uint64_t commit_number_ = 0;
+  uint64_t full_commit_number_ = 0;  // The latest commit whose group this loop found full.
 };
 
 }  // namespace tandemfs
