@@ -102,10 +102,10 @@ class ThreadedImageServer final : public ImageServer {
   }
 
  private:
-  bool is_raw_device() const { return image_->get_id() == FileId(); }
+  bool is_raw_device() const { return image_->get_kind() == FileKind::kRawDevice; }
 
   Result<std::filesystem::path> get_fence_path(const BlockServerOptions& options) const {
-    const std::filesystem::path path = options.image_path.string() + ".fence";
+    std::filesystem::path path = options.image_path.string() + ".fence";
     if (!options.state_directory.empty()) {
       return options.state_directory / path.filename();
     }
@@ -134,7 +134,8 @@ class ThreadedImageServer final : public ImageServer {
 
   Status open_store(const BlockServerOptions& options) {
     const DurabilityMode mode = options.durability_mode.value_or(
-        is_raw_device() ? DurabilityMode::kGroupSync : DurabilityMode::kIntentLog);
+        image_->get_kind() == FileKind::kDiskFile ? DurabilityMode::kIntentLog
+                                                  : DurabilityMode::kGroupSync);
     TRY(recover_image(*image_));
     if (mode == DurabilityMode::kIntentLog) {
       if (is_raw_device()) {
@@ -171,7 +172,8 @@ class ThreadedImageServer final : public ImageServer {
   void stop_threads() {
     acceptor_thread_.stop();
     acceptor_thread_.join();
-    acceptor_.close();
+    boost::system::error_code ignored;
+    std::ignore = acceptor_.close(ignored);
     for (const auto& thread : threads_) {
       thread->stop();
     }

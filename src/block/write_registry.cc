@@ -65,7 +65,7 @@ bool WriteRegistry::is_current(const Registration& registration) const {
 
 bool WriteRegistry::has_write_before(const Registration& registration) {
   const std::lock_guard lock(mutex_);
-  return std::any_of(writes_.begin(), writes_.end(), [&](const Write& write) {
+  return std::ranges::any_of(writes_, [&](const Write& write) {
     return write.registration_.slot == registration.slot &&
            write.registration_.generation < registration.generation;
   });

@@ -14,6 +14,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "block/adaptive_mutex.h"
 #include "block/block_client.h"
 
 namespace tandemfs {
@@ -57,7 +58,7 @@ class WriteRegistry {
   bool has_write_before(const Registration& registration);
 
   const uint64_t boot_id_;
-  std::mutex mutex_;
+  AdaptiveMutex mutex_;
   std::array<std::atomic<uint32_t>, kRegistrationSlotCount> generations_{};  // Set under mutex_.
   IntrusiveList<Write> writes_;  // In order of admission. Guarded by mutex_.
   size_t exclusive_count_ = 0;   // Guarded by mutex_.

@@ -54,7 +54,7 @@ class Checkpointer {
   const std::function<void()> wait_for_writes_;
   uint64_t tail_position_ = 0;
 
-  std::mutex dirty_mutex_;  // Guards the next five members.
+  AdaptiveMutex dirty_mutex_;  // Guards the next five members.
   // By offset, an estimate of the disk's work to write each dirty extent, in bytes.
   std::map<uint64_t, uint64_t> dirty_costs_;
   uint64_t total_cost_bytes_ = 0;

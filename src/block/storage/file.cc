@@ -2,10 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
+#include <sys/vfs.h>
 
 #include "base/file_descriptor.h"
 
@@ -19,9 +21,13 @@ tl::unexpected<Error> make_file_error(std::string_view call, const std::filesyst
 
 class SystemFile final : public File {
  public:
-  SystemFile(std::filesystem::path path, FileDescriptor descriptor, FileId id,
+  SystemFile(std::filesystem::path path, FileDescriptor descriptor, FileKind kind, FileId id,
              std::span<uint8_t> mapping)
-      : path_(std::move(path)), descriptor_(std::move(descriptor)), id_(id), mapping_(mapping) {}
+      : path_(std::move(path)),
+        descriptor_(std::move(descriptor)),
+        kind_(kind),
+        id_(id),
+        mapping_(mapping) {}
   ~SystemFile() override {
     if (!mapping_.empty()) {
       munmap(mapping_.data(), mapping_.size());
@@ -29,6 +35,7 @@ class SystemFile final : public File {
   }
 
   const std::filesystem::path& get_path() const override { return path_; }
+  FileKind get_kind() const override { return kind_; }
   FileId get_id() const override { return id_; }
   uint64_t get_size() const override { return mapping_.size(); }
 
@@ -38,7 +45,8 @@ class SystemFile final : public File {
 
   bool read_if_cached(uint64_t offset, std::span<uint8_t> output) override {
     const iovec vector{output.data(), output.size()};
-    return preadv2(descriptor_.get(), &vector, 1, static_cast<off_t>(offset), RWF_NOWAIT) ==
+    const int flags = kind_ == FileKind::kMemoryFile ? 0 : RWF_NOWAIT;  // tmpfs refuses the flag.
+    return preadv2(descriptor_.get(), &vector, 1, static_cast<off_t>(offset), flags) ==
            std::ssize(output);
   }
 
@@ -97,9 +105,16 @@ class SystemFile final : public File {
 
   std::filesystem::path path_;
   FileDescriptor descriptor_;
+  FileKind kind_;
   FileId id_;
   std::span<uint8_t> mapping_;  // Inaccessible; it only gives msync its addresses.
 };
+
+FileKind get_regular_file_kind(int fd) {
+  struct statfs file_system{};
+  fstatfs(fd, &file_system);
+  return file_system.f_type == TMPFS_MAGIC ? FileKind::kMemoryFile : FileKind::kDiskFile;
+}
 
 Status sync_parent_directory(const std::filesystem::path& path) {
   const auto directory = path.has_parent_path() ? path.parent_path() : ".";
@@ -146,9 +161,10 @@ Result<std::unique_ptr<File>> open_file(const std::filesystem::path& path, FileA
   }
   const uint64_t birth_time_ns =
       attributes.stx_btime.tv_sec * 1'000'000'000 + attributes.stx_btime.tv_nsec;
-  return std::make_unique<SystemFile>(
-      path, std::move(descriptor), is_device ? FileId() : FileId{attributes.stx_ino, birth_time_ns},
-      std::span(static_cast<uint8_t*>(mapping), size));
+  const FileId id = is_device ? FileId() : FileId{attributes.stx_ino, birth_time_ns};
+  const FileKind kind = is_device ? FileKind::kRawDevice : get_regular_file_kind(descriptor.get());
+  return std::make_unique<SystemFile>(path, std::move(descriptor), kind, id,
+                                      std::span(static_cast<uint8_t*>(mapping), size));
 }
 
 Status create_file(const std::filesystem::path& path, uint64_t size, Allocation allocation) {

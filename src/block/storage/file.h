@@ -17,12 +17,15 @@ struct FileId {
   bool operator==(const FileId&) const = default;
 };
 
+enum class FileKind : uint8_t { kDiskFile, kMemoryFile, kRawDevice };
+
 // Thread-safe. A concurrent read may see any part of a write.
 class File {
  public:
   virtual ~File() = default;
 
   virtual const std::filesystem::path& get_path() const = 0;
+  virtual FileKind get_kind() const = 0;
   virtual FileId get_id() const = 0;
   virtual uint64_t get_size() const = 0;
 

@@ -54,7 +54,7 @@ class ImageStore {
 
   // The state of every kStripeCount-th extent, in hash order.
   struct Stripe {
-    std::mutex mutex;
+    AdaptiveMutex mutex;
     // A direct-mapped set of the end offsets of blocks whose whole content has been logged.
     std::array<uint64_t, kRecentBlocksPerStripe> recent_blocks{};
 

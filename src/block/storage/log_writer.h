@@ -6,6 +6,7 @@
 #include <condition_variable>
 #include <mutex>
 
+#include "block/adaptive_mutex.h"
 #include "block/storage/log_format.h"
 
 namespace tandemfs {
@@ -53,7 +54,7 @@ class LogWriter {
   std::atomic<uint64_t> head_position_ = 0;
   std::unique_ptr<GroupBuffer> committing_buffer_ = std::make_unique<GroupBuffer>();
 
-  std::mutex buffer_mutex_;  // Guards the next two members.
+  AdaptiveMutex buffer_mutex_;  // Guards the next two members.
   std::unique_ptr<GroupBuffer> open_buffer_ = std::make_unique<GroupBuffer>();
   uint64_t open_bytes_ = sizeof(LogGroupHeader);
 

@@ -161,9 +161,9 @@ TEST_F(ImageServerTest, StandardToolsNeedTheKey) {
 
 TEST_F(ImageServerTest, ConcurrentReaderSeesWholeBlocks) {
   start_server();
-  std::vector<std::jthread> threads;
+  std::vector<std::jthread> threads(4);
   for (uint8_t slot = 0; slot < 4; ++slot) {
-    threads.emplace_back([this, slot] {
+    threads[slot] = std::jthread([this, slot] {
       Writer writer = connect_writer(slot);
       constexpr uint64_t kLength = 32 * kBlockBytes;
       for (int round = 0; round < 1000; ++round) {
@@ -182,9 +182,9 @@ TEST_F(ImageServerTest, ConcurrentReaderSeesWholeBlocks) {
 
 TEST_F(ImageServerTest, CompareAndWriteCountsExactlyAcrossThreads) {
   start_server();
-  std::vector<std::jthread> threads;
+  std::vector<std::jthread> threads(4);
   for (uint32_t slot = 0; slot < 4; ++slot) {
-    threads.emplace_back([this, slot] {
+    threads[slot] = std::jthread([this, slot] {
       Writer writer = connect_writer(slot);
       for (int success_count = 0; success_count < 60;) {
         const Bytes expected = writer.read(kBlockBytes, kSectorBytes);

@@ -106,7 +106,7 @@ class CrashTest : public ImageStoreTest, public testing::WithParamInterface<Dura
     const bool is_block = random.draw_chance(0.7);
     const uint64_t count = is_block ? 8 : random.draw_between(1, 400);
     const uint64_t first =
-        is_block ? 8 * 31 * random.draw_below(64) : random.draw_below(kSectorCount - count);
+        is_block ? random.draw_below(64) * 31 * 8 : random.draw_below(kSectorCount - count);
     Bytes data;
     for (uint64_t index = first; index < first + count; ++index) {
       versions[index] += random.draw_below(2);

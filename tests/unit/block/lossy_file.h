@@ -36,6 +36,7 @@ class LossyFile final : public File {
   const Bytes& get_visible_content() const { return visible_; }
 
   const std::filesystem::path& get_path() const override { return path_; }
+  FileKind get_kind() const override { return FileKind::kDiskFile; }
   FileId get_id() const override { return {}; }
   uint64_t get_size() const override { return visible_.size(); }
 
