@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "base/checksum.h"
 #include "format/page_address.h"
 
@@ -89,12 +91,14 @@ bool is_intact_record(const RecordHeader& header, ByteSpan record) {
 std::optional<RecordBody> decode_record_body(const Superblock& superblock,
                                              const RecordHeader& header, ByteSpan record) {
   RecordBody body;
+  boost::unordered_flat_set<uint64_t> addresses;  // Two writes to one address would race in replay.
   ByteReader reader(record.subspan(sizeof(RecordHeader)));
   for (uint32_t index = 0; index < header.page_count; ++index) {
     const auto page = ByteReader(reader.get_remaining()).read_struct<PageHeader>();
     const auto image = page ? reader.read_bytes(page->image_bytes) : std::nullopt;
     if (!image || !is_valid_image(*image, page->address, superblock.volume_id) ||
-        !is_page_address(superblock, page->type, page->address)) {
+        !is_page_address(superblock, page->type, page->address) ||
+        !addresses.insert(page->address).second) {
       return std::nullopt;
     }
     body.images.push_back(*image);
@@ -103,7 +107,8 @@ std::optional<RecordBody> decode_record_body(const Superblock& superblock,
     const auto descriptor = reader.read_struct<BlockDescriptor>();
     const auto content = reader.read_bytes(kBlockBytes);
     if (!descriptor || !content ||
-        !is_unit_address(superblock, ChunkKind::kData, descriptor->address)) {
+        !is_unit_address(superblock, ChunkKind::kData, descriptor->address) ||
+        !addresses.insert(descriptor->address).second) {
       return std::nullopt;
     }
     body.blocks.push_back({*descriptor, *content});

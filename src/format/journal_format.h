@@ -71,7 +71,8 @@ std::optional<RecordHeader> decode_record_header(ByteSpan bytes, uint64_t journa
 // Whether `record`, of header.record_bytes bytes, was written completely.
 bool is_intact_record(const RecordHeader& header, ByteSpan record);
 
-// Requires an intact record. Returns nullopt if an image or an address in it is invalid.
+// Requires an intact record. Returns nullopt if an image or an address in it is invalid, or if it
+// repeats an address.
 std::optional<RecordBody> decode_record_body(const Superblock& superblock,
                                              const RecordHeader& header, ByteSpan record);
 

@@ -102,6 +102,17 @@ TEST(JournalFormatTest, HeaderIsValidOnlyInItsSlot) {
   EXPECT_FALSE(decode_journal_header(kSuperblock, 1, sector));
 }
 
+TEST(JournalFormatTest, RecordThatRepeatsAnAddressIsInvalid) {
+  Bytes image = InodePage().encode();
+  seal_page(image, kSuperblock.root_inode_address, 2, kSuperblock.volume_id);
+  const Bytes content(kBlockBytes);
+  const RecordBlock block{{kDeviceBytes - kBlockBytes, kSuperblock.root_inode_address, 7}, content};
+  for (const RecordBody& body : {RecordBody{{image, image}}, RecordBody{{image}, {block, block}}}) {
+    const Bytes record = encode_record(9, 4, 3, body);
+    EXPECT_FALSE(decode_record_body(kSuperblock, decode_record_header(record, 9).value(), record));
+  }
+}
+
 TEST(JournalFormatTest, EveryByteOfARecordIsCovered) {
   const uint64_t inode_address = kSuperblock.root_inode_address;
   Bytes image = InodePage().encode();
