@@ -32,14 +32,18 @@ class FaultTest : public ClusterTest {
         << " makes no progress";
   }
 
-  nlohmann::json finish_load() {
-    load_->send_signal(SIGINT);
-    nlohmann::json report = check_bench_result(load_->wait_for_exit());
-    EXPECT_GT(report.at("acknowledged"), 0);
-    return report;
+  void wait_for_load_result() {
+    EXPECT_GT(check_bench_result(load_->wait_for_exit()).at("acknowledged"), 0);
   }
 
-  void verify_record() { run_bench({"--verify", get_directory() / "record"}); }
+  void finish_load() {
+    load_->send_signal(SIGINT);
+    wait_for_load_result();
+  }
+
+  void verify_record() {
+    EXPECT_GT(run_bench({"--verify", get_directory() / "record"}).at("verified"), 0);
+  }
 
   std::string get_lock_server_name(uint64_t distance_from_coordinator) const {
     const nlohmann::json status = query_status();
@@ -62,7 +66,7 @@ class FaultTest : public ClusterTest {
     ASSERT_TRUE(wait_until_node_is_absent(1));
     wait_for_deliveries("node-0");
     kill_processes(list_process_names());
-    finish_load();
+    wait_for_load_result();
     const ProcessResult fsck = run_fsck();
     EXPECT_EQ(fsck.exit_code, 0) << fsck.output << fsck.error_output;
     restart_processes();
@@ -131,6 +135,7 @@ TEST_F(FaultTest, NodeIsPausedPastItsLeaseUnderLoad) {
   signal_process("node-1", SIGCONT);
   wait_for_deliveries("node-1");
   finish_load();
+  EXPECT_GT(query_counter("node-1", "fs.rejoins"), 0);
 }
 
 TEST_F(FaultTest, TemporaryFileWrittenAcrossAPauseIsDeliveredWhole) {
