@@ -150,6 +150,10 @@ Result<std::unique_ptr<File>> open_file(const std::filesystem::path& path, FileA
     }
     return make_file_error("lock", path);
   }
+  // Readahead would fill megabytes of page cache on the event loop that calls read_if_cached.
+  if (access == FileAccess::kReadWrite) {
+    posix_fadvise(descriptor.get(), 0, 0, POSIX_FADV_RANDOM);
+  }
   const off_t size = lseek(descriptor.get(), 0, SEEK_END);
   if (size < 0) {
     return make_file_error("seek in", path);

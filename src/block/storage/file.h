@@ -45,7 +45,7 @@ class File {
 
 enum class FileAccess : uint8_t {
   kReadOnly,   // Takes a shared flock.
-  kReadWrite,  // Takes an exclusive flock.
+  kReadWrite,  // Takes an exclusive flock and disables readahead.
   kDirect,     // As kReadWrite, with O_DIRECT: buffers and ranges are aligned to kBlockBytes.
 };
 

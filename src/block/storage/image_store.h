@@ -44,6 +44,12 @@ class ImageStore {
   // Returns false if the caller must use `read`.
   bool read_if_cached(uint64_t offset, std::span<uint8_t> output);
 
+  // Whether the block that contains `offset` is in the page cache.
+  bool is_cached(uint64_t offset) {
+    uint8_t byte = 0;
+    return image_.read_if_cached(offset, {&byte, 1});
+  }
+
   // Writes a prefix of `data` and returns its length. If that is not all, the log's buffer is
   // full; continue after a commit.
   Result<size_t> write_some(uint64_t offset, ByteSpan data);

@@ -46,6 +46,13 @@ Task<Result<Bytes>> LoopDevice::read(uint64_t offset, uint64_t length) {
 }
 
 Task<Status> LoopDevice::write(uint64_t offset, ByteSpan data, Durability durability) {
+  // To write part of an uncached block, the kernel would read it on this thread, and with the
+  // inode locked against all other writers.
+  for (const uint64_t boundary : {offset, offset + data.size()}) {
+    if (boundary % kBlockBytes != 0 && !store_.is_cached(boundary - 1)) {
+      CO_TRY(co_await read(boundary - kSectorBytes, kSectorBytes));
+    }
+  }
   for (size_t done = 0; true;) {
     // Waiters retry in FIFO order after each commit, and only until one finds the group full.
     const uint64_t commit_number = store_.get_committer().get_next_commit_number();
