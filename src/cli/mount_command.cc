@@ -17,8 +17,10 @@ Status run_mount_command(const Arguments& arguments) {
   TRY(require_lock_servers(settings));
   const ClusterKey key = TRY(load_cluster_key(settings));
   return run_as_daemon([&] {
-    return run_mount(key, {.cluster = settings.cluster, .node_id = arguments.node_id},
-                     {.mount_point = arguments.mount_point});
+    return run_mount(
+        key,
+        {.cluster = settings.cluster, .node_id = arguments.node_id, .handoff = settings.handoff},
+        {.mount_point = arguments.mount_point});
   });
 }
 

@@ -17,6 +17,17 @@ namespace {
 constexpr std::chrono::milliseconds kMinLease(100);
 constexpr std::chrono::seconds kMaxLease(600);
 
+std::vector<std::string> split_list(std::string_view text) {
+  std::vector<std::string> elements;
+  if (!text.empty()) {
+    boost::algorithm::split(elements, text, [](char character) { return character == ','; });
+  }
+  for (std::string& element : elements) {
+    boost::algorithm::trim(element);
+  }
+  return elements;
+}
+
 Result<Endpoint> parse_server_address(std::string_view text) {
   Endpoint endpoint = TRY(parse_endpoint(boost::algorithm::trim_copy(std::string(text))));
   if (endpoint.port == 0) {
@@ -36,8 +47,7 @@ Status parse_block_server(std::string_view text, Settings& settings) {
 }
 
 Status parse_lock_servers(std::string_view text, Settings& settings) {
-  std::vector<std::string> addresses;
-  boost::algorithm::split(addresses, text, [](char character) { return character == ','; });
+  const std::vector<std::string> addresses = split_list(text);
   if (text.empty() || addresses.size() > kMaxLockServerCount) {
     return make_error(EINVAL, fmt::format("expected 1 to {} addresses", kMaxLockServerCount));
   }
@@ -77,7 +87,26 @@ Status parse_node_count(std::string_view text, Settings& settings) {
   return {};
 }
 
-constexpr std::array<SettingDefinition, 6> kSettings = {{
+const std::map<std::string_view, bool HandoffOptions::*> kOptimizations = {
+    {"contention_split", &HandoffOptions::disables_contention_split},
+    {"exclusive_grant", &HandoffOptions::disables_exclusive_grant},
+    {"flushless_handoff", &HandoffOptions::disables_flushless_handoff},
+    {"prompt_return", &HandoffOptions::disables_prompt_return},
+    {"value_block", &HandoffOptions::disables_value_block}};
+
+Status parse_disabled_optimizations(std::string_view text, Settings& settings) {
+  settings.handoff = {};
+  for (const std::string& name : split_list(text)) {
+    const auto found = kOptimizations.find(name);
+    if (found == kOptimizations.end()) {
+      return make_error(EINVAL, fmt::format("unknown optimization {:?}", name));
+    }
+    settings.handoff.*found->second = true;
+  }
+  return {};
+}
+
+constexpr std::array<SettingDefinition, 7> kSettings = {{
     {"key_file", "FILE", "The cluster key, from keygen", parse_key_file},
     {"block_server", "HOST:PORT", "Address of the block server", parse_block_server},
     {"lock_servers", "HOST:PORT,...", "Addresses of the lock servers, in order of id",
@@ -85,6 +114,10 @@ constexpr std::array<SettingDefinition, 6> kSettings = {{
     {"lease", "DURATION", "Lease of a node; equal on all processes (default: 2s)", parse_lease},
     {"flush_latency", "DURATION", "Least duration of a durable write, such as 1ms (default: 0)",
      parse_flush_latency},
+    {"disable", "NAME,...",
+     "Optimizations to turn off for a measurement: contention_split, exclusive_grant, "
+     "flushless_handoff, prompt_return, value_block",
+     parse_disabled_optimizations},
     {"nodes", "COUNT", "Number of nodes, each with a mount (default: 3)", parse_node_count},
 }};
 
@@ -177,6 +210,12 @@ std::string format_config_file(const Settings& settings) {
   for (const Endpoint& endpoint : settings.cluster.lock_servers) {
     lock_servers.push_back(endpoint.to_string());
   }
+  toml::array disabled_optimizations;
+  for (const auto& [name, is_disabled] : kOptimizations) {
+    if (settings.handoff.*is_disabled) {
+      disabled_optimizations.push_back(name);
+    }
+  }
   std::ostringstream text;
   text << toml::toml_formatter(
               toml::table{{"key_file", settings.key_file.string()},
@@ -184,6 +223,7 @@ std::string format_config_file(const Settings& settings) {
                           {"lock_servers", lock_servers},
                           {"lease", format_duration(settings.cluster.lease)},
                           {"flush_latency", format_duration(settings.flush_latency)},
+                          {"disable", disabled_optimizations},
                           {"nodes", settings.node_count}},
               toml::format_flags::allow_unicode_strings)
        << '\n';

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <map>
 
+#include "fs/handoff_options.h"
 #include "membership/view.h"
 #include "net/cluster_key.h"
 
@@ -15,6 +16,7 @@ struct Settings {
   ClusterConfig cluster;
   std::filesystem::path key_file;
   Duration flush_latency{};
+  HandoffOptions handoff;
   uint32_t node_count = 3;  // Of a local cluster.
 };
 

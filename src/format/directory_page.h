@@ -34,6 +34,9 @@ struct DirectoryFields {
   // If nonzero, writers change buckets without updating the times; see docs/guarantees.md.
   int64_t write_window_end_ns = 0;
   uint64_t subdirectory_count = 0;
+  uint32_t last_writer = 0;  // One more than the id of the node that last changed the times.
+  // Set when the writer differs from the last, and counted down by each further change.
+  uint32_t migration_count = 0;
 
   bool covers_hash(uint64_t hash) const { return first_hash <= hash && hash <= last_hash; }
 };

@@ -139,13 +139,17 @@ Task<Result<std::vector<DirectoryNode>>> Directory::read_path(uint64_t hash,
   co_return path;
 }
 
-Task<Result<DirectoryNode>> Directory::find_bucket(uint64_t hash, LockMode mode) const {
+Task<Result<DirectoryNode>> Directory::find_bucket(uint64_t hash, LockMode mode,
+                                                   bool may_update) const {
+  DirectoryHints& hints = transaction_->get_session().hints;
+  if (may_update && !hints.is_shared(inode.directory_root_address)) {
+    transaction_->expect_update(get_root_resource());
+  }
   DirectoryNode root = CO_TRY(co_await read_root(LockMode::kShared));
   if (root.has_children == 0) {
     CO_TRY(co_await transaction_->lock(root.resource, mode));
     co_return root;
   }
-  DirectoryHints& hints = transaction_->get_session().hints;
   const auto children = CO_TRY(root.get_children());
   DirectoryChild child = children[find_child_index(children, hash)];
   uint64_t hint_address = 0;
@@ -158,6 +162,9 @@ Task<Result<DirectoryNode>> Directory::find_bucket(uint64_t hash, LockMode mode)
     child = hint->children[find_child_index(hint->children, hash)];
   }
   if (!child.is_index) {
+    if (may_update) {
+      transaction_->expect_update(get_child_resource(child));
+    }
     auto bucket =
         CO_TRY(co_await try_read_node(get_child_resource(child), DirectoryRole::kBucket, mode));
     if (bucket && bucket->covers_hash(hash)) {
@@ -173,7 +180,8 @@ Task<Result<DirectoryNode>> Directory::find_bucket(uint64_t hash, LockMode mode)
 Task<Result<std::optional<EntryTarget>>> Directory::find_entry(std::string_view name,
                                                                LockMode mode) const {
   const uint64_t hash = hash_name(transaction_->get_session().superblock, name);
-  const DirectoryNode bucket = CO_TRY(co_await find_bucket(hash, mode));
+  const DirectoryNode bucket =
+      CO_TRY(co_await find_bucket(hash, mode, /*may_update=*/mode == LockMode::kShared));
   const auto entries = CO_TRY(bucket.get_entries());
   for (const DirectoryEntry& entry : entries) {
     if (entry.hash == hash && entry.name == name) {
@@ -206,7 +214,7 @@ Task<Status> Directory::set_entry(std::string_view name, std::optional<EntryTarg
   bucket.rename_count += kind == ChangeKind::kRenameWithinDirectory ? 1 : 0;
   const bool is_shared = session.hints.is_shared(inode.directory_root_address);
   if (update_contention(*transaction_, bucket) >= kSplitContentionLevel &&
-      can_split_for_contention(bucket)) {
+      can_split_for_contention(bucket) && !session.node.options.handoff.disables_contention_split) {
     bucket.contention_count = 0;
     transaction_->run_after_commit(
         [&session, id, hash, width = bucket.last_hash - bucket.first_hash] {
@@ -215,10 +223,14 @@ Task<Status> Directory::set_entry(std::string_view name, std::optional<EntryTarg
   } else if (bucket.items.empty() && bucket.role == DirectoryRole::kBucket && !is_shared) {
     transaction_->run_after_commit(
         [&session, id, hash] { session.scope.spawn(merge_bucket_if_empty(session, id, hash)); });
-  } else if (is_shared && kind != ChangeKind::kCreation) {
-    transaction_->run_after_commit([transaction = transaction_, resource = bucket.resource] {
-      transaction->get_guard(resource).return_when_idle();
-    });
+  } else if (kind != ChangeKind::kCreation) {
+    const DirectoryNode root = CO_TRY(co_await read_root(LockMode::kShared));
+    if (is_shared || is_written_by_several_nodes(session, root)) {
+      transaction_->return_after_commit(bucket.resource);
+    }
+    if (!is_shared && is_written_by_several_nodes(session, root)) {
+      transaction_->return_after_commit(root.resource);
+    }
   }
   bucket.store(*transaction_);
   transaction_->note_directory_change(id);

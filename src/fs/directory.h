@@ -57,7 +57,9 @@ class Directory {
   Task<Result<DirectoryNode>> read_child(const DirectoryChild& child, LockMode mode) const;
   // The pages from the root to the bucket of `hash`, with the root and indexes locked shared.
   Task<Result<std::vector<DirectoryNode>>> read_path(uint64_t hash, LockMode bucket_mode) const;
-  Task<Result<DirectoryNode>> find_bucket(uint64_t hash, LockMode mode) const;
+  // `may_update`: see Transaction::expect_update.
+  Task<Result<DirectoryNode>> find_bucket(uint64_t hash, LockMode mode,
+                                          bool may_update = false) const;
 
   // Locks the root in the mode that record_change will need. Call it before find_entry.
   Task<Status> prepare_change() const;
@@ -97,6 +99,9 @@ class Directory {
 // change, and falls by one otherwise.
 inline constexpr uint16_t kContentionStep = 16;
 uint16_t update_contention(Transaction& transaction, DirectoryNode& node);
+
+// Whether another node is likely to make the directory's next change.
+bool is_written_by_several_nodes(const Session& session, const DirectoryNode& root);
 
 // Starts or extends the write window of `root`.
 void open_write_window(DirectoryNode& root);

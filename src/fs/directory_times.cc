@@ -13,11 +13,26 @@ constexpr int64_t kWindowNs = 1'000'000'000;
 // A writer this soon after the end of a window extends it, and a later one closes it.
 constexpr int64_t kWindowExtensionNs = kWindowNs / 10;
 constexpr uint16_t kWindowContentionLevel = 3 * kContentionStep;
+// After this many consecutive changes, a node keeps the directory's locks.
+constexpr uint32_t kSoleWriterChangeCount = 8;
 
 // Nodes renew a window at different times, so that usually only one asks for the exclusive lock.
 bool is_window_current(const Session& session, const DirectoryNode& root) {
   const int64_t margin_ns = kWindowNs / 4 - session.node.options.node_id % 64 * (kWindowNs / 256);
   return get_wall_time_ns() < root.write_window_end_ns - margin_ns;
+}
+
+bool has_other_last_writer(const Session& session, const DirectoryNode& root) {
+  return root.last_writer != 0 && root.last_writer != session.node.options.node_id + 1;
+}
+
+void record_writer(const Session& session, DirectoryNode& root) {
+  if (has_other_last_writer(session, root)) {
+    root.migration_count = kSoleWriterChangeCount;
+  } else if (root.migration_count > 0) {
+    --root.migration_count;
+  }
+  root.last_writer = session.node.options.node_id + 1;
 }
 
 void advance_times(DirectoryNode& root) {
@@ -35,6 +50,10 @@ void close_write_window(DirectoryNode& root) {
 }
 
 }  // namespace
+
+bool is_written_by_several_nodes(const Session& session, const DirectoryNode& root) {
+  return root.migration_count > 0 || has_other_last_writer(session, root);
+}
 
 void open_write_window(DirectoryNode& root) {
   window_open_count.add();
@@ -74,6 +93,7 @@ Task<Status> Directory::record_change(int subdirectory_count_change) const {
     close_write_window(root);
     advance_times(root);
   }
+  record_writer(transaction_->get_session(), root);
   root.store(*transaction_);
   co_return {};
 }

@@ -13,6 +13,7 @@
 
 #include <string_view>
 
+#include "fs/handoff_options.h"
 #include "fs/types.h"
 #include "journal/journal.h"
 #include "lock/lock_client.h"
@@ -36,6 +37,7 @@ struct MountOptions {
   uint32_t node_id = 0;
   LockClient::Options locks;
   Journal::Options journal;
+  HandoffOptions handoff;
   // Called when an inode that this node references has lost its last link. Its space returns
   // once the references are dropped. Must not call the filesystem.
   std::function<void(InodeId)> on_inode_unlinked;

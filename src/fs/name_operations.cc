@@ -189,6 +189,9 @@ Task<Result<Attributes>> look_up_name(Transaction& transaction, const Credential
   if (!target) {
     co_return make_error(ENOENT);
   }
+  if (!target->is_directory()) {
+    transaction.expect_update(make_resource(ResourceClass::kFile, target->inode_address));
+  }
   const Inode inode = CO_TRY(co_await load_entry_target(transaction, *target, LockMode::kShared));
   transaction.add_reference(inode.id);
   co_return inode.get_attributes();

@@ -1,7 +1,7 @@
 #include "fs/session.h"
 
 #include "base/counter.h"
-#include "base/planted_bug.h"
+#include "fs/block_io.h"
 
 namespace tandemfs {
 namespace {
@@ -49,8 +49,7 @@ uint64_t Session::get_directory_change_sequence(InodeId directory) const {
 }
 
 bool Session::is_dirty(ResourceId resource) {
-  return journal && journal->get_dirty_sequence(resource) != 0 &&
-         !is_bug_planted(PlantedBug::kReleaseBeforeWriteHome);
+  return journal && journal->get_dirty_sequence(resource) != 0;
 }
 
 Task<> Session::write_back(ResourceId resource) {
@@ -58,7 +57,10 @@ Task<> Session::write_back(ResourceId resource) {
   if (journal->get_dirty_sequence(resource) > journal->get_durable_sequence()) {
     handoff_flush_count.add();
   }
-  return journal->write_home(resource);
+  co_await journal->write_home(resource);
+  if (node.options.handoff.disables_flushless_handoff) {
+    co_await flush_array(*this);
+  }
 }
 
 bool Session::is_referenced(ResourceId resource) {

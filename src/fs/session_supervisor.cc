@@ -78,7 +78,9 @@ void report_lost_operation(LocalNode& node, const Redo& redo, const Error& cause
 }  // namespace
 
 SessionSupervisor::SessionSupervisor(Network& network, MountOptions options)
-    : network_(network), node_{.options = std::move(options)} {}
+    : network_(network), node_{.options = std::move(options)} {
+  node_.options.locks.sends_values = !node_.options.handoff.disables_value_block;
+}
 
 SessionSupervisor::~SessionSupervisor() {
   scope_.close();

@@ -78,6 +78,12 @@ const LockGuard& Transaction::get_guard(ResourceId resource) {
   return held->guard;
 }
 
+void Transaction::expect_update(ResourceId resource) const {
+  if (!session_.node.options.handoff.disables_exclusive_grant) {
+    session_.locks->prefetch_for_update(resource);
+  }
+}
+
 Task<Status> Transaction::lock(ResourceId resource, LockMode mode) {
   if (HeldLock* held = find_lock(resource)) {
     if (held->mode == mode || held->mode == LockMode::kExclusive) {
@@ -278,6 +284,11 @@ bool Transaction::finish(bool succeeded) {
     if (referenced_inode_) {
       completion_.reference.emplace(session_.node.references, *referenced_inode_);
     }
+    for (const HeldLock& held : locks_) {
+      if (held.returns_after_commit && !session_.node.options.handoff.disables_prompt_return) {
+        held.guard.return_when_idle();
+      }
+    }
     for (const auto& action : commit_actions_) {
       action();
     }
@@ -297,6 +308,9 @@ void Transaction::append_to_journal() {
     seal_page(page.image, page.address, version, session_.superblock.volume_id);
     updates.push_back({page.owner, share_bytes(std::move(page.image))});
     cache_image(page.owner, page.address, updates.back().image);
+    if (const HeldLock* held = find_lock(page.owner)) {
+      held->guard.get_cache().is_modified = true;
+    }
   }
   const uint64_t sequence = journal.append(std::move(updates), std::move(data_));
 

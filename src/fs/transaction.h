@@ -60,6 +60,9 @@ class Transaction {
   tl::unexpected<Error> restart_after(std::function<Task<Status>()> precondition);
 
   Task<Status> lock(ResourceId resource, LockMode mode);
+  // The transaction or its caller's next one may change `resource`. If the node has to ask for
+  // the lock anyway, it accepts kExclusive. Call it before lock(resource, kShared).
+  void expect_update(ResourceId resource) const;
   const LockGuard& get_guard(ResourceId resource);
 
   // Returns the image of a page under the held lock `owner`, or null if the page is invalid.
@@ -105,6 +108,10 @@ class Transaction {
   void set_redo(Redo redo) { redo_ = std::move(redo); }
   void add_reference(InodeId inode) { referenced_inode_ = inode; }
   void note_directory_change(InodeId directory) { changed_directory_ = directory; }
+  // Returns the lock to its server after a successful commit, once its pages are home.
+  void return_after_commit(ResourceId resource) {
+    find_lock(resource)->returns_after_commit = true;
+  }
   // Runs `action` after a successful commit, with the locks still held.
   void run_after_commit(std::function<void()> action) {
     commit_actions_.push_back(std::move(action));
@@ -117,6 +124,7 @@ class Transaction {
     ResourceId resource = 0;
     LockMode mode = LockMode::kNone;
     LockGuard guard;  // Empty if the lock is needed and could not be taken in order.
+    bool returns_after_commit = false;
   };
   struct BufferedPage {
     ResourceId owner = 0;

@@ -40,6 +40,9 @@ class ClusterLockClient final : public LockClient, LockServerLink::Observer {
     return table_.try_acquire(resource, mode);
   }
   void prefetch(ResourceId resource, LockMode mode) override { table_.prefetch(resource, mode); }
+  void prefetch_for_update(ResourceId resource) override {
+    table_.prefetch(resource, LockMode::kShared, /*accepts_exclusive=*/true);
+  }
   LockMode get_cached_mode(ResourceId resource) const override {
     return table_.get_cached_mode(resource);
   }

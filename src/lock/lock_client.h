@@ -20,6 +20,9 @@ struct LockCache {
   std::map<uint64_t, SharedBytes> pages;
   // The journal record that must be durable before a caller may be told of this state.
   uint64_t visible_sequence = 0;
+  // The node has changed the pages under this grant. A reader elsewhere is likely to change them
+  // next, so the node keeps no kShared when it is revoked.
+  bool is_modified = false;
 };
 
 // The layer above the lock client, which owns the data under the locks.
@@ -86,6 +89,8 @@ class LockClient {
   struct Options {
     // Limit on locks cached in a mode above kReference; the least recently used are returned.
     size_t max_cached_locks = 16384;
+    // Without value blocks, the next holder reads the page from the disk.
+    bool sends_values = true;
   };
 
   static std::unique_ptr<LockClient> create(Network& network, const ClusterConfig& config,
@@ -100,6 +105,9 @@ class LockClient {
   virtual LockGuard try_acquire(ResourceId resource, LockMode mode) = 0;
   // Requests the lock into the cache without holding it.
   virtual void prefetch(ResourceId resource, LockMode mode) = 0;
+  // Prefetches kShared for a reader that may write next. The grant is kExclusive if no other
+  // node holds or waits for the lock, which saves the round trip of the upgrade.
+  virtual void prefetch_for_update(ResourceId resource) = 0;
   virtual LockMode get_cached_mode(ResourceId resource) const = 0;
 
   // Reports that is_referenced has become false.

@@ -52,6 +52,7 @@ class LockEntry : public boost::intrusive::list_base_hook<> {
   bool has_sole_holder_notice : 1 = false;  // Cleared only by a release to kNone.
   bool is_dereference_requested : 1 = false;
   bool is_sole_holder : 1 = false;  // Implies kExclusive, under which no node can become a holder.
+  bool accepts_exclusive : 1 = false;  // Of the outstanding request.
   bool was_contended : 1 = false;
   bool server_has_value : 1 = false;
 

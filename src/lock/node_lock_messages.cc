@@ -45,13 +45,18 @@ void assign_turns(LockEntry& entry) {
 
 }  // namespace
 
-void NodeLockTable::send_message(LockFrameType type, ResourceId resource, LockMode mode,
-                                 ByteSpan tail) {
-  const Shard& shard = get_shard(resource);
+void NodeLockTable::send_message(LockFrameType type, LockMessage message, ByteSpan tail) {
+  const Shard& shard = get_shard(message.resource);
   if (shard.stream != nullptr) {
-    const LockMessage message{.resource = resource, .shard_epoch = shard.epoch, .mode = mode};
+    message.shard_epoch = shard.epoch;
     send_lock_frame(*shard.stream, type, get_struct_bytes(message), tail);
   }
+}
+
+void NodeLockTable::send_request(const LockEntry& entry) {
+  send_message(LockFrameType::kRequest, {.resource = entry.resource,
+                                         .mode = entry.requested_mode,
+                                         .accepts_exclusive = entry.accepts_exclusive});
 }
 
 void NodeLockTable::attach_shard(uint32_t shard_index, Stream& stream, uint32_t epoch) {
@@ -70,12 +75,11 @@ void NodeLockTable::attach_shard(uint32_t shard_index, Stream& stream, uint32_t 
       revoked_entries.push_back(entry.get());
     }
     if (entry->has_request()) {
-      send_message(LockFrameType::kRequest, resource, entry->requested_mode);
+      send_request(*entry);
     }
   }
   for (const auto& [key, answered] : shard.queries) {
-    send_message(LockFrameType::kSoleHolderQuery, key.first, LockMode::kNone,
-                 get_struct_bytes(key.second));
+    send_message(LockFrameType::kSoleHolderQuery, {key.first}, get_struct_bytes(key.second));
   }
   for (LockEntry* entry : revoked_entries) {
     advance_entry(*entry);
@@ -134,7 +138,9 @@ Status NodeLockTable::handle_frame(const Stream& stream, const ResourceFrame& fr
 Status NodeLockTable::handle_grant(const ResourceFrame& frame) {
   const LockMessage& message = frame.message;
   LockEntry* entry = find_entry(message.resource);
-  if (entry == nullptr || entry->requested_mode != message.mode || entry->is_revoked()) {
+  const bool is_exclusive = message.mode == LockMode::kExclusive;
+  if (entry == nullptr || entry->is_revoked() ||
+      (entry->requested_mode != message.mode && !(is_exclusive && entry->accepts_exclusive))) {
     return make_error(EPROTO, fmt::format("unexpected grant of resource {:#x} in mode {}",
                                           message.resource, static_cast<int>(message.mode)));
   }
@@ -143,7 +149,7 @@ Status NodeLockTable::handle_grant(const ResourceFrame& frame) {
   if (!frame.value.empty() && !keeps_stale_value) {
     entry->cache.value = share_bytes(Bytes(frame.value.begin(), frame.value.end()));
   }
-  const bool is_exclusive = message.mode == LockMode::kExclusive;
+  entry->accepts_exclusive = false;
   entry->mode = message.mode;
   entry->requested_mode = LockMode::kNone;
   entry->server_has_value = !is_exclusive && !frame.value.empty();
@@ -193,8 +199,7 @@ Task<> NodeLockTable::wait_until_sole_holder(ResourceId resource) {
   const uint64_t query_id = ++last_query_id_;
   Event answered;
   const ScopedMapElement query(get_shard(resource).queries, {resource, query_id}, &answered);
-  send_message(LockFrameType::kSoleHolderQuery, resource, LockMode::kNone,
-               get_struct_bytes(query_id));
+  send_message(LockFrameType::kSoleHolderQuery, {resource}, get_struct_bytes(query_id));
   co_await answered.wait();
 }
 

@@ -102,7 +102,7 @@ Task<LockGuard> NodeLockTable::acquire(ResourceId resource, LockMode mode) {
   co_return std::move(waiter.guard);
 }
 
-void NodeLockTable::prefetch(ResourceId resource, LockMode mode) {
+void NodeLockTable::prefetch(ResourceId resource, LockMode mode, bool accepts_exclusive) {
   CHECK(mode > LockMode::kReference);
   if (is_closed_) {
     return;
@@ -110,6 +110,7 @@ void NodeLockTable::prefetch(ResourceId resource, LockMode mode) {
   LockEntry& entry = find_or_create_entry(resource);
   if (entry.mode != mode && satisfies_mode(mode, entry.mode) && !entry.has_request() &&
       !entry.is_contended()) {
+    entry.accepts_exclusive = accepts_exclusive;
     request_mode(entry, mode);
   }
 }
@@ -216,7 +217,7 @@ std::optional<LockMode> NodeLockTable::choose_demotion(const LockEntry& entry) {
   if (!is_voluntary && !entry.is_revoked()) {
     return std::nullopt;
   }
-  if (!is_voluntary && may_keep_shared) {
+  if (!is_voluntary && may_keep_shared && !entry.cache.is_modified) {
     return LockMode::kShared;
   }
   return owner_.is_referenced(entry.resource) ? LockMode::kReference : LockMode::kNone;
@@ -225,7 +226,8 @@ std::optional<LockMode> NodeLockTable::choose_demotion(const LockEntry& entry) {
 void NodeLockTable::demote_entry(LockEntry& entry, LockMode retained_mode) {
   // The value of an evicted lock is cold, and one under a notice is about to be freed. Either
   // would only displace a hot value from the server.
-  const bool is_value_useful = entry.is_revoked() || entry.returns_when_idle;
+  const bool is_value_useful =
+      options_.sends_values && (entry.is_revoked() || entry.returns_when_idle);
   ByteSpan value;
   if (is_value_useful && covers_value(entry.mode) && entry.cache.value && !entry.server_has_value) {
     value = *entry.cache.value;
@@ -234,7 +236,7 @@ void NodeLockTable::demote_entry(LockEntry& entry, LockMode retained_mode) {
     sent_values.add();
   }
   sent_releases.add();
-  send_message(LockFrameType::kRelease, entry.resource, retained_mode, value);
+  send_message(LockFrameType::kRelease, {.resource = entry.resource, .mode = retained_mode}, value);
   entry.mode = retained_mode;
   entry.revoking_mode = LockMode::kNone;
   entry.is_sole_holder = false;
@@ -257,7 +259,7 @@ void NodeLockTable::demote_entry(LockEntry& entry, LockMode retained_mode) {
 void NodeLockTable::request_mode(LockEntry& entry, LockMode mode) {
   sent_requests.add();
   entry.requested_mode = mode;
-  send_message(LockFrameType::kRequest, entry.resource, mode);
+  send_request(entry);
 }
 
 // The reason for leaving kExclusive is evaluated again afterwards: a report may have cancelled

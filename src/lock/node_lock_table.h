@@ -27,7 +27,7 @@ class NodeLockTable {
   // As in LockClient.
   Task<LockGuard> acquire(ResourceId resource, LockMode mode);
   LockGuard try_acquire(ResourceId resource, LockMode mode);
-  void prefetch(ResourceId resource, LockMode mode);
+  void prefetch(ResourceId resource, LockMode mode, bool accepts_exclusive = false);
   LockMode get_cached_mode(ResourceId resource) const;
   void notify_dereferenced(ResourceId resource);
   Task<> wait_until_sole_holder(ResourceId resource);
@@ -78,7 +78,8 @@ class NodeLockTable {
   void handle_notice(ResourceId resource);
   void handle_query_reply(ResourceId resource, uint64_t query_id);
   void send_report(uint32_t shard_index);
-  void send_message(LockFrameType type, ResourceId resource, LockMode mode, ByteSpan tail = {});
+  void send_message(LockFrameType type, LockMessage message, ByteSpan tail = {});
+  void send_request(const LockEntry& entry);
 
   LockOwner& owner_;
   LockClient::Options options_;

@@ -88,7 +88,8 @@ Status ShardTable::handle_frame(uint32_t slot, const ResourceFrame& frame) {
   }
   switch (frame.type) {
     case LockFrameType::kRequest:
-      return handle_request(slot, message.resource, message.mode);
+      return handle_request(message.resource, {static_cast<uint16_t>(slot), message.mode,
+                                               message.accepts_exclusive != 0});
     case LockFrameType::kRelease:
       return handle_release(slot, message.resource, message.mode, frame.value);
     case LockFrameType::kSoleHolderQuery:
@@ -99,7 +100,9 @@ Status ShardTable::handle_frame(uint32_t slot, const ResourceFrame& frame) {
   }
 }
 
-Status ShardTable::handle_request(uint32_t slot, ResourceId resource, LockMode mode) {
+Status ShardTable::handle_request(ResourceId resource, Request request) {
+  const uint16_t slot = request.slot;
+  const LockMode mode = request.mode;
   const auto queued = queues_.find(resource);
   if (queued != queues_.end() &&
       std::ranges::count(queued->second.requests, slot, &Request::slot)) {
@@ -111,11 +114,12 @@ Status ShardTable::handle_request(uint32_t slot, ResourceId resource, LockMode m
     return make_state_error("request is not stronger than the hold", resource, mode);
   }
   if (queued == queues_.end() && is_open() && is_grantable(holders, slot, mode)) {
-    grant_lock(resource, holders, slot, mode, /*was_contended=*/false);
+    grant_lock(resource, holders, request, /*is_last_request=*/true, /*was_contended=*/false);
     return {};
   }
   Queue& queue = queues_[resource];
-  queue.requests.push_back({static_cast<uint16_t>(slot), mode, queue.conflict_count});
+  request.initial_conflict_count = queue.conflict_count;
+  queue.requests.push_back(request);
   process_queue(resource);
   return {};
 }
@@ -200,7 +204,7 @@ void ShardTable::process_queue(ResourceId resource) {
     answer_queries(resource, holders, queue);
     auto head = queue.requests.begin();
     for (; head != queue.requests.end() && is_grantable(holders, head->slot, head->mode); ++head) {
-      grant_lock(resource, holders, head->slot, head->mode,
+      grant_lock(resource, holders, *head, head + 1 == queue.requests.end(),
                  head->initial_conflict_count != queue.conflict_count);
     }
     queue.requests.erase(queue.requests.begin(), head);
@@ -215,8 +219,12 @@ void ShardTable::process_queue(ResourceId resource) {
   }
 }
 
-void ShardTable::grant_lock(ResourceId resource, Holders& holders, uint32_t slot, LockMode mode,
-                            bool was_contended) {
+void ShardTable::grant_lock(ResourceId resource, Holders& holders, const Request& request,
+                            bool is_last_request, bool was_contended) {
+  const uint32_t slot = request.slot;
+  const bool is_upgraded = request.accepts_exclusive && is_last_request &&
+                           is_grantable(holders, slot, LockMode::kExclusive);
+  const LockMode mode = is_upgraded ? LockMode::kExclusive : request.mode;
   Holder& holder = find_or_add_holder(holders, slot);
   ByteSpan value;
   if (covers_value(mode) && !covers_value(holder.mode)) {

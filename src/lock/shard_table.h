@@ -63,6 +63,7 @@ class ShardTable {
   struct Request {
     uint16_t slot = 0;
     LockMode mode = LockMode::kNone;
+    bool accepts_exclusive = false;
     uint32_t initial_conflict_count = 0;
   };
   struct SoleHolderQuery {
@@ -76,7 +77,7 @@ class ShardTable {
     uint32_t conflict_count = 0;
   };
 
-  Status handle_request(uint32_t slot, ResourceId resource, LockMode mode);
+  Status handle_request(ResourceId resource, Request request);
   Status handle_release(uint32_t slot, ResourceId resource, LockMode mode, ByteSpan value);
   void handle_query(uint32_t slot, ResourceId resource, uint64_t query_id);
 
@@ -88,8 +89,8 @@ class ShardTable {
 
   void process_all_queues();
   void process_queue(ResourceId resource);
-  void grant_lock(ResourceId resource, Holders& holders, uint32_t slot, LockMode mode,
-                  bool was_contended);
+  void grant_lock(ResourceId resource, Holders& holders, const Request& request,
+                  bool is_last_request, bool was_contended);
   void revoke_conflicting_holds(ResourceId resource, Holders& holders, Queue& queue);
   void answer_queries(ResourceId resource, const Holders& holders, Queue& queue);
   void send_notices(ResourceId resource, Holders& holders, const Queue& queue);
