@@ -8,10 +8,11 @@ namespace tandemfs {
 namespace {
 
 constexpr int kPingsPerLease = 8;
-// Leaves time for two new connections before the silence is reported.
+// Leaves time for a new connection before the silence is reported.
 constexpr int kSilentIntervalsBeforeReconnect = 5;
-// 1.5 leases. Dropping a dead server from the view takes up to 1.3, with a coordinator takeover.
-constexpr int kSilentIntervalsBeforeFailure = 12;
+// Other nodes may stall for this long and a replay, which must stay below 1.5 leases. Dropping a
+// dead server from the view takes up to 0.8 leases, with a coordinator takeover.
+constexpr int kSilentIntervalsBeforeFailure = 9;
 constexpr int kConnectAttemptsPerLease = 32;
 
 Counter connections("lock.client.connections");

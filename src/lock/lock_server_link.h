@@ -20,7 +20,7 @@ class LockServerLink {
     virtual void handle_disconnection(const Stream& /*stream*/) {}
     // An error closes the connection.
     virtual Status handle_frame(const Stream& stream, const Frame& frame) = 0;
-    // The server has been silent for 1.5 leases. A view drops a dead server sooner than that.
+    // The server has been silent for 9/8 of a lease. A view drops a dead server sooner than that.
     virtual void handle_silence(uint32_t /*server_id*/) {}
   };
 

@@ -52,7 +52,10 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
     co_return *admission_;
   }
 
-  void abandon() override { set_state(PeerState::kIdleNode); }
+  void abandon() override {
+    ++join_count_;
+    set_state(PeerState::kIdleNode);
+  }
 
   Task<> leave() override {
     if (state_ == PeerState::kIdleNode) {

@@ -25,8 +25,8 @@ class MembershipClient {
   // configuration that differs from the coordinator's.
   virtual Task<Result<Registration>> join() = 0;
 
-  // Stops renewing the admission, which the coordinator then ends after one lease, or at the
-  // next call of join.
+  // Abandons the admission, under which the caller must already have stopped answering, so that
+  // the coordinator recovers the node without a lease wait.
   virtual void abandon() = 0;
 
   // Abandons the admission after the caller has closed its journal and stopped answering, so

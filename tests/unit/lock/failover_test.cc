@@ -191,12 +191,12 @@ TEST_F(FailoverTest, ReconnectionDuringWriteBackReleasesOnce) {
   EXPECT_EQ(cluster.nodes[1]->owner.read_version(kResource, waiter.guard), 2);
 }
 
-TEST_F(FailoverTest, SilentLiveServerFailsTheNodeAfterOneAndAHalfLeases) {
+TEST_F(FailoverTest, SilentLiveServerFailsTheNodeShortlyAfterOneLease) {
   TestCluster cluster;
   TestNode& node = *cluster.nodes[0];
   const BackgroundTask failure(node.process, node.client->wait_for_failure());
   cluster.simulator.get_network().partition_one_way("server0", "node0");
-  cluster.simulator.run_for(cluster.config.lease * 14 / 10);
+  cluster.simulator.run_for(cluster.config.lease);
   EXPECT_FALSE(failure.is_finished());
   cluster.simulator.run_for(cluster.config.lease * 3 / 10);
   EXPECT_TRUE(failure.is_finished());
@@ -211,7 +211,7 @@ TEST_F(FailoverTest, DeadServerOrOwnPauseDoesNotFailTheNode) {
   node.process.resume();
   cluster.simulator.run_for(cluster.config.lease);
   cluster.kill_server(0, KillMode::kHost);
-  cluster.simulator.run_for(cluster.config.lease * 14 / 10);
+  cluster.simulator.run_for(cluster.config.lease);
   cluster.publish_view();
   cluster.simulator.run_for(cluster.config.lease * 5);
   EXPECT_FALSE(failure.is_finished());
