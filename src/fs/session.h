@@ -38,6 +38,8 @@ class Session final : LockOwner {
   DirectoryHints hints;
   // At least the version of every page that this session has read or written.
   uint64_t highest_version = 0;
+  // Set before the journal is closed. A transaction that finishes later stalls.
+  bool is_unmounting = false;
   TaskScope scope;
 
  private:

@@ -99,6 +99,7 @@ Task<> SessionSupervisor::stop() {
   node_.references.drop_all_references();
   const Status status = co_await run_in_session([this](Session& session) -> Task<Status> {
     co_await space_manager_->release_all_space();
+    session.is_unmounting = true;
     co_await session.journal->close();
     co_return {};
   });

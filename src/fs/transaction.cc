@@ -239,11 +239,14 @@ void Transaction::prefer_inode(uint64_t address) {
 }
 
 bool Transaction::is_ready_to_finish() {
-  return (pages_.empty() || has_journal_capacity_) && session_.node.membership->has_lease();
+  return (pages_.empty() || has_journal_capacity_) && !session_.is_unmounting &&
+         session_.node.membership->has_lease();
 }
 
 Task<> Transaction::wait_until_ready_to_finish() {
-  if (!pages_.empty() && !has_journal_capacity_) {
+  if (session_.is_unmounting) {
+    co_await sleep_until(Instant::max());
+  } else if (!pages_.empty() && !has_journal_capacity_) {
     co_await session_.journal->wait_for_capacity();
     has_journal_capacity_ = true;
   } else {
