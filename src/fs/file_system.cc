@@ -8,6 +8,9 @@
 namespace tandemfs {
 namespace {
 
+// A longer write continues when the reservation is too fragmented for one transaction.
+constexpr uint64_t kMaxAtomicWriteBytes = 256 * kKibibyte;
+
 // Each operation is one transaction body, which the supervisor runs exactly once.
 class ClusterFileSystem final : public FileSystem {
  public:
@@ -119,6 +122,9 @@ class ClusterFileSystem final : public FileSystem {
         co_return total.byte_count > 0 ? total : written;
       }
       total = {total.byte_count + written->byte_count, written->end_offset};
+      if (written->byte_count < part.size() && data.size() <= kMaxAtomicWriteBytes) {
+        break;
+      }
     }
     co_return total;
   }

@@ -91,8 +91,9 @@ class FileSystem {
 
   // Reads a regular file, or the target of a symbolic link. Returns fewer bytes only at the end.
   virtual Task<Result<Bytes>> read(InodeId inode, uint64_t offset, uint64_t length) = 0;
-  // Appends if `offset` is nullopt. Atomic up to Superblock::get_max_write_bytes. Writes fewer
-  // bytes only when a later part of a longer write fails.
+  // Appends if `offset` is nullopt. Atomic up to 256 KiB, or Superblock::get_max_write_bytes if
+  // that is less. Writes fewer bytes only if space is short or a later part of a longer write
+  // fails.
   virtual Task<Result<WriteResult>> write(const Credentials& caller, InodeId inode,
                                           std::optional<uint64_t> offset, ByteSpan data) = 0;
   // fsync of a file or directory.
