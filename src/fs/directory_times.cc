@@ -12,14 +12,27 @@ Counter window_close_count("fs.write_windows_closed");
 constexpr int64_t kWindowNs = 1'000'000'000;
 // A writer this soon after the end of a window extends it, and a later one closes it.
 constexpr int64_t kWindowExtensionNs = kWindowNs / 10;
+// Forgetting a reported time matters only if the wall clock is then set back.
+constexpr size_t kMaxPolledDirectoryCount = 4096;
 constexpr uint16_t kWindowContentionLevel = 3 * kContentionStep;
 // After this many consecutive changes, a node keeps the directory's locks.
 constexpr uint32_t kSoleWriterChangeCount = 8;
 
+// A node whose clock is further behind the opener's treats the window as ended. Otherwise one fast
+// clock would keep a quiet directory's time advancing for as long as it is ahead.
+constexpr int64_t kMaxClockLagNs = kWindowNs / 4;
+
+// The time since the window was opened by this node's clock, or past its end if implausible.
+// The reported times run from change_time_ns, which may be ahead of every clock, at this rate.
+int64_t get_window_age_ns(const DirectoryNode& root) {
+  const int64_t age_ns = get_wall_time_ns() - (root.write_window_end_ns - kWindowNs);
+  return age_ns < -kMaxClockLagNs ? 2 * kWindowNs : std::max<int64_t>(age_ns, 0);
+}
+
 // Nodes renew a window at different times, so that usually only one asks for the exclusive lock.
 bool is_window_current(const Session& session, const DirectoryNode& root) {
   const int64_t margin_ns = kWindowNs / 4 - session.node.options.node_id % 64 * (kWindowNs / 256);
-  return get_wall_time_ns() < root.write_window_end_ns - margin_ns;
+  return get_window_age_ns(root) < kWindowNs - margin_ns;
 }
 
 bool has_other_last_writer(const Session& session, const DirectoryNode& root) {
@@ -42,9 +55,9 @@ void advance_times(DirectoryNode& root) {
 
 // Sets the times to the end of the window, which is later than any time reported within it.
 void close_write_window(DirectoryNode& root) {
-  if (root.write_window_end_ns != 0) {
+  if (std::exchange(root.write_window_end_ns, 0) != 0) {
     window_close_count.add();
-    root.change_time_ns = std::max(root.change_time_ns, std::exchange(root.write_window_end_ns, 0));
+    root.change_time_ns += kWindowNs;
     root.modification_time_ns = root.change_time_ns;
   }
 }
@@ -57,8 +70,11 @@ bool is_written_by_several_nodes(const Session& session, const DirectoryNode& ro
 
 void open_write_window(DirectoryNode& root) {
   window_open_count.add();
+  if (root.write_window_end_ns != 0) {
+    root.change_time_ns += std::min(get_window_age_ns(root), kWindowNs);
+  }
   advance_times(root);
-  root.write_window_end_ns = std::max(root.write_window_end_ns, root.change_time_ns + kWindowNs);
+  root.write_window_end_ns = get_wall_time_ns() + kWindowNs;
 }
 
 Task<Status> Directory::prepare_change() const {
@@ -81,7 +97,7 @@ Task<Status> Directory::record_change(int subdirectory_count_change) const {
   }
   DirectoryNode root = CO_TRY(co_await read_root(LockMode::kExclusive));
   root.subdirectory_count += subdirectory_count_change;
-  const bool is_in_window = get_wall_time_ns() < root.write_window_end_ns + kWindowExtensionNs;
+  const bool is_in_window = get_window_age_ns(root) < kWindowNs + kWindowExtensionNs;
   if (is_window_current(transaction_->get_session(), root)) {
     if (subdirectory_count_change == 0) {
       co_return {};
@@ -109,10 +125,17 @@ Task<Status> Directory::set_modification_time(int64_t time_ns) const {
 Task<Result<Attributes>> Directory::get_attributes() const {
   DirectoryNode root = CO_TRY(co_await read_root(LockMode::kShared));
   if (root.write_window_end_ns != 0) {
-    int64_t& last_time_ns = transaction_->get_session().node.last_window_time_ns;
+    LocalNode& node = transaction_->get_session().node;
+    if (node.last_window_times_ns.size() > kMaxPolledDirectoryCount) {
+      node.last_window_times_ns.clear();
+    }
+    int64_t& last_time_ns = node.last_window_times_ns[root.get_address()];
+    // The low bits are the node id, so that two nodes never report the same time.
+    const int64_t earliest_ns =
+        std::max(root.change_time_ns + get_window_age_ns(root), last_time_ns);
     const int64_t time_ns =
-        std::max({get_wall_time_ns(), last_time_ns + 1, root.change_time_ns + 1});
-    if (time_ns < root.write_window_end_ns) {
+        (earliest_ns / kMaxNodeCount + 1) * kMaxNodeCount + node.options.node_id;
+    if (time_ns < root.change_time_ns + kWindowNs) {
       root.modification_time_ns = root.change_time_ns = last_time_ns = time_ns;
     } else {
       // From now on, every change must update the times.

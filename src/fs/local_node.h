@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <set>
 
 #include "fs/file_system.h"
@@ -32,8 +33,8 @@ struct LocalNode {
   std::set<InodeId> incomplete_inodes;
   // Whether a referenced inode may have been freed while this node was not a member.
   bool has_rejoined = false;
-  // The latest time reported for a directory with an open write window.
-  int64_t last_window_time_ns = 0;
+  // The latest time reported within a write window, by root page, for recently polled directories.
+  std::map<uint64_t, int64_t> last_window_times_ns;
 };
 
 }  // namespace tandemfs
