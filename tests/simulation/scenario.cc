@@ -54,7 +54,18 @@ void add_faults(Scenario& scenario, Random& random) {
   for (FaultType& type : types) {
     type = static_cast<FaultType>(random.draw_below(kFaultTypeCount));
   }
-  for (uint64_t count = random.draw_below(9); count > 0; --count) {
+  uint64_t count = random.draw_below(9);
+  // Many short expulsions of nodes that survive, while they have changes that are not durable.
+  if (random.draw_chance(0.3)) {
+    types = {
+        FaultType::kResetArrayConnection, FaultType::kResetArrayConnection,
+        random.draw_element(std::array{FaultType::kResetArrayConnection, FaultType::kIsolateNode,
+                                       FaultType::kPauseNode, FaultType::kArrayPowerLoss})};
+    count = scenario.burst_count;
+    scenario.cluster.journal.commit_delay = 40ms;
+    scenario.cluster.locks.max_cached_locks *= 8;
+  }
+  for (; count > 0; --count) {
     scenario.faults.push_back({random.draw_element(types),
                                static_cast<uint32_t>(random.draw_below(scenario.burst_count))});
   }
@@ -87,7 +98,7 @@ Scenario draw_scenario(uint64_t seed) {
   }
   if (scenario.is_disk_small) {
     add_workload(scenario, random, "fill");
-  } else if (random.draw_chance(0.03)) {
+  } else if (random.draw_chance(0.02)) {
     add_workload(scenario, random, "deep_directory");
   }
   for (uint64_t count = random.draw_between(1, 3); count > 0; --count) {

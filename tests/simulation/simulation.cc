@@ -154,9 +154,13 @@ class Simulation {
   Task<> run_bursts(ClientSession& session) {
     Workload& workload = session.workload;
     const Duration interval = scenario_.get_burst_interval();
+    const FaultLog& fault_log = cluster_.get_fault_log();
+    Timestamp audit_time = cluster_.take_timestamp();
     while (!is_stopping_ && !cluster_.is_unmounting(session.node)) {
-      const size_t failure_count = cluster_.get_fault_log().failures.size();
-      if (std::exchange(workload.audited_failure_count, failure_count) != failure_count) {
+      const size_t failure_count = fault_log.failures.size();
+      if (std::exchange(workload.audited_failure_count, failure_count) != failure_count ||
+          fault_log.find_next_failure(session.node, audit_time) != nullptr) {
+        audit_time = cluster_.take_timestamp();
         co_await audit_workload(session, kMaxAuditedEntriesAfterFailure);
       }
       co_await workload.type.run_step(session);

@@ -45,8 +45,8 @@ class CrashModel {
     TransientState state;
   };
 
-  CrashModel(const History& history, const FaultLog& faults)
-      : faults_(faults), model_(history, faults) {}
+  CrashModel(const FaultLog& faults, ReferenceModel model)
+      : faults_(faults), model_(std::move(model)) {}
 
   Snapshot take_snapshot() { return {model_.get_store().get_undo_log().size(), state_}; }
   void restore_snapshot(const Snapshot& snapshot);

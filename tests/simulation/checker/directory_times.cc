@@ -46,7 +46,7 @@ class DirectoryTimeCheck {
     if (advance == Duration()) {
       return has_change_between(first, second) ? "misses a change" : nullptr;
     }
-    const size_t writer_count = count_recent_writers(first, second);
+    const size_t writer_count = count_burst_writers(first, second);
     if (writer_count == 0) {
       return "changes in a quiet directory";
     }
@@ -82,12 +82,19 @@ class DirectoryTimeCheck {
     return failure == nullptr ? Duration::max() : failure->timestamp.time;
   }
 
-  size_t count_recent_writers(const Operation& first, const Operation& second) const {
+  // Counts the nodes that wrote since the directory was last quiet before `first`.
+  size_t count_burst_writers(const Operation& first, const Operation& second) const {
+    // A slow clock measures the delay late.
+    const Duration settle_delay = kDirectoryTimeSettleDelay +
+                                  std::min(faults_.max_wall_clock_skew, kDirectoryTimeSettleDelay);
     std::set<uint32_t> nodes;
-    for (const Operation* change : accesses_.possible_changes) {
-      if (change->invoke_time < *second.return_time &&
-          first.invoke_time.time - kDirectoryTimeSettleDelay < get_latest_effect_time(*change)) {
-        nodes.insert(change->node);
+    Duration burst_start = first.invoke_time.time;
+    const auto& changes = accesses_.possible_changes;
+    for (auto change = changes.rbegin(); change != changes.rend(); ++change) {
+      if ((*change)->invoke_time < *second.return_time &&
+          burst_start - settle_delay < get_latest_effect_time(**change)) {
+        nodes.insert((*change)->node);
+        burst_start = std::min(burst_start, (*change)->invoke_time.time);
       }
     }
     return nodes.size();

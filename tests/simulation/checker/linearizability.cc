@@ -12,11 +12,12 @@
 
 #include "base/counter.h"
 #include "simulation/checker/crash_model.h"
+#include "simulation/checker/history_partition.h"
 
 namespace tandemfs {
 namespace {
 
-constexpr size_t kMaxStateCount = 20'000'000;
+constexpr size_t kMaxStateCount = 2'000'000;
 
 Counter visited_states("checker.visited_states");
 Counter rolled_back_changes("checker.rolled_back_changes");
@@ -57,11 +58,12 @@ struct SearchFrame {
 };
 
 // Orders are doubled, so that an interrupted operation can end just before its node's failure.
-std::vector<HistoryEvent> collect_events(const History& history, const FaultLog& faults) {
+std::vector<HistoryEvent> collect_events(const std::vector<Operation>& operations,
+                                         const FaultLog& faults) {
   using Type = HistoryEvent::Type;
   std::vector<HistoryEvent> events;
   std::set<uint32_t> nodes;
-  for (const Operation& operation : history.get_operations()) {
+  for (const Operation& operation : operations) {
     nodes.insert(operation.node);
     const uint64_t start = 2 * operation.invoke_time.order;
     if (operation.return_time) {
@@ -90,8 +92,11 @@ std::vector<HistoryEvent> collect_events(const History& history, const FaultLog&
 
 class Search {
  public:
-  Search(const History& history, const FaultLog& faults)
-      : history_(history), events_(collect_events(history, faults)), model_(history, faults) {}
+  Search(const History& history, const std::vector<Operation>& operations, const FaultLog& faults,
+         ReferenceModel model)
+      : history_(history),
+        events_(collect_events(operations, faults)),
+        model_(faults, std::move(model)) {}
 
   Status run() {
     Frontier initial;
@@ -281,7 +286,21 @@ class Search {
 }  // namespace
 
 Status check_linearizability(const History& history, const FaultLog& faults) {
-  return Search(history, faults).run();
+  const InodeTable inodes(history, faults);
+  const HistoryPartition partition(history, faults);
+  for (const size_t part : partition.get_parts()) {
+    ReferenceModel model(faults, inodes);
+    for (const auto& [name, directory] : history.get_initial_directories()) {
+      if (part == partition.get_directory_part()) {
+        model.add_initial_directory(name, directory);
+      } else {
+        model.get_store().set({Field::kLinkCount, directory}, 1);
+      }
+    }
+    const std::vector<Operation> operations = partition.collect_operations(part);
+    TRY(Search(history, operations, faults, std::move(model)).run());
+  }
+  return {};
 }
 
 }  // namespace tandemfs

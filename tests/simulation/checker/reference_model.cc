@@ -91,8 +91,9 @@ class OperationCheck {
   bool has_lost_data() {
     const bool is_rename = operation_.type == OperationType::kRename;
     const FileTag file =
-        is_rename ? model_.store_.get({Field::kEntry, operation_.directory, operation_.name})
-                  : operation_.file;
+        is_rename || operation_.is_truncating
+            ? model_.store_.get({Field::kEntry, operation_.directory, operation_.name})
+            : operation_.file;
     const uint64_t failure_order = model_.store_.get({Field::kLostOnNode, file, operation_.node});
     if (failure_order == 0) {
       return false;
@@ -332,17 +333,18 @@ class OperationCheck {
   bool has_failed_ = false;
 };
 
-ReferenceModel::ReferenceModel(const History& history, const FaultLog& faults)
-    : faults_(faults), inodes_(history, faults) {
+ReferenceModel::ReferenceModel(const FaultLog& faults, const InodeTable& inodes)
+    : faults_(faults), inodes_(inodes) {
   store_.set({Field::kIsCreated, kRootTag}, 1);
   store_.set({Field::kLinkCount, kRootTag}, 1);
-  for (const auto& [name, directory] : history.get_initial_directories()) {
-    store_.set({Field::kEntry, kRootTag, name}, directory);
-    store_.set({Field::kIsCreated, directory}, 1);
-    store_.set({Field::kLinkCount, directory}, 1);
-    store_.set({Field::kParent, directory}, kRootTag);
-    store_.set({Field::kPermissions, directory}, kInitialPermissions);
-  }
+}
+
+void ReferenceModel::add_initial_directory(NameIndex name, FileTag directory) {
+  store_.set({Field::kEntry, kRootTag, name}, directory);
+  store_.set({Field::kIsCreated, directory}, 1);
+  store_.set({Field::kLinkCount, directory}, 1);
+  store_.set({Field::kParent, directory}, kRootTag);
+  store_.set({Field::kPermissions, directory}, kInitialPermissions);
 }
 
 bool ReferenceModel::apply(const Operation& operation, ReadSet& reads) {

@@ -13,7 +13,10 @@ using ReadSet = std::vector<KeyValue>;
 
 class ReferenceModel {
  public:
-  ReferenceModel(const History& history, const FaultLog& faults);
+  ReferenceModel(const FaultLog& faults, const InodeTable& inodes);
+
+  // Creates a child of the root in the initial state.
+  void add_initial_directory(NameIndex name, FileTag directory);
 
   // Applies `operation` and returns whether its recorded result is legal in the current state.
   // If several errors apply, each is legal. An operation without a result must succeed. After a
@@ -29,7 +32,7 @@ class ReferenceModel {
   friend class OperationCheck;
 
   const FaultLog& faults_;
-  InodeTable inodes_;
+  const InodeTable& inodes_;
   ModelStore store_;
   ContentTable contents_;
 };

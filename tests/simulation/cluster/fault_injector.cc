@@ -44,7 +44,8 @@ void FaultInjector::schedule(Duration delay, std::function<void()> callback) {
 void FaultInjector::schedule_fault(FaultType type, Duration delay) {
   const auto inject = guard_callback([this, type] { inject_fault(type); });
   if (random_.draw_chance(0.5)) {
-    simulator_.schedule(delay + random_.draw_duration(0ms, 30ms), inject);
+    simulator_.schedule(delay + random_.draw_duration(0ms, random_.draw_chance(0.5) ? 3ms : 30ms),
+                        inject);
     return;
   }
   schedule(delay, [this, inject] {
@@ -141,6 +142,12 @@ void FaultInjector::partition_hosts(HostId first, const std::vector<HostId>& oth
   }
 }
 
+void FaultInjector::reset_connections(HostId first, HostId second) {
+  spdlog::info("fault: resetting {} - {}", first.get_name(), second.get_name());
+  record_impairment(first, {});
+  simulator_.get_network().reset_connections(first.get_name(), second.get_name());
+}
+
 void FaultInjector::remount_node(HostId host) {
   if (cluster_.is_mounted(host.index)) {
     spdlog::info("fault: remounting {}", host.get_name());
@@ -226,10 +233,12 @@ void FaultInjector::inject_fault(FaultType type) {
     }
     case FaultType::kResetConnections: {
       const auto [first, second] = draw_connected_hosts();
-      spdlog::info("fault: resetting {} - {}", first.get_name(), second.get_name());
-      record_impairment(first, {});
-      return simulator_.get_network().reset_connections(first.get_name(), second.get_name());
+      return reset_connections(first, second);
     }
+    case FaultType::kIsolateNode:
+      return isolate_host(draw_node());
+    case FaultType::kResetArrayConnection:
+      return reset_connections(draw_node(), kBlockServerHost);
     case FaultType::kPauseBlockServer:
       return pause_host(kBlockServerHost);
     case FaultType::kRestartBlockServer:

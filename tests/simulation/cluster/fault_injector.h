@@ -17,6 +17,8 @@ enum class FaultType : uint8_t {
   kPartitionNodeFromLockServers,
   kPartitionPair,
   kResetConnections,
+  kIsolateNode,
+  kResetArrayConnection,
   kPauseBlockServer,
   kRestartBlockServer,
   kArrayPowerLoss,
@@ -54,6 +56,7 @@ class FaultInjector {
   void pause_host(HostId host);
   void isolate_host(HostId host);
   void partition_hosts(HostId first, const std::vector<HostId>& others);
+  void reset_connections(HostId first, HostId second);
   void remount_node(HostId host);
   void restart_after_exit(HostId host);
   void lose_array_power();

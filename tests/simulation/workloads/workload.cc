@@ -19,11 +19,15 @@ Task<> audit_file(ClientSession& session, Handle file) {
 Task<> audit_directory(ClientSession& session, Handle directory, size_t max_entry_count) {
   const std::vector<std::string> names = co_await session.client.list(directory);
   co_await session.client.get_attributes(directory);
-  for (const std::string& name : std::span(names).first(std::min(names.size(), max_entry_count))) {
-    const Handle inode = co_await session.client.lookup({directory, name});
+  // The files of a large directory are empty, so the listing shows everything.
+  const bool has_empty_files = session.workload.type.peak_entry_count > 0;
+  const size_t entry_count =
+      has_empty_files ? std::min(names.size(), max_entry_count) : names.size();
+  for (size_t index = 0; index < entry_count; ++index) {
+    const Handle inode = co_await session.client.lookup({directory, names[index]});
     if (inode && inode->id.is_directory) {
       co_await audit_directory(session, inode, max_entry_count);
-    } else if (inode && session.workload.type.peak_entry_count == 0) {
+    } else if (inode && !has_empty_files && index < max_entry_count) {
       co_await audit_file(session, inode);
     }
   }
