@@ -170,6 +170,13 @@ class Simulation {
     }
   }
 
+  Task<> run_watcher(ClientSession& session) {
+    while (!is_stopping_ && !cluster_.is_unmounting(session.node)) {
+      co_await watch_name(session);
+      co_await sleep_for(scenario_.get_burst_interval());
+    }
+  }
+
   Task<> run_audit(ClientSession& session) { co_await audit_workload(session, SIZE_MAX); }
 
   // Any operation shows that its node has repeated the changes that a fence rolled back.
@@ -234,7 +241,14 @@ class Simulation {
 
   Status run_workloads() {
     const Duration interval = scenario_.get_burst_interval();
-    cluster_.on_mounted = [this](uint32_t node) { start_clients(node, &Simulation::run_bursts); };
+    cluster_.on_mounted = [this](uint32_t node) {
+      start_clients(node, &Simulation::run_bursts);
+      for (Workload& workload : workloads_) {
+        if (!workload.type.shares_directory && get_random().draw_chance(0.4)) {
+          spawn_task(node, run_session(workload, node, &Simulation::run_watcher));
+        }
+      }
+    };
     for (uint32_t node = 0; node < scenario_.cluster.node_count; ++node) {
       cluster_.on_mounted(node);
     }

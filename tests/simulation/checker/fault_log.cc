@@ -26,6 +26,30 @@ const NodeFailure* FaultLog::find_interruption(const Operation& operation) const
   return operation.return_time ? nullptr : failure;
 }
 
+bool FaultLog::may_have_lost_references(const Operation& operation) const {
+  return std::ranges::any_of(failures, [&](const NodeFailure& failure) {
+    if (failure.node != operation.node || failure.timestamp < operation.reference_time ||
+        *operation.return_time < failure.timestamp) {
+      return false;
+    }
+    const Duration start = failure.timestamp.time;
+    if (may_run_out_of_space || !failure.readmission_time ||
+        *failure.readmission_time > start + kGracePeriodLeases * lease) {
+      return true;
+    }
+    // The node has one lease to restore its references.
+    const Duration end = *failure.readmission_time + lease;
+    const auto delays_restoration = [&](const Impairment& impairment) {
+      return impairment.node.value_or(failure.node) == failure.node && impairment.start <= end &&
+             end + lease / 2 < impairment.end;
+    };
+    return std::ranges::any_of(impairments, delays_restoration) ||
+           std::ranges::any_of(unmounts, [&](const Impairment& unmount) {
+             return unmount.start <= end && start <= unmount.end;
+           });
+  });
+}
+
 bool FaultLog::may_be_lost(const Operation& operation) const {
   if (!operation.is_mutation() || operation.is_durable_on_return() || operation.error != 0 ||
       find_next_failure(operation.node, operation.invoke_time) == nullptr) {

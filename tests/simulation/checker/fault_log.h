@@ -16,6 +16,7 @@ struct NodeFailure {
   Type type = Type::kKilled;
   uint32_t node = 0;
   Timestamp timestamp;
+  std::optional<Duration> readmission_time;
 };
 
 // A period in which an injected fault may have kept a node from committing its journal.
@@ -31,9 +32,15 @@ struct FaultLog {
   // An operation is durable this long after its return, unless its node is impaired.
   static constexpr Duration kCommitDeadline = std::chrono::milliseconds(100);
 
+  // Orphans are kept for five leases after a recovery, by a clock that may drift.
+  static constexpr int kGracePeriodLeases = 4;
+
   std::vector<NodeFailure> failures;  // In time order.
   std::vector<Impairment> impairments;
+  Duration lease{};
   bool may_run_out_of_space = false;
+  // Periods in which a node unmounts. It then frees its orphans without a grace period.
+  std::vector<Impairment> unmounts;
   // The greatest difference between two readings of wall clocks that is not elapsed time.
   Duration max_wall_clock_skew{};
 
@@ -42,6 +49,8 @@ struct FaultLog {
   const NodeFailure* find_next_failure(uint32_t node, Timestamp timestamp) const;
   // Returns the kill that interrupted `operation`, or null.
   const NodeFailure* find_interruption(const Operation& operation) const;
+  // Whether an inode that `operation` references may have been freed while its node was fenced.
+  bool may_have_lost_references(const Operation& operation) const;
   // Whether `operation` may have been volatile when its node failed.
   bool may_be_lost(const Operation& operation) const;
 };

@@ -72,18 +72,17 @@ class OperationCheck {
            operation_.type != OperationType::kChangeMode && operation_.type != OperationType::kSync;
   }
 
-  // A fenced node holds no reference, so an unlinked inode that it uses may have been freed.
+  // The inode's creation was lost, or it is unlinked and its node was fenced for too long.
   bool is_reference_lost() {
-    const NodeFailure* failure =
-        model_.faults_.find_next_failure(operation_.node, operation_.reference_time);
-    if (failure == nullptr || *operation_.return_time < failure->timestamp) {
-      return false;
-    }
     const bool is_new_file = operation_.type == OperationType::kCreate ||
                              operation_.type == OperationType::kOpenOrCreate;
-    return std::ranges::any_of(std::array{is_new_file ? kNoFile : operation_.file,
-                                          operation_.directory, operation_.target_directory},
-                               [&](FileTag file) { return file != kNoFile && is_unlinked(file); });
+    const auto is_freed = [&](FileTag file) {
+      return file != kNoFile && is_unlinked(file) &&
+             (get(Field::kIsCreated, file) == 0 ||
+              model_.faults_.may_have_lost_references(operation_));
+    };
+    return is_freed(is_new_file ? kNoFile : operation_.file) || is_freed(operation_.directory) ||
+           is_freed(operation_.target_directory);
   }
 
   // A file whose changes a rejoin could not repeat fails on that node, so that it is never

@@ -218,6 +218,9 @@ void FaultInjector::inject_fault(FaultType type) {
       return pause_host(draw_node());
     case FaultType::kRemountNode:
       return remount_node(draw_node());
+    case FaultType::kKillLockServerAndPauseNode:
+      pause_host(draw_node());
+      [[fallthrough]];
     case FaultType::kKillLockServer:
       return kill_host(draw_lock_server(), mode);
     case FaultType::kPauseLockServer:

@@ -13,6 +13,7 @@ enum class FaultType : uint8_t {
   kRemountNode,
   kKillLockServer,
   kPauseLockServer,
+  kKillLockServerAndPauseNode,
   kIsolateHost,
   kPartitionNodeFromLockServers,
   kPartitionPair,

@@ -30,6 +30,7 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, const ClusterSettings& 
   for (uint32_t index = 0; index < settings.lock_server_count; ++index) {
     config_.lock_servers.push_back({HostId{Role::kLockServer, index}.get_name(), kPort});
   }
+  fault_log_.lease = settings.lease;
   settings_.format.slot_count = settings.node_count;
   const Result<Superblock> superblock = simulator.run(format_volume(disk_, settings_.format));
   CHECK(superblock.has_value());
@@ -171,7 +172,10 @@ Task<> SimulatedCluster::run_node(SimulatedProcess& process, uint32_t node_id) {
   }
   co_await clients.join();
   node.file_system = nullptr;
+  const size_t unmount_index = fault_log_.unmounts.size();
+  fault_log_.unmounts.push_back({node_id, simulator_.get_elapsed_time(), Duration::max()});
   co_await (*file_system)->unmount();
+  fault_log_.unmounts[unmount_index].end = simulator_.get_elapsed_time();
   simulator_.schedule({}, [this, &process, host = HostId{Role::kNode, node_id}] {
     if (find_process(host) == &process) {
       kill_process(host);
@@ -213,6 +217,11 @@ void SimulatedCluster::observe_node_state(uint32_t node_id, const View& view) {
   }
   if (!node.admission && entry.state == NodeState::kActive) {
     node.admission = Registration{view.boot_id, node_id, entry.generation};
+    for (NodeFailure& failure : fault_log_.failures) {
+      if (failure.node == node_id && !failure.readmission_time) {
+        failure.readmission_time = now;
+      }
+    }
   }
 }
 

@@ -74,6 +74,20 @@ const WorkloadType& get_workload_type(std::string_view name) {
   return *type;
 }
 
+Task<> watch_name(ClientSession& session) {
+  constexpr int kLookupCount = 20;
+  const Handle directory = session.directories.empty() ? session.root : session.directories.back();
+  const std::vector<std::string> names = co_await session.client.list(directory);
+  if (names.empty()) {
+    co_return;
+  }
+  const Path path{directory, session.random.draw_element(names)};
+  for (int count = 0; count < kLookupCount; ++count) {
+    co_await session.client.lookup(path);
+    co_await sleep_for(session.random.draw_duration({}, session.lease / 4));
+  }
+}
+
 Task<> audit_workload(ClientSession& session, size_t max_entry_count) {
   if (!session.workload.type.shares_directory) {
     co_return co_await audit_directory(session, session.root, max_entry_count);

@@ -78,6 +78,10 @@ Task<> run_large_directory_step(ClientSession& session);
 Task<> run_data_step(ClientSession& session);
 Task<> run_fill_step(ClientSession& session);
 
+// Looks one name up repeatedly. Unlike other clients it needs only locks that its node has
+// cached, so it would go on answering after the node's lease has expired.
+Task<> watch_name(ClientSession& session);
+
 // Lists every directory of the workload, and reads up to `max_entry_count` entries of each.
 Task<> audit_workload(ClientSession& session, size_t max_entry_count);
 // Removes everything below `directory`.
