@@ -222,7 +222,7 @@ Task<Status> Directory::set_entry(std::string_view name, std::optional<EntryTarg
         });
   } else if (bucket.items.empty() && bucket.role == DirectoryRole::kBucket && !is_shared) {
     transaction_->run_after_commit(
-        [&session, id, hash] { session.scope.spawn(merge_bucket_if_empty(session, id, hash)); });
+        [&session, id, hash] { schedule_bucket_merge(session, id, hash); });
   } else if (kind != ChangeKind::kCreation) {
     const DirectoryNode root = CO_TRY(co_await read_root(LockMode::kShared));
     if (is_shared || is_written_by_several_nodes(session, root)) {

@@ -85,12 +85,6 @@ Task<Status> visit_buckets(Session& session, InodeId id, uint64_t first_hash, ui
   co_return {};
 }
 
-Task<> merge_buckets(Session& session, InodeId id, std::vector<uint64_t> hashes) {
-  for (const uint64_t hash : hashes) {
-    co_await merge_bucket_if_empty(session, id, hash);
-  }
-}
-
 // One pass.
 class Scan {
  public:
@@ -140,8 +134,8 @@ class Scan {
       return append_bucket(bucket);
     };
     CO_TRY(co_await visit_buckets(session, directory_, next_hash_, kMaxNameHash, visit));
-    if (!quiet_hashes.empty()) {
-      session.scope.spawn(merge_buckets(session, directory_, std::move(quiet_hashes)));
+    for (const uint64_t hash : quiet_hashes) {
+      schedule_bucket_merge(session, directory_, hash);
     }
     co_return {};
   }

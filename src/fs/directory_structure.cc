@@ -223,6 +223,18 @@ Task<Status> merge_empty_buckets(Session& session, InodeId id, uint64_t hash) {
                           });
 }
 
+// One at a time: concurrent merges of one run of empty buckets all need the same next neighbor,
+// so each step would restart all of them.
+Task<> run_pending_merges(Session& session, InodeId id) {
+  std::set<uint64_t>& hashes = session.pending_merges.at(id);
+  while (!hashes.empty()) {
+    const uint64_t hash = hashes.extract(hashes.begin()).value();
+    // The only failure is corruption, which has been logged.
+    std::ignore = co_await merge_empty_buckets(session, id, hash);
+  }
+  session.pending_merges.erase(id);
+}
+
 }  // namespace
 
 Task<Status> split_full_bucket(Session& session, InodeId id, uint64_t hash, size_t name_bytes) {
@@ -258,9 +270,12 @@ Task<> split_contended_bucket(Session& session, InodeId id, uint64_t hash, uint6
   std::ignore = co_await restructure_path(session, id, hash, step);
 }
 
-Task<> merge_bucket_if_empty(Session& session, InodeId id, uint64_t hash) {
-  // The only failure is corruption, which has been logged.
-  std::ignore = co_await merge_empty_buckets(session, id, hash);
+void schedule_bucket_merge(Session& session, InodeId id, uint64_t hash) {
+  const auto [entry, is_new] = session.pending_merges.try_emplace(id);
+  entry->second.insert(hash);
+  if (is_new) {
+    session.scope.spawn(run_pending_merges(session, id));
+  }
 }
 
 Task<Status> require_empty_directory(const Directory& directory) {

@@ -15,8 +15,8 @@ bool can_split_for_contention(const DirectoryNode& bucket);
 // Splits the bucket of `hash` several ways, if last_hash - first_hash is still `width` or more.
 Task<> split_contended_bucket(Session& session, InodeId id, uint64_t hash, uint64_t width);
 
-// Gives the range of the bucket of `hash`, if that is empty, to a neighbor.
-Task<> merge_bucket_if_empty(Session& session, InodeId id, uint64_t hash);
+// Gives the range of the bucket of `hash`, if that is empty, to a neighbor, in the background.
+void schedule_bucket_merge(Session& session, InodeId id, uint64_t hash);
 
 // Fails with ENOTEMPTY unless the directory, whose inode is locked exclusively, has no entry. On
 // success it consists of its root page alone.

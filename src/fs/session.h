@@ -36,6 +36,8 @@ class Session final : LockOwner {
   LockGuard ledger_guard;
   std::unique_ptr<Ledger> ledger;
   DirectoryHints hints;
+  // For each directory with a merge in progress, hashes of further buckets that were empty.
+  std::map<InodeId, std::set<uint64_t>> pending_merges;
   // At least the version of every page that this session has read or written.
   uint64_t highest_version = 0;
   // Set before the journal is closed. A transaction that finishes later stalls.
