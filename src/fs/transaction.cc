@@ -198,7 +198,7 @@ Result<uint64_t> Transaction::claim_units(ChunkKind kind, uint64_t unit_count) {
     ledger_->claim_units(kind, missing_count, claims_);
     return unit_count;
   }
-  if (unused_count > 0 && has_waited_for_claim_[kind]) {
+  if (unused_count > 0 && has_short_claim_[kind]) {
     return unused_count;
   }
   return restart_after([=, this] { return wait_for_claim(kind, missing_count); });
@@ -206,12 +206,13 @@ Result<uint64_t> Transaction::claim_units(ChunkKind kind, uint64_t unit_count) {
 
 Task<Status> Transaction::wait_for_claim(ChunkKind kind, uint64_t unit_count) {
   claim_wait_count.add();
-  has_waited_for_claim_[kind] = true;
+  const uint64_t expected_count = count_unused_units(kind) + unit_count;
   ClaimRequest request{
       .kind = kind, .unit_count = unit_count, .claims = &claims_, .start_time = get_time()};
   ledger_->claim_requests.push_back(request);
   ledger_->reservation_changed.notify_all();
   co_await request.completed.wait();
+  has_short_claim_[kind] = count_unused_units(kind) < expected_count;
   co_return request.status;
 }
 

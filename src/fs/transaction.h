@@ -154,7 +154,7 @@ class Transaction {
   std::vector<DataUpdate> data_;
   // Claims survive restarts, so that waiting for space makes progress.
   std::vector<Claim> claims_;
-  PerKind<bool> has_waited_for_claim_;
+  PerKind<bool> has_short_claim_;
   std::function<Task<Status>()> precondition_;
   std::vector<std::function<void()>> commit_actions_;
   std::optional<Redo> redo_;
