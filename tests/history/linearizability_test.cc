@@ -70,7 +70,7 @@ TEST(Linearizability, AgreesWithExhaustiveSearch) {
       }
     }
     const bool expected = has_serial_order(history, steps, {}, ~std::bitset<kOperationCount>());
-    ASSERT_EQ(!check_linearizability(history, steps), expected) << "trial " << trial;
+    ASSERT_EQ(check_linearizability(history, steps).empty(), expected) << "trial " << trial;
     ++result_counts[expected ? 1 : 0];
   }
   EXPECT_GT(std::ranges::min(result_counts), 2000);

@@ -66,15 +66,16 @@ void check_names(const History& history, const FileIndex& index, Verdict& verdic
     Step step{&operation, *outcome};
     if (operation.kind == Kind::kUnlink && !is_observation(step)) {
       step.disturbance = history.find_undoing_disturbance(operation);
+      verdict.counts["unlinks that a fault may undo"] += step.disturbance ? 1 : 0;
     }
     partitions[*partition].push_back(step);
   }
   for (const auto& [key, steps] : partitions) {
     verdict.counts[key == kTreePartition ? "linearized tree operations"
                                          : "linearized name operations"] += steps.size();
-    if (const auto violation = check_linearizability(history, steps)) {
-      verdict.add_violation(violation->rule + (key == kTreePartition ? " (tree)" : ""),
-                            violation->evidence);
+    for (const Violation& violation : check_linearizability(history, steps)) {
+      verdict.add_violation(violation.rule + (key == kTreePartition ? " (tree)" : ""),
+                            violation.evidence);
     }
   }
   constexpr uint64_t kAllDirectories = (uint64_t{2} << kTreeDirectoryCount) - 1;

@@ -17,6 +17,7 @@ namespace {
 
 constexpr size_t kMaxPendingCount = 256;
 constexpr size_t kMaxConfigurationCount = 4'000'000;
+constexpr size_t kMaxViolationCount = 50;
 constexpr size_t kEvidenceStepCount = 24;
 
 using SlotSet = std::bitset<kMaxPendingCount>;
@@ -53,7 +54,8 @@ class Search {
  public:
   Search(const History& history, std::span<const Step> steps) : history_(history), steps_(steps) {}
 
-  std::optional<Violation> find_violation() {
+  std::vector<Violation> find_violations() {
+    std::vector<Violation> violations;
     for (const Event& event : list_events()) {
       const Step& step = steps_[event.step_index];
       now_ = event.time;
@@ -64,14 +66,21 @@ class Search {
       ConfigurationSet next =
           event.type == Event::Type::kResponse ? complete_step(step) : expire_unlink(step);
       if (is_bound_exceeded_) {
-        return Violation{"undecided", "too many overlapping operations at " + describe_steps(step)};
+        violations.push_back(
+            {"undecided", "too many overlapping operations at " + describe_steps(step)});
+        break;
       }
       if (next.empty()) {
-        return Violation{"linearizable", "no serial order explains " + describe_steps(step)};
+        violations.push_back({"linearizable", "no serial order explains " + describe_steps(step)});
+        // The state is still known after a wrong observation, but not after a wrong mutation.
+        if (!is_observation(step) || violations.size() == kMaxViolationCount) {
+          break;
+        }
+      } else {
+        configurations_ = std::move(next);
       }
-      configurations_ = std::move(next);
     }
-    return std::nullopt;
+    return violations;
   }
 
  private:
@@ -236,9 +245,8 @@ class Search {
 
 }  // namespace
 
-std::optional<Violation> check_linearizability(const History& history,
-                                               std::span<const Step> steps) {
-  return Search(history, steps).find_violation();
+std::vector<Violation> check_linearizability(const History& history, std::span<const Step> steps) {
+  return Search(history, steps).find_violations();
 }
 
 }  // namespace tandemfs::history
