@@ -30,6 +30,8 @@ void add_time_option(CLI::App& command, const std::string& name, Time& time,
 void add_workload_options(CLI::App& command, RecorderOptions& options) {
   command.add_option("--threads", options.thread_count, "Threads of each recorder")
       ->check(CLI::Range(1, 64));
+  command.add_option("--watchers", options.watcher_count, "Cached names that each recorder polls")
+      ->check(CLI::Range(0, 64));
   command.add_option("--groups", options.group_count, "Groups of names that all recorders use")
       ->check(CLI::Range(kHotGroupCount, uint64_t{1'000'000}));
   command.add_option("--rate", options.steps_per_second, "Most steps a second of each recorder")

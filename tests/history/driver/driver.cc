@@ -72,6 +72,7 @@ class FaultDriver {
                      "--mount=" + cluster_.get_mount_point(node), "--log=" + get_history_path(node),
                      fmt::format("--id={}", node), fmt::format("--count={}", options_.node_count),
                      fmt::format("--threads={}", recorder.thread_count),
+                     fmt::format("--watchers={}", recorder.watcher_count),
                      fmt::format("--groups={}", recorder.group_count),
                      fmt::format("--rate={}", recorder.steps_per_second),
                      fmt::format("--seed={}", recorder.seed)},

@@ -91,7 +91,9 @@ class FaultPlanner {
     const auto [minimum, maximum] = kLeaseRanges[draw_below(kLeaseRanges.size())];
     PlannedFault fault{{start, start + draw_leases(minimum, maximum), type.kind, {type.role}}};
     fault.target.id = draw_below(std::max<size_t>(host_count, 1));
-    if (type.kind == FaultKind::kPartition) {
+    // A node that resumes behind a partition has only its own clock to tell that its lease is over.
+    const bool is_node_stop = type.kind == FaultKind::kStop && type.role == Role::kNode;
+    if (type.kind == FaultKind::kPartition || (is_node_stop && draw_below(2) == 0)) {
       plan_partition(fault);
     }
     return fault;
@@ -114,7 +116,7 @@ class FaultPlanner {
     const auto& [peer_name, is_peer] = peer_sets[draw_below(peer_sets.size())];
     constexpr std::array kDirections = {"to", "from", "to and from", "to and from"};
     const size_t direction = draw_below(kDirections.size());
-    fault.detail = fmt::format("{} {}", kDirections[direction], peer_name);
+    fault.detail = fmt::format("drop {} {}", kDirections[direction], peer_name);
     for (const Target host : hosts_) {
       const bool are_both_nodes = host.role == Role::kNode && fault.target.role == Role::kNode;
       if (host == fault.target || are_both_nodes || !is_peer(host)) {

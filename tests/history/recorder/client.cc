@@ -141,12 +141,13 @@ void Client::read_name(uint64_t group_key, uint8_t name, std::chrono::microsecon
               });
 }
 
-void Client::stat_name(uint64_t group_key, uint8_t name) {
-  record_call({.kind = Kind::kStat, .target = name, .key = group_key},
-              [&](Record& record) -> Status {
-                record.value = TRY(get_attributes(get_name_path(group_key, name))).st_size;
-                return {};
-              });
+bool Client::stat_name(uint64_t group_key, uint8_t name) {
+  const Record response = record_call(
+      {.kind = Kind::kStat, .target = name, .key = group_key}, [&](Record& record) -> Status {
+        record.value = TRY(get_attributes(get_name_path(group_key, name))).st_size;
+        return {};
+      });
+  return response.error == 0;
 }
 
 void Client::stat_directory(uint64_t group_key) {

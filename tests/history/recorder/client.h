@@ -36,7 +36,8 @@ class Client {
   void unlink_name(uint64_t group_key, uint8_t name);
   // Holds the file open for `read_delay` before reading it.
   void read_name(uint64_t group_key, uint8_t name, std::chrono::microseconds read_delay = {});
-  void stat_name(uint64_t group_key, uint8_t name);
+  // Returns whether the name exists.
+  bool stat_name(uint64_t group_key, uint8_t name);
   void stat_directory(uint64_t group_key);
 
   // Logs the listed names of `sampled_tokens` and of each token that did not have exactly one.

@@ -56,6 +56,38 @@ void run_clients(LogWriter& log, uint32_t thread_count, std::atomic<bool>& has_m
   }
 }
 
+// Runs the workload until the mount fails, a stop is requested or `end_time` passes.
+void run_session(LogWriter& log, const RecorderOptions& options, Clock::time_point end_time) {
+  constexpr auto& kPollRates = NameWatcher::kPollsPerSecond;
+  std::atomic<bool> has_mount_failed = false;
+  std::vector<NameWatcher> watchers(options.watcher_count);
+  const uint64_t session_index = log.reserve_index();
+  const auto is_running = [&] {
+    return !has_mount_failed && !is_stop_requested && Clock::now() < end_time;
+  };
+  const auto run_thread = [&](Client& client, uint32_t thread_index) {
+    std::seed_seq seed{options.seed, session_index, uint64_t{options.id}, uint64_t{thread_index}};
+    std::mt19937_64 random(seed);
+    while (is_running()) {
+      double rate = options.steps_per_second / options.thread_count;
+      if (thread_index < options.thread_count) {
+        run_random_step(client, random, options.group_count);
+      } else {
+        const uint32_t index = thread_index - options.thread_count;
+        watchers[index / kPollRates.size()].poll_name(client, random, options.group_count);
+        rate = kPollRates[index % kPollRates.size()];
+      }
+      const Clock::time_point next_time =
+          get_deadline(std::exponential_distribution<>(rate)(random));
+      while (is_running() && Clock::now() < next_time) {
+        std::this_thread::sleep_until(std::min(next_time, get_deadline(0.05)));
+      }
+    }
+  };
+  run_clients(log, options.thread_count + watchers.size() * kPollRates.size(), has_mount_failed,
+              run_thread);
+}
+
 Error make_mount_timeout_error(const RecorderOptions& options) {
   return {ETIMEDOUT, fmt::format("{:?} did not show {} within {} s", options.mount, kReadyPath,
                                  options.mount_timeout_seconds)};
@@ -96,19 +128,7 @@ Status run_recorder(const RecorderOptions& options) {
   }
   const Clock::time_point end_time = get_deadline(options.duration_seconds);
   do {
-    std::atomic<bool> has_mount_failed = false;
-    const uint64_t session_seed = make_file_id(options.id, log->reserve_index());
-    run_clients(
-        *log, options.thread_count, has_mount_failed, [&](Client& client, uint32_t thread_index) {
-          std::seed_seq seed{options.seed, session_seed, uint64_t{options.id},
-                             uint64_t{thread_index}};
-          std::mt19937_64 random(seed);
-          std::exponential_distribution<> delay(options.steps_per_second / options.thread_count);
-          while (!has_mount_failed && !is_stop_requested && Clock::now() < end_time) {
-            run_random_step(client, random, options.group_count);
-            std::this_thread::sleep_for(Seconds(delay(random)));
-          }
-        });
+    run_session(*log, options, end_time);
   } while (start_session(*log, mount, end_time));
   return {};
 }

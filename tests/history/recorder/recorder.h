@@ -14,6 +14,7 @@ struct RecorderOptions {
   uint32_t id = 0;
   uint32_t count = 1;
   uint32_t thread_count = 3;
+  uint32_t watcher_count = 2;
   uint64_t group_count = 128;
   // An upper bound: each thread sleeps for a random time between steps.
   double steps_per_second = 400;

@@ -2,12 +2,19 @@
 
 #include <array>
 #include <bit>
+#include <thread>
 
 namespace tandemfs::history {
 namespace {
 
 using Method = DeliveryOptions::Method;
 using std::chrono::microseconds;
+
+// Each pair of directories is half as likely as the one before, so that some become quiet.
+uint64_t draw_polled_key(std::mt19937_64& random) {
+  const uint64_t pair_index = std::countr_zero(random());
+  return kPolledKeyBase + (2 * pair_index + random() % 2) % kPolledDirectoryCount;
+}
 
 class RandomStep {
  public:
@@ -97,6 +104,9 @@ class RandomStep {
       const uint64_t source = paths[1 + draw_below(paths.size() - 1)];
       const uint64_t target = paths[draw_below(paths.size())];
       if (get_last_component(target) != get_last_component(get_parent_path(source))) {
+        // All nodes start their moves on the same clock tick, so that opposite moves race.
+        constexpr Time kTick = 50 * kMillisecond;
+        std::this_thread::sleep_for(std::chrono::nanoseconds(kTick - get_wall_time() % kTick));
         client_.move_directory(source, target);
       }
     }
@@ -106,10 +116,8 @@ class RandomStep {
     client_.stat_directory(kPolledKeyBase + draw_below(kPolledDirectoryCount));
   }
 
-  // Each pair of directories changes half as often as the one before, so that some become quiet.
   void change_polled_directory() {
-    const uint64_t index = uint64_t{2} * std::countr_zero(random_()) + draw_below(2);
-    const uint64_t key = kPolledKeyBase + index % kPolledDirectoryCount;
+    const uint64_t key = draw_polled_key(random_);
     client_.stat_directory(key);
     client_.deliver_file({.group_key = key});
     if (draw_percent(50)) {
@@ -128,6 +136,17 @@ class RandomStep {
 
 void run_random_step(Client& client, std::mt19937_64& random, uint64_t group_count) {
   RandomStep(client, random, group_count).run_step();
+}
+
+void NameWatcher::poll_name(Client& client, std::mt19937_64& random, uint64_t group_count) {
+  constexpr uint64_t kMeanPollCount = 300;
+  const uint64_t name = watched_name_;
+  // The kernel looks up an absent name under the directory's lock, which a stalled rename holds.
+  if (!client.stat_name(name / kNamesPerGroup, name % kNamesPerGroup) ||
+      random() % kMeanPollCount == 0) {
+    watched_name_ = random() % 2 == 0 ? draw_polled_key(random) * kNamesPerGroup
+                                      : random() % (group_count * kNamesPerGroup);
+  }
 }
 
 }  // namespace tandemfs::history

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+#include <atomic>
 #include <random>
 
 #include "history/recorder/client.h"
@@ -12,5 +14,20 @@ inline constexpr uint64_t kHotGroupCount = 6;
 
 // Runs one randomly chosen step, such as a delivery or a listing followed by renames.
 void run_random_step(Client& client, std::mt19937_64& random, uint64_t group_count);
+
+// Polls one rarely changed name at a time. A fault soon blocks every thread that runs random steps,
+// on any node, so only a watcher goes on reading from its node's cache during the recovery.
+// Threads share a watcher: a fast one keeps the name cached, and a slow one may start its call late
+// in a pause of the node, when another node has already changed the name.
+class NameWatcher {
+ public:
+  static constexpr std::array kPollsPerSecond = {60.0, 4.0, 1.0, 0.5};
+
+  void poll_name(Client& client, std::mt19937_64& random, uint64_t group_count);
+
+ private:
+  // The group key times kNamesPerGroup, plus the name.
+  std::atomic<uint64_t> watched_name_ = 0;
+};
 
 }  // namespace tandemfs::history
