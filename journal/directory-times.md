@@ -28,8 +28,13 @@ window, a second ahead, in the root. While a window is open, writers hold the ro
 change it, and stat reports the current time, strictly increasing on each node. Writers renew the
 window before its end, each node at a different offset so that usually one asks for the lock.
 
-A stat that finds the end passed closes the window under the exclusive lock and makes the end the
-mtime. That is later than every time reported in the window, on any node and with any clock. The
+The end is on the opener's wall clock. The reported time is the stored time plus the window's age,
+with the node id in its low bits, and a node whose clock is more than a quarter of a second behind
+the opener's treats the window as ended. At first the end was derived from the stored time; the
+simulator showed why that fails after a clock has run ahead (`simulation.md`).
+
+A stat that finds the end passed closes the window under the exclusive lock and adds the window's
+length to the mtime. That is later than every time reported in the window, on any node and with any clock. The
 first idea was to skip this step and just report the earlier of the current time and the end. A
 node with a fast clock would then report the end, a node with a slow clock would go on writing in
 the window, and the poller would miss those changes.

@@ -11,6 +11,45 @@ namespace {
 
 constexpr uint64_t kFixedSeedCount = 200;
 
+constexpr std::array kRarePathCounters = {
+    "block.server.fence_drain_waits",
+    "block.server.fenced_writes",
+    "checker.dropped_changes",
+    "checker.repeated_changes",
+    "checker.rolled_back_changes",
+    "fs.chunks_emptied",
+    "fs.data_epoch_flushes",
+    "fs.deferred_truncations",
+    "fs.direct_writes",
+    "fs.directory_contention_splits",
+    "fs.directory_index_splits",
+    "fs.directory_merges",
+    "fs.extent_node_splits",
+    "fs.ledgers_adopted",
+    "fs.operations_found_committed",
+    "fs.operations_redone",
+    "fs.redo_conflicts",
+    "fs.space_shortages",
+    "fs.waits_for_free_queue",
+    "fs.write_windows_closed",
+    "journal.ring_full",
+    "lock.client.evictions",
+    "lock.server.evicted_values",
+    "membership.full_replays",
+    "membership.lease_expiries",
+    "membership.lock_server_drops",
+    "membership.replay_retries",
+    "membership.takeovers",
+    "replay.blocks_of_stale_epochs",
+    "replay.blocks_written",
+    "replay.discarded_records",
+    "replay.invalid_pages_replaced",
+    "simulation.crash_images_with_journals",
+    "simulation.eio_errors",
+    "simulation.enospc_errors",
+    "simulation.replayer_faults",
+};
+
 void expect_simulation_passes(const Scenario& scenario) {
   const Result<uint64_t> result = run_simulation(scenario);
   EXPECT_TRUE(result) << scenario.describe() << "\n" << result.error().to_string();
@@ -21,7 +60,7 @@ TEST(SimulationTest, FixedSeedsPassAndReachRarePaths) {
     expect_simulation_passes(draw_scenario(seed));
   }
   const std::map<std::string, uint64_t> counters = Counter::get_all_values();
-  for (const char* name : {"checker.rolled_back_changes"}) {
+  for (const char* name : kRarePathCounters) {
     ASSERT_TRUE(counters.contains(name)) << name;
     EXPECT_GT(counters.at(name), 0U) << name;
   }

@@ -75,6 +75,19 @@ TEST_F(DataTest, UnlinkedFileIsFreedAfterLastReference) {
   EXPECT_EQ(get_error(run(0, get_node(0).get_attributes(file))), ESTALE);
 }
 
+TEST_F(DataTest, UnlinkFailsOnlyWhileOrphanTableIsFullOfOpenFiles) {
+  std::vector<InodeId> open_files;
+  Status status;
+  while (status) {
+    open_files.push_back(create_file(0, root, "file"));
+    status = unlink(0, root, "file");
+  }
+  EXPECT_EQ(get_error(status), ENOSPC);
+  EXPECT_EQ(check_crash_image().orphan_count, open_files.size() - 1);
+  drop_reference(0, open_files.front());
+  EXPECT_TRUE(unlink(0, root, "file"));
+}
+
 class FullVolumeTest : public FileSystemTest {
  protected:
   static constexpr uint64_t kDataBytes = 16 * kMebibyte;
