@@ -128,7 +128,7 @@ class LoadMonitor {
 
   uint64_t count_unsent_deliveries(const MountState& mount) const {
     const BenchOptions& options = state_.options;
-    if (options.delivery_count != 0 || counters_.is_stop_requested) {
+    if (options.rate == 0 || options.delivery_count != 0 || counters_.is_stop_requested) {
       return 0;
     }
     const auto scheduled_count =

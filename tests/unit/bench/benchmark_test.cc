@@ -82,6 +82,13 @@ TEST_F(Benchmark, OpenLoopStartsNoMoreThanTheRate) {
   EXPECT_EQ(report.acknowledged_count + report.load->unsent_count, 300);
 }
 
+TEST_F(Benchmark, ClosedLoopHasNoUnsentDeliveries) {
+  options.delivery_count = 0;
+  options.duration_seconds = 0.5;
+  options.workload.layout = Layout::kRace;
+  EXPECT_EQ(run_successfully().load->unsent_count, 0);
+}
+
 TEST_F(Benchmark, PrefillIsReusedAndSurvivesCleanup) {
   options.cleanup = true;
   options.prefill_count = 50;
