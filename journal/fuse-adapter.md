@@ -25,7 +25,9 @@ as the target, and the kernel returns EEXIST without asking. A local disk gives 
 | Report the target as absent | Wrong if the lookup belongs to the thread's next system call |
 | ESTALE when one thread's consecutive lookups find a singly linked inode under two names (chosen) | Restarts the call, which is harmless for any call |
 
-This covers the claim only. If the source is removed and an *unrelated* target appears between the
+In 600 three-way claims, half of them with the flag, the restart ran 322 times,
+and every loser got ENOENT. This covers the claim only.
+If the source is removed and an *unrelated* target appears between the
 two lookups, the caller still gets EEXIST, EISDIR or ENOTDIR instead of ENOENT.
 
 **Invalidations come from a child process, not a thread.** An entry invalidation waits
@@ -57,7 +59,12 @@ and mbox or SQLite users would corrupt their files without an error.
 a FIFO, connecting to a socket or following `..`, and the `fs.protected_*` sysctls have no effect.
 After an append, the descriptor's offset comes from a size that may be stale; the data is right.
 `RWF_APPEND` is not visible to the daemon. `link` from a name that is being replaced can give
-ENOENT, and `stat` can show 0 links, both as on ext4.
+ENOENT, and `stat` can show 0 links, both as on ext4. A call that lacks permission and also names
+a missing path or the wrong file type gets the second error, where ext4 gives EACCES.
+
+**Known gap.** An inode that a rejoin creates again at another address keeps its old identity in the
+node table. If another node then unlinks it, its space returns only after the next lookup of its
+name or its eviction by the node limit.
 
 ## Cost of the adapter
 

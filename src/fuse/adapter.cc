@@ -18,8 +18,9 @@ Counter restarted_create_count("fuse.restarted_creates");
 
 pid_t get_thread_id(fuse_req_t request) { return fuse_req_ctx(request)->pid; }
 
-Task<> reply_on_failure(fuse_req_t request, Task<Status> handler) {
+Task<> reply_on_failure(PendingRequest pending, Task<Status> handler) {
   const Status status = co_await handler;
+  fuse_req_t request = pending.release();
   if (!status) {
     fuse_reply_err(request, status.error().code);
   }
@@ -64,17 +65,18 @@ FuseAdapter::FuseAdapter(FileSystem& file_system, Notifier& notifier, size_t max
 
 void FuseAdapter::start_request(fuse_req_t request, Task<Status> handler) {
   race_detector_.record_other_request(get_thread_id(request));
-  requests_.spawn(reply_on_failure(request, std::move(handler)));
+  requests_.spawn(reply_on_failure(PendingRequest(request), std::move(handler)));
 }
 
 void FuseAdapter::start_lookup(fuse_req_t request, NodeId parent, std::string name) {
-  requests_.spawn(serve_lookup(request, parent, std::move(name)));
+  requests_.spawn(serve_lookup(PendingRequest(request), parent, std::move(name)));
 }
 
-Task<> FuseAdapter::serve_lookup(fuse_req_t request, NodeId parent, std::string name) {
+Task<> FuseAdapter::serve_lookup(PendingRequest pending, NodeId parent, std::string name) {
   const InodeId directory = get_inode(parent);
   const Result<Attributes> attributes =
-      co_await file_system_.lookup(get_credentials(request), directory, name);
+      co_await file_system_.lookup(get_credentials(pending.get()), directory, name);
+  fuse_req_t request = pending.release();
   if (!attributes) {
     race_detector_.record_failed_lookup(get_thread_id(request));
     fuse_reply_err(request, attributes.error().code);

@@ -16,6 +16,12 @@
 
 namespace tandemfs {
 
+// A request whose coroutine may be cancelled at shutdown, in which case it fails with ENOTCONN.
+struct CancelledRequestReplier {
+  void operator()(fuse_req_t request) const { fuse_reply_err(request, ENOTCONN); }
+};
+using PendingRequest = std::unique_ptr<fuse_req, CancelledRequestReplier>;
+
 class FuseAdapter {
  public:
   FuseAdapter(FileSystem& file_system, Notifier& notifier, size_t max_node_count);
@@ -55,7 +61,7 @@ class FuseAdapter {
   void release_directory(NodeId node, uint64_t handle);
 
  private:
-  Task<> serve_lookup(fuse_req_t request, NodeId parent, std::string name);
+  Task<> serve_lookup(PendingRequest pending, NodeId parent, std::string name);
   InodeId get_inode(NodeId node) const { return nodes_.get_node(node).inode; }
   // Transfers the filesystem reference that came with `attributes` to a node.
   fuse_entry_param add_entry(EntryName entry, const Attributes& attributes);
