@@ -23,7 +23,7 @@ struct Outcome {
 struct Operation {
   std::string description;
   std::function<Outcome(const Path& root)> apply;
-  bool has_missing_source = false;
+  std::vector<int> path_errors;  // Of resolving each of its paths as root.
 };
 
 Outcome convert_result(int64_t result) { return {get_errno(result)}; }
@@ -52,12 +52,13 @@ std::map<Path, std::string> describe_tree(const Path& root) {
   return descriptions;
 }
 
-// Where an operation lacks permission and also has a wrong file type or no source, POSIX allows
-// either error. The kernel finds the latter two before it sends the operation's FUSE request.
+// Where an operation lacks permission and also has a wrong file type or an unresolvable path,
+// POSIX allows either error. The kernel finds the latter two before it sends the operation's FUSE
+// request.
 bool is_permitted_alternative(const Operation& operation, int expected_error, int actual_error) {
   return (expected_error == EACCES || expected_error == EPERM) &&
          (actual_error == EISDIR || actual_error == ENOTDIR ||
-          (actual_error == ENOENT && operation.has_missing_source));
+          (actual_error != 0 && std::ranges::count(operation.path_errors, actual_error) > 0));
 }
 
 class OperationGenerator {
@@ -157,7 +158,9 @@ class OperationGenerator {
     return {
         fmt::format("rename {} {} flags {}", path.string(), target.string(), flags),
         [=](const Path& root) { return Outcome{try_rename(root / path, root / target, flags)}; },
-        try_open(reference_ / path, O_PATH | O_NOFOLLOW) == ENOENT};
+        {try_open(reference_ / path, O_PATH | O_NOFOLLOW),
+         flags == RENAME_EXCHANGE ? try_open(reference_ / target, O_PATH | O_NOFOLLOW)
+                                  : try_open((reference_ / target).parent_path(), O_PATH)}};
   }
 
   Operation generate_data_operation() {
