@@ -310,7 +310,7 @@ class Simulation {
 
   Result<FsckReport> check_image(SimulatedDisk& image, std::string_view title) {
     image.set_latency({{}, {}, 0});
-    const FsckReport report = TRY(check_consistency(simulator_.run(check_volume(image)), title));
+    FsckReport report = TRY(check_consistency(simulator_.run(check_volume(image)), title));
     unreplayed_crash_images.add(report.unreplayed_journal_count > 0 ? 1 : 0);
     return report;
   }

@@ -1,5 +1,7 @@
 #include "simulator/simulated_disk.h"
 
+#include <ranges>
+
 namespace tandemfs {
 namespace {
 
@@ -167,11 +169,11 @@ void SimulatedDisk::make_durable(const std::function<bool(uint64_t)>& is_selecte
   while (entry != cached_blocks_.end() && entry->first * kBlockBytes < offset + length) {
     auto& [durable_content, writes] = entry->second;
     SectorMask durable_sectors = 0;
-    for (auto write = writes.rbegin(); write != writes.rend(); ++write) {
-      write->sectors &= ~durable_sectors;
-      if (is_selected(write->write_id)) {
-        durable_content = merge_sectors(durable_content, write->content, write->sectors);
-        durable_sectors |= std::exchange(write->sectors, 0);
+    for (CachedWrite& write : std::views::reverse(writes)) {
+      write.sectors &= ~durable_sectors;
+      if (is_selected(write.write_id)) {
+        durable_content = merge_sectors(durable_content, write.content, write.sectors);
+        durable_sectors |= std::exchange(write.sectors, 0);
       }
     }
     std::erase_if(writes, [](const CachedWrite& write) { return write.sectors == 0; });

@@ -108,7 +108,7 @@ void Simulator::kill_all_processes() {
 
 void Simulator::schedule(Duration delay, std::function<void()> callback) {
   callback_heap_.push_back({elapsed_time_ + delay, next_sequence_++, std::move(callback)});
-  std::push_heap(callback_heap_.begin(), callback_heap_.end(), std::greater<>());
+  std::ranges::push_heap(callback_heap_, std::greater<>());
 }
 
 void Simulator::run_for(Duration duration) {
@@ -126,7 +126,7 @@ bool Simulator::run_until(const std::function<bool()>& condition, Duration timeo
       elapsed_time_ = deadline;
       return false;
     }
-    std::pop_heap(callback_heap_.begin(), callback_heap_.end(), std::greater<>());
+    std::ranges::pop_heap(callback_heap_, std::greater<>());
     const ScheduledCallback next = std::move(callback_heap_.back());
     callback_heap_.pop_back();
     elapsed_time_ = next.time;

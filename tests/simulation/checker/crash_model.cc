@@ -204,7 +204,7 @@ bool CrashModel::finish_listing(const Operation& listing) {
 bool CrashModel::roll_back_change(size_t volatile_index, const NodeFailure& failure) {
   auto& changes = state_.volatile_changes;
   const auto position = changes.begin() + static_cast<int64_t>(volatile_index);
-  const std::shared_ptr<const Change> change = *position;
+  std::shared_ptr<const Change> change = *position;
   if (change->operation->node != failure.node ||
       std::any_of(position + 1, changes.end(),
                   [&](const auto& later) { return change->must_precede(*later); })) {
@@ -219,7 +219,7 @@ bool CrashModel::roll_back_change(size_t volatile_index, const NodeFailure& fail
   }
   update_listings(replaced_values);
   state_.rolled_back_changes.insert(state_.rolled_back_changes.begin(),
-                                    {change, failure.timestamp.order});
+                                    {std::move(change), failure.timestamp.order});
   return true;
 }
 
@@ -267,9 +267,11 @@ bool CrashModel::repeat_change(size_t rolled_back_index) {
   const std::shared_ptr<const Change> original = changes[rolled_back_index].change;
   changes.erase(changes.begin() + static_cast<int64_t>(rolled_back_index));
   const ModelStore& store = model_.get_store();
-  const bool resolves_to_other_file = std::ranges::any_of(original->reads, [&](const auto& read) {
-    return read.key.field == Field::kEntry && store.get(read.key) != read.value;
-  });
+  const bool resolves_to_other_file =
+      !original->operation->has_opened_existing_file() &&
+      std::ranges::any_of(original->reads, [&](const auto& read) {
+        return read.key.field == Field::kEntry && store.get(read.key) != read.value;
+      });
   const size_t undo_log_size = store.get_undo_log().size();
   Change change{.operation = original->operation};
   if (resolves_to_other_file || !model_.reapply(*change.operation, change.reads)) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 namespace tandemfs {
@@ -25,7 +26,7 @@ bool has_changed_entries(const Operation& operation, const FaultLog& faults) {
     return false;
   }
   if (operation.type == OperationType::kOpenOrCreate) {
-    return operation.attributes.gid == operation.file;
+    return !operation.has_opened_existing_file();
   }
   return operation.type != OperationType::kRename ||
          operation.renamed.target != operation.renamed.source;
@@ -89,12 +90,11 @@ class DirectoryTimeCheck {
                                   std::min(faults_.max_wall_clock_skew, kDirectoryTimeSettleDelay);
     std::set<uint32_t> nodes;
     Duration burst_start = first.invoke_time.time;
-    const auto& changes = accesses_.possible_changes;
-    for (auto change = changes.rbegin(); change != changes.rend(); ++change) {
-      if ((*change)->invoke_time < *second.return_time &&
-          burst_start - settle_delay < get_latest_effect_time(**change)) {
-        nodes.insert((*change)->node);
-        burst_start = std::min(burst_start, (*change)->invoke_time.time);
+    for (const Operation* change : std::views::reverse(accesses_.possible_changes)) {
+      if (change->invoke_time < *second.return_time &&
+          burst_start - settle_delay < get_latest_effect_time(*change)) {
+        nodes.insert(change->node);
+        burst_start = std::min(burst_start, change->invoke_time.time);
       }
     }
     return nodes.size();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
+
 namespace tandemfs {
 namespace {
 
@@ -56,9 +58,17 @@ ContentId ContentTable::truncate(ContentId id, uint64_t size) {
   return intern(std::move(content));
 }
 
+uint64_t ContentTable::get_checksum(ContentId id, uint64_t offset, uint64_t length) {
+  const auto [entry, is_new] = checksums_.try_emplace({id, offset, length});
+  if (is_new) {
+    entry->second = compute_checksum(read(id, offset, length), 0);
+  }
+  return entry->second;
+}
+
 Bytes ContentTable::read(ContentId id, uint64_t offset, uint64_t length) const {
-  const uint64_t end = std::max(offset, std::min(offset + length, get_size(id)));
-  Bytes data(end - offset);
+  const uint64_t end = offset + length;
+  Bytes data(length);
   for (const Run& run : contents_[id]->runs) {
     const uint64_t copy_start = std::max(run.start, offset);
     const uint64_t copy_end = std::min(run.end, end);

@@ -21,7 +21,8 @@ class ContentTable {
   uint64_t get_size(ContentId id) const { return contents_[id]->size; }
   ContentId write(ContentId id, uint64_t offset, uint64_t length, uint32_t seed);
   ContentId truncate(ContentId id, uint64_t size);
-  Bytes read(ContentId id, uint64_t offset, uint64_t length) const;
+  // The range must lie within the file.
+  uint64_t get_checksum(ContentId id, uint64_t offset, uint64_t length);
 
  private:
   struct Run {
@@ -40,10 +41,12 @@ class ContentTable {
   };
 
   Content copy_without_range(ContentId id, uint64_t start, uint64_t end) const;
+  Bytes read(ContentId id, uint64_t offset, uint64_t length) const;
   ContentId intern(Content content);
 
   std::map<Content, ContentId> ids_;
   std::vector<const Content*> contents_;
+  std::map<std::tuple<ContentId, uint64_t, uint64_t>, uint64_t> checksums_;
 };
 
 }  // namespace tandemfs

@@ -86,6 +86,10 @@ struct Operation {
   std::vector<ListedName> listed_names;
 
   bool is_mutation() const { return type >= OperationType::kCreate; }
+  bool has_opened_existing_file() const {
+    return type == OperationType::kOpenOrCreate && return_time && error == 0 &&
+           attributes.gid != file;
+  }
   bool is_durable_on_return() const {
     return type == OperationType::kLink || type == OperationType::kRename ||
            type == OperationType::kSync;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/checksum.h"
-
 namespace tandemfs {
 
 // The evaluation of one operation. It reads only the state that the recorded result depends on,
@@ -154,9 +152,11 @@ class OperationCheck {
   }
 
   bool apply_read() {
-    const Bytes data = model_.contents_.read(get(Field::kContent, operation_.file),
-                                             operation_.offset, operation_.length);
-    return data.size() == operation_.byte_count && compute_checksum(data, 0) == operation_.checksum;
+    const uint64_t size = get_size(operation_.file);
+    const uint64_t length = std::min(operation_.length, size - std::min(size, operation_.offset));
+    return length == operation_.byte_count &&
+           model_.contents_.get_checksum(get(Field::kContent, operation_.file), operation_.offset,
+                                         length) == operation_.checksum;
   }
 
   void check_name_is_free() {
@@ -233,13 +233,13 @@ class OperationCheck {
   }
 
   bool apply_rename() {
+    const FileTag target_directory = operation_.target_directory;
+    if (fails_with(ENOENT, [&] { return is_unlinked(target_directory); })) {
+      return false;
+    }
     const FileTag source = get_entry();
     if (source == kNoFile) {
       fails_with(ENOENT, [] { return true; });
-      return false;
-    }
-    const FileTag target_directory = operation_.target_directory;
-    if (fails_with(ENOENT, [&] { return is_unlinked(target_directory); })) {
       return false;
     }
     const FileTag target = get(Field::kEntry, target_directory, operation_.target_name);
@@ -351,6 +351,13 @@ bool ReferenceModel::apply(const Operation& operation, ReadSet& reads) {
 }
 
 bool ReferenceModel::reapply(const Operation& operation, ReadSet& reads) {
+  // The open has not been undone; only its truncation is repeated.
+  if (operation.has_opened_existing_file()) {
+    Operation truncation = operation;
+    truncation.type = OperationType::kTruncate;
+    truncation.file = operation.attributes.gid;
+    return OperationCheck(*this, truncation, reads, false).run();
+  }
   return OperationCheck(*this, operation, reads, false).run();
 }
 
