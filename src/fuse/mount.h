@@ -12,7 +12,8 @@ namespace tandemfs {
 struct FuseOptions {
   std::filesystem::path mount_point;
   // Above this many node IDs, the kernel is asked to forget the least recently used ones.
-  size_t max_node_count = 65536;
+  // Cached entries save no request, and the kernel can take quadratic time to drop a directory's.
+  size_t max_node_count = 4096;
   // Limit on leaving the cluster at shutdown. After it the node exits and is recovered as after
   // a crash.
   Duration unmount_timeout = std::chrono::seconds(10);
