@@ -10,7 +10,7 @@ namespace {
 
 Counter index_lookup_count("fs.locked_index_lookups");
 
-constexpr int64_t kRecentChangeNs = 20'000'000;
+constexpr int64_t kRecentChangeNs = 100'000'000;
 constexpr int64_t kContentionResetNs = 1'000'000'000;
 // Reached when more than about 6% of a bucket's changes wait for another writer.
 constexpr uint16_t kSplitContentionLevel = 4 * kContentionStep;
@@ -170,10 +170,17 @@ Task<Result<DirectoryNode>> Directory::find_bucket(uint64_t hash, LockMode mode,
     if (bucket && bucket->covers_hash(hash)) {
       co_return std::move(*bucket);
     }
+    transaction_->get_guard(get_child_resource(child)).return_when_idle();
     hints.erase_index(hint_address);
   }
   index_lookup_count.add();
   auto path = CO_TRY(co_await read_path(hash, mode));
+  if (hints.is_shared(inode.directory_root_address)) {
+    // The hints suffice from now on, and the next split then needs no revocation.
+    for (size_t level = 1; level + 1 < path.size(); ++level) {
+      transaction_->get_guard(path[level].resource).return_when_idle();
+    }
+  }
   co_return std::move(path.back());
 }
 

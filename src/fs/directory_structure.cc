@@ -96,6 +96,15 @@ Task<Status> split_node(Transaction& transaction, Path& path, size_t level, uint
   co_return {};
 }
 
+// Every writer of a shared directory holds the root's lock, so splitting a bucket directly below
+// the root stalls them all. Index pages are only hints, and can change without that.
+bool should_move_buckets_from_root(const DirectoryNode& root) {
+  const auto children = decode_children(root);
+  return root.write_window_end_ns != 0 && children && children->size() >= 4 &&
+         std::ranges::none_of(*children,
+                              [](const DirectoryChild& child) { return child.is_index; });
+}
+
 // Splits the bucket at the end of `path` and returns true, or first makes room in an index.
 Task<Result<bool>> split_next_node(Transaction& transaction, Path& path, uint64_t bucket_ways) {
   size_t level = path.size() - 1;
@@ -103,6 +112,10 @@ Task<Result<bool>> split_next_node(Transaction& transaction, Path& path, uint64_
   while (level > 0 && path[level - 1].items.size() / sizeof(DirectoryChild) + part_count - 1 >
                           kMaxDirectoryChildCount) {
     --level;
+    part_count = 2;
+  }
+  if (level == 1 && should_move_buckets_from_root(path.front())) {
+    level = 0;
     part_count = 2;
   }
   CO_TRY(co_await split_node(transaction, path, level, part_count));
