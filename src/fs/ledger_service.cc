@@ -12,6 +12,7 @@ namespace {
 using std::chrono::milliseconds;
 
 Counter freed_orphan_count("fs.orphans_freed");
+Counter early_orphan_count("fs.grace_periods_ended_by_full_table");
 Counter drain_count("fs.free_queue_drains");
 
 // A drain costs a lock handoff for each region, so frees are batched.
@@ -119,6 +120,9 @@ Task<> LedgerService::wait_for_grace_period() {
   while (view.is_reclaim_paused != 0 &&
          ledger_.get_orphan_count() < ledger_.get_orphan_capacity() * 3 / 4 &&
          !co_await is_urgent_.wait(get_time() + poll_interval)) {
+  }
+  if (view.is_reclaim_paused != 0 && !is_urgent_.is_set()) {
+    early_orphan_count.add();
   }
 }
 
