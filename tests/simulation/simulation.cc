@@ -43,6 +43,10 @@ Result<FsckReport> check_consistency(const Result<FsckReport>& report, std::stri
   return report;
 }
 
+uint64_t get_early_orphan_count() {
+  return Counter::get_all_values().at("fs.grace_periods_ended_by_full_table");
+}
+
 class Simulation {
  public:
   Simulation(const Scenario& scenario, bool is_verbose)
@@ -65,7 +69,10 @@ class Simulation {
 
   Result<uint64_t> run() {
     spdlog::info("{}", scenario_.describe());
+    const uint64_t early_orphan_count = get_early_orphan_count();
     const Status status = run_phases();
+    cluster_.get_fault_log().has_filled_orphan_table =
+        get_early_orphan_count() > early_orphan_count;
     // A wrong result explains a later failure better than that failure does.
     for (const Workload& workload : workloads_) {
       TRY(check_linearizability(workload.history, cluster_.get_fault_log()));

@@ -265,8 +265,15 @@ bool CrashModel::repeat_change(size_t rolled_back_index) {
   }
   auto& changes = state_.rolled_back_changes;
   const std::shared_ptr<const Change> original = changes[rolled_back_index].change;
+  const uint64_t failure_order = changes[rolled_back_index].failure_order;
   changes.erase(changes.begin() + static_cast<int64_t>(rolled_back_index));
   const ModelStore& store = model_.get_store();
+  const bool follows_dropped_change =
+      std::ranges::any_of(original->previous_values, [&](const KeyValue& write) {
+        return write.key.field == Field::kContent &&
+               store.get({Field::kLostOnNode, write.key.file, original->operation->node}) ==
+                   failure_order;
+      });
   const bool resolves_to_other_file =
       !original->operation->has_opened_existing_file() &&
       std::ranges::any_of(original->reads, [&](const auto& read) {
@@ -274,7 +281,8 @@ bool CrashModel::repeat_change(size_t rolled_back_index) {
       });
   const size_t undo_log_size = store.get_undo_log().size();
   Change change{.operation = original->operation};
-  if (resolves_to_other_file || !model_.reapply(*change.operation, change.reads)) {
+  if (follows_dropped_change || resolves_to_other_file ||
+      !model_.reapply(*change.operation, change.reads)) {
     return false;
   }
   record_change(std::move(change), undo_log_size, true);

@@ -33,7 +33,7 @@ bool FaultLog::may_have_lost_references(const Operation& operation) const {
       return false;
     }
     const Duration start = failure.timestamp.time;
-    if (may_run_out_of_space || !failure.readmission_time ||
+    if (may_run_out_of_space || has_filled_orphan_table || !failure.readmission_time ||
         *failure.readmission_time > start + kGracePeriodLeases * lease) {
       return true;
     }

@@ -2,6 +2,10 @@
 //
 // Each event has an interval, and may be next if it starts before every remaining event ends.
 // Events are tried in the order of their ends, which is nearly always a valid order already.
+//
+// A wrong guess about one file can hide behind all the ways in which writes to other files may
+// have been lost. A search that grows large is therefore repeated with such losses permitted only
+// for the files at which earlier attempts stopped. Any order that it finds is still a valid one.
 
 #include "simulation/checker/linearizability.h"
 
@@ -17,6 +21,7 @@
 namespace tandemfs {
 namespace {
 
+constexpr size_t kMaxAttemptStateCount = 100'000;
 constexpr size_t kMaxStateCount = 2'000'000;
 
 Counter visited_states("checker.visited_states");
@@ -98,11 +103,13 @@ class Search {
         events_(collect_events(operations, faults)),
         model_(faults, std::move(model)) {}
 
-  Status run() {
+  // Fails with E2BIG at the state limit. `lossy_files`, if set, restricts the lost writes.
+  Status run(size_t max_state_count, std::optional<std::set<FileTag>> lossy_files = {}) {
+    lossy_files_ = std::move(lossy_files);
     Frontier initial;
     advance_frontier(initial);
     push_frame(std::move(initial));
-    while (!stack_.empty() && visited_.size() < kMaxStateCount) {
+    while (!stack_.empty() && visited_.size() < max_state_count) {
       SearchFrame& frame = stack_.back();
       if (frame.frontier.pending.empty()) {
         count_recovery_steps();
@@ -121,13 +128,30 @@ class Search {
       }
     }
     return make_error(
-        EPROTO,
+        stack_.empty() ? EPROTO : E2BIG,
         fmt::format("history '{}' {}; no order passes the first of:\n{}", history_.get_title(),
                     stack_.empty() ? "is not linearizable" : "exceeds the search's state limit",
                     describe_furthest_point()));
   }
 
+  // The files that were in use at the furthest point that the search reached.
+  std::set<FileTag> get_blocking_files() const {
+    std::set<FileTag> files;
+    if (const Operation* operation = events_[furthest_frontier_.pending.front()].operation) {
+      files = {operation->file, operation->attributes.gid};
+    }
+    for (const auto& rolled_back : furthest_state_.rolled_back_changes) {
+      files.insert(rolled_back.change->operation->file);
+    }
+    return files;
+  }
+
  private:
+  bool may_lose(const CrashModel::Change& change) const {
+    return !lossy_files_ || change.operation->type != OperationType::kWrite ||
+           lossy_files_->contains(change.operation->file);
+  }
+
   // Adds the events that may be next, and sorts them by their ends.
   void advance_frontier(Frontier& frontier) const {
     const auto get_end = [&](size_t index) { return events_[index].end; };
@@ -182,7 +206,16 @@ class Search {
       }
       steps.push_back({Step::Type::kEvent, index});
       if (event.type == HistoryEvent::Type::kFailure) {
-        for (size_t change = state.volatile_changes.size(); change-- > 0;) {
+        // Losing a change implies losing those after it.
+        const auto& changes = state.volatile_changes;
+        const size_t first_lossy =
+            std::ranges::find_if(changes,
+                                 [&](const auto& change) {
+                                   return change->operation->node == event.failure->node &&
+                                          may_lose(*change);
+                                 }) -
+            changes.begin();
+        for (size_t change = changes.size(); change-- > first_lossy;) {
           steps.push_back({Step::Type::kRollBack, index, change});
         }
       } else if (!event.operation->return_time && index == frontier.pending.front()) {
@@ -194,7 +227,9 @@ class Search {
     }
     for (size_t change = 0; change < state.rolled_back_changes.size(); ++change) {
       steps.push_back({Step::Type::kRepeat, 0, change});
-      steps.push_back({Step::Type::kDrop, 0, change});
+      if (may_lose(*state.rolled_back_changes[change].change)) {
+        steps.push_back({Step::Type::kDrop, 0, change});
+      }
     }
     return steps;
   }
@@ -276,6 +311,7 @@ class Search {
   const History& history_;
   const std::vector<HistoryEvent> events_;
   CrashModel model_;
+  std::optional<std::set<FileTag>> lossy_files_;
   std::vector<SearchFrame> stack_;
   boost::unordered_flat_set<uint64_t> visited_;
   uint64_t furthest_end_ = 0;
@@ -283,22 +319,42 @@ class Search {
   CrashModel::TransientState furthest_state_;
 };
 
+Status search_for_order(const std::function<Search()>& make_search) {
+  Status status = make_search().run(kMaxAttemptStateCount);
+  if (status || status.error().code != E2BIG) {
+    return status;
+  }
+  std::set<FileTag> lossy_files;
+  for (size_t file_count = SIZE_MAX; file_count != lossy_files.size();) {
+    file_count = lossy_files.size();
+    Search search = make_search();
+    if (search.run(kMaxAttemptStateCount, lossy_files)) {
+      return {};
+    }
+    lossy_files.merge(search.get_blocking_files());
+  }
+  return make_search().run(kMaxStateCount);
+}
+
 }  // namespace
 
 Status check_linearizability(const History& history, const FaultLog& faults) {
   const InodeTable inodes(history, faults);
   const HistoryPartition partition(history, faults);
   for (const size_t part : partition.get_parts()) {
-    ReferenceModel model(faults, inodes);
-    for (const auto& [name, directory] : history.get_initial_directories()) {
-      if (part == partition.get_directory_part()) {
-        model.add_initial_directory(name, directory);
-      } else {
-        model.get_store().set({Field::kLinkCount, directory}, 1);
-      }
-    }
     const std::vector<Operation> operations = partition.collect_operations(part);
-    TRY(Search(history, operations, faults, std::move(model)).run());
+    const auto make_search = [&] {
+      ReferenceModel model(faults, inodes);
+      for (const auto& [name, directory] : history.get_initial_directories()) {
+        if (part == partition.get_directory_part()) {
+          model.add_initial_directory(name, directory);
+        } else {
+          model.get_store().set({Field::kLinkCount, directory}, 1);
+        }
+      }
+      return Search(history, operations, faults, std::move(model));
+    };
+    TRY(search_for_order(make_search));
   }
   return {};
 }

@@ -85,21 +85,25 @@ class OperationCheck {
 
   // A file whose changes a rejoin could not repeat fails on that node, so that it is never
   // published partial. The error is mandatory for a reference that is older than the failure.
-  bool has_lost_data() {
+  bool has_lost_data() const {
+    const ModelStore& store = model_.store_;
+    const auto get_failure_order = [&](FileTag file) {
+      return store.get({Field::kLostOnNode, file, operation_.node});
+    };
     const bool is_rename = operation_.type == OperationType::kRename;
-    const FileTag file =
-        is_rename || operation_.is_truncating
-            ? model_.store_.get({Field::kEntry, operation_.directory, operation_.name})
-            : operation_.file;
-    const uint64_t failure_order = model_.store_.get({Field::kLostOnNode, file, operation_.node});
-    if (failure_order == 0) {
-      return false;
+    const FileTag file = is_rename || operation_.is_truncating
+                             ? store.get({Field::kEntry, operation_.directory, operation_.name})
+                             : operation_.file;
+    if (operation_.error == EIO) {
+      return get_failure_order(file) != 0 ||
+             (operation_.rename_mode == RenameMode::kExchange &&
+              get_failure_order(store.get(
+                  {Field::kEntry, operation_.target_directory, operation_.target_name})) != 0);
     }
     const bool is_publishing =
         operation_.is_durable_on_return() || operation_.type == OperationType::kWrite;
-    return operation_.error == EIO ||
-           (is_publishing && operation_.file_reference_time.order < failure_order &&
-            (!is_rename || operation_.file == file));
+    return is_publishing && operation_.file == file &&
+           operation_.file_reference_time.order < get_failure_order(file);
   }
 
   bool is_nonempty(FileTag directory) {
