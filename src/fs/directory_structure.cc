@@ -274,6 +274,8 @@ Task<> split_contended_bucket(Session& session, InodeId id, uint64_t hash, uint6
     contention_split_count.add();
     if (path.size() == 1) {
       open_write_window(path.front());
+      // No redo restores the window, so stat must not report a time from it before it is durable.
+      directory.get_transaction().require_durability();
     }
     const uint64_t ways =
         std::min(kContentionSplitWays, width / (kMaxNameHash / kMaxContentionBucketCount));
