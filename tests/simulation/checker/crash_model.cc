@@ -265,24 +265,18 @@ bool CrashModel::repeat_change(size_t rolled_back_index) {
   }
   auto& changes = state_.rolled_back_changes;
   const std::shared_ptr<const Change> original = changes[rolled_back_index].change;
-  const uint64_t failure_order = changes[rolled_back_index].failure_order;
   changes.erase(changes.begin() + static_cast<int64_t>(rolled_back_index));
   const ModelStore& store = model_.get_store();
-  const bool follows_dropped_change =
-      std::ranges::any_of(original->previous_values, [&](const KeyValue& write) {
-        return write.key.field == Field::kContent &&
-               store.get({Field::kLostOnNode, write.key.file, original->operation->node}) ==
-                   failure_order;
-      });
-  const bool resolves_to_other_file =
-      !original->operation->has_opened_existing_file() &&
-      std::ranges::any_of(original->reads, [&](const auto& read) {
-        return read.key.field == Field::kEntry && store.get(read.key) != read.value;
-      });
+  // It must not remove another file, or overwrite what another node has written.
+  const bool has_other_target = std::ranges::any_of(original->reads, [&](const KeyValue& read) {
+    const bool is_target = read.key.field == Field::kEntry
+                               ? !original->operation->has_opened_existing_file()
+                               : read.key.field == Field::kContent && original->writes_any({read});
+    return is_target && store.get(read.key) != read.value;
+  });
   const size_t undo_log_size = store.get_undo_log().size();
   Change change{.operation = original->operation};
-  if (follows_dropped_change || resolves_to_other_file ||
-      !model_.reapply(*change.operation, change.reads)) {
+  if (has_other_target || !model_.reapply(*change.operation, change.reads)) {
     return false;
   }
   record_change(std::move(change), undo_log_size, true);
@@ -296,10 +290,15 @@ bool CrashModel::drop_change(size_t rolled_back_index) {
     return false;
   }
   changes.erase(changes.begin() + static_cast<int64_t>(rolled_back_index));
-  for (const auto& [key, previous] : dropped.change->previous_values) {
-    if (key.field == Field::kContent || key.field == Field::kPermissions) {
-      model_.get_store().set({Field::kLostOnNode, key.file, dropped.change->operation->node},
-                             dropped.failure_order);
+  const uint32_t node = dropped.change->operation->node;
+  for (const KeyValue& write : dropped.change->previous_values) {
+    if (write.key.field == Field::kContent || write.key.field == Field::kPermissions) {
+      model_.get_store().set({Field::kLostOnNode, write.key.file, node}, dropped.failure_order);
+      // The node's later writes to the file are lost with it.
+      std::erase_if(changes, [&](const RolledBackChange& later) {
+        return later.change->operation->node == node &&
+               later.change->writes_any({{.key = {Field::kContent, write.key.file}}});
+      });
     }
   }
   return true;
