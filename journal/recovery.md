@@ -38,6 +38,11 @@ under a registration of a dedicated slot, and admits nodes again. A cold start i
 Having each node rewrite its own unflushed pages would stall less, but would need a second recovery
 protocol, with a barrier before any read and a rule for nodes that die in the middle of it.
 
+Building it changed four details, which `membership.md` explains: a view is announced after a plain
+write and only admissions wait for its flush; the node, not the coordinator, applies the drift
+margin; a takeover is safe at any time; and after a block-server restart the lease wait ends once
+every member has abandoned its admission.
+
 ## Replay
 
 Replay flushes first, because a record can be visible and not yet durable. It reads records from
@@ -77,3 +82,8 @@ change, the file fails write, fsync, link and rename with EIO.
 
 No local caller is shown a rename or link before it is durable, because it could otherwise see the
 rename undone.
+
+The first version told the coordinator of an abandoned admission only with the next join, and a node
+joins only once it can reach the array and every lock server. A node cut off from the array
+therefore kept its locks for the whole partition: the history checker measured survivors' stalls of
+4.3 and 6.2 s. It now reports the abandonment at once.

@@ -70,7 +70,7 @@ TEST_F(WorkloadTest, KernelForgetsNodesAboveTheLimitButNotTheWorkingDirectory) {
                     working_directory});
   ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(working_directory / "started"); }));
   std::filesystem::remove(working_directory / "started");
-  constexpr uint64_t kDefaultMaxNodeCount = 65536;
+  constexpr uint64_t kDefaultMaxNodeCount = 4096;
   constexpr uint64_t kExcessCount = 10'000;
   for (uint64_t index = 0; index < kDefaultMaxNodeCount + kExcessCount; ++index) {
     const Path path = get_mount(0) / std::to_string(index);
