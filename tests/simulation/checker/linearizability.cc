@@ -134,6 +134,9 @@ class Search {
                     describe_furthest_point()));
   }
 
+  // Tries the loss of more changes first.
+  void prefer_rollback() { prefers_rollback_ = true; }
+
   // The files that were in use at the furthest point that the search reached.
   std::set<FileTag> get_blocking_files() const {
     std::set<FileTag> files;
@@ -217,6 +220,9 @@ class Search {
             changes.begin();
         for (size_t change = changes.size(); change-- > first_lossy;) {
           steps.push_back({Step::Type::kRollBack, index, change});
+        }
+        if (prefers_rollback_) {
+          std::ranges::reverse(steps);
         }
       } else if (!event.operation->return_time && index == frontier.pending.front()) {
         steps.push_back({Step::Type::kSkipEvent, index});
@@ -312,6 +318,7 @@ class Search {
   const std::vector<HistoryEvent> events_;
   CrashModel model_;
   std::optional<std::set<FileTag>> lossy_files_;
+  bool prefers_rollback_ = false;
   std::vector<SearchFrame> stack_;
   boost::unordered_flat_set<uint64_t> visited_;
   uint64_t furthest_end_ = 0;
@@ -327,11 +334,16 @@ Status search_for_order(const std::function<Search()>& make_search) {
   std::set<FileTag> lossy_files;
   for (size_t file_count = SIZE_MAX; file_count != lossy_files.size();) {
     file_count = lossy_files.size();
-    Search search = make_search();
-    if (search.run(kMaxAttemptStateCount, lossy_files)) {
-      return {};
+    for (const bool prefers_rollback : {false, true}) {
+      Search search = make_search();
+      if (prefers_rollback) {
+        search.prefer_rollback();
+      }
+      if (search.run(kMaxAttemptStateCount, lossy_files)) {
+        return {};
+      }
+      lossy_files.merge(search.get_blocking_files());
     }
-    lossy_files.merge(search.get_blocking_files());
   }
   return make_search().run(kMaxStateCount);
 }

@@ -1,0 +1,78 @@
+# The simulation: what it models, how histories are checked, and what it found
+
+## Problem
+
+The promises must hold through any crash, pause or partition. Real processes give a few hundred
+faults in an hour and cannot repeat one. The simulator runs the shipped protocol and filesystem
+code, and the difficulty is the oracle: P3 lets some acknowledged operations vanish, a rejoin makes
+them take effect late, and a checker that tolerates too much finds nothing.
+
+## Decisions
+
+**The checker sees only calls, results and two events.** The events are a node's kill and the
+published view that ends its recovery. Hooks at the commit point would make the search trivial, but
+would trust the code under test and change with it. One exception is a counter that says that a
+nearly full orphan table ended a grace period.
+
+**A file's identity is its gid.** Each creation uses a new one, so any later result names the file
+even if the creator crashed, and inode numbers may be reused freely.
+
+**Volatile changes are part of the model.** A change stays in an undo list until another node reads
+what it wrote or a durable operation depends on it. A failure rolls back a suffix; a surviving node
+then repeats each change, or drops it if there is a conflict. Treating such operations as merely
+optional would accept a create that another node saw and that then vanished.
+
+**A listing is a pair of events.** Its differences from the directory at its start must each be
+explained by a change before its end. A rename within the directory explains no difference in the
+number of a file's names, which is the guarantee.
+
+**Clients work in bursts.** Recovery takes seconds and an operation a millisecond. Continuous load
+would spend nearly all CPU time far from any fault, so clients wake together three times in a lease
+and faults start inside a burst.
+
+## The size of the search
+
+| Step | Seeds that exceeded the state or time limit |
+| --- | --- |
+| One search for each workload | 4 of 1,500 |
+| Independent names searched separately (`history_partition.h`) | 2 of 8,000 |
+| Retry with lost writes permitted only for the blocking files | Solved one of those two |
+| A conflicting write must be dropped, which is also stricter | Both pass, but a fix made with it may have changed their schedules |
+| Retry with the longest rollback first | Solved seed 20741, the next one found |
+
+What remains expensive is a burst of 200 volatile writes to one file. A search that exceeds its
+limit fails the seed; it is never counted as a pass.
+
+## Bugs found
+
+| Seeds | Bug | Fix |
+| --- | --- | --- |
+| 323 | Unmount closed the journal while a background task freed an orphan into it, which aborted the node. | Transactions stall once the close has begun. |
+| 227, 251 | On a nearly full volume a small write continued in a second transaction, so it was not atomic. | It returns the short count. |
+| 14, 656 | That exposed short writes on an empty volume: a truncation during the wait for space left more holes than were claimed. | Only a short claim shortens a write. |
+| 233, 342 | After a clock had run ahead, two nodes reported the same directory mtime across a change, and a window lasted until the clocks caught up. | `directory-times.md` |
+| 13967 | A background split opened a write window, stat reported from it, and a power loss took it: mtime went back. | The opening is durable before it is visible. |
+| 1209 | Each emptied bucket started a merge, and every step of one restarted all others. An unlink took 1.4 s. | One merge at a time in each directory. |
+
+No seed showed a lost delivery, a non-atomic rename, a wrong listing or an fsck error.
+
+## Where the checker was wrong
+
+- Two stats on different nodes took no simulated time, so the second could be a nanosecond earlier.
+  A stat now lasts a microsecond.
+- An open with O_TRUNC is repeated on its inode, not by name (3681), and fails with EIO on an
+  incomplete file, as does an exchange with one (10559).
+- A rename into a removed directory does not observe its source (4919).
+- ESTALE was at first accepted after any fence. It now needs an absence beyond the grace period, an
+  unmount, a full volume or a nearly full orphan table (11868).
+
+## Planted bugs
+
+The first failing seed of each, counting from 1: skipped fence 61, regrant before replay 1,
+acknowledgement before flush 1, page kept after revocation 1, release before the home write 1,
+replay without versions 1, trim before flush 1, ignored lease expiry 204, grant before all reports
+23, no ancestor check 2, no listing lock 7, committed operation executed again 1.
+
+The grant before all reports took 201 seeds until a fault was added that pauses a node while a lock
+server dies. Clients that only poll one name were added for the ignored lease, with little effect
+(248 before).
