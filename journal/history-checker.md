@@ -64,3 +64,5 @@ The first workload missed two of these.
 - After a kill of a node that had created 330,000 files in one directory, two of its callers spun in the
   kernel for at least 97 s, ignoring SIGKILL. Both had failed to revalidate the same directory, and contended in
   `d_invalidate` and `shrink_dcache_tree` over its cached descendants. Other nodes were not affected.
+  The limit on kernel nodes went from 65,536 to 4,096, and 8 kills of 3 nodes that had each created about
+  80,000 files then showed no such delay. The run with 2 million files was not repeated.
