@@ -56,6 +56,13 @@ limit fails the seed; it is never counted as a pass.
 
 No seed showed a lost delivery, a non-atomic rename, a wrong listing or an fsck error.
 
+## Open
+
+Seed 50002 failed once, on an earlier commit, and passes now because the fault types have changed
+since. A second node's stat went back by exactly 5 ms, the size of a wall-clock jump, in a burst
+that the checker attributed to one writer. The likely cause is that waits behind a polling reader
+count as contention and open a write window. It has not been reproduced or fixed.
+
 ## Where the checker was wrong
 
 - Two stats on different nodes took no simulated time, so the second could be a nanosecond earlier.
@@ -76,3 +83,9 @@ replay without versions 1, trim before flush 1, ignored lease expiry 204, grant 
 The grant before all reports took 201 seeds until a fault was added that pauses a node while a lock
 server dies. Clients that only poll one name were added for the ignored lease, with little effect
 (248 before).
+
+## Runs
+
+The last campaign, seeds 20,001 to 29,000, had one failure: the state limit at 20741. About 30,000
+seeds have run in all, on successive commits, and about 250 under ASan and UBSan. The 100,000 on one
+commit are still to do; a seed takes about 0.2 s of CPU time.
