@@ -63,6 +63,11 @@ since. A second node's stat went back by exactly 5 ms, the size of a wall-clock 
 that the checker attributed to one writer. The likely cause is that waits behind a polling reader
 count as contention and open a write window. It has not been reproduced or fixed.
 
+Seed 31397 fails: 1.28 s after the last change, and with no fault nearby, a directory's mtime is
+still advancing. The write window must have opened at least 0.28 s after that change, probably in a
+contention split that was delayed. Why it was delayed is not known. Add the seed to
+`failed_seeds.txt` with its fix.
+
 ## Where the checker was wrong
 
 - Two stats on different nodes took no simulated time, so the second could be a nanosecond earlier.
@@ -86,6 +91,7 @@ server dies. Clients that only poll one name were added for the ignored lease, w
 
 ## Runs
 
-The last campaign, seeds 20,001 to 29,000, had one failure: the state limit at 20741. About 30,000
+The last campaign, seeds 20,001 to 29,000, had one failure: the state limit at 20741. Seeds 30,001 to
+31,500 then had one, 31397. About 30,000
 seeds have run in all, on successive commits, and about 250 under ASan and UBSan. The 100,000 on one
 commit are still to do; a seed takes about 0.2 s of CPU time.
