@@ -1,5 +1,7 @@
 #include "fs/reference_table.h"
 
+#include <algorithm>
+
 namespace tandemfs {
 
 ReferenceTable::Hold::Hold(ReferenceTable& table, InodeId inode) : table_(&table), inode_(inode) {
@@ -13,41 +15,60 @@ ReferenceTable::Hold::~Hold() {
 }
 
 void ReferenceTable::add_references(InodeId inode, uint64_t count) {
-  Entry& entry = entries_[get_inode_resource(inode)];
-  entry.inode = inode;
-  entry.count += count;
+  auto& references = entries_[get_inode_resource(inode)].references;
+  const auto found = std::ranges::find(references, inode, &Reference::inode);
+  if (found == references.end()) {
+    references.push_back({inode, count});
+  } else {
+    found->count += count;
+  }
 }
 
 void ReferenceTable::drop_references(InodeId inode, uint64_t count) {
-  const ResourceId resource = get_inode_resource(resolve_alias(inode));
+  remove_references(resolve_alias(inode), count);
+}
+
+uint64_t ReferenceTable::remove_references(InodeId inode, uint64_t max_count) {
+  const ResourceId resource = get_inode_resource(inode);
   const auto found = entries_.find(resource);
   if (found == entries_.end()) {
-    return;
+    return 0;
   }
   Entry& entry = found->second;
-  if (entry.count > count) {
-    entry.count -= count;
-    return;
+  const auto reference = std::ranges::find(entry.references, inode, &Reference::inode);
+  if (reference == entry.references.end()) {
+    return 0;
   }
-  if (entry.waiters) {
-    entry.waiters->notify_all();
+  const uint64_t count = std::min(max_count, reference->count);
+  reference->count -= count;
+  if (reference->count == 0) {
+    entry.references.erase(reference);
   }
-  entries_.erase(found);
-  if (on_dereferenced) {
-    on_dereferenced(resource);
+  if (entry.references.empty()) {
+    if (entry.waiters) {
+      entry.waiters->notify_all();
+    }
+    entries_.erase(found);
+    if (on_dereferenced) {
+      on_dereferenced(resource);
+    }
   }
+  return count;
 }
 
 void ReferenceTable::drop_all_references() {
   aliases_.clear();
   for (const ResourceId resource : get_referenced_resources()) {
-    drop_references(entries_.at(resource).inode, UINT64_MAX);
+    while (const auto inode = find_referenced_inode(resource)) {
+      remove_references(*inode, UINT64_MAX);
+    }
   }
 }
 
 std::optional<InodeId> ReferenceTable::find_referenced_inode(ResourceId resource) const {
   const auto found = entries_.find(resource);
-  return found == entries_.end() ? std::nullopt : std::optional(found->second.inode);
+  return found == entries_.end() ? std::nullopt
+                                 : std::optional(found->second.references.back().inode);
 }
 
 std::vector<ResourceId> ReferenceTable::get_referenced_resources() const {
@@ -71,9 +92,9 @@ Task<bool> ReferenceTable::wait_until_dereferenced(ResourceId resource, Instant 
 }
 
 void ReferenceTable::add_alias(InodeId original, InodeId replacement) {
-  if (const auto found = entries_.find(get_inode_resource(original)); found != entries_.end()) {
-    const uint64_t count = found->second.count;
-    drop_references(original, count);
+  // A creation that is lost twice can return to its first address, which would close a cycle.
+  aliases_.erase(replacement);
+  if (const uint64_t count = remove_references(original, UINT64_MAX); count > 0) {
     add_references(replacement, count);
   }
   aliases_[original] = replacement;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 #include <map>
@@ -45,13 +46,20 @@ class ReferenceTable {
   InodeId resolve_alias(InodeId inode) const;
 
  private:
-  struct Entry {
+  struct Reference {
     InodeId inode;
     uint64_t count = 0;
+  };
+  struct Entry {
+    // Never empty; the newest is last. After a rejoin, an address can have references to an inode
+    // that was lost or freed and to the one that replaced it.
+    boost::container::small_vector<Reference, 1> references;
     std::unique_ptr<WaitQueue> waiters;
   };
 
   void add_references(InodeId inode, uint64_t count);
+  // Returns how many references it removed, at most `max_count`. Does not follow aliases.
+  uint64_t remove_references(InodeId inode, uint64_t max_count);
 
   boost::unordered_flat_map<ResourceId, Entry> entries_;
   std::map<InodeId, InodeId> aliases_;
