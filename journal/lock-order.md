@@ -30,6 +30,13 @@ it available at once. Otherwise it releases everything, takes the set known so f
 runs again; it has changed nothing before its commit. It also releases everything before it waits
 for space. No transaction therefore waits against the order, and no deadlock detector is needed.
 
+**Claims were a second kind of lock.** A transaction keeps the units that it has claimed while it
+waits for another kind, and each claim is one of the 253 runs of the reservation page. With that
+many concurrent writes or creations, the waiters filled the page and no refill could start: a
+deadlock that needs more clients than the random simulation has. When the page is full, the space
+manager now releases the claims of all waiters but the first. Doing so at once, without a 1 ms
+delay for running transactions, passed one unit around the queue forever.
+
 The class is part of the name, not a property of the page, because an address can be reused for
 another class while a stale hint still points at it. The order must not change when that happens.
 

@@ -80,7 +80,7 @@ void Ledger::claim_units(ChunkKind kind, uint64_t unit_count, std::vector<Claim>
   std::vector<Run>& runs = available_[kind];
   while (unit_count > 0 && !runs.empty()) {
     Run run = runs.front();
-    if (unit_count < run.unit_count && count_reservation_runs() < ReservationPage::kCapacity) {
+    if (unit_count < run.unit_count && has_reservation_capacity(1)) {
       run = split_run(runs.front(), static_cast<uint32_t>(unit_count));
     } else {
       runs.erase(runs.begin());
@@ -97,7 +97,7 @@ bool Ledger::claim_inode_at(uint64_t address, std::vector<Claim>& claims) {
   std::vector<Run>& runs = available_[ChunkKind::kInodes];
   const auto found = std::ranges::find_if(
       runs, [&](const Run& run) { return run.address <= address && address < run.get_end(); });
-  if (found == runs.end() || count_reservation_runs() + 2 > ReservationPage::kCapacity) {
+  if (found == runs.end() || !has_reservation_capacity(2)) {
     return false;
   }
   Run after = *found;
@@ -126,6 +126,18 @@ void Ledger::release_claims(std::vector<Claim>& claims) {
     reservation_changed.notify_all();
   }
   claims.clear();
+}
+
+void Ledger::release_claims_of_later_requests() {
+  for (ClaimRequest& request : claim_requests) {
+    if (&request == &claim_requests.front()) {
+      continue;
+    }
+    for (const Claim& claim : *request.claims) {
+      request.unit_count += claim.run.kind == request.kind ? claim.run.unit_count : 0;
+    }
+    release_claims(*request.claims);
+  }
 }
 
 bool Ledger::has_free_queue_capacity(size_t run_count) const {

@@ -76,6 +76,9 @@ class Ledger {
   uint64_t get_available_unit_count(ChunkKind kind) const;
   // How many more runs of `kind` the reservation page may take.
   size_t get_run_capacity(ChunkKind kind) const;
+  bool has_reservation_capacity(size_t run_count) const {
+    return count_reservation_runs() + run_count <= ReservationPage::kCapacity;
+  }
 
   // Claims the lowest available units, at most `unit_count` unless a run cannot be divided.
   void claim_units(ChunkKind kind, uint64_t unit_count, std::vector<Claim>& claims);
@@ -83,6 +86,8 @@ class Ledger {
   bool claim_inode_at(uint64_t address, std::vector<Claim>& claims);
   // Makes the unused part of each claim available again, and clears `claims`.
   void release_claims(std::vector<Claim>& claims);
+  // Releases what the requests after the first have claimed so far. They claim it again later.
+  void release_claims_of_later_requests();
 
   bool has_free_queue_capacity(size_t run_count) const;
   size_t get_queued_run_count() const { return queued_.size() + draining_.size(); }

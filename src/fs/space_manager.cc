@@ -1,5 +1,7 @@
 #include "fs/space_manager.h"
 
+#include <set>
+
 #include "base/counter.h"
 
 namespace tandemfs {
@@ -8,6 +10,7 @@ namespace {
 using std::chrono::seconds;
 
 Counter shortage_count("fs.space_shortages");
+Counter full_reservation_count("fs.full_reservation_pages");
 
 constexpr PerKind<uint64_t> kMinTargetUnitCounts = {{32, 4, 32}};
 constexpr PerKind<uint64_t> kMaxTargetUnitCounts = {{1024, 128, 4096}};
@@ -126,10 +129,7 @@ Task<bool> SpaceManager::serve_first_request(bool is_exclusive) {
   } else if (!*is_filled) {
     request.status = make_error(ENOSPC);
   } else {
-    // Claims fill the reservation page, and their transactions may be queued behind this request.
-    request.unlink();
-    ledger_.claim_requests.push_back(request);
-    co_await ledger_.reservation_changed.wait_for(std::chrono::milliseconds(1));
+    co_await make_room_in_reservation(kind);
     co_return true;
   }
   request.unlink();
@@ -137,8 +137,28 @@ Task<bool> SpaceManager::serve_first_request(bool is_exclusive) {
   co_return true;
 }
 
+// A transaction that waits for one kind keeps its claims of the others, so the waiting ones alone
+// can fill the page. The other holders of claims finish or join the queue by themselves, given
+// time.
+Task<> SpaceManager::make_room_in_reservation(ChunkKind kind) {
+  full_reservation_count.add();
+  co_await sleep_for(std::chrono::milliseconds(1));
+  const auto is_blocked = [&] {
+    return ledger_.get_available_unit_count(kind) == 0 && ledger_.get_run_capacity(kind) == 0;
+  };
+  if (is_blocked()) {
+    ledger_.release_claims_of_later_requests();
+  }
+  for (const ChunkKind other_kind : kUnitKinds) {
+    if (is_blocked() && !ledger_.has_reservation_capacity(1)) {
+      co_await service_.release_reservation(other_kind);
+    }
+  }
+}
+
 Task<Result<bool>> SpaceManager::fill_reservation(ChunkKind kind, uint64_t unit_count) {
   KindState& state = kinds_[kind];
+  std::set<uint64_t> failed_regions;
   while (ledger_.get_available_unit_count(kind) < unit_count &&
          ledger_.get_run_capacity(kind) > 0) {
     const Instant now = get_time();
@@ -155,9 +175,12 @@ Task<Result<bool>> SpaceManager::fill_reservation(ChunkKind kind, uint64_t unit_
     if (has_reserved && *has_reserved) {
       continue;
     }
+    if (!has_reserved && !failed_regions.insert(state.candidate.region).second) {
+      co_return tl::unexpected(has_reserved.error());
+    }
     state.search_time = now;
     const auto candidate = CO_TRY(co_await find_region(session_, state.candidate.region + 1, kind));
-    if (!has_reserved && (!candidate || candidate->region == state.candidate.region)) {
+    if (!has_reserved && !candidate) {
       co_return tl::unexpected(has_reserved.error());
     }
     if (!candidate) {

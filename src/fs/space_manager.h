@@ -38,6 +38,8 @@ class SpaceManager {
   Task<Result<bool>> fill_reservation(ChunkKind kind, uint64_t unit_count);
   // Returns false if the request must be served under the exclusive space lock instead.
   Task<bool> serve_first_request(bool is_exclusive);
+  // Claims have filled the reservation page, or the share of `kind` in it.
+  Task<> make_room_in_reservation(ChunkKind kind);
   // Refills or releases one kind. Returns when it needs attention next.
   Task<Instant> maintain_kind(ChunkKind kind);
   void reset_targets();

@@ -63,7 +63,11 @@ Transaction::~Transaction() {
 }
 
 tl::unexpected<Error> Transaction::restart_after(std::function<Task<Status>()> precondition) {
-  precondition_ = std::move(precondition);
+  // The precondition may need space itself, and claims occupy the reservation page.
+  precondition_ = [this, precondition = std::move(precondition)] {
+    ledger_->release_claims(claims_);
+    return precondition();
+  };
   return make_error(kRestart);
 }
 
@@ -201,7 +205,8 @@ Result<uint64_t> Transaction::claim_units(ChunkKind kind, uint64_t unit_count) {
   if (unused_count > 0 && has_short_claim_[kind]) {
     return unused_count;
   }
-  return restart_after([=, this] { return wait_for_claim(kind, missing_count); });
+  precondition_ = [=, this] { return wait_for_claim(kind, missing_count); };
+  return make_error(kRestart);
 }
 
 Task<Status> Transaction::wait_for_claim(ChunkKind kind, uint64_t unit_count) {
@@ -256,6 +261,10 @@ Task<> Transaction::wait_until_ready_to_finish() {
 }
 
 bool Transaction::check_ledger_capacity() {
+  // Claims may have divided runs since the body read the capacity. Its next run reserves less.
+  if (!ledger_->has_reservation_capacity(ledger_changes.reserved.size())) {
+    return false;
+  }
   const size_t freed_count = ledger_changes.freed.size();
   CHECK(freed_count <= Ledger::kMaxFreedRunCount);
   if (!ledger_->has_free_queue_capacity(freed_count)) {

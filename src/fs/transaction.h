@@ -56,7 +56,7 @@ class Transaction {
 
   Session& get_session() const { return session_; }
 
-  // Releases all locks, runs `precondition` and runs the body again, unless `precondition` fails.
+  // Releases all locks and claims, runs `precondition` and, if it succeeds, runs the body again.
   tl::unexpected<Error> restart_after(std::function<Task<Status>()> precondition);
 
   Task<Status> lock(ResourceId resource, LockMode mode);

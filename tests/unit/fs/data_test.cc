@@ -1,5 +1,7 @@
 #include "file_system_fixture.h"
 #include "format/inode_pages.h"
+#include "fs/session_supervisor.h"
+#include "runtime/task_scope.h"
 #include "simulation/checker/file_content.h"
 
 namespace tandemfs {
@@ -86,6 +88,100 @@ TEST_F(DataTest, UnlinkFailsOnlyWhileOrphanTableIsFullOfOpenFiles) {
   EXPECT_EQ(check_crash_image().orphan_count, open_files.size() - 1);
   drop_reference(0, open_files.front());
   EXPECT_TRUE(unlink(0, root, "file"));
+}
+
+// Each waiting write holds a claim, which is one run of the reservation page. In a late round, all
+// files also need their first extent node at once.
+TEST_F(DataTest, WritesFinishWhenTheirClaimsFillTheReservationPage) {
+  constexpr uint64_t kFileCount = 800;
+  constexpr uint64_t kRoundCount = 16;
+  std::vector<InodeId> files(kFileCount);
+  for (uint64_t index = 0; index < kFileCount; ++index) {
+    files[index] = create_file(0, root, std::to_string(index));
+  }
+  const std::string block(kBlockBytes, 'x');
+  const auto append_block = [&](InodeId file, Duration delay) -> Task<> {
+    co_await sleep_for(delay);
+    EXPECT_TRUE(co_await get_node(0).write(caller, file, std::nullopt, as_byte_span(block)));
+  };
+  const auto append_to_all_files = [&](Duration interval) -> Task<> {
+    TaskScope writers;
+    for (uint64_t index = 0; index < kFileCount; ++index) {
+      writers.spawn(append_block(files[index], interval * index));
+    }
+    co_await writers.join();
+  };
+  for (uint64_t round = 0; round < kRoundCount; ++round) {
+    run(0, append_to_all_files(round * 200ns));
+  }
+  for (const InodeId file : files) {
+    ASSERT_EQ(get_attributes(0, file).size, kRoundCount * kBlockBytes);
+  }
+}
+
+// Each creation claims an inode before it finds its bucket full, and the split needs pages.
+TEST_F(DataTest, CreationsFinishWhenTheirClaimsFillTheReservationPage) {
+  constexpr uint64_t kDirectoryCount = 600;
+  std::vector<InodeId> directories(kDirectoryCount);
+  for (uint64_t index = 0; index < kDirectoryCount; ++index) {
+    directories[index] = create_directory(0, root, std::to_string(index));
+  }
+  const auto create_entry = [&](InodeId directory, std::string name) -> Task<> {
+    EXPECT_TRUE(co_await get_node(0).create(caller, directory, name, {.mode = S_IFREG}));
+  };
+  const auto create_in_all_directories = [&](std::string name) -> Task<> {
+    TaskScope creators;
+    for (const InodeId directory : directories) {
+      creators.spawn(create_entry(directory, name));
+    }
+    co_await creators.join();
+  };
+  // A bucket holds 14 of these names.
+  for (char letter = 'a'; letter < 'a' + 16; ++letter) {
+    run(0, create_in_all_directories(std::string(255, letter)));
+  }
+  EXPECT_EQ(list(1, directories.back()).size(), 16U + 2);
+}
+
+// Reserves one more run while claims fill the reservation page, `delay` after the start.
+Task<> race_refill_with_claims(Session& session, Duration delay) {
+  const auto refill = [&]() -> Task<> {
+    EXPECT_TRUE(co_await reserve_units(session, {}, ChunkKind::kData, 1));
+  };
+  Ledger& ledger = *session.ledger;
+  std::vector<Claim> claims;
+  ledger.claim_units(ChunkKind::kData, UINT32_MAX, claims);
+  TaskScope scope;
+  scope.spawn(refill());
+  co_await sleep_for(delay);
+  while (ledger.has_reservation_capacity(1) &&
+         ledger.get_available_unit_count(ChunkKind::kInodes) > 0) {
+    ledger.claim_units(ChunkKind::kInodes, 1, claims);
+  }
+  EXPECT_FALSE(ledger.has_reservation_capacity(1));
+  co_await scope.join();
+  ledger.release_claims(claims);
+}
+
+TEST_F(DataTest, RefillDoesNotOverflowTheReservationPage) {
+  cluster.request_unmount(1);
+  ASSERT_TRUE(simulator.run_until([this] { return !cluster.find_process({Role::kNode, 1}); }));
+  expect_faults();
+  const auto run_races = [](Session& session) -> Task<Status> {
+    CO_TRY(co_await reserve_units(session, {}, ChunkKind::kInodes, 400));
+    for (Duration delay{}; delay < 1ms; delay += 25us) {
+      co_await race_refill_with_claims(session, delay);
+    }
+    co_return {};
+  };
+  SimulatedProcess& process = simulator.create_process("node1");
+  const auto run_node = [&]() -> Task<> {
+    SessionSupervisor supervisor(process, {.cluster = cluster.get_config(), .node_id = 1});
+    EXPECT_TRUE(co_await supervisor.start());
+    EXPECT_TRUE(co_await supervisor.run_in_session(run_races));
+    co_await supervisor.stop();
+  };
+  process.run(run_node());
 }
 
 class FullVolumeTest : public FileSystemTest {
