@@ -15,6 +15,15 @@ constexpr int64_t kContentionResetNs = 1'000'000'000;
 // Reached when more than about 6% of a bucket's changes wait for another writer.
 constexpr uint16_t kSplitContentionLevel = 4 * kContentionStep;
 
+// Searches and scans rely on these properties to stay within bounds and to end.
+bool has_valid_shape(const DirectoryFields& page) {
+  if (page.role == DirectoryRole::kRoot) {
+    return page.first_hash == 0 && page.last_hash == kMaxNameHash;
+  }
+  return page.first_hash <= page.last_hash && page.last_hash <= kMaxNameHash &&
+         (page.has_children != 0) == (page.role == DirectoryRole::kIndex);
+}
+
 }  // namespace
 
 void DirectoryNode::store(Transaction& transaction) const {
@@ -84,7 +93,7 @@ Task<Result<std::optional<DirectoryNode>>> Directory::try_read_node(ResourceId r
   const SharedBytes image = CO_TRY(
       co_await transaction_->read_image(resource, get_resource_address(resource), kBlockBytes));
   auto page = image ? DirectoryPage::decode(*image) : std::nullopt;
-  if (!page || page->role != role || !owns_page(*page)) {
+  if (!page || page->role != role || !owns_page(*page) || !has_valid_shape(*page)) {
     co_return std::nullopt;
   }
   co_return DirectoryNode{std::move(*page), resource};

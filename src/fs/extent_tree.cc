@@ -24,7 +24,8 @@ size_t find_child(const Entries& entries, uint64_t file_block) {
 Task<Result<Entries>> read_node(Transaction& transaction, const Inode& inode, uint64_t address,
                                 uint64_t depth) {
   auto node = CO_TRY(co_await transaction.read_page<ExtentNodePage>(inode.get_resource(), address));
-  if (node.inode_address != inode.get_address() || node.depth != depth || node.items.empty()) {
+  if (node.inode_address != inode.get_address() || node.depth != depth || node.items.empty() ||
+      !are_valid_extents(transaction.get_session().superblock, node.items, depth)) {
     co_return report_corrupt_page(address);
   }
   co_return std::move(node.items);

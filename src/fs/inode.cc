@@ -21,6 +21,27 @@ Task<Result<SharedBytes>> read_inode_image(Transaction& transaction, InodeId id,
 
 }  // namespace
 
+bool are_valid_extents(const Superblock& superblock, std::span<const Extent> entries,
+                       uint64_t depth) {
+  constexpr uint64_t kMaxBlockCount = kMaxFileBytes / kBlockBytes;
+  uint64_t next_block = 0;
+  for (const Extent& entry : entries) {
+    const uint64_t block_count = depth == 0 ? entry.block_count : 1;
+    if (block_count == 0 || entry.file_block < next_block ||
+        entry.file_block > kMaxBlockCount - block_count || entry.address % kBlockBytes != 0 ||
+        !superblock.is_allocatable_range(entry.address, block_count * kBlockBytes)) {
+      return false;
+    }
+    next_block = entry.file_block + block_count;
+  }
+  return depth == 0 || (depth <= kMaxExtentDepth && !entries.empty());
+}
+
+bool is_valid_inode(const Superblock& superblock, const InodePage& inode) {
+  return inode.size <= kMaxFileBytes &&
+         are_valid_extents(superblock, inode.items, inode.extent_depth);
+}
+
 Attributes Inode::get_attributes() const {
   return {.id = id,
           .mode = mode,
@@ -41,6 +62,9 @@ Task<Result<Inode>> load_inode(Transaction& transaction, InodeId id, LockMode mo
   const SharedBytes image = CO_TRY(co_await read_inode_image(transaction, id, mode));
   auto inode = decode_inode(image, id);
   if (inode && inode->id == id) {
+    if (!is_valid_inode(node.superblock, *inode)) {
+      co_return report_corrupt_page(get_inode_address(id));
+    }
     co_return std::move(*inode);
   }
   // A freed inode's chunk may since hold anything. That needs a lost or missing reference.
@@ -57,7 +81,8 @@ Task<Result<Inode>> load_linked_inode(Transaction& transaction, uint64_t address
   const InodeId id{.number = address / kSectorBytes, .is_directory = is_directory};
   const SharedBytes image = CO_TRY(co_await read_inode_image(transaction, id, mode));
   auto inode = decode_inode(image, id);
-  if (!inode || inode->link_count == 0) {
+  if (!inode || inode->link_count == 0 ||
+      !is_valid_inode(transaction.get_session().superblock, *inode)) {
     co_return report_corrupt_page(address);
   }
   co_return std::move(*inode);

@@ -19,6 +19,12 @@ struct Inode : InodePage {
   }
 };
 
+// Whether `entries`, of an extent tree node at `depth`, are sorted and lie within the chunks. A
+// checksum does not show that, and a wrong extent would direct writes to other structures.
+bool are_valid_extents(const Superblock& superblock, std::span<const Extent> entries,
+                       uint64_t depth);
+bool is_valid_inode(const Superblock& superblock, const InodePage& inode);
+
 // Follows aliases. Fails with ESTALE if the inode has been freed.
 Task<Result<Inode>> load_inode(Transaction& transaction, InodeId id, LockMode mode);
 

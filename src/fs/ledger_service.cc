@@ -27,6 +27,7 @@ constexpr Duration kOrphanProgressTimeout = milliseconds(150);
 bool are_valid_runs(const Superblock& superblock, const std::vector<Run>& runs) {
   return std::ranges::all_of(runs, [&](const Run& run) {
     return std::ranges::count(kUnitKinds, run.kind) == 1 && run.unit_count > 0 &&
+           run.address % get_unit_bytes(run.kind) == 0 &&
            superblock.is_allocatable_range(run.address, run.get_end() - run.address);
   });
 }
@@ -37,7 +38,8 @@ Task<Result<bool>> free_orphan(Transaction& transaction, InodeId id) {
   CO_TRY(co_await transaction.lock(resource, LockMode::kExclusive));
   Inode inode{CO_TRY(co_await transaction.read_page<InodePage>(resource, get_inode_address(id))),
               id};
-  if (inode.generation != id.generation || inode.link_count != 0) {
+  if (inode.generation != id.generation || inode.link_count != 0 ||
+      !is_valid_inode(transaction.get_session().superblock, inode)) {
     co_return report_corrupt_page(inode.get_address());
   }
   if (id.is_directory) {

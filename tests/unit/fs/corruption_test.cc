@@ -1,0 +1,131 @@
+// Pages whose checksum is valid and whose content is not. Each must give EIO and change nothing.
+
+#include "file_system_fixture.h"
+#include "format/directory_page.h"
+#include "format/inode_pages.h"
+#include "format/space_pages.h"
+
+namespace tandemfs {
+namespace {
+
+class CorruptionTest : public FileSystemTest {
+ protected:
+  // Restoring the edited pages must leave a consistent volume.
+  void TearDown() override {
+    stop_cluster();
+    for (const auto& [address, page] : original_pages_) {
+      cluster.get_disk().write_immediately(address, page);
+    }
+    FileSystemTest::TearDown();
+  }
+
+  void stop_cluster() {
+    cluster.request_unmount(0);
+    cluster.request_unmount(1);
+    ASSERT_TRUE(simulator.run_until([this] { return !cluster.has_node_processes(); }));
+    expect_faults();
+    for (const HostId host : cluster.list_hosts()) {
+      cluster.kill_process(host, KillMode::kHost);
+    }
+  }
+
+  template <typename PageT>
+  PageT read_page(uint64_t address) {
+    const Bytes page = cluster.get_disk().read_immediately(address, get_page_bytes(PageT::kType));
+    return PageT::decode(extract_image(page, address, cluster.get_superblock().volume_id).value())
+        .value();
+  }
+
+  // Requires a stopped cluster.
+  template <typename PageT>
+  void edit_page(uint64_t address, const std::function<void(PageT&)>& edit) {
+    const Bytes original =
+        cluster.get_disk().read_immediately(address, get_page_bytes(PageT::kType));
+    original_pages_.emplace(address, original);
+    auto page = read_page<PageT>(address);
+    edit(page);
+    Bytes image = page.encode();
+    seal_page(image, address, get_page_header(original).version,
+              cluster.get_superblock().volume_id);
+    cluster.get_disk().write_immediately(address, pad_image(image));
+  }
+
+  InodeId create_corrupt_file(const std::function<void(InodePage&)>& edit) {
+    const InodeId file = create_file(0, root, "file", "content");
+    stop_cluster();
+    edit_page(file.number * kSectorBytes, edit);
+    mount_all_nodes();
+    return file;
+  }
+
+  InodeId create_corrupt_directory(const std::function<void(DirectoryPage&)>& edit) {
+    const InodeId directory = create_directory(0, root, "directory");
+    stop_cluster();
+    edit_page(read_page<InodePage>(directory.number * kSectorBytes).directory_root_address, edit);
+    mount_all_nodes();
+    return directory;
+  }
+
+ private:
+  std::map<uint64_t, Bytes> original_pages_;
+};
+
+TEST_F(CorruptionTest, ExtentOutsideTheChunksIsNotWritten) {
+  const InodeId file = create_corrupt_file([this](InodePage& inode) {
+    inode.items[0].address = cluster.get_superblock().get_journal_header_address(1);
+  });
+  EXPECT_EQ(get_error(write(0, file, 0, "data")), EIO);
+}
+
+TEST_F(CorruptionTest, ExtentLongerThanItsChunkIsNotFreed) {
+  const InodeId file =
+      create_corrupt_file([](InodePage& inode) { inode.items[0].block_count = UINT32_MAX; });
+  EXPECT_EQ(get_error(set_attributes(0, file, {.size = 0})), EIO);
+}
+
+TEST_F(CorruptionTest, ExtentIndexWithoutEntriesIsNotFollowed) {
+  const InodeId file = create_corrupt_file([](InodePage& inode) {
+    inode.items.clear();
+    inode.extent_depth = 1;
+  });
+  EXPECT_EQ(get_error(write(0, file, 0, "data")), EIO);
+}
+
+TEST_F(CorruptionTest, SizeAboveTheLimitIsNotRead) {
+  const InodeId file = create_corrupt_file([](InodePage& inode) { inode.size = UINT64_MAX; });
+  EXPECT_EQ(get_error(run(0, get_node(0).read(file, UINT64_MAX - 10, 10))), EIO);
+}
+
+TEST_F(CorruptionTest, RootPageMustCoverAllHashes) {
+  const InodeId directory = create_corrupt_directory([](DirectoryPage& page) {
+    page.has_children = 1;
+    page.first_hash = kMaxNameHash;
+    page.items = encode_children(std::array{DirectoryChild{.first_hash = kMaxNameHash}});
+  });
+  EXPECT_EQ(get_error(lookup(0, directory, "name")), EIO);
+}
+
+TEST_F(CorruptionTest, HashRangeAboveTheLimitIsNotListed) {
+  const InodeId directory =
+      create_corrupt_directory([](DirectoryPage& page) { page.last_hash = UINT64_MAX; });
+  const Scheduler::Activation activation(get_process(0));
+  const auto listing = get_node(0).open_listing(directory);
+  EXPECT_EQ(get_error(run(0, listing->read_entries(0, 10))), EIO);
+}
+
+TEST_F(CorruptionTest, AllocationFailsIfEveryRegionIsCorrupt) {
+  const InodeId file = create_file(0, root, "file");
+  stop_cluster();
+  const Superblock& superblock = cluster.get_superblock();
+  ASSERT_GT(superblock.get_region_count(), 1U);
+  for (uint64_t region = 0; region < superblock.get_region_count(); ++region) {
+    // The header of the last chunk has never been written.
+    edit_page<RegionPage>(superblock.get_region_address(region),
+                          [](RegionPage& page) { page.items.back() = {ChunkKind::kData, 60}; });
+  }
+  mount_all_nodes();
+  EXPECT_EQ(get_error(write(0, file, 0, "data")), EIO);
+}
+
+}  // namespace
+}  // namespace tandemfs
