@@ -76,19 +76,20 @@ void CheckedDisk::check_view(const View& view) {
 }
 
 void CheckedDisk::check_shards(const View& view) {
-  // Without a new boot id, this is the view that replaces a corrupt record.
+  // Without a new boot id, this is the view that replaces a corrupt record. It must start a new
+  // epoch for every shard, as a move does.
   const bool voids_all_locks = view.needs_full_replay > view_.needs_full_replay;
   for (uint32_t shard = 0; shard < kShardCount; ++shard) {
     const ShardEntry& entry = view.shards[shard];
     const ShardEntry& previous = view_.shards[shard];
     const uint64_t owner = view.lock_server_instances[entry.lock_server];
-    const bool has_moved =
-        view.boot_id != view_.boot_id || owner != view_.lock_server_instances[previous.lock_server];
+    const bool has_moved = voids_all_locks || view.boot_id != view_.boot_id ||
+                           owner != view_.lock_server_instances[previous.lock_server];
     if (owner == 0 || entry.epoch == 0) {
       add_violation(fmt::format("shard {} has no live owner", shard));
     } else if (has_moved && view.boot_id == view_.boot_id && entry.epoch <= previous.epoch) {
       add_violation(fmt::format("shard {} moved without a greater epoch", shard));
-    } else if (!has_moved && entry != previous && !voids_all_locks) {
+    } else if (!has_moved && entry != previous) {
       add_violation(fmt::format("shard {} changed its epoch but not its owner", shard));
     }
   }
