@@ -240,5 +240,20 @@ TEST_F(BlockServerTest, RequestsInFlightAreBounded) {
   EXPECT_EQ(disk.get_statistics().read_count, nbd::kMaxRequestsInFlight + 1);
 }
 
+TEST_F(BlockServerTest, BytesInFlightAreBounded) {
+  constexpr uint32_t kRequestBytes = 256 * kKibibyte;
+  constexpr uint64_t kAdmittedCount = nbd::kMaxBytesInFlight / kRequestBytes;
+  static_assert(kAdmittedCount < nbd::kMaxRequestsInFlight);
+  const auto stream = connect_for_requests();
+  set_disk_latency(1s);
+  for (uint32_t index = 0; index <= kAdmittedCount; ++index) {
+    stream->send(get_struct_bytes(nbd::Request{.command = nbd::kRead, .length = kRequestBytes}));
+  }
+  simulator.run_for(900ms);
+  EXPECT_EQ(disk.get_statistics().read_count, kAdmittedCount);
+  simulator.run_for(5s);
+  EXPECT_EQ(disk.get_statistics().read_count, kAdmittedCount + 1);
+}
+
 }  // namespace
 }  // namespace tandemfs
