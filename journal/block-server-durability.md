@@ -112,6 +112,10 @@ used 10 cores, for a reason that was not found.
 - **The first sector bypasses the log**, because its checksum identifies the image.
 - **Replay runs after a killed process too.** An unchanged kernel boot id would not prove that the
   page cache reached the disk, which may have lost power alone.
+- **An older copy restored in place is not detected.** That needs a checkpoint number inside the
+  image, where the volume owns every sector. An extended attribute survives `cp` onto the file. File
+  times and sampled sectors also change by plain writes that the log has not committed, so they
+  would refuse a valid log after a crash. `docs/block-protocol.md` gives the restore steps.
 - **A fence needs no I/O.** Registrations contain the boot id, so the one value saved at start makes
   all earlier fences permanent.
 

@@ -47,7 +47,7 @@ void add_block_server_command(CLI::App& app, int& exit_code) {
       ->type_name("HOST:PORT");
   command
       .add_option("--state-directory", arguments.state_directory,
-                  "Directory of the fence table and intent log (default: the image's)")
+                  "Directory of the fence state file (default: the image's)")
       ->type_name("DIRECTORY");
   command
       .add_option("--threads", arguments.thread_count,
