@@ -8,9 +8,6 @@
 namespace tandemfs {
 namespace {
 
-// A longer write continues when the reservation is too fragmented for one transaction.
-constexpr uint64_t kMaxAtomicWriteBytes = 256 * kKibibyte;
-
 // Each operation is one transaction body, which the supervisor runs exactly once.
 class ClusterFileSystem final : public FileSystem {
  public:

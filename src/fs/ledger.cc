@@ -9,6 +9,10 @@ namespace {
 // The shares of the reservation page. The remainder absorbs the runs that claims divide.
 constexpr PerKind<size_t> kMaxRunCounts = {{48, 32, 128}};
 
+// The blocks that an atomic write can touch. They fit in the share even as one run each.
+constexpr uint64_t kAtomicWriteUnitCount = kMaxAtomicWriteBytes / kBlockBytes + 1;
+static_assert(kAtomicWriteUnitCount <= kMaxRunCounts.values.back());
+
 // Inserts `run` in address order and merges it with its neighbors. Runs of different chunks are
 // never adjacent, because a chunk starts with its header.
 void insert_run(std::vector<Run>& runs, Run run) {
@@ -36,6 +40,15 @@ Run split_run(Run& run, uint32_t unit_count) {
   run.address = head.get_end();
   run.unit_count -= unit_count;
   return head;
+}
+
+// What the transaction of `request` already holds of the requested kind.
+uint64_t count_claimed_units(const ClaimRequest& request) {
+  uint64_t unit_count = 0;
+  for (const Claim& claim : *request.claims) {
+    unit_count += claim.run.kind == request.kind ? claim.run.unit_count : 0;
+  }
+  return unit_count;
 }
 
 }  // namespace
@@ -128,14 +141,21 @@ void Ledger::release_claims(std::vector<Claim>& claims) {
   claims.clear();
 }
 
+bool Ledger::can_serve_request(const ClaimRequest& request) const {
+  const uint64_t available_count = get_available_unit_count(request.kind);
+  if (available_count == 0 || request.kind != ChunkKind::kData) {
+    return available_count > 0;
+  }
+  return available_count >= request.unit_count ||
+         available_count + count_claimed_units(request) >= kAtomicWriteUnitCount;
+}
+
 void Ledger::release_claims_of_later_requests() {
   for (ClaimRequest& request : claim_requests) {
     if (&request == &claim_requests.front()) {
       continue;
     }
-    for (const Claim& claim : *request.claims) {
-      request.unit_count += claim.run.kind == request.kind ? claim.run.unit_count : 0;
-    }
+    request.unit_count += count_claimed_units(request);
     release_claims(*request.claims);
   }
 }

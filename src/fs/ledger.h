@@ -20,6 +20,9 @@ namespace tandemfs {
 
 inline constexpr std::array kUnitKinds = {ChunkKind::kInodes, ChunkKind::kPages, ChunkKind::kData};
 
+// A longer write continues when the reservation is too fragmented for one transaction.
+inline constexpr uint64_t kMaxAtomicWriteBytes = 256 * kKibibyte;
+
 // One value for each of kUnitKinds.
 template <typename T>
 struct PerKind {
@@ -86,6 +89,8 @@ class Ledger {
   bool claim_inode_at(uint64_t address, std::vector<Claim>& claims);
   // Makes the unused part of each claim available again, and clears `claims`.
   void release_claims(std::vector<Claim>& claims);
+  // Whether the available units meet `request`, or enough of it for an atomic write.
+  bool can_serve_request(const ClaimRequest& request) const;
   // Releases what the requests after the first have claimed so far. They claim it again later.
   void release_claims_of_later_requests();
 

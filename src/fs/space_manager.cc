@@ -122,7 +122,9 @@ Task<bool> SpaceManager::serve_first_request(bool is_exclusive) {
     co_return true;
   }
   ClaimRequest& request = ledger_.claim_requests.front();
-  if (ledger_.get_available_unit_count(kind) > 0) {
+  const bool is_exhausted = !is_filled || !*is_filled;
+  if (is_exhausted ? ledger_.get_available_unit_count(kind) > 0
+                   : ledger_.can_serve_request(request)) {
     ledger_.claim_units(kind, request.unit_count, *request.claims);
   } else if (!is_filled) {
     request.status = tl::unexpected(is_filled.error());
@@ -144,13 +146,15 @@ Task<> SpaceManager::make_room_in_reservation(ChunkKind kind) {
   full_reservation_count.add();
   co_await sleep_for(std::chrono::milliseconds(1));
   const auto is_blocked = [&] {
-    return ledger_.get_available_unit_count(kind) == 0 && ledger_.get_run_capacity(kind) == 0;
+    return !ledger_.claim_requests.empty() && ledger_.claim_requests.front().kind == kind &&
+           !ledger_.can_serve_request(ledger_.claim_requests.front()) &&
+           ledger_.get_run_capacity(kind) == 0;
   };
   if (is_blocked()) {
     ledger_.release_claims_of_later_requests();
   }
   for (const ChunkKind other_kind : kUnitKinds) {
-    if (is_blocked() && !ledger_.has_reservation_capacity(1)) {
+    if (other_kind != kind && is_blocked() && !ledger_.has_reservation_capacity(1)) {
       co_await service_.release_reservation(other_kind);
     }
   }

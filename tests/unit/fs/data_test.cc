@@ -119,6 +119,31 @@ TEST_F(DataTest, WritesFinishWhenTheirClaimsFillTheReservationPage) {
   }
 }
 
+TEST_F(DataTest, ConcurrentWritesAreNotShortWhileSpaceIsFree) {
+  constexpr uint64_t kFileCount = 300;
+  std::vector<InodeId> files(kFileCount);
+  for (uint64_t index = 0; index < kFileCount; ++index) {
+    files[index] = create_file(0, root, std::to_string(index));
+  }
+  const std::string content(19 * kBlockBytes, 'x');
+  const auto write_content = [&](InodeId file) -> Task<> {
+    const auto written =
+        co_await get_node(0).write(caller, file, std::nullopt, as_byte_span(content));
+    EXPECT_EQ(written.value().byte_count, content.size());
+  };
+  const auto write_all_files = [&]() -> Task<> {
+    TaskScope writers;
+    for (const InodeId file : files) {
+      writers.spawn(write_content(file));
+    }
+    co_await writers.join();
+  };
+  // The first rounds enlarge the reservation, so that a later one divides it into many claims.
+  for (int round = 0; round < 5; ++round) {
+    run(0, write_all_files());
+  }
+}
+
 // Each creation claims an inode before it finds its bucket full, and the split needs pages.
 TEST_F(DataTest, CreationsFinishWhenTheirClaimsFillTheReservationPage) {
   constexpr uint64_t kDirectoryCount = 600;
