@@ -45,6 +45,9 @@ The goals were 0.2 s for a full ring and 2 s for 64 journals, and the two worst 
 last moves about 1.6 GB over one TLS connection. We expected its writes to dominate, but the reads
 of home pages did: the server's kernel zeroed up to 8 MiB of read-ahead for each hole in the image.
 With `POSIX_FADV_RANDOM` on the image that step took 0.8 and 1.2 s, against 1.9 and 4.9 s without.
+The block server now sets it; fsck opens the image read-only and keeps read-ahead. Its cost for one
+cold sequential reader (fio on an image file, two runs on a loaded machine) was unclear: 699 and
+734 MiB/s against 571 and 1,603 with 1 MiB reads, and 527 and 570 against 275 and 452 with 128 KiB.
 Several connections have not been tried.
 
 **Closing journals one by one is safe.** No journal is closed until the writes of all are flushed.
