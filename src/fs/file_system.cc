@@ -89,12 +89,18 @@ class ClusterFileSystem final : public FileSystem {
     });
   }
 
-  Task<Result<RenameResult>> rename(const Credentials& caller, InodeId source_directory,
-                                    std::string_view source_name, InodeId target_directory,
-                                    std::string_view target_name, RenameMode mode) override {
+  Task<Status> rename(const Credentials& caller, InodeId source_directory,
+                      std::string_view source_name, InodeId target_directory,
+                      std::string_view target_name, RenameMode mode) override {
     const RenameRequest request{source_directory, source_name, target_directory, target_name, mode};
     return supervisor_.run_operation([request, &caller](Transaction& transaction) {
       return rename_entry(transaction, caller, request);
+    });
+  }
+
+  Task<Result<bool>> is_ancestor(InodeId ancestor, InodeId directory) override {
+    return supervisor_.run_operation([=](Transaction& transaction) {
+      return is_ancestor_directory(transaction, ancestor, directory);
     });
   }
 

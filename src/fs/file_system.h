@@ -39,7 +39,8 @@ struct MountOptions {
   Journal::Options journal;
   HandoffOptions handoff;
   // Called when an inode that this node references has lost its last link. Its space returns
-  // once the references are dropped. Must not call the filesystem.
+  // once the references are dropped. Must not call the filesystem. An inode that a rejoin has
+  // recreated is reported under each of its identifiers.
   std::function<void(InodeId)> on_inode_unlinked;
 };
 
@@ -85,9 +86,11 @@ class FileSystem {
   virtual Task<Status> remove_directory(const Credentials& caller, InodeId directory,
                                         std::string_view name) = 0;
   // Resolves both names under their locks, so losing a race onto a name is not an error.
-  virtual Task<Result<RenameResult>> rename(const Credentials& caller, InodeId source_directory,
-                                            std::string_view source_name, InodeId target_directory,
-                                            std::string_view target_name, RenameMode mode) = 0;
+  virtual Task<Status> rename(const Credentials& caller, InodeId source_directory,
+                              std::string_view source_name, InodeId target_directory,
+                              std::string_view target_name, RenameMode mode) = 0;
+  // Whether the directory `ancestor` is `directory` or one of its ancestors.
+  virtual Task<Result<bool>> is_ancestor(InodeId ancestor, InodeId directory) = 0;
 
   // Reads a regular file, or the target of a symbolic link. Returns fewer bytes only at the end.
   virtual Task<Result<Bytes>> read(InodeId inode, uint64_t offset, uint64_t length) = 0;

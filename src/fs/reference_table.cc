@@ -100,6 +100,16 @@ void ReferenceTable::add_alias(InodeId original, InodeId replacement) {
   aliases_[original] = replacement;
 }
 
+std::vector<InodeId> ReferenceTable::list_identifiers(InodeId inode) const {
+  std::vector<InodeId> identifiers = {inode};
+  for (const auto& [original, replacement] : aliases_) {
+    if (resolve_alias(replacement) == inode) {
+      identifiers.push_back(original);
+    }
+  }
+  return identifiers;
+}
+
 InodeId ReferenceTable::resolve_alias(InodeId inode) const {
   for (auto found = aliases_.find(inode); found != aliases_.end(); found = aliases_.find(inode)) {
     inode = found->second;

@@ -44,6 +44,8 @@ class ReferenceTable {
   // Redirects `original`, whose creation was lost and has been repeated at another address.
   void add_alias(InodeId original, InodeId replacement);
   InodeId resolve_alias(InodeId inode) const;
+  // Returns `inode` and every identifier that is redirected to it.
+  std::vector<InodeId> list_identifiers(InodeId inode) const;
 
  private:
   struct Reference {

@@ -90,8 +90,18 @@ int count_directories(const std::optional<EntryTarget>& entry) {
 
 }  // namespace
 
-Task<Result<RenameResult>> rename_entry(Transaction& transaction, const Credentials& caller,
-                                        const RenameRequest& request) {
+Task<Result<bool>> is_ancestor_directory(Transaction& transaction, InodeId ancestor_id,
+                                         InodeId directory_id) {
+  const Directory ancestor = CO_TRY(co_await Directory::open(transaction, ancestor_id));
+  const Directory directory = CO_TRY(co_await Directory::open(transaction, directory_id));
+  if (directory.inode.link_count == 0) {  // Its parent may have been freed.
+    co_return ancestor_id == directory_id;
+  }
+  co_return co_await is_ancestor(EntryTarget::from_inode(ancestor.inode), directory);
+}
+
+Task<Status> rename_entry(Transaction& transaction, const Credentials& caller,
+                          const RenameRequest& request) {
   const Directory from = CO_TRY(
       co_await open_parent(transaction, caller, request.source_directory, request.source_name));
   const Directory to = CO_TRY(
@@ -124,10 +134,9 @@ Task<Result<RenameResult>> rename_entry(Transaction& transaction, const Credenti
   if (target_entry) {
     target = CO_TRY(co_await load_entry_target(transaction, *target_entry, LockMode::kExclusive));
   }
-  const RenameResult result{source.id, target ? std::optional(target->id) : std::nullopt};
   transaction.require_durability();
-  if (result.target == source.id) {
-    co_return result;
+  if (target && target->id == source.id) {
+    co_return {};
   }
   CO_TRY(check_removal_permission(caller, from.inode, source));
   CO_TRY(check_target(caller, to, source, target, request.mode));
@@ -154,7 +163,7 @@ Task<Result<RenameResult>> rename_entry(Transaction& transaction, const Credenti
     CO_TRY(co_await from.record_change(from_change));
     CO_TRY(co_await to.record_change(to_change));
   }
-  co_return result;
+  co_return {};
 }
 
 }  // namespace tandemfs

@@ -70,7 +70,9 @@ bool Session::is_referenced(ResourceId resource) {
 void Session::request_dereference(ResourceId resource) {
   const auto inode = node.references.find_referenced_inode(resource);
   if (inode && node.options.on_inode_unlinked) {
-    node.options.on_inode_unlinked(*inode);
+    for (const InodeId identifier : node.references.list_identifiers(*inode)) {
+      node.options.on_inode_unlinked(identifier);
+    }
   }
 }
 

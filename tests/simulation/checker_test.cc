@@ -47,12 +47,10 @@ class CheckerTest : public testing::Test {
     operation.attributes = make_attributes(result, size);
     run(operation);
   }
-  Operation make_rename(uint32_t node, const std::string& source, const std::string& target,
-                        FileTag file) {
+  Operation make_rename(uint32_t node, const std::string& source, const std::string& target) {
     Operation operation = make_path_operation(OperationType::kRename, node, source);
     operation.target_directory = kRootTag;
     operation.target_name = history.intern_name(target);
-    operation.renamed.source.number = file;
     return operation;
   }
   void append(uint32_t node, FileTag file, uint64_t end_offset) {
@@ -91,7 +89,7 @@ class CheckerTest : public testing::Test {
       listing.listed_names.push_back({history.intern_name(name), file});
     }
     const size_t index = invoke(listing);
-    run(make_rename(0, "a", "b", file));
+    run(make_rename(0, "a", "b"));
     complete(index);
     return is_linearizable();
   }
@@ -104,7 +102,7 @@ class CheckerTest : public testing::Test {
 
 TEST_F(CheckerTest, ConcurrentRenameIsSeenEntirelyBeforeOrAfter) {
   const FileTag file = create(0, "a");
-  const size_t rename = invoke(make_rename(0, "a", "b", file));
+  const size_t rename = invoke(make_rename(0, "a", "b"));
   lookup(1, "a", file);
   lookup(1, "b", file);
   complete(rename);
@@ -114,8 +112,8 @@ TEST_F(CheckerTest, ConcurrentRenameIsSeenEntirelyBeforeOrAfter) {
 }
 
 TEST_F(CheckerTest, InterruptedRenameLeavesOneName) {
-  const FileTag file = create(1, "a");
-  invoke(make_rename(0, "a", "b", file));
+  create(1, "a");
+  invoke(make_rename(0, "a", "b"));
   kill_node(0);
   lookup(1, "a", kNoFile);
   EXPECT_TRUE(is_linearizable());
@@ -148,7 +146,7 @@ TEST_F(CheckerTest, CreateMustSurviveAfterCommitDeadline) {
 TEST_F(CheckerTest, RenameMakesEarlierWritesDurable) {
   const FileTag file = create(0, "a");
   append(0, file, 1);
-  run(make_rename(0, "a", "b", file));
+  run(make_rename(0, "a", "b"));
   kill_node(0);
   lookup(1, "b", file, 0);
   EXPECT_FALSE(is_linearizable());
