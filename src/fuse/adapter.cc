@@ -7,6 +7,7 @@
 
 #include "base/counter.h"
 #include "fuse/conversions.h"
+#include "fuse/special_files.h"
 
 namespace tandemfs {
 namespace {
@@ -61,10 +62,12 @@ Result<RenameMode> convert_to_rename_mode(unsigned flags) {
 FuseAdapter::FuseAdapter(FileSystem& file_system, Notifier& notifier, size_t max_node_count)
     : file_system_(file_system),
       nodes_(file_system.get_root()),
-      invalidator_(file_system, nodes_, notifier, max_node_count) {}
+      invalidator_(file_system, nodes_, notifier, max_node_count),
+      rename_guard_(file_system, nodes_) {}
 
 void FuseAdapter::start_request(fuse_req_t request, Task<Status> handler) {
   race_detector_.record_other_request(get_thread_id(request));
+  rename_guard_.record_other_request(get_thread_id(request));
   requests_.spawn(reply_on_failure(PendingRequest(request), std::move(handler)));
 }
 
@@ -73,25 +76,54 @@ void FuseAdapter::start_lookup(fuse_req_t request, NodeId parent, std::string na
 }
 
 Task<> FuseAdapter::serve_lookup(PendingRequest pending, NodeId parent, std::string name) {
-  const InodeId directory = get_inode(parent);
+  const pid_t thread_id = get_thread_id(pending.get());
+  const Credentials caller = get_credentials(pending.get());
+  rename_guard_.begin_lookup(thread_id, {parent, name});
   const Result<Attributes> attributes =
-      co_await file_system_.lookup(get_credentials(pending.get()), directory, name);
-  fuse_req_t request = pending.release();
+      co_await file_system_.lookup(caller, get_inode(parent), name);
   if (!attributes) {
-    race_detector_.record_failed_lookup(get_thread_id(request));
-    fuse_reply_err(request, attributes.error().code);
-  } else if (race_detector_.record_found_name(get_thread_id(request), directory, name,
-                                              *attributes)) {
-    restarted_lookup_count.add();
+    race_detector_.record_failed_lookup(thread_id);
+    fuse_reply_err(pending.release(), attributes.error().code);
+    co_return;
+  }
+  const Status status =
+      co_await reply_to_lookup(pending.get(), caller, {parent, name}, *attributes);
+  fuse_req_t request = pending.release();
+  if (!status) {
     file_system_.drop_references(attributes->id, 1);
-    fuse_reply_err(request, ESTALE);
-  } else {
-    reply_with_entry(request, {parent, name}, *attributes);
+    fuse_reply_err(request, status.error().code);
   }
 }
 
-fuse_entry_param FuseAdapter::add_entry(EntryName entry, const Attributes& attributes) {
-  fuse_entry_param parameters{.ino = nodes_.add_lookup(entry, attributes.id).id,
+Task<Status> FuseAdapter::reply_to_lookup(fuse_req_t request, const Credentials& caller,
+                                          EntryName entry, const Attributes& attributes) {
+  const pid_t thread_id = get_thread_id(request);
+  bool is_isolated = false;
+  if (S_ISFIFO(attributes.mode) || S_ISSOCK(attributes.mode)) {
+    is_isolated = CO_TRY(co_await check_special_file_access(thread_id, caller, attributes));
+  }
+  const RenameGuard::Verdict verdict = co_await rename_guard_.check_lookup(thread_id, attributes);
+  if (verdict == RenameGuard::Verdict::kReportAbsent) {
+    co_return make_error(ENOENT);
+  }
+  if (race_detector_.record_found_name(thread_id, get_inode(entry.parent), entry.name,
+                                       attributes)) {
+    restarted_lookup_count.add();
+    co_return make_error(ESTALE);
+  }
+  if (verdict == RenameGuard::Verdict::kReplyWithNewNode) {
+    if (const KernelNode* node = nodes_.find_node(entry, attributes.id)) {
+      node->is_retired = true;
+    }
+  }
+  const NodeId node = reply_with_entry(request, entry, attributes, is_isolated);
+  rename_guard_.record_reply(thread_id, node, attributes);
+  co_return {};
+}
+
+fuse_entry_param FuseAdapter::add_entry(EntryName entry, const Attributes& attributes,
+                                        bool is_isolated) {
+  fuse_entry_param parameters{.ino = nodes_.add_lookup(entry, attributes.id, is_isolated).id,
                               .attr = convert_to_stat(attributes),
                               .attr_timeout = kNoCaching,
                               .entry_timeout = kNoCaching};
@@ -102,12 +134,13 @@ fuse_entry_param FuseAdapter::add_entry(EntryName entry, const Attributes& attri
   return parameters;
 }
 
-void FuseAdapter::reply_with_entry(fuse_req_t request, EntryName entry,
-                                   const Attributes& attributes) {
-  const fuse_entry_param parameters = add_entry(entry, attributes);
+NodeId FuseAdapter::reply_with_entry(fuse_req_t request, EntryName entry,
+                                     const Attributes& attributes, bool is_isolated) {
+  const fuse_entry_param parameters = add_entry(entry, attributes, is_isolated);
   if (fuse_reply_entry(request, &parameters) != 0) {
     forget_lookups(parameters.ino, 1);
   }
+  return parameters.ino;
 }
 
 void FuseAdapter::forget_lookups(NodeId node, uint64_t count) {
@@ -202,8 +235,16 @@ Task<Status> FuseAdapter::rename_entry(fuse_req_t request, NodeId source_parent,
                                        std::string target_name, unsigned flags) {
   const RenameMode mode = CO_TRY(convert_to_rename_mode(flags));
   const Credentials caller = get_credentials(request);
-  CO_TRY(co_await file_system_.rename(caller, get_inode(source_parent), source_name,
-                                      get_inode(target_parent), target_name, mode));
+  const bool is_move = source_parent != target_parent;
+  if (is_move) {
+    rename_guard_.set_move_in_progress(true);
+  }
+  const Status status = co_await file_system_.rename(caller, get_inode(source_parent), source_name,
+                                                     get_inode(target_parent), target_name, mode);
+  if (is_move) {
+    rename_guard_.set_move_in_progress(false);
+  }
+  CO_TRY(status);
   // The kernel moves the dentries that it looked up, even if the rename found other inodes. The
   // next lookup then returns another node ID, which replaces the dentry.
   if (mode == RenameMode::kExchange) {
@@ -240,9 +281,12 @@ Task<Status> FuseAdapter::read_link(fuse_req_t request, NodeId node) {
 
 Task<Status> FuseAdapter::read_file(fuse_req_t request, NodeId node, uint64_t offset, size_t length,
                                     bool fills_page_cache) {
+  if (fills_page_cache) {
+    co_await invalidator_.monitor_page_cache(node, get_thread_id(request));
+  }
   const Bytes data = CO_TRY(co_await file_system_.read(get_inode(node), offset, length));
   if (fills_page_cache) {
-    invalidator_.monitor_page_cache(nodes_.get_node(node));
+    invalidator_.expire_spliced_pages(node, offset, length);
   }
   fuse_reply_buf(request, reinterpret_cast<const char*>(data.data()), data.size());
   co_return {};

@@ -12,6 +12,7 @@
 
 #include "fuse/cache_invalidator.h"
 #include "fuse/directory_handle.h"
+#include "fuse/rename_guard.h"
 #include "fuse/rename_race_detector.h"
 
 namespace tandemfs {
@@ -62,14 +63,20 @@ class FuseAdapter {
 
  private:
   Task<> serve_lookup(PendingRequest pending, NodeId parent, std::string name);
+  // Replies, and takes over the reference that came with `attributes`, if and only if it succeeds.
+  Task<Status> reply_to_lookup(fuse_req_t request, const Credentials& caller, EntryName entry,
+                               const Attributes& attributes);
   InodeId get_inode(NodeId node) const { return nodes_.get_node(node).inode; }
   // Transfers the filesystem reference that came with `attributes` to a node.
-  fuse_entry_param add_entry(EntryName entry, const Attributes& attributes);
-  void reply_with_entry(fuse_req_t request, EntryName entry, const Attributes& attributes);
+  fuse_entry_param add_entry(EntryName entry, const Attributes& attributes,
+                             bool is_isolated = false);
+  NodeId reply_with_entry(fuse_req_t request, EntryName entry, const Attributes& attributes,
+                          bool is_isolated = false);
 
   FileSystem& file_system_;
   NodeTable nodes_;
   CacheInvalidator invalidator_;
+  RenameGuard rename_guard_;
   RenameRaceDetector race_detector_;
   boost::unordered_flat_map<uint64_t, std::unique_ptr<DirectoryHandle>> directory_handles_;
   uint64_t next_directory_handle_ = 1;

@@ -25,8 +25,11 @@ class CacheInvalidator {
   void enforce_node_limit();
   // Evicts the nodes of `inode`, each as soon as it is no longer open.
   void evict_unlinked_inode(InodeId inode);
-  // Until the node is closed, invalidates its pages soon after each change of the file.
-  void monitor_page_cache(const KernelNode& node);
+  // Called before a READ that fills the page cache. Until the node is closed, invalidates its pages
+  // and extends its size soon after each change of the file.
+  Task<> monitor_page_cache(NodeId id, pid_t thread_id);
+  // Called with the reply to that READ. Drops the pages, unless they are for a mapping.
+  void expire_spliced_pages(NodeId id, uint64_t offset, uint64_t length);
 
  private:
   enum class EvictionReason { kUnlinked, kNodeLimit };
@@ -35,6 +38,8 @@ class CacheInvalidator {
   Task<> retry_unlinked_inodes();
   Task<> evict_nodes(std::vector<NodeId> ids, EvictionReason reason);
   Task<> poll_for_changes(NodeId id);
+  Task<> publish_size(NodeId id, Attributes attributes);
+  Task<> invalidate_pages_after_use(NodeId id, uint64_t offset, uint64_t length);
   std::vector<NodeId> find_nodes(const std::vector<InodeId>& inodes) const;
   std::vector<NodeId> select_excess_nodes();
   bool can_invalidate_entry(const KernelNode& node, EvictionReason reason) const;

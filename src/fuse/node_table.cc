@@ -9,6 +9,8 @@
 namespace tandemfs {
 namespace {
 
+constexpr size_t kMaxDepth = 4096;
+
 Counter removed_node_count("fuse.removed_nodes");
 
 }  // namespace
@@ -26,15 +28,37 @@ const KernelNode& NodeTable::get_node(NodeId id) const {
   return *node;
 }
 
-const KernelNode& NodeTable::add_lookup(EntryName entry, InodeId inode) {
+const KernelNode* NodeTable::find_node(EntryName entry, InodeId inode, bool is_isolated) const {
+  const auto [begin, end] = nodes_.get<ByName>().equal_range(entry);
+  const auto found = std::find_if(begin, end, [&](const KernelNode& node) {
+    return node.inode == inode && node.is_isolated == is_isolated && !node.is_retired;
+  });
+  return found == end ? nullptr : &*found;
+}
+
+bool NodeTable::is_ancestor(NodeId ancestor, NodeId descendant) const {
+  const KernelNode* node = find_node(descendant);
+  // Retired nodes can form a cycle, because they move with their name and their dentries do not.
+  for (size_t depth = 0; node != nullptr && depth < kMaxDepth; ++depth) {
+    if (node->id == ancestor) {
+      return true;
+    }
+    node = find_node(node->parent);
+  }
+  return false;
+}
+
+const KernelNode& NodeTable::add_lookup(EntryName entry, InodeId inode, bool is_isolated) {
+  const KernelNode* existing = find_node(entry, inode, is_isolated);
   for (const KernelNode& node :
        boost::make_iterator_range(nodes_.get<ByName>().equal_range(entry))) {
-    if (node.inode == inode) {
-      auto& by_use = nodes_.get<ByUse>();
-      by_use.relocate(by_use.end(), by_use.iterator_to(node));
-      ++node.lookup_count;
-      return node;
-    }
+    node.is_superseded = &node != existing;
+  }
+  if (existing != nullptr) {
+    auto& by_use = nodes_.get<ByUse>();
+    by_use.relocate(by_use.end(), by_use.iterator_to(*existing));
+    ++existing->lookup_count;
+    return *existing;
   }
   adjust_child_count(entry.parent, 1);
   return *nodes_
@@ -42,6 +66,7 @@ const KernelNode& NodeTable::add_lookup(EntryName entry, InodeId inode) {
                        .inode = inode,
                        .parent = entry.parent,
                        .name = std::string(entry.name),
+                       .is_isolated = is_isolated,
                        .lookup_count = 1})
               .first;
 }
@@ -107,6 +132,12 @@ void NodeTable::set_entry_names(const std::vector<NodeId>& ids, EntryName entry)
     adjust_child_count(get_node(id).parent, -1);
     adjust_child_count(entry.parent, 1);
     nodes_.modify(nodes_.find(id), [&](KernelNode& node) {
+      if (node.inode.is_directory && entry.parent != 0 && entry.parent != node.parent) {
+        ++directory_move_count_;
+        // Its dentry may have stayed behind. The kernel would have to move it during a lookup,
+        // which can fail with ESTALE or ELOOP.
+        node.is_retired = node.is_retired || node.is_superseded;
+      }
       node.parent = entry.parent;
       node.name = entry.name;
     });

@@ -39,12 +39,17 @@ struct KernelNode {
   InodeId inode;
   NodeId parent = 0;  // 0 for the root, and after the kernel has removed the dentry.
   std::string name;
+  bool is_isolated = false;  // See fuse/special_files.h.
   // The table does not index these members.
-  mutable uint64_t lookup_count = 0;  // Equals the filesystem references held for this node.
+  mutable uint64_t lookup_count = 0;    // Equals the filesystem references held for this node.
+  mutable uint64_t published_size = 0;  // Last sent by Notifier::extend_size.
   mutable uint32_t open_count = 0;
   mutable uint32_t child_count = 0;
   mutable bool may_be_working_directory = false;
   mutable bool is_page_cache_monitored = false;
+  mutable bool is_spliced = false;     // Its pages are read by sendfile or splice.
+  mutable bool is_superseded = false;  // The latest lookup of its name returned another node.
+  mutable bool is_retired = false;     // No lookup returns it again.
 
   EntryName get_entry_name() const { return {parent, name}; }
   uint64_t get_inode_number() const { return inode.number; }
@@ -56,18 +61,25 @@ class NodeTable {
 
   // Returns null for a node that the kernel has forgotten.
   const KernelNode* find_node(NodeId id) const;
+  // Returns the node that a lookup of `entry` which finds `inode` would reuse, or null.
+  const KernelNode* find_node(EntryName entry, InodeId inode, bool is_isolated = false) const;
   // Requires a node that the kernel holds, as it does every node named in an unanswered request.
   const KernelNode& get_node(NodeId id) const;
   size_t get_node_count() const { return nodes_.size(); }
 
   // Counts one lookup of `inode` as `entry`, and marks the node as the most recently used.
-  const KernelNode& add_lookup(EntryName entry, InodeId inode);
+  const KernelNode& add_lookup(EntryName entry, InodeId inode, bool is_isolated = false);
   // Removes the node, other than the root, when no lookup remains.
   void forget_lookups(NodeId id, uint64_t count);
 
   void remove_entry(EntryName entry);
   void move_entry(EntryName source, EntryName target);
   void exchange_entries(EntryName first, EntryName second);
+
+  // Whether the dentry of `ancestor` is that of `descendant` or one of its ancestors.
+  bool is_ancestor(NodeId ancestor, NodeId descendant) const;
+  // The number of times that a directory's node has changed its parent.
+  uint64_t get_directory_move_count() const { return directory_move_count_; }
 
   void append_nodes_of_inode(InodeId inode, std::vector<NodeId>& output) const;
   // Whether a later lookup of the node's name has returned a directory.
@@ -95,6 +107,7 @@ class NodeTable {
 
   boost::multi_index_container<KernelNode, Indexes> nodes_;
   NodeId next_id_ = kRootNodeId + 1;
+  uint64_t directory_move_count_ = 0;
 };
 
 }  // namespace tandemfs

@@ -115,9 +115,15 @@ Task<> Notifier::invalidate_entry(NodeId parent, std::string name) {
                              as_byte_span(name));
 }
 
-Task<> Notifier::invalidate_pages(NodeId node) {
+Task<> Notifier::extend_size(NodeId node, uint64_t size, uint8_t last_byte) {
+  const fuse_notify_store_out arguments{.nodeid = node, .offset = size - 1, .size = 1};
+  co_await send_notification(FUSE_NOTIFY_STORE, get_struct_bytes(arguments), {&last_byte, 1});
+}
+
+Task<> Notifier::invalidate_pages(NodeId node, uint64_t offset, uint64_t length) {
   page_invalidation_count.add();
-  const fuse_notify_inval_inode_out arguments{.ino = node};
+  const fuse_notify_inval_inode_out arguments{
+      .ino = node, .off = static_cast<int64_t>(offset), .len = static_cast<int64_t>(length)};
   co_await send_notification(FUSE_NOTIFY_INVAL_INODE, get_struct_bytes(arguments), {});
 }
 

@@ -38,7 +38,11 @@ class Notifier : boost::noncopyable {
   Task<> prune_nodes(std::span<const NodeId> nodes);
   // Unhashes the dentry. FORGET follows when its last user leaves.
   Task<> invalidate_entry(NodeId parent, std::string name);
-  Task<> invalidate_pages(NodeId node);
+  // A `length` of 0 extends to the end of the file.
+  Task<> invalidate_pages(NodeId node, uint64_t offset = 0, uint64_t length = 0);
+  // Raises the kernel's file size, at which sendfile and splice stop without a request. The
+  // kernel does so only for a notification that stores data.
+  Task<> extend_size(NodeId node, uint64_t size, uint8_t last_byte);
 
  private:
   Notifier(pid_t process_id, FileDescriptor socket, FileDescriptor device)

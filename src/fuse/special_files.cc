@@ -1,0 +1,41 @@
+#include "fuse/special_files.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "fs/permissions.h"
+#include "fuse/conversions.h"
+#include "fuse/system_call.h"
+
+namespace tandemfs {
+namespace {
+
+int get_required_access(const SystemCall& call) {
+  if (call.kind == SystemCall::Kind::kSocketSend) {
+    return W_OK;
+  }
+  const auto flags = static_cast<int>(call.flags);
+  const bool is_opening = call.kind == SystemCall::Kind::kOpen &&
+                          (flags & (O_PATH | O_DIRECTORY)) == 0 &&
+                          (flags & (O_CREAT | O_EXCL)) != (O_CREAT | O_EXCL);
+  return is_opening ? get_access_mask(flags) : 0;
+}
+
+}  // namespace
+
+Task<Result<bool>> check_special_file_access(pid_t thread_id, const Credentials& caller,
+                                             const Attributes& attributes) {
+  const InodeFields fields{.mode = attributes.mode, .uid = attributes.uid, .gid = attributes.gid};
+  const auto is_permitted = [&](int mask) {
+    return check_permission(caller, fields, mask).has_value();
+  };
+  const bool is_fifo = S_ISFIFO(attributes.mode);
+  if (is_permitted(is_fifo ? R_OK | W_OK : W_OK)) {
+    co_return false;
+  }
+  const SystemCall call = co_await inspect_system_call(thread_id);
+  CO_TRY(check_permission(caller, fields, get_required_access(call)));
+  co_return !is_permitted(W_OK) && !(is_fifo && is_permitted(R_OK));
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,123 @@
+#include "fuse/system_call.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <array>
+#include <bit>
+#include <climits>
+#include <fstream>
+#include <future>
+#include <sstream>
+#include <thread>
+
+#include "base/counter.h"
+#include "runtime/wait.h"
+
+namespace tandemfs {
+namespace {
+
+using Kind = SystemCall::Kind;
+using Arguments = std::array<uint64_t, 6>;
+
+constexpr Duration kPollInterval = std::chrono::microseconds(100);
+constexpr Duration kInspectionTimeout = std::chrono::seconds(1);
+// A thread that has queued a request runs until it is next scheduled, at the latest.
+constexpr int kMaxAttemptCount = 1000;
+
+Counter inspection_count("fuse.inspected_system_calls");
+
+// Stops at the first unmapped page, and leaves the rest of the `length` bytes zero.
+void read_memory(pid_t thread_id, uint64_t address, void* output, size_t length) {
+  const iovec local{output, length};
+  const iovec remote{std::bit_cast<void*>(address), length};
+  process_vm_readv(thread_id, &local, 1, &remote, 1, 0);
+}
+
+std::filesystem::path read_path(pid_t thread_id, uint64_t address) {
+  char buffer[PATH_MAX + 1] = {};
+  read_memory(thread_id, address, buffer, PATH_MAX);
+  const std::string_view path(buffer);
+  return path.substr(0, path.find_last_not_of('/') + 1);
+}
+
+SystemCall decode_system_call(pid_t thread_id, int64_t number, const Arguments& arguments) {
+  const auto decode_rename = [&](size_t source_index, size_t target_index, uint32_t flags) {
+    return SystemCall{Kind::kRename, flags, read_path(thread_id, arguments[source_index]),
+                      read_path(thread_id, arguments[target_index])};
+  };
+  switch (number) {
+#ifdef SYS_open  // Newer architectures have only the calls that take a directory descriptor.
+    case SYS_rename:
+      return decode_rename(0, 1, 0);
+    case SYS_open:
+      return {Kind::kOpen, arguments[1]};
+    case SYS_creat:
+      return {Kind::kOpen, O_WRONLY};
+#endif
+    case SYS_renameat:
+      return decode_rename(1, 3, 0);
+    case SYS_renameat2:
+      return decode_rename(1, 3, arguments[4]);
+    case SYS_openat:
+      return {Kind::kOpen, arguments[2]};
+    case SYS_openat2: {
+      SystemCall call{Kind::kOpen};  // The flags are the first member of struct open_how.
+      read_memory(thread_id, arguments[2], &call.flags, sizeof(call.flags));
+      return call;
+    }
+    case SYS_connect:
+    case SYS_sendto:
+    case SYS_sendmsg:
+    case SYS_sendmmsg:
+      return {Kind::kSocketSend};
+    case SYS_sendfile:
+    case SYS_splice:
+    case SYS_copy_file_range:
+      return {Kind::kSplice};
+    default:
+      return {Kind::kOther};
+  }
+}
+
+SystemCall read_system_call(pid_t thread_id) {
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    std::string line;
+    std::getline(std::ifstream(fmt::format("/proc/{0}/task/{0}/syscall", thread_id)), line);
+    if (line != "running") {
+      std::istringstream fields(line);
+      int64_t number = 0;
+      if (!(fields >> number)) {
+        return {};
+      }
+      Arguments arguments{};
+      for (uint64_t& argument : arguments) {
+        fields >> std::hex >> argument;
+      }
+      return decode_system_call(thread_id, number, arguments);
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return {};
+}
+
+}  // namespace
+
+// The event loop must not read a caller's memory: a fault in a mapped file would wait for it.
+Task<SystemCall> inspect_system_call(pid_t thread_id) {
+  inspection_count.add();
+  std::packaged_task<SystemCall(pid_t)> task(read_system_call);
+  std::future<SystemCall> result = task.get_future();
+  std::thread(std::move(task), thread_id).detach();
+  for (const Instant deadline = get_time() + kInspectionTimeout; get_time() < deadline;) {
+    co_await sleep_for(kPollInterval);
+    if (result.wait_for(Duration::zero()) == std::future_status::ready) {
+      co_return result.get();
+    }
+  }
+  co_return {};
+}
+
+}  // namespace tandemfs
