@@ -26,9 +26,43 @@ as the target, and the kernel returns EEXIST without asking. A local disk gives 
 | ESTALE when one thread's consecutive lookups find a singly linked inode under two names (chosen) | Restarts the call, which is harmless for any call |
 
 In 600 three-way claims, half of them with the flag, the restart ran 322 times,
-and every loser got ENOENT. This covers the claim only.
-If the source is removed and an *unrelated* target appears between the
-two lookups, the caller still gets EEXIST, EISDIR or ENOTDIR instead of ENOENT.
+and every loser got ENOENT. The restart remains for the claims that the next decision cannot
+identify.
+
+**A target that appears after the source has vanished.** The kernel derives EEXIST, EISDIR and
+ENOTDIR from two lookups whose results may never have been true together. After a lookup that does
+not descend from the thread's previous one, `RenameGuard` checks that the previous inode is
+unchanged. That adds two operations on cached locks to a delivery, and no request or system call.
+
+| Reply if it has changed | Verdict |
+| --- | --- |
+| ESTALE | Works once in a call. To a revalidation it only means "look up again", and the daemon cannot tell a revalidation from a fresh lookup |
+| ENOENT | Makes the kernel send RENAME, but is wrong if the previous lookup belongs to an earlier call |
+| ENOENT if `/proc/TID/syscall` shows a rename with these two last components (chosen) | Works any number of times in a call |
+
+Still open: callers that procfs does not show (another PID namespace, io_uring, 32-bit programs, or
+a daemon without ptrace access), and a target whose name occurs elsewhere in the two paths and whose
+parent was not the last lookup before the source's, as in `renameat(a, "f", b, "f")`. A race test
+of 3,000 rounds never met this window; the test that does stalls the target's lookup on a lock.
+
+**Directory moves over a stale dentry tree.** `lock_rename` finds ancestors among dentries, so after
+another node has moved a directory the kernel can give EINVAL or ENOTEMPTY without a request.
+
+| Option | Verdict |
+| --- | --- |
+| ESTALE for a RENAME into a stale chain | Misses stale links inside the moved subtree and below descriptors, and works once in a call |
+| Fail the revalidation, then return the same node ID | `d_splice_alias` brings back the same dentry, which is still the ancestor |
+| A new node ID for the supposed ancestor, if the volume says that it is none (chosen) | Its new dentry has no descendants, so RENAME is sent. No restart is needed |
+
+The old dentries are detached as by a remote rename: `getcwd` fails below them. The guard learns the
+other parent from the thread's previous lookup, and asks the volume only if the thread's own walk
+does not prove the ancestry.
+
+Still open: the other parent is reached by no lookup, because it is a descriptor or the working
+directory and its name has one component, as in `renameat(AT_FDCWD, "/m/a", c, "x")` after another
+node has moved `c` out of `a`. The lookup of `a` is then like any step of a path walk. Closing this
+needs a check of every open directory below `a` on each lookup, or a report from the lock client
+whenever a directory's lock is lost. Neither was built.
 
 **Invalidations come from a child process, not a thread.** An entry invalidation waits
 uninterruptibly for the directory's `i_rwsem`. If the daemon is killed while a caller holds that
@@ -48,23 +82,47 @@ mount point, and would detach that mount.
 **Pages.** Private mappings use the page cache, and so do `splice` and `sendfile` on kernels whose
 `fuse_splice_read` ignores direct I/O (7.3 did; the upstream fix calls `copy_splice_read`). They
 send no request for a cached page, so only a lock release that waits for the kernel could make them
-exact, and that deadlocks. Instead, `open` and `fstat` drop stale pages, and a file that has filled
-the cache is polled every 100 ms while it is open. On those kernels `sendfile` sees growth only
-after `open` or `fstat`. `DIRECT_IO_ALLOW_MMAP` is off: shared mappings fail with ENODEV.
+exact, and that deadlocks. Instead:
+
+- Pages that `sendfile` or `splice` read are dropped 1 ms after their READ, so a later call sends a
+  request, and blocks if the daemon is paused. A mapping would fault forever, so the system call
+  behind the first READ of an open file decides whether its pages expire.
+- `open` and `fstat` drop stale pages, and a file that has filled the cache is polled every 100 ms
+  while it is open.
+- These calls stop at the kernel's size without a request. `FUSE_NOTIFY_STORE` of the last byte
+  raises it; a store of 0 bytes does not.
+- An invalidation makes the kernel ignore the attributes in replies that are due. The first version
+  therefore lost the new size in `open` and `fstat`; the size is now stored before each invalidation.
+
+What remains on those kernels: stale data until the invalidation arrives, or throughout a pause that
+begins in that millisecond; growth seen up to 100 ms late, or only after `open` or `fstat` if no
+page has been read; the 100 ms poll alone for a file that was mapped first; and a `SEEK_END` that
+races with an invalidation can miss a remote truncation.
+`DIRECT_IO_ALLOW_MMAP` is off: shared mappings fail with ENODEV.
 
 **File locks fail with ENOLCK.** Left to the kernel they would succeed and exclude no other node,
 and mbox or SQLite users would corrupt their files without an error.
 
-**What the kernel still decides.** Without `default_permissions` it checks no permission for opening
-a FIFO, connecting to a socket or following `..`, and the `fs.protected_*` sysctls have no effect.
+**FIFOs and sockets.** The kernel opens and connects to them without a request.
+`default_permissions` would check them, but doubles the requests of a delivery, and EACCES for every
+lookup would break `stat`. If the caller lacks a permission, the lookup reads its system call from
+procfs and refuses `open` and `connect`. `O_PATH` and io_uring avoid that check, so a caller with no
+access at all also gets a separate node ID: another kernel inode, with another pipe and no listener.
+A caller who may use a FIFO in one direction needs the real inode, and can still open the other
+direction by those routes.
+
+**Several mounts.** Each mount point has its own connection, node table and notifier on the one
+`FileSystem`. To each other they are remote nodes, so nothing above changes.
+
+**What the kernel still decides.** Without `default_permissions` it checks no permission for
+following `..`, and the `fs.protected_*` sysctls have no effect.
 After an append, the descriptor's offset comes from a size that may be stale; the data is right.
 `RWF_APPEND` is not visible to the daemon. `link` from a name that is being replaced can give
 ENOENT, and `stat` can show 0 links, both as on ext4. A call that lacks permission and also names
 a missing path or the wrong file type gets the second error, where ext4 gives EACCES.
 
-**Known gap.** An inode that a rejoin creates again at another address keeps its old identity in the
-node table. If another node then unlinks it, its space returns only after the next lookup of its
-name or its eviction by the node limit.
+**Recreated inodes.** An inode that a rejoin creates again at another address keeps its old
+identifier in the node table, so the filesystem reports its unlinking under every identifier.
 
 ## Cost of the adapter
 

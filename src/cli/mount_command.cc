@@ -7,7 +7,7 @@ namespace {
 
 struct Arguments {
   SettingSources sources;
-  std::string mount_point;
+  std::vector<std::string> mount_points;
   uint32_t node_id = 0;
 };
 
@@ -20,16 +20,18 @@ Status run_mount_command(const Arguments& arguments) {
     return run_mount(
         key,
         {.cluster = settings.cluster, .node_id = arguments.node_id, .handoff = settings.handoff},
-        {.mount_point = arguments.mount_point});
+        {.mount_points = {arguments.mount_points.begin(), arguments.mount_points.end()}});
   });
 }
 
 }  // namespace
 
 void add_mount_command(CLI::App& app, int& exit_code) {
-  CLI::App& command = *app.add_subcommand("mount", "Join the cluster and serve a mount");
+  CLI::App& command = *app.add_subcommand("mount", "Join the cluster and serve one or more mounts");
   Arguments& arguments = bind_command(command, exit_code, run_mount_command);
-  command.add_option("DIRECTORY", arguments.mount_point, "The mount point")->required();
+  command.add_option("DIRECTORY", arguments.mount_points, "The mount points")
+      ->expected(1, kMaxMountPointCount)
+      ->required();
   command.add_option("--id", arguments.node_id, "This node's id, unique in the cluster")
       ->check(CLI::Range(0U, kMaxNodeCount - 1))
       ->required();

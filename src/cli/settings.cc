@@ -9,6 +9,7 @@
 
 #include "base/text_file.h"
 #include "cli/units.h"
+#include "fuse/mount.h"
 #include "net/endpoint.h"
 
 namespace tandemfs {
@@ -77,14 +78,21 @@ Status parse_flush_latency(std::string_view text, Settings& settings) {
   return {};
 }
 
-Status parse_node_count(std::string_view text, Settings& settings) {
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), settings.node_count);
-  if (error != std::errc() || end != text.end() || settings.node_count == 0 ||
-      settings.node_count > kMaxNodeCount) {
+Status parse_count(std::string_view text, uint32_t max_count, uint32_t& count) {
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), count);
+  if (error != std::errc() || end != text.end() || count == 0 || count > max_count) {
     return make_error(EINVAL,
-                      fmt::format("expected a count from 1 to {}, not {:?}", kMaxNodeCount, text));
+                      fmt::format("expected a count from 1 to {}, not {:?}", max_count, text));
   }
   return {};
+}
+
+Status parse_node_count(std::string_view text, Settings& settings) {
+  return parse_count(text, kMaxNodeCount, settings.node_count);
+}
+
+Status parse_mounts_per_node(std::string_view text, Settings& settings) {
+  return parse_count(text, kMaxMountPointCount, settings.mounts_per_node);
 }
 
 const std::map<std::string_view, bool HandoffOptions::*> kOptimizations = {
@@ -106,7 +114,7 @@ Status parse_disabled_optimizations(std::string_view text, Settings& settings) {
   return {};
 }
 
-constexpr std::array<SettingDefinition, 7> kSettings = {{
+constexpr std::array<SettingDefinition, 8> kSettings = {{
     {"key_file", "FILE", "The cluster key, from keygen", parse_key_file},
     {"block_server", "HOST:PORT", "Address of the block server", parse_block_server},
     {"lock_servers", "HOST:PORT,...", "Addresses of the lock servers, in order of id",
@@ -119,6 +127,8 @@ constexpr std::array<SettingDefinition, 7> kSettings = {{
      "flushless_handoff, prompt_return, value_block",
      parse_disabled_optimizations},
     {"nodes", "COUNT", "Number of nodes, each with a mount (default: 3)", parse_node_count},
+    {"mounts_per_node", "COUNT", "Number of mounts of each node (default: 1)",
+     parse_mounts_per_node},
 }};
 
 Result<std::string> convert_value_to_text(const toml::node& value) {
@@ -224,7 +234,8 @@ std::string format_config_file(const Settings& settings) {
                           {"lease", format_duration(settings.cluster.lease)},
                           {"flush_latency", format_duration(settings.flush_latency)},
                           {"disable", disabled_optimizations},
-                          {"nodes", settings.node_count}},
+                          {"nodes", settings.node_count},
+                          {"mounts_per_node", settings.mounts_per_node}},
               toml::format_flags::allow_unicode_strings)
        << '\n';
   return text.str();

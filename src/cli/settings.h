@@ -17,7 +17,8 @@ struct Settings {
   std::filesystem::path key_file;
   Duration flush_latency{};
   HandoffOptions handoff;
-  uint32_t node_count = 3;  // Of a local cluster.
+  uint32_t node_count = 3;       // Of a local cluster.
+  uint32_t mounts_per_node = 1;  // Of a local cluster.
 };
 
 struct SettingDefinition {

@@ -2,22 +2,27 @@
 
 #include <spdlog/spdlog.h>
 
+#include <list>
+#include <ranges>
+
 #include "fuse/session.h"
 
 namespace tandemfs {
 namespace {
 
+using Notifiers = std::vector<std::unique_ptr<Notifier>>;
+
 class NodeProcess {
  public:
-  NodeProcess(EventLoop& loop, Notifier& notifier, const FuseOptions& options)
-      : loop_(loop), notifier_(notifier), options_(options) {}
+  NodeProcess(EventLoop& loop, const Notifiers& notifiers, const FuseOptions& options)
+      : loop_(loop), notifiers_(notifiers), options_(options) {}
 
   Task<Status> run_until_stopped(MountOptions mount_options) {
     TaskScope signal_scope;
     signal_scope.spawn(stop_on_signal());
     mount_options.on_inode_unlinked = [this](InodeId inode) {
-      if (session_) {
-        session_->get_adapter().get_cache_invalidator().evict_unlinked_inode(inode);
+      for (FuseSession& session : sessions_) {
+        session.get_adapter().get_cache_invalidator().evict_unlinked_inode(inode);
       }
     };
     const uint32_t node_id = mount_options.node_id;
@@ -27,16 +32,18 @@ class NodeProcess {
     }
     const std::unique_ptr<FileSystem> file_system = CO_TRY(std::move(*joined));
 
-    session_ = std::make_unique<FuseSession>(loop_, *file_system, notifier_, options_);
-    Status status = session_->mount();
+    Status status = mount_sessions(*file_system);
     if (status) {
-      spdlog::info("node {} is mounted on {}", node_id, options_.mount_point.string());
-      status = (co_await stoppable_.run(session_->serve_requests())).value_or(Status());
+      spdlog::info(
+          "node {} is mounted on {}", node_id,
+          fmt::join(options_.mount_points | std::views::transform(&std::filesystem::path::native),
+                    ", "));
+      status = (co_await stoppable_.run(serve_until_unmounted())).value_or(Status());
     }
     const bool has_left =
         (co_await run_with_timeout(leave_cluster(*file_system), options_.unmount_timeout))
             .has_value();
-    session_.reset();
+    sessions_.clear();
     if (!has_left) {
       co_return make_error(ETIMEDOUT,
                            "timed out leaving the cluster; this node's journal will be replayed");
@@ -46,6 +53,32 @@ class NodeProcess {
   }
 
  private:
+  Status mount_sessions(FileSystem& file_system) {
+    for (size_t index = 0; index < notifiers_.size(); ++index) {
+      FuseSession& session =
+          sessions_.emplace_back(loop_, file_system, *notifiers_[index],
+                                 options_.mount_points[index], options_.max_node_count);
+      TRY(session.mount());
+    }
+    return {};
+  }
+
+  // Returns when the first connection ends.
+  Task<Status> serve_until_unmounted() {
+    Status status;
+    Event has_ended;
+    const auto serve_session = [&](FuseSession& session) -> Task<> {
+      status = co_await session.serve_requests();
+      has_ended.set();
+    };
+    TaskScope scope;
+    for (FuseSession& session : sessions_) {
+      scope.spawn(serve_session(session));
+    }
+    co_await has_ended.wait();
+    co_return status;
+  }
+
   Task<> stop_on_signal() {
     const int signal_number = co_await loop_.wait_for_termination_signal();
     spdlog::info("stopping on signal {}", signal_number);
@@ -53,31 +86,54 @@ class NodeProcess {
   }
 
   Task<> leave_cluster(FileSystem& file_system) {
-    co_await session_->get_adapter().wait_for_requests();
-    session_.reset();
+    for (FuseSession& session : sessions_) {
+      co_await session.get_adapter().wait_for_requests();
+    }
+    sessions_.clear();
     co_await file_system.unmount();
   }
 
   EventLoop& loop_;
-  Notifier& notifier_;
+  const Notifiers& notifiers_;
   const FuseOptions& options_;
-  std::unique_ptr<FuseSession> session_;
+  std::list<FuseSession> sessions_;
   TaskScope stoppable_;
 };
+
+// Mounting inside one of its own mounts would make the daemon wait for itself.
+Status validate_mount_points(const std::vector<std::filesystem::path>& mount_points) {
+  std::vector<std::filesystem::path> paths;
+  for (const std::filesystem::path& mount_point : mount_points) {
+    std::error_code error;
+    const std::filesystem::path path = std::filesystem::canonical(mount_point, error);
+    if (error || !std::filesystem::is_directory(path, error)) {
+      return make_system_error(error ? error.value() : ENOTDIR,
+                               "mount point " + mount_point.string());
+    }
+    for (const std::filesystem::path& other : paths) {
+      const auto [path_end, other_end] = std::ranges::mismatch(path, other);
+      if (path_end == path.end() || other_end == other.end()) {
+        return make_error(
+            EINVAL, fmt::format("mount points {} and {} overlap", other.string(), path.string()));
+      }
+    }
+    paths.push_back(path);
+  }
+  return {};
+}
 
 }  // namespace
 
 Status run_mount(const ClusterKey& key, MountOptions mount_options,
                  const FuseOptions& fuse_options) {
-  std::error_code error;
-  if (!std::filesystem::is_directory(fuse_options.mount_point, error)) {
-    return make_system_error(error ? error.value() : ENOTDIR,
-                             "mount point " + fuse_options.mount_point.string());
+  TRY(validate_mount_points(fuse_options.mount_points));
+  Notifiers notifiers;
+  while (notifiers.size() < fuse_options.mount_points.size()) {
+    notifiers.push_back(TRY(Notifier::start_process(notifiers)));
   }
-  const std::unique_ptr<Notifier> notifier = TRY(Notifier::start_process());
   EventLoop loop(key);
   loop.set_polling_duration(fuse_options.polling_duration);
-  NodeProcess process(loop, *notifier, fuse_options);
+  NodeProcess process(loop, notifiers, fuse_options);
   return loop.run(process.run_until_stopped(std::move(mount_options)));
 }
 

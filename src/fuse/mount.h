@@ -1,18 +1,23 @@
 #pragma once
 
-// The node process: one FileSystem served through one FUSE mount.
+// The node process: one FileSystem served through one or more FUSE mounts.
 
 #include <filesystem>
+#include <vector>
 
 #include "fs/file_system.h"
 #include "net/cluster_key.h"
 
 namespace tandemfs {
 
+inline constexpr uint32_t kMaxMountPointCount = 64;
+
 struct FuseOptions {
-  std::filesystem::path mount_point;
-  // Above this many node IDs, the kernel is asked to forget the least recently used ones.
-  // Cached entries save no request, and the kernel can take quadratic time to drop a directory's.
+  // Each is a connection of its own, so the kernel does not serialize renames across them.
+  std::vector<std::filesystem::path> mount_points;
+  // Above this many node IDs in one mount, the kernel is asked to forget the least recently used
+  // ones. Cached entries save no request, and the kernel can take quadratic time to drop a
+  // directory's.
   size_t max_node_count = 4096;
   // Limit on leaving the cluster at shutdown. After it the node exits and is recovered as after
   // a crash.
@@ -22,9 +27,9 @@ struct FuseOptions {
   Duration polling_duration{};
 };
 
-// Joins the cluster, then mounts, and serves until SIGTERM, SIGINT or an external unmount. The
-// mount point appears in the mount table, with type fuse.tandemfs, only once the node has joined.
-// Sets `mount_options.on_inode_unlinked`. Forks, so no other thread may hold a lock.
+// Joins the cluster, then mounts, and serves until SIGTERM, SIGINT or an external unmount of any
+// mount point. Each appears in the mount table, with type fuse.tandemfs, only once the node has
+// joined. Sets `mount_options.on_inode_unlinked`. Forks, so no other thread may hold a lock.
 Status run_mount(const ClusterKey& key, MountOptions mount_options,
                  const FuseOptions& fuse_options);
 

@@ -57,7 +57,8 @@ void fail_requests_after_daemon_exit(int socket, int device) {
 
 }  // namespace
 
-Result<std::unique_ptr<Notifier>> Notifier::start_process() {
+Result<std::unique_ptr<Notifier>> Notifier::start_process(
+    std::span<const std::unique_ptr<Notifier>> others) {
   FileDescriptor device(open("/dev/fuse", O_RDWR | O_CLOEXEC));
   if (!device) {
     return make_system_error(errno, "cannot open /dev/fuse");
@@ -74,6 +75,10 @@ Result<std::unique_ptr<Notifier>> Notifier::start_process() {
   }
   if (process_id == 0) {
     parent_socket = FileDescriptor();
+    for (const std::unique_ptr<Notifier>& other : others) {
+      other->socket_ = FileDescriptor();
+      other->device_ = FileDescriptor();
+    }
     run_notifier_process(child_socket.get(), device.get());
   }
   return std::unique_ptr<Notifier>(

@@ -26,8 +26,10 @@ namespace tandemfs {
 // entry that is no longer cached, are ignored.
 class Notifier : boost::noncopyable {
  public:
-  // Forks, so no other thread may hold a lock.
-  static Result<std::unique_ptr<Notifier>> start_process();
+  // Forks, so no other thread may hold a lock. The child closes the descriptors of `others`, the
+  // notifiers that exist already.
+  static Result<std::unique_ptr<Notifier>> start_process(
+      std::span<const std::unique_ptr<Notifier>> others);
   // Waits for the child. Requires that the session's device is closed.
   ~Notifier();
 

@@ -48,11 +48,11 @@ class YieldAwaiter : public std::suspend_always {
 }  // namespace
 
 FuseSession::FuseSession(EventLoop& loop, FileSystem& file_system, Notifier& notifier,
-                         const FuseOptions& options)
+                         std::filesystem::path mount_point, size_t max_node_count)
     : loop_(loop),
       notifier_(notifier),
-      mount_point_(options.mount_point),
-      adapter_(std::in_place, file_system, notifier, options.max_node_count) {}
+      mount_point_(std::move(mount_point)),
+      adapter_(std::in_place, file_system, notifier, max_node_count) {}
 
 FuseSession::~FuseSession() {
   adapter_.reset();

@@ -1,7 +1,8 @@
 #pragma once
 
+#include <filesystem>
+
 #include "fuse/adapter.h"
-#include "fuse/mount.h"
 #include "net/event_loop.h"
 
 namespace tandemfs {
@@ -11,7 +12,7 @@ namespace tandemfs {
 class FuseSession : boost::noncopyable {
  public:
   FuseSession(EventLoop& loop, FileSystem& file_system, Notifier& notifier,
-              const FuseOptions& options);
+              std::filesystem::path mount_point, size_t max_node_count);
   ~FuseSession();
 
   Status mount();

@@ -31,6 +31,7 @@ struct ClusterShape {
   uint64_t node_count = 3;
   uint64_t lock_server_count = 3;
   std::string volume_size = "64G";
+  uint64_t mounts_per_node = 1;
 };
 
 class ClusterTest : public testing::Test {

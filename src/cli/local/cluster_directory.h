@@ -31,8 +31,9 @@ class ClusterDirectory {
   const std::filesystem::path& get_path() const { return path_; }
   std::filesystem::path get_image_path() const { return path_ / "disk.img"; }
   std::filesystem::path get_config_path() const { return path_ / "cluster.toml"; }
-  std::filesystem::path get_mount_point(uint32_t node_id) const {
-    return path_ / "mnt" / std::to_string(node_id);
+  std::filesystem::path get_mount_point(uint32_t node_id, uint32_t mount_index) const {
+    const std::string suffix = mount_index == 0 ? "" : "." + std::to_string(mount_index);
+    return path_ / "mnt" / (std::to_string(node_id) + suffix);
   }
   std::filesystem::path get_pid_path(ProcessId process) const {
     return path_ / "run" / (process.get_name() + ".pid");

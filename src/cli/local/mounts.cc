@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <mntent.h>
 
+#include <algorithm>
 #include <charconv>
 
 #include "base/check.h"
@@ -10,43 +11,47 @@
 
 namespace tandemfs {
 
-std::set<uint32_t> list_mounted_nodes(const ClusterDirectory& directory) {
+std::multimap<uint32_t, std::filesystem::path> list_mounts(const ClusterDirectory& directory) {
   FILE* const table = setmntent("/proc/self/mounts", "re");
   CHECK(table != nullptr);
-  std::set<uint32_t> node_ids;
+  std::multimap<uint32_t, std::filesystem::path> mounts;
   while (const mntent* entry = getmntent(table)) {
     const std::filesystem::path path = entry->mnt_dir;
     const std::string name = path.filename();
     uint32_t node_id = 0;
-    std::from_chars(name.data(), name.data() + name.size(), node_id);
+    uint32_t mount_index = 0;
+    const char* const end = name.data() + name.size();
+    if (const char* suffix = std::from_chars(name.data(), end, node_id).ptr; suffix != end) {
+      std::from_chars(suffix + 1, end, mount_index);
+    }
     if (std::string_view(entry->mnt_type) == "fuse.tandemfs" &&
-        path == directory.get_mount_point(node_id)) {
-      node_ids.insert(node_id);
+        path == directory.get_mount_point(node_id, mount_index)) {
+      mounts.emplace(node_id, path);
     }
   }
   endmntent(table);
-  return node_ids;
+  return mounts;
 }
 
 Status detach_stale_mounts(const ClusterDirectory& directory) {
   // In parallel, because each unmount waits for an RCU grace period.
-  std::vector<std::pair<ProcessId, pid_t>> unmounts;
-  for (const uint32_t node_id : list_mounted_nodes(directory)) {
+  std::vector<std::tuple<ProcessId, std::filesystem::path, pid_t>> unmounts;
+  for (const auto& [node_id, path] : list_mounts(directory)) {
     const ProcessId node{Role::kNode, node_id};
     if (get_process_state(directory.get_pid_path(node)) == ProcessState::kDead) {
       const pid_t pid =
-          TRY(spawn_process({"fusermount3", "-u", "-z", directory.get_mount_point(node_id)},
-                            directory.get_log_path(node)));
-      unmounts.emplace_back(node, pid);
+          TRY(spawn_process({"fusermount3", "-u", "-z", path}, directory.get_log_path(node)));
+      unmounts.emplace_back(node, path, pid);
     }
   }
   Status status;
-  for (const auto& [node, pid] : unmounts) {
+  for (const auto& [node, path, pid] : unmounts) {
     const std::string outcome = reap_child(pid);
-    if (list_mounted_nodes(directory).contains(node.index)) {
-      status = make_error(EBUSY, fmt::format("cannot unmount {}: fusermount3 {}; see {}",
-                                             directory.get_mount_point(node.index).string(),
-                                             outcome, directory.get_log_path(node).string()));
+    if (std::ranges::any_of(list_mounts(directory),
+                            [&](const auto& mount) { return mount.second == path; })) {
+      status =
+          make_error(EBUSY, fmt::format("cannot unmount {}: fusermount3 {}; see {}", path.string(),
+                                        outcome, directory.get_log_path(node).string()));
     }
   }
   return status;

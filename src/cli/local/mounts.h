@@ -2,14 +2,14 @@
 
 // Neither function accesses a mount point, which would block on a stopped node.
 
-#include <set>
+#include <map>
 
 #include "cli/local/cluster_directory.h"
 
 namespace tandemfs {
 
-// The nodes whose mount point is in the mount table, whether or not their process is alive.
-std::set<uint32_t> list_mounted_nodes(const ClusterDirectory& directory);
+// The mount points in the mount table, by node ID, whether or not the node's process is alive.
+std::multimap<uint32_t, std::filesystem::path> list_mounts(const ClusterDirectory& directory);
 
 // Lazily unmounts the mounts of dead nodes, even while programs have files open in them.
 Status detach_stale_mounts(const ClusterDirectory& directory);

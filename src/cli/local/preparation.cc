@@ -73,6 +73,9 @@ Status require_compatible_settings(const Settings& running, const Settings& requ
   if (requested.node_count < running.node_count) {
     return make_conflict("--nodes", std::to_string(running.node_count));
   }
+  if (requested.mounts_per_node != running.mounts_per_node) {
+    return make_conflict("--mounts-per-node", std::to_string(running.mounts_per_node));
+  }
   if (requested.cluster.lock_servers != running.cluster.lock_servers) {
     return make_conflict("--lock-servers", std::to_string(running.cluster.lock_servers.size()));
   }

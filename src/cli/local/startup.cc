@@ -96,9 +96,10 @@ class ClusterStarter {
       TRY(detach_stale_mounts(directory_));
     }
     for (const ProcessId process : dead_processes) {
-      if (role == Role::kNode) {
+      for (uint32_t index = 0; role == Role::kNode && index < settings_.mounts_per_node; ++index) {
         std::error_code ignored;  // The node reports an unusable mount point.
-        std::filesystem::create_directory(directory_.get_mount_point(process.index), ignored);
+        std::filesystem::create_directory(directory_.get_mount_point(process.index, index),
+                                          ignored);
       }
       const std::filesystem::path log_path = directory_.get_log_path(process);
       const std::streamoff log_offset =
@@ -120,22 +121,20 @@ class ClusterStarter {
     if (process.role == Role::kLockServer) {
       return {program, "lock-server", "--config", config, "--id", id};
     }
-    return {program,
-            "mount",
-            "--config",
-            config,
-            "--id",
-            id,
-            directory_.get_mount_point(process.index)};
+    std::vector<std::string> arguments = {program, "mount", "--config", config, "--id", id};
+    for (uint32_t index = 0; index < settings_.mounts_per_node; ++index) {
+      arguments.push_back(directory_.get_mount_point(process.index, index));
+    }
+    return arguments;
   }
 
   // A server that was already running is not probed, since it may be paused on purpose.
   Task<std::optional<ProcessId>> find_unready_process(Role role, uint32_t count) {
-    const std::set<uint32_t> mounted_nodes = list_mounted_nodes(directory_);
+    const auto mounts = list_mounts(directory_);
     for (ProcessId process{role}; process.index < count; ++process.index) {
       bool is_ready = get_state(process) == ProcessState::kRunning;
       if (is_ready && role == Role::kNode) {
-        is_ready = mounted_nodes.contains(process.index);
+        is_ready = mounts.count(process.index) >= settings_.mounts_per_node;
       } else if (is_ready && children_.contains(process)) {
         is_ready =
             (co_await run_with_timeout(probe_server(process), kProbeTimeout)).value_or(false);
