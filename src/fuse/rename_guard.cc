@@ -16,8 +16,8 @@ Counter renewed_directory_count("fuse.renewed_directories");
 Counter hidden_target_count("fuse.hidden_rename_targets");
 
 bool contains_component(const std::filesystem::path& path, const std::string& name) {
-  return std::any_of(path.begin(), path.end(),
-                     [&](const std::filesystem::path& component) { return component == name; });
+  return std::ranges::any_of(
+      path, [&](const std::filesystem::path& component) { return component == name; });
 }
 
 // The deepest directory that `lookup` involves.
