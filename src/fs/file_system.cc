@@ -89,9 +89,9 @@ class ClusterFileSystem final : public FileSystem {
     });
   }
 
-  Task<Status> rename(const Credentials& caller, InodeId source_directory,
-                      std::string_view source_name, InodeId target_directory,
-                      std::string_view target_name, RenameMode mode) override {
+  Task<Result<RenameResult>> rename(const Credentials& caller, InodeId source_directory,
+                                    std::string_view source_name, InodeId target_directory,
+                                    std::string_view target_name, RenameMode mode) override {
     const RenameRequest request{source_directory, source_name, target_directory, target_name, mode};
     return supervisor_.run_operation([request, &caller](Transaction& transaction) {
       return rename_entry(transaction, caller, request);

@@ -86,9 +86,9 @@ class FileSystem {
   virtual Task<Status> remove_directory(const Credentials& caller, InodeId directory,
                                         std::string_view name) = 0;
   // Resolves both names under their locks, so losing a race onto a name is not an error.
-  virtual Task<Status> rename(const Credentials& caller, InodeId source_directory,
-                              std::string_view source_name, InodeId target_directory,
-                              std::string_view target_name, RenameMode mode) = 0;
+  virtual Task<Result<RenameResult>> rename(const Credentials& caller, InodeId source_directory,
+                                            std::string_view source_name, InodeId target_directory,
+                                            std::string_view target_name, RenameMode mode) = 0;
   // Whether the directory `ancestor` is `directory` or one of its ancestors.
   virtual Task<Result<bool>> is_ancestor(InodeId ancestor, InodeId directory) = 0;
 

@@ -100,8 +100,8 @@ Task<Result<bool>> is_ancestor_directory(Transaction& transaction, InodeId ances
   co_return co_await is_ancestor(EntryTarget::from_inode(ancestor.inode), directory);
 }
 
-Task<Status> rename_entry(Transaction& transaction, const Credentials& caller,
-                          const RenameRequest& request) {
+Task<Result<RenameResult>> rename_entry(Transaction& transaction, const Credentials& caller,
+                                        const RenameRequest& request) {
   const Directory from = CO_TRY(
       co_await open_parent(transaction, caller, request.source_directory, request.source_name));
   const Directory to = CO_TRY(
@@ -134,9 +134,10 @@ Task<Status> rename_entry(Transaction& transaction, const Credentials& caller,
   if (target_entry) {
     target = CO_TRY(co_await load_entry_target(transaction, *target_entry, LockMode::kExclusive));
   }
+  const RenameResult result{source.id, target ? std::optional(target->id) : std::nullopt};
   transaction.require_durability();
-  if (target && target->id == source.id) {
-    co_return {};
+  if (result.target == source.id) {
+    co_return result;
   }
   CO_TRY(check_removal_permission(caller, from.inode, source));
   CO_TRY(check_target(caller, to, source, target, request.mode));
@@ -163,7 +164,7 @@ Task<Status> rename_entry(Transaction& transaction, const Credentials& caller,
     CO_TRY(co_await from.record_change(from_change));
     CO_TRY(co_await to.record_change(to_change));
   }
-  co_return {};
+  co_return result;
 }
 
 }  // namespace tandemfs

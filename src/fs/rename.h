@@ -16,8 +16,8 @@ struct RenameRequest {
   RenameMode mode = RenameMode::kReplace;
 };
 
-Task<Status> rename_entry(Transaction& transaction, const Credentials& caller,
-                          const RenameRequest& request);
+Task<Result<RenameResult>> rename_entry(Transaction& transaction, const Credentials& caller,
+                                        const RenameRequest& request);
 
 Task<Result<bool>> is_ancestor_directory(Transaction& transaction, InodeId ancestor_id,
                                          InodeId directory_id);

@@ -63,6 +63,12 @@ struct NewInode {
 
 enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };
 
+// What a rename found under its locks, which may differ from what earlier lookups returned.
+struct RenameResult {
+  InodeId source;
+  std::optional<InodeId> target;  // The replaced or exchanged inode.
+};
+
 struct WriteResult {
   uint64_t byte_count = 0;
   uint64_t end_offset = 0;

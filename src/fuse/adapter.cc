@@ -239,8 +239,8 @@ Task<Status> FuseAdapter::rename_entry(fuse_req_t request, NodeId source_parent,
   if (is_move) {
     rename_guard_.set_move_in_progress(true);
   }
-  const Status status = co_await file_system_.rename(caller, get_inode(source_parent), source_name,
-                                                     get_inode(target_parent), target_name, mode);
+  const auto status = co_await file_system_.rename(caller, get_inode(source_parent), source_name,
+                                                   get_inode(target_parent), target_name, mode);
   if (is_move) {
     rename_guard_.set_move_in_progress(false);
   }

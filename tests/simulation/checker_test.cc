@@ -47,10 +47,12 @@ class CheckerTest : public testing::Test {
     operation.attributes = make_attributes(result, size);
     run(operation);
   }
-  Operation make_rename(uint32_t node, const std::string& source, const std::string& target) {
+  Operation make_rename(uint32_t node, const std::string& source, const std::string& target,
+                        FileTag file) {
     Operation operation = make_path_operation(OperationType::kRename, node, source);
     operation.target_directory = kRootTag;
     operation.target_name = history.intern_name(target);
+    operation.renamed.source.number = file;
     return operation;
   }
   void append(uint32_t node, FileTag file, uint64_t end_offset) {
@@ -89,7 +91,7 @@ class CheckerTest : public testing::Test {
       listing.listed_names.push_back({history.intern_name(name), file});
     }
     const size_t index = invoke(listing);
-    run(make_rename(0, "a", "b"));
+    run(make_rename(0, "a", "b", file));
     complete(index);
     return is_linearizable();
   }
@@ -102,7 +104,7 @@ class CheckerTest : public testing::Test {
 
 TEST_F(CheckerTest, ConcurrentRenameIsSeenEntirelyBeforeOrAfter) {
   const FileTag file = create(0, "a");
-  const size_t rename = invoke(make_rename(0, "a", "b"));
+  const size_t rename = invoke(make_rename(0, "a", "b", file));
   lookup(1, "a", file);
   lookup(1, "b", file);
   complete(rename);
@@ -112,8 +114,8 @@ TEST_F(CheckerTest, ConcurrentRenameIsSeenEntirelyBeforeOrAfter) {
 }
 
 TEST_F(CheckerTest, InterruptedRenameLeavesOneName) {
-  create(1, "a");
-  invoke(make_rename(0, "a", "b"));
+  const FileTag file = create(1, "a");
+  invoke(make_rename(0, "a", "b", file));
   kill_node(0);
   lookup(1, "a", kNoFile);
   EXPECT_TRUE(is_linearizable());
@@ -146,7 +148,7 @@ TEST_F(CheckerTest, CreateMustSurviveAfterCommitDeadline) {
 TEST_F(CheckerTest, RenameMakesEarlierWritesDurable) {
   const FileTag file = create(0, "a");
   append(0, file, 1);
-  run(make_rename(0, "a", "b"));
+  run(make_rename(0, "a", "b", file));
   kill_node(0);
   lookup(1, "b", file, 0);
   EXPECT_FALSE(is_linearizable());

@@ -21,23 +21,21 @@ bool may_change_entries(const Operation& operation) {
   return operation.is_mutation() && operation.directory != kNoFile && operation.error == 0;
 }
 
-bool has_changed_entries(const Operation& operation, const FaultLog& faults, bool has_hard_links) {
+bool has_changed_entries(const Operation& operation, const FaultLog& faults) {
   if (!operation.return_time || faults.may_be_lost(operation)) {
     return false;
   }
   if (operation.type == OperationType::kOpenOrCreate) {
     return !operation.has_opened_existing_file();
   }
-  // A rename between two names of one file succeeds and changes nothing.
-  const bool is_one_entry =
-      operation.directory == operation.target_directory && operation.name == operation.target_name;
-  return operation.type != OperationType::kRename || !(is_one_entry || has_hard_links);
+  return operation.type != OperationType::kRename ||
+         operation.renamed.target != operation.renamed.source;
 }
 
 class DirectoryTimeCheck {
  public:
-  DirectoryTimeCheck(const DirectoryAccesses& accesses, const FaultLog& faults, bool has_hard_links)
-      : accesses_(accesses), faults_(faults), has_hard_links_(has_hard_links) {}
+  DirectoryTimeCheck(const DirectoryAccesses& accesses, const FaultLog& faults)
+      : accesses_(accesses), faults_(faults) {}
 
   // Returns the violated rule, or null.
   const char* compare_stats(const Operation& first, const Operation& second) const {
@@ -71,8 +69,7 @@ class DirectoryTimeCheck {
 
   bool has_change_between(const Operation& first, const Operation& second) const {
     return std::ranges::any_of(accesses_.possible_changes, [&](const Operation* change) {
-      return *first.return_time < change->invoke_time &&
-             has_changed_entries(*change, faults_, has_hard_links_) &&
+      return *first.return_time < change->invoke_time && has_changed_entries(*change, faults_) &&
              *change->return_time < second.invoke_time;
     });
   }
@@ -105,7 +102,6 @@ class DirectoryTimeCheck {
 
   const DirectoryAccesses& accesses_;
   const FaultLog& faults_;
-  bool has_hard_links_;
 };
 
 }  // namespace
@@ -125,12 +121,8 @@ Status check_directory_times(const History& history, const FaultLog& faults) {
       }
     }
   }
-  const bool has_hard_links =
-      std::ranges::any_of(history.get_operations(), [](const Operation& operation) {
-        return operation.type == OperationType::kLink && operation.error == 0;
-      });
   for (const auto& [directory, accesses] : directories) {
-    const DirectoryTimeCheck check(accesses, faults, has_hard_links);
+    const DirectoryTimeCheck check(accesses, faults);
     const std::vector<const Operation*>& stats = accesses.stats;
     for (size_t first = 0; first < stats.size(); ++first) {
       const size_t end = std::min(stats.size(), first + 1 + kComparedStatCount);

@@ -77,7 +77,10 @@ std::string describe_result(const History& history, const Operation& operation) 
                        attributes.mode, attributes.modification_time_ns);
   }
   std::string text = "ok";
-  if (operation.type == OperationType::kRead || operation.type == OperationType::kWrite) {
+  if (operation.type == OperationType::kRename) {
+    text += fmt::format(" source inode {} target inode {}", operation.renamed.source.number,
+                        operation.renamed.target.value_or(InodeId()).number);
+  } else if (operation.type == OperationType::kRead || operation.type == OperationType::kWrite) {
     text += fmt::format(" {} bytes, end {}, checksum {:x}", operation.byte_count,
                         operation.end_offset, operation.checksum);
   }

@@ -79,6 +79,7 @@ struct Operation {
 
   int error = 0;
   Attributes attributes;
+  RenameResult renamed;
   uint64_t byte_count = 0;
   uint64_t end_offset = 0;
   uint64_t checksum = 0;

@@ -228,6 +228,14 @@ class OperationCheck {
     return true;
   }
 
+  bool matches_renamed(FileTag source, FileTag target) const {
+    const RenameResult& actual = operation_.renamed;
+    return !operation_.return_time ||
+           (model_.inodes_.may_have_number(source, actual.source.number) &&
+            actual.target.has_value() == (target != kNoFile) &&
+            (target == kNoFile || model_.inodes_.may_have_number(target, actual.target->number)));
+  }
+
   bool apply_rename() {
     const FileTag target_directory = operation_.target_directory;
     if (fails_with(ENOENT, [&] { return is_unlinked(target_directory); })) {
@@ -261,7 +269,7 @@ class OperationCheck {
     if (!is_exchange && target != kNoFile) {
       change_link_count(target, -1);
     }
-    return true;
+    return matches_renamed(source, target);
   }
 
   // A write may be short only if the volume is full.

@@ -15,6 +15,7 @@ Counter no_space_errors("simulation.enospc_errors");
 Counter lost_file_errors("simulation.eio_errors");
 
 void store_result(Operation& operation, const Attributes& result) { operation.attributes = result; }
+void store_result(Operation& operation, const RenameResult& result) { operation.renamed = result; }
 void store_result(Operation& operation, const std::vector<ListedName>& result) {
   operation.listed_names = result;
 }

@@ -84,9 +84,9 @@ class FileSystemTest : public testing::Test {
   Status remove_directory(uint32_t node, InodeId directory, std::string_view name) {
     return run(node, get_node(node).remove_directory(caller, directory, name));
   }
-  Status rename(uint32_t node, InodeId source_directory, std::string_view source_name,
-                InodeId target_directory, std::string_view target_name,
-                RenameMode mode = RenameMode::kReplace) {
+  Result<RenameResult> rename(uint32_t node, InodeId source_directory, std::string_view source_name,
+                              InodeId target_directory, std::string_view target_name,
+                              RenameMode mode = RenameMode::kReplace) {
     return run(node, get_node(node).rename(caller, source_directory, source_name, target_directory,
                                            target_name, mode));
   }

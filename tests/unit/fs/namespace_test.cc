@@ -85,8 +85,9 @@ TEST_F(NamespaceTest, RenameModes) {
   EXPECT_EQ(get_error(rename(1, root, "c", root, "a")), ENOENT);
   EXPECT_TRUE(rename(1, root, "a", root, "b", RenameMode::kExchange));
   EXPECT_EQ(read_path(0, root, "a"), "second");
-  EXPECT_TRUE(rename(1, root, "a", root, "b"));
-  EXPECT_EQ(lookup(0, root, "b").value().id, second);
+  const RenameResult result = rename(1, root, "a", root, "b").value();
+  EXPECT_EQ(result.source, second);
+  EXPECT_EQ(result.target, first);
   EXPECT_EQ(get_error(lookup(0, root, "a")), ENOENT);
   EXPECT_EQ(read(0, first), "first");
 }
