@@ -36,8 +36,8 @@ TEST(FormatTest, LayoutMatchesTheDocumentation) {
   EXPECT_EQ(sizeof(RecordHeader), 56);
   EXPECT_EQ(InodePage::kCapacity, 13);
   EXPECT_EQ(ExtentNodePage::kCapacity, 168);
-  EXPECT_EQ(DirectoryPage::kCapacity, 3984);
-  EXPECT_EQ(kMaxDirectoryChildCount, 249);
+  EXPECT_EQ(DirectoryPage::kCapacity, 3976);
+  EXPECT_EQ(kMaxDirectoryChildCount, 248);
   EXPECT_EQ(ReservationPage::kCapacity, 253);
   EXPECT_EQ(OrphanPage::kCapacity, 29);
   EXPECT_GE(RegionPage::kCapacity, kChunksPerRegion);
