@@ -26,8 +26,8 @@ A resource is a class and an address. The class is the high bits, so numeric ord
 | space, ledger, region | allocation; taken by background tasks only | |
 
 A transaction waits only for a lock above all that it holds. It takes a lower one if the node has
-it available at once. Otherwise it releases everything, takes the set known so far in order, and
-runs again; it has changed nothing before its commit. It also releases everything before it waits
+it available at once. Otherwise it releases the locks above that one, takes the rest of the set known
+so far in order, and runs again; it has changed nothing before its commit. It also releases everything before it waits
 for space. No transaction therefore waits against the order, and no deadlock detector is needed.
 
 **Claims were a second kind of lock.** A transaction keeps the units that it has claimed while it

@@ -369,9 +369,6 @@ void Transaction::discard_changes() {
 Task<Status> Transaction::restart() {
   restart_count.add();
   discard_changes();
-  for (HeldLock& held : locks_) {
-    held.guard = {};
-  }
   if (precondition_) {
     // The precondition may change which pages the body needs, so the lock set starts afresh.
     locks_.clear();
@@ -383,7 +380,16 @@ Task<Status> Transaction::restart() {
     co_return status;
   }
   std::ranges::sort(locks_, {}, &HeldLock::resource);
-  for (HeldLock& held : locks_) {
+  // The locks below the first missing one stay held. A rename onto a contended name would otherwise
+  // lose its turn at the bucket whenever the replaced inode is out of order.
+  const auto first_missing = std::ranges::find_if(locks_, [](const HeldLock& held) {
+    return !held.guard || held.guard.get_mode() != held.mode;
+  });
+  const auto reacquired_locks = std::ranges::subrange(first_missing, locks_.end());
+  for (HeldLock& held : reacquired_locks) {
+    held.guard = {};
+  }
+  for (HeldLock& held : reacquired_locks) {
     held.guard = co_await session_.locks->acquire(held.resource, held.mode);
   }
   co_return {};
