@@ -51,22 +51,12 @@ limit fails the seed; it is never counted as a pass.
 | 227, 251 | On a nearly full volume a small write continued in a second transaction, so it was not atomic. | It returns the short count. |
 | 14, 656 | That exposed short writes on an empty volume: a truncation during the wait for space left more holes than were claimed. | Only a short claim shortens a write. |
 | 233, 342 | After a clock had run ahead, two nodes reported the same directory mtime across a change, and a window lasted until the clocks caught up. | `directory-times.md` |
-| 13967 | A background split opened a write window, stat reported from it, and a power loss took it: mtime went back. | The opening is durable before it is visible. |
+| 13967 | A background split opened a write window, stat reported from it, and a power loss took it: mtime went back. | The opening was made durable first. Since 31397, splits open no window. |
 | 1209 | Each emptied bucket started a merge, and every step of one restarted all others. An unlink took 1.4 s. | One merge at a time in each directory. |
+| 31397 | A background split opened a write window, so a delay of the split kept a quiet directory's mtime advancing. | Only a change of an entry opens a window. |
+| 50002 | A second node's stat went back by a clock jump, with one writer. Not reproduced; waits behind a polling reader could open a window. | A window needs a second writer. |
 
 No seed showed a lost delivery, a non-atomic rename, a wrong listing or an fsck error.
-
-## Open
-
-Seed 50002 failed once, on an earlier commit, and passes now because the fault types have changed
-since. A second node's stat went back by exactly 5 ms, the size of a wall-clock jump, in a burst
-that the checker attributed to one writer. The likely cause is that waits behind a polling reader
-count as contention and open a write window. It has not been reproduced or fixed.
-
-Seed 31397 fails: 1.28 s after the last change, and with no fault nearby, a directory's mtime is
-still advancing. The write window must have opened at least 0.28 s after that change, probably in a
-contention split that was delayed. Why it was delayed is not known. Add the seed to
-`failed_seeds.txt` with its fix.
 
 ## Where the checker was wrong
 

@@ -228,7 +228,6 @@ Task<Status> Directory::set_entry(std::string_view name, std::optional<EntryTarg
   }
 
   bucket.rename_count += kind == ChangeKind::kRenameWithinDirectory ? 1 : 0;
-  const bool is_shared = session.hints.is_shared(inode.directory_root_address);
   if (update_contention(*transaction_, bucket) >= kSplitContentionLevel &&
       can_split_for_contention(bucket) && !session.node.options.handoff.disables_contention_split) {
     bucket.contention_count = 0;
@@ -236,16 +235,17 @@ Task<Status> Directory::set_entry(std::string_view name, std::optional<EntryTarg
         [&session, id, hash, width = bucket.last_hash - bucket.first_hash] {
           session.scope.spawn(split_contended_bucket(session, id, hash, width));
         });
-  } else if (bucket.items.empty() && bucket.role == DirectoryRole::kBucket && !is_shared) {
-    transaction_->run_after_commit(
-        [&session, id, hash] { schedule_bucket_merge(session, id, hash); });
   } else if (kind != ChangeKind::kCreation) {
     const DirectoryNode root = CO_TRY(co_await read_root(LockMode::kShared));
+    const bool is_shared = root.write_window_end_ns != 0;
     if (is_shared || is_written_by_several_nodes(session, root)) {
       transaction_->return_after_commit(bucket.resource);
-    }
-    if (!is_shared && is_written_by_several_nodes(session, root)) {
-      transaction_->return_after_commit(root.resource);
+      if (!is_shared) {
+        transaction_->return_after_commit(root.resource);
+      }
+    } else if (bucket.items.empty() && bucket.role == DirectoryRole::kBucket) {
+      transaction_->run_after_commit(
+          [&session, id, hash] { schedule_bucket_merge(session, id, hash); });
     }
   }
   bucket.store(*transaction_);

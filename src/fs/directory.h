@@ -103,7 +103,4 @@ uint16_t update_contention(Transaction& transaction, DirectoryNode& node);
 // Whether another node is likely to make the directory's next change.
 bool is_written_by_several_nodes(const Session& session, const DirectoryNode& root);
 
-// Starts or extends the write window of `root`.
-void open_write_window(DirectoryNode& root);
-
 }  // namespace tandemfs

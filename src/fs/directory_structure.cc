@@ -272,11 +272,6 @@ Task<> split_contended_bucket(Session& session, InodeId id, uint64_t hash, uint6
       co_return true;
     }
     contention_split_count.add();
-    if (path.size() == 1) {
-      open_write_window(path.front());
-      // No redo restores the window, so stat must not report a time from it before it is durable.
-      directory.get_transaction().require_durability();
-    }
     const uint64_t ways =
         std::min(kContentionSplitWays, width / (kMaxNameHash / kMaxContentionBucketCount));
     co_return co_await split_next_node(directory.get_transaction(), path, ways);

@@ -62,12 +62,7 @@ void close_write_window(DirectoryNode& root) {
   }
 }
 
-}  // namespace
-
-bool is_written_by_several_nodes(const Session& session, const DirectoryNode& root) {
-  return root.migration_count > 0 || has_other_last_writer(session, root);
-}
-
+// Starts or extends the window. Only a change of an entry does so, because it advances the times.
 void open_write_window(DirectoryNode& root) {
   window_open_count.add();
   if (root.write_window_end_ns != 0) {
@@ -75,6 +70,12 @@ void open_write_window(DirectoryNode& root) {
   }
   advance_times(root);
   root.write_window_end_ns = get_wall_time_ns() + kWindowNs;
+}
+
+}  // namespace
+
+bool is_written_by_several_nodes(const Session& session, const DirectoryNode& root) {
+  return root.migration_count > 0 || has_other_last_writer(session, root);
 }
 
 Task<Status> Directory::prepare_change() const {
@@ -103,7 +104,8 @@ Task<Status> Directory::record_change(int subdirectory_count_change) const {
       co_return {};
     }
   } else if (root.has_children != 0 &&
-             (is_in_window || update_contention(*transaction_, root) >= kWindowContentionLevel)) {
+             (is_in_window || (update_contention(*transaction_, root) >= kWindowContentionLevel &&
+                               is_written_by_several_nodes(transaction_->get_session(), root)))) {
     open_write_window(root);
   } else {
     close_write_window(root);
