@@ -1,6 +1,7 @@
 #include "history/log_file.h"
 
 #include <fmt/format.h>
+#include <sys/file.h>
 
 #include <algorithm>
 #include <fstream>
@@ -14,6 +15,9 @@ Result<std::unique_ptr<LogWriter>> LogWriter::open(const std::string& path, uint
   const int descriptor = ::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644);
   TRY(bench::check_call(descriptor, "open", path));
   std::unique_ptr<LogWriter> writer(new LogWriter(descriptor, node));
+  if (::flock(descriptor, LOCK_EX | LOCK_NB) != 0) {
+    return make_error(EBUSY, fmt::format("{:?} is in use by a running recorder", path));
+  }
   const off_t size = ::lseek(descriptor, 0, SEEK_END);
   if (size == 0) {
     writer->append_record(
