@@ -55,6 +55,7 @@ limit fails the seed; it is never counted as a pass.
 | 1209 | Each emptied bucket started a merge, and every step of one restarted all others. An unlink took 1.4 s. | One merge at a time in each directory. |
 | 31397 | A background split opened a write window, so a delay of the split kept a quiet directory's mtime advancing. | Only a change of an entry opens a window. |
 | 50002 | A second node's stat went back by a clock jump, with one writer. Not reproduced; waits behind a polling reader could open a window. | A window needs a second writer. |
+| 4424, 12035, 22789, 47121 | A node that was cut off from the coordinator learned from a lock server that a fenced node's references were gone, but not that a grace period had begun. It freed a file that the fenced node had open: ESTALE. | Lock servers send the view before they drop a recovered node's holds. |
 
 No seed showed a lost delivery, a non-atomic rename, a wrong listing or an fsck error.
 

@@ -126,6 +126,11 @@ class ClusterLockClient final : public LockClient, LockServerLink::Observer {
     if (get_lock_frame_type(frame) == LockFrameType::kPong) {
       return {};
     }
+    if (get_lock_frame_type(frame) == LockFrameType::kView) {
+      ByteReader reader(frame.payload);
+      views_.offer_view(TRY(read_view(reader)));
+      return {};
+    }
     const ResourceFrame decoded = TRY(decode_resource_frame(frame));
     return table_.handle_frame(stream, decoded);
   }

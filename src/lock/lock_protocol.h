@@ -44,7 +44,7 @@ constexpr uint32_t get_shard_index(ResourceId resource) {
 
 enum class LockFrameType : uint16_t {
   // From a node.
-  kView = 1,         // View.
+  kView = 1,         // View. A server sends it too.
   kAdmission,        // AdmissionMessage.
   kReport,           // ReportHeader, then ReportedHold entries.
   kPing,             // Empty.

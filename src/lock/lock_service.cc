@@ -94,6 +94,13 @@ void LockService::apply_latest_view() {
       tables_[index].reset();
     }
   }
+  // A node that is cut off from the coordinator must not act on dropped references before it knows
+  // of the failure, which starts a grace period.
+  for (const Session& session : sessions_) {
+    if (recovered_nodes.any() && session.connection != nullptr) {
+      send_lock_frame(*session.connection->stream, LockFrameType::kView, get_struct_bytes(view));
+    }
+  }
   detach_nodes(changed_nodes);
   for (uint32_t index = 0; index < kShardCount; ++index) {
     if (tables_[index]) {
@@ -197,6 +204,7 @@ Status LockService::handle_admission(Connection& connection, ByteSpan payload) {
   }
   sessions_[slot] = {&connection, message->connection_sequence};
   connection.slot = slot;
+  send_lock_frame(*connection.stream, LockFrameType::kView, get_struct_bytes(applied_view_));
   return {};
 }
 

@@ -257,7 +257,7 @@ using RandomScheduleTest = LockFixture;
 // Also verifies that the schedules reached the paths that `counter_names` count.
 void run_schedules(Duration lease, std::initializer_list<const char*> counter_names) {
   const char* seed_count_text = std::getenv("TANDEMFS_LOCK_SEED_COUNT");
-  const uint64_t seed_count = seed_count_text == nullptr ? 200 : std::stoull(seed_count_text);
+  const uint64_t seed_count = seed_count_text == nullptr ? 800 : std::stoull(seed_count_text);
   std::map<std::string, CounterDelta> rare_paths;
   for (const char* name : counter_names) {
     rare_paths.emplace(name, name);
