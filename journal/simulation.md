@@ -82,7 +82,5 @@ server dies. Clients that only poll one name were added for the ignored lease, w
 
 ## Runs
 
-The last campaign, seeds 20,001 to 29,000, had one failure: the state limit at 20741. Seeds 30,001 to
-31,500 then had one, 31397. About 30,000
-seeds have run in all, on successive commits, and about 250 under ASan and UBSan. The 100,000 on one
-commit are still to do; a seed takes about 0.2 s of CPU time.
+Seeds 1 to 100,000 had four failures on 98520e3, all one bug, and none on 348078b. A seed takes about
+0.2 s of CPU time. CI runs 200 seeds under ASan and UBSan.

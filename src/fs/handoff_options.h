@@ -3,8 +3,8 @@
 namespace tandemfs {
 
 // Each flag turns off one technique for moving locks between nodes, so that its effect can be
-// measured alone. All give the same results, and none is faster when set on the workloads of
-// journal/hot-directories.md, which has the figures.
+// measured alone. Set one only for a measurement. All give the same results; what each costs is in
+// journal/hot-directories.md.
 struct HandoffOptions {
   bool disables_contention_split = false;
   bool disables_exclusive_grant = false;
