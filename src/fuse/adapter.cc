@@ -7,6 +7,8 @@
 
 #include "base/counter.h"
 #include "fuse/conversions.h"
+#include "fuse/file_handlers.h"
+#include "fuse/request.h"
 #include "fuse/special_files.h"
 
 namespace tandemfs {
@@ -17,8 +19,6 @@ constexpr double kNoCaching = 0;
 Counter restarted_lookup_count("fuse.restarted_lookups");
 Counter restarted_create_count("fuse.restarted_creates");
 
-pid_t get_thread_id(fuse_req_t request) { return fuse_req_ctx(request)->pid; }
-
 Task<> reply_on_failure(PendingRequest pending, Task<Status> handler) {
   const Status status = co_await handler;
   fuse_req_t request = pending.release();
@@ -27,21 +27,10 @@ Task<> reply_on_failure(PendingRequest pending, Task<Status> handler) {
   }
 }
 
-Status reply_with_success(fuse_req_t request) {
-  fuse_reply_err(request, 0);
-  return {};
-}
-
 Status reply_with_attributes(fuse_req_t request, const Attributes& attributes) {
   const struct stat converted = convert_to_stat(attributes);
   fuse_reply_attr(request, &converted, kNoCaching);
   return {};
-}
-
-fuse_file_info make_direct_io_file() {
-  fuse_file_info file{};
-  file.direct_io = 1;
-  return file;
 }
 
 Result<RenameMode> convert_to_rename_mode(unsigned flags) {
@@ -201,10 +190,7 @@ Task<Status> FuseAdapter::create_and_open(fuse_req_t request, NodeId parent, std
   }
   const Attributes attributes = CO_TRY(std::move(result));
   const fuse_entry_param parameters = add_entry({parent, name}, attributes);
-  const fuse_file_info file = make_direct_io_file();
-  if (fuse_reply_create(request, &parameters, &file) == 0) {
-    ++nodes_.get_node(parameters.ino).open_count;
-  } else {
+  if (!reply_with_created_file(*this, request, parameters, open_flags)) {
     forget_lookups(parameters.ino, 1);
   }
   co_return {};
@@ -255,61 +241,10 @@ Task<Status> FuseAdapter::rename_entry(fuse_req_t request, NodeId source_parent,
   co_return reply_with_success(request);
 }
 
-Task<Status> FuseAdapter::open_file(fuse_req_t request, NodeId node, int open_flags) {
-  const Credentials caller = get_credentials(request);
-  const InodeId inode = get_inode(node);
-  CO_TRY(co_await file_system_.check_access(caller, inode, get_access_mask(open_flags)));
-  if ((open_flags & O_TRUNC) != 0) {
-    const AttributeChanges truncation{.size = 0,
-                                      .modification_time_ns = AttributeChanges::kCurrentTime};
-    CO_TRY(co_await file_system_.set_attributes(caller, inode, truncation));
-  }
-  const fuse_file_info file = make_direct_io_file();
-  if (fuse_reply_open(request, &file) == 0) {
-    ++nodes_.get_node(node).open_count;
-  }
-  co_return {};
-}
-
-void FuseAdapter::release_file(NodeId node) { --nodes_.get_node(node).open_count; }
-
 Task<Status> FuseAdapter::read_link(fuse_req_t request, NodeId node) {
   const Bytes target = CO_TRY(co_await file_system_.read(get_inode(node), 0, PATH_MAX - 1));
   fuse_reply_buf(request, reinterpret_cast<const char*>(target.data()), target.size());
   co_return {};
-}
-
-Task<Status> FuseAdapter::read_file(fuse_req_t request, NodeId node, uint64_t offset, size_t length,
-                                    bool fills_page_cache) {
-  if (fills_page_cache) {
-    co_await invalidator_.monitor_page_cache(node, get_thread_id(request));
-  }
-  const Bytes data = CO_TRY(co_await file_system_.read(get_inode(node), offset, length));
-  if (fills_page_cache) {
-    invalidator_.expire_spliced_pages(node, offset, length);
-  }
-  fuse_reply_buf(request, reinterpret_cast<const char*>(data.data()), data.size());
-  co_return {};
-}
-
-Task<Status> FuseAdapter::write_file(fuse_req_t request, NodeId node, uint64_t offset, Bytes data,
-                                     int open_flags) {
-  const Credentials caller = get_credentials(request);
-  const InodeId inode = get_inode(node);
-  // The kernel derives an append's offset from a size that another node may have changed.
-  const auto position = (open_flags & O_APPEND) != 0 ? std::nullopt : std::optional(offset);
-  const WriteResult result = CO_TRY(co_await file_system_.write(caller, inode, position, data));
-  // O_SYNC includes this bit. The kernel sends no FSYNC after a direct write.
-  if ((open_flags & O_DSYNC) != 0) {
-    CO_TRY(co_await file_system_.sync(inode));
-  }
-  fuse_reply_write(request, result.byte_count);
-  co_return {};
-}
-
-Task<Status> FuseAdapter::sync_inode(fuse_req_t request, NodeId node) {
-  CO_TRY(co_await file_system_.sync(get_inode(node)));
-  co_return reply_with_success(request);
 }
 
 Task<Status> FuseAdapter::open_directory(fuse_req_t request, NodeId node) {
@@ -334,7 +269,7 @@ Task<Status> FuseAdapter::read_directory(fuse_req_t request, uint64_t handle, ui
 
 void FuseAdapter::release_directory(NodeId node, uint64_t handle) {
   directory_handles_.erase(handle);
-  release_file(node);
+  --nodes_.get_node(node).open_count;
 }
 
 Task<Status> FuseAdapter::get_statistics(fuse_req_t request) {

@@ -27,9 +27,12 @@ class FuseAdapter {
  public:
   FuseAdapter(FileSystem& file_system, Notifier& notifier, size_t max_node_count);
 
+  FileSystem& get_file_system() { return file_system_; }
+  NodeTable& get_nodes() { return nodes_; }
+  InodeId get_inode(NodeId node) const { return nodes_.get_node(node).inode; }
   CacheInvalidator& get_cache_invalidator() { return invalidator_; }
 
-  // Runs one of the handlers below, and replies with its error if it fails.
+  // Runs `handler`, and replies with its error if it fails.
   void start_request(fuse_req_t request, Task<Status> handler);
   void start_lookup(fuse_req_t request, NodeId parent, std::string name);
   Task<> wait_for_requests() { return requests_.join(); }
@@ -45,20 +48,13 @@ class FuseAdapter {
   Task<Status> remove_entry(fuse_req_t request, NodeId parent, std::string name, bool is_directory);
   Task<Status> rename_entry(fuse_req_t request, NodeId source_parent, std::string source_name,
                             NodeId target_parent, std::string target_name, unsigned flags);
-  Task<Status> open_file(fuse_req_t request, NodeId node, int open_flags);
   Task<Status> read_link(fuse_req_t request, NodeId node);
-  Task<Status> read_file(fuse_req_t request, NodeId node, uint64_t offset, size_t length,
-                         bool fills_page_cache);
-  Task<Status> write_file(fuse_req_t request, NodeId node, uint64_t offset, Bytes data,
-                          int open_flags);
-  Task<Status> sync_inode(fuse_req_t request, NodeId node);
   Task<Status> open_directory(fuse_req_t request, NodeId node);
   Task<Status> read_directory(fuse_req_t request, uint64_t handle, uint64_t cookie,
                               size_t max_bytes);
   Task<Status> get_statistics(fuse_req_t request);
 
   void forget_lookups(NodeId node, uint64_t count);
-  void release_file(NodeId node);
   void release_directory(NodeId node, uint64_t handle);
 
  private:
@@ -66,7 +62,6 @@ class FuseAdapter {
   // Replies, and takes over the reference that came with `attributes`, if and only if it succeeds.
   Task<Status> reply_to_lookup(fuse_req_t request, const Credentials& caller, EntryName entry,
                                const Attributes& attributes);
-  InodeId get_inode(NodeId node) const { return nodes_.get_node(node).inode; }
   // Transfers the filesystem reference that came with `attributes` to a node.
   fuse_entry_param add_entry(EntryName entry, const Attributes& attributes,
                              bool is_isolated = false);

@@ -1,24 +1,13 @@
 #include "fuse/operations.h"
 
-#include <sys/file.h>
-
 #include "fuse/adapter.h"
 #include "fuse/conversions.h"
+#include "fuse/file_handlers.h"
 #include "fuse/kernel_protocol.h"
+#include "fuse/request.h"
 
 namespace tandemfs {
 namespace {
-
-FuseAdapter& get_adapter(fuse_req_t request) {
-  return *static_cast<FuseAdapter*>(fuse_req_userdata(request));
-}
-
-template <typename Handler, typename... Arguments>
-void start_handler(Handler handler, fuse_req_t request, Arguments&&... arguments) {
-  FuseAdapter& adapter = get_adapter(request);
-  adapter.start_request(request,
-                        (adapter.*handler)(request, std::forward<Arguments>(arguments)...));
-}
 
 void configure_connection(void* /*user_data*/, fuse_conn_info* connection) {
   // AUTO_INVAL_DATA drops cached pages when an attribute reply shows a new modification time.
@@ -98,31 +87,6 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
   };
 }
 
-void add_file_operations(fuse_lowlevel_ops& operations) {
-  operations.open = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
-    start_handler(&FuseAdapter::open_file, request, node, file->flags);
-  };
-  operations.release = [](fuse_req_t request, fuse_ino_t node, fuse_file_info*) {
-    get_adapter(request).release_file(node);
-    fuse_reply_err(request, 0);
-  };
-  operations.read = [](fuse_req_t request, fuse_ino_t node, size_t length, off_t offset,
-                       fuse_file_info* file) {
-    // Only direct reads carry a lock owner.
-    start_handler(&FuseAdapter::read_file, request, node, offset, length,
-                  /*fills_page_cache=*/file->lock_owner == 0);
-  };
-  operations.write = [](fuse_req_t request, fuse_ino_t node, const char* data, size_t length,
-                        off_t offset, fuse_file_info* file) {
-    const ByteSpan bytes = as_byte_span({data, length});
-    start_handler(&FuseAdapter::write_file, request, node, offset,
-                  Bytes(bytes.begin(), bytes.end()), file->flags);
-  };
-  operations.fsync = [](fuse_req_t request, fuse_ino_t node, int, fuse_file_info*) {
-    start_handler(&FuseAdapter::sync_inode, request, node);
-  };
-}
-
 void add_directory_operations(fuse_lowlevel_ops& operations) {
   operations.opendir = [](fuse_req_t request, fuse_ino_t node, fuse_file_info*) {
     start_handler(&FuseAdapter::open_directory, request, node);
@@ -138,21 +102,6 @@ void add_directory_operations(fuse_lowlevel_ops& operations) {
   operations.fsyncdir = operations.fsync;
 }
 
-// Without these callbacks the kernel would grant file locks that exclude no other node, and
-// programs that rely on them would corrupt their files. ENOLCK is what NFS answers when it has no
-// lock manager.
-void add_lock_refusals(fuse_lowlevel_ops& operations) {
-  operations.getlk = [](fuse_req_t request, fuse_ino_t, fuse_file_info*, struct flock*) {
-    fuse_reply_err(request, ENOLCK);
-  };
-  operations.setlk = [](fuse_req_t request, fuse_ino_t, fuse_file_info*, struct flock* lock, int) {
-    fuse_reply_err(request, lock->l_type == F_UNLCK ? 0 : ENOLCK);
-  };
-  operations.flock = [](fuse_req_t request, fuse_ino_t, fuse_file_info*, int operation) {
-    fuse_reply_err(request, (operation & LOCK_UN) != 0 ? 0 : ENOLCK);
-  };
-}
-
 }  // namespace
 
 // libfuse answers the other requests with ENOSYS, after which the kernel stops sending them. It
@@ -163,7 +112,6 @@ fuse_lowlevel_ops make_fuse_operations() {
   add_attribute_operations(operations);
   add_file_operations(operations);
   add_directory_operations(operations);
-  add_lock_refusals(operations);
   return operations;
 }
 

@@ -1,0 +1,15 @@
+#pragma once
+
+// The requests on open files: OPEN, READ, WRITE, FSYNC, RELEASE and file locks.
+
+#include "fuse/adapter.h"
+
+namespace tandemfs {
+
+void add_file_operations(fuse_lowlevel_ops& operations);
+
+// Answers CREATE. Returns false if the kernel did not accept the reply.
+bool reply_with_created_file(FuseAdapter& adapter, fuse_req_t request,
+                             const fuse_entry_param& entry, int open_flags);
+
+}  // namespace tandemfs
