@@ -7,3 +7,7 @@ target_compile_definitions(tandemfs_cluster_fixture
 add_dependencies(tandemfs_cluster_fixture tandemfs)
 
 add_test_program(cluster tandemfs_cluster_fixture tandemfs_cli)
+set_source_files_properties(
+  compatibility_test.cc
+  PROPERTIES COMPILE_DEFINITIONS
+             TANDEMFS_COMPATIBILITY_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/compatibility")
