@@ -9,7 +9,6 @@ namespace {
 struct Arguments {
   SettingSources sources;
   std::string image_path;
-  std::string state_directory;
   std::string listen_address;
   uint32_t thread_count = 0;
 };
@@ -24,10 +23,15 @@ Result<Endpoint> get_listen_address(const Arguments& arguments, const Settings& 
 
 Status run_block_server_command(const Arguments& arguments) {
   const Settings settings = TRY(load_settings(arguments.sources));
-  BlockServerOptions options{.image_path = arguments.image_path,
-                             .state_directory = arguments.state_directory,
-                             .flush_latency = settings.flush_latency,
-                             .thread_count = arguments.thread_count};
+  BlockServerOptions options{
+      .image_path = arguments.image_path.empty() ? settings.image.string() : arguments.image_path,
+      .state_directory = settings.state_directory,
+      .flush_latency = settings.flush_latency,
+      .thread_count = arguments.thread_count,
+      .on_listening = [](const Endpoint&) { notify_readiness(); }};
+  if (options.image_path.empty()) {
+    return make_error(EINVAL, "missing IMAGE, or image in the configuration file");
+  }
   options.endpoint = TRY(get_listen_address(arguments, settings));
   options.key = TRY(load_cluster_key(settings));
   return run_as_daemon([&options] { return run_block_server(options); });
@@ -38,17 +42,14 @@ Status run_block_server_command(const Arguments& arguments) {
 void add_block_server_command(CLI::App& app, int& exit_code) {
   CLI::App& command = *app.add_subcommand("block-server", "Serve an image over NBD");
   Arguments& arguments = bind_command(command, exit_code, run_block_server_command);
-  command.add_option("IMAGE", arguments.image_path, "Image file or raw device")->required();
+  command.add_option("IMAGE", arguments.image_path,
+                     "Image file or raw device (default: the setting image)");
   add_cluster_options(command, arguments.sources);
-  add_setting_options(command, arguments.sources, {"flush_latency"});
+  add_setting_options(command, arguments.sources, {"flush_latency", "state_directory"});
   command
       .add_option("--listen", arguments.listen_address,
                   "Address to listen on (default: the block server's address)")
       ->type_name("HOST:PORT");
-  command
-      .add_option("--state-directory", arguments.state_directory,
-                  "Directory of the fence state file (default: the image's)")
-      ->type_name("DIRECTORY");
   command
       .add_option("--threads", arguments.thread_count,
                   "Number of event loops (default: depends on the CPU count)")

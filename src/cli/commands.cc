@@ -26,7 +26,11 @@ void add_setting_options(CLI::App& command, SettingSources& sources,
 }
 
 void add_cluster_options(CLI::App& command, SettingSources& sources) {
-  command.add_option("--config", sources.config_file, "TOML file of settings; flags override it")
+  sources.default_config_file = kDefaultConfigFile;
+  command
+      .add_option(
+          "--config", sources.config_file,
+          fmt::format("TOML file of settings; flags override it (default: {})", kDefaultConfigFile))
       ->type_name("FILE");
   add_setting_options(command, sources, {"key_file", "block_server", "lock_servers", "lease"});
 }

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
+#include <systemd/sd-daemon.h>
 
 #include <csignal>
 #include <thread>
@@ -76,6 +77,8 @@ Status run_as_daemon(const std::function<Status()>& serve) {
   const CounterLogger counter_logger;
   return serve();
 }
+
+void notify_readiness() { sd_notify(/*unset_environment=*/0, "READY=1"); }
 
 std::optional<Status> run_until_termination_signal(EventLoop& loop, Task<Status> task) {
   return loop.run(race_termination_signal(loop, std::move(task)));

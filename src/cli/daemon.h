@@ -10,6 +10,9 @@ namespace tandemfs {
 // SIGUSR1 and on return. Call it before any thread has started.
 Status run_as_daemon(const std::function<Status()>& serve);
 
+// Tells the service manager, if there is one, that this process has started.
+void notify_readiness();
+
 // Runs `task` on `loop`. On SIGINT or SIGTERM, cancels it and returns nullopt.
 std::optional<Status> run_until_termination_signal(EventLoop& loop, Task<Status> task);
 

@@ -40,6 +40,7 @@ void add_lock_server_command(CLI::App& app, int& exit_code) {
   command
       .add_option("--id", arguments.server_id, "This server's index in the list of lock servers")
       ->required();
+  arguments.options.on_listening = notify_readiness;
   add_cluster_options(command, arguments.sources);
   add_size_option(command, "--cache-size", arguments.options.max_value_bytes,
                   "Memory for cached page images (default: 512M)");

@@ -15,12 +15,19 @@ Status run_mount_command(const Arguments& arguments) {
   const Settings settings = TRY(load_settings(arguments.sources));
   TRY(require_block_server(settings));
   TRY(require_lock_servers(settings));
+  FuseOptions fuse_options{.mount_points = settings.mount_points, .on_mounted = notify_readiness};
+  if (!arguments.mount_points.empty()) {
+    fuse_options.mount_points = {arguments.mount_points.begin(), arguments.mount_points.end()};
+  }
+  if (fuse_options.mount_points.empty()) {
+    return make_error(EINVAL, "missing DIRECTORY, or mount_points in the configuration file");
+  }
   const ClusterKey key = TRY(load_cluster_key(settings));
   return run_as_daemon([&] {
     return run_mount(
         key,
         {.cluster = settings.cluster, .node_id = arguments.node_id, .handoff = settings.handoff},
-        {.mount_points = {arguments.mount_points.begin(), arguments.mount_points.end()}});
+        fuse_options);
   });
 }
 
@@ -29,9 +36,10 @@ Status run_mount_command(const Arguments& arguments) {
 void add_mount_command(CLI::App& app, int& exit_code) {
   CLI::App& command = *app.add_subcommand("mount", "Join the cluster and serve one or more mounts");
   Arguments& arguments = bind_command(command, exit_code, run_mount_command);
-  command.add_option("DIRECTORY", arguments.mount_points, "The mount points")
-      ->expected(1, kMaxMountPointCount)
-      ->required();
+  command
+      .add_option("DIRECTORY", arguments.mount_points,
+                  "The mount points (default: the setting mount_points)")
+      ->expected(1, kMaxMountPointCount);
   command.add_option("--id", arguments.node_id, "This node's id, unique in the cluster")
       ->check(CLI::Range(0U, kMaxNodeCount - 1))
       ->required();

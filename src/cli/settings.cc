@@ -37,8 +37,20 @@ Result<Endpoint> parse_server_address(std::string_view text) {
   return endpoint;
 }
 
-Status parse_key_file(std::string_view text, Settings& settings) {
-  settings.key_file = text;
+template <std::filesystem::path Settings::* kPath>
+Status parse_path(std::string_view text, Settings& settings) {
+  settings.*kPath = text;
+  return {};
+}
+
+Status parse_mount_points(std::string_view text, Settings& settings) {
+  const std::vector<std::string> paths = split_list(text);
+  if (paths.size() > kMaxMountPointCount ||
+      !std::ranges::all_of(paths, [](const std::string& path) { return path.starts_with('/'); })) {
+    return make_error(EINVAL,
+                      fmt::format("expected at most {} absolute paths", kMaxMountPointCount));
+  }
+  settings.mount_points.assign(paths.begin(), paths.end());
   return {};
 }
 
@@ -114,12 +126,16 @@ Status parse_disabled_optimizations(std::string_view text, Settings& settings) {
   return {};
 }
 
-constexpr std::array<SettingDefinition, 8> kSettings = {{
-    {"key_file", "FILE", "The cluster key, from keygen", parse_key_file},
+constexpr auto kSettings = std::to_array<SettingDefinition>({
+    {"key_file", "FILE", "The cluster key, from keygen", parse_path<&Settings::key_file>},
     {"block_server", "HOST:PORT", "Address of the block server", parse_block_server},
     {"lock_servers", "HOST:PORT,...", "Addresses of the lock servers, in order of id",
      parse_lock_servers},
     {"lease", "DURATION", "Lease of a node; equal on all processes (default: 2s)", parse_lease},
+    {"image", "FILE", "Image file or raw device", parse_path<&Settings::image>},
+    {"state_directory", "DIRECTORY", "Directory of the fence state file (default: the image's)",
+     parse_path<&Settings::state_directory>},
+    {"mount_points", "DIRECTORY,...", "The mount points", parse_mount_points},
     {"flush_latency", "DURATION", "Least duration of a durable write, such as 1ms (default: 0)",
      parse_flush_latency},
     {"disable", "NAME,...",
@@ -129,7 +145,7 @@ constexpr std::array<SettingDefinition, 8> kSettings = {{
     {"nodes", "COUNT", "Number of nodes, each with a mount (default: 3)", parse_node_count},
     {"mounts_per_node", "COUNT", "Number of mounts of each node (default: 1)",
      parse_mounts_per_node},
-}};
+});
 
 Result<std::string> convert_value_to_text(const toml::node& value) {
   if (const auto* text = value.as_string()) {
@@ -145,6 +161,9 @@ Result<std::string> convert_value_to_text(const toml::node& value) {
   std::vector<std::string> elements;
   for (const toml::node& element : *array) {
     elements.push_back(element.as_string()->get());
+    if (elements.back().find(',') != std::string::npos) {
+      return make_error(EINVAL, fmt::format("the element {:?} contains a comma", elements.back()));
+    }
   }
   return boost::algorithm::join(elements, ",");
 }
@@ -176,8 +195,10 @@ Result<Settings> read_config_file(const std::filesystem::path& path) {
                                             key.str(), status.error().to_string()));
     }
   }
-  if (!settings.key_file.empty()) {
-    settings.key_file = path.parent_path() / settings.key_file;
+  for (auto* const file : {&settings.key_file, &settings.image, &settings.state_directory}) {
+    if (!file->empty()) {
+      *file = path.parent_path() / *file;
+    }
   }
   return settings;
 }
@@ -186,7 +207,7 @@ Status require_setting(bool is_present, std::string_view name) {
   if (is_present) {
     return {};
   }
-  return make_error(EINVAL, fmt::format("missing {}, or {} in the file given by --config",
+  return make_error(EINVAL, fmt::format("missing {}, or {} in the configuration file",
                                         find_setting(name)->get_flag(), name));
 }
 
@@ -205,6 +226,9 @@ Result<Settings> load_settings(const SettingSources& sources) {
   Settings settings;
   if (!sources.config_file.empty()) {
     settings = TRY(read_config_file(sources.config_file));
+  } else if (!sources.flags.contains("key_file") &&
+             std::filesystem::exists(sources.default_config_file)) {
+    settings = TRY(read_config_file(sources.default_config_file));
   }
   for (const auto& [name, text] : sources.flags) {
     const SettingDefinition& setting = *find_setting(name);

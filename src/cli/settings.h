@@ -12,9 +12,14 @@
 
 namespace tandemfs {
 
+inline constexpr const char* kDefaultConfigFile = "/etc/tandemfs/cluster.toml";
+
 struct Settings {
   ClusterConfig cluster;
   std::filesystem::path key_file;
+  std::filesystem::path image;                      // Of the block server.
+  std::filesystem::path state_directory;            // Of the block server.
+  std::vector<std::filesystem::path> mount_points;  // Of a node.
   Duration flush_latency{};
   HandoffOptions handoff;
   uint32_t node_count = 3;       // Of a local cluster.
@@ -37,6 +42,8 @@ const SettingDefinition* find_setting(std::string_view name);
 struct SettingSources {
   std::string config_file;  // Empty if there is none.
   std::map<std::string_view, std::string> flags;
+  // Is read, if it exists, when neither config_file nor the flag of key_file is given.
+  std::string default_config_file;
 };
 
 // Applies the file, then the flags. An error names the line or the flag.

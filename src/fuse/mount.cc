@@ -1,6 +1,8 @@
 #include "fuse/mount.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/mount.h>
+#include <sys/vfs.h>
 
 #include <list>
 #include <ranges>
@@ -11,6 +13,12 @@ namespace tandemfs {
 namespace {
 
 using Notifiers = std::vector<std::unique_ptr<Notifier>>;
+
+// Whether `path` is a FUSE mount whose daemon has exited.
+bool is_disconnected_mount(const std::filesystem::path& path) {
+  struct statfs statistics{};
+  return statfs(path.c_str(), &statistics) != 0 && errno == ENOTCONN;
+}
 
 class NodeProcess {
  public:
@@ -38,6 +46,7 @@ class NodeProcess {
           "node {} is mounted on {}", node_id,
           fmt::join(options_.mount_points | std::views::transform(&std::filesystem::path::native),
                     ", "));
+      options_.on_mounted();
       status = (co_await stoppable_.run(serve_until_unmounted())).value_or(Status());
     }
     const bool has_left =
@@ -55,9 +64,15 @@ class NodeProcess {
  private:
   Status mount_sessions(FileSystem& file_system) {
     for (size_t index = 0; index < notifiers_.size(); ++index) {
-      FuseSession& session =
-          sessions_.emplace_back(loop_, file_system, *notifiers_[index],
-                                 options_.mount_points[index], options_.max_node_count);
+      const std::filesystem::path& mount_point = options_.mount_points[index];
+      // Not earlier: while it is detached, programs write to the directory below it.
+      if (is_disconnected_mount(mount_point) && umount2(mount_point.c_str(), MNT_DETACH) != 0) {
+        return make_system_error(
+            errno, fmt::format("cannot remove the disconnected mount; run: fusermount3 -u -z {}",
+                               mount_point.string()));
+      }
+      FuseSession& session = sessions_.emplace_back(loop_, file_system, *notifiers_[index],
+                                                    mount_point, options_.max_node_count);
       TRY(session.mount());
     }
     return {};
@@ -105,8 +120,11 @@ Status validate_mount_points(const std::vector<std::filesystem::path>& mount_poi
   std::vector<std::filesystem::path> paths;
   for (const std::filesystem::path& mount_point : mount_points) {
     std::error_code error;
-    const std::filesystem::path path = std::filesystem::canonical(mount_point, error);
-    if (error || !std::filesystem::is_directory(path, error)) {
+    const bool is_disconnected = is_disconnected_mount(mount_point);
+    const std::filesystem::path path =
+        is_disconnected ? std::filesystem::absolute(mount_point).lexically_normal()
+                        : std::filesystem::canonical(mount_point, error);
+    if (!is_disconnected && (error || !std::filesystem::is_directory(path, error))) {
       return make_system_error(error ? error.value() : ENOTDIR,
                                "mount point " + mount_point.string());
     }

@@ -25,11 +25,14 @@ struct FuseOptions {
   // Polling this long after each event saves the daemon's wakeup for a caller's next request. It is
   // off because it needs a spare core for each busy daemon; see journal/fuse-adapter.md.
   Duration polling_duration{};
+  // Called once, when every mount point is mounted.
+  std::function<void()> on_mounted = [] {};
 };
 
 // Joins the cluster, then mounts, and serves until SIGTERM, SIGINT or an external unmount of any
 // mount point. Each appears in the mount table, with type fuse.tandemfs, only once the node has
-// joined. Sets `mount_options.on_inode_unlinked`. Forks, so no other thread may hold a lock.
+// joined. As root, it replaces the mount of a node that was killed. Sets
+// `mount_options.on_inode_unlinked`. Forks, so no other thread may hold a lock.
 Status run_mount(const ClusterKey& key, MountOptions mount_options,
                  const FuseOptions& fuse_options);
 

@@ -89,6 +89,7 @@ Task<Status> run_lock_server(Network& network, ClusterConfig config, uint32_t se
   const ConnectionDispatcher dispatcher(*listener, *membership, locks,
                                         options.max_connection_count);
   spdlog::info("lock server {} listens on {}", server_id, listener->get_endpoint().to_string());
+  options.on_listening();
   co_return tl::unexpected(co_await membership->wait_for_failure());
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "membership/view.h"
 #include "net/network.h"
 
@@ -10,6 +12,8 @@ struct LockServerOptions {
   uint64_t max_value_bytes = 512 * kMebibyte;
   // Further connections are closed at once. A node has one lock and one membership connection.
   size_t max_connection_count = 8 * size_t{kMaxNodeCount};
+  // Called once, when the server accepts connections.
+  std::function<void()> on_listening = [] {};
 };
 
 // Runs one lock-server process on `config.lock_servers[server_id]`: the membership server, the

@@ -46,6 +46,23 @@ TEST_F(SettingsTest, FlagsOverrideFile) {
   EXPECT_THAT(settings.cluster.lock_servers, ElementsAre(Endpoint{"b", 1}, Endpoint{"c", 2}));
 }
 
+TEST_F(SettingsTest, ResolvesPathsRelativeToFile) {
+  const Settings settings =
+      load_from("image = 'a.img'\nstate_directory = '/b'\nmount_points = ['/c d', '/e']").value();
+  EXPECT_EQ(settings.image, path_.parent_path() / "a.img");
+  EXPECT_EQ(settings.state_directory, "/b");
+  EXPECT_THAT(settings.mount_points, ElementsAre("/c d", "/e"));
+}
+
+TEST_F(SettingsTest, DefaultFileIsOptionalAndUnusedWithKeyFileFlag) {
+  EXPECT_EQ(load_settings({.default_config_file = path_})->cluster.lease, 2s);
+  ASSERT_TRUE(load_from("lease = '1s'"));
+  EXPECT_EQ(load_settings({.default_config_file = path_})->cluster.lease, 1s);
+  EXPECT_EQ(
+      load_settings({.flags = {{"key_file", "a"}}, .default_config_file = path_})->cluster.lease,
+      2s);
+}
+
 TEST_F(SettingsTest, ErrorNamesLineAndCause) {
   const std::map<std::string, std::string> causes = {
       {"leese = '2s'", "leese: unknown key"},
@@ -58,6 +75,8 @@ TEST_F(SettingsTest, ErrorNamesLineAndCause) {
       {"block_server = 'array:0'", "must not be 0"},
       {"lock_servers = []", "1 to 16 addresses"},
       {"lock_servers = ['a:1', 'a:1']", "listed twice"},
+      {"mount_points = ['mail']", "absolute paths"},
+      {"mount_points = ['/a,/b']", "contains a comma"},
       {"nodes = 257", "from 1 to 256"}};
   for (const auto& [line, cause] : causes) {
     const Result<Settings> settings = load_from("# comment\n\n" + line + "\n");
