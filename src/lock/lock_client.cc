@@ -46,6 +46,9 @@ class ClusterLockClient final : public LockClient, LockServerLink::Observer {
   LockMode get_cached_mode(ResourceId resource) const override {
     return table_.get_cached_mode(resource);
   }
+  Task<SharedBytes> read_snapshot(ResourceId resource) override {
+    return table_.read_snapshot(resource);
+  }
   void notify_dereferenced(ResourceId resource) override { table_.notify_dereferenced(resource); }
   Task<> wait_until_sole_holder(ResourceId resource) override {
     return table_.wait_until_sole_holder(resource);

@@ -110,6 +110,10 @@ class LockClient {
   virtual void prefetch_for_update(ResourceId resource) = 0;
   virtual LockMode get_cached_mode(ResourceId resource) const = 0;
 
+  // Returns the value block as of a moment during the call at which no node held kExclusive, or
+  // null if the disk was current then. Takes no hold, so it makes no later request wait.
+  virtual Task<SharedBytes> read_snapshot(ResourceId resource) = 0;
+
   // Reports that is_referenced has become false.
   virtual void notify_dereferenced(ResourceId resource) = 0;
   // Waits until no other node holds `resource` in any mode, and asks the holders to release it.

@@ -21,7 +21,10 @@ bool has_valid_fields(LockFrameType type, LockMode mode, size_t tail_bytes) {
       return tail_bytes == 0;
     case LockFrameType::kSoleHolderQuery:
     case LockFrameType::kSoleHolderReply:
+    case LockFrameType::kSnapshotQuery:
       return tail_bytes == sizeof(uint64_t);
+    case LockFrameType::kSnapshotReply:
+      return tail_bytes >= sizeof(uint64_t) && tail_bytes <= sizeof(uint64_t) + kMaxValueBytes;
     default:
       return false;
   }
@@ -38,7 +41,8 @@ Result<ResourceFrame> decode_resource_frame(const Frame& frame) {
                                           frame.type, frame.payload.size()));
   }
   ResourceFrame decoded{.type = type, .message = *message};
-  if (type == LockFrameType::kSoleHolderQuery || type == LockFrameType::kSoleHolderReply) {
+  if (type == LockFrameType::kSoleHolderQuery || type == LockFrameType::kSoleHolderReply ||
+      type == LockFrameType::kSnapshotQuery || type == LockFrameType::kSnapshotReply) {
     decoded.query_id = *reader.read_struct<uint64_t>();
   }
   decoded.value = reader.get_remaining();

@@ -57,6 +57,8 @@ enum class LockFrameType : uint16_t {
   kRevoke,            // LockMessage with the mode that another node requested.
   kSoleHolderNotice,  // LockMessage.
   kSoleHolderReply,   // LockMessage, then the node's latest query id.
+  kSnapshotQuery,     // From a node: LockMessage, then a uint64_t query id.
+  kSnapshotReply,     // LockMessage, the node's latest query id, then an optional value block.
 };
 
 struct AdmissionMessage {

@@ -13,6 +13,7 @@ Counter received_revocations("lock.client.revocations");
 Counter crossed_revocations("lock.client.crossed_revocations");
 Counter ignored_frames("lock.client.ignored_frames");
 Counter sent_queries("lock.client.sole_holder_queries");
+Counter snapshot_reads("lock.client.snapshot_reads");
 
 // Keeps `key` in `map` for its own lifetime.
 template <typename Map>
@@ -78,8 +79,8 @@ void NodeLockTable::attach_shard(uint32_t shard_index, Stream& stream, uint32_t 
       send_request(*entry);
     }
   }
-  for (const auto& [key, answered] : shard.queries) {
-    send_message(LockFrameType::kSoleHolderQuery, {key.first}, get_struct_bytes(key.second));
+  for (const auto& [key, query] : shard.queries) {
+    send_message(query->type, {key.first}, get_struct_bytes(key.second));
   }
   for (LockEntry* entry : revoked_entries) {
     advance_entry(*entry);
@@ -127,7 +128,10 @@ Status NodeLockTable::handle_frame(const Stream& stream, const ResourceFrame& fr
       handle_notice(frame.message.resource);
       return {};
     case LockFrameType::kSoleHolderReply:
-      handle_query_reply(frame.message.resource, frame.query_id);
+      handle_query_reply(LockFrameType::kSoleHolderQuery, frame);
+      return {};
+    case LockFrameType::kSnapshotReply:
+      handle_query_reply(LockFrameType::kSnapshotQuery, frame);
       return {};
     default:
       return make_error(EPROTO, fmt::format("node frame type {} from a lock server",
@@ -183,12 +187,34 @@ void NodeLockTable::handle_notice(ResourceId resource) {
   }
 }
 
-// A call that started after query `query_id` is not answered by it: another node may have been
-// granted the lock in between.
-void NodeLockTable::handle_query_reply(ResourceId resource, uint64_t query_id) {
+// A call that started after the query that `reply` names is not answered by it: another node may
+// have been granted the lock in between.
+void NodeLockTable::handle_query_reply(LockFrameType query_type, const ResourceFrame& reply) {
+  const ResourceId resource = reply.message.resource;
   const auto& queries = get_shard(resource).queries;
-  std::for_each(queries.lower_bound({resource, 0}), queries.upper_bound({resource, query_id}),
-                [](const auto& query) { query.second->set(); });
+  const SharedBytes value =
+      reply.value.empty() ? nullptr : share_bytes({reply.value.begin(), reply.value.end()});
+  for (const auto& [key, query] : std::ranges::subrange(
+           queries.lower_bound({resource, 0}), queries.upper_bound({resource, reply.query_id}))) {
+    if (query->type == query_type) {
+      query->value = value;
+      query->answered.notify_all();
+    }
+  }
+}
+
+Task<SharedBytes> NodeLockTable::run_query(LockFrameType type, ResourceId resource) {
+  const uint64_t query_id = ++last_query_id_;
+  Query query{.type = type};
+  const ScopedMapElement element(get_shard(resource).queries, {resource, query_id}, &query);
+  send_message(type, {resource}, get_struct_bytes(query_id));
+  co_await query.answered.wait();
+  co_return std::move(query.value);
+}
+
+Task<SharedBytes> NodeLockTable::read_snapshot(ResourceId resource) {
+  snapshot_reads.add();
+  return run_query(LockFrameType::kSnapshotQuery, resource);
 }
 
 Task<> NodeLockTable::wait_until_sole_holder(ResourceId resource) {
@@ -196,11 +222,7 @@ Task<> NodeLockTable::wait_until_sole_holder(ResourceId resource) {
     co_return;
   }
   sent_queries.add();
-  const uint64_t query_id = ++last_query_id_;
-  Event answered;
-  const ScopedMapElement query(get_shard(resource).queries, {resource, query_id}, &answered);
-  send_message(LockFrameType::kSoleHolderQuery, {resource}, get_struct_bytes(query_id));
-  co_await answered.wait();
+  co_await run_query(LockFrameType::kSoleHolderQuery, resource);
 }
 
 }  // namespace tandemfs

@@ -29,6 +29,7 @@ class NodeLockTable {
   LockGuard try_acquire(ResourceId resource, LockMode mode);
   void prefetch(ResourceId resource, LockMode mode, bool accepts_exclusive = false);
   LockMode get_cached_mode(ResourceId resource) const;
+  Task<SharedBytes> read_snapshot(ResourceId resource);
   void notify_dereferenced(ResourceId resource);
   Task<> wait_until_sole_holder(ResourceId resource);
   void close();
@@ -47,14 +48,19 @@ class NodeLockTable {
   void advance_entry(LockEntry& entry);
 
  private:
+  // A pending call of wait_until_sole_holder or read_snapshot.
+  struct Query {
+    LockFrameType type = LockFrameType::kSoleHolderQuery;
+    WaitQueue answered;
+    SharedBytes value;
+  };
   struct Shard {
     Stream* stream = nullptr;
     uint32_t epoch = 0;
     boost::unordered_flat_map<ResourceId, std::unique_ptr<LockEntry>> entries;
     // Idle locks in kReference, which have no entry.
     boost::unordered_flat_set<ResourceId> references;
-    // The pending calls of wait_until_sole_holder, by resource and query id.
-    std::map<std::pair<ResourceId, uint64_t>, Event*> queries;
+    std::map<std::pair<ResourceId, uint64_t>, Query*> queries;  // By resource and query id.
   };
 
   Shard& get_shard(ResourceId resource) { return shards_[get_shard_index(resource)]; }
@@ -76,7 +82,8 @@ class NodeLockTable {
   Status handle_grant(const ResourceFrame& frame);
   void handle_revocation(const LockMessage& message);
   void handle_notice(ResourceId resource);
-  void handle_query_reply(ResourceId resource, uint64_t query_id);
+  void handle_query_reply(LockFrameType query_type, const ResourceFrame& reply);
+  Task<SharedBytes> run_query(LockFrameType type, ResourceId resource);
   void send_report(uint32_t shard_index);
   void send_message(LockFrameType type, LockMessage message, ByteSpan tail = {});
   void send_request(const LockEntry& entry);

@@ -60,6 +60,7 @@ void ShardTable::detach_nodes(const NodeSet& slots) {
   for (auto& [resource, queue] : queues_) {
     erase_matching(queue.requests, is_detached);
     erase_matching(queue.queries, is_detached);
+    erase_matching(queue.snapshot_queries, is_detached);
   }
   process_all_queues();
 }
@@ -93,7 +94,8 @@ Status ShardTable::handle_frame(uint32_t slot, const ResourceFrame& frame) {
     case LockFrameType::kRelease:
       return handle_release(slot, message.resource, message.mode, frame.value);
     case LockFrameType::kSoleHolderQuery:
-      handle_query(slot, message.resource, frame.query_id);
+    case LockFrameType::kSnapshotQuery:
+      handle_query(slot, frame);
       return {};
     default:
       return make_state_error("server frame type from a node", message.resource, message.mode);
@@ -151,10 +153,18 @@ Status ShardTable::handle_release(uint32_t slot, ResourceId resource, LockMode m
   return {};
 }
 
-void ShardTable::handle_query(uint32_t slot, ResourceId resource, uint64_t query_id) {
-  auto& queries = queues_[resource].queries;
-  erase_matching(queries, [&](const SoleHolderQuery& query) { return query.slot == slot; });
-  queries.push_back({slot, query_id});
+void ShardTable::handle_query(uint32_t slot, const ResourceFrame& frame) {
+  const ResourceId resource = frame.message.resource;
+  const bool is_snapshot = frame.type == LockFrameType::kSnapshotQuery;
+  if (const auto held = holders_.find(resource);
+      is_snapshot && is_open() && (held == holders_.end() || !has_exclusive_holder(held->second))) {
+    send_snapshot(resource, {slot, frame.query_id});
+    return;
+  }
+  Queue& queue = queues_[resource];
+  auto& queries = is_snapshot ? queue.snapshot_queries : queue.queries;
+  erase_matching(queries, [&](const Query& query) { return query.slot == slot; });
+  queries.push_back({slot, frame.query_id});
   process_queue(resource);
 }
 
@@ -171,6 +181,10 @@ bool ShardTable::is_grantable(const Holders& holders, uint32_t slot, LockMode mo
   return std::ranges::all_of(holders, [&](const Holder& holder) {
     return holder.slot == slot ? !holder.is_revoked : are_compatible(holder.mode, mode);
   });
+}
+
+bool ShardTable::has_exclusive_holder(const Holders& holders) {
+  return std::ranges::count(holders, LockMode::kExclusive, &Holder::mode) != 0;
 }
 
 ShardTable::Holder& ShardTable::find_or_add_holder(Holders& holders, uint32_t slot) {
@@ -202,6 +216,11 @@ void ShardTable::process_queue(ResourceId resource) {
   Holders& holders = held->second;
   if (is_open()) {
     answer_queries(resource, holders, queue);
+    if (!queue.snapshot_queries.empty() && !has_exclusive_holder(holders)) {
+      for (const Query& query : std::exchange(queue.snapshot_queries, {})) {
+        send_snapshot(resource, query);
+      }
+    }
     auto head = queue.requests.begin();
     for (; head != queue.requests.end() && is_grantable(holders, head->slot, head->mode); ++head) {
       grant_lock(resource, holders, *head, head + 1 == queue.requests.end(),
@@ -214,7 +233,7 @@ void ShardTable::process_queue(ResourceId resource) {
   if (holders.empty()) {
     holders_.erase(held);
   }
-  if (queue.requests.empty() && queue.queries.empty()) {
+  if (queue.requests.empty() && queue.queries.empty() && queue.snapshot_queries.empty()) {
     queues_.erase(queued);
   }
 }
@@ -247,10 +266,12 @@ void ShardTable::grant_lock(ResourceId resource, Holders& holders, const Request
 }
 
 void ShardTable::revoke_conflicting_holds(ResourceId resource, Holders& holders, Queue& queue) {
-  if (queue.requests.empty()) {
+  if (queue.requests.empty() && queue.snapshot_queries.empty()) {
     return;
   }
-  const Request& head = queue.requests.front();
+  // A snapshot waits for an exclusive holder, even if that is the node that asks.
+  const Request head =
+      queue.requests.empty() ? Request{kMaxNodeCount, LockMode::kShared} : queue.requests.front();
   for (Holder& holder : holders) {
     if (holder.slot == head.slot || are_compatible(holder.mode, head.mode)) {
       continue;
@@ -270,7 +291,7 @@ void ShardTable::revoke_conflicting_holds(ResourceId resource, Holders& holders,
 }
 
 void ShardTable::answer_queries(ResourceId resource, const Holders& holders, Queue& queue) {
-  erase_matching(queue.queries, [&](const SoleHolderQuery& query) {
+  erase_matching(queue.queries, [&](const Query& query) {
     const bool is_sole_holder =
         holders.empty() || (holders.size() == 1 && holders.front().slot == query.slot);
     if (is_sole_holder) {
@@ -279,6 +300,15 @@ void ShardTable::answer_queries(ResourceId resource, const Holders& holders, Que
     }
     return is_sole_holder;
   });
+}
+
+void ShardTable::send_snapshot(ResourceId resource, const Query& query) {
+  struct {
+    LockMessage message;
+    uint64_t query_id;
+  } const reply{{.resource = resource, .shard_epoch = epoch_}, query.query_id};
+  send_lock_frame(*streams_[query.slot], LockFrameType::kSnapshotReply, get_struct_bytes(reply),
+                  context_.values.find_value(resource));
 }
 
 void ShardTable::send_notices(ResourceId resource, Holders& holders, const Queue& queue) {
@@ -318,7 +348,8 @@ void ShardTable::add_to_status(LockServerStatus& status) const {
   status.counts.lock_count += holders_.size();
   for (const auto& [resource, queue] : queues_) {
     status.counts.lock_count += holders_.contains(resource) ? 0 : 1;
-    status.counts.waiter_count += queue.requests.size() + queue.queries.size();
+    status.counts.waiter_count +=
+        queue.requests.size() + queue.queries.size() + queue.snapshot_queries.size();
   }
   for (ContendedResource candidate : contended_resources_) {
     if (candidate.revocation_count > 0) {

@@ -5,8 +5,8 @@
 // Invariants:
 // - The recorded mode of a node satisfies the mode that the node believes it holds, once the node
 //   has reported. Messages in flight, or lost with a connection, only make the record stronger.
-// - Nothing is granted, and no sole-holder query answered, while a node that may hold a lock from
-//   an earlier epoch has neither reported nor been recovered.
+// - Nothing is granted, and no query answered, while a node that may hold a lock from an
+//   earlier epoch has neither reported nor been recovered.
 // - A node is sent nothing, and has no queued request, between the loss of a connection and its
 //   next report. A report therefore never crosses a grant.
 // - A holder with an outstanding revocation is granted nothing, so its release crosses no grant.
@@ -66,24 +66,26 @@ class ShardTable {
     bool accepts_exclusive = false;
     uint32_t initial_conflict_count = 0;
   };
-  struct SoleHolderQuery {
+  struct Query {
     uint32_t slot = 0;
     uint64_t query_id = 0;
   };
   struct Queue {
     boost::container::small_vector<Request, 2> requests;  // FIFO, at most one for each node.
-    std::vector<SoleHolderQuery> queries;                 // At most one for each node.
+    std::vector<Query> queries;           // Sole-holder queries, at most one for each node.
+    std::vector<Query> snapshot_queries;  // Likewise.
     // How often the head was found blocked by a kShared or kExclusive holder.
     uint32_t conflict_count = 0;
   };
 
   Status handle_request(ResourceId resource, Request request);
   Status handle_release(uint32_t slot, ResourceId resource, LockMode mode, ByteSpan value);
-  void handle_query(uint32_t slot, ResourceId resource, uint64_t query_id);
+  void handle_query(uint32_t slot, const ResourceFrame& frame);
 
   bool is_open() const;
   static Holder* find_holder(Holders& holders, uint32_t slot);
   static bool is_grantable(const Holders& holders, uint32_t slot, LockMode mode);
+  static bool has_exclusive_holder(const Holders& holders);
   Holder& find_or_add_holder(Holders& holders, uint32_t slot);
   void erase_holds(const NodeSet& slots);
 
@@ -93,6 +95,7 @@ class ShardTable {
                   bool is_last_request, bool was_contended);
   void revoke_conflicting_holds(ResourceId resource, Holders& holders, Queue& queue);
   void answer_queries(ResourceId resource, const Holders& holders, Queue& queue);
+  void send_snapshot(ResourceId resource, const Query& query);
   void send_notices(ResourceId resource, Holders& holders, const Queue& queue);
   void record_revocation(ResourceId resource);
   void send_message(uint32_t slot, LockFrameType type, LockMessage message, ByteSpan tail = {});

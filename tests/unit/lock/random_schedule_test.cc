@@ -103,6 +103,8 @@ class RandomSchedule {
     if (random_.draw_chance(0.03)) {
       co_await check_sole_holder(slot, resource);
     } else if (random_.draw_chance(0.1)) {
+      co_await check_snapshot(slot, resource);
+    } else if (random_.draw_chance(0.1)) {
       cluster_.nodes[slot]->client->prefetch(resource, draw_mode());
     } else {
       co_await use_locks(slot, resource);
@@ -117,6 +119,15 @@ class RandomSchedule {
       expect_true(key.first != resource || key.second == slot || reference_id > last_id_before_wait,
                   "sole holder despite a reference", resource);
     }
+  }
+
+  // A snapshot, or else the disk, has every version that was written before the call.
+  Task<> check_snapshot(uint32_t slot, ResourceId resource) {
+    const uint64_t earlier_version = latest_versions_[resource];
+    const SharedBytes value = co_await cluster_.nodes[slot]->client->read_snapshot(resource);
+    const uint64_t version =
+        value ? *ByteReader(*value).read_struct<uint64_t>() : cluster_.disk[resource];
+    expect_true(version >= earlier_version, "stale snapshot", resource);
   }
 
   // Holds `resource` while it sometimes takes higher resources.
