@@ -1,16 +1,21 @@
-// A pass over a directory reads its buckets in hash order, each under its own brief lock, so
-// creations, unlinks and renames between directories continue.
+// A pass over a directory reads its buckets in hash order, one moment for each, so creations,
+// unlinks and renames between directories continue.
 //
 // A rename within the directory could move an entry across the scan's position. The scan therefore
 // holds the listing lock, which excludes only those renames, and runs ahead of its reader into a
 // spool, so that they wait for the scan and never for the reader.
+//
+// A node that is fenced loses that lock, and scans again from the start. Until a scan has ended,
+// the reader therefore gets only a prefix that the next scan can be reconciled with: entries that
+// were seen to be the only name of their inode. Any other name of such an inode is newer than the
+// pass, and can be left out. See journal/listings.md.
 
 #include "fs/directory_listing.h"
 
 #include <dirent.h>
-#include <spdlog/spdlog.h>
 
 #include "base/counter.h"
+#include "fs/bucket_reader.h"
 #include "fs/directory_structure.h"
 #include "fs/entry_spool.h"
 
@@ -18,72 +23,85 @@ namespace tandemfs {
 namespace {
 
 Counter resumed_scan_count("fs.listings_resumed");
+Counter omitted_name_count("fs.listed_names_reconciled");
 
 constexpr uint64_t kFirstNameCookie = 3;  // "." and ".." have 1 and 2.
-// The reader gets nothing before this many entries or the end. Until then, a scan that loses its
-// session can simply start again.
-constexpr uint64_t kFirstDeliveryEntryCount = 4096;
+// Each entry of the prefix costs a lock and an inode. A directory that is not much larger than this
+// is scanned entirely in less time.
+constexpr size_t kMaxPrefixEntryCount = 4096;
+constexpr size_t kMinPrefixBatchSize = 16;
+constexpr size_t kMaxPrefixBatchSize = 256;
 constexpr int64_t kQuietBucketAgeNs = 10'000'000'000;
 constexpr size_t kMaxMergesPerScan = 1024;
 
-// Returns the first hashes of the buckets from that of `hash` to the end of their index page.
-Task<Result<std::vector<uint64_t>>> find_next_buckets(Transaction& transaction, InodeId id,
-                                                      uint64_t hash) {
-  const Directory directory = CO_TRY(co_await Directory::open(transaction, id));
-  const auto path = CO_TRY(co_await directory.read_path(hash, LockMode::kShared));
-  std::vector<uint64_t> hashes = {hash};
-  if (path.size() > 1) {
-    const auto children = CO_TRY(path[path.size() - 2].get_children());
-    for (size_t index = find_child_index(children, hash) + 1;
-         index < children.size() && !children[index].is_index; ++index) {
-      hashes.push_back(children[index].first_hash);
-    }
-  }
-  co_return hashes;
-}
-
-Task<> read_bucket(Session& session, InodeId id, uint64_t hash, Result<DirectoryNode>& bucket) {
-  bucket = co_await run_transaction(
-      session, [&](Transaction& transaction) -> Task<Result<DirectoryNode>> {
+// Sets `link_count` to that of the inode of `entry`, or to 0 if its name no longer refers to it.
+Task<> read_link_count(Session& session, InodeId id, const ListedEntry& entry,
+                       Result<uint32_t>& link_count) {
+  link_count =
+      co_await run_transaction(session, [&](Transaction& transaction) -> Task<Result<uint32_t>> {
         const Directory directory = CO_TRY(co_await Directory::open(transaction, id));
-        DirectoryNode node = CO_TRY(co_await directory.find_bucket(hash, LockMode::kShared));
-        if (session.hints.is_shared(directory.inode.directory_root_address)) {
-          transaction.get_guard(node.resource).return_when_idle();
+        const auto target = CO_TRY(co_await directory.find_entry(entry.name, LockMode::kShared));
+        if (!target || target->inode_address / kSectorBytes != entry.inode_number) {
+          co_return 0;
         }
-        co_return node;
+        const Inode inode = CO_TRY(co_await load_linked_inode(
+            transaction, target->inode_address, target->is_directory(), LockMode::kShared));
+        co_return inode.link_count;
       });
 }
 
-// Calls `visit(bucket, first_hash)` for consecutive buckets that cover [first_hash, last_hash].
-// Only the entries from the `first_hash` of the call on are new.
-template <typename Visitor>
-Task<Status> visit_buckets(Session& session, InodeId id, uint64_t first_hash, uint64_t last_hash,
-                           Visitor visit) {
-  while (first_hash <= last_hash) {
-    const auto hashes = CO_TRY(co_await run_transaction(session, [&](Transaction& transaction) {
-      return find_next_buckets(transaction, id, first_hash);
-    }));
-    std::vector<Result<DirectoryNode>> buckets(hashes.size());
-    TaskScope readers;
-    for (size_t index = 0; index < hashes.size(); ++index) {
-      readers.spawn(read_bucket(session, id, hashes[index], buckets[index]));
-    }
-    co_await readers.join();
-    for (size_t index = 0; index < buckets.size() && first_hash <= last_hash;) {
-      Result<DirectoryNode> split_off = make_error(ENOENT);
-      const bool has_gap = buckets[index] && buckets[index]->first_hash > first_hash;
-      if (has_gap) {
-        co_await read_bucket(session, id, first_hash, split_off);
-      }
-      const DirectoryNode bucket = CO_TRY(std::move(has_gap ? split_off : buckets[index++]));
-      if (bucket.covers_hash(first_hash)) {
-        CO_TRY(visit(bucket, first_hash));
-        first_hash = bucket.last_hash + 1;
-      }
+// Removes what the reader already has from a repeated scan.
+class PrefixFilter {
+ public:
+  // `prefix` omits "." and "..", and outlives the filter.
+  explicit PrefixFilter(std::span<const ListedEntry> prefix) {
+    for (const ListedEntry& entry : prefix) {
+      inodes_by_name_[entry.name] = entry.inode_number;
+      new_names_[entry.inode_number] = {};
     }
   }
-  co_return {};
-}
+
+  // Returns whether the entry is unrelated to the prefix.
+  bool accept_entry(std::string_view name, uint64_t inode_number, uint8_t type) {
+    if (const auto listed = inodes_by_name_.find(name); listed != inodes_by_name_.end()) {
+      if (listed->second != inode_number) {
+        successors_[listed->second] = inode_number;
+      }
+      return false;
+    }
+    if (const auto names = new_names_.find(inode_number); names != new_names_.end()) {
+      omitted_name_count.add();
+      names->second.push_back({std::string(name), inode_number, type});
+      return false;
+    }
+    return true;
+  }
+
+  // A name of the prefix that an unlisted inode has taken stands for that inode, so the inode that
+  // had the name is listed again. The same holds along a chain of renames.
+  std::vector<ListedEntry> list_displaced_entries() const {
+    std::vector<ListedEntry> entries;
+    for (const auto& [inode_number, successor] : successors_) {
+      if (!new_names_.contains(follow_successors(successor))) {
+        std::ranges::copy(new_names_.at(inode_number), std::back_inserter(entries));
+      }
+    }
+    return entries;
+  }
+
+ private:
+  // Exchanges can form a cycle.
+  uint64_t follow_successors(uint64_t inode_number) const {
+    for (size_t step = 0; step < successors_.size() && successors_.contains(inode_number); ++step) {
+      inode_number = successors_.at(inode_number);
+    }
+    return inode_number;
+  }
+
+  boost::unordered_flat_map<std::string_view, uint64_t> inodes_by_name_;
+  boost::unordered_flat_map<uint64_t, std::vector<ListedEntry>> new_names_;
+  std::map<uint64_t, uint64_t> successors_;  // The inode that now has the name of each inode.
+};
 
 // One pass.
 class Scan {
@@ -93,18 +111,23 @@ class Scan {
   }
 
   Task<Result<std::vector<ListedEntry>>> read_entries(uint64_t cookie, size_t max_count) {
-    while (!outcome_ && (spool_.get_entry_count() < kFirstDeliveryEntryCount ||
-                         spool_.get_last_cookie() <= cookie)) {
+    is_reader_at_prefix_end_ = cookie == get_prefix_cookie();
+    prefix_demand_.notify_all();
+    while (!outcome_ && cookie >= get_prefix_cookie()) {
       co_await progress_.wait();
     }
-    if (outcome_) {
-      CO_TRY(*outcome_);
+    if (cookie < get_prefix_cookie()) {
+      const auto first = std::ranges::upper_bound(prefix_, cookie, {}, &ListedEntry::cookie);
+      const auto count = static_cast<ptrdiff_t>(std::min<size_t>(max_count, prefix_.end() - first));
+      co_return std::vector(first, first + count);
     }
-    has_delivered_ = true;
+    CO_TRY(*outcome_);
     co_return spool_.read_entries(cookie, max_count);
   }
 
  private:
+  uint64_t get_prefix_cookie() const { return prefix_.empty() ? 0 : prefix_.back().cookie; }
+
   Task<> run(SessionSupervisor& supervisor) {
     outcome_ =
         co_await supervisor.run_in_session([this](Session& session) { return scan(session); });
@@ -112,91 +135,135 @@ class Scan {
   }
 
   Task<Status> scan(Session& session) {
-    if (!has_delivered_) {
-      CO_TRY(co_await start_from_beginning(session));
-    }
-    if (next_hash_ > kMaxNameHash) {
-      co_return {};
-    }
-    directory_ = session.node.references.resolve_alias(directory_);
-    const LockGuard guard =
-        co_await session.locks->acquire(get_listing_resource(directory_), LockMode::kShared);
-    if (next_hash_ > 0) {
-      CO_TRY(co_await verify_scanned_range(session));
-    }
-    std::vector<uint64_t> quiet_hashes;
-    const int64_t quiet_time_ns = get_wall_time_ns() - kQuietBucketAgeNs;
-    const auto visit = [&](const DirectoryNode& bucket, uint64_t first_hash) {
-      if (bucket.items.empty() && bucket.contention_time_ns < quiet_time_ns &&
-          quiet_hashes.size() < kMaxMergesPerScan) {
-        quiet_hashes.push_back(first_hash);
-      }
-      return append_bucket(bucket);
-    };
-    CO_TRY(co_await visit_buckets(session, directory_, next_hash_, kMaxNameHash, visit));
-    for (const uint64_t hash : quiet_hashes) {
-      schedule_bucket_merge(session, directory_, hash);
-    }
-    co_return {};
-  }
-
-  // Spools "." and "..", and a directory of one page entirely.
-  Task<Status> start_from_beginning(Session& session) {
     spool_ = {};
-    next_hash_ = rename_count_ = 0;
+    next_hash_ = 0;
+    filter_.reset();
+    if (!prefix_.empty()) {
+      resumed_scan_count.add();
+      filter_.emplace(std::span(prefix_).subspan(kFirstNameCookie - 1));
+    }
     Inode inode;
     const DirectoryNode root = CO_TRY(co_await run_transaction(
         session, [&](Transaction& transaction) -> Task<Result<DirectoryNode>> {
           const Directory directory = CO_TRY(co_await Directory::open(transaction, directory_));
           inode = directory.inode;
-          if (inode.link_count == 0) {
-            co_return make_error(ENOENT);
-          }
           co_return co_await directory.read_root(LockMode::kShared);
         }));
-    CO_TRY(spool_.append_entry(".", inode.id.number, DT_DIR, 1));
-    CO_TRY(spool_.append_entry("..", inode.parent_address / kSectorBytes, DT_DIR, 2));
-    co_return root.has_children == 0 ? append_bucket(root) : Status();
-  }
-
-  Status append_bucket(const DirectoryNode& bucket) {
-    const auto entries = TRY(bucket.get_entries());
-    for (const DirectoryEntry& entry : entries) {
-      if (entry.hash >= next_hash_) {
-        TRY(spool_.append_entry(entry.name, entry.inode_address / kSectorBytes, entry.type,
-                                entry.hash + kFirstNameCookie));
-      }
+    if (inode.link_count == 0) {
+      co_return make_error(ENOENT);
     }
-    next_hash_ = bucket.last_hash + 1;
-    rename_count_ += bucket.rename_count;
-    progress_.notify_all();
-    return {};
-  }
-
-  // The listing lock was lost with the last session. The scan can continue only if no rename
-  // within the directory has touched what the reader may have seen.
-  Task<Status> verify_scanned_range(Session& session) {
-    resumed_scan_count.add();
-    uint64_t rename_count = 0;
-    const auto visit = [&](const DirectoryNode& bucket, uint64_t /*first_hash*/) {
-      rename_count += bucket.rename_count;
-      return Status();
-    };
-    CO_TRY(co_await visit_buckets(session, directory_, 0, next_hash_ - 1, visit));
-    if (rename_count != rename_count_) {
-      spdlog::warn("a listing of directory inode {} overlapped a rename while this node was fenced",
-                   directory_.number);
-      co_return make_error(EIO);
+    if (!filter_) {
+      CO_TRY(spool_.append_entry(".", inode.id.number, DT_DIR, 1));
+      CO_TRY(spool_.append_entry("..", inode.parent_address / kSectorBytes, DT_DIR, 2));
+    }
+    if (root.has_children == 0) {
+      CO_TRY(append_bucket(root));
+    } else {
+      CO_TRY(co_await scan_buckets(session, inode, root));
+    }
+    if (filter_) {
+      for (const ListedEntry& entry : filter_->list_displaced_entries()) {
+        CO_TRY(spool_.append_entry(entry.name, entry.inode_number, entry.type,
+                                   get_prefix_cookie() + 1));
+      }
     }
     co_return {};
   }
 
+  Task<Status> scan_buckets(Session& session, const Inode& inode, const DirectoryNode& root) {
+    const LockGuard guard =
+        co_await session.locks->acquire(get_listing_resource(inode.id), LockMode::kShared);
+    BucketReader reader(session, inode, root);
+    TaskScope prefix_scope;
+    if (!filter_) {
+      prefix_scope.spawn(extend_prefix(session));
+    }
+    std::vector<uint64_t> quiet_hashes;
+    const int64_t quiet_time_ns = get_wall_time_ns() - kQuietBucketAgeNs;
+    while (next_hash_ <= kMaxNameHash) {
+      const DirectoryNode bucket = CO_TRY(co_await reader.read_bucket(next_hash_));
+      if (bucket.items.empty() && bucket.contention_time_ns < quiet_time_ns &&
+          quiet_hashes.size() < kMaxMergesPerScan) {
+        quiet_hashes.push_back(next_hash_);
+      }
+      CO_TRY(append_bucket(bucket));
+      prefix_demand_.notify_all();
+    }
+    // The snapshots and the listing lock were valid if the node still has its lease.
+    while (!session.node.membership->has_lease()) {
+      co_await session.node.membership->wait_for_lease();
+    }
+    for (const uint64_t hash : quiet_hashes) {
+      schedule_bucket_merge(session, inode.id, hash);
+    }
+    co_return {};
+  }
+
+  Status append_bucket(const DirectoryNode& bucket) {
+    const uint64_t first_cookie = filter_ ? get_prefix_cookie() + 1 : 0;
+    const auto entries = TRY(bucket.get_entries());
+    for (const DirectoryEntry& entry : entries) {
+      const uint64_t inode_number = entry.inode_address / kSectorBytes;
+      if (entry.hash >= next_hash_ &&
+          (!filter_ || filter_->accept_entry(entry.name, inode_number, entry.type))) {
+        TRY(spool_.append_entry(entry.name, inode_number, entry.type,
+                                std::max(entry.hash + kFirstNameCookie, first_cookie)));
+      }
+    }
+    next_hash_ = bucket.last_hash + 1;
+    return {};
+  }
+
+  // Estimates the size from the share of the hash range that has been scanned.
+  bool is_directory_large() const {
+    return spool_.get_entry_count() >= kMinPrefixBatchSize &&
+           spool_.get_entry_count() > next_hash_ / (kMaxNameHash / (4 * kMaxPrefixEntryCount));
+  }
+
+  // Moves entries from the spool to the prefix while the reader waits for them. Ends at the first
+  // that has several links, or cannot be read.
+  Task<> extend_prefix(Session& session) {
+    for (uint64_t cookie = 0; prefix_.size() < kMaxPrefixEntryCount;) {
+      while (!is_reader_at_prefix_end_ || spool_.get_last_cookie() <= cookie ||
+             !is_directory_large()) {
+        co_await prefix_demand_.wait();
+      }
+      const auto batch = spool_.read_entries(
+          cookie, std::clamp(prefix_.size(), kMinPrefixBatchSize, kMaxPrefixBatchSize));
+      if (!batch) {
+        co_return;
+      }
+      std::vector<Result<uint32_t>> link_counts(batch->size(), 1);
+      TaskScope readers;
+      for (size_t index = 0; index < batch->size(); ++index) {
+        if ((*batch)[index].cookie >= kFirstNameCookie) {
+          readers.spawn(read_link_count(session, directory_, (*batch)[index], link_counts[index]));
+        }
+      }
+      co_await readers.join();
+      for (size_t index = 0; index < batch->size(); ++index) {
+        if (!link_counts[index] || *link_counts[index] > 1) {
+          co_return;
+        }
+        if (*link_counts[index] == 1) {
+          prefix_.push_back((*batch)[index]);
+          is_reader_at_prefix_end_ = false;
+          progress_.notify_all();
+        }
+      }
+      cookie = batch->back().cookie;
+    }
+  }
+
   InodeId directory_;
+  // What the reader may get before the scan has ended. Empty, or starts with "." and "..".
+  std::vector<ListedEntry> prefix_;
+  std::optional<PrefixFilter> filter_;  // Set if the prefix is from an earlier scan.
   EntrySpool spool_;
   uint64_t next_hash_ = 0;
-  uint64_t rename_count_ = 0;  // The sum over the buckets below next_hash_.
-  bool has_delivered_ = false;
+  bool is_reader_at_prefix_end_ = false;
   std::optional<Status> outcome_;
+  WaitQueue prefix_demand_;
   WaitQueue progress_;
   TaskScope scope_;
 };

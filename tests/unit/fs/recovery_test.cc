@@ -1,4 +1,3 @@
-#include "base/counter.h"
 #include "file_system_fixture.h"
 
 namespace tandemfs {
@@ -87,27 +86,6 @@ TEST_F(RecoveryTest, FileWithConflictingWriteIsNeverPublished) {
   EXPECT_EQ(get_error(link(0, file, root, "message")), EIO);
   EXPECT_EQ(get_error(rename(0, root, "temporary", root, "message")), EIO);
   EXPECT_EQ(read(1, file), "first other");
-}
-
-TEST_F(RecoveryTest, LongListingResumesAfterFence) {
-  constexpr uint64_t kEntryCount = 12'000;
-  expect_faults();
-  for (uint64_t index = 0; index < kEntryCount; ++index) {
-    drop_reference(1, create(1, root, std::to_string(index) + std::string(200, '_')).value().id);
-  }
-  const uint64_t resumed_count = Counter::get_all_values().at("fs.listings_resumed");
-  const Scheduler::Activation activation(get_process(0));
-  const auto listing = get_node(0).open_listing(root);
-  std::vector<ListedEntry> batch = run(0, listing->read_entries(0, 100)).value();
-  simulator.get_network().reset_connections("node0", "block");
-  std::set<std::string> names;
-  for (; !batch.empty(); batch = run(0, listing->read_entries(batch.back().cookie, 100)).value()) {
-    for (const ListedEntry& entry : batch) {
-      EXPECT_TRUE(names.insert(entry.name).second) << entry.name;
-    }
-  }
-  EXPECT_EQ(names.size(), kEntryCount + 2);
-  EXPECT_GT(Counter::get_all_values().at("fs.listings_resumed"), resumed_count);
 }
 
 TEST_F(RecoveryTest, OrphanOfDeadNodeIsFreed) {

@@ -1,0 +1,136 @@
+#include "fs/bucket_reader.h"
+
+#include "fs/block_io.h"
+
+namespace tandemfs {
+namespace {
+
+// The window grows by one with each bucket, so the first entries do not queue behind the rest.
+constexpr size_t kInitialWindowSize = 32;
+// 2 MiB of pages. The scan runs at full speed while no bucket takes over 5 ms.
+constexpr size_t kMaxWindowSize = 512;
+
+// Consecutive buckets under one index page.
+struct BucketRange {
+  std::vector<DirectoryChild> children;
+  uint64_t last_hash = kMaxNameHash;
+};
+
+// Returns the buckets from that of `hash` up to the next index page. Reads none of them.
+Task<Result<BucketRange>> find_buckets(Transaction& transaction, InodeId id, uint64_t hash) {
+  const Directory directory = CO_TRY(co_await Directory::open(transaction, id));
+  DirectoryNode node = CO_TRY(co_await directory.read_root(LockMode::kShared));
+  if (node.has_children == 0) {
+    co_return BucketRange();
+  }
+  for (size_t depth = 0; depth < kMaxDirectoryDepth && node.covers_hash(hash); ++depth) {
+    const std::vector<DirectoryChild> children = CO_TRY(node.get_children());
+    const auto first = children.begin() + static_cast<ptrdiff_t>(find_child_index(children, hash));
+    const auto end = std::find_if(first, children.end(),
+                                  [](const DirectoryChild& child) { return child.is_index; });
+    if (first != end) {
+      co_return BucketRange{{first, end},
+                            end == children.end() ? node.last_hash : end->first_hash - 1};
+    }
+    node = CO_TRY(co_await directory.read_child(*first, LockMode::kShared));
+  }
+  co_return report_corrupt_page(node.get_address());
+}
+
+}  // namespace
+
+BucketReader::BucketReader(Session& session, const Inode& directory, const DirectoryNode& root)
+    : session_(session), directory_(directory.id), max_window_size_(kInitialWindowSize) {
+  const auto children = decode_children(root);
+  uses_snapshots_ =
+      !session.node.options.handoff.disables_snapshot_listing && children &&
+      (root.write_window_end_ns != 0 ||
+       std::ranges::any_of(*children, [](const DirectoryChild& child) { return child.is_index; }));
+}
+
+Task<Result<DirectoryNode>> BucketReader::read_bucket(uint64_t hash) {
+  for (;;) {
+    // Refilling in bursts lets the requests share network packets.
+    if (window_.size() <= max_window_size_ * 3 / 4) {
+      CO_TRY(co_await fill_window());
+    }
+    // A split since the index was read leaves a gap before the next bucket.
+    if (window_.empty() || window_.front().child.first_hash > hash) {
+      co_return co_await read_locked_bucket(hash);
+    }
+    while (!window_.front().result) {
+      co_await front_completed_.wait();
+    }
+    Result<DirectoryNode> bucket = std::move(*window_.front().result);
+    window_.pop_front();
+    max_window_size_ = std::min(max_window_size_ + 1, kMaxWindowSize);
+    if (!bucket || bucket->covers_hash(hash)) {
+      co_return bucket;
+    }
+  }
+}
+
+Task<Status> BucketReader::fill_window() {
+  while (window_.size() < max_window_size_) {
+    if (!unrequested_.empty()) {
+      scope_.spawn(fetch_bucket(window_.emplace_back(unrequested_.front())));
+      unrequested_.pop_front();
+    } else if (next_index_hash_ <= kMaxNameHash) {
+      const BucketRange range =
+          CO_TRY(co_await run_transaction(session_, [this](Transaction& transaction) {
+            return find_buckets(transaction, directory_, next_index_hash_);
+          }));
+      unrequested_.assign(range.children.begin(), range.children.end());
+      next_index_hash_ = range.last_hash + 1;
+    } else {
+      break;
+    }
+  }
+  co_return {};
+}
+
+Task<> BucketReader::fetch_bucket(PendingBucket& pending) {
+  const ResourceId resource = get_child_resource(pending.child);
+  if (uses_snapshots_ && session_.locks->get_cached_mode(resource) == LockMode::kNone) {
+    if (auto bucket = co_await read_snapshot(resource)) {
+      pending.result = std::move(*bucket);
+    }
+  }
+  if (!pending.result) {
+    pending.result = co_await read_locked_bucket(pending.child.first_hash);
+  }
+  if (&pending == &window_.front()) {
+    front_completed_.notify_all();
+  }
+}
+
+Task<Result<DirectoryNode>> BucketReader::read_locked_bucket(uint64_t hash) {
+  return run_transaction(
+      session_, [this, hash](Transaction& transaction) -> Task<Result<DirectoryNode>> {
+        const Directory directory = CO_TRY(co_await Directory::open(transaction, directory_));
+        co_return co_await directory.find_bucket(hash, LockMode::kShared);
+      });
+}
+
+// A page that is read after the snapshot may be newer than it, but is whole and committed.
+Task<std::optional<DirectoryNode>> BucketReader::read_snapshot(ResourceId resource) {
+  const uint64_t address = get_resource_address(resource);
+  std::optional<DirectoryPage> page;
+  if (const SharedBytes value = co_await session_.locks->read_snapshot(resource)) {
+    page = DirectoryPage::decode(*value);
+  } else if (address % kBlockBytes == 0 &&
+             session_.superblock.is_allocatable_range(address, kBlockBytes)) {
+    const Result<Bytes> block = co_await read_blocks(session_, address, kBlockBytes);
+    const auto image =
+        block ? extract_image(*block, address, session_.superblock.volume_id) : std::nullopt;
+    page = image ? DirectoryPage::decode(*image) : std::nullopt;
+  }
+  if (!page || page->role != DirectoryRole::kBucket || page->has_children != 0 ||
+      page->last_hash > kMaxNameHash || page->inode_address != get_inode_address(directory_) ||
+      page->inode_generation != directory_.generation) {
+    co_return std::nullopt;
+  }
+  co_return DirectoryNode{std::move(*page), resource};
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,48 @@
+#pragma once
+
+// Reads the buckets of a directory in hash order, many at a time. Each result is the state of its
+// hash range at some moment after the reader was created, provided that the node still has its
+// lease afterwards.
+//
+// The buckets of a small directory are locked shared, so that they are cached for the lookups and
+// listings that follow. Those of a large or shared directory are read as snapshots, which delay no
+// writer and displace nothing from the lock cache. See journal/listings.md.
+
+#include <deque>
+
+#include "fs/directory.h"
+
+namespace tandemfs {
+
+class BucketReader {
+ public:
+  BucketReader(Session& session, const Inode& directory, const DirectoryNode& root);
+
+  // Returns a bucket that covers `hash`. The first call passes 0, and each later one the hash after
+  // the previous bucket.
+  Task<Result<DirectoryNode>> read_bucket(uint64_t hash);
+
+ private:
+  struct PendingBucket {
+    DirectoryChild child;
+    std::optional<Result<DirectoryNode>> result;
+  };
+
+  Task<Status> fill_window();
+  Task<> fetch_bucket(PendingBucket& pending);
+  Task<Result<DirectoryNode>> read_locked_bucket(uint64_t hash);
+  // Returns nullopt unless the page is a bucket of the directory.
+  Task<std::optional<DirectoryNode>> read_snapshot(ResourceId resource);
+
+  Session& session_;
+  InodeId directory_;
+  bool uses_snapshots_ = false;
+  std::deque<DirectoryChild> unrequested_;  // From the last index page that was read.
+  uint64_t next_index_hash_ = 0;            // The first hash after those children.
+  std::deque<PendingBucket> window_;
+  size_t max_window_size_;
+  WaitQueue front_completed_;
+  TaskScope scope_;
+};
+
+}  // namespace tandemfs
