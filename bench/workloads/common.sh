@@ -1,0 +1,63 @@
+# shellcheck shell=bash
+# Sourced by the scripts of this directory: a temporary cluster, timing and counters.
+#
+# TANDEMFS is the program (default: build/tandemfs), and TMPDIR where the image goes.
+
+set -euo pipefail
+
+tandemfs=${TANDEMFS:-$(dirname "${BASH_SOURCE[0]}")/../../build/tandemfs}
+work_directory=$(mktemp -d "${TMPDIR:-/var/tmp}/tandemfs-bench.XXXXXX")
+cluster=$work_directory/cluster
+
+stop_cluster() {
+  if [[ -d $cluster ]]; then
+    "$tandemfs" cluster down "$cluster" >/dev/null
+    rm -rf --one-file-system "$cluster"
+  fi
+}
+trap 'stop_cluster; rm -rf --one-file-system "$work_directory"' EXIT
+
+# start_cluster NODE_COUNT [OPTION...] formats a new volume and sets `mounts`.
+start_cluster() {
+  stop_cluster
+  "$tandemfs" cluster up "$cluster" --nodes "$@" >/dev/null
+  # shellcheck disable=SC2034 # Used by the scripts.
+  mounts=$(seq -s, -f "$cluster/mnt/%g" 0 $(($1 - 1)))
+}
+
+# Prints the sum of each counter over the nodes, and their CPU time, as lines of NAME=VALUE.
+read_counters() {
+  local pid_file log line_count
+  for pid_file in "$cluster"/run/node-*.pid; do
+    log=$cluster/log/$(basename "$pid_file" .pid).log
+    line_count=$(grep -c counters: "$log" || true)
+    kill -USR1 "$(<"$pid_file")"
+    until (($(grep -c counters: "$log") > line_count)); do sleep 0.01; done
+    grep counters: "$log" | tail -n 1 | tr ' ' '\n'
+    awk '{print "cpu_us=" int($1 / 1000)}' "/proc/$(<"$pid_file")/schedstat"
+  done | awk -F= 'NF == 2 {sum[$1] += $2} END {for (name in sum) printf "%s=%.0f\n", name, sum[name]}'
+}
+
+# print_counts BEFORE ITEM_COUNT prints the work for each item since BEFORE=$(read_counters).
+# With ALL_COUNTERS=1 it prints every counter.
+print_counts() {
+  awk -F= -v item_count="$2" -v prints_all="${ALL_COUNTERS:-0}" '
+    NR == FNR {before[$1] = $2; next}
+    {count[$1] = ($2 - before[$1]) / item_count}
+    END {
+      printf "fuse %.2f, lock %.2f, block %.2f, durable %.2f, node CPU %.1f us\n",
+        count["fuse.requests"],
+        count["lock.client.requests"] + count["lock.client.snapshot_reads"],
+        count["block.client.requests"], count["journal.records"], count["cpu_us"]
+      if (prints_all) {
+        for (name in count) if (count[name] >= 0.001) printf "%s=%.3f\n", name, count[name] | "sort | xargs"
+      }
+    }' <(echo "$1") <(read_counters)
+}
+
+# Prints the seconds that a command takes, and discards its output.
+measure_seconds() {
+  local start_time=$EPOCHREALTIME
+  "$@" >/dev/null || return
+  awk -v start="$start_time" -v end="$EPOCHREALTIME" 'BEGIN {printf "%.3f", end - start}'
+}
