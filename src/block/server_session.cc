@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/counter.h"
+#include "runtime/latency_histogram.h"
 
 namespace tandemfs {
 namespace {
@@ -18,6 +19,10 @@ Counter fence_counter("block.server.fences");
 Counter fenced_write_counter("block.server.fenced_writes");
 Counter malformed_request_counter("block.server.malformed_requests");
 Counter throttled_request_counter("block.server.throttled_requests");
+LatencyHistogram read_latency("block.server.request", "read");
+LatencyHistogram write_latency("block.server.request", "write");
+LatencyHistogram durable_latency("block.server.request", "durable_write_or_flush");
+LatencyHistogram trim_latency("block.server.request", "trim");
 
 template <typename T>
 int get_error_code(const Result<T>& result) {
@@ -30,6 +35,18 @@ bool needs_durability(const nbd::Request& request) {
     return (request.flags & nbd::kRequestFua) != 0;
   }
   return request.command == nbd::kFlush;
+}
+
+void record_latency(const nbd::Request& request, Duration latency) {
+  if (needs_durability(request)) {
+    durable_latency.record(latency);
+  } else if (request.command == nbd::kRead) {
+    read_latency.record(latency);
+  } else if (request.command == nbd::kWrite) {
+    write_latency.record(latency);
+  } else if (request.command == nbd::kTrim) {
+    trim_latency.record(latency);
+  }
 }
 
 // A device's errno must not be taken for a fence or a mismatch, so all but ENOSPC become EIO.
@@ -106,6 +123,7 @@ Task<> ServerSession::run_operation(Operation operation) {
     co_await sleep_until(reply_time);
   }
   send_reply(operation.request, get_error_code(result), result ? *result : ByteSpan());
+  record_latency(operation.request, get_time() - operation.arrival_time);
   --requests_in_flight_;
   bytes_in_flight_ -= operation.request.get_transfer_bytes();
   capacity_waiters_.notify_all();

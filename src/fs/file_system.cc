@@ -4,9 +4,21 @@
 #include "fs/inode_operations.h"
 #include "fs/name_operations.h"
 #include "fs/rename.h"
+#include "runtime/latency_histogram.h"
 
 namespace tandemfs {
 namespace {
+
+LatencyHistogram lookup_latency("fs.operation", "lookup");
+LatencyHistogram get_attributes_latency("fs.operation", "get_attributes");
+LatencyHistogram set_attributes_latency("fs.operation", "set_attributes");
+LatencyHistogram create_latency("fs.operation", "create");
+LatencyHistogram link_latency("fs.operation", "link");
+LatencyHistogram unlink_latency("fs.operation", "unlink");
+LatencyHistogram rename_latency("fs.operation", "rename");
+LatencyHistogram read_latency("fs.operation", "read");
+LatencyHistogram write_latency("fs.operation", "write");
+LatencyHistogram sync_latency("fs.operation", "sync");
 
 // Each operation is one transaction body, which the supervisor runs exactly once.
 class ClusterFileSystem final : public FileSystem {
@@ -28,21 +40,21 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Result<Attributes>> lookup(const Credentials& caller, InodeId directory,
                                   std::string_view name) override {
-    return supervisor_.run_operation([=, &caller](Transaction& transaction) {
+    return lookup_latency.measure(supervisor_.run_operation([=, &caller](Transaction& transaction) {
       return look_up_name(transaction, caller, directory, name);
-    });
+    }));
   }
 
   Task<Result<Attributes>> get_attributes(InodeId inode) override {
-    return supervisor_.run_operation(
-        [=](Transaction& transaction) { return get_inode_attributes(transaction, inode); });
+    return get_attributes_latency.measure(supervisor_.run_operation(
+        [=](Transaction& transaction) { return get_inode_attributes(transaction, inode); }));
   }
 
   Task<Result<Attributes>> set_attributes(const Credentials& caller, InodeId inode,
                                           AttributeChanges changes) override {
-    return supervisor_.run_operation([=, &caller](Transaction& transaction) {
+    return set_attributes_latency.measure(supervisor_.run_operation([=, &caller](Transaction& transaction) {
       return set_inode_attributes(transaction, caller, inode, changes);
-    });
+    }));
   }
 
   Task<Status> check_access(const Credentials& caller, InodeId inode, int mask) override {
@@ -53,49 +65,49 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Result<Attributes>> create(const Credentials& caller, InodeId directory,
                                   std::string_view name, NewInode inode) override {
-    return supervisor_.run_operation(
+    return create_latency.measure(supervisor_.run_operation(
         [=, &caller, inode = std::move(inode)](Transaction& transaction) {
           return create_inode(transaction, caller, directory, name, inode, std::nullopt);
-        });
+        }));
   }
 
   Task<Result<Attributes>> open_or_create(const Credentials& caller, InodeId directory,
                                           std::string_view name, uint32_t mode,
                                           int open_flags) override {
-    return supervisor_.run_operation(
+    return create_latency.measure(supervisor_.run_operation(
         [=, &caller, inode = NewInode{S_IFREG | (mode & 07777)}](Transaction& transaction) {
           return create_inode(transaction, caller, directory, name, inode, open_flags);
-        });
+        }));
   }
 
   Task<Result<Attributes>> link(const Credentials& caller, InodeId inode, InodeId directory,
                                 std::string_view name) override {
-    return supervisor_.run_operation([=, &caller](Transaction& transaction) {
+    return link_latency.measure(supervisor_.run_operation([=, &caller](Transaction& transaction) {
       return link_inode(transaction, caller, inode, directory, name);
-    });
+    }));
   }
 
   Task<Status> unlink(const Credentials& caller, InodeId directory,
                       std::string_view name) override {
-    return supervisor_.run_operation([=, &caller](Transaction& transaction) {
+    return unlink_latency.measure(supervisor_.run_operation([=, &caller](Transaction& transaction) {
       return remove_name(transaction, caller, directory, name, false);
-    });
+    }));
   }
 
   Task<Status> remove_directory(const Credentials& caller, InodeId directory,
                                 std::string_view name) override {
-    return supervisor_.run_operation([=, &caller](Transaction& transaction) {
+    return unlink_latency.measure(supervisor_.run_operation([=, &caller](Transaction& transaction) {
       return remove_name(transaction, caller, directory, name, true);
-    });
+    }));
   }
 
   Task<Result<RenameResult>> rename(const Credentials& caller, InodeId source_directory,
                                     std::string_view source_name, InodeId target_directory,
                                     std::string_view target_name, RenameMode mode) override {
     const RenameRequest request{source_directory, source_name, target_directory, target_name, mode};
-    return supervisor_.run_operation([request, &caller](Transaction& transaction) {
+    return rename_latency.measure(supervisor_.run_operation([request, &caller](Transaction& transaction) {
       return rename_entry(transaction, caller, request);
-    });
+    }));
   }
 
   Task<Result<bool>> is_ancestor(InodeId ancestor, InodeId directory) override {
@@ -105,8 +117,8 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   Task<Result<Bytes>> read(InodeId inode, uint64_t offset, uint64_t length) override {
-    return supervisor_.run_operation(
-        [=](Transaction& transaction) { return read_inode(transaction, inode, offset, length); });
+    return read_latency.measure(supervisor_.run_operation(
+        [=](Transaction& transaction) { return read_inode(transaction, inode, offset, length); }));
   }
 
   Task<Result<WriteResult>> write(const Credentials& caller, InodeId inode,
@@ -117,10 +129,10 @@ class ClusterFileSystem final : public FileSystem {
           total.byte_count,
           std::min(data.size() - total.byte_count, node_.superblock.get_max_write_bytes()));
       const Result<WriteResult> written =
-          co_await supervisor_.run_operation([&](Transaction& transaction) {
+          co_await write_latency.measure(supervisor_.run_operation([&](Transaction& transaction) {
             return write_inode(transaction, caller, inode,
                                offset ? std::optional(total.end_offset) : std::nullopt, part);
-          });
+          }));
       if (!written) {
         co_return total.byte_count > 0 ? total : written;
       }
@@ -133,8 +145,8 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   Task<Status> sync(InodeId inode) override {
-    return supervisor_.run_operation(
-        [=](Transaction& transaction) { return sync_inode(transaction, inode); });
+    return sync_latency.measure(supervisor_.run_operation(
+        [=](Transaction& transaction) { return sync_inode(transaction, inode); }));
   }
 
   std::unique_ptr<DirectoryListing> open_listing(InodeId directory) override {

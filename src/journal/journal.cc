@@ -21,6 +21,7 @@
 #include "format/page.h"
 #include "journal/journal_area.h"
 #include "journal/write_back.h"
+#include "runtime/latency_histogram.h"
 
 namespace tandemfs {
 namespace {
@@ -37,6 +38,7 @@ Counter record_byte_count("journal.record_bytes");
 Counter checkpoint_count("journal.checkpoints");
 Counter ring_full_count("journal.ring_full");
 Counter capacity_wait_count("journal.capacity_waits");
+LatencyHistogram write_latency("journal.write");
 
 // The end of a record in the journal.
 struct Boundary {
@@ -263,10 +265,12 @@ class RingJournal final : public Journal {
     const Durability durability = is_bug_planted(PlantedBug::kAcknowledgeBeforeFlush)
                                       ? Durability::kVolatile
                                       : Durability::kDurable;
+    const Instant start_time = get_time();
     if (const Status status = co_await area_.write_ring(position, bytes, durability); !status) {
       spdlog::debug("write of journal record {} failed: {}", sequence, status.error().to_string());
       co_return;
     }
+    write_latency.record(get_time() - start_time);
     get_record(sequence).is_written = true;
     while (!records_.empty() && records_.front().is_written) {
       retire_record();

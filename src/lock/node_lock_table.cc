@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/counter.h"
 #include "base/planted_bug.h"
+#include "runtime/latency_histogram.h"
 
 namespace tandemfs {
 namespace {
@@ -17,6 +18,7 @@ Counter sent_releases("lock.client.releases");
 Counter sent_values("lock.client.sent_values");
 Counter write_backs("lock.client.write_backs");
 Counter evictions("lock.client.evictions");
+LatencyHistogram wait_latency("lock.client.wait");
 
 // Takes a waiter that was cancelled before it was chosen out of the queue. One that is cancelled
 // later already owns a guard, whose destructor passes the turn on.
@@ -97,7 +99,9 @@ Task<LockGuard> NodeLockTable::acquire(ResourceId resource, LockMode mode) {
   QueuedWaiter waiter(find_or_create_entry(resource), mode);
   advance_entry(waiter.entry);
   if (!waiter.guard) {
+    const Instant start_time = get_time();
     co_await waiter.wakeup.wait();
+    wait_latency.record(get_time() - start_time);
   }
   co_return std::move(waiter.guard);
 }

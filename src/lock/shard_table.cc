@@ -6,12 +6,14 @@
 
 #include "base/counter.h"
 #include "base/planted_bug.h"
+#include "runtime/latency_histogram.h"
 
 namespace tandemfs {
 namespace {
 
 Counter applied_reports("lock.server.reports");
 Counter granted_values("lock.server.granted_values");
+LatencyHistogram queue_latency("lock.server.queue");
 
 template <typename Container, typename Predicate>
 void erase_matching(Container& container, Predicate predicate) {
@@ -121,6 +123,7 @@ Status ShardTable::handle_request(ResourceId resource, Request request) {
   }
   Queue& queue = queues_[resource];
   request.initial_conflict_count = queue.conflict_count;
+  request.queue_time = get_time();
   queue.requests.push_back(request);
   process_queue(resource);
   return {};
@@ -223,6 +226,7 @@ void ShardTable::process_queue(ResourceId resource) {
     }
     auto head = queue.requests.begin();
     for (; head != queue.requests.end() && is_grantable(holders, head->slot, head->mode); ++head) {
+      queue_latency.record(get_time() - head->queue_time);
       grant_lock(resource, holders, *head, head + 1 == queue.requests.end(),
                  head->initial_conflict_count != queue.conflict_count);
     }

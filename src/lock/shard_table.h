@@ -65,6 +65,7 @@ class ShardTable {
     LockMode mode = LockMode::kNone;
     bool accepts_exclusive = false;
     uint32_t initial_conflict_count = 0;
+    Instant queue_time;
   };
   struct Query {
     uint32_t slot = 0;
