@@ -59,6 +59,12 @@ class NbdClient final : public BlockClient {
     co_return Status();
   }
 
+  Task<Status> extend(uint64_t size) override {
+    const Bytes reply = CO_TRY(co_await execute(nbd::kExtend, 0, size, 0));
+    export_.size = std::max(export_.size, nbd::decode_struct<nbd::Big64>(reply)->value());
+    co_return Status();
+  }
+
   Task<Status> register_writer(Registration registration) override {
     const nbd::RegistrationPayload payload{registration.boot_id, registration.slot,
                                            registration.generation};
@@ -225,7 +231,8 @@ class NbdClient final : public BlockClient {
     std::string message =
         fmt::format("command {} at offset {} with length {} failed: {}", request.command.value(),
                     request.offset.value(), request.length.value(), Error{code}.to_string());
-    if (request.command == nbd::kRead || request.command == nbd::kFence) {
+    if (request.command == nbd::kRead || request.command == nbd::kFence ||
+        request.command == nbd::kExtend) {
       return Error{request.command == nbd::kRead ? EIO : code, std::move(message)};
     }
     return make_error(code, std::move(message));

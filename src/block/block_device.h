@@ -30,6 +30,11 @@ class BlockDevice {
   virtual Task<Status> flush() = 0;
   // Deallocates a range, whose content is then unspecified.
   virtual Task<Status> discard(uint64_t offset, uint64_t length) = 0;
+  // Durably enlarges the device to at least `size`, and updates get_size, also for an enlargement
+  // by anyone else. Fails with ENOSPC if the device cannot be that large.
+  virtual Task<Status> extend(uint64_t size) {
+    co_return size <= get_size() ? Status() : make_error(ENOSPC);
+  }
 };
 
 }  // namespace tandemfs

@@ -72,6 +72,7 @@ enum Command : uint16_t {
   kRegister = 0x7402,
   kFence = 0x7403,
   kCompareAndWrite = 0x7404,
+  kExtend = 0x7410,
 };
 
 // Each value equals the Linux errno of the same meaning.
@@ -147,6 +148,9 @@ struct Request {
   uint32_t get_reply_bytes() const {
     if (command == kFence) {
       return sizeof(RegistrationPayload);
+    }
+    if (command == kExtend) {
+      return sizeof(Big64);
     }
     return command == kRead ? length.value() : 0;
   }

@@ -139,6 +139,8 @@ Task<Result<Bytes>> ServerSession::execute(const Operation& operation) {
       co_return co_await read(operation);
     case nbd::kFence:
       co_return co_await fence(request.offset);
+    case nbd::kExtend:
+      co_return co_await extend(operation);
     case nbd::kWrite:
     case nbd::kTrim:
     case nbd::kCompareAndWrite:
@@ -182,6 +184,20 @@ Task<Result<Bytes>> ServerSession::fence(uint64_t slot) {
                next->generation);
   Bytes reply;
   append_struct(reply, nbd::RegistrationPayload{next->boot_id, next->slot, next->generation});
+  co_return reply;
+}
+
+Task<Result<Bytes>> ServerSession::extend(const Operation& operation) {
+  const nbd::Request& request = operation.request;
+  if (request.offset > device_.get_size()) {
+    if (!operation.registration) {
+      co_return make_error(nbd::kErrorNotPermitted);
+    }
+    CO_TRY(report_device_error(co_await device_.extend(request.offset), request));
+    spdlog::info("{} extended the image to {} bytes", stream_.get_peer_name(), device_.get_size());
+  }
+  Bytes reply;
+  append_struct(reply, nbd::Big64(device_.get_size()));
   co_return reply;
 }
 

@@ -52,9 +52,10 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Result<Attributes>> set_attributes(const Credentials& caller, InodeId inode,
                                           AttributeChanges changes) override {
-    return set_attributes_latency.measure(supervisor_.run_operation([=, &caller](Transaction& transaction) {
-      return set_inode_attributes(transaction, caller, inode, changes);
-    }));
+    return set_attributes_latency.measure(
+        supervisor_.run_operation([=, &caller](Transaction& transaction) {
+          return set_inode_attributes(transaction, caller, inode, changes);
+        }));
   }
 
   Task<Status> check_access(const Credentials& caller, InodeId inode, int mask) override {
@@ -65,8 +66,8 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Result<Attributes>> create(const Credentials& caller, InodeId directory,
                                   std::string_view name, NewInode inode) override {
-    return create_latency.measure(supervisor_.run_operation(
-        [=, &caller, inode = std::move(inode)](Transaction& transaction) {
+    return create_latency.measure(
+        supervisor_.run_operation([=, &caller, inode = std::move(inode)](Transaction& transaction) {
           return create_inode(transaction, caller, directory, name, inode, std::nullopt);
         }));
   }
@@ -105,9 +106,10 @@ class ClusterFileSystem final : public FileSystem {
                                     std::string_view source_name, InodeId target_directory,
                                     std::string_view target_name, RenameMode mode) override {
     const RenameRequest request{source_directory, source_name, target_directory, target_name, mode};
-    return rename_latency.measure(supervisor_.run_operation([request, &caller](Transaction& transaction) {
-      return rename_entry(transaction, caller, request);
-    }));
+    return rename_latency.measure(
+        supervisor_.run_operation([request, &caller](Transaction& transaction) {
+          return rename_entry(transaction, caller, request);
+        }));
   }
 
   Task<Result<bool>> is_ancestor(InodeId ancestor, InodeId directory) override {

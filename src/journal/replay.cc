@@ -150,6 +150,7 @@ Task<Result<Superblock>> read_superblock(BlockDevice& device) {
   if (device.get_size() >= kSectorBytes) {
     sector = CO_TRY(co_await device.read(0, kSectorBytes));
   }
+  CO_TRY(co_await device.extend(0));  // The volume may have grown since the size was last read.
   co_return decode_superblock(sector, device.get_size());
 }
 

@@ -38,6 +38,10 @@ class SimulatedDisk final : public BlockDevice {
   Task<Status> write(uint64_t offset, ByteSpan data, Durability durability) override;
   Task<Status> flush() override;
   Task<Status> discard(uint64_t offset, uint64_t length) override;
+  Task<Status> extend(uint64_t size) override {
+    size_ = std::max(size_, size);
+    co_return Status();
+  }
 
   // Resolves every write that is not durable. Requests in progress fail with EIO.
   void lose_power(PowerLossMode mode = PowerLossMode::kRandom);

@@ -9,6 +9,10 @@
 #include <sys/uio.h>
 #include <sys/vfs.h>
 
+#include <atomic>
+#include <mutex>
+#include <shared_mutex>
+
 #include "base/file_descriptor.h"
 
 namespace tandemfs {
@@ -27,7 +31,8 @@ class SystemFile final : public File {
         descriptor_(std::move(descriptor)),
         kind_(kind),
         id_(id),
-        mapping_(mapping) {}
+        mapping_(mapping),
+        size_(mapping.size()) {}
   ~SystemFile() override {
     if (!mapping_.empty()) {
       munmap(mapping_.data(), mapping_.size());
@@ -37,7 +42,7 @@ class SystemFile final : public File {
   const std::filesystem::path& get_path() const override { return path_; }
   FileKind get_kind() const override { return kind_; }
   FileId get_id() const override { return id_; }
-  uint64_t get_size() const override { return mapping_.size(); }
+  uint64_t get_size() const override { return size_; }
 
   Status read(uint64_t offset, std::span<uint8_t> output) override {
     return transfer("read", preadv2, offset, output, 0);
@@ -61,10 +66,34 @@ class SystemFile final : public File {
     return check_result(result != 0 && errno == EOPNOTSUPP ? 0 : result, "deallocate in");
   }
 
+  Status allocate_size(uint64_t size) override {
+    const std::lock_guard lock(mapping_mutex_);
+    const uint64_t present_size = lseek(descriptor_.get(), 0, SEEK_END);
+    if (size > present_size && (kind_ == FileKind::kRawDevice ||
+                                ftruncate(descriptor_.get(), static_cast<off_t>(size)) != 0)) {
+      return make_error(ENOSPC, fmt::format("{} has {} bytes and cannot be extended to {}",
+                                            path_.string(), present_size, size));
+    }
+    return {};
+  }
+
+  Status update_size() override {
+    const std::lock_guard lock(mapping_mutex_);
+    const size_t size = lseek(descriptor_.get(), 0, SEEK_END);
+    void* const mapping = mremap(mapping_.data(), mapping_.size(), size, MREMAP_MAYMOVE);
+    if (mapping == MAP_FAILED) {
+      return make_file_error("map", path_);
+    }
+    mapping_ = {static_cast<uint8_t*>(mapping), size};
+    size_ = size;
+    return {};
+  }
+
   Status sync() override { return check_result(fdatasync(descriptor_.get()), "sync"); }
 
   // Linux implements msync as an fdatasync of the range, however its pages were written.
   Status sync_range(uint64_t offset, uint64_t length) override {
+    const std::shared_lock lock(mapping_mutex_);
     const uint64_t begin = round_down(offset, sysconf(_SC_PAGESIZE));
     const uint64_t end = std::min(offset + length, get_size());
     return check_result(msync(mapping_.data() + begin, end - begin, MS_SYNC), "sync");
@@ -108,6 +137,8 @@ class SystemFile final : public File {
   FileKind kind_;
   FileId id_;
   std::span<uint8_t> mapping_;  // Inaccessible; it only gives msync its addresses.
+  std::shared_mutex mapping_mutex_;
+  std::atomic<uint64_t> size_;
 };
 
 FileKind get_regular_file_kind(int fd) {

@@ -35,6 +35,10 @@ class File {
   virtual Status write(uint64_t offset, ByteSpan data, Durability durability) = 0;
   // Does nothing if the file cannot deallocate.
   virtual Status discard(uint64_t offset, uint64_t length) = 0;
+  // Enlarges a regular file, sparsely. Fails with ENOSPC if the file stays smaller than `size`.
+  virtual Status allocate_size(uint64_t /*size*/) { return make_error(ENOSPC); }
+  // Makes get_size return the file's present size.
+  virtual Status update_size() { return {}; }
 
   // Makes the completed writes durable: all of them, or those to a range.
   virtual Status sync() = 0;

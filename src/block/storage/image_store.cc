@@ -178,6 +178,13 @@ Status ImageStore::discard(uint64_t offset, uint64_t length) {
   return {};
 }
 
+// A sync reports an earlier write-back error only once, so it must be seen by the guard.
+Status ImageStore::extend(uint64_t size) {
+  TRY(image_.allocate_size(size));
+  TRY(sync());
+  return image_.update_size();
+}
+
 Status ImageStore::sync_range(uint64_t offset, uint64_t length) {
   return sync_guard_.run_sync([&] { return image_.sync_range(offset, length); });
 }

@@ -38,6 +38,7 @@ class ImageStore {
   // These may wait for the disk.
   Status read(uint64_t offset, std::span<uint8_t> output);
   Status discard(uint64_t offset, uint64_t length);
+  Status extend(uint64_t size);
   Status sync_range(uint64_t offset, uint64_t length);
   Status sync();
 

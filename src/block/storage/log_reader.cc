@@ -31,7 +31,7 @@ Result<std::optional<LogReader>> LogReader::open(File& log, File& image) {
   if (bytes == decltype(bytes){}) {
     return std::nullopt;
   }
-  const auto header = std::bit_cast<LogHeader>(bytes);
+  auto header = std::bit_cast<LogHeader>(bytes);
   if (header.magic != kLogMagic || header.checksum != compute_header_checksum(header) ||
       header.version != kLogVersion || header.ring_bytes < kMaxLogGroupBytes ||
       header.ring_bytes + kBlockBytes != log.get_size()) {
@@ -44,6 +44,7 @@ Result<std::optional<LogReader>> LogReader::open(File& log, File& image) {
                            "image, or delete the log to discard its writes",
                            log.get_path().string(), image.get_path().string()));
   }
+  header.image_bytes = image.get_size();  // It may have been extended since the log was created.
   return LogReader(log, header);
 }
 

@@ -19,6 +19,7 @@ class LoopDevice final : public BlockDevice {
   Task<Status> write(uint64_t offset, ByteSpan data, Durability durability) override;
   Task<Status> flush() override;
   Task<Status> discard(uint64_t offset, uint64_t length) override;
+  Task<Status> extend(uint64_t size) override;
 
  private:
   // Shared with another thread, because the waiting coroutines may be cancelled.
