@@ -5,6 +5,7 @@
 #include <numeric>
 #include <random>
 
+#include "bench/generator_group.h"
 #include "bench/load.h"
 #include "bench/prepare.h"
 #include "bench/record_file.h"
@@ -28,6 +29,16 @@ Status validate_options(const BenchOptions& options) {
   }
   if (workload.layout == Layout::kSpread && options.prefill_count > 0) {
     return make_error(EINVAL, "--layout spread excludes --prefill");
+  }
+  const GroupOptions& group = options.group;
+  if (group.index >= group.size || group.name.find('/') != std::string::npos ||
+      (options.delivery_count != 0 && options.delivery_count < group.size)) {
+    return make_error(EINVAL,
+                      "--group must be one name, and --group-size must be above --group-index and "
+                      "at most --count");
+  }
+  if (!group.name.empty() && (workload.layout == Layout::kRace || workload.race_percent > 0)) {
+    return make_error(EINVAL, "--group excludes --layout race and --race-percent");
   }
   return {};
 }
@@ -91,8 +102,12 @@ Result<Report> run_benchmark(BenchOptions options) {
   if (!options.verify_path.empty()) {
     return verify_record(options);
   }
+  const bool has_group = !options.group.name.empty();
+  if (has_group && options.workload.directory.empty()) {
+    options.workload.directory = "bench-" + options.group.name;
+  }
   assign_run_identity(options.workload);
-  return deliver_and_verify(options);
+  return has_group ? run_generator_group(options) : deliver_and_verify(options);
 }
 
 }  // namespace tandemfs::bench

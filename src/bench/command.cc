@@ -98,6 +98,20 @@ void add_verification_options(CLI::App& command, BenchOptions& options) {
       ->excludes(record);
 }
 
+void add_group_options(CLI::App& command, bench::GroupOptions& group) {
+  auto* name =
+      command
+          .add_option("--group", group.name,
+                      "A new name that the generators of one run on several machines share")
+          ->excludes("--record", "--verify", "--tolerate-mount-failure");
+  auto* size = command.add_option("--group-size", group.size, "The number of generators")
+                   ->check(CLI::Range(1, 4096))
+                   ->needs(name);
+  auto* index =
+      command.add_option("--group-index", group.index, "This generator, from 0")->needs(name);
+  name->needs(size, index);
+}
+
 }  // namespace
 
 void add_bench_command(CLI::App& app, int& exit_code) {
@@ -116,6 +130,7 @@ void add_bench_command(CLI::App& app, int& exit_code) {
   add_workload_options(command, options.workload);
   add_load_options(command, options);
   add_verification_options(command, options);
+  add_group_options(command, options.group);
   command.add_flag("--json", arguments->use_json, "Print the result as one line of JSON");
   command.add_flag_callback(
       "--quiet", [&options] { options.show_progress = false; }, "Show no progress");

@@ -107,9 +107,7 @@ class LoadMonitor {
       report_.generator_cpu_us_per_delivery =
           cpu_seconds * 1e6 / static_cast<double>(state_.get_started_count());
     }
-    report_.p50_ms = std::min(get_percentile_ms(latency_us, 50), report_.max_ms);
-    report_.p99_ms = std::min(get_percentile_ms(latency_us, 99), report_.max_ms);
-    report_.p999_ms = std::min(get_percentile_ms(latency_us, 99.9), report_.max_ms);
+    set_percentiles(latency_us, report_);
     report_.generator_cpu_cores = cpu_seconds / Seconds(Clock::now() - schedule_.start).count();
     if (state_.options.consumers_per_mount == 0) {
       report_.consumer_backlog = 0;
@@ -178,6 +176,12 @@ class LoadMonitor {
 };
 
 }  // namespace
+
+void set_percentiles(const Histogram& latency_us, LoadReport& report) {
+  report.p50_ms = std::min(get_percentile_ms(latency_us, 50), report.max_ms);
+  report.p99_ms = std::min(get_percentile_ms(latency_us, 99), report.max_ms);
+  report.p999_ms = std::min(get_percentile_ms(latency_us, 99.9), report.max_ms);
+}
 
 Result<LoadReport> run_load(RunState& state, const std::vector<size_t>& mount_indexes) {
   const BenchOptions& options = state.options;

@@ -11,4 +11,7 @@ namespace tandemfs::bench {
 // SIGINT or SIGTERM ends the load early.
 Result<LoadReport> run_load(RunState& state, const std::vector<size_t>& mount_indexes);
 
+// Requires report.max_ms, which bounds the percentiles.
+void set_percentiles(const Histogram& latency_us, LoadReport& report);
+
 }  // namespace tandemfs::bench

@@ -25,8 +25,20 @@ struct WorkloadOptions {
   std::string directory;
 };
 
+// Generators on several machines that produce one load together. See generator_group.h.
+struct GroupOptions {
+  // Returns how many of `total_count` items this generator takes.
+  uint64_t get_share(uint64_t total_count) const { return (total_count + size - 1 - index) / size; }
+
+  // Empty if there is no group.
+  std::string name;
+  uint32_t size = 1;
+  uint32_t index = 0;
+};
+
 struct BenchOptions {
   WorkloadOptions workload;
+  GroupOptions group;
   std::vector<std::string> mounts;
   uint32_t threads_per_mount = 4;
   uint32_t consumers_per_mount = 0;

@@ -18,12 +18,16 @@ Status create_mailbox(const std::string& path) {
   return {};
 }
 
-// Creates items 0 to item_count - 1, except those that the marker file counts as created.
+// Creates this generator's share of items 0 to total_count - 1, except those that its marker file
+// counts as created.
 Status create_missing_items(RunState& state, const std::vector<size_t>& mount_indexes,
-                            std::string_view label, uint64_t item_count,
+                            std::string_view label, uint64_t total_count,
                             const std::function<Status(uint64_t item)>& create_item) {
-  const std::string marker_path = fmt::format("{}/{}/{}.count", state.options.mounts[0],
-                                              state.options.workload.directory, label);
+  const GroupOptions& group = state.options.group;
+  const uint64_t item_count = group.get_share(total_count);
+  const std::string marker_path =
+      fmt::format("{}/{}/{}{}.count", state.options.mounts[0], state.options.workload.directory,
+                  label, group.size == 1 ? "" : fmt::format("-{}-of-{}", group.index, group.size));
   uint64_t existing_count = 0;
   Bytes buffer;
   if (const auto content = read_file(marker_path, buffer)) {
@@ -34,7 +38,9 @@ Status create_missing_items(RunState& state, const std::vector<size_t>& mount_in
     return {};
   }
   TRY(distribute_items(state, mount_indexes, label, item_count - existing_count,
-                       [&](size_t, uint64_t item) { return create_item(existing_count + item); }));
+                       [&](size_t, uint64_t item) {
+                         return create_item((existing_count + item) * group.size + group.index);
+                       }));
   File marker = TRY(File::open(marker_path, O_WRONLY | O_CREAT | O_TRUNC));
   TRY(marker.write_all(as_byte_span(fmt::format("{}\n", item_count))));
   return marker.sync();
