@@ -43,6 +43,8 @@ foreach(layer base runtime net block membership lock format journal fs fuse fsck
   add_subdirectory(src/${layer})
 endforeach()
 
+add_subdirectory(packaging)
+
 if(TANDEMFS_BUILD_TESTS)
   enable_testing()
   add_subdirectory(tests)
