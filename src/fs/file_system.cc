@@ -1,6 +1,7 @@
 #include "fs/file_system.h"
 
 #include "fs/directory_listing.h"
+#include "fs/file_locks.h"
 #include "fs/inode_operations.h"
 #include "fs/name_operations.h"
 #include "fs/rename.h"
@@ -52,10 +53,11 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Result<Attributes>> set_attributes(const Credentials& caller, InodeId inode,
                                           AttributeChanges changes) override {
-    return set_attributes_latency.measure(
-        supervisor_.run_operation([=, &caller](Transaction& transaction) {
-          return set_inode_attributes(transaction, caller, inode, changes);
-        }));
+    return set_attributes_latency.measure(supervisor_.run_operation([=, this, &caller](
+                                                                        Transaction& transaction) {
+      return file_locks_.guard_change(transaction, inode, changes.file,
+                                      set_inode_attributes(transaction, caller, inode, changes));
+    }));
   }
 
   Task<Status> check_access(const Credentials& caller, InodeId inode, int mask) override {
@@ -124,7 +126,8 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   Task<Result<WriteResult>> write(const Credentials& caller, InodeId inode,
-                                  std::optional<uint64_t> offset, ByteSpan data) override {
+                                  std::optional<uint64_t> offset, ByteSpan data,
+                                  OpenFile file) override {
     WriteResult total{.end_offset = offset.value_or(0)};
     while (total.byte_count < data.size()) {
       const ByteSpan part = data.subspan(
@@ -132,8 +135,9 @@ class ClusterFileSystem final : public FileSystem {
           std::min(data.size() - total.byte_count, node_.superblock.get_max_write_bytes()));
       const Result<WriteResult> written =
           co_await write_latency.measure(supervisor_.run_operation([&](Transaction& transaction) {
-            return write_inode(transaction, caller, inode,
-                               offset ? std::optional(total.end_offset) : std::nullopt, part);
+            const auto position = offset ? std::optional(total.end_offset) : std::nullopt;
+            return file_locks_.guard_change(
+                transaction, inode, file, write_inode(transaction, caller, inode, position, part));
           }));
       if (!written) {
         co_return total.byte_count > 0 ? total : written;
@@ -151,6 +155,8 @@ class ClusterFileSystem final : public FileSystem {
         [=](Transaction& transaction) { return sync_inode(transaction, inode); }));
   }
 
+  FileLocks& get_file_locks() override { return file_locks_; }
+
   std::unique_ptr<DirectoryListing> open_listing(InodeId directory) override {
     return create_directory_listing(supervisor_, directory);
   }
@@ -162,6 +168,7 @@ class ClusterFileSystem final : public FileSystem {
  private:
   SessionSupervisor supervisor_;
   LocalNode& node_;
+  FileLocks file_locks_{supervisor_};
 };
 
 }  // namespace

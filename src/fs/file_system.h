@@ -20,6 +20,8 @@
 
 namespace tandemfs {
 
+class FileLocks;
+
 // A pass over a directory, including "." and "..". It shows each entry that exists throughout
 // the pass once, and exactly one name of each rename within the directory.
 class DirectoryListing {
@@ -98,9 +100,12 @@ class FileSystem {
   // that is less. Writes fewer bytes only if space is short or a later part of a longer write
   // fails.
   virtual Task<Result<WriteResult>> write(const Credentials& caller, InodeId inode,
-                                          std::optional<uint64_t> offset, ByteSpan data) = 0;
+                                          std::optional<uint64_t> offset, ByteSpan data,
+                                          OpenFile file = {}) = 0;
   // fsync of a file or directory.
   virtual Task<Status> sync(InodeId inode) = 0;
+
+  virtual FileLocks& get_file_locks() = 0;
 
   virtual std::unique_ptr<DirectoryListing> open_listing(InodeId directory) = 0;
   virtual Task<Result<VolumeStatistics>> get_statistics() = 0;

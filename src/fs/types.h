@@ -28,6 +28,12 @@ struct Credentials {
   std::function<bool(uint32_t gid)> has_supplementary_group;
 };
 
+// The route by which a caller changes a file, which decides whether its file locks apply.
+struct OpenFile {
+  uint64_t handle = 0;      // The open file description; 0 for none.
+  uint64_t lock_owner = 0;  // The calling process; 0 if unknown.
+};
+
 struct Attributes {
   InodeId id;
   uint32_t mode = 0;
@@ -53,6 +59,7 @@ struct AttributeChanges {
   std::optional<int64_t> access_time_ns;
   std::optional<int64_t> modification_time_ns;
   bool is_open_for_writing = false;  // ftruncate: the size change needs no permission.
+  OpenFile file;
 };
 
 struct NewInode {

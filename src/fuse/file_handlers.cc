@@ -1,15 +1,16 @@
 #include "fuse/file_handlers.h"
 
-#include <sys/file.h>
-
+#include "fs/file_locks.h"
 #include "fuse/conversions.h"
+#include "fuse/lock_handlers.h"
 #include "fuse/request.h"
 
 namespace tandemfs {
 namespace {
 
-fuse_file_info make_direct_io_file() {
+fuse_file_info make_direct_io_file(FuseAdapter& adapter) {
   fuse_file_info file{};
+  file.fh = adapter.get_file_system().get_file_locks().create_handle();
   file.direct_io = 1;
   return file;
 }
@@ -24,7 +25,7 @@ Task<Status> open_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, in
                                       .modification_time_ns = AttributeChanges::kCurrentTime};
     CO_TRY(co_await file_system.set_attributes(caller, inode, truncation));
   }
-  const fuse_file_info file = make_direct_io_file();
+  const fuse_file_info file = make_direct_io_file(adapter);
   if (fuse_reply_open(request, &file) == 0) {
     ++adapter.get_nodes().get_node(node).open_count;
   }
@@ -47,13 +48,14 @@ Task<Status> read_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, ui
 }
 
 Task<Status> write_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, uint64_t offset,
-                        Bytes data, int open_flags) {
+                        Bytes data, int open_flags, OpenFile file) {
   FileSystem& file_system = adapter.get_file_system();
   const Credentials caller = get_credentials(request);
   const InodeId inode = adapter.get_inode(node);
   // The kernel derives an append's offset from a size that another node may have changed.
   const auto position = (open_flags & O_APPEND) != 0 ? std::nullopt : std::optional(offset);
-  const WriteResult result = CO_TRY(co_await file_system.write(caller, inode, position, data));
+  const WriteResult result =
+      CO_TRY(co_await file_system.write(caller, inode, position, data, file));
   // O_SYNC includes this bit. The kernel sends no FSYNC after a direct write.
   if ((open_flags & O_DSYNC) != 0) {
     CO_TRY(co_await file_system.sync(inode));
@@ -62,24 +64,19 @@ Task<Status> write_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, u
   co_return {};
 }
 
-Task<Status> sync_inode(FuseAdapter& adapter, fuse_req_t request, NodeId node) {
-  CO_TRY(co_await adapter.get_file_system().sync(adapter.get_inode(node)));
+Task<Status> sync_inode(FuseAdapter& adapter, fuse_req_t request, NodeId node, uint64_t handle) {
+  const InodeId inode = adapter.get_inode(node);
+  CO_TRY(co_await adapter.get_file_system().sync(inode));
+  if (FileLocks& locks = adapter.get_file_system().get_file_locks(); locks.has_lock_state(inode)) {
+    CO_TRY(co_await locks.check_handle(inode, {handle}));
+  }
   co_return reply_with_success(request);
 }
 
-// Without these callbacks the kernel would grant file locks that exclude no other node, and
-// programs that rely on them would corrupt their files. ENOLCK is what NFS answers when it has no
-// lock manager.
-void add_lock_refusals(fuse_lowlevel_ops& operations) {
-  operations.getlk = [](fuse_req_t request, fuse_ino_t, fuse_file_info*, struct flock*) {
-    fuse_reply_err(request, ENOLCK);
-  };
-  operations.setlk = [](fuse_req_t request, fuse_ino_t, fuse_file_info*, struct flock* lock, int) {
-    fuse_reply_err(request, lock->l_type == F_UNLCK ? 0 : ENOLCK);
-  };
-  operations.flock = [](fuse_req_t request, fuse_ino_t, fuse_file_info*, int operation) {
-    fuse_reply_err(request, (operation & LOCK_UN) != 0 ? 0 : ENOLCK);
-  };
+Task<Status> release_locks(FuseAdapter& adapter, fuse_req_t request, InodeId inode,
+                           uint64_t handle) {
+  CO_TRY(co_await adapter.get_file_system().get_file_locks().release_handle(inode, handle));
+  co_return reply_with_success(request);
 }
 
 }  // namespace
@@ -88,9 +85,15 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.open = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
     start_handler(open_file, request, node, file->flags);
   };
-  operations.release = [](fuse_req_t request, fuse_ino_t node, fuse_file_info*) {
-    --get_adapter(request).get_nodes().get_node(node).open_count;
-    fuse_reply_err(request, 0);
+  operations.release = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
+    FuseAdapter& adapter = get_adapter(request);
+    --adapter.get_nodes().get_node(node).open_count;
+    const InodeId inode = adapter.get_inode(node);
+    if (adapter.get_file_system().get_file_locks().has_lock_state(inode)) {
+      start_handler(release_locks, request, inode, file->fh);
+    } else {
+      fuse_reply_err(request, 0);
+    }
   };
   operations.read = [](fuse_req_t request, fuse_ino_t node, size_t length, off_t offset,
                        fuse_file_info* file) {
@@ -101,18 +104,21 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.write = [](fuse_req_t request, fuse_ino_t node, const char* data, size_t length,
                         off_t offset, fuse_file_info* file) {
     const ByteSpan bytes = as_byte_span({data, length});
-    start_handler(write_file, request, node, offset, Bytes(bytes.begin(), bytes.end()),
-                  file->flags);
+    start_handler(write_file, request, node, offset, Bytes(bytes.begin(), bytes.end()), file->flags,
+                  OpenFile{file->fh, file->lock_owner});
   };
-  operations.fsync = [](fuse_req_t request, fuse_ino_t node, int, fuse_file_info*) {
-    start_handler(sync_inode, request, node);
+  operations.fsync = [](fuse_req_t request, fuse_ino_t node, int, fuse_file_info* file) {
+    start_handler(sync_inode, request, node, file->fh);
   };
-  add_lock_refusals(operations);
+  add_lock_operations(operations);
 }
 
 bool reply_with_created_file(FuseAdapter& adapter, fuse_req_t request,
-                             const fuse_entry_param& entry, int /*open_flags*/) {
-  const fuse_file_info file = make_direct_io_file();
+                             const fuse_entry_param& entry, int open_flags) {
+  fuse_file_info file = make_direct_io_file(adapter);
+  // Only FLUSH reports the close that ends a process's fcntl locks. A delivery's temporary file
+  // goes without that request, and any lock on it ends at RELEASE. See journal/file-locks.md.
+  file.noflush = (open_flags & (O_ACCMODE | O_EXCL | O_APPEND)) == (O_WRONLY | O_EXCL) ? 1 : 0;
   if (fuse_reply_create(request, &entry, &file) != 0) {
     return false;
   }

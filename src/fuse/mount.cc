@@ -7,6 +7,7 @@
 #include <list>
 #include <ranges>
 
+#include "fs/file_locks.h"
 #include "fuse/session.h"
 
 namespace tandemfs {
@@ -101,6 +102,7 @@ class NodeProcess {
   }
 
   Task<> leave_cluster(FileSystem& file_system) {
+    file_system.get_file_locks().cancel_waits();
     for (FuseSession& session : sessions_) {
       co_await session.get_adapter().wait_for_requests();
     }

@@ -73,8 +73,9 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
   };
   operations.setattr = [](fuse_req_t request, fuse_ino_t node, struct stat* values, int field_mask,
                           fuse_file_info* file) {
-    start_handler(&FuseAdapter::set_attributes, request, node,
-                  convert_to_attribute_changes(*values, field_mask, file != nullptr));
+    AttributeChanges changes = convert_to_attribute_changes(*values, field_mask, file != nullptr);
+    changes.file.handle = file != nullptr ? file->fh : 0;
+    start_handler(&FuseAdapter::set_attributes, request, node, changes);
   };
   operations.access = [](fuse_req_t request, fuse_ino_t node, int mask) {
     start_handler(&FuseAdapter::check_access, request, node, mask);

@@ -11,6 +11,7 @@
 #include <algorithm>
 
 #include "lock/lock_server_link.h"
+#include "lock/node_file_locks.h"
 #include "lock/node_lock_table.h"
 
 namespace tandemfs {
@@ -54,6 +55,8 @@ class ClusterLockClient final : public LockClient, LockServerLink::Observer {
     return table_.wait_until_sole_holder(resource);
   }
 
+  NodeFileLocks& get_file_locks() override { return file_locks_; }
+
   Task<Error> wait_for_failure() override {
     co_await has_failed_.wait();
     co_return failure_;
@@ -61,6 +64,7 @@ class ClusterLockClient final : public LockClient, LockServerLink::Observer {
 
   void close() override {
     table_.close();
+    file_locks_.close();
     tasks_.close();
     links_ = {};
   }
@@ -104,8 +108,10 @@ class ClusterLockClient final : public LockClient, LockServerLink::Observer {
       Stream* stream = shard.epoch == 0 ? nullptr : get_server_stream(shard.lock_server);
       if (stream == nullptr) {
         table_.detach_shard(index);
-      } else {
+        file_locks_.detach_shard(index);
+      } else if (file_locks_.attach_shard(index, *stream, shard.epoch)) {
         table_.attach_shard(index, *stream, shard.epoch);
+        file_locks_.repeat_requests(index);
       }
     }
   }
@@ -121,6 +127,7 @@ class ClusterLockClient final : public LockClient, LockServerLink::Observer {
     for (uint32_t index = 0; index < kShardCount; ++index) {
       if (table_.get_shard_stream(index) == &stream) {
         table_.detach_shard(index);
+        file_locks_.detach_shard(index);
       }
     }
   }
@@ -133,6 +140,10 @@ class ClusterLockClient final : public LockClient, LockServerLink::Observer {
       ByteReader reader(frame.payload);
       views_.offer_view(TRY(read_view(reader)));
       return {};
+    }
+    if (get_lock_frame_type(frame) == LockFrameType::kFileLock) {
+      const FileLockMessage reply = TRY(decode_file_lock_frame(frame));
+      return file_locks_.handle_reply(stream, reply);
     }
     const ResourceFrame decoded = TRY(decode_resource_frame(frame));
     return table_.handle_frame(stream, decoded);
@@ -153,6 +164,7 @@ class ClusterLockClient final : public LockClient, LockServerLink::Observer {
   Error failure_;
   Event has_failed_;
   NodeLockTable table_;
+  NodeFileLocks file_locks_;
   std::array<std::unique_ptr<LockServerLink>, kMaxLockServerCount> links_;
   TaskScope tasks_;
 };

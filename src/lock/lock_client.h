@@ -42,6 +42,7 @@ class LockOwner {
 };
 
 class LockEntry;
+class NodeFileLocks;
 
 // A local hold on a cluster lock. Guards exclude each other on one node as their modes do
 // between nodes, and the lock cannot leave the node while a guard exists.
@@ -119,6 +120,9 @@ class LockClient {
   // Waits until no other node holds `resource` in any mode, and asks the holders to release it.
   // Delays no other request. Needs no message under a kExclusive grant that had no other holder.
   virtual Task<> wait_until_sole_holder(ResourceId resource) = 0;
+
+  // Applications' file locks, which share the connections and the lifetime of the admission.
+  virtual NodeFileLocks& get_file_locks() = 0;
 
   // Waits until a lock server that the view lists as live has been unreachable for so long that
   // the node must give up its admission to unblock the others.

@@ -59,6 +59,8 @@ enum class LockFrameType : uint16_t {
   kSoleHolderReply,   // LockMessage, then the node's latest query id.
   kSnapshotQuery,     // From a node: LockMessage, then a uint64_t query id.
   kSnapshotReply,     // LockMessage, the node's latest query id, then an optional value block.
+  // From either.
+  kFileLock,  // FileLockMessage.
 };
 
 struct AdmissionMessage {

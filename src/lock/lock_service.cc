@@ -38,6 +38,7 @@ struct LockService::Connection {
   std::optional<uint32_t> slot;  // Set while attached.
   uint64_t frame_count = 0;
   std::vector<ReportedHold> reported_holds;  // Of the report whose last frame is outstanding.
+  std::vector<FileLockMessage> reported_file_locks;
   uint32_t reported_shard_index = 0;
 
   ~Connection() {
@@ -176,6 +177,8 @@ Status LockService::handle_frame(Connection& connection, const Frame& frame) {
       return handle_admission(connection, frame.payload);
     case LockFrameType::kReport:
       return handle_report(connection, frame.payload);
+    case LockFrameType::kFileLock:
+      return handle_file_lock_frame(connection, frame);
     default: {
       const ResourceFrame decoded = TRY(decode_resource_frame(frame));
       ShardTable* table = find_table(connection, get_shard_index(decoded.message.resource),
@@ -208,6 +211,23 @@ Status LockService::handle_admission(Connection& connection, ByteSpan payload) {
   return {};
 }
 
+Status LockService::handle_file_lock_frame(Connection& connection, const Frame& frame) {
+  const FileLockMessage message = TRY(decode_file_lock_frame(frame));
+  ShardTable* table = find_table(connection, message.key.get_shard_index(), message.shard_epoch);
+  if (table == nullptr) {
+    return {};
+  }
+  if (message.operation != FileLockOperation::kReport) {
+    return table->handle_file_lock_message(*connection.slot, message);
+  }
+  auto& file_locks = connection.reported_file_locks;
+  if (file_locks.size() == kMaxFileLockItemCount) {
+    return make_error(EPROTO, "the report exceeds the limit of file locks");
+  }
+  file_locks.push_back(message);
+  return {};
+}
+
 Status LockService::handle_report(Connection& connection, ByteSpan payload) {
   ByteReader reader(payload);
   const auto header = reader.read_struct<ReportHeader>();
@@ -219,6 +239,7 @@ Status LockService::handle_report(Connection& connection, ByteSpan payload) {
   ShardTable* table = find_table(connection, header->shard_index, header->shard_epoch);
   if (table == nullptr) {
     holds = std::vector<ReportedHold>();
+    connection.reported_file_locks.clear();
     return {};
   }
   connection.reported_shard_index = header->shard_index;
@@ -233,7 +254,8 @@ Status LockService::handle_report(Connection& connection, ByteSpan payload) {
     holds.push_back(*hold);
   }
   if (header->is_last_frame != 0) {
-    table->apply_report(*connection.slot, *connection.stream, std::exchange(holds, {}));
+    table->apply_report(*connection.slot, *connection.stream, std::exchange(holds, {}),
+                        std::exchange(connection.reported_file_locks, {}));
   }
   return {};
 }

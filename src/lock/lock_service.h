@@ -44,6 +44,7 @@ class LockService {
   Task<> close_when_idle(Connection& connection) const;
   Status handle_frame(Connection& connection, const Frame& frame);
   Status handle_admission(Connection& connection, ByteSpan payload);
+  Status handle_file_lock_frame(Connection& connection, const Frame& frame);
   Status handle_report(Connection& connection, ByteSpan payload);
   // Returns null if the connection is not attached or the shard is not served in `epoch`.
   ShardTable* find_table(const Connection& connection, uint32_t shard_index, uint32_t epoch);

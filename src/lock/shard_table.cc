@@ -35,7 +35,8 @@ ShardTable::ShardTable(ShardContext& context, uint32_t shard_index, uint32_t epo
       epoch_(epoch),
       unreported_nodes_(unreported_nodes) {}
 
-void ShardTable::apply_report(uint32_t slot, Stream& stream, std::span<const ReportedHold> holds) {
+void ShardTable::apply_report(uint32_t slot, Stream& stream, std::span<const ReportedHold> holds,
+                              std::span<const FileLockMessage> file_locks) {
   applied_reports.add();
   const NodeSet node = NodeSet().set(slot);
   detach_nodes(node);
@@ -43,6 +44,7 @@ void ShardTable::apply_report(uint32_t slot, Stream& stream, std::span<const Rep
   for (const ReportedHold& hold : holds) {
     find_or_add_holder(holders_[hold.resource], slot).mode = hold.mode;
   }
+  file_locks_.replace_holds(slot, file_locks);
   streams_[slot] = &stream;
   unreported_nodes_.reset(slot);
   process_all_queues();
@@ -58,6 +60,7 @@ void ShardTable::detach_nodes(const NodeSet& slots) {
   if (!was_attached) {
     return;
   }
+  file_locks_.drop_requests(slots);
   const auto is_detached = [&](const auto& waiter) { return slots[waiter.slot]; };
   for (auto& [resource, queue] : queues_) {
     erase_matching(queue.requests, is_detached);
@@ -69,6 +72,7 @@ void ShardTable::detach_nodes(const NodeSet& slots) {
 
 void ShardTable::drop_nodes(const NodeSet& slots) {
   erase_holds(slots);
+  file_locks_.drop_holds(slots);
   unreported_nodes_ &= ~slots;
   process_all_queues();
 }
@@ -102,6 +106,13 @@ Status ShardTable::handle_frame(uint32_t slot, const ResourceFrame& frame) {
     default:
       return make_state_error("server frame type from a node", message.resource, message.mode);
   }
+}
+
+Status ShardTable::handle_file_lock_message(uint32_t slot, const FileLockMessage& message) {
+  if (streams_[slot] == nullptr) {
+    return make_error(EPROTO, "file lock message before the shard's report");
+  }
+  return file_locks_.handle_message(slot, message, is_open());
 }
 
 Status ShardTable::handle_request(ResourceId resource, Request request) {
@@ -206,6 +217,9 @@ void ShardTable::process_all_queues() {
   }
   for (const ResourceId resource : resources) {
     process_queue(resource);
+  }
+  if (is_open()) {
+    file_locks_.process_all_requests();
   }
 }
 
@@ -338,6 +352,10 @@ void ShardTable::record_revocation(ResourceId resource) {
   } else {
     --candidate.revocation_count;
   }
+}
+
+void ShardTable::send_file_lock_reply(uint32_t slot, const FileLockMessage& reply) {
+  send_lock_frame(*streams_[slot], LockFrameType::kFileLock, get_struct_bytes(reply));
 }
 
 void ShardTable::send_message(uint32_t slot, LockFrameType type, LockMessage message,

@@ -16,6 +16,7 @@
 #include <bitset>
 #include <boost/container/small_vector.hpp>
 
+#include "lock/server_file_locks.h"
 #include "lock/status.h"
 #include "lock/value_cache.h"
 
@@ -41,9 +42,11 @@ class ShardTable {
   uint32_t get_epoch() const { return epoch_; }
 
   // Replaces the node's holds, and sends to it on `stream` until detach_nodes.
-  void apply_report(uint32_t slot, Stream& stream, std::span<const ReportedHold> holds);
+  void apply_report(uint32_t slot, Stream& stream, std::span<const ReportedHold> holds,
+                    std::span<const FileLockMessage> file_locks);
   // Fails with EPROTO, and changes nothing, if the frame contradicts the node's recorded state.
   Status handle_frame(uint32_t slot, const ResourceFrame& frame);
+  Status handle_file_lock_message(uint32_t slot, const FileLockMessage& message);
   // Drops the requests and queries of the nodes, and keeps their holds.
   void detach_nodes(const NodeSet& slots);
   // Drops the holds of detached nodes whose journals need no replay.
@@ -99,6 +102,7 @@ class ShardTable {
   void send_snapshot(ResourceId resource, const Query& query);
   void send_notices(ResourceId resource, Holders& holders, const Queue& queue);
   void record_revocation(ResourceId resource);
+  void send_file_lock_reply(uint32_t slot, const FileLockMessage& reply);
   void send_message(uint32_t slot, LockFrameType type, LockMessage message, ByteSpan tail = {});
 
   ShardContext& context_;
@@ -109,6 +113,7 @@ class ShardTable {
   std::array<Stream*, kMaxNodeCount> streams_{};  // Null unless reported on a live connection.
   boost::unordered_flat_map<ResourceId, Holders> holders_;  // No empty element.
   boost::unordered_flat_map<ResourceId, Queue> queues_;     // No empty element.
+  ServerFileLocks file_locks_{std::bind_front(&ShardTable::send_file_lock_reply, this)};
   // Direct-mapped majority-vote counters, which find the most revoked resources in fixed memory.
   std::array<ContendedResource, 16> contended_resources_{};
 };

@@ -1,6 +1,5 @@
 // Each operation on one mount, observed from another.
 
-#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
 #include <sys/statvfs.h>
@@ -277,8 +276,6 @@ TEST_F(OperationsTest, SendfileAndPrivateMappingsFollowRemoteOverwrites) {
 
 TEST_F(OperationsTest, UnsupportedFeaturesFailInsteadOfActingLocally) {
   const FileDescriptor file = open_file(first_mount / "file", O_RDWR | O_CREAT);
-  EXPECT_EQ(get_errno(flock(file.get(), LOCK_EX)), ENOLCK);
-  EXPECT_EQ(get_errno(lockf(file.get(), F_LOCK, 0)), ENOLCK);
   EXPECT_EQ(get_errno(fsetxattr(file.get(), "user.name", "value", 5, 0)), EOPNOTSUPP);
   EXPECT_EQ(get_errno(fallocate(file.get(), 0, 0, 1)), EOPNOTSUPP);
   EXPECT_EQ(mmap(nullptr, 1, PROT_WRITE, MAP_SHARED, file.get(), 0), MAP_FAILED);

@@ -1,0 +1,89 @@
+#pragma once
+
+// The messages that carry applications' file locks (flock and fcntl) between a node and the lock
+// server of a shard. Unlike the filesystem's own locks they are never revoked or cached.
+// docs/lock-protocol.md describes the exchanges.
+
+#include "lock/lock_protocol.h"
+
+namespace tandemfs {
+
+// Ordered by strength.
+enum class FileLockType : uint8_t { kUnlocked, kShared, kExclusive };
+
+// The two kinds never conflict with each other.
+enum class FileLockKind : uint32_t { kByteRange, kFlock };
+
+struct FileLockKey {
+  uint64_t inode_number = 0;
+  uint32_t generation = 0;
+  FileLockKind kind = FileLockKind::kByteRange;
+
+  auto operator<=>(const FileLockKey&) const = default;
+  uint32_t get_shard_index() const { return tandemfs::get_shard_index(inode_number); }
+};
+
+struct ByteRange {
+  static constexpr uint64_t kMaxEnd = uint64_t{1} << 63;
+
+  uint64_t start = 0;
+  uint64_t end = kMaxEnd;  // Exclusive.
+
+  bool operator==(const ByteRange&) const = default;
+  bool overlaps(ByteRange other) const { return start < other.end && other.start < end; }
+};
+
+struct FileLock {
+  uint64_t owner = 0;  // Unique within a node.
+  ByteRange range;
+  uint32_t process_id = 0;
+  FileLockType type = FileLockType::kUnlocked;
+  std::array<uint8_t, 3> padding{};
+};
+
+enum class FileLockOperation : uint16_t {
+  // From a node, without a reply.
+  kReport,  // A held lock, as part of the shard's next report.
+  kRetain,  // Weakens the owner's range to the type, and drops its requests that overlap the range.
+  // From a node, with a reply.
+  kTest,
+  kTry,            // Raises the owner's range to at least the type, unless another owner conflicts.
+  kWait,           // As kTry, but waits.
+  kAnnounceClose,  // The owner's locks may be released in a moment by a close that has returned.
+  // From a server.
+  kSuccess,
+  kConflict,         // With the conflicting lock.
+  kClosingConflict,  // As kConflict, with an owner that has recently sent kAnnounceClose.
+  kDeadlock,
+};
+
+struct FileLockMessage {
+  FileLockKey key;
+  FileLock lock;
+  uint64_t request_id = 0;
+  uint32_t shard_epoch = 0;
+  FileLockOperation operation = FileLockOperation::kReport;
+  uint16_t padding = 0;
+};
+
+// Limits on the disjoint ranges that one node holds, and on its outstanding requests.
+inline constexpr size_t kMaxFileLockCount = size_t{1} << 18;
+inline constexpr size_t kMaxFileLockRequestCount = size_t{1} << 16;
+// What a server accepts of both: each outstanding request can add ranges to a node at its limit.
+inline constexpr size_t kMaxFileLockItemCount = kMaxFileLockCount + 4 * kMaxFileLockRequestCount;
+// How long after kAnnounceClose a conflict with the owner is kClosingConflict.
+inline constexpr Duration kCloseGracePeriod = std::chrono::milliseconds(100);
+
+inline Result<FileLockMessage> decode_file_lock_frame(const Frame& frame) {
+  ByteReader reader(frame.payload);
+  const auto message = reader.read_struct<FileLockMessage>();
+  if (!message || !reader.empty() || message->operation > FileLockOperation::kDeadlock ||
+      message->lock.type > FileLockType::kExclusive ||
+      message->lock.range.start >= message->lock.range.end ||
+      message->lock.range.end > ByteRange::kMaxEnd) {
+    return make_error(EPROTO, "file lock frame has an invalid length, operation, type or range");
+  }
+  return *message;
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,169 @@
+#include "lock/node_file_locks.h"
+
+#include <algorithm>
+
+#include "base/counter.h"
+
+namespace tandemfs {
+namespace {
+
+Counter sent_message_count("lock.client.file_lock_messages");
+Counter repeated_request_count("lock.client.repeated_file_lock_requests");
+
+}  // namespace
+
+NodeFileLocks::Request::Request(NodeFileLocks& table, FileLockOperation operation, FileLockKey key,
+                                FileLock lock)
+    : table_(table), message_{.key = key, .lock = lock, .operation = operation} {
+  ++table_.request_count_;
+  send_with_new_id();
+}
+
+NodeFileLocks::Request::~Request() {
+  const FileLockKey key = message_.key;
+  --table_.request_count_;
+  table_.shards_[key.get_shard_index()].requests.erase(
+      {{key, message_.lock.owner}, message_.request_id});
+  const bool may_be_granted = (message_.operation == FileLockOperation::kTry ||
+                               message_.operation == FileLockOperation::kWait) &&
+                              (!reply_ || reply_->operation == FileLockOperation::kSuccess);
+  if (may_be_granted && !is_accepted_) {
+    table_.publish_range(key, message_.lock.owner, message_.lock.range);
+  }
+}
+
+Task<> NodeFileLocks::Request::wait_for_reply() {
+  while (!reply_) {
+    co_await reply_waiters_.wait();
+  }
+}
+
+void NodeFileLocks::Request::accept_grant() {
+  is_accepted_ = true;
+  table_.change_ranges(message_.key, message_.lock, &RangeSet::raise_type);
+}
+
+void NodeFileLocks::Request::send_with_new_id() {
+  auto& requests = table_.shards_[message_.key.get_shard_index()].requests;
+  const OwnerId owner{message_.key, message_.lock.owner};
+  repeated_request_count.add(requests.erase({owner, message_.request_id}));
+  message_.request_id = ++table_.last_request_id_;
+  requests.emplace(std::pair(owner, message_.request_id), this);
+  reply_.reset();
+  table_.send_message(message_);
+}
+
+const RangeSet& NodeFileLocks::get_ranges(FileLockKey key, uint64_t owner) const {
+  static const RangeSet kNoRanges;
+  const auto& holders = shards_[key.get_shard_index()].holders;
+  const auto holder = holders.find({key, owner});
+  return holder == holders.end() ? kNoRanges : holder->second.ranges;
+}
+
+void NodeFileLocks::lower_lock(FileLockKey key, const FileLock& lock) {
+  change_ranges(key, lock, &RangeSet::lower_type);
+  publish_range(key, lock.owner, lock.range);
+}
+
+void NodeFileLocks::change_ranges(FileLockKey key, const FileLock& lock,
+                                  void (RangeSet::*change)(ByteRange, FileLockType)) {
+  auto& holders = shards_[key.get_shard_index()].holders;
+  Holder& holder = holders[{key, lock.owner}];
+  range_count_ -= holder.ranges.size();
+  (holder.ranges.*change)(lock.range, lock.type);
+  range_count_ += holder.ranges.size();
+  if (lock.process_id != 0) {
+    holder.process_id = lock.process_id;
+  }
+  if (holder.ranges.empty()) {
+    holders.erase({key, lock.owner});
+  }
+}
+
+void NodeFileLocks::publish_range(FileLockKey key, uint64_t owner, ByteRange range) {
+  const auto& requests = shards_[key.get_shard_index()].requests;
+  std::vector<Request*> overlapping_requests;
+  // The range grows to include those requests, because their old ids may have been granted.
+  for (bool has_grown = true; std::exchange(has_grown, false);) {
+    overlapping_requests.clear();
+    std::for_each(requests.lower_bound({{key, owner}, 0}),
+                  requests.upper_bound({{key, owner}, UINT64_MAX}), [&](const auto& entry) {
+                    const FileLock& lock = entry.second->message_.lock;
+                    if (lock.type != FileLockType::kUnlocked && lock.range.overlaps(range)) {
+                      const ByteRange hull{std::min(range.start, lock.range.start),
+                                           std::max(range.end, lock.range.end)};
+                      has_grown |= std::exchange(range, hull) != hull;
+                      overlapping_requests.push_back(entry.second);
+                    }
+                  });
+  }
+  // A range that is unlocked wholly takes one message, however many locks it had.
+  for (const auto& [part, type] : get_ranges(key, owner).list_segments(range)) {
+    send_message({.key = key,
+                  .lock = {.owner = owner, .range = part, .type = type},
+                  .operation = FileLockOperation::kRetain});
+  }
+  for (Request* request : overlapping_requests) {
+    request->send_with_new_id();
+  }
+}
+
+bool NodeFileLocks::attach_shard(uint32_t shard_index, Stream& stream, uint32_t epoch) {
+  Shard& shard = shards_[shard_index];
+  if (shard.stream == &stream && shard.epoch == epoch) {
+    return false;
+  }
+  shard.stream = &stream;
+  shard.epoch = epoch;
+  for (const auto& [owner, holder] : shard.holders) {
+    for (const auto& [range, type] : holder.ranges.list_segments({})) {
+      if (type != FileLockType::kUnlocked) {
+        send_message({.key = owner.first,
+                      .lock = {owner.second, range, holder.process_id, type},
+                      .operation = FileLockOperation::kReport});
+      }
+    }
+  }
+  return true;
+}
+
+void NodeFileLocks::repeat_requests(uint32_t shard_index) {
+  std::map<uint64_t, Request*> requests_by_id;
+  for (const auto& [id, request] : shards_[shard_index].requests) {
+    requests_by_id.emplace(id.second, request);
+  }
+  for (const auto& [id, request] : requests_by_id) {
+    request->send_with_new_id();
+  }
+}
+
+void NodeFileLocks::close() {
+  for (Shard& shard : shards_) {
+    shard.stream = nullptr;
+  }
+}
+
+Status NodeFileLocks::handle_reply(const Stream& stream, const FileLockMessage& reply) {
+  if (reply.operation < FileLockOperation::kSuccess) {
+    return make_error(EPROTO, "unexpected file lock operation from a lock server");
+  }
+  const Shard& shard = shards_[reply.key.get_shard_index()];
+  const auto request = shard.requests.find({{reply.key, reply.lock.owner}, reply.request_id});
+  if (shard.stream == &stream && shard.epoch == reply.shard_epoch &&
+      request != shard.requests.end()) {
+    request->second->reply_ = reply;
+    request->second->reply_waiters_.notify_all();
+  }
+  return {};
+}
+
+void NodeFileLocks::send_message(FileLockMessage message) {
+  const Shard& shard = shards_[message.key.get_shard_index()];
+  if (shard.stream != nullptr) {
+    sent_message_count.add();
+    message.shard_epoch = shard.epoch;
+    send_lock_frame(*shard.stream, LockFrameType::kFileLock, get_struct_bytes(message));
+  }
+}
+
+}  // namespace tandemfs

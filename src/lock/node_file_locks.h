@@ -1,0 +1,90 @@
+#pragma once
+
+// The file locks that one admission of a node holds or has requested.
+//
+// Invariants:
+// - The node's record of an owner is never stronger than the server's. It rises only when a grant
+//   is accepted, and falls before the server is told.
+// - A kRetain can undo a grant that is in flight, so each request that it overlaps is sent again
+//   under a new id, and a reply to the old id is ignored.
+// - The state changes whether or not a shard is attached. The next report supersedes whatever
+//   could not be sent.
+
+#include "lock/range_set.h"
+#include "runtime/wait.h"
+
+namespace tandemfs {
+
+class NodeFileLocks {
+ public:
+  // Outstanding from construction to destruction, which undoes a grant that was not accepted.
+  class Request {
+   public:
+    Request(NodeFileLocks& table, FileLockOperation operation, FileLockKey key, FileLock lock);
+    Request(const Request&) = delete;
+    Request& operator=(const Request&) = delete;
+    ~Request();
+
+    // A reply is withdrawn if the request has to be sent again, so test it after every suspension.
+    const std::optional<FileLockMessage>& get_reply() const { return reply_; }
+    Task<> wait_for_reply();
+    // Requires kSuccess as the reply to kTry or kWait.
+    void accept_grant();
+
+   private:
+    friend class NodeFileLocks;
+
+    void send_with_new_id();
+
+    NodeFileLocks& table_;
+    FileLockMessage message_;
+    std::optional<FileLockMessage> reply_;
+    bool is_accepted_ = false;
+    WaitQueue reply_waiters_;
+  };
+
+  const RangeSet& get_ranges(FileLockKey key, uint64_t owner) const;
+  bool has_range_capacity() const { return range_count_ < kMaxFileLockCount; }
+  bool has_request_capacity() const { return request_count_ < kMaxFileLockRequestCount; }
+
+  // Lowers the owner's range to the type of `lock`. The server has applied that by the time it
+  // answers a later request.
+  void lower_lock(FileLockKey key, const FileLock& lock);
+
+  // Returns false if the shard is already attached to `stream` in `epoch`. Otherwise sends its
+  // holds, which the shard's report and then repeat_requests must follow.
+  bool attach_shard(uint32_t shard_index, Stream& stream, uint32_t epoch);
+  void repeat_requests(uint32_t shard_index);
+  void detach_shard(uint32_t shard_index) { shards_[shard_index].stream = nullptr; }
+  void close();
+
+  // Ignores a frame of another stream or epoch.
+  Status handle_reply(const Stream& stream, const FileLockMessage& reply);
+
+ private:
+  using OwnerId = std::pair<FileLockKey, uint64_t>;
+
+  struct Holder {
+    RangeSet ranges;
+    uint32_t process_id = 0;
+  };
+  struct Shard {
+    Stream* stream = nullptr;
+    uint32_t epoch = 0;
+    std::map<OwnerId, Holder> holders;                          // None is empty.
+    std::map<std::pair<OwnerId, uint64_t>, Request*> requests;  // By owner and request id.
+  };
+
+  void change_ranges(FileLockKey key, const FileLock& lock,
+                     void (RangeSet::*change)(ByteRange, FileLockType));
+  // Makes the server's record of the owner's `range` equal to the node's.
+  void publish_range(FileLockKey key, uint64_t owner, ByteRange range);
+  void send_message(FileLockMessage message);
+
+  std::array<Shard, kShardCount> shards_;
+  uint64_t last_request_id_ = 0;
+  size_t range_count_ = 0;
+  size_t request_count_ = 0;
+};
+
+}  // namespace tandemfs
