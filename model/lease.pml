@@ -17,9 +17,20 @@
 #define MAX(left, right) ((left) > (right) -> (left) : (right))
 #define DECREMENT(timer) timer = (timer > 0 -> timer - 1 : 0)
 
+/* A grant is shortened by the age of the write that gave the grantor `own_lease`. */
+#ifdef MUTATE_GRANT_WHOLE_LEASE
+#define AGE(own_lease) 0
+#else
+#define AGE(own_lease) (COORDINATOR_LEASE - own_lease)
+#endif
+#define GRANT(own_lease) \
+  granted_lease = MAX(heartbeat_lease, AGE(own_lease)) - AGE(own_lease); \
+  is_heartbeat_answered = true
+
 /* Remaining ticks. */
 byte node_lease;
 byte heartbeat_lease; /* What the heartbeat in flight can yield, counted from its send time. */
+byte granted_lease;   /* What the reply in flight yields. */
 byte expulsion_timer;
 byte coordinator_lease;
 byte deposed_lease; /* The longest among the deposed coordinators that still grant. */
@@ -35,7 +46,8 @@ active proctype run_clock() {
   do
   :: d_step {
        DECREMENT(node_lease); DECREMENT(heartbeat_lease); DECREMENT(expulsion_timer);
-       DECREMENT(coordinator_lease); DECREMENT(deposed_lease); DECREMENT(write_lease)
+       DECREMENT(coordinator_lease); DECREMENT(deposed_lease); DECREMENT(write_lease);
+       DECREMENT(granted_lease)
      }
   od
 }
@@ -48,7 +60,7 @@ active proctype run_node() {
 #ifdef MUTATE_LEASE_FROM_REPLY_TIME
        node_lease = LEASE;
 #else
-       node_lease = MAX(node_lease, heartbeat_lease);
+       node_lease = MAX(node_lease, granted_lease);
 #endif
        is_heartbeat_answered = false
      }
@@ -67,7 +79,7 @@ active proctype run_coordinators() {
   :: d_step {
        coordinator_lease > 0 && !is_expelling && !is_expelled ->
        expulsion_timer = MAX(expulsion_timer, LEASE);
-       is_heartbeat_answered = true
+       GRANT(coordinator_lease)
      }
   :: d_step {
 #ifdef MUTATE_GRANT_WITHOUT_OWN_LEASE
@@ -75,7 +87,7 @@ active proctype run_coordinators() {
 #else
        deposed_lease > 0 ->
 #endif
-       is_heartbeat_answered = true
+       GRANT(deposed_lease)
      }
   :: d_step {
 #ifndef MUTATE_NO_LEASE_WAIT
@@ -88,10 +100,10 @@ active proctype run_coordinators() {
        !is_expelled ->
        coordinator_lease = MAX(coordinator_lease, (is_write_applied -> write_lease : 0));
        deposed_lease = MAX(deposed_lease, (is_expelling -> 0 : coordinator_lease));
-#ifdef MUTATE_NO_COORDINATOR_LEASE_WAIT
-       expulsion_timer = LEASE;
+#ifdef MUTATE_SHORT_TAKEOVER_WAIT
+       expulsion_timer = LEASE - 1;
 #else
-       expulsion_timer = COORDINATOR_LEASE + LEASE;
+       expulsion_timer = LEASE;
 #endif
        coordinator_lease = 0; write_lease = 0; is_write_applied = false; is_expelling = false;
        has_coordinator_changed = true

@@ -55,7 +55,7 @@ class CounterLogger {
 };
 
 Task<> close_scope_on_signal(EventLoop& loop, TaskScope& scope) {
-  spdlog::info("stopping on signal {}", co_await loop.wait_for_termination_signal());
+  co_await wait_for_stop_signal(loop);
   scope.close();
 }
 
@@ -79,6 +79,10 @@ Status run_as_daemon(const std::function<Status()>& serve) {
 }
 
 void notify_readiness() { sd_notify(/*unset_environment=*/0, "READY=1"); }
+
+Task<> wait_for_stop_signal(EventLoop& loop) {
+  spdlog::info("stopping on signal {}", co_await loop.wait_for_termination_signal());
+}
 
 std::optional<Status> run_until_termination_signal(EventLoop& loop, Task<Status> task) {
   return loop.run(race_termination_signal(loop, std::move(task)));

@@ -13,6 +13,9 @@ Status run_as_daemon(const std::function<Status()>& serve);
 // Tells the service manager, if there is one, that this process has started.
 void notify_readiness();
 
+// Waits for SIGINT or SIGTERM, and logs it.
+Task<> wait_for_stop_signal(EventLoop& loop);
+
 // Runs `task` on `loop`. On SIGINT or SIGTERM, cancels it and returns nullopt.
 std::optional<Status> run_until_termination_signal(EventLoop& loop, Task<Status> task);
 

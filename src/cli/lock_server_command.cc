@@ -25,10 +25,9 @@ Status run_lock_server_command(const Arguments& arguments) {
   const ClusterKey key = TRY(load_cluster_key(settings));
   return run_as_daemon([&] {
     EventLoop loop(key);
-    return run_until_termination_signal(
-               loop,
-               run_lock_server(loop, settings.cluster, arguments.server_id, arguments.options))
-        .value_or(Status());
+    LockServerOptions options = arguments.options;
+    options.wait_for_stop_request = [&loop] { return wait_for_stop_signal(loop); };
+    return loop.run(run_lock_server(loop, settings.cluster, arguments.server_id, options));
   });
 }
 

@@ -133,7 +133,7 @@ Task<> SessionSupervisor::supervise() {
     const Result<Error> reason = co_await run_session();
     end_session();
     if (node_.membership) {
-      node_.membership->abandon();
+      node_.membership->abandon((reason ? *reason : reason.error()).to_string());
     }
     if (!reason) {
       if (node_.has_rejoined) {

@@ -25,6 +25,12 @@ class ConnectionDispatcher {
   }
 
  private:
+  LockServerStatus get_status() {
+    LockServerStatus status = locks_.get_status();
+    status.members = membership_.report_members();
+    return status;
+  }
+
   Task<> accept_connections(Listener& listener, size_t max_connection_count) {
     while (true) {
       std::unique_ptr<Stream> stream = co_await listener.accept();
@@ -60,7 +66,7 @@ class ConnectionDispatcher {
         co_await locks_.serve_connection(std::move(stream));
         break;
       case Service::kStatus:
-        send_lock_server_status(*stream, locks_.get_status());
+        send_lock_server_status(*stream, get_status());
         co_await run_with_timeout(stream->receive(1), kStatusTimeout);
         break;
     }
@@ -71,6 +77,19 @@ class ConnectionDispatcher {
   size_t connection_count_ = 0;
   TaskScope tasks_;
 };
+
+Task<> update_gauges(const LockService& locks) {
+  while (true) {
+    set_lock_gauges(locks.get_status().counts);
+    co_await sleep_for(std::chrono::seconds(1));
+  }
+}
+
+Task<> hand_over_on_request(Task<> request, MembershipServer& membership, TaskScope& service) {
+  co_await request;
+  co_await membership.hand_over();
+  service.close();
+}
 
 }  // namespace
 
@@ -90,7 +109,14 @@ Task<Status> run_lock_server(Network& network, ClusterConfig config, uint32_t se
                                         options.max_connection_count);
   spdlog::info("lock server {} listens on {}", server_id, listener->get_endpoint().to_string());
   options.on_listening();
-  co_return tl::unexpected(co_await membership->wait_for_failure());
+  TaskScope service;
+  TaskScope background;
+  background.spawn(update_gauges(locks));
+  if (options.wait_for_stop_request) {
+    background.spawn(hand_over_on_request(options.wait_for_stop_request(), *membership, service));
+  }
+  const std::optional<Error> failure = co_await service.run(membership->wait_for_failure());
+  co_return failure ? tl::unexpected(*failure) : Status();
 }
 
 }  // namespace tandemfs

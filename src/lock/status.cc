@@ -1,18 +1,30 @@
 #include "lock/status.h"
 
+#include <fmt/chrono.h>
+
+#include "base/gauge.h"
 #include "lock/lock_protocol.h"
+#include "runtime/task_scope.h"
 
 namespace tandemfs {
 namespace {
 
-// The only frame of the status service: StatusHeader, View, then ContendedResource entries.
+// The only frame of the status service: StatusHeader, View, MemberReport entries, then
+// ContendedResource entries.
 constexpr uint16_t kStatusFrameType = 1;
 
 struct StatusHeader {
   uint64_t server_id = 0;
   uint64_t instance = 0;
   LockCounts counts;
+  uint64_t member_count = 0;
 };
+
+Gauge shard_gauge("lock.server.shards");
+Gauge rebuilding_shard_gauge("lock.server.rebuilding_shards");
+Gauge lock_gauge("lock.server.locks");
+Gauge waiter_gauge("lock.server.waiters");
+Gauge cached_byte_gauge("lock.server.cached_bytes");
 
 Result<LockServerStatus> decode_status(const Frame& frame) {
   ByteReader reader(frame.payload);
@@ -25,6 +37,13 @@ Result<LockServerStatus> decode_status(const Frame& frame) {
                           .instance = header->instance,
                           .view = view,
                           .counts = header->counts};
+  while (status.members.size() < header->member_count) {
+    const auto member = reader.read_struct<MemberReport>();
+    if (!member || member->node_id >= kMaxNodeCount) {
+      return make_error(EPROTO, "lock server status has a malformed member list");
+    }
+    status.members.push_back(*member);
+  }
   while (!reader.empty()) {
     const auto resource = reader.read_struct<ContendedResource>();
     if (!resource || status.contended_resources.size() == kMaxContendedResourceCount) {
@@ -35,12 +54,32 @@ Result<LockServerStatus> decode_status(const Frame& frame) {
   return status;
 }
 
+Task<> query_with_timeout(Network& network, Endpoint endpoint, Duration timeout,
+                          Result<LockServerStatus>& reply) {
+  reply = (co_await run_with_timeout(query_lock_server(network, endpoint), timeout))
+              .value_or(make_error(ETIMEDOUT,
+                                   fmt::format("no reply from {} within {}", endpoint.to_string(),
+                                               duration_cast<std::chrono::milliseconds>(timeout))));
+}
+
 }  // namespace
+
+void set_lock_gauges(const LockCounts& counts) {
+  shard_gauge.set(counts.shard_count);
+  rebuilding_shard_gauge.set(counts.rebuilding_shard_count);
+  lock_gauge.set(counts.lock_count);
+  waiter_gauge.set(counts.waiter_count);
+  cached_byte_gauge.set(counts.value_bytes);
+}
 
 void send_lock_server_status(Stream& stream, const LockServerStatus& status) {
   Bytes body;
-  append_struct(body, StatusHeader{status.server_id, status.instance, status.counts});
+  append_struct(
+      body, StatusHeader{status.server_id, status.instance, status.counts, status.members.size()});
   append_struct(body, status.view);
+  for (const MemberReport& member : status.members) {
+    append_struct(body, member);
+  }
   for (const ContendedResource& resource : status.contended_resources) {
     append_struct(body, resource);
   }
@@ -52,6 +91,18 @@ Task<Result<LockServerStatus>> query_lock_server(Network& network, Endpoint endp
       CO_TRY(co_await connect_to_service(network, std::move(endpoint), Service::kStatus));
   const Frame frame = CO_TRY(co_await receive_frame(*stream));
   co_return decode_status(frame);
+}
+
+Task<std::vector<Result<LockServerStatus>>> query_all_lock_servers(Network& network,
+                                                                   const ClusterConfig& config,
+                                                                   Duration timeout) {
+  std::vector<Result<LockServerStatus>> replies(config.lock_servers.size());
+  TaskScope scope;
+  for (size_t id = 0; id < replies.size(); ++id) {
+    scope.spawn(query_with_timeout(network, config.lock_servers[id], timeout, replies[id]));
+  }
+  co_await scope.join();
+  co_return replies;
 }
 
 }  // namespace tandemfs

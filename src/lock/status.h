@@ -3,6 +3,7 @@
 #include <array>
 
 #include "lock/lock_types.h"
+#include "membership/member_report.h"
 #include "membership/view.h"
 #include "net/network.h"
 
@@ -37,12 +38,21 @@ struct LockServerStatus {
   LockCounts counts;
   // At most kMaxContendedResourceCount, in descending order of revocation_count.
   std::vector<ContendedResource> contended_resources;
+  std::vector<MemberReport> members;
 };
+
+// Publishes the sizes among `counts` as metrics.
+void set_lock_gauges(const LockCounts& counts);
 
 // The server's reply to a connection for Service::kStatus.
 void send_lock_server_status(Stream& stream, const LockServerStatus& status);
 
 // Has no timeout of its own; use run_with_timeout.
 Task<Result<LockServerStatus>> query_lock_server(Network& network, Endpoint endpoint);
+
+// Queries all lock servers at once, each with `timeout`. The index is the server's id.
+Task<std::vector<Result<LockServerStatus>>> query_all_lock_servers(Network& network,
+                                                                   const ClusterConfig& config,
+                                                                   Duration timeout);
 
 }  // namespace tandemfs

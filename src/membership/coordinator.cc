@@ -16,6 +16,7 @@ constexpr uint32_t kMaxConcurrentFlushCount = 4;
 ViewRecord make_first_draft(const ServerContext& context, const Predecessor& predecessor) {
   ViewRecord draft = predecessor.record.value_or(ViewRecord{});
   draft.settings = context.settings;
+  draft.has_resigned = 0;
   draft.view.boot_id = context.array.get_boot_id();
   draft.view.coordinator = context.server_id;
   // The predecessor may have been configured with more lock servers.
@@ -71,6 +72,13 @@ void Coordinator::handle_tick() {
   }
   nodes_.check_deadlines();
   dispatcher_.notify_peers_changed();
+}
+
+bool Coordinator::resign() {
+  if (std::exchange(publisher_.get_draft().has_resigned, 1) == 0) {
+    publisher_.request_write();
+  }
+  return publisher_.has_lease() && publisher_.get_written_record().has_resigned != 0;
 }
 
 HeartbeatReply Coordinator::handle_heartbeat(Peer& peer) {

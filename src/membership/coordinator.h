@@ -19,6 +19,14 @@ class Coordinator {
   void handle_replay_result(const ReplayResult& result) { dispatcher_.handle_result(result); }
   void handle_tick();
 
+  // Invites the other lock servers to take over, and continues the term until one does. Returns
+  // whether the record has the invitation yet.
+  bool resign();
+
+  std::optional<Duration> get_remaining_lease(const Peer& peer) {
+    return is_node_of_volume(peer) ? nodes_.get_remaining_lease(peer.heartbeat) : std::nullopt;
+  }
+
  private:
   Task<> flush_views();
   void count_id_conflicts(const Peer& peer);

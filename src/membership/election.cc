@@ -27,9 +27,9 @@ Task<Result<Predecessor>> Election::wait_for_takeover() {
   while (true) {
     CO_TRY(co_await poll_record(observation));
     CO_TRY(check_compatibility(observation));
-    const char* reason = find_takeover_reason(observation);
+    const char* reason = context_.is_handing_over ? nullptr : find_takeover_reason(observation);
     if (reason == nullptr) {
-      co_await sleep_for(context_.timing.record_interval);
+      co_await context_.peers.wait_for_resignation(context_.timing.record_interval);
     } else if (is_registered_) {
       spdlog::info("lock server {} stands for coordinator: {}", context_.server_id, reason);
       co_return static_cast<Predecessor&&>(observation);
@@ -52,10 +52,9 @@ Task<Status> Election::poll_record(Observation& observation) {
     observation.unchanged_poll_count = 0;
     observation.record = decode_view_record(block, context_.volume_id);
     observation.block = std::move(block);
-    // The writer's own lease started before this read completed.
+    // The write started before this read completed.
     const Duration recorded_lease(observation.record ? observation.record->settings.lease_ns : 0);
-    const MembershipTiming longest{std::max(context_.timing.lease, recorded_lease)};
-    observation.lease_horizon = get_time() + longest.coordinator_lease + longest.lease;
+    observation.lease_horizon = get_time() + std::max(context_.timing.lease, recorded_lease);
   }
   if (const auto& record = observation.record) {
     const bool is_coordinator_isolated =
@@ -107,6 +106,9 @@ const char* Election::find_takeover_reason(const Observation& observation) {
     return unchanged_time > Duration(record.settings.lease_ns)
                ? "a coordinator with other settings has stopped"
                : nullptr;
+  }
+  if (record.has_resigned != 0) {
+    return "the coordinator has resigned";
   }
   if (observation.isolated_poll_count >= kIsolatedCoordinatorPolls) {
     return "the coordinator is cut off from most nodes";

@@ -16,6 +16,7 @@ struct ServerContext {
   BlockClient& array;
   ViewTracker& views;
   PeerTable& peers;
+  const bool& is_handing_over;
 };
 
 // The view record that a new coordinator replaces with its first compare-and-write.

@@ -11,7 +11,8 @@ void LockServerMonitor::update_live_servers() {
     uint64_t& instance = publisher_.get_draft().view.lock_server_instances[server_id];
     const uint64_t selected =
         server_id == context_.server_id ? context_.instance : select_instance(server_id, instance);
-    if (selected != instance && (selected != 0 || may_drop_servers)) {
+    if (selected != instance &&
+        (selected != 0 || may_drop_servers || context_.peers.is_handing_over(instance))) {
       instance = selected;
       publisher_.request_write();
     }
@@ -23,6 +24,10 @@ uint64_t LockServerMonitor::select_instance(uint32_t server_id, uint64_t current
   uint64_t selected = 0;
   for (const auto& [peer_id, peer] : context_.peers.get_peers()) {
     if (!peer.is_lock_server() || peer.heartbeat.id != server_id || !peer.reachable_time) {
+      continue;
+    }
+    if (peer.heartbeat.is_handing_over != 0) {
+      grace_ends_[server_id] = {};
       continue;
     }
     const Duration deadline = *peer.reachable_time + context_.timing.peer_timeout;

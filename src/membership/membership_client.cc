@@ -1,9 +1,9 @@
 // The node's side of membership.
 //
 // Invariant: has_lease is true only for the admission of the latest call of join, and only within
-// the usable part of a lease that runs from the send time of a heartbeat which the coordinator
-// answered with that admission. The lease is dropped before the coordinator is told that the
-// admission is abandoned, because the coordinator then reassigns locks without waiting.
+// the time that the coordinator granted, which runs from the send time of a heartbeat which the
+// coordinator answered with that admission. The lease is dropped before the coordinator is told
+// that the admission is abandoned, because the coordinator then reassigns locks without waiting.
 
 #include "membership/membership_client.h"
 
@@ -11,6 +11,7 @@
 
 #include <list>
 
+#include "base/gauge.h"
 #include "base/planted_bug.h"
 #include "membership/server_link.h"
 
@@ -19,6 +20,8 @@ namespace {
 
 // One failed handshake may be a server that exited during it.
 constexpr size_t kKeyRefusalsPerServer = 3;
+
+Gauge admission_gauge("node.is_admitted");
 
 class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
  public:
@@ -33,6 +36,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
       for (uint32_t server_id = 0; server_id < config_.lock_servers.size(); ++server_id) {
         links_.emplace_back(network_, config_, server_id, views_, static_cast<Owner&>(*this));
       }
+      scope_.spawn(follow_coordinator());
     }
   }
 
@@ -52,7 +56,8 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
     co_return *admission_;
   }
 
-  void abandon() override {
+  void abandon(std::string_view reason) override {
+    abandonment_reason_ = FixedText<160>(reason);
     ++join_count_;
     set_state(PeerState::kIdleNode);
   }
@@ -79,6 +84,12 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
     }
   }
 
+  void report_geometry(KnownGeometry geometry) override {
+    if (std::exchange(geometry_, geometry) != geometry) {
+      request_heartbeats();
+    }
+  }
+
   ViewTracker& get_view_tracker() override { return views_; }
 
  private:
@@ -87,9 +98,27 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
     state_ = state;
     admission_.reset();
     lease_end_ = Instant::min();
+    admission_gauge.set(0);
     state_changes_.notify_all();
+    request_heartbeats();
+  }
+
+  void request_heartbeats() {
     for (ServerLink& link : links_) {
       link.request_heartbeat();
+    }
+  }
+
+  // A new coordinator acts on a join, a departure or a renewal only when it gets a heartbeat.
+  Task<> follow_coordinator() {
+    uint64_t coordinator_instance = 0;
+    while (true) {
+      co_await views_.wait_for_change();
+      const View& view = views_.get_view();
+      const uint64_t instance = view.lock_server_instances[view.coordinator];
+      if (std::exchange(coordinator_instance, instance) != instance) {
+        request_heartbeats();
+      }
     }
   }
 
@@ -108,7 +137,12 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   }
 
   Heartbeat make_heartbeat() override {
-    return {.state = state_, .instance = instance_, .id = node_id_, .join_count = join_count_};
+    return {.state = state_,
+            .instance = instance_,
+            .id = node_id_,
+            .join_count = join_count_,
+            .geometry = geometry_,
+            .abandonment_reason = abandonment_reason_};
   }
 
   void handle_reply(const Heartbeat& heartbeat, const HeartbeatReply& reply) override {
@@ -129,11 +163,14 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
     if (state_ == PeerState::kJoining && views_.get_view().is_member(reply.admission)) {
       state_ = PeerState::kMember;
       admission_ = reply.admission;
+      admission_gauge.set(1);
       state_changes_.notify_all();
     }
     if (admission_ == reply.admission) {
       const Instant send_time = std::min(Instant(Duration(reply.send_time_ns)), get_time());
-      lease_end_ = std::max(lease_end_, send_time + apply_drift_margin(timing_.lease));
+      const Duration lease =
+          std::clamp(Duration(reply.lease_ns), Duration::zero(), apply_drift_margin(timing_.lease));
+      lease_end_ = std::max(lease_end_, send_time + lease);
       lease_renewals_.notify_all();
     }
   }
@@ -154,7 +191,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   }
 
   void handle_ticket(ServerLink& link, const ReplayTicket& ticket) override {
-    replay_scope_.spawn(serve_ticket(link, ticket));
+    scope_.spawn(serve_ticket(link, ticket));
   }
 
   Task<> serve_ticket(ServerLink& link, ReplayTicket ticket) {
@@ -189,6 +226,8 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   ViewTracker views_;
   PeerState state_ = PeerState::kIdleNode;
   uint32_t join_count_ = 0;
+  KnownGeometry geometry_;
+  FixedText<160> abandonment_reason_;
   std::optional<Registration> admission_;
   Instant lease_end_ = Instant::min();
   std::optional<Error> refusal_;
@@ -199,7 +238,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   WaitQueue lease_renewals_;
 
   std::list<ServerLink> links_;
-  TaskScope replay_scope_;
+  TaskScope scope_;
 };
 
 }  // namespace

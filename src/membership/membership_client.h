@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "membership/member_report.h"
 #include "membership/view_tracker.h"
 
 namespace tandemfs {
@@ -26,8 +27,8 @@ class MembershipClient {
   virtual Task<Result<Registration>> join() = 0;
 
   // Abandons the admission, under which the caller must already have stopped answering, so that
-  // the coordinator recovers the node without a lease wait.
-  virtual void abandon() = 0;
+  // the coordinator recovers the node without a lease wait. It logs `reason`.
+  virtual void abandon(std::string_view reason) = 0;
 
   // Abandons the admission after the caller has closed its journal and stopped answering, so
   // that its locks are reassigned without a lease wait or a replay.
@@ -37,6 +38,9 @@ class MembershipClient {
   virtual bool has_lease() const = 0;
   // Never returns if the admission has ended; watch the view for that.
   virtual Task<> wait_for_lease() = 0;
+
+  // Makes `geometry` visible in the status of the lock servers.
+  virtual void report_geometry(KnownGeometry geometry) = 0;
 
   virtual ViewTracker& get_view_tracker() = 0;
 };

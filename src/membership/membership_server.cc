@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "base/gauge.h"
 #include "format/superblock.h"
 #include "membership/coordinator.h"
 #include "membership/server_link.h"
@@ -14,6 +15,21 @@ namespace {
 // Twice the processes of the largest cluster, since a replaced connection may linger.
 constexpr size_t kMaxPeerCount = size_t{2} * (kMaxNodeCount + kMaxLockServerCount);
 constexpr size_t kMaxSendBufferBytes = 64 * kKibibyte;
+
+Gauge coordinator_gauge("membership.is_coordinator");
+Gauge epoch_gauge("membership.epoch");
+Gauge active_node_gauge("membership.active_nodes");
+Gauge recovering_node_gauge("membership.recovering_nodes");
+Gauge lock_server_gauge("membership.live_lock_servers");
+
+void set_view_gauges(const View& view, uint64_t own_instance) {
+  coordinator_gauge.set(view.lock_server_instances[view.coordinator] == own_instance ? 1 : 0);
+  epoch_gauge.set(view.epoch);
+  active_node_gauge.set(std::ranges::count(view.nodes, NodeState::kActive, &NodeEntry::state));
+  recovering_node_gauge.set(
+      std::ranges::count(view.nodes, NodeState::kRecovering, &NodeEntry::state));
+  lock_server_gauge.set(kMaxLockServerCount - std::ranges::count(view.lock_server_instances, 0));
+}
 
 class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
  public:
@@ -47,6 +63,44 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
   ViewTracker& get_view_tracker() override { return views_; }
   uint64_t get_instance() const override { return instance_; }
 
+  std::vector<MemberReport> report_members() override {
+    std::vector<MemberReport> reports;
+    for (const auto& [peer_id, peer] : peers_.get_peers()) {
+      if (!peer.is_node() || peer.heartbeat.state != PeerState::kMember) {
+        continue;
+      }
+      const auto lease = coordinator_ ? coordinator_->get_remaining_lease(peer) : std::nullopt;
+      reports.push_back(
+          {.node_id = peer.heartbeat.id,
+           .join_token = peer.heartbeat.get_join_token(),
+           .heartbeat_age_ns = (peers_.get_listening_time() - peer.heartbeat_time).count(),
+           .remaining_lease_ns = lease ? lease->count() : -1,
+           .geometry = peer.heartbeat.geometry,
+           .address = FixedText<64>(peer.stream->get_peer_name())});
+    }
+    return reports;
+  }
+
+  Task<> hand_over() override {
+    is_handing_over_ = true;
+    const Instant deadline = get_time() + timing_.handover_timeout;
+    while (get_time() < deadline) {
+      const bool is_replaceable = coordinator_ == nullptr || coordinator_->resign();
+      const bool is_in_view = views_.get_view().lock_server_instances[server_id_] == instance_;
+      if (is_replaceable && (!is_in_view || !peers_.hears_successor())) {
+        spdlog::info("lock server {} has {}", server_id_,
+                     is_in_view ? "no successor" : "handed over");
+        co_return;
+      }
+      if (is_replaceable) {
+        request_heartbeats();
+      }
+      co_await sleep_for(timing_.min_view_interval);
+    }
+    spdlog::warn("lock server {} could not hand over within {} ms", server_id_,
+                 to_milliseconds(timing_.handover_timeout));
+  }
+
   Task<Error> wait_for_failure() override {
     co_await has_failed_.wait();
     co_return failure_;
@@ -79,7 +133,14 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
     return {.state = PeerState::kLockServer,
             .instance = instance_,
             .id = server_id_,
-            .heard_node_count = peers_.count_heard_nodes()};
+            .heard_node_count = peers_.count_heard_nodes(),
+            .is_handing_over = is_handing_over_ ? 1U : 0U};
+  }
+
+  void request_heartbeats() {
+    for (ServerLink& link : links_) {
+      link.request_heartbeat();
+    }
   }
 
   void handle_reply(const Heartbeat& heartbeat, const HeartbeatReply& reply) override {
@@ -115,6 +176,7 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
 
   Task<> forward_views() {
     while (true) {
+      set_view_gauges(views_.get_view(), instance_);
       co_await views_.wait_for_change();
       for (auto& [peer_id, peer] : peers_.get_peers()) {
         peers_.send_view(peer);
@@ -129,9 +191,7 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
       // The coordinator gives this server no shards until it knows that nodes can reach it.
       const uint32_t previous_count = std::exchange(heard_node_count, peers_.count_heard_nodes());
       if (heard_node_count > previous_count) {
-        for (ServerLink& link : links_) {
-          link.request_heartbeat();
-        }
+        request_heartbeats();
       }
       peers_.close_idle_connections();
       if (coordinator_) {
@@ -170,6 +230,7 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
     if ((*array)->get_size() >= kSectorBytes) {
       sector = CO_TRY(co_await (*array)->read(0, kSectorBytes));
     }
+    CO_TRY(co_await (*array)->extend(0));  // The volume may have grown since the handshake.
     const Result<Superblock> superblock = decode_superblock(sector, (*array)->get_size());
     if (!superblock) {
       fail(superblock.error());
@@ -183,7 +244,8 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
                           .slot_count = std::min(superblock->slot_count, kMaxNodeCount),
                           .array = **array,
                           .views = views_,
-                          .peers = peers_};
+                          .peers = peers_,
+                          .is_handing_over = is_handing_over_};
     co_return co_await run_terms(context);
   }
 
@@ -218,6 +280,7 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
   PeerTable peers_;
   Coordinator* coordinator_ = nullptr;
   bool has_connected_ = false;
+  bool is_handing_over_ = false;
   Error failure_;
   Event has_failed_;
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "membership/member_report.h"
 #include "membership/view_tracker.h"
 
 namespace tandemfs {
@@ -23,6 +24,12 @@ class MembershipServer {
   // The random, nonzero identity of this process. The process owns a shard only if the view names
   // its id as the owner and has this value in lock_server_instances[id].
   virtual uint64_t get_instance() const = 0;
+
+  virtual std::vector<MemberReport> report_members() = 0;
+
+  // Passes this server's shards, and the coordinator's role, to the other lock servers without a
+  // timeout on their side. The server must keep serving until this returns, and should then exit.
+  virtual Task<> hand_over() = 0;
 
   // Waits for a permanent error, after which the process should exit: EACCES for a wrong key,
   // EEXIST if a live process has this server id, EINVAL for a configuration that differs from the

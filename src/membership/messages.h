@@ -4,6 +4,7 @@
 // every lock server. A heartbeat carries the sender's whole state, so it is idempotent and a new
 // coordinator needs no history.
 
+#include "membership/member_report.h"
 #include "membership/view.h"
 #include "net/frame.h"
 
@@ -44,7 +45,10 @@ struct Heartbeat {
   uint64_t instance = 0;  // Random for each process.
   uint32_t id = 0;        // The node id or the lock-server id.
   uint32_t join_count = 0;
-  uint64_t heard_node_count = 0;  // Of a lock server.
+  uint32_t heard_node_count = 0;  // Of a lock server.
+  uint32_t is_handing_over = 0;   // Of a lock server that exits once the view omits it.
+  KnownGeometry geometry;         // Of a node.
+  FixedText<160> abandonment_reason;
 
   bool is_from_node() const { return state != PeerState::kLockServer; }
 
@@ -74,6 +78,7 @@ struct HeartbeatReply {
 
   HeartbeatOutcome outcome = HeartbeatOutcome::kNone;
   Registration admission;   // For kLeaseGranted.
+  int64_t lease_ns = 0;     // For kLeaseGranted: the usable time, from send_time_ns.
   SharedSettings settings;  // For kSettingsMismatch: the coordinator's.
   uint64_t slot_count = 0;  // For kNodeIdOutOfRange.
 };

@@ -20,6 +20,7 @@
 
 #include "base/counter.h"
 #include "base/planted_bug.h"
+#include "runtime/latency_histogram.h"
 
 namespace tandemfs {
 namespace {
@@ -32,6 +33,7 @@ Counter resumed_recovery_counter("membership.resumed_recoveries");
 Counter replay_retry_counter("membership.replay_retries");
 Counter full_replay_counter("membership.full_replays");
 Counter stale_lease_wait_counter("membership.stale_lease_waits");
+LatencyHistogram recovery_latency("membership.recovery");
 
 // Returns the registration slot under which the journal of `node_id`, or all, is replayed.
 uint32_t get_replay_slot(std::optional<uint32_t> node_id) {
@@ -43,6 +45,39 @@ uint32_t get_replay_slot(std::optional<uint32_t> node_id) {
 
 Task<> discard_result(Task<Registration> task) { co_await task; }
 
+// Reports the start and the end of one recovery to the history.
+class RecoveryReport {
+ public:
+  RecoveryReport(RecoveryHistory& history, const RecoveryEntry& entry)
+      : history_(history), entry_(entry) {
+    entry_.start_time_ns = get_wall_time_ns();
+    history_.record_entry(entry_);
+  }
+
+  void finish(uint32_t replayer) {
+    const Duration duration = get_time() - start_time_;
+    recovery_latency.record(duration);
+    entry_.duration_ns = duration.count();
+    entry_.replayer = replayer;
+    history_.record_entry(entry_);
+  }
+
+ private:
+  RecoveryHistory& history_;
+  RecoveryEntry entry_;
+  const Instant start_time_ = get_time();
+};
+
+// Returns null after an orderly shutdown.
+const char* find_full_replay_reason(const std::optional<ViewRecord>& previous) {
+  if (!previous) {
+    return "the view record was torn or corrupt";
+  }
+  const bool had_nodes = std::ranges::any_of(
+      previous->view.nodes, [](const NodeEntry& node) { return node.state != NodeState::kAbsent; });
+  return had_nodes || previous->has_stale_leases != 0 ? "the block server restarted" : nullptr;
+}
+
 }  // namespace
 
 NodeManager::NodeManager(ServerContext& context, ViewPublisher& publisher,
@@ -50,7 +85,8 @@ NodeManager::NodeManager(ServerContext& context, ViewPublisher& publisher,
     : context_(context),
       publisher_(publisher),
       dispatcher_(dispatcher),
-      draft_(publisher.get_draft()) {
+      draft_(publisher.get_draft()),
+      history_(context.array, context.volume_id) {
   // A node gets peer_timeout to reach this server even if its lease ends sooner.
   const Duration lease_wait =
       std::max(predecessor.lease_horizon - get_time(), context_.timing.peer_timeout);
@@ -66,8 +102,9 @@ NodeManager::NodeManager(ServerContext& context, ViewPublisher& publisher,
     void_admissions(predecessor.record);
   }
   if (draft_.view.needs_full_replay != 0) {
-    scope_.spawn(recover_volume());
+    scope_.spawn(recover_volume(find_full_replay_reason(predecessor.record)));
   }
+  scope_.spawn(history_.write_entries());
 }
 
 void NodeManager::void_admissions(const std::optional<ViewRecord>& previous) {
@@ -113,7 +150,8 @@ void NodeManager::handle_heartbeat(const Heartbeat& heartbeat) {
     start_transition(node_id, remove_node(node_id));
   } else if (draft_.is_active(node_id) && heartbeat.has_abandoned(draft_.join_tokens[node_id])) {
     abandonment_counter.add();
-    start_transition(node_id, recover_node(node_id, "it abandoned its admission"));
+    start_transition(node_id, recover_node(node_id, "it abandoned its admission: " +
+                                                        heartbeat.abandonment_reason.to_string()));
   } else if (draft_.view.nodes[node_id].state == NodeState::kAbsent &&
              heartbeat.state == PeerState::kJoining) {
     start_transition(node_id, admit_node(heartbeat));
@@ -137,7 +175,31 @@ HeartbeatReply NodeManager::make_reply(const Heartbeat& heartbeat) {
   }
   slot.lease_end = std::max(slot.lease_end, get_listening_time() + context_.timing.lease);
   return {.outcome = HeartbeatOutcome::kLeaseGranted,
-          .admission = {draft_.view.boot_id, node_id, entry.generation}};
+          .admission = {draft_.view.boot_id, node_id, entry.generation},
+          .lease_ns = publisher_.get_grantable_lease().count()};
+}
+
+std::optional<Duration> NodeManager::get_remaining_lease(const Heartbeat& heartbeat) {
+  if (!publisher_.has_lease() || !draft_.admits(heartbeat)) {
+    return std::nullopt;
+  }
+  return std::max(slots_[heartbeat.id].lease_end - get_listening_time(), Duration::zero());
+}
+
+std::string NodeManager::describe_lease_expiry(uint32_t node_id) {
+  std::string cause = "it has no connection, so it has exited or is cut off";
+  for (const auto& [peer_id, peer] : context_.peers.get_peers()) {
+    if (peer.is_node() && peer.heartbeat.id == node_id) {
+      cause = draft_.admits(peer.heartbeat)
+                  ? fmt::format(
+                        "its connection from {} is silent, so it is paused, overloaded, "
+                        "powered off or cut off",
+                        peer.stream->get_peer_name())
+                  : fmt::format("it has been restarted at {}", peer.stream->get_peer_name());
+    }
+  }
+  return fmt::format("no heartbeat within its lease of {} ms; {}",
+                     to_milliseconds(context_.timing.lease), cause);
 }
 
 void NodeManager::check_deadlines() {
@@ -152,9 +214,7 @@ void NodeManager::check_deadlines() {
     const NodeState state = draft_.view.nodes[node_id].state;
     if (state == NodeState::kActive && now >= slots_[node_id].lease_end) {
       lease_expiry_counter.add();
-      start_transition(node_id,
-                       recover_node(node_id, fmt::format("no heartbeat within its lease of {} ms",
-                                                         to_milliseconds(context_.timing.lease))));
+      start_transition(node_id, recover_node(node_id, describe_lease_expiry(node_id)));
     } else if (state == NodeState::kRecovering) {
       resumed_recovery_counter.add();
       start_transition(node_id, recover_node(node_id, "its recovery was interrupted"));
@@ -223,16 +283,28 @@ Task<> NodeManager::remove_node(uint32_t node_id) {
 Task<> NodeManager::recover_node(uint32_t node_id, std::string reason) {
   spdlog::warn("fencing node {} (generation {}): {}", node_id,
                draft_.view.nodes[node_id].generation, reason);
+  RecoveryReport report(history_, {.node_id = node_id,
+                                   .generation = draft_.view.nodes[node_id].generation,
+                                   .coordinator = context_.server_id,
+                                   .reason = FixedText<256>(reason)});
   draft_.has_recent_failure[node_id] = 1;
-  co_await replay_until_complete(node_id);
+  const uint32_t replayer = co_await replay_until_complete(node_id);
   draft_.view.nodes[node_id].state = NodeState::kAbsent;
   slots_[node_id].reclaim_pause_end = get_listening_time() + context_.timing.max_reclaim_pause;
   co_await publisher_.commit_draft();
+  report.finish(replayer);
 }
 
-Task<> NodeManager::recover_volume() {
+Task<> NodeManager::recover_volume(const char* reason) {
   // A candidate that loses the election must not fence the winner's nodes or replayer.
   co_await publisher_.commit_draft();
+  std::optional<RecoveryReport> report;
+  if (reason != nullptr) {
+    spdlog::warn("all nodes are fenced: {}", reason);
+    report.emplace(history_, RecoveryEntry{.node_id = RecoveryEntry::kAllNodes,
+                                           .coordinator = context_.server_id,
+                                           .reason = FixedText<256>(reason)});
+  }
   if (draft_.has_unfenced_nodes != 0) {
     TaskScope fence_scope;
     for (uint32_t node_id = 0; node_id < context_.slot_count; ++node_id) {
@@ -245,7 +317,10 @@ Task<> NodeManager::recover_volume() {
     co_await wait_for_stale_leases();
     draft_.has_stale_leases = 0;
   }
-  co_await replay_until_complete(std::nullopt);
+  const uint32_t replayer = co_await replay_until_complete(std::nullopt);
+  if (report) {
+    report->finish(replayer);
+  }
   full_replay_counter.add();
   for (Slot& slot : slots_) {
     slot.reclaim_pause_end = get_listening_time() + context_.timing.max_reclaim_pause;
@@ -257,7 +332,7 @@ Task<> NodeManager::recover_volume() {
 
 Task<> NodeManager::wait_for_stale_leases() {
   stale_lease_wait_counter.add();
-  spdlog::warn("all nodes are fenced by a block-server restart; waiting for their leases to end");
+  spdlog::info("waiting for the leases of the fenced nodes to end");
   for (const Slot& slot : slots_) {
     while (get_listening_time() < slot.lease_end) {
       co_await stale_lease_releases_.wait_for(context_.timing.tick_interval);
@@ -265,7 +340,7 @@ Task<> NodeManager::wait_for_stale_leases() {
   }
 }
 
-Task<> NodeManager::replay_until_complete(std::optional<uint32_t> node_id) {
+Task<uint32_t> NodeManager::replay_until_complete(std::optional<uint32_t> node_id) {
   const std::string subject =
       node_id ? fmt::format("the journal of node {}", *node_id) : "all journals";
   const Instant start_time = get_time();
@@ -283,7 +358,7 @@ Task<> NodeManager::replay_until_complete(std::optional<uint32_t> node_id) {
       spdlog::info("node {} replayed {} in {} ms; recovery took {} ms", *replayer, subject,
                    to_milliseconds(get_time() - dispatch_time),
                    to_milliseconds(get_time() - start_time));
-      co_return;
+      co_return *replayer;
     }
     replay_retry_counter.add();
     spdlog::warn("replay of {} will be reassigned: {}", subject, replayer.error().to_string());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "membership/recovery_history.h"
 #include "membership/replay_dispatcher.h"
 #include "membership/view_publisher.h"
 #include "runtime/task_scope.h"
@@ -16,6 +17,9 @@ class NodeManager {
   // Both require a compatible heartbeat whose node id is below the slot count.
   void handle_heartbeat(const Heartbeat& heartbeat);
   HeartbeatReply make_reply(const Heartbeat& heartbeat);
+
+  // Returns nullopt unless the sender of `heartbeat` is admitted.
+  std::optional<Duration> get_remaining_lease(const Heartbeat& heartbeat);
 
   // Starts whatever is due by now.
   void check_deadlines();
@@ -40,11 +44,14 @@ class NodeManager {
   Task<> admit_node(Heartbeat heartbeat);
   Task<> remove_node(uint32_t node_id);
   Task<> recover_node(uint32_t node_id, std::string reason);
-  Task<> recover_volume();
+  // `reason` is null if no node has lost its admission.
+  Task<> recover_volume(const char* reason);
   Task<> wait_for_stale_leases();
-  Task<> replay_until_complete(std::optional<uint32_t> node_id);
+  // Evaluates to the id of the replayer.
+  Task<uint32_t> replay_until_complete(std::optional<uint32_t> node_id);
   Task<Registration> fence_slot(uint32_t slot);
 
+  std::string describe_lease_expiry(uint32_t node_id);
   void update_reclaim_pause(uint32_t node_id, Duration now);
   Duration get_listening_time() { return context_.peers.get_listening_time(); }
 
@@ -54,6 +61,7 @@ class NodeManager {
   ViewRecord& draft_;
   std::array<Slot, kMaxNodeCount> slots_;
   WaitQueue stale_lease_releases_;
+  RecoveryHistory history_;
   TaskScope scope_;
 };
 

@@ -25,6 +25,9 @@ void PeerTable::record_heartbeat(Peer& peer, const Heartbeat& heartbeat) {
   if (peer.is_lock_server() && !is_isolated(heartbeat.heard_node_count, count_heard_nodes())) {
     peer.reachable_time = peer.heartbeat_time;
   }
+  if (heartbeat.is_handing_over != 0 && heartbeat.id == views_.get_view().coordinator) {
+    resignations_.notify_all();
+  }
 }
 
 uint32_t PeerTable::count_heard_nodes() {
@@ -38,6 +41,21 @@ bool PeerTable::hears_lock_server(uint64_t instance) {
   return std::ranges::any_of(peers_, [&](const auto& entry) {
     const Peer& peer = entry.second;
     return peer.is_lock_server() && peer.heartbeat.instance == instance &&
+           has_heartbeat_within(peer, timing_.peer_timeout);
+  });
+}
+
+bool PeerTable::is_handing_over(uint64_t instance) const {
+  return std::ranges::any_of(peers_, [&](const auto& entry) {
+    const Heartbeat& heartbeat = entry.second.heartbeat;
+    return heartbeat.instance == instance && heartbeat.is_handing_over != 0;
+  });
+}
+
+bool PeerTable::hears_successor() {
+  return std::ranges::any_of(peers_, [&](const auto& entry) {
+    const Peer& peer = entry.second;
+    return peer.is_lock_server() && peer.heartbeat.is_handing_over == 0 &&
            has_heartbeat_within(peer, timing_.peer_timeout);
   });
 }

@@ -85,6 +85,12 @@ class PeerTable {
   }
   uint32_t count_heard_nodes();
   bool hears_lock_server(uint64_t instance);
+  // Whether the lock server `instance` has announced its exit.
+  bool is_handing_over(uint64_t instance) const;
+  // Whether there is a lock server that could take over this one's work.
+  bool hears_successor();
+  // Waits for a heartbeat from a coordinator that is handing over, or for `timeout`.
+  WaitAwaiter wait_for_resignation(Duration timeout) { return resignations_.wait_for(timeout); }
 
   // Sends the current view unless the peer has it.
   void send_view(Peer& peer);
@@ -100,6 +106,7 @@ class PeerTable {
   ListeningClock clock_{timing_.max_listening_gap};
   std::map<PeerId, Peer> peers_;
   PeerId next_peer_id_ = 0;
+  WaitQueue resignations_;
 };
 
 }  // namespace tandemfs

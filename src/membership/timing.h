@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "runtime/scheduler.h"
 
 namespace tandemfs {
@@ -14,9 +16,12 @@ struct MembershipTiming {
   // Liveness only.
   Duration heartbeat_interval = lease / 10;
   Duration record_interval = lease / 20;  // Between writes, and between polls, of the view record.
-  Duration min_view_interval = lease / 200;
-  Duration tick_interval = lease / 40;
-  Duration retry_interval = lease / 40;
+  // A planned join or departure waits for these, so they do not grow with a longer lease.
+  Duration planned_change_scale = std::min<Duration>(lease, std::chrono::seconds(2));
+  Duration min_view_interval = planned_change_scale / 200;
+  Duration tick_interval = planned_change_scale / 40;
+  Duration retry_interval = planned_change_scale / 40;
+  Duration handover_timeout = std::min<Duration>(lease, std::chrono::seconds(10));
   Duration max_listening_gap = lease / 10;
   Duration recent_heartbeat_age = lease / 4;
   Duration peer_timeout = lease / 2;

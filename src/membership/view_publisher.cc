@@ -13,13 +13,15 @@ Counter view_counter("membership.views");
 Counter takeover_counter("membership.takeovers");
 Counter drop_counter("membership.lock_server_drops");
 
-void log_lock_server_changes(const View& view, const View& previous) {
+void log_lock_server_changes(const View& view, const View& previous, PeerTable& peers) {
   for (uint32_t server_id = 0; server_id < kMaxLockServerCount; ++server_id) {
     const uint64_t instance = view.lock_server_instances[server_id];
     if (instance == previous.lock_server_instances[server_id]) {
       continue;
     }
-    if (instance == 0) {
+    if (instance == 0 && peers.is_handing_over(previous.lock_server_instances[server_id])) {
+      spdlog::info("lock server {} left in view {}", server_id, view.epoch);
+    } else if (instance == 0) {
       drop_counter.add();
       spdlog::warn("view {} drops lock server {}: disconnected, silent or cut off from most nodes",
                    view.epoch, server_id);
@@ -74,9 +76,10 @@ Task<Status> ViewPublisher::write_records() {
       spdlog::info("lock server {} is the coordinator from view {}", context_.server_id,
                    record.view.epoch);
     }
-    log_lock_server_changes(record.view, written_.view);
+    log_lock_server_changes(record.view, written_.view, context_.peers);
     written_block_ = std::move(block);
     written_ = record;
+    write_start_time_ = start_time;
     lease_end_ = start_time + apply_drift_margin(context_.timing.coordinator_lease);
     if (has_new_view) {
       view_counter.add();

@@ -32,7 +32,14 @@ class ViewPublisher {
   // The latest record that is known to be durable; initially nullopt.
   const std::optional<ViewRecord>& get_durable_record() const { return durable_; }
 
+  const ViewRecord& get_written_record() const { return written_; }
+
   bool has_lease() const { return get_time() < lease_end_; }
+  // Requires has_lease. A node's lease ends within one lease of the start of the latest successful
+  // write, so a successor waits only that long after it has read the record.
+  Duration get_grantable_lease() const {
+    return apply_drift_margin(context_.timing.lease) - (get_time() - write_start_time_);
+  }
 
  private:
   // Returns whether the draft has a new view.
@@ -43,6 +50,7 @@ class ViewPublisher {
   ViewRecord written_;
   ViewRecord draft_;
   std::optional<ViewRecord> durable_;
+  Instant write_start_time_;
   Instant lease_end_ = Instant::min();
   Event is_write_requested_;
   Event is_flush_needed_;

@@ -7,6 +7,7 @@ namespace tandemfs {
 // Registration slots above those of the nodes.
 inline constexpr uint32_t kFirstLockServerSlot = kMaxNodeCount;
 inline constexpr uint32_t kFullReplaySlot = kFirstLockServerSlot + kMaxLockServerCount;
+inline constexpr uint32_t kGrowthSlot = kFullReplaySlot + 1;
 
 // The content of the block at kViewRecordOffset: the view, and what a successor needs to continue
 // the coordinator's work. The block is a checksum, this structure and zeros. A newly formatted
@@ -18,7 +19,9 @@ struct ViewRecord {
   // Nonzero while nodes that are not in `view` may hold a lease from before a block-server restart.
   uint16_t has_stale_leases = 0;
   // Nonzero from the loss of the previous record until all node slots have been fenced.
-  uint16_t has_unfenced_nodes = 0;
+  uint8_t has_unfenced_nodes = 0;
+  // Nonzero if the coordinator is about to exit, so that a successor does not wait for a timeout.
+  uint8_t has_resigned = 0;
   View view;
   // For each active node, Heartbeat::get_join_token of its admission.
   std::array<uint32_t, kMaxNodeCount> join_tokens{};

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "journal/mkfs.h"
+#include "membership/recovery_history.h"
 #include "membership/timing.h"
 
 namespace tandemfs {
@@ -18,7 +19,7 @@ Task<Status> CheckedDisk::write(uint64_t offset, ByteSpan data, Durability durab
   CO_TRY(co_await disk_.write(offset, data, durability));
   if (offset == kViewRecordOffset) {
     check_view(decode_view_record(data, superblock_.volume_id).value().view);
-  } else {
+  } else if (offset >= kRecoveryHistoryEnd) {
     const uint64_t node_id = (offset - get_marker_offset(0)) / superblock_.get_slot_bytes();
     check_marker(node_id, ByteReader(data).read_struct<JournalMarker>().value());
   }
