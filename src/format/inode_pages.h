@@ -8,10 +8,12 @@ inline constexpr uint64_t kMaxFileBytes = uint64_t{1} << 62;
 inline constexpr uint32_t kMaxLinkCount = 65000;
 inline constexpr uint16_t kMaxExtentDepth = 8;
 
+// The blocks are preallocated, and read as zeros. They may lie beyond the file's size.
+inline constexpr uint32_t kExtentFlagUnwritten = 1;
+
 // An entry of an extent tree; entries are sorted by file_block. At depth 0 it maps block_count
 // file blocks to consecutive blocks of one chunk. At a greater depth `address` is an extent node
-// of the next lower depth, block_count is 0, and the subtree holds the extents that start from
-// file_block up to the next entry's. The first entry of a node also covers all lower blocks.
+// of the next lower depth, block_count is 0, and file_block is that of the subtree's first extent.
 struct Extent {
   uint64_t file_block = 0;
   uint64_t address = 0;
@@ -19,10 +21,14 @@ struct Extent {
   uint32_t flags = 0;
 
   uint64_t get_end_block() const { return file_block + block_count; }
+  bool is_unwritten() const { return (flags & kExtentFlagUnwritten) != 0; }
 };
 
 // Blocks beyond `size` are still mapped, and must be freed before the file grows.
 inline constexpr uint16_t kInodeFlagTruncating = 1;
+// The extended attributes include an ACL, so a permission check must read them.
+inline constexpr uint16_t kInodeFlagHasAcl = 2;
+inline constexpr uint16_t kKnownInodeFlags = kInodeFlagTruncating | kInodeFlagHasAcl;
 
 // The inode number is the address divided by kSectorBytes. Times are nanoseconds since the Unix
 // epoch. A symbolic link's target is its file data. A directory keeps its modification time and
@@ -36,7 +42,7 @@ struct InodeFields {
   uint16_t flags = 0;
   uint16_t extent_depth = 0;
   uint64_t size = 0;
-  uint64_t block_count = 0;  // Data blocks and extent nodes.
+  uint64_t block_count = 0;  // Data blocks, extent nodes and xattr pages.
   uint64_t device_number = 0;
   int64_t access_time_ns = 0;
   int64_t modification_time_ns = 0;
@@ -45,10 +51,10 @@ struct InodeFields {
   // Replay applies journaled file data only if it carries this random value. 0: there is none.
   uint64_t data_epoch = 0;
   uint64_t data_journal_id = 0;    // The journal that holds the data of data_epoch.
-  uint64_t data_change_count = 0;  // Incremented by each write and truncation.
+  uint64_t data_change_count = 0;  // Incremented by each change of the content or its extents.
   uint64_t directory_root_address = 0;
   uint64_t parent_address = 0;  // Of a directory. The root directory is its own parent.
-  uint64_t xattr_address = 0;   // Reserved for extended attributes and ACLs.
+  uint64_t xattr_address = 0;   // The first XattrPage, or 0.
   uint64_t reserved[4] = {};
 };
 

@@ -23,6 +23,7 @@ enum class PageType : uint16_t {
   kExtentNode,
   kDirectory,
   kFreedPage,  // Header only. Replaces a 4 KiB page before its block is reused.
+  kXattr,
 };
 
 struct PageHeader {

@@ -31,6 +31,7 @@ std::optional<ChunkKind> get_required_chunk_kind(PageType type) {
     case PageType::kExtentNode:
     case PageType::kDirectory:
     case PageType::kFreedPage:
+    case PageType::kXattr:
       return ChunkKind::kPages;
     default:
       return std::nullopt;

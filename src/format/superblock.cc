@@ -81,12 +81,14 @@ Result<Superblock> decode_superblock(ByteSpan sector, uint64_t device_bytes) {
   if (superblock->checksum != compute_superblock_checksum(sector.first(kSectorBytes))) {
     return make_error(EIO, "corrupt superblock: checksum mismatch");
   }
-  if (superblock->format_version != kFormatVersion || superblock->required_features != 0) {
+  if (superblock->format_version != kFormatVersion ||
+      (superblock->required_features & ~kKnownFeatures) != 0) {
     return make_error(
         ENOTSUP,
         fmt::format("unsupported format: the volume has format_version {} and required_features "
-                    "{:#x}, and this program supports format_version {} with no features",
-                    superblock->format_version, superblock->required_features, kFormatVersion));
+                    "{:#x}, and this program supports format_version {} with features {:#x}",
+                    superblock->format_version, superblock->required_features, kFormatVersion,
+                    kKnownFeatures));
   }
   if (const Status status = validate_geometry(*superblock); !status) {
     return make_error(EIO, "corrupt superblock: " + status.error().message);

@@ -23,6 +23,11 @@ inline constexpr uint32_t kMaxSlotCount = 256;
 // Leaves the high bits of a lock resource for its class.
 inline constexpr uint64_t kMaxVolumeBytes = uint64_t{1} << 56;
 
+// The bits of Superblock::required_features.
+inline constexpr uint64_t kFeatureXattrs = 1;
+inline constexpr uint64_t kFeatureUnwrittenExtents = 2;
+inline constexpr uint64_t kKnownFeatures = kFeatureXattrs | kFeatureUnwrittenExtents;
+
 // Occupies one sector. All offsets and addresses are in bytes from the start of the volume.
 struct Superblock {
   std::array<char, 8> magic = kSuperblockMagic;

@@ -3,11 +3,6 @@
 #include <spdlog/spdlog.h>
 
 namespace tandemfs {
-namespace {
-
-WaitAwaiter wait_for_cancellation() { return sleep_until(Instant::max()); }
-
-}  // namespace
 
 Task<Result<Bytes>> read_blocks(Session& session, uint64_t address, uint64_t length) {
   Result<Bytes> blocks = co_await session.device->read(address, length);

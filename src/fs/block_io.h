@@ -7,6 +7,8 @@
 
 namespace tandemfs {
 
+inline WaitAwaiter wait_for_cancellation() { return sleep_until(Instant::max()); }
+
 // Fails only with EIO, for a media error.
 Task<Result<Bytes>> read_blocks(Session& session, uint64_t address, uint64_t length);
 Task<> write_blocks_durably(Session& session, uint64_t address, ByteSpan data);

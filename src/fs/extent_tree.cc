@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/counter.h"
+#include "format/xattr_page.h"
 
 namespace tandemfs {
 namespace {
@@ -10,8 +11,9 @@ namespace {
 Counter node_split_count("fs.extent_node_splits");
 Counter root_growth_count("fs.extent_root_growths");
 
-// Leaves room for a path of emptied nodes, the inode and a directory's root page.
-constexpr size_t kMaxFreedExtentCount = Ledger::kMaxFreedRunCount - kMaxExtentDepth - 2;
+// Leaves room for a path of emptied nodes, the inode, its xattrs and a directory's root page.
+constexpr size_t kMaxFreedExtentCount =
+    Ledger::kMaxFreedRunCount - kMaxExtentDepth - kMaxXattrPageCount - 2;
 
 using Entries = std::vector<Extent>;
 
@@ -49,15 +51,16 @@ Result<Extent> create_node(Transaction& transaction, Inode& inode, uint64_t dept
 
 Task<Status> collect_extents(Transaction& transaction, const Inode& inode, const Entries& entries,
                              uint64_t depth, uint64_t first_block, uint64_t end_block,
-                             Entries& output) {
+                             size_t max_count, Entries& output) {
   for (size_t index = find_child(entries, first_block);
-       index < entries.size() && entries[index].file_block < end_block; ++index) {
+       index < entries.size() && entries[index].file_block < end_block && output.size() < max_count;
+       ++index) {
     const Extent& entry = entries[index];
     if (depth > 0) {
       const Entries children =
           CO_TRY(co_await read_node(transaction, inode, entry.address, depth - 1));
       CO_TRY(co_await collect_extents(transaction, inode, children, depth - 1, first_block,
-                                      end_block, output));
+                                      end_block, max_count, output));
     } else if (entry.get_end_block() > first_block) {
       output.push_back(entry);
     }
@@ -65,51 +68,99 @@ Task<Status> collect_extents(Transaction& transaction, const Inode& inode, const
   co_return {};
 }
 
-void insert_into_leaf(Entries& entries, const Extent& extent) {
-  const auto next = std::ranges::upper_bound(entries, extent.file_block, {}, &Extent::file_block);
-  if (next != entries.begin()) {
-    Extent& previous = *std::prev(next);
-    if (previous.get_end_block() == extent.file_block &&
-        previous.address + previous.block_count * kBlockBytes == extent.address) {
-      previous.block_count += extent.block_count;
-      return;
-    }
+// Joins the entry at `index` to its predecessor if it continues that.
+void merge_with_previous(Entries& entries, size_t index) {
+  if (index == 0 || index >= entries.size()) {
+    return;
   }
-  entries.insert(next, extent);
+  Extent& previous = entries[index - 1];
+  const Extent& extent = entries[index];
+  if (previous.get_end_block() == extent.file_block && previous.flags == extent.flags &&
+      previous.address + previous.block_count * kBlockBytes == extent.address) {
+    previous.block_count += extent.block_count;
+    entries.erase(entries.begin() + static_cast<ptrdiff_t>(index));
+  }
 }
 
-// May leave `entries` one above its capacity. Returns whether `entries` changed.
-Task<Result<bool>> insert_into_subtree(Transaction& transaction, Inode& inode, Entries& entries,
-                                       uint64_t depth, const Extent& extent) {
+void insert_into_leaf(Entries& entries, const Extent& extent) {
+  const auto next = std::ranges::upper_bound(entries, extent.file_block, {}, &Extent::file_block);
+  const size_t index = next - entries.begin();
+  entries.insert(next, extent);
+  merge_with_previous(entries, index + 1);
+  merge_with_previous(entries, index);
+}
+
+// `part` lies within one entry.
+void remove_from_leaf(Entries& entries, const Extent& part) {
+  auto position = entries.begin() + static_cast<ptrdiff_t>(find_child(entries, part.file_block));
+  const Extent extent = *position;
+  position = entries.erase(position);
+  for (const Extent& rest : {clip_extent(extent, part.get_end_block(), UINT64_MAX),
+                             clip_extent(extent, 0, part.file_block)}) {
+    if (rest.block_count > 0) {
+      position = entries.insert(position, rest);
+    }
+  }
+}
+
+// A change of the leaf that covers `file_block`. It adds at most two entries.
+struct LeafEdit {
+  uint64_t file_block = 0;
+  std::function<void(Entries&)> apply;
+};
+
+// May leave `entries` empty or above its capacity. Returns whether `entries` changed.
+Task<Result<bool>> edit_subtree(Transaction& transaction, Inode& inode, Entries& entries,
+                                uint64_t depth, const LeafEdit& edit) {
   if (depth == 0) {
-    insert_into_leaf(entries, extent);
+    edit.apply(entries);
     co_return true;
   }
-  const size_t index = find_child(entries, extent.file_block);
-  const uint64_t address = entries[index].address;
-  bool has_changed = extent.file_block < entries[index].file_block;
-  entries[index].file_block = std::min(entries[index].file_block, extent.file_block);
-
+  const auto entry = entries.begin() + static_cast<ptrdiff_t>(find_child(entries, edit.file_block));
+  const uint64_t address = entry->address;
   Entries children = CO_TRY(co_await read_node(transaction, inode, address, depth - 1));
   const bool has_child_changed =
-      CO_TRY(co_await insert_into_subtree(transaction, inode, children, depth - 1, extent));
+      CO_TRY(co_await edit_subtree(transaction, inode, children, depth - 1, edit));
+  if (!has_child_changed) {
+    co_return false;
+  }
+  if (children.empty()) {
+    transaction.free_page(inode.get_resource(), address, ChunkKind::kPages);
+    --inode.block_count;
+    entries.erase(entry);
+    co_return true;
+  }
+  // With a lower key, an extent inserted into the previous subtree could extend past that key.
+  bool has_changed =
+      std::exchange(entry->file_block, children.front().file_block) != children.front().file_block;
   if (children.size() > ExtentNodePage::kCapacity) {
     node_split_count.add();
     // A file that grows at its end keeps full nodes.
     const bool is_append =
-        index + 1 == entries.size() && children.back().file_block == extent.file_block;
+        entry + 1 == entries.end() && children.back().file_block == edit.file_block;
     const auto middle =
         is_append ? children.end() - 1 : children.begin() + std::ssize(children) / 2;
     const Extent pointer =
         CO_TRY(create_node(transaction, inode, depth - 1, {middle, children.end()}));
     children.erase(middle, children.end());
-    entries.insert(entries.begin() + static_cast<ptrdiff_t>(index) + 1, pointer);
+    entries.insert(entry + 1, pointer);
     has_changed = true;
   }
-  if (has_child_changed) {
-    write_node(transaction, inode, address, depth - 1, std::move(children));
-  }
+  write_node(transaction, inode, address, depth - 1, std::move(children));
   co_return has_changed;
+}
+
+Task<Status> edit_tree(Transaction& transaction, Inode& inode, LeafEdit edit) {
+  CO_TRY(co_await edit_subtree(transaction, inode, inode.items, inode.extent_depth, edit));
+  if (inode.items.empty()) {
+    inode.extent_depth = 0;
+  } else if (inode.items.size() > InodePage::kCapacity) {
+    root_growth_count.add();
+    const Extent pointer = CO_TRY(create_node(transaction, inode, inode.extent_depth, inode.items));
+    inode.items = {pointer};
+    ++inode.extent_depth;
+  }
+  co_return {};
 }
 
 Task<Result<bool>> free_subtree(Transaction& transaction, Inode& inode, Entries& entries,
@@ -152,23 +203,54 @@ Task<Result<bool>> free_subtree(Transaction& transaction, Inode& inode, Entries&
 }  // namespace
 
 Task<Result<Entries>> find_extents(Transaction& transaction, const Inode& inode,
-                                   uint64_t first_block, uint64_t end_block) {
+                                   uint64_t first_block, uint64_t end_block, size_t max_count) {
   Entries extents;
   CO_TRY(co_await collect_extents(transaction, inode, inode.items, inode.extent_depth, first_block,
-                                  end_block, extents));
+                                  end_block, max_count, extents));
   co_return extents;
 }
 
+Extent clip_extent(Extent extent, uint64_t first_block, uint64_t end_block) {
+  first_block = std::clamp(first_block, extent.file_block, extent.get_end_block());
+  end_block = std::clamp(end_block, first_block, extent.get_end_block());
+  return {first_block, extent.address + (first_block - extent.file_block) * kBlockBytes,
+          static_cast<uint32_t>(end_block - first_block), extent.flags};
+}
+
 Task<Status> insert_extent(Transaction& transaction, Inode& inode, Extent extent) {
-  CO_TRY(co_await insert_into_subtree(transaction, inode, inode.items, inode.extent_depth, extent));
   inode.block_count += extent.block_count;
-  if (inode.items.size() > InodePage::kCapacity) {
-    root_growth_count.add();
-    const Extent pointer = CO_TRY(create_node(transaction, inode, inode.extent_depth, inode.items));
-    inode.items = {pointer};
-    ++inode.extent_depth;
+  const auto insert = [&](Entries& leaf) { insert_into_leaf(leaf, extent); };
+  co_return co_await edit_tree(transaction, inode, {extent.file_block, insert});
+}
+
+Task<Status> mark_extent_written(Transaction& transaction, Inode& inode, Extent part) {
+  part.flags &= ~kExtentFlagUnwritten;
+  const auto replace = [&](Entries& leaf) {
+    remove_from_leaf(leaf, part);
+    insert_into_leaf(leaf, part);
+  };
+  co_return co_await edit_tree(transaction, inode, {part.file_block, replace});
+}
+
+Task<Result<uint64_t>> free_extent_range(Transaction& transaction, Inode& inode,
+                                         uint64_t first_block, uint64_t end_block) {
+  while (first_block < end_block) {
+    const Entries extents =
+        CO_TRY(co_await find_extents(transaction, inode, first_block, end_block, 1));
+    if (extents.empty()) {
+      break;
+    }
+    if (transaction.ledger_changes.freed.size() >= kMaxFreedExtentCount) {
+      co_return first_block;
+    }
+    const Extent part = clip_extent(extents.front(), first_block, end_block);
+    const auto remove = [&](Entries& leaf) { remove_from_leaf(leaf, part); };
+    CO_TRY(co_await edit_tree(transaction, inode, {part.file_block, remove}));
+    transaction.free_run({part.address, part.block_count, ChunkKind::kData});
+    inode.block_count -= part.block_count;
+    first_block = part.get_end_block();
   }
-  co_return {};
+  co_return end_block;
 }
 
 Task<Result<bool>> free_extents(Transaction& transaction, Inode& inode, uint64_t first_block) {

@@ -8,12 +8,25 @@
 
 namespace tandemfs {
 
-// Returns, in order, the extents that overlap the file blocks [first_block, end_block).
+// Returns, in order, the extents that overlap the file blocks [first_block, end_block), or the
+// first `max_count` of them.
 Task<Result<std::vector<Extent>>> find_extents(Transaction& transaction, const Inode& inode,
-                                               uint64_t first_block, uint64_t end_block);
+                                               uint64_t first_block, uint64_t end_block,
+                                               size_t max_count = SIZE_MAX);
+
+// Returns the part of `extent` within [first_block, end_block), which may have no block.
+Extent clip_extent(Extent extent, uint64_t first_block, uint64_t end_block);
 
 // Maps blocks that are not mapped yet.
 Task<Status> insert_extent(Transaction& transaction, Inode& inode, Extent extent);
+
+// `part` is an unwritten extent of the file, or a clipped one.
+Task<Status> mark_extent_written(Transaction& transaction, Inode& inode, Extent part);
+
+// Frees blocks from `first_block` towards `end_block`, as many as one transaction may. Returns the
+// block that it has reached. Dividing an extent may allocate a node.
+Task<Result<uint64_t>> free_extent_range(Transaction& transaction, Inode& inode,
+                                         uint64_t first_block, uint64_t end_block);
 
 // Frees blocks from the end of the file down to `first_block`, as many as one transaction may.
 // Returns whether none is left. Never allocates.

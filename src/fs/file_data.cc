@@ -19,15 +19,27 @@ constexpr uint64_t kMaxJournaledHoleBytes = 64 * kKibibyte + kBlockBytes;
 // The disk address of each file block of a range; 0 for a hole.
 using BlockAddresses = std::vector<uint64_t>;
 
+// `addresses` starts at `first_block`, and includes the blocks of `extent`.
+void set_addresses(BlockAddresses& addresses, uint64_t first_block, const Extent& extent) {
+  for (uint64_t index = 0; index < extent.block_count; ++index) {
+    addresses[extent.file_block - first_block + index] = extent.address + index * kBlockBytes;
+  }
+}
+
+// Unwritten blocks count as holes, unless `unwritten_extents` is given, which then receives them.
 Task<Result<BlockAddresses>> map_blocks(Transaction& transaction, const Inode& inode,
-                                        uint64_t first_block, uint64_t end_block) {
+                                        uint64_t first_block, uint64_t end_block,
+                                        std::vector<Extent>* unwritten_extents = nullptr) {
   const auto extents = CO_TRY(co_await find_extents(transaction, inode, first_block, end_block));
   BlockAddresses addresses(end_block - first_block);
   for (const Extent& extent : extents) {
-    for (uint64_t block = std::max(first_block, extent.file_block);
-         block < std::min(end_block, extent.get_end_block()); ++block) {
-      addresses[block - first_block] = extent.address + (block - extent.file_block) * kBlockBytes;
+    if (extent.is_unwritten()) {
+      if (unwritten_extents == nullptr) {
+        continue;
+      }
+      unwritten_extents->push_back(extent);
     }
+    set_addresses(addresses, first_block, clip_extent(extent, first_block, end_block));
   }
   co_return addresses;
 }
@@ -78,17 +90,6 @@ Task<Status> read_mapped_blocks(Session& session, const Inode& inode, BlockAddre
   co_return status;
 }
 
-// Makes the journaled data of the current epoch durable at home, so that replay may ignore it.
-Task<> end_data_epoch(Session& session, Inode& inode) {
-  if (inode.data_epoch != 0 && inode.size > 0) {
-    epoch_flush_count.add();
-    co_await session.journal->write_home(inode.get_resource());
-    co_await flush_array(session);
-  }
-  inode.data_epoch = 0;
-  inode.data_journal_id = 0;
-}
-
 Task<> journal_block(Transaction& transaction, Inode& inode, uint64_t address, ByteSpan block) {
   Session& session = transaction.get_session();
   if (inode.data_journal_id != session.journal->get_id()) {
@@ -104,7 +105,7 @@ Task<> journal_block(Transaction& transaction, Inode& inode, uint64_t address, B
 Task<Result<bool>> free_blocks_beyond_size(Transaction& transaction, Inode& inode) {
   const bool is_done = CO_TRY(
       co_await free_extents(transaction, inode, divide_rounding_up(inode.size, kBlockBytes)));
-  inode.flags = is_done ? inode.flags & ~kInodeFlagTruncating : inode.flags | kInodeFlagTruncating;
+  inode.set_flag(kInodeFlagTruncating, !is_done);
   co_return is_done;
 }
 
@@ -129,25 +130,11 @@ Task<> finish_truncation_in_background(Session& session, InodeId id) {
   std::ignore = co_await finish_truncation(session, id);
 }
 
-Status require_finished_truncation(Transaction& transaction, const Inode& inode) {
-  if ((inode.flags & kInodeFlagTruncating) == 0) {
-    return {};
-  }
-  return transaction.restart_after([&session = transaction.get_session(), id = inode.id] {
-    return finish_truncation(session, id);
-  });
-}
-
-void store_changed_data(Transaction& transaction, Inode& inode) {
-  ++inode.data_change_count;
-  inode.modification_time_ns = inode.change_time_ns = get_wall_time_ns();
-  inode.store(transaction);
-}
-
 // Maps the holes among `addresses` and returns their new addresses, with 0 for the other blocks.
 // Shortens `addresses` if space is short.
 Task<Result<BlockAddresses>> allocate_holes(Transaction& transaction, Inode& inode,
-                                            uint64_t first_block, BlockAddresses& addresses) {
+                                            uint64_t first_block, BlockAddresses& addresses,
+                                            uint32_t extent_flags) {
   uint64_t unit_count =
       CO_TRY(transaction.claim_units(ChunkKind::kData, std::ranges::count(addresses, 0)));
   BlockAddresses new_addresses(addresses.size());
@@ -163,8 +150,8 @@ Task<Result<BlockAddresses>> allocate_holes(Transaction& transaction, Inode& ino
       new_addresses.resize(index);
     } else {
       const Run run = transaction.allocate_run(ChunkKind::kData, std::min(hole_count, unit_count));
-      CO_TRY(co_await insert_extent(transaction, inode,
-                                    {first_block + index, run.address, run.unit_count}));
+      CO_TRY(co_await insert_extent(
+          transaction, inode, {first_block + index, run.address, run.unit_count, extent_flags}));
       unit_count -= run.unit_count;
       for (uint64_t address = run.address; address < run.get_end(); address += kBlockBytes) {
         new_addresses[index++] = address;
@@ -185,19 +172,57 @@ Task<> write_new_blocks_directly(Session& session, const BlockAddresses& address
   co_await scope.join();
 }
 
-Task<Status> zero_block_tail(Transaction& transaction, Inode& inode) {
-  const uint64_t block = inode.size / kBlockBytes;
+}  // namespace
+
+Task<> end_data_epoch(Session& session, Inode& inode) {
+  if (inode.data_epoch != 0 && inode.size > 0) {
+    epoch_flush_count.add();
+    co_await session.journal->write_home(inode.get_resource());
+    co_await flush_array(session);
+  }
+  inode.data_epoch = 0;
+  inode.data_journal_id = 0;
+}
+
+Status require_finished_truncation(Transaction& transaction, const Inode& inode) {
+  if ((inode.flags & kInodeFlagTruncating) == 0) {
+    return {};
+  }
+  return transaction.restart_after([&session = transaction.get_session(), id = inode.id] {
+    return finish_truncation(session, id);
+  });
+}
+
+void store_changed_data(Transaction& transaction, Inode& inode) {
+  ++inode.data_change_count;
+  inode.modification_time_ns = inode.change_time_ns = get_wall_time_ns();
+  inode.store(transaction);
+}
+
+Task<Status> zero_block_part(Transaction& transaction, Inode& inode, uint64_t offset,
+                             uint64_t end_offset) {
+  if (offset == end_offset) {
+    co_return {};
+  }
+  const uint64_t block = offset / kBlockBytes;
   const auto addresses = CO_TRY(co_await map_blocks(transaction, inode, block, block + 1));
   if (addresses[0] != 0) {
     Bytes content(kBlockBytes);
     CO_TRY(co_await read_mapped_blocks(transaction.get_session(), inode, addresses, content));
-    std::ranges::fill(std::span(content).subspan(inode.size % kBlockBytes), 0);
+    std::fill_n(&content[offset % kBlockBytes], end_offset - offset, 0);
     co_await journal_block(transaction, inode, addresses[0], content);
   }
   co_return {};
 }
 
-}  // namespace
+Task<Result<uint64_t>> preallocate_blocks(Transaction& transaction, Inode& inode,
+                                          uint64_t first_block, uint64_t end_block) {
+  std::vector<Extent> unwritten_extents;
+  BlockAddresses addresses =
+      CO_TRY(co_await map_blocks(transaction, inode, first_block, end_block, &unwritten_extents));
+  CO_TRY(co_await allocate_holes(transaction, inode, first_block, addresses, kExtentFlagUnwritten));
+  co_return addresses.size();
+}
 
 Task<Result<Bytes>> read_file_data(Transaction& transaction, const Inode& inode, uint64_t offset,
                                    uint64_t length) {
@@ -224,11 +249,22 @@ Task<Result<uint64_t>> write_file_data(Transaction& transaction, Inode& inode, u
   CO_TRY(require_finished_truncation(transaction, inode));
   const uint64_t first_block = offset / kBlockBytes;
   const uint64_t head_bytes = offset % kBlockBytes;
+  std::vector<Extent> unwritten_extents;
   BlockAddresses old_addresses = CO_TRY(co_await map_blocks(
-      transaction, inode, first_block, divide_rounding_up(offset + data.size(), kBlockBytes)));
-  const BlockAddresses new_addresses =
-      CO_TRY(co_await allocate_holes(transaction, inode, first_block, old_addresses));
+      transaction, inode, first_block, divide_rounding_up(offset + data.size(), kBlockBytes),
+      &unwritten_extents));
+  BlockAddresses new_addresses =
+      CO_TRY(co_await allocate_holes(transaction, inode, first_block, old_addresses, 0));
   const size_t block_count = old_addresses.size();
+  // From here on, unwritten blocks are new blocks too.
+  for (const Extent& extent : unwritten_extents) {
+    if (const Extent part = clip_extent(extent, first_block, first_block + block_count);
+        part.block_count > 0) {
+      CO_TRY(co_await mark_extent_written(transaction, inode, part));
+      set_addresses(new_addresses, first_block, part);
+      std::fill_n(&old_addresses[part.file_block - first_block], part.block_count, 0);
+    }
+  }
   data = data.first(std::min(data.size(), block_count * kBlockBytes - head_bytes));
 
   // Completes the first and last block with their old content.
@@ -271,13 +307,14 @@ Task<Status> resize_file(Transaction& transaction, Inode& inode, uint64_t size) 
   }
   CO_TRY(require_finished_truncation(transaction, inode));
   Session& session = transaction.get_session();
-  if (size < std::exchange(inode.size, size)) {
+  // An unchanged size frees the blocks that are preallocated beyond it.
+  if (const uint64_t old_size = std::exchange(inode.size, size); size <= old_size) {
     const bool is_done = CO_TRY(co_await free_blocks_beyond_size(transaction, inode));
     if (!transaction.ledger_changes.freed.empty()) {
       co_await end_data_epoch(session, inode);
     }
-    if (size % kBlockBytes != 0) {
-      CO_TRY(co_await zero_block_tail(transaction, inode));
+    if (size < old_size) {
+      CO_TRY(co_await zero_block_part(transaction, inode, size, round_up(size, kBlockBytes)));
     }
     if (!is_done) {
       transaction.run_after_commit([&session, id = inode.id] {

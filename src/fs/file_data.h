@@ -20,4 +20,25 @@ Task<Result<uint64_t>> write_file_data(Transaction& transaction, Inode& inode, u
 // freed in the background, and before the file next grows.
 Task<Status> resize_file(Transaction& transaction, Inode& inode, uint64_t size);
 
+// Restarts the transaction, after freeing them, if a truncation has left blocks beyond the size.
+Status require_finished_truncation(Transaction& transaction, const Inode& inode);
+
+// Counts a change of the content or the extents, sets the times and stores the inode.
+void store_changed_data(Transaction& transaction, Inode& inode);
+
+// The remaining functions leave storing the inode to the caller.
+
+// Makes the journaled data of the current epoch durable at home, so that replay may ignore it. A
+// transaction that frees blocks of a file calls it before it writes data.
+Task<> end_data_epoch(Session& session, Inode& inode);
+
+// Zeroes the range [offset, end_offset), which lies within one block.
+Task<Status> zero_block_part(Transaction& transaction, Inode& inode, uint64_t offset,
+                             uint64_t end_offset);
+
+// Maps the holes in [first_block, end_block) to unwritten extents. Returns how many blocks from
+// `first_block` are now mapped, which is fewer than all only if space is short.
+Task<Result<uint64_t>> preallocate_blocks(Transaction& transaction, Inode& inode,
+                                          uint64_t first_block, uint64_t end_block);
+
 }  // namespace tandemfs

@@ -1,10 +1,14 @@
 #include "fs/file_system.h"
 
+#include <linux/falloc.h>
+
 #include "fs/directory_listing.h"
 #include "fs/file_locks.h"
+#include "fs/file_space.h"
 #include "fs/inode_operations.h"
 #include "fs/name_operations.h"
 #include "fs/rename.h"
+#include "fs/xattr_operations.h"
 #include "runtime/latency_histogram.h"
 
 namespace tandemfs {
@@ -63,6 +67,27 @@ class ClusterFileSystem final : public FileSystem {
   Task<Status> check_access(const Credentials& caller, InodeId inode, int mask) override {
     return supervisor_.run_operation([=, &caller](Transaction& transaction) {
       return check_inode_access(transaction, caller, inode, mask);
+    });
+  }
+
+  Task<Result<std::string>> get_xattr(const Credentials& caller, InodeId inode,
+                                      std::string_view name) override {
+    return supervisor_.run_operation([=, &caller](Transaction& transaction) {
+      return get_inode_xattr(transaction, caller, inode, name);
+    });
+  }
+
+  Task<Result<std::vector<std::string>>> list_xattrs(const Credentials& caller,
+                                                     InodeId inode) override {
+    return supervisor_.run_operation([=, &caller](Transaction& transaction) {
+      return list_inode_xattrs(transaction, caller, inode);
+    });
+  }
+
+  Task<Status> set_xattr(const Credentials& caller, InodeId inode, std::string_view name,
+                         std::optional<std::string_view> value, int flags) override {
+    return supervisor_.run_operation([=, &caller](Transaction& transaction) {
+      return set_inode_xattr(transaction, caller, inode, name, value, flags);
     });
   }
 
@@ -148,6 +173,40 @@ class ClusterFileSystem final : public FileSystem {
       }
     }
     co_return total;
+  }
+
+  // Zeroing a range is punching a hole and then allocating it.
+  Task<Status> allocate_range(const Credentials& caller, InodeId inode, int mode, uint64_t offset,
+                              uint64_t length, OpenFile file) override {
+    const int action = mode & ~FALLOC_FL_KEEP_SIZE;
+    if (action != 0 && action != FALLOC_FL_PUNCH_HOLE && action != FALLOC_FL_ZERO_RANGE) {
+      co_return make_error(EOPNOTSUPP);
+    }
+    if (offset > kMaxFileBytes || length > kMaxFileBytes - offset) {
+      co_return make_error(EFBIG);
+    }
+    const uint64_t end_offset = offset + length;
+    for (uint64_t next = offset; action != 0 && next < end_offset;) {
+      next = CO_TRY(co_await supervisor_.run_operation([&](Transaction& transaction) {
+        return file_locks_.guard_change(
+            transaction, inode, file,
+            punch_inode_range(transaction, caller, inode, next, end_offset));
+      }));
+    }
+    for (uint64_t next = offset; action != FALLOC_FL_PUNCH_HOLE && next < end_offset;) {
+      next = CO_TRY(co_await supervisor_.run_operation([&](Transaction& transaction) {
+        return file_locks_.guard_change(
+            transaction, inode, file,
+            allocate_inode_range(transaction, caller, inode, next, end_offset, mode != action));
+      }));
+    }
+    co_return {};
+  }
+
+  Task<Result<uint64_t>> seek(InodeId inode, uint64_t offset, SeekTarget target) override {
+    return supervisor_.run_operation([=](Transaction& transaction) {
+      return seek_in_inode(transaction, inode, offset, target);
+    });
   }
 
   Task<Status> sync(InodeId inode) override {

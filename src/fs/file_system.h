@@ -72,6 +72,15 @@ class FileSystem {
   // `mask` combines R_OK, W_OK and X_OK. Opening an inode is this check alone.
   virtual Task<Status> check_access(const Credentials& caller, InodeId inode, int mask) = 0;
 
+  // Extended attributes, ACLs included, with the rules of xattr(7) and acl(5).
+  virtual Task<Result<std::string>> get_xattr(const Credentials& caller, InodeId inode,
+                                              std::string_view name) = 0;
+  virtual Task<Result<std::vector<std::string>>> list_xattrs(const Credentials& caller,
+                                                             InodeId inode) = 0;
+  // Removes the attribute if `value` is nullopt. `flags` is 0, XATTR_CREATE or XATTR_REPLACE.
+  virtual Task<Status> set_xattr(const Credentials& caller, InodeId inode, std::string_view name,
+                                 std::optional<std::string_view> value, int flags) = 0;
+
   // Creates an inode of any type. Fails with EEXIST if the name exists.
   virtual Task<Result<Attributes>> create(const Credentials& caller, InodeId directory,
                                           std::string_view name, NewInode inode) = 0;
@@ -102,6 +111,12 @@ class FileSystem {
   virtual Task<Result<WriteResult>> write(const Credentials& caller, InodeId inode,
                                           std::optional<uint64_t> offset, ByteSpan data,
                                           OpenFile file = {}) = 0;
+  // fallocate(2), with FALLOC_FL_KEEP_SIZE, PUNCH_HOLE or ZERO_RANGE in `mode`. Durable on return.
+  // It is not atomic: a failure, or a reader, may find the range partly changed.
+  virtual Task<Status> allocate_range(const Credentials& caller, InodeId inode, int mode,
+                                      uint64_t offset, uint64_t length, OpenFile file = {}) = 0;
+  // lseek(2) with SEEK_DATA or SEEK_HOLE.
+  virtual Task<Result<uint64_t>> seek(InodeId inode, uint64_t offset, SeekTarget target) = 0;
   // fsync of a file or directory.
   virtual Task<Status> sync(InodeId inode) = 0;
 

@@ -1,5 +1,7 @@
 #include "fs/inode.h"
 
+#include "fs/xattr_store.h"
+
 namespace tandemfs {
 namespace {
 
@@ -17,6 +19,12 @@ Task<Result<SharedBytes>> read_inode_image(Transaction& transaction, InodeId id,
   const ResourceId resource = get_inode_resource(id);
   CO_TRY(co_await transaction.lock(resource, mode));
   co_return co_await transaction.read_image(resource, get_inode_address(id), kSectorBytes);
+}
+
+Task<Status> load_acls(Transaction& transaction, Inode& inode) {
+  const Xattrs xattrs = CO_TRY(co_await load_xattrs(transaction, inode));
+  extract_acls(inode, xattrs);
+  co_return {};
 }
 
 }  // namespace
@@ -53,7 +61,8 @@ Attributes Inode::get_attributes() const {
           .device_number = device_number,
           .access_time_ns = access_time_ns,
           .modification_time_ns = modification_time_ns,
-          .change_time_ns = change_time_ns};
+          .change_time_ns = change_time_ns,
+          .access_acl = access_acl};
 }
 
 Task<Result<Inode>> load_inode(Transaction& transaction, InodeId id, LockMode mode) {
@@ -64,6 +73,9 @@ Task<Result<Inode>> load_inode(Transaction& transaction, InodeId id, LockMode mo
   if (inode && inode->id == id) {
     if (!is_valid_inode(node.superblock, *inode)) {
       co_return report_corrupt_page(get_inode_address(id));
+    }
+    if ((inode->flags & kInodeFlagHasAcl) != 0) {
+      CO_TRY(co_await load_acls(transaction, *inode));
     }
     co_return std::move(*inode);
   }
@@ -85,6 +97,9 @@ Task<Result<Inode>> load_linked_inode(Transaction& transaction, uint64_t address
       !is_valid_inode(transaction.get_session().superblock, *inode)) {
     co_return report_corrupt_page(address);
   }
+  if ((inode->flags & kInodeFlagHasAcl) != 0) {
+    CO_TRY(co_await load_acls(transaction, *inode));
+  }
   co_return std::move(*inode);
 }
 
@@ -101,6 +116,23 @@ Status check_complete(const Transaction& transaction, InodeId id) {
   const LocalNode& node = transaction.get_session().node;
   if (node.incomplete_inodes.contains(node.references.resolve_alias(id))) {
     return make_error(EIO);
+  }
+  return {};
+}
+
+Task<Result<Inode>> load_unchanged_inode(Transaction& transaction, InodeId id,
+                                         std::optional<uint64_t> data_change_count) {
+  CO_TRY(check_complete(transaction, id));
+  Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kExclusive));
+  if (data_change_count.value_or(inode.data_change_count) != inode.data_change_count) {
+    co_return make_error(EIO, "another node has written the file");
+  }
+  co_return inode;
+}
+
+Status require_regular_file(const Inode& inode) {
+  if (!S_ISREG(inode.mode)) {
+    return make_error(inode.id.is_directory ? EISDIR : EINVAL);
   }
   return {};
 }

@@ -8,9 +8,13 @@ namespace tandemfs {
 // An inode that a transaction has locked and read.
 struct Inode : InodePage {
   InodeId id;
+  Acl access_acl;
+  Acl default_acl;
 
   uint64_t get_address() const { return get_inode_address(id); }
   ResourceId get_resource() const { return get_inode_resource(id); }
+
+  void set_flag(uint16_t flag, bool is_set) { flags = is_set ? flags | flag : flags & ~flag; }
 
   // For a directory, omits what is stored in its root page.
   Attributes get_attributes() const;
@@ -37,5 +41,13 @@ void remove_link(Transaction& transaction, Inode& inode);
 
 // Fails with EIO if the inode lost an acknowledged change while this node was fenced.
 Status check_complete(const Transaction& transaction, InodeId id);
+
+// Locks a complete inode exclusively. A redo that depends on the content passes the
+// `data_change_count` that it saw, and fails if another node has changed the content since.
+Task<Result<Inode>> load_unchanged_inode(Transaction& transaction, InodeId id,
+                                         std::optional<uint64_t> data_change_count);
+
+// Fails with EISDIR or EINVAL.
+Status require_regular_file(const Inode& inode);
 
 }  // namespace tandemfs

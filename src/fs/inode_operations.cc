@@ -5,16 +5,10 @@
 #include "fs/directory.h"
 #include "fs/file_data.h"
 #include "fs/permissions.h"
+#include "fs/xattr_operations.h"
 
 namespace tandemfs {
 namespace {
-
-Status require_regular_file(const Inode& inode) {
-  if (!S_ISREG(inode.mode)) {
-    return make_error(inode.id.is_directory ? EISDIR : EINVAL);
-  }
-  return {};
-}
 
 Task<Result<Attributes>> collect_attributes(Transaction& transaction, Inode inode) {
   if (inode.id.is_directory) {
@@ -59,25 +53,15 @@ Status check_attribute_permissions(const Credentials& caller, const Inode& inode
 // Adds the mode change that `changes` implies, so that a redo needs no credentials.
 void add_implied_mode(const Credentials& caller, const Inode& inode, AttributeChanges& changes) {
   if (changes.mode) {
-    if (caller.uid != 0 && (*changes.mode & S_ISGID) != 0 &&
-        !is_group_member(caller, changes.gid.value_or(inode.gid))) {
-      *changes.mode &= ~S_ISGID;
-    }
-  } else if (!inode.id.is_directory && clear_privilege_bits(inode.mode) != inode.mode &&
-             (changes.uid || changes.gid || (changes.size && caller.uid != 0))) {
-    changes.mode = clear_privilege_bits(inode.mode);
+    changes.mode = restrict_setgid_bit(caller, changes.gid.value_or(inode.gid), *changes.mode);
+    return;
   }
-}
-
-// Loads an inode for a redo that depends on its content. Fails if another node has changed that.
-Task<Result<Inode>> load_unchanged_inode(Transaction& transaction, InodeId id,
-                                         std::optional<uint64_t> data_change_count) {
-  CO_TRY(check_complete(transaction, id));
-  Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kExclusive));
-  if (data_change_count.value_or(inode.data_change_count) != inode.data_change_count) {
-    co_return make_error(EIO, "another node has written the file");
+  const uint32_t cleared_bits =
+      (changes.uid || changes.gid ? get_bits_cleared_by_chown(caller, inode) : 0) |
+      (changes.size ? get_bits_cleared_by_write(caller, inode) : 0);
+  if (cleared_bits != 0) {
+    changes.mode = inode.mode & ~cleared_bits;
   }
-  co_return inode;
 }
 
 Task<Status> apply_attribute_changes(Transaction& transaction, Inode& inode,
@@ -86,6 +70,9 @@ Task<Status> apply_attribute_changes(Transaction& transaction, Inode& inode,
       changes.size ? std::optional(inode.data_change_count) : std::nullopt;
   if (changes.size) {
     CO_TRY(co_await resize_file(transaction, inode, *changes.size));
+  }
+  if (!inode.id.is_directory && (changes.size || changes.uid || changes.gid)) {
+    CO_TRY(co_await remove_capabilities(transaction, inode));
   }
   inode.change_time_ns = get_wall_time_ns();
   const auto resolve_time = [&](int64_t time_ns) {
@@ -115,18 +102,19 @@ Task<Status> apply_attribute_changes(Transaction& transaction, Inode& inode,
 }
 
 Task<Result<uint64_t>> apply_write(Transaction& transaction, Inode& inode, uint64_t offset,
-                                   ByteSpan data, bool clears_privileges) {
+                                   ByteSpan data, uint32_t cleared_bits) {
   const uint64_t data_change_count = inode.data_change_count;
-  if (clears_privileges) {
-    inode.mode = clear_privilege_bits(inode.mode);
+  inode.mode &= ~cleared_bits;
+  if (inode.xattr_address != 0) {
+    CO_TRY(co_await remove_capabilities(transaction, inode));
   }
   const uint64_t byte_count = CO_TRY(co_await write_file_data(transaction, inode, offset, data));
   transaction.set_redo(
-      {[id = inode.id, data_change_count, offset, clears_privileges,
+      {[id = inode.id, data_change_count, offset, cleared_bits,
         written = Bytes(data.data(), data.data() + byte_count)](Transaction& redo) -> Task<Status> {
          Inode current = CO_TRY(co_await load_unchanged_inode(redo, id, data_change_count));
          const uint64_t count =
-             CO_TRY(co_await apply_write(redo, current, offset, written, clears_privileges));
+             CO_TRY(co_await apply_write(redo, current, offset, written, cleared_bits));
          co_return count == written.size() ? Status() : make_error(ENOSPC);
        },
        inode.id});
@@ -172,8 +160,8 @@ Task<Result<WriteResult>> write_inode(Transaction& transaction, const Credential
   Inode inode = CO_TRY(co_await load_unchanged_inode(transaction, id, std::nullopt));
   CO_TRY(require_regular_file(inode));
   const uint64_t first_offset = offset.value_or(inode.size);
-  const uint64_t byte_count =
-      CO_TRY(co_await apply_write(transaction, inode, first_offset, data, caller.uid != 0));
+  const uint64_t byte_count = CO_TRY(co_await apply_write(
+      transaction, inode, first_offset, data, get_bits_cleared_by_write(caller, inode)));
   co_return WriteResult{byte_count, first_offset + byte_count};
 }
 

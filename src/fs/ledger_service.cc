@@ -5,6 +5,7 @@
 #include "fs/block_io.h"
 #include "fs/extent_tree.h"
 #include "fs/regions.h"
+#include "fs/xattr_store.h"
 
 namespace tandemfs {
 namespace {
@@ -50,6 +51,7 @@ Task<Result<bool>> free_orphan(Transaction& transaction, InodeId id) {
   }
   const bool is_empty = CO_TRY(co_await free_extents(transaction, inode, 0));
   if (is_empty) {
+    CO_TRY(co_await store_xattrs(transaction, inode, {}));
     transaction.free_page(resource, inode.get_address(), ChunkKind::kInodes);
     // The next user of the address then gets the lock without a revocation.
     transaction.get_guard(resource).return_when_idle();

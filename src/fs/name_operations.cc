@@ -10,6 +10,7 @@
 #include "fs/file_data.h"
 #include "fs/inode_operations.h"
 #include "fs/permissions.h"
+#include "fs/xattr_operations.h"
 
 namespace tandemfs {
 namespace {
@@ -91,6 +92,7 @@ struct Creation {
   std::string name;
   InodeFields fields;
   std::string symlink_target;
+  Xattrs xattrs;
   std::optional<InodeId> earlier_id;
 };
 
@@ -113,6 +115,9 @@ Task<Result<Inode>> insert_new_inode(const Directory& directory, Creation creati
     CO_TRY(co_await create_root_page(transaction, inode));
   } else if (S_ISLNK(inode.mode)) {
     CO_TRY(co_await write_file_data(transaction, inode, 0, as_byte_span(creation.symlink_target)));
+  }
+  if (!creation.xattrs.empty()) {
+    CO_TRY(co_await store_xattrs(transaction, inode, creation.xattrs));
   }
   inode.store(transaction);
   CO_TRY(co_await directory.set_entry(creation.name, EntryTarget::from_inode(inode),
@@ -213,6 +218,7 @@ Task<Result<Attributes>> create_inode(Transaction& transaction, const Credential
   CO_TRY(validate_new_inode(caller, request));
   Creation creation{directory.inode.id, std::string(name),
                     make_inode_fields(caller, directory.inode, request), request.symlink_target};
+  creation.xattrs = inherit_acls(caller, directory.inode, creation.fields.mode);
   const Inode inode = CO_TRY(co_await insert_new_inode(directory, std::move(creation)));
   transaction.add_reference(inode.id);
   if (inode.id.is_directory) {

@@ -3,6 +3,51 @@
 #include <unistd.h>
 
 namespace tandemfs {
+namespace {
+
+bool grants_access(uint32_t permissions, int mask) { return (mask & ~permissions & 07) == 0; }
+
+// For a caller that is not the owner. The group bits of `mode` are the ACL's mask.
+bool is_allowed_by_acl(const Credentials& caller, const Acl& acl, uint32_t mode, uint32_t gid,
+                       int mask) {
+  bool is_other_allowed = grants_access(mode, mask);
+  for (const AclEntry& entry : acl) {
+    const bool is_granted = grants_access(entry.permissions & mode >> 3, mask);
+    if (entry.tag == ACL_USER && entry.id == caller.uid) {
+      return is_granted;
+    }
+    // A membership test may read procfs, so it is made only if it can change the result.
+    if ((entry.tag == ACL_GROUP_OBJ || entry.tag == ACL_GROUP) &&
+        (is_granted || is_other_allowed) &&
+        is_group_member(caller, entry.tag == ACL_GROUP ? entry.id : gid)) {
+      if (is_granted) {
+        return true;
+      }
+      is_other_allowed = false;
+    }
+  }
+  return is_other_allowed;
+}
+
+// `File` is Inode or Attributes.
+template <typename File>
+Status check_file_permission(const Credentials& caller, const File& file, int mask) {
+  bool is_allowed = grants_access(file.mode, mask);
+  if (caller.uid == 0) {
+    is_allowed = (mask & X_OK) == 0 || S_ISDIR(file.mode) || (file.mode & 0111) != 0;
+  } else if (caller.uid == file.uid) {
+    is_allowed = grants_access(file.mode >> 6, mask);
+  } else if (!file.access_acl.empty() && (file.mode & S_IRWXG) != 0) {
+    // Linux ignores an ACL whose mask is empty.
+    is_allowed = is_allowed_by_acl(caller, file.access_acl, file.mode, file.gid, mask);
+  } else if (grants_access(file.mode >> 3, mask) != is_allowed &&
+             is_group_member(caller, file.gid)) {
+    is_allowed = !is_allowed;
+  }
+  return is_allowed ? Status() : make_error(EACCES);
+}
+
+}  // namespace
 
 bool is_group_member(const Credentials& caller, uint32_t gid) {
   return caller.gid == gid ||
@@ -13,20 +58,15 @@ bool is_owner_or_root(const Credentials& caller, const InodeFields& inode) {
   return caller.uid == 0 || caller.uid == inode.uid;
 }
 
-Status check_permission(const Credentials& caller, const InodeFields& inode, int mask) {
-  const auto allows = [&](int shift) { return (mask & ~(inode.mode >> shift) & 07) == 0; };
-  bool is_allowed = allows(0);
-  if (caller.uid == 0) {
-    is_allowed = (mask & X_OK) == 0 || S_ISDIR(inode.mode) || (inode.mode & 0111) != 0;
-  } else if (caller.uid == inode.uid) {
-    is_allowed = allows(6);
-  } else if (allows(3) != allows(0) && is_group_member(caller, inode.gid)) {
-    is_allowed = allows(3);
-  }
-  return is_allowed ? Status() : make_error(EACCES);
+Status check_permission(const Credentials& caller, const Inode& inode, int mask) {
+  return check_file_permission(caller, inode, mask);
 }
 
-Status check_removal_permission(const Credentials& caller, const InodeFields& directory,
+Status check_permission(const Credentials& caller, const Attributes& attributes, int mask) {
+  return check_file_permission(caller, attributes, mask);
+}
+
+Status check_removal_permission(const Credentials& caller, const Inode& directory,
                                 const InodeFields& victim) {
   TRY(check_permission(caller, directory, W_OK | X_OK));
   if ((directory.mode & S_ISVTX) != 0 && !is_owner_or_root(caller, victim) &&
@@ -36,8 +76,23 @@ Status check_removal_permission(const Credentials& caller, const InodeFields& di
   return {};
 }
 
-uint32_t clear_privilege_bits(uint32_t mode) {
-  return mode & ~((mode & S_IXGRP) != 0 ? S_ISUID | S_ISGID : S_ISUID);
+uint32_t restrict_setgid_bit(const Credentials& caller, uint32_t gid, uint32_t mode) {
+  const bool is_kept = (mode & S_ISGID) == 0 || caller.uid == 0 || is_group_member(caller, gid);
+  return is_kept ? mode : mode & ~S_ISGID;
+}
+
+uint32_t get_bits_cleared_by_chown(const Credentials& caller, const InodeFields& inode) {
+  if (S_ISDIR(inode.mode)) {
+    return 0;
+  }
+  const uint32_t kept_mode = (inode.mode & S_IXGRP) != 0
+                                 ? inode.mode & ~S_ISGID
+                                 : restrict_setgid_bit(caller, inode.gid, inode.mode);
+  return inode.mode & (S_ISUID | ~kept_mode);
+}
+
+uint32_t get_bits_cleared_by_write(const Credentials& caller, const InodeFields& inode) {
+  return caller.uid == 0 ? 0 : get_bits_cleared_by_chown(caller, inode);
 }
 
 }  // namespace tandemfs

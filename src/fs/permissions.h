@@ -1,6 +1,6 @@
 #pragma once
 
-// POSIX permission rules. User 0 has every privilege.
+// POSIX permission rules, with access ACLs. User 0 has every privilege.
 
 #include "fs/inode.h"
 
@@ -10,13 +10,19 @@ bool is_group_member(const Credentials& caller, uint32_t gid);
 bool is_owner_or_root(const Credentials& caller, const InodeFields& inode);
 
 // `mask` combines R_OK, W_OK and X_OK. Fails with EACCES.
-Status check_permission(const Credentials& caller, const InodeFields& inode, int mask);
+Status check_permission(const Credentials& caller, const Inode& inode, int mask);
+Status check_permission(const Credentials& caller, const Attributes& attributes, int mask);
 
 // Whether the caller may remove or replace an entry of `directory` that refers to `victim`.
-Status check_removal_permission(const Credentials& caller, const InodeFields& directory,
+Status check_removal_permission(const Credentials& caller, const Inode& directory,
                                 const InodeFields& victim);
 
-// Returns the mode of a regular file after a change of its content or owner.
-uint32_t clear_privilege_bits(uint32_t mode);
+// Returns `mode`, without the set-group-ID bit unless the caller may set that for `gid`.
+uint32_t restrict_setgid_bit(const Credentials& caller, uint32_t gid, uint32_t mode);
+
+// The set-ID bits that a file loses when `caller` changes its owner or group.
+uint32_t get_bits_cleared_by_chown(const Credentials& caller, const InodeFields& inode);
+// The set-ID bits that a file loses when `caller` changes its content.
+uint32_t get_bits_cleared_by_write(const Credentials& caller, const InodeFields& inode);
 
 }  // namespace tandemfs

@@ -10,6 +10,8 @@
 #include <optional>
 #include <string>
 
+#include "format/acl.h"
+
 namespace tandemfs {
 
 // Identifies one inode for its lifetime. Operations on a freed inode fail with ESTALE.
@@ -26,6 +28,7 @@ struct Credentials {
   uint32_t gid = 0;
   // Called only when the answer decides a permission check. Null: no supplementary groups.
   std::function<bool(uint32_t gid)> has_supplementary_group;
+  uint32_t umask = 0;  // Restricts a new inode's mode, unless its directory has a default ACL.
 };
 
 // The route by which a caller changes a file, which decides whether its file locks apply.
@@ -46,6 +49,7 @@ struct Attributes {
   int64_t access_time_ns = 0;
   int64_t modification_time_ns = 0;
   int64_t change_time_ns = 0;
+  Acl access_acl;  // Empty if `mode` alone decides permission.
 };
 
 struct AttributeChanges {
@@ -63,7 +67,7 @@ struct AttributeChanges {
 };
 
 struct NewInode {
-  uint32_t mode = 0;  // With the file type, and with the umask applied.
+  uint32_t mode = 0;  // With the file type.
   uint64_t device_number = 0;
   std::string symlink_target;
 };
@@ -80,6 +84,8 @@ struct WriteResult {
   uint64_t byte_count = 0;
   uint64_t end_offset = 0;
 };
+
+enum class SeekTarget : uint8_t { kData, kHole };
 
 struct ListedEntry {
   std::string name;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "fsck/xattr_check.h"
+
 namespace tandemfs {
 namespace {
 
@@ -20,6 +22,7 @@ struct ExtentWalk {
   uint64_t inode_address = 0;
   uint64_t block_count = 0;
   uint64_t end_block = 0;  // Of the extents so far.
+  uint64_t written_end_block = 0;
 
   void visit_leaf(std::span<const Extent> extents, KeyRange range) {
     for (const Extent& extent : extents) {
@@ -29,6 +32,13 @@ struct ExtentWalk {
                           inode_address, extent.file_block);
       }
       end_block = std::max(end_block, extent.get_end_block());
+      written_end_block = extent.is_unwritten() ? written_end_block : end_block;
+      const bool has_feature =
+          (context.superblock.required_features & kFeatureUnwrittenExtents) != 0;
+      if (extent.flags > (has_feature ? kExtentFlagUnwritten : 0)) {
+        context.add_error("inode {:#x} has an extent with unsupported flags {:#x}", inode_address,
+                          extent.flags);
+      }
       block_count += extent.block_count;
       space.claim_run({extent.address, extent.block_count, ChunkKind::kData},
                       {"inode", inode_address});
@@ -85,6 +95,9 @@ struct ExtentWalk {
 Task<Status> check_extent_tree(CheckContext& context, SpaceMap& space, uint64_t address,
                                const InodePage& inode) {
   ExtentWalk walk{context, space, address};
+  if (inode.xattr_address != 0 || (inode.flags & kInodeFlagHasAcl) != 0) {
+    walk.block_count = CO_TRY(co_await check_xattrs(context, space, address, inode));
+  }
   if (inode.extent_depth == 0) {
     walk.visit_leaf(inode.items, {});
   } else if (inode.extent_depth > kMaxExtentDepth || inode.items.empty()) {
@@ -97,10 +110,10 @@ Task<Status> check_extent_tree(CheckContext& context, SpaceMap& space, uint64_t 
     context.add_error("inode {:#x} has block_count {}, but owns {} blocks", address,
                       inode.block_count, walk.block_count);
   }
-  if (walk.end_block > divide_rounding_up(inode.size, kBlockBytes) &&
+  if (walk.written_end_block > divide_rounding_up(inode.size, kBlockBytes) &&
       (inode.flags & kInodeFlagTruncating) == 0) {
     context.add_error("inode {:#x} maps file block {}, beyond its size {}", address,
-                      walk.end_block - 1, inode.size);
+                      walk.written_end_block - 1, inode.size);
   }
   co_return Status();
 }

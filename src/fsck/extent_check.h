@@ -5,7 +5,7 @@
 
 namespace tandemfs {
 
-// Checks the extent tree and block_count of the inode at `address`, and claims its blocks.
+// Checks the extent tree, xattrs and block_count of the inode at `address`, and claims its blocks.
 Task<Status> check_extent_tree(CheckContext& context, SpaceMap& space, uint64_t address,
                                const InodePage& inode);
 

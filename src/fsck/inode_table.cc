@@ -72,7 +72,7 @@ bool InodeTable::check_fields(uint64_t address, const InodePage& inode) {
                        inode.link_count, max_link_count);
   } else if (inode.size > kMaxFileBytes) {
     context_.add_error("inode {:#x} has size {}, above the limit", address, inode.size);
-  } else if ((inode.flags & ~kInodeFlagTruncating) != 0) {
+  } else if ((inode.flags & ~kKnownInodeFlags) != 0) {
     context_.add_error("inode {:#x} has unknown flags {:#x}", address, inode.flags);
   } else if (!inode.items.empty() && !S_ISREG(inode.mode) && !S_ISLNK(inode.mode)) {
     context_.add_error("inode {:#x} of mode {:#o} has extents", address, inode.mode);

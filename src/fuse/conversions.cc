@@ -54,7 +54,8 @@ int64_t convert_to_nanoseconds(const timespec& time) {
 Credentials get_credentials(fuse_req_t request) {
   const fuse_ctx& context = *fuse_req_ctx(request);
   return {context.uid, context.gid,
-          [thread_id = context.pid](uint32_t gid) { return is_thread_in_group(thread_id, gid); }};
+          [thread_id = context.pid](uint32_t gid) { return is_thread_in_group(thread_id, gid); },
+          context.umask};
 }
 
 struct stat convert_to_stat(const Attributes& attributes) {

@@ -5,15 +5,18 @@
 #include "fuse/file_handlers.h"
 #include "fuse/kernel_protocol.h"
 #include "fuse/request.h"
+#include "fuse/space_handlers.h"
+#include "fuse/xattr_handlers.h"
 
 namespace tandemfs {
 namespace {
 
 void configure_connection(void* /*user_data*/, fuse_conn_info* connection) {
   // AUTO_INVAL_DATA drops cached pages when an attribute reply shows a new modification time.
+  // DONT_MASK leaves the umask to the filesystem, which ignores it under a default ACL.
   connection->want = connection->capable &
                      (FUSE_CAP_ASYNC_READ | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA |
-                      FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS);
+                      FUSE_CAP_DONT_MASK | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS);
   connection->max_write = kMaxFuseWriteBytes;
   // RELEASE is a background request, and the default limit of 12 would delay it under load.
   connection->max_background = 256;
@@ -106,13 +109,15 @@ void add_directory_operations(fuse_lowlevel_ops& operations) {
 }  // namespace
 
 // libfuse answers the other requests with ENOSYS, after which the kernel stops sending them. It
-// treats FLUSH as successful, and fails extended attributes and fallocate with EOPNOTSUPP.
+// treats FLUSH as successful.
 fuse_lowlevel_ops make_fuse_operations() {
   fuse_lowlevel_ops operations{.init = configure_connection};
   add_name_operations(operations);
   add_attribute_operations(operations);
   add_file_operations(operations);
   add_directory_operations(operations);
+  add_xattr_operations(operations);
+  add_space_operations(operations);
   return operations;
 }
 

@@ -25,16 +25,15 @@ int get_required_access(const SystemCall& call) {
 
 Task<Result<bool>> check_special_file_access(pid_t thread_id, const Credentials& caller,
                                              const Attributes& attributes) {
-  const InodeFields fields{.mode = attributes.mode, .uid = attributes.uid, .gid = attributes.gid};
   const auto is_permitted = [&](int mask) {
-    return check_permission(caller, fields, mask).has_value();
+    return check_permission(caller, attributes, mask).has_value();
   };
   const bool is_fifo = S_ISFIFO(attributes.mode);
   if (is_permitted(is_fifo ? R_OK | W_OK : W_OK)) {
     co_return false;
   }
   const SystemCall call = co_await inspect_system_call(thread_id);
-  CO_TRY(check_permission(caller, fields, get_required_access(call)));
+  CO_TRY(check_permission(caller, attributes, get_required_access(call)));
   co_return !is_permitted(W_OK) && !(is_fifo && is_permitted(R_OK));
 }
 

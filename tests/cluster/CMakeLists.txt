@@ -7,6 +7,7 @@ target_compile_definitions(tandemfs_cluster_fixture
 add_dependencies(tandemfs_cluster_fixture tandemfs)
 
 add_test_program(cluster tandemfs_cluster_fixture tandemfs_cli)
+target_sources(cluster_test PRIVATE random_operations.cc)
 set_source_files_properties(
   compatibility_test.cc
   PROPERTIES COMPILE_DEFINITIONS

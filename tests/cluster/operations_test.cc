@@ -4,7 +4,6 @@
 #include <sys/sendfile.h>
 #include <sys/statvfs.h>
 #include <sys/sysmacros.h>
-#include <sys/xattr.h>
 
 #include "cluster/local_cluster.h"
 
@@ -276,8 +275,6 @@ TEST_F(OperationsTest, SendfileAndPrivateMappingsFollowRemoteOverwrites) {
 
 TEST_F(OperationsTest, UnsupportedFeaturesFailInsteadOfActingLocally) {
   const FileDescriptor file = open_file(first_mount / "file", O_RDWR | O_CREAT);
-  EXPECT_EQ(get_errno(fsetxattr(file.get(), "user.name", "value", 5, 0)), EOPNOTSUPP);
-  EXPECT_EQ(get_errno(fallocate(file.get(), 0, 0, 1)), EOPNOTSUPP);
   EXPECT_EQ(mmap(nullptr, 1, PROT_WRITE, MAP_SHARED, file.get(), 0), MAP_FAILED);
   EXPECT_EQ(errno, ENODEV);
 }

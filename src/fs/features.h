@@ -1,0 +1,13 @@
+#pragma once
+
+// A volume gains a bit of Superblock::required_features when it first needs it, so it stays
+// readable by older programs until then.
+
+#include "fs/session.h"
+
+namespace tandemfs {
+
+// Makes the bit `feature` durable in the superblock. Call it before committing what needs it.
+Task<Status> require_feature(Session& session, uint64_t feature);
+
+}  // namespace tandemfs

@@ -1,0 +1,42 @@
+#include "fuse/space_handlers.h"
+
+#include <unistd.h>
+
+#include "fuse/conversions.h"
+#include "fuse/request.h"
+
+namespace tandemfs {
+namespace {
+
+Task<Status> allocate_range(FuseAdapter& adapter, fuse_req_t request, NodeId node, int mode,
+                            uint64_t offset, uint64_t length, OpenFile file) {
+  const Credentials caller = get_credentials(request);
+  CO_TRY(co_await adapter.get_file_system().allocate_range(caller, adapter.get_inode(node), mode,
+                                                           offset, length, file));
+  co_return reply_with_success(request);
+}
+
+// The kernel serves the other values of `whence` itself.
+Task<Status> seek_in_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, uint64_t offset,
+                          int whence) {
+  const uint64_t found_offset = CO_TRY(co_await adapter.get_file_system().seek(
+      adapter.get_inode(node), offset,
+      whence == SEEK_DATA ? SeekTarget::kData : SeekTarget::kHole));
+  fuse_reply_lseek(request, static_cast<off_t>(found_offset));
+  co_return {};
+}
+
+}  // namespace
+
+void add_space_operations(fuse_lowlevel_ops& operations) {
+  operations.fallocate = [](fuse_req_t request, fuse_ino_t node, int mode, off_t offset,
+                            off_t length, fuse_file_info* file) {
+    start_handler(allocate_range, request, node, mode, offset, length, OpenFile{file->fh});
+  };
+  operations.lseek = [](fuse_req_t request, fuse_ino_t node, off_t offset, int whence,
+                        fuse_file_info*) {
+    start_handler(seek_in_file, request, node, offset, whence);
+  };
+}
+
+}  // namespace tandemfs
