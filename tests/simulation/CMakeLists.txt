@@ -6,6 +6,9 @@ target_link_libraries(tandemfs_simulation PUBLIC tandemfs_simulator tandemfs_fs 
 add_executable(simulate main.cc)
 target_link_libraries(simulate PRIVATE tandemfs_simulation)
 
+add_executable(simulate-deliveries delivery_model/main.cc)
+target_link_libraries(simulate-deliveries PRIVATE tandemfs_simulation)
+
 add_test_program(simulation tandemfs_simulation)
 target_compile_definitions(
   simulation_test PRIVATE TANDEMFS_FAILED_SEEDS_PATH="${CMAKE_CURRENT_SOURCE_DIR}/failed_seeds.txt")

@@ -1,6 +1,7 @@
 #include "simulator/simulated_network.h"
 
 #include "base/checksum.h"
+#include "base/counter.h"
 #include "simulator/simulated_stream.h"
 
 namespace tandemfs {
@@ -9,6 +10,8 @@ namespace {
 constexpr std::chrono::milliseconds kConnectRetransmitInterval(200);
 constexpr double kSegmentSplitProbability = 0.05;
 constexpr size_t kTracedBytesPerSegment = 256;
+
+Counter send_count("simulator.sends");
 
 }  // namespace
 
@@ -189,6 +192,7 @@ void SimulatedNetwork::transmit_send_buffer(const SocketPointer& socket) {
     return;
   }
   transmitted_bytes_ += bytes.size();
+  send_count.add();
   simulator_.add_to_trace(compute_checksum(
       ByteSpan(bytes).first(std::min(bytes.size(), kTracedBytesPerSegment)), bytes.size()));
   Random& random = simulator_.get_random();

@@ -1,0 +1,178 @@
+// Measures deliveries in simulated time, where only round trips and flushes have a cost. It shows
+// what the protocol allows on a network, repeatably and without the machines.
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <CLI/CLI.hpp>
+
+#include "base/counter.h"
+#include "simulation/cluster/simulated_cluster.h"
+
+namespace tandemfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct Options {
+  uint64_t seed = 1;
+  uint32_t node_count = 64;
+  uint32_t mounts_per_node = 1;
+  uint32_t threads_per_mount = 4;
+  uint32_t round_trip_us = 3000;
+  uint32_t flush_us = 1000;
+  uint32_t duration_seconds = 15;
+  bool prints_counters = false;
+};
+
+// The kernel holds the parent directory's lock through a create and through a rename.
+struct Mount {
+  Task<> lock() {
+    const uint64_t ticket = next_ticket++;
+    while (ticket != current_ticket) {
+      co_await waiters.wait();
+    }
+  }
+  void unlock() {
+    ++current_ticket;
+    waiters.notify_all();
+  }
+
+  uint64_t next_ticket = 0;
+  uint64_t current_ticket = 0;
+  WaitQueue waiters;
+};
+
+ClusterSettings make_cluster_settings(const Options& options) {
+  const Duration one_way = std::chrono::microseconds(options.round_trip_us) / 2;
+  return {.node_count = options.node_count,
+          .lock_server_count = 3,
+          .disk_bytes = 256 * kGibibyte,
+          .format = {},
+          .flush_latency = std::chrono::microseconds(options.flush_us),
+          .network_latency = {one_way * 9 / 10, one_way * 11 / 10, 0},
+          .disk_latency = {10us, 50us, 0}};
+}
+
+class DeliveryModel {
+ public:
+  explicit DeliveryModel(const Options& options)
+      : options_(options),
+        mounts_(size_t{options.node_count} * options.mounts_per_node),
+        simulator_(options.seed),
+        cluster_(simulator_, make_cluster_settings(options)) {}
+  DeliveryModel(const DeliveryModel&) = delete;
+  DeliveryModel& operator=(const DeliveryModel&) = delete;
+  ~DeliveryModel() { simulator_.kill_all_processes(); }
+
+  void run_model() {
+    cluster_.start_all_processes();
+    CHECK(simulator_.run_until([&] { return cluster_.are_all_nodes_mounted(); }));
+    for (size_t index = 0; index < mounts_.size() * options_.threads_per_mount; ++index) {
+      const size_t mount_index = index % mounts_.size();
+      const uint32_t node = mount_index % options_.node_count;
+      cluster_.spawn_client(node,
+                            deliver_messages(cluster_.get_file_system(node), mounts_[mount_index]));
+    }
+    std::map<std::string, uint64_t> counters;
+    fmt::print("second  deliveries  p50 ms  p99 ms\n");
+    for (uint32_t second = 1; second <= options_.duration_seconds; ++second) {
+      counters = Counter::get_all_values();
+      latencies_.clear();
+      simulator_.run_for(1s);
+      std::ranges::sort(latencies_);
+      fmt::print("{:6}  {:10}  {:6.1f}  {:6.1f}\n", second, latencies_.size(),
+                 get_percentile_ms(50), get_percentile_ms(99));
+    }
+    if (options_.prints_counters) {
+      print_counters_per_delivery(counters);
+    }
+  }
+
+ private:
+  double get_percentile_ms(size_t percent) const {
+    return latencies_.empty() ? 0 : latencies_[latencies_.size() * percent / 100] / 1.0ms;
+  }
+
+  void print_counters_per_delivery(const std::map<std::string, uint64_t>& initial_values) const {
+    for (const auto& [name, value] : Counter::get_all_values()) {
+      const auto initial = initial_values.find(name);
+      const uint64_t count = value - (initial == initial_values.end() ? 0 : initial->second);
+      if (count * 100 > latencies_.size()) {
+        fmt::print("{:12.2f} {}\n",
+                   static_cast<double>(count) / static_cast<double>(latencies_.size()), name);
+      }
+    }
+  }
+
+  static Task<InodeId> open_directory(FileSystem& file_system, std::string name) {
+    auto found = co_await file_system.lookup({}, file_system.get_root(), name);
+    if (!found) {
+      std::ignore = co_await file_system.create({}, file_system.get_root(), name, {S_IFDIR | 0755});
+      found = co_await file_system.lookup({}, file_system.get_root(), name);
+    }
+    co_return found.value().id;
+  }
+
+  Task<> deliver_messages(FileSystem& file_system, Mount& mount) {
+    const InodeId temporary = co_await open_directory(file_system, "tmp");
+    const InodeId delivered = co_await open_directory(file_system, "new");
+    const Bytes body(4 * kKibibyte, 'm');
+    while (true) {
+      const std::string name = fmt::format("1700000000.R{:016x}.mx.mail.example", next_id_++);
+      const Instant start_time = get_time();
+      co_await mount.lock();
+      std::ignore = co_await file_system.lookup({}, temporary, name);
+      const InodeId file =
+          (co_await file_system.create({}, temporary, name, {S_IFREG | 0644})).value().id;
+      mount.unlock();
+      (co_await file_system.write({}, file, 0, body)).value();
+      const Status sync_status = co_await file_system.sync(file);
+      CHECK(sync_status.has_value());
+      co_await mount.lock();
+      file_system.drop_references((co_await file_system.lookup({}, temporary, name)).value().id, 1);
+      std::ignore = co_await file_system.lookup({}, delivered, name);
+      (co_await file_system.rename({}, temporary, name, delivered, name, RenameMode::kReplace))
+          .value();
+      mount.unlock();
+      file_system.drop_references(file, 1);
+      latencies_.push_back(get_time() - start_time);
+    }
+  }
+
+  const Options options_;
+  std::vector<Mount> mounts_;
+  Simulator simulator_;
+  SimulatedCluster cluster_;
+  uint64_t next_id_ = 0;
+  // Of the current second.
+  std::vector<Duration> latencies_;
+};
+
+int run_program(int argc, char** argv) {
+  Options options;
+  CLI::App app("Delivers into one new directory in simulated time, with free CPU and bandwidth.");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--seed", options.seed, "The seed");
+  app.add_option("--nodes", options.node_count, "Nodes")->check(CLI::Range(1U, kMaxNodeCount));
+  app.add_option("--mounts-per-node", options.mounts_per_node, "Serial sections of each node")
+      ->check(CLI::Range(1, 64));
+  app.add_option("--threads", options.threads_per_mount, "Delivering threads for each mount")
+      ->check(CLI::Range(1, 64));
+  app.add_option("--round-trip", options.round_trip_us, "Microseconds between any two hosts");
+  app.add_option("--flush", options.flush_us, "Microseconds for a durable write");
+  app.add_option("--duration", options.duration_seconds, "Simulated seconds");
+  app.add_flag("--counters", options.prints_counters, "Print the last second's counts a delivery");
+  CLI11_PARSE(app, argc, argv);
+  spdlog::set_level(spdlog::level::warn);
+  DeliveryModel(options).run_model();
+  return EXIT_SUCCESS;
+}
+
+}  // namespace
+}  // namespace tandemfs
+
+// NOLINTNEXTLINE(bugprone-exception-escape): an exception ends the program with its message.
+int main(int argc, char** argv) { return tandemfs::run_program(argc, argv); }
