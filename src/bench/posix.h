@@ -35,6 +35,7 @@ class File {
   File& operator=(File&&) = delete;
   ~File();
 
+  int get_descriptor() const { return descriptor_; }
   Status write_all(ByteSpan bytes);
   // Reads up to the end of a regular file. The result points into `buffer`, which only grows.
   Result<ByteSpan> read_all(Bytes& buffer);
