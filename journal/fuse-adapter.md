@@ -23,11 +23,11 @@ as the target, and the kernel returns EEXIST without asking. A local disk gives 
 | --- | --- |
 | Hold the source's lock across both lookups | A LOOKUP does not say that a rename follows, so every lookup would hold a lock for an unknown time |
 | Report the target as absent | Wrong if the lookup belongs to the thread's next system call |
-| ESTALE when one thread's consecutive lookups find a singly linked inode under two names (chosen) | Restarts the call, which is harmless for any call |
+| ESTALE when one thread's consecutive lookups find a singly linked inode under two names (first design) | Restarts the call, which is harmless for any call |
 
 In 600 three-way claims, half of them with the flag, the restart ran 322 times,
-and every loser got ENOENT. The restart remains for the claims that the next decision cannot
-identify.
+and every loser got ENOENT. The next decision has replaced this detector, and restarts only the
+calls that it cannot identify.
 
 **A target that appears after the source has vanished.** The kernel derives EEXIST, EISDIR and
 ENOTDIR from two lookups whose results may never have been true together. After a lookup that does
@@ -40,10 +40,26 @@ unchanged. That adds two operations on cached locks to a delivery, and no reques
 | ENOENT | Makes the kernel send RENAME, but is wrong if the previous lookup belongs to an earlier call |
 | ENOENT if `/proc/TID/syscall` shows a rename with these two last components (chosen) | Works any number of times in a call |
 
-Still open: callers that procfs does not show (another PID namespace, io_uring, 32-bit programs, or
-a daemon without ptrace access), and a target whose name occurs elsewhere in the two paths and whose
-parent was not the last lookup before the source's, as in `renameat(a, "f", b, "f")`. A race test
-of 3,000 rounds never met this window; the test that does stalls the target's lookup on a lock.
+Names alone do not identify the target in `renameat(a, "f", b, "f")`. The first version left that
+case open, and could mistake the source for the target of an earlier call's lookup. The inspection
+now also takes the inode number of each parent that needs no lookup, by `statx` of `/proc/TID/fd/N`
+or `cwd` with `AT_STATX_DONT_SYNC`, which sends no request. An io_uring worker or a 32-bit program
+(stack pointer and program counter below 4 GiB in `/proc/TID/syscall`), and any caller of a daemon
+without ptrace access, gets one ESTALE instead. That settles one race in a call, not two. A race
+test of 3,000 rounds never met this window; the test that does stalls the target's lookup on a lock.
+
+**Callers that the node's PID namespace does not contain** cannot be served exactly. Containers on
+the node's host are not among them: the kernel translates their IDs. But if the node itself runs in
+a container, every outside caller has the ID 0 (`pid_nr_ns` with `fc->pid_ns`, which is fixed at
+mount time, in `fs/fuse/dev.c`). Take LOOKUP(s), a remote change, and LOOKUP(t):
+
+- `stat(s); stat(t)` needs t found. `renameat2(s, t, RENAME_NOREPLACE)` needs anything else, because
+  `do_renameat2` returns EEXIST for a positive target before it calls the filesystem.
+- Both send the same bytes: `fuse_lookup_init` passes the parent and the name, and no lookup flag.
+- ESTALE is the only reply that suits both, and `retry_estale` honours it once in a call. Without
+  thread IDs the node cannot tell whether a call has had it, and would fail innocent calls.
+
+The rename ioctl of [concurrent-renames.md](concurrent-renames.md) needs no such inference.
 
 **Directory moves over a stale dentry tree.** `lock_rename` finds ancestors among dentries, so after
 another node has moved a directory the kernel can give EINVAL or ENOTEMPTY without a request.
@@ -55,14 +71,23 @@ another node has moved a directory the kernel can give EINVAL or ENOTEMPTY witho
 | A new node ID for the supposed ancestor, if the volume says that it is none (chosen) | Its new dentry has no descendants, so RENAME is sent. No restart is needed |
 
 The old dentries are detached as by a remote rename: `getcwd` fails below them. The guard learns the
-other parent from the thread's previous lookup, and asks the volume only if the thread's own walk
-does not prove the ancestry.
+other parent from the thread's previous lookup. It first trusted the thread's own walk to prove an
+ancestry, but that walk may be an earlier `open(O_PATH)`. It now always asks the volume: one
+operation on cached locks for a rename below a subdirectory, and no request.
 
-Still open: the other parent is reached by no lookup, because it is a descriptor or the working
-directory and its name has one component, as in `renameat(AT_FDCWD, "/m/a", c, "x")` after another
-node has moved `c` out of `a`. The lookup of `a` is then like any step of a path walk. Closing this
-needs a check of every open directory below `a` on each lookup, or a report from the lock client
-whenever a directory's lock is lost. Neither was built.
+In `renameat(AT_FDCWD, "/m/a", c, "x")` no lookup leads to `c`, so the lookup of `a` is like any
+step of a path walk.
+
+| Option | Verdict |
+| --- | --- |
+| Check every directory below `a` on each lookup | Costs the size of the node table |
+| Report each lost directory lock, and renew the former ancestors | Breaks `getcwd` and mounts in `a` after every remote move out of it, although no rename follows |
+| Invalidate the entry of `c` | An unhashed dentry keeps `d_parent`, which is all that `lock_two_directories` reads |
+| Act on the target's lookup (chosen) | The kernel tests for ancestry only after both lookups, and the second names `c` |
+
+The guard retires `a` and answers ESTALE. In the restarted call it knows the other parent at the
+source's lookup, so no second ESTALE is needed. For the same reason as in the third row, the node
+table keeps each dentry's parent after a local `rmdir` has removed its name.
 
 **Invalidations come from a child process, not a thread.** An entry invalidation waits
 uninterruptibly for the directory's `i_rwsem`. If the daemon is killed while a caller holds that
@@ -105,11 +130,20 @@ and mbox or SQLite users would corrupt their files without an error.
 
 **FIFOs and sockets.** The kernel opens and connects to them without a request.
 `default_permissions` would check them, but doubles the requests of a delivery, and EACCES for every
-lookup would break `stat`. If the caller lacks a permission, the lookup reads its system call from
-procfs and refuses `open` and `connect`. `O_PATH` and io_uring avoid that check, so a caller with no
-access at all also gets a separate node ID: another kernel inode, with another pipe and no listener.
-A caller who may use a FIFO in one direction needs the real inode, and can still open the other
-direction by those routes.
+lookup would break `stat`. A caller who may not use the file therefore gets a separate node ID:
+another kernel inode, with another pipe and no listener. That holds for every route. procfs is read
+only to turn an evident `open` or `connect` into EACCES.
+
+Permission for one direction of a FIFO cannot be enforced. A pipe belongs to one kernel inode
+(`fifo_open`), `/proc/self/fd/N` reopens that inode without a lookup, and `fuse_permission` sends no
+request for an open. Whoever has one direction can take the other.
+
+| Option | Verdict |
+| --- | --- |
+| Give such a caller the real inode (first design) | Any user can write to another's FIFO of the default mode 0644 |
+| Only for a plain `open` in the permitted direction (`one_way_fifos`) | Closes `O_PATH`, io_uring and unknown callers, but not the reopening |
+| Relay between two pipes in the node | Not built: it reads ahead of the reader, and changes when `open` blocks or fails |
+| Require both permissions of all but the owner (chosen) | No route remains, and a refused caller gets a clear error |
 
 **Several mounts.** Each mount point has its own connection, node table and notifier on the one
 `FileSystem`. To each other they are remote nodes, so nothing above changes.

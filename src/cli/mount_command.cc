@@ -15,7 +15,9 @@ Status run_mount_command(const Arguments& arguments) {
   const Settings settings = TRY(load_settings(arguments.sources));
   TRY(require_block_server(settings));
   TRY(require_lock_servers(settings));
-  FuseOptions fuse_options{.mount_points = settings.mount_points, .on_mounted = notify_readiness};
+  FuseOptions fuse_options{.mount_points = settings.mount_points,
+                           .features = settings.features,
+                           .on_mounted = notify_readiness};
   if (!arguments.mount_points.empty()) {
     fuse_options.mount_points = {arguments.mount_points.begin(), arguments.mount_points.end()};
   }
@@ -44,6 +46,7 @@ void add_mount_command(CLI::App& app, int& exit_code) {
       ->check(CLI::Range(0U, kMaxNodeCount - 1))
       ->required();
   add_cluster_options(command, arguments.sources);
+  add_setting_options(command, arguments.sources, {"enable"});
 }
 
 }  // namespace tandemfs

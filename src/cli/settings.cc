@@ -114,16 +114,43 @@ const std::map<std::string_view, bool HandoffOptions::*> kOptimizations = {
     {"prompt_return", &HandoffOptions::disables_prompt_return},
     {"value_block", &HandoffOptions::disables_value_block}};
 
-Status parse_disabled_optimizations(std::string_view text, Settings& settings) {
-  settings.handoff = {};
+const std::map<std::string_view, bool OptionalFeatures::*> kFeatures = {
+    {"one_way_fifos", &OptionalFeatures::has_one_way_fifos},
+    {"two_phase_rename", &OptionalFeatures::has_two_phase_rename}};
+
+template <typename Options>
+Status parse_switches(std::string_view text,
+                      const std::map<std::string_view, bool Options::*>& switches,
+                      std::string_view kind, Options& options) {
+  options = {};
   for (const std::string& name : split_list(text)) {
-    const auto found = kOptimizations.find(name);
-    if (found == kOptimizations.end()) {
-      return make_error(EINVAL, fmt::format("unknown optimization {:?}", name));
+    const auto found = switches.find(name);
+    if (found == switches.end()) {
+      return make_error(EINVAL, fmt::format("unknown {} {:?}", kind, name));
     }
-    settings.handoff.*found->second = true;
+    options.*found->second = true;
   }
   return {};
+}
+
+template <typename Options>
+toml::array list_switches(const std::map<std::string_view, bool Options::*>& switches,
+                          const Options& options) {
+  toml::array names;
+  for (const auto& [name, is_set] : switches) {
+    if (options.*is_set) {
+      names.push_back(name);
+    }
+  }
+  return names;
+}
+
+Status parse_disabled_optimizations(std::string_view text, Settings& settings) {
+  return parse_switches(text, kOptimizations, "optimization", settings.handoff);
+}
+
+Status parse_enabled_features(std::string_view text, Settings& settings) {
+  return parse_switches(text, kFeatures, "feature", settings.features);
 }
 
 constexpr auto kSettings = std::to_array<SettingDefinition>({
@@ -142,6 +169,8 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
      "Optimizations to turn off for a measurement: contention_split, exclusive_grant, "
      "flushless_handoff, prompt_return, value_block",
      parse_disabled_optimizations},
+    {"enable", "NAME,...", "Optional features of a mount: one_way_fifos, two_phase_rename",
+     parse_enabled_features},
     {"nodes", "COUNT", "Number of nodes, each with a mount (default: 3)", parse_node_count},
     {"mounts_per_node", "COUNT", "Number of mounts of each node (default: 1)",
      parse_mounts_per_node},
@@ -244,12 +273,6 @@ std::string format_config_file(const Settings& settings) {
   for (const Endpoint& endpoint : settings.cluster.lock_servers) {
     lock_servers.push_back(endpoint.to_string());
   }
-  toml::array disabled_optimizations;
-  for (const auto& [name, is_disabled] : kOptimizations) {
-    if (settings.handoff.*is_disabled) {
-      disabled_optimizations.push_back(name);
-    }
-  }
   std::ostringstream text;
   text << toml::toml_formatter(
               toml::table{{"key_file", settings.key_file.string()},
@@ -257,7 +280,8 @@ std::string format_config_file(const Settings& settings) {
                           {"lock_servers", lock_servers},
                           {"lease", format_duration(settings.cluster.lease)},
                           {"flush_latency", format_duration(settings.flush_latency)},
-                          {"disable", disabled_optimizations},
+                          {"disable", list_switches(kOptimizations, settings.handoff)},
+                          {"enable", list_switches(kFeatures, settings.features)},
                           {"nodes", settings.node_count},
                           {"mounts_per_node", settings.mounts_per_node}},
               toml::format_flags::allow_unicode_strings)

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "fs/handoff_options.h"
+#include "fuse/optional_features.h"
 #include "membership/view.h"
 #include "net/cluster_key.h"
 
@@ -22,6 +23,7 @@ struct Settings {
   std::vector<std::filesystem::path> mount_points;  // Of a node.
   Duration flush_latency{};
   HandoffOptions handoff;
+  OptionalFeatures features;
   uint32_t node_count = 3;       // Of a local cluster.
   uint32_t mounts_per_node = 1;  // Of a local cluster.
 };

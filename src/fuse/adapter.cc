@@ -16,7 +16,6 @@ namespace {
 
 constexpr double kNoCaching = 0;
 
-Counter restarted_lookup_count("fuse.restarted_lookups");
 Counter restarted_create_count("fuse.restarted_creates");
 
 Task<> reply_on_failure(PendingRequest pending, Task<Status> handler) {
@@ -55,13 +54,19 @@ FuseAdapter::FuseAdapter(FileSystem& file_system, Notifier& notifier, size_t max
       rename_guard_(file_system, nodes_) {}
 
 void FuseAdapter::start_request(fuse_req_t request, Task<Status> handler) {
-  race_detector_.record_other_request(get_thread_id(request));
   rename_guard_.record_other_request(get_thread_id(request));
   requests_.spawn(reply_on_failure(PendingRequest(request), std::move(handler)));
 }
 
 void FuseAdapter::start_lookup(fuse_req_t request, NodeId parent, std::string name) {
   requests_.spawn(serve_lookup(PendingRequest(request), parent, std::move(name)));
+}
+
+void FuseAdapter::start_rename(fuse_req_t request, EntryName source, EntryName target,
+                               unsigned flags) {
+  const auto lookups = rename_guard_.get_rename_lookups(get_thread_id(request), source, target);
+  start_request(request, rename_entry(request, source.parent, std::string(source.name),
+                                      target.parent, std::string(target.name), flags, lookups));
 }
 
 Task<> FuseAdapter::serve_lookup(PendingRequest pending, NodeId parent, std::string name) {
@@ -71,8 +76,8 @@ Task<> FuseAdapter::serve_lookup(PendingRequest pending, NodeId parent, std::str
   const Result<Attributes> attributes =
       co_await file_system_.lookup(caller, get_inode(parent), name);
   if (!attributes) {
-    race_detector_.record_failed_lookup(thread_id);
-    fuse_reply_err(pending.release(), attributes.error().code);
+    const Status status = co_await rename_guard_.check_lookup(thread_id, std::nullopt);
+    fuse_reply_err(pending.release(), (status ? attributes.error() : status.error()).code);
     co_return;
   }
   const Status status =
@@ -89,22 +94,10 @@ Task<Status> FuseAdapter::reply_to_lookup(fuse_req_t request, const Credentials&
   const pid_t thread_id = get_thread_id(request);
   bool is_isolated = false;
   if (S_ISFIFO(attributes.mode) || S_ISSOCK(attributes.mode)) {
-    is_isolated = CO_TRY(co_await check_special_file_access(thread_id, caller, attributes));
+    is_isolated = CO_TRY(co_await check_special_file_access(thread_id, caller, attributes,
+                                                            features_.has_one_way_fifos));
   }
-  const RenameGuard::Verdict verdict = co_await rename_guard_.check_lookup(thread_id, attributes);
-  if (verdict == RenameGuard::Verdict::kReportAbsent) {
-    co_return make_error(ENOENT);
-  }
-  if (race_detector_.record_found_name(thread_id, get_inode(entry.parent), entry.name,
-                                       attributes)) {
-    restarted_lookup_count.add();
-    co_return make_error(ESTALE);
-  }
-  if (verdict == RenameGuard::Verdict::kReplyWithNewNode) {
-    if (const KernelNode* node = nodes_.find_node(entry, attributes.id)) {
-      node->is_retired = true;
-    }
-  }
+  CO_TRY(co_await rename_guard_.check_lookup(thread_id, attributes.id));
   const NodeId node = reply_with_entry(request, entry, attributes, is_isolated);
   rename_guard_.record_reply(thread_id, node, attributes);
   co_return {};
@@ -185,7 +178,7 @@ Task<Status> FuseAdapter::create_and_open(fuse_req_t request, NodeId parent, std
     // A symbolic link or special file has appeared since the kernel's lookup. Only the kernel can
     // follow or open it, and ESTALE makes it walk the path again.
     restarted_create_count.add();
-    race_detector_.record_restart(get_thread_id(request));
+    rename_guard_.record_restart(get_thread_id(request));
     co_return make_error(ESTALE);
   }
   const Attributes attributes = CO_TRY(std::move(result));
@@ -218,7 +211,8 @@ Task<Status> FuseAdapter::remove_entry(fuse_req_t request, NodeId parent, std::s
 
 Task<Status> FuseAdapter::rename_entry(fuse_req_t request, NodeId source_parent,
                                        std::string source_name, NodeId target_parent,
-                                       std::string target_name, unsigned flags) {
+                                       std::string target_name, unsigned flags,
+                                       RenameGuard::RenameLookups lookups) {
   const RenameMode mode = CO_TRY(convert_to_rename_mode(flags));
   const Credentials caller = get_credentials(request);
   const bool is_move = source_parent != target_parent;
@@ -235,9 +229,11 @@ Task<Status> FuseAdapter::rename_entry(fuse_req_t request, NodeId source_parent,
   // next lookup then returns another node ID, which replaces the dentry.
   if (mode == RenameMode::kExchange) {
     nodes_.exchange_entries({source_parent, source_name}, {target_parent, target_name});
+    nodes_.set_dentry_parent(lookups.target, source_parent);
   } else {
     nodes_.move_entry({source_parent, source_name}, {target_parent, target_name});
   }
+  nodes_.set_dentry_parent(lookups.source, target_parent);
   co_return reply_with_success(request);
 }
 

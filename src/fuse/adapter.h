@@ -12,8 +12,8 @@
 
 #include "fuse/cache_invalidator.h"
 #include "fuse/directory_handle.h"
+#include "fuse/optional_features.h"
 #include "fuse/rename_guard.h"
-#include "fuse/rename_race_detector.h"
 
 namespace tandemfs {
 
@@ -27,6 +27,8 @@ class FuseAdapter {
  public:
   FuseAdapter(FileSystem& file_system, Notifier& notifier, size_t max_node_count);
 
+  void set_features(OptionalFeatures features) { features_ = features; }
+
   FileSystem& get_file_system() { return file_system_; }
   NodeTable& get_nodes() { return nodes_; }
   InodeId get_inode(NodeId node) const { return nodes_.get_node(node).inode; }
@@ -35,6 +37,7 @@ class FuseAdapter {
   // Runs `handler`, and replies with its error if it fails.
   void start_request(fuse_req_t request, Task<Status> handler);
   void start_lookup(fuse_req_t request, NodeId parent, std::string name);
+  void start_rename(fuse_req_t request, EntryName source, EntryName target, unsigned flags);
   Task<> wait_for_requests() { return requests_.join(); }
 
   // Each handler replies if and only if it succeeds.
@@ -46,8 +49,6 @@ class FuseAdapter {
                                int open_flags);
   Task<Status> link_inode(fuse_req_t request, NodeId node, NodeId parent, std::string name);
   Task<Status> remove_entry(fuse_req_t request, NodeId parent, std::string name, bool is_directory);
-  Task<Status> rename_entry(fuse_req_t request, NodeId source_parent, std::string source_name,
-                            NodeId target_parent, std::string target_name, unsigned flags);
   Task<Status> read_link(fuse_req_t request, NodeId node);
   Task<Status> open_directory(fuse_req_t request, NodeId node);
   Task<Status> read_directory(fuse_req_t request, uint64_t handle, uint64_t cookie,
@@ -58,6 +59,9 @@ class FuseAdapter {
   void release_directory(NodeId node, uint64_t handle);
 
  private:
+  Task<Status> rename_entry(fuse_req_t request, NodeId source_parent, std::string source_name,
+                            NodeId target_parent, std::string target_name, unsigned flags,
+                            RenameGuard::RenameLookups lookups);
   Task<> serve_lookup(PendingRequest pending, NodeId parent, std::string name);
   // Replies, and takes over the reference that came with `attributes`, if and only if it succeeds.
   Task<Status> reply_to_lookup(fuse_req_t request, const Credentials& caller, EntryName entry,
@@ -72,7 +76,7 @@ class FuseAdapter {
   NodeTable nodes_;
   CacheInvalidator invalidator_;
   RenameGuard rename_guard_;
-  RenameRaceDetector race_detector_;
+  OptionalFeatures features_;
   boost::unordered_flat_map<uint64_t, std::unique_ptr<DirectoryHandle>> directory_handles_;
   uint64_t next_directory_handle_ = 1;
   TaskScope requests_;

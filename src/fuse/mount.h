@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "fs/file_system.h"
+#include "fuse/optional_features.h"
 #include "net/cluster_key.h"
 
 namespace tandemfs {
@@ -25,6 +26,7 @@ struct FuseOptions {
   // Polling this long after each event saves the daemon's wakeup for a caller's next request. It is
   // off because it needs a spare core for each busy daemon; see journal/fuse-adapter.md.
   Duration polling_duration{};
+  OptionalFeatures features;
   // Called once, when every mount point is mounted.
   std::function<void()> on_mounted = [] {};
 };

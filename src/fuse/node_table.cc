@@ -38,14 +38,26 @@ const KernelNode* NodeTable::find_node(EntryName entry, InodeId inode, bool is_i
 
 bool NodeTable::is_ancestor(NodeId ancestor, NodeId descendant) const {
   const KernelNode* node = find_node(descendant);
-  // Retired nodes can form a cycle, because they move with their name and their dentries do not.
+  // A cycle is possible if the dentry that a rename moved was unknown.
   for (size_t depth = 0; node != nullptr && depth < kMaxDepth; ++depth) {
     if (node->id == ancestor) {
       return true;
     }
-    node = find_node(node->parent);
+    node = find_node(node->dentry_parent);
   }
   return false;
+}
+
+void NodeTable::set_dentry_parent(NodeId id, NodeId parent) {
+  if (const KernelNode* node = find_node(id)) {
+    node->dentry_parent = parent;
+  }
+}
+
+void NodeTable::retire_node(NodeId id) {
+  if (const KernelNode* node = find_node(id)) {
+    node->is_retired = true;
+  }
 }
 
 const KernelNode& NodeTable::add_lookup(EntryName entry, InodeId inode, bool is_isolated) {
@@ -67,7 +79,8 @@ const KernelNode& NodeTable::add_lookup(EntryName entry, InodeId inode, bool is_
                        .parent = entry.parent,
                        .name = std::string(entry.name),
                        .is_isolated = is_isolated,
-                       .lookup_count = 1})
+                       .lookup_count = 1,
+                       .dentry_parent = entry.parent})
               .first;
 }
 
@@ -133,10 +146,12 @@ void NodeTable::set_entry_names(const std::vector<NodeId>& ids, EntryName entry)
     adjust_child_count(entry.parent, 1);
     nodes_.modify(nodes_.find(id), [&](KernelNode& node) {
       if (node.inode.is_directory && entry.parent != 0 && entry.parent != node.parent) {
-        ++directory_move_count_;
         // Its dentry may have stayed behind. The kernel would have to move it during a lookup,
         // which can fail with ESTALE or ELOOP.
         node.is_retired = node.is_retired || node.is_superseded;
+      }
+      if (entry.parent != 0 && !node.is_superseded) {
+        node.dentry_parent = entry.parent;
       }
       node.parent = entry.parent;
       node.name = entry.name;

@@ -43,6 +43,8 @@ struct KernelNode {
   // The table does not index these members.
   mutable uint64_t lookup_count = 0;    // Equals the filesystem references held for this node.
   mutable uint64_t published_size = 0;  // Last sent by Notifier::extend_size.
+  // The dentry's parent. Unlike `parent`, it remains when the dentry loses its name.
+  mutable NodeId dentry_parent = 0;
   mutable uint32_t open_count = 0;
   mutable uint32_t child_count = 0;
   mutable bool may_be_working_directory = false;
@@ -78,8 +80,9 @@ class NodeTable {
 
   // Whether the dentry of `ancestor` is that of `descendant` or one of its ancestors.
   bool is_ancestor(NodeId ancestor, NodeId descendant) const;
-  // The number of times that a directory's node has changed its parent.
-  uint64_t get_directory_move_count() const { return directory_move_count_; }
+  // These ignore a node that the kernel has forgotten.
+  void set_dentry_parent(NodeId id, NodeId parent);
+  void retire_node(NodeId id);
 
   void append_nodes_of_inode(InodeId inode, std::vector<NodeId>& output) const;
   // Whether a later lookup of the node's name has returned a directory.
@@ -107,7 +110,6 @@ class NodeTable {
 
   boost::multi_index_container<KernelNode, Indexes> nodes_;
   NodeId next_id_ = kRootNodeId + 1;
-  uint64_t directory_move_count_ = 0;
 };
 
 }  // namespace tandemfs

@@ -65,8 +65,8 @@ void add_name_operations(fuse_lowlevel_ops& operations) {
   };
   operations.rename = [](fuse_req_t request, fuse_ino_t source_parent, const char* source_name,
                          fuse_ino_t target_parent, const char* target_name, unsigned flags) {
-    start_handler(&FuseAdapter::rename_entry, request, source_parent, source_name, target_parent,
-                  target_name, flags);
+    get_adapter(request).start_rename(request, {source_parent, source_name},
+                                      {target_parent, target_name}, flags);
   };
 }
 

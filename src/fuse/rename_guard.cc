@@ -4,7 +4,6 @@
 #include <cstdio>
 
 #include "base/counter.h"
-#include "fuse/system_call.h"
 
 namespace tandemfs {
 namespace {
@@ -14,102 +13,189 @@ constexpr size_t kMaxHistoryCount = 65536;
 
 Counter renewed_directory_count("fuse.renewed_directories");
 Counter hidden_target_count("fuse.hidden_rename_targets");
+Counter restarted_lookup_count("fuse.restarted_lookups");
 
-bool contains_component(const std::filesystem::path& path, const std::string& name) {
-  return std::ranges::any_of(
-      path, [&](const std::filesystem::path& component) { return component == name; });
-}
-
-// The deepest directory that `lookup` involves.
-NodeId get_directory_node(const RenameGuard::Lookup& lookup) {
-  return lookup.attributes.id.is_directory ? lookup.node : lookup.parent;
+bool has_directory_component(const SystemCall& call, const std::string& name) {
+  const auto is_name = [&](const std::filesystem::path& component) { return component == name; };
+  return std::ranges::any_of(call.source.path.parent_path(), is_name) ||
+         std::ranges::any_of(call.target.path.parent_path(), is_name);
 }
 
 }  // namespace
 
 void RenameGuard::begin_lookup(pid_t thread_id, EntryName entry) {
-  if (histories_.size() == kMaxHistoryCount) {
+  if (histories_.size() >= kMaxHistoryCount) {
     histories_.clear();
   }
-  auto& [current, previous, second_previous_node] = histories_[thread_id];
+  History& history = histories_[thread_id];
   // The kernel repeats a failed revalidation as a fresh lookup within the same call.
-  if (entry != EntryName{current.parent, current.name}) {
-    second_previous_node = previous.node;
-    std::swap(previous, current);
-    current.parent = entry.parent;
-    current.name = entry.name;
+  history.is_repeated = entry == history.current.get_entry_name();
+  if (!history.is_repeated) {
+    history.second_previous_node = history.previous.node;
+    std::swap(history.previous, history.current);
+    history.current.parent = entry.parent;
+    history.current.name = entry.name;
   }
-  const bool is_descending = entry.parent == previous.node;
-  current.node = 0;
-  current.walk_start = is_descending ? previous.walk_start : entry.parent;
-  current.move_count = is_descending ? previous.move_count : nodes_.get_directory_move_count();
+  history.current.node = 0;
 }
 
 void RenameGuard::record_reply(pid_t thread_id, NodeId node, const Attributes& attributes) {
   if (const auto found = histories_.find(thread_id); found != histories_.end()) {
-    found->second.current.node = node;
-    found->second.current.attributes = attributes;
+    Lookup& current = found->second.current;
+    current.node = node;
+    current.inode = attributes.id;
+    current.change_time_ns = attributes.change_time_ns;
   }
 }
 
-Task<RenameGuard::Verdict> RenameGuard::check_lookup(pid_t thread_id, Attributes attributes) {
+void RenameGuard::record_restart(pid_t thread_id) {
+  History& history = histories_[thread_id];
+  history.is_restarted = true;
+  history.may_restart = false;
+}
+
+RenameGuard::RenameLookups RenameGuard::get_rename_lookups(pid_t thread_id, EntryName source,
+                                                           EntryName target) const {
   const auto found = histories_.find(thread_id);
-  // Callers outside the daemon's PID namespace all have ID 0.
-  if (thread_id == 0 || found == histories_.end() || found->second.previous.node == 0 ||
-      found->second.previous.node == found->second.current.parent) {
-    co_return Verdict::kReply;
+  if (found == histories_.end() || found->second.previous.get_entry_name() != source ||
+      found->second.current.get_entry_name() != target) {
+    return {};
   }
-  const History history = found->second;
-  if (attributes.id.is_directory) {
-    const bool is_stale = co_await has_stale_descendant(thread_id, history, attributes.id);
-    if (is_stale) {
-      renewed_directory_count.add();
-      co_return Verdict::kReplyWithNewNode;
-    }
-  }
-  const bool has_source_changed = co_await has_changed(history.previous);
-  if (has_source_changed) {
-    const bool is_target = co_await is_target_lookup(thread_id, history);
-    if (is_target) {
-      hidden_target_count.add();
-      co_return Verdict::kReportAbsent;
-    }
-  }
-  co_return Verdict::kReply;
+  const History& history = found->second;
+  return {.source = history.previous.node,
+          .target = history.current.node,
+          .has_path_walk = history.second_previous_node == source.parent ||
+                           history.second_previous_node == target.parent,
+          .is_restarted = history.is_restarted};
 }
 
-// An error that follows from the caller's own walk is one that a local disk gives too.
-bool RenameGuard::is_unverified_ancestor(const Lookup& previous, NodeId ancestor) const {
-  return !is_move_in_progress_ && nodes_.is_ancestor(ancestor, get_directory_node(previous)) &&
-         (previous.move_count != nodes_.get_directory_move_count() ||
-          nodes_.is_ancestor(ancestor, previous.walk_start));
+Task<Status> RenameGuard::check_lookup(pid_t thread_id, std::optional<InodeId> inode) {
+  const auto found = histories_.find(thread_id);
+  if (found == histories_.end()) {
+    co_return {};
+  }
+  // A fresh lookup that finds nothing is the last lookup of its call.
+  const bool is_last = !inode && found->second.is_repeated;
+  CO_TRY(co_await check_history(thread_id, found->second, inode));
+  if (is_last) {
+    histories_[thread_id].may_restart = true;
+  }
+  co_return {};
 }
 
-// A new node ID detaches the directory's dentries as a remote rename does, so every condition
-// that shows it to be unnecessary is checked.
-Task<bool> RenameGuard::has_stale_descendant(pid_t thread_id, const History& history,
-                                             InodeId directory) {
-  const auto& [current, previous, second_previous_node] = history;
-  const KernelNode* node = nodes_.find_node({current.parent, current.name}, directory);
-  if (node == nullptr || !is_unverified_ancestor(previous, node->id)) {
+Task<Status> RenameGuard::check_history(pid_t thread_id, History history,
+                                        std::optional<InodeId> inode) {
+  if (inode && inode->is_directory) {
+    co_await retire_if_stale_ancestor(thread_id, history, *inode);
+  }
+  // Callers outside the daemon's PID namespace all have ID 0, so none of them may be restarted.
+  if (thread_id == 0 || history.previous.node == 0 ||
+      history.previous.node == history.current.parent) {
+    co_return {};
+  }
+  if (history.previous.inode.is_directory) {
+    CO_TRY(co_await check_source_ancestry(thread_id, history));
+  }
+  if (inode) {
+    CO_TRY(co_await check_source_change(thread_id, history, *inode));
+  }
+  co_return {};
+}
+
+// Whether the kernel's dentries show an ancestry that the volume does not have.
+Task<bool> RenameGuard::is_stale_ancestor(NodeId ancestor, NodeId descendant) {
+  if (is_move_in_progress_ || ancestor == descendant || !nodes_.is_ancestor(ancestor, descendant)) {
     co_return false;
+  }
+  const Result<bool> is_inside = co_await file_system_.is_ancestor(
+      nodes_.get_node(ancestor).inode, nodes_.get_node(descendant).inode);
+  co_return !is_inside.value_or(true) && !is_move_in_progress_ &&
+      nodes_.is_ancestor(ancestor, descendant);
+}
+
+// Retiring a node detaches the directory's dentries as a remote rename does, so every condition
+// that shows it to be unnecessary is checked.
+Task<> RenameGuard::retire_if_stale_ancestor(pid_t thread_id, const History& history,
+                                             InodeId directory) {
+  const KernelNode* node = nodes_.find_node(history.current.get_entry_name(), directory);
+  if (node == nullptr) {
+    co_return;
   }
   const NodeId ancestor = node->id;
   // `previous` may be the source, whose parent matters, or the target's parent itself.
-  for (const NodeId id : {get_directory_node(previous), previous.parent}) {
-    if (!nodes_.is_ancestor(ancestor, id)) {
+  const Lookup& previous = history.previous;
+  const bool is_directory = previous.node != 0 && previous.inode.is_directory;
+  for (const NodeId id :
+       {is_directory ? previous.node : previous.parent, history.restarted_parent}) {
+    const bool is_stale = co_await is_stale_ancestor(ancestor, id);
+    if (!is_stale) {
       continue;
     }
-    const Result<bool> is_inside =
-        co_await file_system_.is_ancestor(directory, nodes_.get_node(id).inode);
-    if (!is_inside.value_or(true) && is_unverified_ancestor(previous, ancestor)) {
-      const SystemCall call = co_await inspect_system_call(thread_id);
-      co_return call.kind == SystemCall::Kind::kUnknown ||
-          call.source_path.filename() == current.name ||
-          call.target_path.filename() == current.name;
+    const SystemCall call = co_await inspect_system_call(thread_id);
+    if (call.kind == SystemCall::Kind::kUnknown ||
+        call.source.path.filename() == history.current.name ||
+        call.target.path.filename() == history.current.name) {
+      renewed_directory_count.add();
+      nodes_.retire_node(ancestor);
+      co_return;
     }
   }
-  co_return false;
+}
+
+// For a target's parent that no lookup has led to: a descriptor or the working directory.
+Task<Status> RenameGuard::check_source_ancestry(pid_t thread_id, const History& history) {
+  const NodeId parent = history.current.parent;
+  // ESTALE only fails a revalidation, and the fresh lookup that follows needs it again.
+  const bool is_restart_pending = history.previous.node == history.restarted_source;
+  // The source's lookup has checked these parents.
+  if (parent == history.second_previous_node ||
+      (parent == history.restarted_parent && !is_restart_pending)) {
+    co_return {};
+  }
+  const bool is_stale = co_await is_stale_ancestor(history.previous.node, parent);
+  if (!is_stale) {
+    co_return {};
+  }
+  const SystemCall call = co_await inspect_system_call(thread_id);
+  if (call.kind == SystemCall::Kind::kUnknown ? !history.may_restart || is_restart_pending
+                                              : !matches_last_lookups(call, history)) {
+    co_return {};
+  }
+  renewed_directory_count.add();
+  restarted_lookup_count.add();
+  nodes_.retire_node(history.previous.node);
+  record_restart(thread_id);
+  histories_[thread_id].restarted_source = history.previous.node;
+  histories_[thread_id].restarted_parent = parent;
+  co_return make_error(ESTALE);
+}
+
+Task<Status> RenameGuard::check_source_change(pid_t thread_id, const History& history,
+                                              InodeId inode) {
+  const bool has_source_changed = co_await has_changed(history.previous);
+  if (!has_source_changed) {
+    co_return {};
+  }
+  const SystemCall call = co_await inspect_system_call(thread_id);
+  const bool is_match = matches_last_lookups(call, history);
+  if (call.kind != SystemCall::Kind::kUnknown &&
+      (!is_match || (call.flags & RENAME_EXCHANGE) != 0)) {
+    co_return {};
+  }
+  // Reporting a component of the walk to a parent as absent would be wrong.
+  if (is_match && (!has_directory_component(call, history.current.name) ||
+                   history.second_previous_node == history.current.parent)) {
+    hidden_target_count.add();
+    co_return make_error(ENOENT);
+  }
+  // For a valid dentry, ESTALE would restart nothing and would detach the mounts below it.
+  if (!history.may_restart ||
+      nodes_.find_node(history.current.get_entry_name(), inode) != nullptr) {
+    co_return {};
+  }
+  restarted_lookup_count.add();
+  record_restart(thread_id);
+  co_return make_error(ESTALE);
 }
 
 // Every rename and unlink sets the inode's change time. A file is checked by its inode, which needs
@@ -119,30 +205,33 @@ Task<bool> RenameGuard::has_changed(const Lookup& lookup) {
   if (parent == nullptr || nodes_.find_node(lookup.node) == nullptr) {
     co_return false;  // A call in progress would hold both.
   }
-  const Attributes& expected = lookup.attributes;
   const Credentials root_credentials;
   Task<Result<Attributes>> operation =
-      expected.id.is_directory ? file_system_.lookup(root_credentials, parent->inode, lookup.name)
-                               : file_system_.get_attributes(expected.id);
+      lookup.inode.is_directory ? file_system_.lookup(root_credentials, parent->inode, lookup.name)
+                                : file_system_.get_attributes(lookup.inode);
   const Result<Attributes> actual = co_await operation;
-  if (actual && expected.id.is_directory) {
+  if (actual && lookup.inode.is_directory) {
     file_system_.drop_references(actual->id, 1);
   }
-  co_return !actual || actual->id != expected.id ||
-      actual->change_time_ns != expected.change_time_ns;
+  co_return !actual || actual->id != lookup.inode ||
+      actual->change_time_ns != lookup.change_time_ns;
 }
 
-// Reporting any other name as absent would be wrong, so doubt means false.
-Task<bool> RenameGuard::is_target_lookup(pid_t thread_id, const History& history) {
-  const auto& [current, previous, second_previous_node] = history;
-  const SystemCall call = co_await inspect_system_call(thread_id);
-  if (call.kind != SystemCall::Kind::kRename || (call.flags & RENAME_EXCHANGE) != 0 ||
-      call.source_path.filename() != previous.name || call.target_path.filename() != current.name) {
-    co_return false;
-  }
-  const bool is_unique_name = !contains_component(call.source_path, current.name) &&
-                              !contains_component(call.target_path.parent_path(), current.name);
-  co_return is_unique_name || second_previous_node == current.parent;
+// Whether `call` is a rename whose source and target can be `previous` and `current`.
+bool RenameGuard::matches_last_lookups(const SystemCall& call, const History& history) const {
+  const auto matches = [&](const SystemCall::Name& name, const Lookup& lookup) {
+    const KernelNode* parent = nodes_.find_node(lookup.parent);
+    if (parent == nullptr || name.path.filename() != lookup.name) {
+      return false;
+    }
+    // The kernel reports the root's node ID as its inode number until the first GETATTR.
+    const uint64_t number = name.parent_inode_number.value_or(parent->inode.number);
+    return number == parent->inode.number || (number == kRootNodeId && parent->id == kRootNodeId);
+  };
+  // With equal names, `current` could otherwise be the source after an earlier call's lookup.
+  return call.kind == SystemCall::Kind::kRename && matches(call.source, history.previous) &&
+         matches(call.target, history.current) &&
+         !(call.source.parent_inode_number && matches(call.source, history.current));
 }
 
 }  // namespace tandemfs

@@ -3,62 +3,88 @@
 // The kernel walks to both parents of a rename, looks up the source and the target, and may then
 // fail the call without sending RENAME. The guard finds the lookups after which that error could
 // be wrong, and chooses a reply that makes the kernel send RENAME, so that the volume decides.
-// Neither reply restarts the call, so a call may meet any number of races.
 //
-// - EINVAL and ENOTEMPTY follow if the looked-up dentry is an ancestor of the other parent's. If
-//   the volume disagrees, the directory gets a new node ID, and so a dentry without descendants.
+// - EINVAL and ENOTEMPTY follow if a looked-up dentry is an ancestor of the other parent's. If the
+//   volume disagrees, the directory's node is retired, so that it gets a dentry without
+//   descendants. If only the target's lookup reveals the other parent, the call is restarted.
 // - EEXIST, EISDIR and ENOTDIR follow from the two lookups together. If the source has changed
-//   since its lookup, the target is reported as absent.
+//   since its lookup, the target is reported as absent. If the lookup cannot be identified as a
+//   rename's target, the call is restarted, which is correct for every system call.
+//
+// The kernel restarts a call after one ESTALE and passes a second to the caller, so no call is
+// restarted twice. See journal/fuse-adapter.md.
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "fs/file_system.h"
 #include "fuse/node_table.h"
+#include "fuse/system_call.h"
 
 namespace tandemfs {
 
 class RenameGuard {
  public:
-  enum class Verdict : uint8_t { kReply, kReplyWithNewNode, kReportAbsent };
-
-  struct Lookup {
-    NodeId parent = 0;
-    std::string name;
-    NodeId node = 0;  // 0 if the lookup failed.
-    Attributes attributes;
-    // The parent in the first of the consecutive lookups that descended to this one.
-    NodeId walk_start = 0;
-    uint64_t move_count = 0;  // NodeTable::get_directory_move_count() at that first lookup.
+  // What the kernel looked up for a RENAME. A node is 0 if it is absent or unknown.
+  struct RenameLookups {
+    NodeId source = 0;
+    NodeId target = 0;
+    bool has_path_walk = false;  // A lookup of one of the parents preceded the two.
+    bool is_restarted = false;   // The call may have had its ESTALE.
   };
 
-  RenameGuard(FileSystem& file_system, const NodeTable& nodes)
+  RenameGuard(FileSystem& file_system, NodeTable& nodes)
       : file_system_(file_system), nodes_(nodes) {}
 
-  // Every lookup calls this first, then check_lookup if it finds the name.
+  // Every lookup calls these in order. `inode` is nullopt if the name is absent. check_lookup
+  // fails with the error that must replace the reply.
   void begin_lookup(pid_t thread_id, EntryName entry);
-  Task<Verdict> check_lookup(pid_t thread_id, Attributes attributes);
+  Task<Status> check_lookup(pid_t thread_id, std::optional<InodeId> inode);
   void record_reply(pid_t thread_id, NodeId node, const Attributes& attributes);
+
+  // Call it before record_other_request.
+  RenameLookups get_rename_lookups(pid_t thread_id, EntryName source, EntryName target) const;
   void record_other_request(pid_t thread_id) { histories_.erase(thread_id); }
+  // Another request than a lookup has been answered with ESTALE.
+  void record_restart(pid_t thread_id);
 
   // Brackets a RENAME between two directories, during which the kernel starts no other.
   void set_move_in_progress(bool is_in_progress) { is_move_in_progress_ = is_in_progress; }
 
  private:
+  struct Lookup {
+    NodeId parent = 0;
+    std::string name;
+    NodeId node = 0;  // 0 if the lookup failed.
+    InodeId inode;
+    int64_t change_time_ns = 0;
+
+    EntryName get_entry_name() const { return {parent, name}; }
+  };
+
   // A thread's latest lookups. A system call that sends only lookups has no visible end, so they
   // may belong to earlier calls.
   struct History {
     Lookup current;
     Lookup previous;
     NodeId second_previous_node = 0;
+    bool is_repeated = false;  // `current` has been requested twice in a row.
+    bool is_restarted = false;
+    bool may_restart = true;
+    // The source and the target's parent of a rename that was restarted for their ancestry.
+    NodeId restarted_source = 0;
+    NodeId restarted_parent = 0;
   };
 
-  bool is_unverified_ancestor(const Lookup& previous, NodeId ancestor) const;
-  Task<bool> has_stale_descendant(pid_t thread_id, const History& history, InodeId directory);
+  Task<Status> check_history(pid_t thread_id, History history, std::optional<InodeId> inode);
+  Task<bool> is_stale_ancestor(NodeId ancestor, NodeId descendant);
+  Task<> retire_if_stale_ancestor(pid_t thread_id, const History& history, InodeId directory);
+  Task<Status> check_source_ancestry(pid_t thread_id, const History& history);
+  Task<Status> check_source_change(pid_t thread_id, const History& history, InodeId inode);
   Task<bool> has_changed(const Lookup& lookup);
-  static Task<bool> is_target_lookup(pid_t thread_id, const History& history);
+  bool matches_last_lookups(const SystemCall& call, const History& history) const;
 
   FileSystem& file_system_;
-  const NodeTable& nodes_;
+  NodeTable& nodes_;
   boost::unordered_flat_map<pid_t, History> histories_;
   bool is_move_in_progress_ = false;
 };

@@ -24,7 +24,7 @@ int get_required_access(const SystemCall& call) {
 }  // namespace
 
 Task<Result<bool>> check_special_file_access(pid_t thread_id, const Credentials& caller,
-                                             const Attributes& attributes) {
+                                             const Attributes& attributes, bool has_one_way_fifos) {
   const auto is_permitted = [&](int mask) {
     return check_permission(caller, attributes, mask).has_value();
   };
@@ -33,8 +33,16 @@ Task<Result<bool>> check_special_file_access(pid_t thread_id, const Credentials&
     co_return false;
   }
   const SystemCall call = co_await inspect_system_call(thread_id);
-  CO_TRY(check_permission(caller, attributes, get_required_access(call)));
-  co_return !is_permitted(W_OK) && !(is_fifo && is_permitted(R_OK));
+  const int required_access = get_required_access(call);
+  if (required_access == 0) {
+    co_return true;
+  }
+  // The owner could grant itself the other direction by chmod.
+  if (is_fifo && (has_one_way_fifos || caller.uid == attributes.uid) &&
+      is_permitted(required_access)) {
+    co_return false;
+  }
+  co_return make_error(EACCES);
 }
 
 }  // namespace tandemfs

@@ -1,7 +1,9 @@
 #pragma once
 
-// The kernel opens a FIFO and connects to a socket without a request, so their permissions can be
-// enforced only in the LOOKUP, which must still succeed for stat, unlink and the like.
+// The kernel opens a FIFO and connects to a socket without a request, and whoever has reached a
+// FIFO's kernel inode can reopen it in both directions through /proc/self/fd. A caller who may not
+// use the file therefore gets an isolated node: another kernel inode, which leads to no other
+// user's pipe or socket by any route. The lookup still succeeds for stat, unlink and the like.
 
 #include "base/result.h"
 #include "fs/types.h"
@@ -9,10 +11,10 @@
 
 namespace tandemfs {
 
-// Fails with EACCES if the thread's system call needs a permission that `caller` lacks. Returns
-// whether the caller may not use the file at all. It must then get an isolated node, which leads
-// to no other user's pipe or socket by any route, such as O_PATH or io_uring.
+// Returns whether the lookup must give an isolated node, or fails with EACCES if the thread is
+// evidently opening or connecting. A FIFO needs both read and write permission, unless `caller`
+// owns it or `has_one_way_fifos` is set.
 Task<Result<bool>> check_special_file_access(pid_t thread_id, const Credentials& caller,
-                                             const Attributes& attributes);
+                                             const Attributes& attributes, bool has_one_way_fifos);
 
 }  // namespace tandemfs

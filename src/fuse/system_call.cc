@@ -2,9 +2,11 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <climits>
@@ -43,24 +45,44 @@ std::filesystem::path read_path(pid_t thread_id, uint64_t address) {
   return path.substr(0, path.find_last_not_of('/') + 1);
 }
 
+SystemCall::Name read_name(pid_t thread_id, uint64_t directory_argument, uint64_t address) {
+  SystemCall::Name name{read_path(thread_id, address)};
+  const std::filesystem::path parent = name.path.parent_path();
+  if (std::ranges::all_of(parent, [](const std::filesystem::path& component) {
+        return component == "." || component == "..";
+      })) {
+    const auto directory = static_cast<int>(directory_argument);
+    const std::string path = fmt::format(
+        "/proc/{0}/task/{0}/{1}/{2}", thread_id,
+        directory == AT_FDCWD ? "cwd" : fmt::format("fd/{}", directory), parent.native());
+    // Must send no request: after SIGKILL, a thread that waits for its own daemon never exits.
+    struct statx status{};
+    if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) == 0) {
+      name.parent_inode_number = status.stx_ino;
+    }
+  }
+  return name;
+}
+
 SystemCall decode_system_call(pid_t thread_id, int64_t number, const Arguments& arguments) {
-  const auto decode_rename = [&](size_t source_index, size_t target_index, uint32_t flags) {
-    return SystemCall{Kind::kRename, flags, read_path(thread_id, arguments[source_index]),
-                      read_path(thread_id, arguments[target_index])};
+  const auto decode_rename = [&](uint32_t flags) {
+    return SystemCall{Kind::kRename, flags, read_name(thread_id, arguments[0], arguments[1]),
+                      read_name(thread_id, arguments[2], arguments[3])};
   };
   switch (number) {
 #ifdef SYS_open  // Newer architectures have only the calls that take a directory descriptor.
     case SYS_rename:
-      return decode_rename(0, 1, 0);
+      return {Kind::kRename, 0, read_name(thread_id, AT_FDCWD, arguments[0]),
+              read_name(thread_id, AT_FDCWD, arguments[1])};
     case SYS_open:
       return {Kind::kOpen, arguments[1]};
     case SYS_creat:
       return {Kind::kOpen, O_WRONLY};
 #endif
     case SYS_renameat:
-      return decode_rename(1, 3, 0);
+      return decode_rename(0);
     case SYS_renameat2:
-      return decode_rename(1, 3, arguments[4]);
+      return decode_rename(arguments[4]);
     case SYS_openat:
       return {Kind::kOpen, arguments[2]};
     case SYS_openat2: {
@@ -96,7 +118,12 @@ SystemCall read_system_call(pid_t thread_id) {
       for (uint64_t& argument : arguments) {
         fields >> std::hex >> argument;
       }
-      return decode_system_call(thread_id, number, arguments);
+      uint64_t stack_pointer = 0;
+      uint64_t program_counter = 0;
+      fields >> stack_pointer >> program_counter;
+      // A 32-bit program has other call numbers. For an io_uring worker both values are 0.
+      const bool is_native = std::max(stack_pointer, program_counter) > UINT32_MAX;
+      return is_native ? decode_system_call(thread_id, number, arguments) : SystemCall();
     }
     std::this_thread::sleep_for(kPollInterval);
   }

@@ -6,6 +6,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <optional>
 
 #include "runtime/task.h"
 
@@ -13,7 +14,9 @@ namespace tandemfs {
 
 struct SystemCall {
   enum class Kind : uint8_t {
-    kUnknown,  // The thread is outside the daemon's PID namespace, or ptrace access is denied.
+    // An io_uring worker, a 32-bit program, a thread outside the daemon's PID namespace, or one to
+    // which ptrace access is denied.
+    kUnknown,
     kOther,
     kRename,
     kOpen,
@@ -21,11 +24,16 @@ struct SystemCall {
     kSplice,      // sendfile, splice or copy_file_range.
   };
 
+  struct Name {
+    std::filesystem::path path;  // Without trailing slashes.
+    // Set if the kernel reaches the parent without a lookup, as for a name with one component.
+    std::optional<uint64_t> parent_inode_number;
+  };
+
   Kind kind = Kind::kUnknown;
   uint64_t flags = 0;  // Of kRename and kOpen.
-  // Of kRename, without trailing slashes.
-  std::filesystem::path source_path;
-  std::filesystem::path target_path;
+  Name source;         // Of kRename.
+  Name target;
 };
 
 // Requires that the thread is waiting, or about to wait, for an unanswered request.

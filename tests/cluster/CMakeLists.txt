@@ -6,7 +6,8 @@ target_compile_definitions(tandemfs_cluster_fixture
                            PRIVATE TANDEMFS_PROGRAM="$<TARGET_FILE:tandemfs>")
 add_dependencies(tandemfs_cluster_fixture tandemfs)
 
-add_test_program(cluster tandemfs_cluster_fixture tandemfs_cli)
+pkg_check_modules(liburing REQUIRED IMPORTED_TARGET liburing)
+add_test_program(cluster tandemfs_cluster_fixture tandemfs_cli PkgConfig::liburing)
 target_sources(cluster_test PRIVATE random_operations.cc)
 set_source_files_properties(
   compatibility_test.cc

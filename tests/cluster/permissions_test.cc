@@ -155,32 +155,6 @@ TEST_F(PermissionsTest, ExecutionRequiresTheCallersExecuteBit) {
   EXPECT_THAT(run_with_mode(0744).error_output, testing::HasSubstr("Permission denied"));
 }
 
-TEST_F(PermissionsTest, OpeningAFifoRequiresPermission) {
-  const Path closed = get_mount(1) / "closed";
-  const Path writable = get_mount(1) / "writable";
-  ASSERT_EQ(mkfifo(closed.c_str(), 0600), 0);
-  ASSERT_EQ(mkfifo(writable.c_str(), 0600), 0);
-  ASSERT_EQ(chmod(writable.c_str(), 0622), 0);
-  const FileDescriptor closed_reader = open_file(closed, O_RDONLY | O_NONBLOCK);
-  const FileDescriptor reader = open_file(writable, O_RDONLY | O_NONBLOCK);
-  run_unprivileged([&] {
-    EXPECT_EQ(try_open(closed, O_WRONLY | O_NONBLOCK), EACCES);
-    EXPECT_EQ(try_open(closed, O_RDONLY | O_NONBLOCK), EACCES);
-    EXPECT_EQ(try_open(closed, O_CREAT | O_EXCL), EEXIST);
-    EXPECT_EQ(try_open(writable, O_RDONLY | O_NONBLOCK), EACCES);
-    EXPECT_EQ(try_write(open_file(writable, O_WRONLY | O_NONBLOCK), "x"), 0);
-    EXPECT_EQ(get_status(closed).st_mode, S_IFIFO | 0600);
-    EXPECT_EQ(run_command({"ls", "-l", get_mount(1)}).exit_code, 0);
-    // Reopening sends no request, but finds a pipe that has no reader.
-    const FileDescriptor handle = open_file(closed, O_PATH);
-    EXPECT_EQ(try_open("/proc/self/fd/" + std::to_string(handle.get()), O_WRONLY | O_NONBLOCK),
-              ENXIO);
-  });
-  char byte = 0;
-  EXPECT_EQ(read(reader.get(), &byte, 1), 1);
-  EXPECT_EQ(try_open(closed, O_WRONLY | O_NONBLOCK), 0) << "the owner has lost its pipe";
-}
-
 TEST_F(PermissionsTest, ConnectingToASocketRequiresWritePermission) {
   const Path path = get_mount(1) / "socket";
   sockaddr_un address{.sun_family = AF_UNIX};

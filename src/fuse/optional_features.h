@@ -1,0 +1,18 @@
+#pragma once
+
+namespace tandemfs {
+
+// The `enable` setting.
+struct OptionalFeatures {
+  // Lets the renames of unmodified programs on one mount wait for their flushes concurrently. Off
+  // because a rename that took effect can report an error if its paths change during the call.
+  // Turn it on if directories are never removed and the path to the mount never changes. See
+  // journal/concurrent-renames.md.
+  bool has_two_phase_rename = false;
+  // Lets a user with only read or only write permission open another user's FIFO. Off because
+  // that user can then reopen it in the other direction through /proc/self/fd. Turn it on if all
+  // local users are trusted. See journal/fuse-adapter.md.
+  bool has_one_way_fifos = false;
+};
+
+}  // namespace tandemfs
