@@ -13,6 +13,8 @@ namespace tandemfs {
 
 inline constexpr std::array<char, 8> kLogMagic = {'t', 'a', 'n', 'd', 'e', 'm', 'l', 'g'};
 inline constexpr uint64_t kLogVersion = 1;
+// The same layout, for a log that identifies its image by an ImageStamp.
+inline constexpr uint64_t kStampedLogVersion = 2;
 inline constexpr uint64_t kMaxLogGroupBytes = 2 * kMebibyte;
 inline constexpr uint64_t kMinLogBytes = 8 * kMaxLogGroupBytes;
 
@@ -30,6 +32,23 @@ struct LogHeader {
   // The image's first sector has one of these checksums. They differ while it is rewritten.
   std::array<uint64_t, 2> first_sector_checksums{};
 };
+
+// The block server's own sector of an image that starts with kStampedImageSignature. It tells the
+// image from an earlier or later copy of itself, onto which the log must not be replayed.
+struct ImageStamp {
+  uint64_t log_id = 0;
+  // The records before it are durable in the image. It is written before the log's tail advances.
+  uint64_t position = 0;
+};
+
+inline constexpr uint64_t kImageStampOffset = 8 * kKibibyte;
+inline constexpr std::string_view kStampedImageSignature = "tandemfs";
+
+inline Result<ImageStamp> read_image_stamp(File& image) {
+  std::array<uint8_t, sizeof(ImageStamp)> bytes;
+  TRY(image.read(kImageStampOffset, bytes));
+  return std::bit_cast<ImageStamp>(bytes);
+}
 
 struct LogGroupHeader {
   uint64_t checksum = 0;  // Of the rest of the group, without its padding.

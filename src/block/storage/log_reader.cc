@@ -11,10 +11,24 @@ namespace {
 
 Counter replayed_record_counter("block.storage.replayed_records");
 
-// If both files are new, they were copied together. If only the image is, it was replaced.
+tl::unexpected<Error> make_mismatch_error(const File& log, const File& image) {
+  return make_error(
+      EXDEV, fmt::format("the intent log {} belongs to another image than {}, or to an earlier or "
+                         "later state of it; restore that image, or delete the log to discard its "
+                         "writes",
+                         log.get_path().string(), image.get_path().string()));
+}
+
 Result<bool> belongs_to_image(const LogHeader& header, const File& log, File& image) {
-  if (header.image_bytes > image.get_size() ||
-      (header.log_file_id == log.get_id() && header.image_file_id != image.get_id())) {
+  if (header.image_bytes > image.get_size()) {
+    return false;
+  }
+  if (header.version == kStampedLogVersion) {
+    const ImageStamp stamp = TRY(read_image_stamp(image));
+    return stamp.log_id == header.log_id && stamp.position >= header.tail_position;
+  }
+  // If both files are new, they were copied together. If only the image is, it was replaced.
+  if (header.log_file_id == log.get_id() && header.image_file_id != image.get_id()) {
     return false;
   }
   const uint64_t checksum = TRY(read_first_sector_checksum(image));
@@ -33,19 +47,29 @@ Result<std::optional<LogReader>> LogReader::open(File& log, File& image) {
   }
   auto header = std::bit_cast<LogHeader>(bytes);
   if (header.magic != kLogMagic || header.checksum != compute_header_checksum(header) ||
-      header.version != kLogVersion || header.ring_bytes < kMaxLogGroupBytes ||
-      header.ring_bytes + kBlockBytes != log.get_size()) {
-    return make_error(EUCLEAN, fmt::format("{} is not a valid intent log of version {}",
-                                           log.get_path().string(), kLogVersion));
+      (header.version != kLogVersion && header.version != kStampedLogVersion) ||
+      header.ring_bytes < kMaxLogGroupBytes || header.ring_bytes + kBlockBytes != log.get_size()) {
+    return make_error(EUCLEAN,
+                      fmt::format("{} is not a valid intent log of version {} or {}",
+                                  log.get_path().string(), kLogVersion, kStampedLogVersion));
   }
   if (!TRY(belongs_to_image(header, log, image))) {
-    return make_error(
-        EXDEV, fmt::format("the intent log {} belongs to another image than {}; restore that "
-                           "image, or delete the log to discard its writes",
-                           log.get_path().string(), image.get_path().string()));
+    return make_mismatch_error(log, image);
   }
   header.image_bytes = image.get_size();  // It may have been extended since the log was created.
-  return LogReader(log, header);
+  const LogReader reader(log, header);
+  if (header.version == kStampedLogVersion) {
+    // A log that ends before the stamp is an old copy, and would undo later writes.
+    const ImageStamp stamp = TRY(read_image_stamp(image));
+    for (uint64_t position = header.tail_position; position < stamp.position;) {
+      const Bytes group = TRY(reader.read_group(position));
+      if (group.empty()) {
+        return make_mismatch_error(log, image);
+      }
+      position += round_up(group.size(), kBlockBytes);
+    }
+  }
+  return reader;
 }
 
 Status LogReader::read_ring(uint64_t position, std::span<uint8_t> output) const {

@@ -20,14 +20,20 @@ uint8_t* copy_bytes(ByteSpan bytes, uint8_t* output) {
 Result<std::unique_ptr<LogWriter>> LogWriter::create(File& log, File& image) {
   CHECK(log.get_size() >= kMinLogBytes && log.get_size() % kBlockBytes == 0);
   const uint64_t checksum = TRY(read_first_sector_checksum(image));
+  std::array<uint8_t, kStampedImageSignature.size()> signature;
+  TRY(image.read(0, signature));
+  const bool is_stamped = as_string_view(signature) == kStampedImageSignature &&
+                          image.get_size() >= kImageStampOffset + kSectorBytes;
   std::random_device entropy;
-  const LogHeader header{.log_id = std::uniform_int_distribution<uint64_t>()(entropy),
+  const LogHeader header{.version = is_stamped ? kStampedLogVersion : kLogVersion,
+                         .log_id = std::uniform_int_distribution<uint64_t>()(entropy),
                          .ring_bytes = log.get_size() - kBlockBytes,
                          .log_file_id = log.get_id(),
                          .image_file_id = image.get_id(),
                          .image_bytes = image.get_size(),
                          .first_sector_checksums = {checksum, checksum}};
-  std::unique_ptr<LogWriter> writer(new LogWriter(log, header));
+  std::unique_ptr<LogWriter> writer(new LogWriter(log, image, header));
+  TRY(writer->write_stamp(0));
   TRY(writer->write_header());
   return writer;
 }
@@ -84,7 +90,17 @@ Status LogWriter::commit() {
   return {};
 }
 
+Status LogWriter::write_stamp(uint64_t position) {
+  if (ring_.version != kStampedLogVersion) {
+    return {};
+  }
+  std::array<uint8_t, kSectorBytes> sector{};
+  copy_bytes(get_struct_bytes(ImageStamp{ring_.log_id, position}), sector.data());
+  return image_.write(kImageStampOffset, sector, Durability::kDurable);
+}
+
 Status LogWriter::advance_tail(uint64_t position) {
+  TRY(write_stamp(position));
   {
     const std::lock_guard lock(header_mutex_);
     header_.tail_position = position;

@@ -45,11 +45,14 @@ class LogWriter {
  private:
   struct alignas(kBlockBytes) GroupBuffer : std::array<uint8_t, kMaxLogGroupBytes> {};
 
-  LogWriter(File& log, const LogHeader& header) : log_(log), ring_(header), header_(header) {}
+  LogWriter(File& log, File& image, const LogHeader& header)
+      : log_(log), image_(image), ring_(header), header_(header) {}
 
   Status write_header();
+  Status write_stamp(uint64_t position);
 
   File& log_;
+  File& image_;
   const LogHeader ring_;  // For the fields that never change.
   std::atomic<uint64_t> head_position_ = 0;
   std::unique_ptr<GroupBuffer> committing_buffer_ = std::make_unique<GroupBuffer>();

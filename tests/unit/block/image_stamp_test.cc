@@ -1,0 +1,103 @@
+// The intent log is replayed only onto the state of the image that it continues.
+
+#include <spdlog/spdlog.h>
+
+#include "block/storage/log_reader.h"
+#include "block/storage/log_writer.h"
+#include "lossy_file.h"
+#include "test_support.h"
+
+namespace tandemfs {
+namespace {
+
+constexpr uint64_t kDataOffset = 64 * kKibibyte;
+
+class ImageStampTest : public testing::Test {
+ protected:
+  ImageStampTest() {
+    spdlog::set_level(spdlog::level::warn);
+    Bytes sector(kSectorBytes);
+    std::ranges::copy(kStampedImageSignature, sector.begin());
+    require_value(image.write(0, sector, Durability::kDurable));
+  }
+
+  void start_log() { writer = require_value(LogWriter::create(log, image)); }
+
+  // Logs a write that does not reach the image.
+  void log_value(uint8_t value) {
+    const Bytes sector(kSectorBytes, value);
+    ASSERT_TRUE(writer->try_append(std::array{LogWriter::Record{kDataOffset, sector}}));
+    require_value(writer->commit());
+  }
+
+  void run_checkpoint(uint8_t value) {
+    require_value(image.write(kDataOffset, Bytes(kSectorBytes, value), Durability::kDurable));
+    require_value(writer->advance_tail(writer->get_head_position()));
+  }
+
+  // Returns the value that a replay leaves.
+  static Result<uint8_t> replay_copies(const Bytes& image_content, Bytes log_content) {
+    LossyDisk new_disk;
+    LossyFile new_image(new_disk, "image", image_content);
+    LossyFile new_log(new_disk, "log", std::move(log_content));
+    const Status status = replay_log(new_log, new_image);
+    EXPECT_TRUE(status || new_image.get_visible_content() == image_content);
+    return status.map([&] { return new_image.get_visible_content()[kDataOffset]; });
+  }
+
+  LossyDisk disk;
+  LossyFile image{disk, "image", Bytes(kMebibyte)};
+  LossyFile log{disk, "log", Bytes(kMinLogBytes)};
+  std::unique_ptr<LogWriter> writer;
+};
+
+TEST_F(ImageStampTest, CopyFromBeforeTheServersStartIsRefused) {
+  const Bytes unserved_copy = image.get_visible_content();
+  start_log();
+  const Bytes earlier_run_copy = image.get_visible_content();
+  start_log();
+  log_value(1);
+  EXPECT_EQ(get_error_code(replay_copies(unserved_copy, log.get_visible_content())), EXDEV);
+  EXPECT_EQ(get_error_code(replay_copies(earlier_run_copy, log.get_visible_content())), EXDEV);
+  EXPECT_EQ(replay_copies(image.get_visible_content(), log.get_visible_content()), 1);
+}
+
+TEST_F(ImageStampTest, CopiesFromDifferentCheckpointsAreRefused) {
+  start_log();
+  log_value(1);
+  const Bytes old_image = image.get_visible_content();
+  const Bytes old_log = log.get_visible_content();
+  log_value(2);
+  EXPECT_EQ(replay_copies(old_image, log.get_visible_content()), 2);
+  run_checkpoint(2);
+  log_value(3);
+  EXPECT_EQ(get_error_code(replay_copies(old_image, log.get_visible_content())), EXDEV);
+  EXPECT_EQ(get_error_code(replay_copies(image.get_visible_content(), old_log)), EXDEV);
+  EXPECT_EQ(replay_copies(old_image, old_log), 1);
+}
+
+TEST_F(ImageStampTest, PowerLossAtAnyRequestLeavesAMatchingPair) {
+  Random random(1);
+  int crash_count = 0;
+  disk.on_request = [&](const File&, bool) {
+    ++crash_count;
+    for (const double probability : {0.0, 1.0}) {
+      EXPECT_TRUE(replay_copies(image.create_crash_content(random, probability),
+                                log.create_crash_content(random, probability)));
+    }
+    return Status();
+  };
+  start_log();
+  log_value(1);
+  run_checkpoint(1);
+  EXPECT_EQ(crash_count, 6);
+}
+
+TEST_F(ImageStampTest, ImageOfOtherContentIsNotStamped) {
+  require_value(image.write(0, Bytes(kSectorBytes), Durability::kDurable));
+  start_log();
+  EXPECT_TRUE(image.get_visible_content() == Bytes(kMebibyte));
+}
+
+}  // namespace
+}  // namespace tandemfs
