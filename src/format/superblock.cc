@@ -81,6 +81,9 @@ Result<Superblock> decode_superblock(ByteSpan sector, uint64_t device_bytes) {
   if (superblock->checksum != compute_superblock_checksum(sector.first(kSectorBytes))) {
     return make_error(EIO, "corrupt superblock: checksum mismatch");
   }
+  if ((superblock->required_features & kFeatureRepairPending) != 0) {
+    return make_error(EINPROGRESS, "a repair was interrupted; run tandemfs fsck --repair");
+  }
   if (superblock->format_version != kFormatVersion ||
       (superblock->required_features & ~kKnownFeatures) != 0) {
     return make_error(

@@ -27,6 +27,8 @@ inline constexpr uint64_t kMaxVolumeBytes = uint64_t{1} << 56;
 inline constexpr uint64_t kFeatureXattrs = 1;
 inline constexpr uint64_t kFeatureUnwrittenExtents = 2;
 inline constexpr uint64_t kKnownFeatures = kFeatureXattrs | kFeatureUnwrittenExtents;
+// Set while the volume is inconsistent because of a repair in progress.
+inline constexpr uint64_t kFeatureRepairPending = uint64_t{1} << 63;
 
 // Occupies one sector. All offsets and addresses are in bytes from the start of the volume.
 struct Superblock {
@@ -99,7 +101,7 @@ Status validate_geometry(const Superblock& superblock);
 Bytes encode_superblock(const Superblock& superblock);
 
 // Fails with a message that distinguishes a foreign image, a newer format, a corrupt superblock
-// and a device that is smaller than the volume.
+// and a device that is smaller than the volume. The code is EINPROGRESS for a pending repair.
 Result<Superblock> decode_superblock(ByteSpan sector, uint64_t device_bytes);
 
 }  // namespace tandemfs

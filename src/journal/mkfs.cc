@@ -9,6 +9,7 @@
 #include "format/inode_pages.h"
 #include "format/journal_format.h"
 #include "format/space_pages.h"
+#include "format/superblock_copy.h"
 #include "journal/batch_io.h"
 #include "runtime/scheduler.h"
 
@@ -107,8 +108,10 @@ class EmptyVolumeBuilder {
   }
 
   void add_slot(uint32_t slot) {
+    Bytes sectors = encode_journal_header(superblock_, slot, {});
+    append_bytes(sectors, encode_superblock_copy({superblock_, get_wall_time_ns()}));
     writes_.push_back({superblock_.get_journal_header_address(slot), kBlockBytes,
-                       share_bytes(encode_journal_header(superblock_, slot, {}))});
+                       share_bytes(std::move(sectors))});
     add_page(superblock_.get_reservation_address(slot), ReservationPage().encode());
     add_page(superblock_.get_free_queue_address(slot), FreeQueuePage().encode());
   }

@@ -84,27 +84,6 @@ Task<Status> scan_journal(OpenJournal& journal, ReplayPlan& plan) {
   }
 }
 
-struct SelectedWrites {
-  std::vector<DiskWrite> blocks;
-  std::vector<DiskWrite> pages;
-
-  void add_record(const RecordBody& body, std::span<const uint64_t> addresses) {
-    const auto copy_bytes = [](ByteSpan bytes) {
-      return share_bytes(Bytes(bytes.begin(), bytes.end()));
-    };
-    for (const RecordBlock& block : body.blocks) {
-      if (std::ranges::binary_search(addresses, block.address)) {
-        blocks.push_back({block.address, kBlockBytes, copy_bytes(block.content)});
-      }
-    }
-    for (const ByteSpan image : body.images) {
-      if (std::ranges::binary_search(addresses, get_page_header(image).address)) {
-        pages.push_back(make_page_write(copy_bytes(image)));
-      }
-    }
-  }
-};
-
 Task<Status> apply_journal(BlockDevice& device, const OpenJournal& journal,
                            const ReplayPlan::Selection& selection) {
   const uint32_t slot = journal.area.get_slot();

@@ -19,6 +19,22 @@ Counter invalid_page_count("replay.invalid_pages_replaced");
 
 }  // namespace
 
+void SelectedWrites::add_record(const RecordBody& body, std::span<const uint64_t> addresses) {
+  const auto copy_bytes = [](ByteSpan bytes) {
+    return share_bytes(Bytes(bytes.begin(), bytes.end()));
+  };
+  for (const RecordBlock& block : body.blocks) {
+    if (std::ranges::binary_search(addresses, block.address)) {
+      blocks.push_back({block.address, kBlockBytes, copy_bytes(block.content)});
+    }
+  }
+  for (const ByteSpan image : body.images) {
+    if (std::ranges::binary_search(addresses, get_page_header(image).address)) {
+      pages.push_back(make_page_write(copy_bytes(image)));
+    }
+  }
+}
+
 Status ReplayPlan::add_record(RecordId record, const RecordBody& body) {
   boost::unordered_flat_map<uint64_t, uint64_t> inode_versions;
   for (const ByteSpan image : body.images) {

@@ -10,6 +10,7 @@
 #include "block/block_device.h"
 #include "format/journal_format.h"
 #include "format/space_pages.h"
+#include "journal/batch_io.h"
 
 namespace tandemfs {
 
@@ -18,6 +19,14 @@ struct RecordId {
   uint64_t sequence = 0;
 
   auto operator<=>(const RecordId&) const = default;
+};
+
+struct SelectedWrites {
+  std::vector<DiskWrite> blocks;
+  std::vector<DiskWrite> pages;
+
+  // Adds what `body` holds for the sorted `addresses`.
+  void add_record(const RecordBody& body, std::span<const uint64_t> addresses);
 };
 
 class ReplayPlan {
