@@ -12,6 +12,7 @@ namespace tandemfs {
 struct CheckContext {
   BlockDevice& device;
   Superblock superblock;
+  ProgressCallback on_progress;
   FsckReport report;
 
   template <typename... Arguments>

@@ -24,11 +24,6 @@ struct PageReference {
   uint8_t depth = 0;
 };
 
-bool is_valid_name(std::string_view name) {
-  return name != "." && name != ".." &&
-         std::ranges::none_of(name, [](char byte) { return byte == '/' || byte == '\0'; });
-}
-
 class DirectoryChecker {
  public:
   DirectoryChecker(CheckContext& context, SpaceMap& space, InodeTable& inodes)
@@ -45,6 +40,7 @@ class DirectoryChecker {
         add_reference(
             {.address = directories_[next_index].root_address, .directory_index = next_index});
       }
+      context_.on_progress("checking directories", entry_count_, inodes_.get_link_count());
       CO_TRY(co_await check_batch());
     }
     co_return Status();
@@ -66,7 +62,7 @@ class DirectoryChecker {
     const uint64_t root_address = context_.superblock.root_inode_address;
     const size_t root_index = find_directory(root_address);
     if (root_index == kNoDirectory ||
-        inodes_.find_inode(root_address)->generation != context_.superblock.root_inode_generation ||
+        directories_[root_index].generation != context_.superblock.root_inode_generation ||
         directories_[root_index].parent_address != root_address) {
       context_.add_error(
           "root inode {:#x} is not a directory that has root_inode_generation and is its own "
@@ -144,7 +140,7 @@ class DirectoryChecker {
   bool check_page_fields(const PageReference& reference, const DirectoryPage& page) {
     const uint64_t owner = directories_[reference.directory_index].address;
     if (page.inode_address != owner ||
-        page.inode_generation != inodes_.find_inode(owner)->generation) {
+        page.inode_generation != directories_[reference.directory_index].generation) {
       context_.add_error(
           "directory page {:#x} of directory {:#x} states the owner {:#x} with generation {}",
           reference.address, owner, page.inode_address, page.inode_generation);
@@ -225,7 +221,8 @@ class DirectoryChecker {
       add_entry_error(reference, entry, "refers to no valid inode");
       return;
     }
-    ++inode->name_count;
+    inode->name_count += inode->name_count < UINT16_MAX ? 1 : 0;
+    ++entry_count_;
     if (inode->type != entry.type) {
       add_entry_error(reference, entry, "has another type than its inode");
     }
@@ -270,9 +267,15 @@ class DirectoryChecker {
   const std::vector<DirectoryState>& directories_;
   std::vector<Tally> tallies_;  // Parallel to directories_.
   std::vector<PageReference> pending_;
+  uint64_t entry_count_ = 0;
 };
 
 }  // namespace
+
+bool is_valid_name(std::string_view name) {
+  return name != "." && name != ".." &&
+         std::ranges::none_of(name, [](char byte) { return byte == '/' || byte == '\0'; });
+}
 
 Task<Status> check_directories(CheckContext& context, SpaceMap& space, InodeTable& inodes) {
   DirectoryChecker checker(context, space, inodes);

@@ -31,10 +31,10 @@ Task<> check_journals(CheckContext& context) {
 
 }  // namespace
 
-Task<Result<FsckReport>> check_volume(BlockDevice& device) {
+Task<Result<FsckReport>> check_volume(BlockDevice& device, ProgressCallback on_progress) {
   OverlayDevice overlay(device);
   const Superblock superblock = CO_TRY(co_await read_superblock(overlay));
-  CheckContext context{overlay, superblock};
+  CheckContext context{overlay, superblock, std::move(on_progress)};
   co_await check_journals(context);
 
   SpaceMap space(context);
@@ -42,7 +42,7 @@ Task<Result<FsckReport>> check_volume(BlockDevice& device) {
   const std::vector<Orphan> orphans = CO_TRY(co_await check_slots(context, space));
   InodeTable inodes(context, space);
   CO_TRY(co_await inodes.load());
-  inodes.mark_orphans(orphans);
+  CO_TRY(co_await inodes.mark_orphans(orphans));
   CO_TRY(co_await check_directories(context, space, inodes));
   inodes.check_link_counts();
   space.report_leaks();

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "block/block_device.h"
+#include "fsck/progress.h"
 
 namespace tandemfs {
 
@@ -26,6 +27,7 @@ struct FsckReport {
 
 // Checks an offline volume as it will be after replay of all journals, and never writes to it.
 // Fails if the device cannot be read or has no valid superblock; other damage is in the report.
-Task<Result<FsckReport>> check_volume(BlockDevice& device);
+Task<Result<FsckReport>> check_volume(BlockDevice& device,
+                                      ProgressCallback on_progress = ignore_progress);
 
 }  // namespace tandemfs

@@ -1,11 +1,7 @@
 #include "fsck/inode_table.h"
 
-#include <dirent.h>
-#include <sys/stat.h>
-
 #include <algorithm>
 
-#include "format/page_address.h"
 #include "fsck/extent_check.h"
 #include "journal/batch_io.h"
 
@@ -13,11 +9,6 @@ namespace tandemfs {
 namespace {
 
 constexpr size_t kChunkConcurrency = 4;
-
-bool is_known_file_type(uint32_t mode) {
-  return S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode) || S_ISCHR(mode) || S_ISBLK(mode) ||
-         S_ISFIFO(mode) || S_ISSOCK(mode);
-}
 
 }  // namespace
 
@@ -28,8 +19,11 @@ Task<Status> InodeTable::load() {
       chunks.push_back(chunk);
     }
   }
-  CO_TRY(co_await run_concurrently(chunks.size(), kChunkConcurrency,
-                                   [&](size_t index) { return load_chunk(chunks[index]); }));
+  const auto load_next_chunk = [&](size_t index) {
+    context_.on_progress("checking inodes", index, chunks.size());
+    return load_chunk(chunks[index]);
+  };
+  CO_TRY(co_await run_concurrently(chunks.size(), kChunkConcurrency, load_next_chunk));
   std::ranges::sort(directories_, {}, &DirectoryState::address);
   co_return Status();
 }
@@ -42,7 +36,6 @@ Task<Status> InodeTable::load_chunk(uint64_t chunk) {
   const uint64_t first_address = space_.get_unit_address(chunk, units.front());
   const uint64_t length = (units.back() - units.front() + 1) * kSectorBytes;
   const Bytes sectors = CO_TRY(co_await context_.device.read(first_address, length));
-  std::vector<InodeState> states(units.back() + 1);
   for (const uint32_t unit : units) {
     const uint64_t address = space_.get_unit_address(chunk, unit);
     space_.claim_run({address, 1, ChunkKind::kInodes}, {"inode", address});
@@ -51,21 +44,21 @@ Task<Status> InodeTable::load_chunk(uint64_t chunk) {
     if (!inode || !check_fields(address, *inode)) {
       continue;
     }
-    states[unit] = {.generation = inode->generation,
-                    .link_count = static_cast<uint16_t>(inode->link_count),
-                    .type = static_cast<uint8_t>(IFTODT(inode->mode))};
+    add_inode(address, {.link_count = static_cast<uint16_t>(inode->link_count),
+                        .type = static_cast<uint8_t>(IFTODT(inode->mode))});
+    link_count_ += inode->link_count;
     if (S_ISDIR(inode->mode)) {
-      directories_.push_back({address, inode->directory_root_address, inode->parent_address});
+      directories_.push_back(
+          {address, inode->directory_root_address, inode->parent_address, inode->generation});
     }
     CO_TRY(co_await check_extent_tree(context_, space_, address, *inode));
   }
-  chunks_[chunk] = std::move(states);
   co_return Status();
 }
 
 bool InodeTable::check_fields(uint64_t address, const InodePage& inode) {
   const uint32_t max_link_count = S_ISDIR(inode.mode) ? 1 : kMaxLinkCount;
-  if (!is_known_file_type(inode.mode) || (inode.mode & ~uint32_t{S_IFMT | ALLPERMS}) != 0) {
+  if (!is_valid_mode(inode.mode)) {
     context_.add_error("inode {:#x} has invalid mode {:#o}", address, inode.mode);
   } else if (inode.link_count > max_link_count) {
     context_.add_error("inode {:#x} has link_count {}, expected at most {}", address,
@@ -82,45 +75,28 @@ bool InodeTable::check_fields(uint64_t address, const InodePage& inode) {
   return false;
 }
 
-InodeState* InodeTable::find_state(uint64_t address) {
-  if (!is_unit_address(context_.superblock, ChunkKind::kInodes, address)) {
-    return nullptr;
-  }
-  const uint64_t chunk = context_.superblock.get_chunk_index(address);
-  const auto states = chunks_.find(chunk);
-  if (states == chunks_.end()) {
-    return nullptr;
-  }
-  const uint64_t unit = (address - space_.get_unit_address(chunk, 0)) / kSectorBytes;
-  return unit < states->second.size() ? &states->second[unit] : nullptr;
-}
-
-InodeState* InodeTable::find_inode(uint64_t address) {
-  InodeState* state = find_state(address);
-  return state != nullptr && state->type != 0 ? state : nullptr;
-}
-
-void InodeTable::mark_orphans(std::span<const Orphan> orphans) {
+Task<Status> InodeTable::mark_orphans(std::span<const Orphan> orphans) {
   for (const Orphan& orphan : orphans) {
     InodeState* inode = find_inode(orphan.address);
-    if (inode == nullptr || inode->generation != orphan.generation ||
-        (inode->type == DT_DIR) != (orphan.is_directory != 0)) {
+    std::optional<InodePage> page;
+    if (inode != nullptr) {
+      page = CO_TRY(co_await context_.read_page<InodePage>(orphan.address, "inode"));
+    }
+    if (!page || page->generation != orphan.generation ||
+        S_ISDIR(page->mode) != (orphan.is_directory != 0)) {
       context_.add_error("orphan entry {:#x} with generation {} matches no inode", orphan.address,
                          orphan.generation);
-    } else if (std::exchange(inode->is_orphan, true)) {
+    } else if (inode->is_orphan) {
       context_.add_error("inode {:#x} has more than one orphan entry", orphan.address);
+    } else {
+      inode->is_orphan = true;
     }
   }
+  co_return Status();
 }
 
 void InodeTable::check_link_counts() {
-  for (const auto& [chunk, states] : chunks_) {
-    for (uint64_t unit = 0; unit < states.size(); ++unit) {
-      if (states[unit].type != 0) {
-        check_link_count(space_.get_unit_address(chunk, unit), states[unit]);
-      }
-    }
-  }
+  visit_inodes(std::bind_front(&InodeTable::check_link_count, this));
 }
 
 void InodeTable::check_link_count(uint64_t address, const InodeState& inode) {

@@ -11,11 +11,10 @@ Task<Result<Bytes>> OverlayDevice::read(uint64_t offset, uint64_t length) {
   co_return bytes;
 }
 
-Task<Status> OverlayDevice::write(uint64_t offset, ByteSpan data, Durability /*durability*/) {
+void OverlayDevice::store_sectors(uint64_t offset, ByteSpan data) {
   for (uint64_t start = 0; start < data.size(); start += kSectorBytes) {
     std::memcpy(sectors_[offset + start].data(), data.data() + start, kSectorBytes);
   }
-  co_return Status();
 }
 
 }  // namespace tandemfs

@@ -10,17 +10,25 @@ namespace tandemfs {
 // Keeps writes in memory and only ever reads from `base`.
 class OverlayDevice final : public BlockDevice {
  public:
+  using Sectors = std::map<uint64_t, std::array<uint8_t, kSectorBytes>>;  // By offset.
+
   explicit OverlayDevice(BlockDevice& base) : base_(base) {}
 
   uint64_t get_size() const override { return base_.get_size(); }
   Task<Result<Bytes>> read(uint64_t offset, uint64_t length) override;
-  Task<Status> write(uint64_t offset, ByteSpan data, Durability durability) override;
+  Task<Status> write(uint64_t offset, ByteSpan data, Durability /*durability*/) override {
+    store_sectors(offset, data);
+    co_return Status();
+  }
   Task<Status> flush() override { co_return Status(); }
   Task<Status> discard(uint64_t /*offset*/, uint64_t /*length*/) override { co_return Status(); }
 
+  void store_sectors(uint64_t offset, ByteSpan data);
+  const Sectors& get_sectors() const { return sectors_; }
+
  private:
   BlockDevice& base_;
-  std::map<uint64_t, std::array<uint8_t, kSectorBytes>> sectors_;  // By offset.
+  Sectors sectors_;
 };
 
 }  // namespace tandemfs

@@ -1,0 +1,216 @@
+#include "fsck/repair/directory_trees.h"
+
+#include "fsck/directory_check.h"
+
+namespace tandemfs {
+namespace {
+
+// The first hash and the items of each page of one level.
+using LevelContents = std::vector<std::pair<uint64_t, Bytes>>;
+
+// Entries with equal hashes share a bucket. More than a page of them needs the hash key to create.
+LevelContents pack_entries(std::span<const OwnedEntry> entries) {
+  LevelContents contents(1);
+  while (!entries.empty()) {
+    std::vector<DirectoryEntry> group;
+    for (const uint64_t hash = entries.front().hash; !entries.empty() && entries[0].hash == hash;) {
+      group.push_back({hash, entries[0].inode_address, entries[0].type, entries[0].name});
+      entries = entries.subspan(1);
+    }
+    const Bytes items = encode_entries(group);
+    if (contents.back().second.size() + items.size() > DirectoryPage::kCapacity) {
+      contents.emplace_back(group.front().hash, Bytes());
+    }
+    append_bytes(contents.back().second, items);
+  }
+  return contents;
+}
+
+LevelContents pack_children(std::span<const DirectoryChild> children) {
+  LevelContents contents;
+  while (!children.empty()) {
+    const auto part = children.first(std::min(children.size(), kMaxDirectoryChildCount));
+    contents.emplace_back(part.front().first_hash, encode_children(part));
+    children = children.subspan(part.size());
+  }
+  return contents;
+}
+
+}  // namespace
+
+Task<Status> DirectoryTrees::claim_trees(std::span<const DirectoryRecord> directories) {
+  for (const DirectoryRecord& directory : directories) {
+    context_.options.on_progress("checking directory trees", trees_.size(), directories.size());
+    DirectoryTree& tree = trees_.emplace_back(DirectoryTree{directory});
+    CO_TRY(co_await walk_subtree(tree, {directory.root_address}));
+    if (tree.is_broken) {
+      collect_surviving_pages(tree);
+    }
+  }
+  co_return Status();
+}
+
+// A page is claimed at most once, so a cycle ends here.
+Task<Status> DirectoryTrees::walk_subtree(DirectoryTree& tree, PageReference reference) {
+  const PageSummary* page = pages_.find_page(tree.address, reference.address, PageType::kDirectory);
+  if (page == nullptr) {
+    tree.is_broken = true;
+    co_return co_await salvage_entries(tree, reference);
+  }
+  if (page->owner_generation != tree.generation || page->role != reference.role ||
+      page->first_hash != reference.first_hash || page->last_hash != reference.last_hash ||
+      page->role == (page->is_leaf ? DirectoryRole::kIndex : DirectoryRole::kBucket) ||
+      space_.claim_run({page->address, 1, ChunkKind::kPages}) != ClaimResult::kClaimed) {
+    tree.is_broken = true;
+    co_return Status();
+  }
+  (page->is_leaf ? tree.leaf_addresses : tree.index_addresses).push_back(page->address);
+  if (page->is_leaf) {
+    co_return Status();
+  }
+  const auto index_page = CO_TRY(co_await context_.read_valid_page<DirectoryPage>(page->address));
+  const auto children = decode_children(index_page);
+  if (!children || reference.depth >= kMaxDirectoryDepth) {
+    tree.is_broken = true;
+    co_return Status();
+  }
+  for (auto child = children->begin(); child != children->end(); ++child) {
+    const auto next = std::next(child);
+    CO_TRY(co_await walk_subtree(
+        tree,
+        {child->address, child->is_index != 0 ? DirectoryRole::kIndex : DirectoryRole::kBucket,
+         child->first_hash, next == children->end() ? page->last_hash : next->first_hash - 1,
+         reference.depth + 1}));
+  }
+  co_return Status();
+}
+
+// The keyed hash verifies a name wherever in the page it is found.
+Task<Status> DirectoryTrees::salvage_entries(DirectoryTree& tree, PageReference reference) {
+  if (!is_unit_address(context_.superblock, ChunkKind::kPages, reference.address)) {
+    co_return Status();
+  }
+  const Bytes block = CO_TRY(co_await context_.device.read(reference.address, kBlockBytes));
+  if (context_.extract_valid_image(block, reference.address)) {
+    co_return Status();  // It has another owner.
+  }
+  DirectoryPage page{{.first_hash = reference.first_hash, .last_hash = reference.last_hash}};
+  const size_t fixed_bytes = DirectoryEntry().get_encoded_bytes();
+  for (ByteSpan rest = block; rest.size() > fixed_bytes; rest = rest.subspan(1)) {
+    const ByteSpan items = rest.first(std::min(rest.size(), fixed_bytes + rest[fixed_bytes - 1]));
+    page.items.assign(items.begin(), items.end());
+    for (const DirectoryEntry& entry : decode_valid_entries(page)) {
+      tree.salvaged_entries.push_back(
+          {entry.hash, std::string(entry.name), 0, entry.type, entry.inode_address});
+    }
+  }
+  co_return Status();
+}
+
+void DirectoryTrees::collect_surviving_pages(DirectoryTree& tree) {
+  std::vector<PageSummary> pages;
+  std::ranges::copy_if(pages_.get_owned_pages(tree.address), std::back_inserter(pages),
+                       [&](const PageSummary& page) {
+                         return page.type == PageType::kDirectory &&
+                                page.owner_generation == tree.generation;
+                       });
+  std::ranges::sort(pages, std::greater(), &PageSummary::version);
+  tree.leaf_addresses.clear();
+  tree.index_addresses.clear();
+  for (const PageSummary& page : pages) {
+    space_.claim_run({page.address, 1, ChunkKind::kPages});
+    (page.is_leaf ? tree.leaf_addresses : tree.index_addresses).push_back(page.address);
+  }
+}
+
+std::vector<DirectoryEntry> DirectoryTrees::decode_valid_entries(const DirectoryPage& page) const {
+  std::vector<DirectoryEntry> entries;
+  for (const DirectoryEntry& entry : decode_entries(page).value_or(entries)) {
+    const auto equal_hashes =
+        std::ranges::equal_range(entries, entry.hash, {}, &DirectoryEntry::hash);
+    if (is_valid_name(entry.name) && entry.hash == hash_name(context_.superblock, entry.name) &&
+        std::ranges::count(equal_hashes, entry.name, &DirectoryEntry::name) == 0) {
+      entries.push_back(entry);
+    }
+  }
+  return entries;
+}
+
+Task<Result<std::vector<OwnedEntry>>> DirectoryTrees::read_entries(const DirectoryTree& tree) {
+  std::vector<OwnedEntry> entries;
+  for (uint32_t index = 0; index < tree.leaf_addresses.size(); ++index) {
+    const auto page =
+        CO_TRY(co_await context_.read_valid_page<DirectoryPage>(tree.leaf_addresses[index]));
+    for (const DirectoryEntry& entry : decode_valid_entries(page)) {
+      entries.push_back(
+          {entry.hash, std::string(entry.name), index, entry.type, entry.inode_address});
+    }
+  }
+  const auto get_key = [](const OwnedEntry& entry) { return std::tie(entry.hash, entry.name); };
+  std::ranges::sort(entries);
+  entries.erase(std::ranges::unique(entries, {}, get_key).begin(), entries.end());
+  co_return entries;
+}
+
+Result<std::vector<DirectoryChild>> DirectoryTrees::write_level(
+    const DirectoryTree& tree, DirectoryRole role, std::span<std::pair<uint64_t, Bytes>> contents) {
+  std::vector<DirectoryChild> children;
+  const bool has_children = role == DirectoryRole::kIndex;
+  for (size_t index = 0; index < contents.size(); ++index) {
+    const DirectoryPage page{
+        {.inode_address = tree.address,
+         .inode_generation = tree.generation,
+         .role = contents.size() == 1 ? DirectoryRole::kRoot : role,
+         .has_children = has_children,
+         .first_hash = contents[index].first,
+         .last_hash = index + 1 < contents.size() ? contents[index + 1].first - 1 : kMaxNameHash},
+        std::move(contents[index].second)};
+    const uint64_t address = TRY(space_.allocate_unit(ChunkKind::kPages));
+    context_.write_image(address, page.encode());
+    children.push_back({page.first_hash, address, has_children});
+  }
+  return children;
+}
+
+// The pages are filled completely, so the new tree fits in the space of the old one.
+Task<Status> DirectoryTrees::write_entries(DirectoryTree& tree, std::vector<OwnedEntry> entries) {
+  for (auto* addresses : {&tree.leaf_addresses, &tree.index_addresses}) {
+    for (const uint64_t address : std::exchange(*addresses, {})) {
+      space_.free_page(address);
+    }
+  }
+  std::ranges::sort(entries);
+  LevelContents contents = pack_entries(std::exchange(entries, {}));
+  for (DirectoryRole role = DirectoryRole::kBucket;; role = DirectoryRole::kIndex) {
+    const auto children = CO_TRY(write_level(tree, role, contents));
+    for (const DirectoryChild& child : children) {
+      (child.is_index != 0 ? tree.index_addresses : tree.leaf_addresses).push_back(child.address);
+    }
+    if (children.size() == 1) {
+      tree.root_address = children.front().address;
+      break;
+    }
+    contents = pack_children(children);
+  }
+  tree.is_broken = false;
+  tree.has_changed = true;
+  co_return co_await context_.edit_page<InodePage>(
+      tree.address, [&](InodePage& inode) { inode.directory_root_address = tree.root_address; });
+}
+
+Task<Status> DirectoryTrees::filter_entries(DirectoryTree& tree,
+                                            std::function<bool(const DirectoryEntry&)> is_kept) {
+  for (const uint64_t address : tree.leaf_addresses) {
+    auto page = CO_TRY(co_await context_.read_valid_page<DirectoryPage>(address));
+    std::vector<DirectoryEntry> entries = decode_valid_entries(page);
+    std::erase_if(entries, std::not_fn(is_kept));
+    if (Bytes items = encode_entries(entries); items != page.items) {
+      page.items = std::move(items);
+      context_.write_image(address, page.encode());
+      tree.has_changed = true;
+    }
+  }
+  co_return Status();
+}
+
+}  // namespace tandemfs

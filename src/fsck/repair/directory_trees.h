@@ -1,0 +1,71 @@
+#pragma once
+
+// The page structure of directories. A tree with any damage is built anew from the entries of all
+// its surviving buckets, so the loss of a root or index page loses no name.
+
+#include <deque>
+
+#include "fsck/repair/inode_repair.h"
+
+namespace tandemfs {
+
+struct OwnedEntry {
+  uint64_t hash = 0;
+  std::string name;
+  uint32_t leaf_index = 0;  // Decides between equal names.
+  uint8_t type = 0;
+  uint64_t inode_address = 0;
+
+  auto operator<=>(const OwnedEntry&) const = default;
+};
+
+struct DirectoryTree : DirectoryRecord {
+  std::vector<uint64_t> leaf_addresses;   // Newest first if the tree is broken.
+  std::vector<uint64_t> index_addresses;  // With the root, unless that is a leaf.
+  // Entries of corrupt pages whose names match their hashes. The other fields are unverified.
+  std::vector<OwnedEntry> salvaged_entries;
+  bool is_broken = false;
+  bool has_changed = false;
+};
+
+class DirectoryTrees {
+ public:
+  DirectoryTrees(RepairContext& context, SpaceRebuilder& space, const PageIndex& pages)
+      : context_(context), space_(space), pages_(pages) {}
+
+  // Claims the pages that each directory keeps.
+  Task<Status> claim_trees(std::span<const DirectoryRecord> directories);
+  // In the order given to claim_trees. Callers may append.
+  std::deque<DirectoryTree>& get_trees() { return trees_; }
+
+  // Returns the valid entries, sorted, with each name once.
+  Task<Result<std::vector<OwnedEntry>>> read_entries(const DirectoryTree& tree);
+  // Replaces the tree by an intact one that holds `entries`.
+  Task<Status> write_entries(DirectoryTree& tree, std::vector<OwnedEntry> entries);
+  // Removes, in place, the invalid entries and those for which `is_kept` returns false.
+  Task<Status> filter_entries(DirectoryTree& tree,
+                              std::function<bool(const DirectoryEntry&)> is_kept);
+
+ private:
+  struct PageReference {
+    uint64_t address = 0;
+    DirectoryRole role = DirectoryRole::kRoot;
+    uint64_t first_hash = 0;
+    uint64_t last_hash = kMaxNameHash;
+    size_t depth = 0;
+  };
+
+  Task<Status> walk_subtree(DirectoryTree& tree, PageReference reference);
+  Task<Status> salvage_entries(DirectoryTree& tree, PageReference reference);
+  void collect_surviving_pages(DirectoryTree& tree);
+  std::vector<DirectoryEntry> decode_valid_entries(const DirectoryPage& page) const;
+  Result<std::vector<DirectoryChild>> write_level(const DirectoryTree& tree, DirectoryRole role,
+                                                  std::span<std::pair<uint64_t, Bytes>> contents);
+
+  RepairContext& context_;
+  SpaceRebuilder& space_;
+  const PageIndex& pages_;
+  std::deque<DirectoryTree> trees_;
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,213 @@
+#include "fsck/repair/file_repair.h"
+
+#include <sys/stat.h>
+
+#include "format/xattr_page.h"
+
+namespace tandemfs {
+namespace {
+
+constexpr uint64_t kMaxFileBlockCount = kMaxFileBytes / kBlockBytes;
+
+uint64_t count_blocks(std::span<const Extent> extents) {
+  uint64_t block_count = 0;
+  for (const Extent& extent : extents) {
+    block_count += extent.block_count;
+  }
+  return block_count;
+}
+
+// Extents of different chunks are never adjacent, because a chunk starts with its header.
+std::vector<Extent> merge_extents(std::vector<Extent> extents) {
+  std::ranges::sort(extents, {}, &Extent::file_block);
+  std::vector<Extent> merged;
+  for (const Extent& extent : extents) {
+    if (!merged.empty() && merged.back().get_end_block() == extent.file_block &&
+        merged.back().address + merged.back().block_count * kBlockBytes == extent.address &&
+        merged.back().flags == extent.flags) {
+      merged.back().block_count += extent.block_count;
+    } else {
+      merged.push_back(extent);
+    }
+  }
+  return merged;
+}
+
+}  // namespace
+
+Task<Result<std::optional<DamagedFile>>> FileRepairer::claim_blocks(uint64_t address,
+                                                                    InodePage inode,
+                                                                    bool needs_rewrite) {
+  const uint64_t stated_block_count = std::exchange(inode.block_count, 0);
+  DamagedFile file{address, std::move(inode)};
+  bool is_intact = !needs_rewrite;
+  if (file.inode.xattr_address != 0 || (file.inode.flags & kInodeFlagHasAcl) != 0) {
+    const bool are_xattrs_intact = CO_TRY(co_await claim_xattrs(file));
+    is_intact &= are_xattrs_intact;
+  }
+  ExtentTree tree;
+  if (!S_ISREG(file.inode.mode) && !S_ISLNK(file.inode.mode)) {
+    is_intact &= file.inode.items.empty() && file.inode.extent_depth == 0;
+  } else if (file.inode.extent_depth == 0) {
+    tree.extents = file.inode.items;
+  } else if (const bool is_tree_intact = CO_TRY(
+                 co_await read_subtree(address, file.inode.items, file.inode.extent_depth, tree));
+             !is_tree_intact) {
+    is_intact = false;
+    file.has_lost_data = true;
+    tree.extents = CO_TRY(co_await read_surviving_extents(address));
+  }
+  is_intact &= claim_extents(file, tree.extents);
+  if (!is_intact || stated_block_count != file.inode.block_count + count_blocks(file.extents) +
+                                              tree.node_addresses.size()) {
+    co_return std::move(file);
+  }
+  for (const uint64_t node_address : tree.node_addresses) {
+    space_.claim_run({node_address, 1, ChunkKind::kPages});
+  }
+  co_return std::nullopt;
+}
+
+Task<Result<bool>> FileRepairer::claim_xattrs(DamagedFile& file) {
+  InodePage& inode = file.inode;
+  std::vector<uint64_t> addresses;
+  Bytes content;
+  uint64_t address = inode.xattr_address;
+  while (addresses.size() < kMaxXattrPageCount &&
+         pages_.find_page(file.address, address, PageType::kXattr) != nullptr) {
+    const auto page = CO_TRY(co_await context_.read_valid_page<XattrPage>(address));
+    addresses.push_back(std::exchange(address, page.next_address));
+    append_bytes(content, page.items);
+  }
+  const bool had_acl = (inode.flags & kInodeFlagHasAcl) != 0;
+  inode.flags &= ~kInodeFlagHasAcl;
+  const auto xattrs = address == 0 && !addresses.empty() ? decode_xattrs(content) : std::nullopt;
+  if (!xattrs) {
+    // The group bits were the mask of the ACL, which may also have denied access to others.
+    inode.mode &= had_acl ? ~uint32_t{S_IRWXG | S_IRWXO} : ~0U;
+    inode.xattr_address = 0;
+    file.has_lost_data = true;
+    co_return false;
+  }
+  for (const uint64_t page_address : addresses) {
+    space_.claim_run({page_address, 1, ChunkKind::kPages});
+  }
+  context_.superblock.required_features |= kFeatureXattrs;
+  inode.block_count = addresses.size();
+  inode.flags |= has_acl(*xattrs) ? kInodeFlagHasAcl : 0;
+  co_return had_acl == has_acl(*xattrs);
+}
+
+// The keys must ascend strictly, so no node is visited twice.
+Task<Result<bool>> FileRepairer::read_subtree(uint64_t owner_address,
+                                              std::span<const Extent> entries, uint64_t depth,
+                                              ExtentTree& tree) {
+  if (entries.empty() || depth > kMaxExtentDepth) {
+    co_return false;
+  }
+  for (const Extent& entry : entries) {
+    if (!tree.extents.empty() && entry.file_block <= tree.extents.back().file_block) {
+      co_return false;
+    }
+    if (depth == 0) {
+      tree.extents.push_back(entry);
+      continue;
+    }
+    if (entry.block_count != 0 ||
+        pages_.find_page(owner_address, entry.address, PageType::kExtentNode) == nullptr) {
+      co_return false;
+    }
+    const auto node = CO_TRY(co_await context_.read_valid_page<ExtentNodePage>(entry.address));
+    tree.node_addresses.push_back(entry.address);
+    const bool is_intact =
+        CO_TRY(co_await read_subtree(owner_address, node.items, depth - 1, tree));
+    if (!is_intact || node.depth != depth - 1 || node.items.front().file_block < entry.file_block) {
+      co_return false;
+    }
+  }
+  co_return true;
+}
+
+Task<Result<std::vector<Extent>>> FileRepairer::read_surviving_extents(uint64_t owner_address) {
+  std::vector<Extent> extents;
+  for (const PageSummary& page : pages_.get_owned_pages(owner_address)) {
+    if (page.type == PageType::kExtentNode && page.is_leaf) {
+      const auto node = CO_TRY(co_await context_.read_valid_page<ExtentNodePage>(page.address));
+      extents.insert(extents.end(), node.items.begin(), node.items.end());
+    }
+  }
+  std::ranges::sort(extents, {}, &Extent::file_block);
+  co_return extents;
+}
+
+bool FileRepairer::claim_extents(DamagedFile& file, std::span<const Extent> extents) {
+  const uint64_t stated_size = file.inode.size;
+  uint64_t end_block = 0;
+  bool is_complete = true;
+  for (const Extent& extent : extents) {
+    const bool is_well_formed = extent.file_block >= end_block &&
+                                extent.file_block <= kMaxFileBlockCount - extent.block_count &&
+                                extent.flags <= kExtentFlagUnwritten;
+    const ClaimResult result =
+        is_well_formed ? space_.claim_run({extent.address, extent.block_count, ChunkKind::kData})
+                       : ClaimResult::kInvalid;
+    is_complete &= result == ClaimResult::kClaimed;
+    if (result == ClaimResult::kInvalid) {
+      continue;
+    }
+    end_block = extent.get_end_block();
+    if (extent.is_unwritten()) {
+      context_.superblock.required_features |= kFeatureUnwrittenExtents;
+    } else if ((file.inode.flags & kInodeFlagTruncating) == 0 &&
+               end_block > divide_rounding_up(file.inode.size, kBlockBytes)) {
+      file.inode.size = end_block * kBlockBytes;
+    }
+    if (result == ClaimResult::kClaimed) {
+      file.extents.push_back(extent);
+      continue;
+    }
+    for (uint64_t index = 0; index < extent.block_count; ++index) {
+      const Extent block{extent.file_block + index, extent.address + index * kBlockBytes, 1,
+                         extent.flags};
+      if (space_.claim_run({block.address, 1, ChunkKind::kData}) == ClaimResult::kClaimed) {
+        file.extents.push_back(block);
+      } else {
+        file.shared_extents.push_back(block);
+      }
+    }
+  }
+  is_complete &= file.inode.size == stated_size;
+  file.has_lost_data |= !is_complete;
+  return is_complete;
+}
+
+Task<Status> FileRepairer::rewrite_file(DamagedFile& file) {
+  for (Extent block : file.shared_extents) {
+    // On a full volume the block becomes a hole.
+    if (const Result<uint64_t> address = space_.allocate_unit(ChunkKind::kData)) {
+      const Bytes content = CO_TRY(co_await context_.device.read(block.address, kBlockBytes));
+      context_.device.store_sectors(*address, content);
+      block.address = *address;
+      file.extents.push_back(block);
+    }
+  }
+  InodePage& inode = file.inode;
+  inode.items = merge_extents(std::move(file.extents));
+  inode.block_count += count_blocks(inode.items);
+  for (inode.extent_depth = 0; inode.items.size() > InodePage::kCapacity; ++inode.extent_depth) {
+    const std::vector<Extent> level = std::exchange(inode.items, {});
+    for (std::span rest = level; !rest.empty();) {
+      const auto items = rest.first(std::min(rest.size(), ExtentNodePage::kCapacity));
+      const uint64_t address = CO_TRY(space_.allocate_unit(ChunkKind::kPages));
+      const ExtentNodePage node{{file.address, inode.extent_depth}, {items.begin(), items.end()}};
+      context_.write_image(address, node.encode());
+      inode.items.push_back({items.front().file_block, address});
+      ++inode.block_count;
+      rest = rest.subspan(items.size());
+    }
+  }
+  context_.write_image(file.address, inode.encode());
+  co_return Status();
+}
+
+}  // namespace tandemfs

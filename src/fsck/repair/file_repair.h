@@ -1,0 +1,51 @@
+#pragma once
+
+// The blocks of one inode: its extents, its extent nodes and its extended attributes.
+
+#include "format/inode_pages.h"
+#include "fsck/repair/page_index.h"
+
+namespace tandemfs {
+
+// An inode that must be written anew. `inode.block_count` counts only its xattr pages.
+struct DamagedFile {
+  uint64_t address = 0;
+  InodePage inode;
+  std::vector<Extent> extents;         // Claimed.
+  std::vector<Extent> shared_extents;  // Single blocks that another file has claimed.
+  bool has_lost_data = false;
+};
+
+class FileRepairer {
+ public:
+  FileRepairer(RepairContext& context, SpaceRebuilder& space, const PageIndex& pages)
+      : context_(context), space_(space), pages_(pages) {}
+
+  // Claims the blocks that the inode keeps. Returns nullopt if it needs no change, unless
+  // `needs_rewrite` is set.
+  Task<Result<std::optional<DamagedFile>>> claim_blocks(uint64_t address, InodePage inode,
+                                                        bool needs_rewrite);
+
+  // Copies the shared blocks, and writes a new extent tree and the inode.
+  Task<Status> rewrite_file(DamagedFile& file);
+
+ private:
+  struct ExtentTree {
+    std::vector<Extent> extents;
+    std::vector<uint64_t> node_addresses;
+  };
+
+  // These return whether the structure is intact.
+  Task<Result<bool>> claim_xattrs(DamagedFile& file);
+  Task<Result<bool>> read_subtree(uint64_t owner_address, std::span<const Extent> entries,
+                                  uint64_t depth, ExtentTree& tree);
+  bool claim_extents(DamagedFile& file, std::span<const Extent> extents);
+
+  Task<Result<std::vector<Extent>>> read_surviving_extents(uint64_t owner_address);
+
+  RepairContext& context_;
+  SpaceRebuilder& space_;
+  const PageIndex& pages_;
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,319 @@
+#include "fsck/repair/name_repair.h"
+
+#include <set>
+
+#include "fsck/repair/hierarchy.h"
+#include "runtime/scheduler.h"
+
+namespace tandemfs {
+namespace {
+
+constexpr std::string_view kLostAndFoundName = "lost+found";
+constexpr std::string_view kLostDataText =
+    "damaged; its content or extended attributes may be incomplete or wrong";
+
+const OwnedEntry* find_entry(std::span<const OwnedEntry> sorted_entries, uint64_t hash,
+                             std::string_view name) {
+  const auto equal_hashes = std::ranges::equal_range(sorted_entries, hash, {}, &OwnedEntry::hash);
+  const auto entry = std::ranges::find(equal_hashes, name, &OwnedEntry::name);
+  return entry == equal_hashes.end() ? nullptr : &*entry;
+}
+
+class NameRepairer {
+ public:
+  NameRepairer(RepairContext& context, InodeRepairer& inodes, DirectoryTrees& trees)
+      : context_(context),
+        inode_repairer_(inodes),
+        inodes_(inodes.get_inodes()),
+        trees_(trees),
+        directories_(trees.get_trees()),
+        root_index_(find_directory(context.superblock.root_inode_address)) {}
+
+  Task<Result<std::vector<Orphan>>> run_passes(uint64_t orphan_capacity) {
+    for (size_t index = 0; index < directories_.size(); ++index) {
+      context_.options.on_progress("checking names", index, directories_.size());
+      CO_TRY(co_await count_names(index));
+    }
+    CO_TRY(co_await restore_salvaged_entries());
+    selected_names_ = select_directory_names(directories_.size(), root_index_, names_);
+    CO_TRY(co_await remove_unselected_names());
+    const auto [orphans, lost_addresses] =
+        CO_TRY(co_await classify_unnamed_inodes(orphan_capacity));
+    if (!lost_addresses.empty()) {
+      CO_TRY(co_await link_lost_inodes(lost_addresses));
+    }
+    CO_TRY(co_await store_link_counts());
+    CO_TRY(co_await store_directory_fields());
+    for (const Note& note : notes_) {
+      context_.report_change("{:?}: {}", format_path(note.directory_index, note.name), note.text);
+    }
+    co_return orphans;
+  }
+
+ private:
+  // Reported at the end, when every directory has a path.
+  struct Note {
+    size_t directory_index = 0;
+    std::string name;
+    std::string_view text;
+  };
+
+  // For the directories that existed before the repair.
+  size_t find_directory(uint64_t address) const {
+    const auto& records = inode_repairer_.get_directories();
+    return std::ranges::lower_bound(records, address, {}, &DirectoryRecord::address) -
+           records.begin();
+  }
+
+  std::string format_path(size_t index, const std::string& name) const {
+    std::string path = name.empty() ? "" : "/" + name;
+    for (; selected_names_[index] != kNoName; index = names_[selected_names_[index]].parent_index) {
+      path.insert(0, "/" + names_[selected_names_[index]].name);
+    }
+    return path.empty() ? "/" : path;
+  }
+
+  // Returns whether the entry is kept. The names of directories are only candidates so far.
+  bool count_name(size_t index, const DirectoryEntry& entry) {
+    InodeState* inode = inodes_.find_inode(entry.inode_address);
+    if (inode == nullptr || inode->type != entry.type || inode->name_count >= kMaxLinkCount ||
+        (inode->is_unverified && inode->type != DT_DIR)) {
+      notes_.push_back({index, std::string(entry.name), "removed; its inode is corrupt or absent"});
+      return false;
+    }
+    ++inode->name_count;
+    if (inode->has_lost_data) {
+      notes_.push_back({index, std::string(entry.name), kLostDataText});
+    }
+    if (inode->type == DT_DIR) {
+      const size_t child_index = find_directory(entry.inode_address);
+      names_.push_back({index, child_index, std::string(entry.name),
+                        directories_[child_index].parent_address == directories_[index].address});
+    }
+    return true;
+  }
+
+  Task<Status> count_names(size_t index) {
+    DirectoryTree& tree = directories_[index];
+    InodeState& inode = *inodes_.find_inode(tree.address);
+    if (inode.is_unverified) {
+      notes_.push_back({index, "", "inode recreated, with owner root and mode 0700"});
+    } else if (tree.is_broken) {
+      notes_.push_back({index, "", "rebuilt; the files of lost entries are in lost+found"});
+    }
+    if (tree.is_broken) {
+      auto entries = CO_TRY(co_await trees_.read_entries(tree));
+      CO_TRY(co_await trees_.write_entries(tree, std::move(entries)));
+    }
+    inode.is_orphan = inode.link_count == 0;
+    co_return co_await trees_.filter_entries(tree, [&](const DirectoryEntry& entry) {
+      const bool is_kept = count_name(index, entry);
+      inode.is_orphan &= !is_kept;
+      return is_kept;
+    });
+  }
+
+  // The inode address of a salvaged entry may be wrong or stale. It is trusted only if the inode
+  // lacks a name for each entry that claims it.
+  Task<Status> restore_salvaged_entries() {
+    std::map<uint64_t, uint64_t> claim_counts;
+    for (DirectoryTree& tree : directories_) {
+      auto& salvaged = tree.salvaged_entries;
+      std::ranges::sort(salvaged);
+      salvaged.erase(std::ranges::unique(salvaged).begin(), salvaged.end());
+      for (const OwnedEntry& entry : salvaged) {
+        if (const InodeState* inode = inodes_.find_inode(entry.inode_address)) {
+          ++claim_counts.try_emplace(entry.inode_address, inode->name_count).first->second;
+        }
+      }
+    }
+    for (size_t index = 0; index < directories_.size(); ++index) {
+      DirectoryTree& tree = directories_[index];
+      if (tree.salvaged_entries.empty()) {
+        continue;
+      }
+      auto entries = CO_TRY(co_await trees_.read_entries(tree));
+      std::vector<OwnedEntry> restored;
+      for (const OwnedEntry& entry : tree.salvaged_entries) {
+        const InodeState* inode = inodes_.find_inode(entry.inode_address);
+        if (inode != nullptr && claim_counts[entry.inode_address] <= inode->link_count &&
+            find_entry(entries, entry.hash, entry.name) == nullptr &&
+            find_entry(restored, entry.hash, entry.name) == nullptr &&
+            count_name(index, {entry.hash, entry.inode_address, entry.type, entry.name})) {
+          restored.push_back(entry);
+          inodes_.find_inode(tree.address)->is_orphan = false;
+        }
+      }
+      entries.insert(entries.end(), restored.begin(), restored.end());
+      CO_TRY(co_await trees_.write_entries(tree, std::move(entries)));
+    }
+    co_return Status();
+  }
+
+  Task<Status> remove_unselected_names() {
+    std::map<size_t, std::set<std::string_view>> removed_names;  // By parent.
+    for (size_t index = 0; index < names_.size(); ++index) {
+      if (const DirectoryName& name = names_[index]; selected_names_[name.child_index] != index) {
+        removed_names[name.parent_index].insert(name.name);
+        --inodes_.find_inode(directories_[name.child_index].address)->name_count;
+        notes_.push_back({name.parent_index, name.name,
+                          "removed; it is a second name of a directory or closes a cycle"});
+      }
+    }
+    ++inodes_.find_inode(directories_[root_index_].address)->name_count;  // The superblock's link.
+    for (const auto& [index, names] : removed_names) {
+      CO_TRY(co_await trees_.filter_entries(directories_[index], [&](const DirectoryEntry& entry) {
+        return !names.contains(entry.name);
+      }));
+    }
+    co_return Status();
+  }
+
+  // An inode that states no link was deleted while it was open, unless it has entries.
+  Task<Result<std::pair<std::vector<Orphan>, std::vector<uint64_t>>>> classify_unnamed_inodes(
+      uint64_t orphan_capacity) {
+    std::vector<Orphan> orphans;
+    std::vector<uint64_t> lost_addresses;
+    inodes_.visit_inodes([&](uint64_t address, const InodeState& inode) {
+      if (inode.name_count > 0) {
+        return;
+      }
+      const bool is_directory = inode.type == DT_DIR;
+      if ((is_directory ? inode.is_orphan : inode.link_count == 0) &&
+          orphans.size() < orphan_capacity) {
+        orphans.push_back({.address = address, .is_directory = is_directory});
+      } else {
+        lost_addresses.push_back(address);
+      }
+    });
+    for (Orphan& orphan : orphans) {
+      const auto inode = CO_TRY(co_await context_.read_valid_page<InodePage>(orphan.address));
+      orphan.generation = inode.generation;
+    }
+    co_return std::pair(std::move(orphans), std::move(lost_addresses));
+  }
+
+  OwnedEntry add_name(size_t parent_index, const std::string& name, uint64_t address,
+                      size_t child_index) {
+    InodeState& inode = *inodes_.find_inode(address);
+    ++inode.name_count;
+    if (inode.type == DT_DIR) {
+      selected_names_[child_index] = names_.size();
+      names_.push_back({parent_index, child_index, name});
+    }
+    return {hash_name(context_.superblock, name), name, 0, inode.type, address};
+  }
+
+  static std::string add_suffix(std::string_view name, uint64_t attempt) {
+    return attempt == 0 ? std::string(name) : fmt::format("{}.{}", name, attempt);
+  }
+
+  // Uses no existing directory that another user could read, since the files may be anybody's.
+  Task<Result<size_t>> open_lost_and_found() {
+    auto entries = CO_TRY(co_await trees_.read_entries(directories_[root_index_]));
+    for (uint64_t attempt = 0;; ++attempt) {
+      const std::string name = add_suffix(kLostAndFoundName, attempt);
+      const OwnedEntry* entry = find_entry(entries, hash_name(context_.superblock, name), name);
+      if (entry == nullptr) {
+        const size_t index = directories_.size();
+        const DirectoryRecord record = CO_TRY(inode_repairer_.create_directory());
+        directories_.push_back({record});
+        selected_names_.push_back(kNoName);
+        entries.push_back(add_name(root_index_, name, record.address, index));
+        CO_TRY(co_await trees_.write_entries(directories_[root_index_], std::move(entries)));
+        co_return index;
+      }
+      const auto inode = CO_TRY(co_await context_.read_valid_page<InodePage>(entry->inode_address));
+      if (S_ISDIR(inode.mode) && inode.uid == 0 && (inode.mode & (S_IRWXG | S_IRWXO)) == 0) {
+        co_return find_directory(entry->inode_address);
+      }
+    }
+  }
+
+  Task<Status> link_lost_inodes(std::span<const uint64_t> addresses) {
+    const size_t index = CO_TRY(co_await open_lost_and_found());
+    auto entries = CO_TRY(co_await trees_.read_entries(directories_[index]));
+    const size_t existing_count = entries.size();
+    for (const uint64_t address : addresses) {
+      std::string name;
+      uint64_t attempt = 0;
+      do {
+        name = add_suffix(fmt::format("#{}", get_inode_number(address)), attempt++);
+      } while (find_entry(std::span(entries).first(existing_count),
+                          hash_name(context_.superblock, name), name) != nullptr);
+      entries.push_back(add_name(index, name, address, find_directory(address)));
+      const InodeState& inode = *inodes_.find_inode(address);
+      notes_.push_back(
+          {index, name,
+           inode.is_unverified || inode.has_lost_data ? kLostDataText : "linked; it had no name"});
+    }
+    co_return co_await trees_.write_entries(directories_[index], std::move(entries));
+  }
+
+  Task<Status> store_link_counts() {
+    std::vector<uint64_t> addresses;
+    inodes_.visit_inodes([&](uint64_t address, const InodeState& inode) {
+      if (inode.link_count != inode.name_count) {
+        addresses.push_back(address);
+      }
+    });
+    for (const uint64_t address : addresses) {
+      const uint32_t link_count = inodes_.find_inode(address)->name_count;
+      CO_TRY(co_await context_.edit_page<InodePage>(address, [&](InodePage& inode) {
+        context_.report_change("inode {}: link count changed from {} to {}",
+                               get_inode_number(address), inode.link_count, link_count);
+        inode.link_count = link_count;
+      }));
+    }
+    co_return Status();
+  }
+
+  Task<Status> store_directory_fields() {
+    std::vector<uint64_t> subdirectory_counts(directories_.size());
+    for (size_t index = 0; index < directories_.size(); ++index) {
+      size_t parent_index = root_index_;
+      if (selected_names_[index] != kNoName) {
+        parent_index = names_[selected_names_[index]].parent_index;
+        ++subdirectory_counts[parent_index];
+      } else if (index != root_index_) {
+        continue;
+      }
+      const uint64_t parent_address = directories_[parent_index].address;
+      if (directories_[index].parent_address != parent_address) {
+        CO_TRY(co_await context_.edit_page<InodePage>(
+            directories_[index].address,
+            [&](InodePage& inode) { inode.parent_address = parent_address; }));
+      }
+    }
+    for (size_t index = 0; index < directories_.size(); ++index) {
+      const DirectoryTree& tree = directories_[index];
+      auto root = CO_TRY(co_await context_.read_valid_page<DirectoryPage>(tree.root_address));
+      if (tree.has_changed || root.subdirectory_count != subdirectory_counts[index]) {
+        root.subdirectory_count = subdirectory_counts[index];
+        root.modification_time_ns = root.change_time_ns = get_wall_time_ns();
+        context_.write_image(tree.root_address, root.encode());
+      }
+    }
+    co_return Status();
+  }
+
+  RepairContext& context_;
+  InodeRepairer& inode_repairer_;
+  InodeMap& inodes_;
+  DirectoryTrees& trees_;
+  std::deque<DirectoryTree>& directories_;
+  const size_t root_index_;
+  std::vector<DirectoryName> names_;
+  std::vector<size_t> selected_names_;  // Parallel to directories_.
+  std::vector<Note> notes_;
+};
+
+}  // namespace
+
+Task<Result<std::vector<Orphan>>> repair_names(RepairContext& context, InodeRepairer& inodes,
+                                               DirectoryTrees& trees, uint64_t orphan_capacity) {
+  NameRepairer repairer(context, inodes, trees);
+  co_return co_await repairer.run_passes(orphan_capacity);
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "fsck/fsck.h"
+
+namespace tandemfs {
+
+struct RepairOptions {
+  // Restore the superblock from a copy although sector 0 has no magic, as in a foreign image.
+  bool restores_missing_superblock = false;
+  ProgressCallback on_progress = ignore_progress;
+  // Called with the description of each change, before the changes are written.
+  std::function<void(const std::string& description)> on_change = [](const std::string&) {};
+};
+
+struct RepairReport {
+  // Whether damage has been corrected. The replay of intact journals does not count.
+  bool is_repaired = false;
+  // Of the repaired volume. If it has errors, the repair has not been written.
+  FsckReport check;
+};
+
+// Replays the journals of an offline volume and makes it consistent, durably. May be interrupted
+// at any point and repeated.
+Task<Result<RepairReport>> repair_volume(BlockDevice& device, RepairOptions options);
+
+}  // namespace tandemfs

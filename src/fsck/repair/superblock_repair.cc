@@ -1,0 +1,102 @@
+#include "fsck/repair/superblock_repair.h"
+
+#include "format/space_pages.h"
+#include "format/superblock_copy.h"
+#include "runtime/scheduler.h"
+
+namespace tandemfs {
+namespace {
+
+// Covers the second slot of any geometry, and about 60 slots of the default one.
+constexpr uint64_t kCopySearchBytes = 2 * kMaxJournalBytes;
+constexpr uint64_t kReadBytes = 4 * kMebibyte;
+
+Task<Result<std::optional<SuperblockCopy>>> find_newest_copy(BlockDevice& device,
+                                                             const ProgressCallback& on_progress) {
+  std::optional<SuperblockCopy> newest;
+  const uint64_t end = round_down(std::min(kCopySearchBytes, device.get_size()), kBlockBytes);
+  for (uint64_t start = 0; start < end; start += kReadBytes) {
+    on_progress("searching for a superblock", start, end);
+    const Bytes bytes = CO_TRY(co_await device.read(start, std::min(kReadBytes, end - start)));
+    for (uint64_t offset = kSectorBytes; offset < bytes.size(); offset += kBlockBytes) {
+      const auto copy =
+          decode_superblock_copy(ByteSpan(bytes).subspan(offset, kSectorBytes), start + offset);
+      if (copy && (!newest || copy->write_time_ns > newest->write_time_ns)) {
+        newest = copy;
+      }
+    }
+  }
+  co_return newest;
+}
+
+// The volume may have grown since the copy was written.
+Task<Result<uint64_t>> infer_chunk_count(BlockDevice& device, const Superblock& superblock) {
+  uint64_t chunk_count = superblock.chunk_count;
+  for (uint64_t region = superblock.get_region_count() - 1;
+       region < superblock.region_table_capacity &&
+       superblock.get_chunk_address(region * kChunksPerRegion) < device.get_size();
+       ++region) {
+    const uint64_t address = superblock.get_region_address(region);
+    const Bytes sector = CO_TRY(co_await device.read(address, kSectorBytes));
+    const auto image = extract_image(sector, address, superblock.volume_id);
+    if (const auto page = image ? RegionPage::decode(*image) : std::nullopt) {
+      chunk_count = std::max(chunk_count, region * kChunksPerRegion + page->items.size());
+    }
+  }
+  co_return chunk_count;
+}
+
+Result<LoadedSuperblock> validate_superblock(Superblock superblock, SuperblockState state,
+                                             uint64_t device_bytes) {
+  superblock.required_features &= ~kFeatureRepairPending;
+  return LoadedSuperblock{TRY(decode_superblock(encode_superblock(superblock), device_bytes)),
+                          state};
+}
+
+}  // namespace
+
+Task<Result<LoadedSuperblock>> load_superblock(BlockDevice& device, const RepairOptions& options) {
+  Bytes sector(kSectorBytes);
+  if (device.get_size() >= kSectorBytes) {
+    sector = CO_TRY(co_await device.read(0, kSectorBytes));
+  }
+  const Result<Superblock> decoded = decode_superblock(sector, device.get_size());
+  if (decoded) {
+    co_return LoadedSuperblock{*decoded};
+  }
+  const Error& error = decoded.error();
+  const Superblock stored = *ByteReader(sector).read_struct<Superblock>();
+  if (error.code == EINPROGRESS) {
+    co_return validate_superblock(stored, SuperblockState::kRepairPending, device.get_size());
+  }
+  const bool has_magic = stored.magic == kSuperblockMagic;
+  if (has_magic && error.code != EIO) {
+    co_return tl::unexpected(error);
+  }
+  auto copy = CO_TRY(co_await find_newest_copy(device, options.on_progress));
+  if (!copy) {
+    co_return make_error(error.code, error.message + "; no copy of a superblock was found");
+  }
+  if (!has_magic && !options.restores_missing_superblock) {
+    co_return make_error(error.code, error.message +
+                                         "; unless the device has been reused for something else, "
+                                         "--restore-superblock restores it from a copy");
+  }
+  copy->superblock.chunk_count = CO_TRY(co_await infer_chunk_count(device, copy->superblock));
+  co_return validate_superblock(copy->superblock, SuperblockState::kRestored, device.get_size());
+}
+
+Task<Status> refresh_superblock_copies(BlockDevice& device, const Superblock& superblock) {
+  const Bytes new_sector = encode_superblock_copy({superblock, get_wall_time_ns()});
+  for (uint32_t slot = 0; slot < superblock.slot_count; ++slot) {
+    const uint64_t address = get_superblock_copy_address(superblock, slot);
+    const Bytes sector = CO_TRY(co_await device.read(address, kSectorBytes));
+    const auto copy = decode_superblock_copy(sector, address);
+    if (!copy || copy->superblock.volume_id != superblock.volume_id) {
+      CO_TRY(co_await device.write(address, new_sector, Durability::kVolatile));
+    }
+  }
+  co_return co_await device.flush();
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,3 @@
+add_library(tandemfs_repair_fixture STATIC repair_fixture.cc)
+target_link_libraries(tandemfs_repair_fixture PUBLIC tandemfs_simulation GTest::gmock)
+add_test_program(repair tandemfs_repair_fixture)

@@ -1,0 +1,134 @@
+// Repairs of a volume that was in use: open journals, damaged ones, and interruptions.
+
+#include "journal/journal_area.h"
+#include "unit/repair/repair_fixture.h"
+
+namespace tandemfs {
+namespace {
+
+using testing::HasSubstr;
+
+class JournalRepairTest : public RepairTest {
+ protected:
+  // Leaves ten delivered files that are in the journal of node 0 only.
+  void SetUp() override {
+    RepairTest::SetUp();
+    stop_cleanly();
+    mount_all_nodes();
+    const InodeId directory = lookup(0, root, "empty").value().id;
+    for (int index = 0; index < 10; ++index) {
+      ASSERT_TRUE(sync(0, create_file(0, directory, std::to_string(index), "delivered")));
+    }
+    stop_by_power_loss();
+  }
+
+  // Returns the address of the first record that holds an image of the page at `page_address`.
+  uint64_t find_record(uint64_t page_address) {
+    const JournalArea area(disk, superblock, 0);
+    const JournalHeader header = simulator.run(area.read_header()).value();
+    for (uint64_t position = header.start_position;;) {
+      const Bytes bytes = disk.read_immediately(area.get_ring_address(position), kMebibyte);
+      const RecordHeader record = decode_record_header(bytes, header.journal_id).value();
+      const RecordBody body = decode_record_body(superblock, record, bytes).value();
+      for (const ByteSpan image : body.images) {
+        if (get_page_header(image).address == page_address) {
+          return area.get_ring_address(position);
+        }
+      }
+      position += record.record_bytes;
+    }
+  }
+};
+
+TEST_F(JournalRepairTest, ReplayAloneIsNoRepair) {
+  EXPECT_EQ(check_crash_image().unreplayed_journal_count, 2);
+  EXPECT_FALSE(run_repair().is_repaired);
+  mount_all_nodes();
+  EXPECT_EQ(read_tree(), tree);
+}
+
+TEST_F(JournalRepairTest, CorruptJournalHeadersLoseNothing) {
+  for (const uint32_t slot : {0, 1}) {
+    disk.write_immediately(superblock.get_journal_header_address(slot), Bytes(kSectorBytes));
+  }
+  EXPECT_EQ(repair_and_read_tree(), tree);
+  expect_volume_is_usable();
+}
+
+TEST_F(JournalRepairTest, CorruptChunkHeadersLoseNothing) {
+  for (const StoredPage& page : pages) {
+    if (page.type == PageType::kChunkHeader) {
+      zero_page(page);
+    }
+  }
+  EXPECT_EQ(repair_and_read_tree(), tree);
+  EXPECT_THAT(changes, HasSubstr("replay fails"));
+  expect_volume_is_usable();
+}
+
+TEST_F(JournalRepairTest, CorruptRecordLosesOnlyItsOwnFile) {
+  flip_bit(find_record(get_address("/empty/4")) + 100);
+  tree.erase("/empty/4");
+  EXPECT_EQ(repair_and_read_tree(), tree);
+  EXPECT_THAT(changes, HasSubstr("slot 0 has lost 1 committed records"));
+  expect_volume_is_usable();
+}
+
+TEST_F(JournalRepairTest, PowerLossAtAnyWriteOfARepairChangesNoResult) {
+  flip_bit(offsetof(Superblock, volume_id));
+  flip_bit(find_record(get_address("/empty/4")) + 100);
+  zero_page({get_address("/a"), PageType::kInode});
+  for (const StoredPage& page : find_pages("/large", PageType::kDirectory)) {
+    flip_bit(page.address + 200);
+  }
+  std::vector<std::unique_ptr<SimulatedDisk>> crash_images;
+  const auto repaired = disk.create_crash_image();
+  repaired->set_write_observer([&](uint64_t) {
+    crash_images.push_back(repaired->create_crash_image(PowerLossMode::kRandom));
+  });
+  const FsckReport expected = simulator.run(repair_volume(*repaired, {})).value().check;
+  repaired->set_write_observer({});
+
+  std::optional<Tree> expected_tree;
+  size_t refusal_count = 0;
+  for (size_t index = 0; index < crash_images.size(); ++index) {
+    SimulatedDisk& image = *crash_images[index];
+    const Result<FsckReport> before = simulator.run(check_volume(image));
+    EXPECT_TRUE(!before || before->errors.empty()) << "a half-repaired volume can be mounted";
+    refusal_count += !before && before.error().code == EINPROGRESS ? 1 : 0;
+    const FsckReport report = simulator.run(repair_volume(image, {})).value().check;
+    EXPECT_THAT(report.errors, testing::IsEmpty());
+    EXPECT_EQ(std::tie(report.file_count, report.directory_count, report.used_bytes),
+              std::tie(expected.file_count, expected.directory_count, expected.used_bytes));
+    if (index % 8 == 0) {
+      disk.write_immediately(0, image.read_immediately(0, kVolumeBytes));
+      mount_all_nodes();
+      stop_cleanly();
+      EXPECT_EQ(tree, expected_tree.value_or(tree)) << "after write " << index;
+      expected_tree = tree;
+    }
+  }
+  EXPECT_GT(refusal_count, 20);
+}
+
+// The block server's lock keeps a repair from a volume in use. If that server has died, the nodes
+// are still mounted, and rejoin as after any restart of the array.
+TEST_F(RepairTest, StalledNodesContinueOnTheRepairedVolume) {
+  const InodeId open_file = create_file(0, root, "open", "unlinked and open");
+  ASSERT_TRUE(unlink(0, root, "open"));
+  ASSERT_TRUE(link(0, lookup(0, root, "link").value().id, root, "durable"));
+  const Tree expected = read_tree();
+  cluster.kill_process(kBlockServerHost);
+  disk.write_immediately(superblock.get_region_address(superblock.get_region_count() - 1),
+                         Bytes(kSectorBytes));
+  disk.write_immediately(superblock.get_journal_header_address(1), Bytes(kSectorBytes));
+  EXPECT_TRUE(run_repair().is_repaired);
+  cluster.start_process(kBlockServerHost);
+  EXPECT_EQ(read(0, open_file), "unlinked and open");
+  EXPECT_EQ(read_tree(), expected);
+  create_file(1, root, "new", "new");
+  EXPECT_EQ(read_path(0, root, "new"), "new");
+}
+
+}  // namespace
+}  // namespace tandemfs
