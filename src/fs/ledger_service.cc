@@ -19,6 +19,12 @@ Counter drain_count("fs.free_queue_drains");
 // A drain costs a lock handoff for each region, so frees are batched.
 constexpr Duration kDrainDelay = milliseconds(250);
 constexpr size_t kDrainRunCount = FreeQueuePage::kCapacity * 2 / 3;
+// The files that a consumer removes lie in the regions of all producers. Freeing many in address
+// order makes each drain touch few regions. A sweep starts when any of these limits is reached.
+constexpr size_t kSweepOrphanCount = 2048;
+constexpr Duration kSweepQuietTime = milliseconds(50);
+constexpr Duration kMaxSweepDelay = std::chrono::seconds(3);
+constexpr size_t kOrphansPerSweepStep = 32;
 constexpr Duration kDrainRetryDelay = std::chrono::seconds(1);
 // The kernel forgets an inode that it unlinked itself well within this time.
 constexpr Duration kDereferenceTimeout = milliseconds(100);
@@ -53,14 +59,30 @@ Task<Result<bool>> free_orphan(Transaction& transaction, InodeId id) {
   if (is_empty) {
     CO_TRY(co_await store_xattrs(transaction, inode, {}));
     transaction.free_page(resource, inode.get_address(), ChunkKind::kInodes);
-    // The next user of the address then gets the lock without a revocation.
-    transaction.get_guard(resource).return_when_idle();
+    if (transaction.get_session().node.options.handoff.disables_orphan_batching) {
+      transaction.get_guard(resource).return_when_idle();
+    }
   } else {
     inode.size = inode.data_epoch = inode.data_journal_id = 0;
     inode.flags |= kInodeFlagTruncating;
     inode.store(transaction);
   }
   co_return is_empty;
+}
+
+// The next user of a freed inode then gets its lock without a revocation.
+void return_inode_locks(LockClient& locks, std::span<const Run> runs) {
+  for (const Run& run : runs) {
+    for (uint64_t address = run.address; run.kind == ChunkKind::kInodes && address < run.get_end();
+         address += kSectorBytes) {
+      for (const ResourceClass inode_class : {ResourceClass::kDirectory, ResourceClass::kFile}) {
+        if (const LockGuard guard =
+                locks.try_acquire(make_resource(inode_class, address), LockMode::kExclusive)) {
+          guard.return_when_idle();
+        }
+      }
+    }
+  }
 }
 
 }  // namespace
@@ -115,6 +137,7 @@ LedgerService::LedgerService(Session& session, Ledger& ledger)
       ledger.on_orphan_added(index, orphan);
     }
   }
+  scope_.spawn(sweep_orphans());
   scope_.spawn(drain_free_queue());
 }
 
@@ -144,6 +167,10 @@ Task<> LedgerService::collect_orphan(size_t page_index, Orphan orphan) {
     epoch = view.epoch;
     co_await wait_for_grace_period();
     co_await session_.locks->wait_until_sole_holder(resource);
+    if (!session_.node.options.handoff.disables_orphan_batching) {
+      has_unreferenced_orphans_.set();
+      co_await unreferenced_orphans_[orphan.address].wait();
+    }
   }
 
   const auto body = [&](Transaction& transaction) -> Task<Result<bool>> {
@@ -161,6 +188,29 @@ Task<> LedgerService::collect_orphan(size_t page_index, Orphan orphan) {
   freed_orphan_count.add();
 }
 
+Task<> LedgerService::sweep_orphans() {
+  const size_t max_count = std::min(kSweepOrphanCount, ledger_.get_orphan_capacity() / 4);
+  while (co_await has_unreferenced_orphans_.wait()) {
+    const Instant deadline = get_time() + kMaxSweepDelay;
+    for (size_t count = 0; count < unreferenced_orphans_.size() &&
+                           unreferenced_orphans_.size() < max_count && get_time() < deadline;) {
+      count = unreferenced_orphans_.size();
+      co_await is_urgent_.wait(get_time() + kSweepQuietTime);
+    }
+    has_unreferenced_orphans_.reset();
+    size_t started_count = 0;
+    for (auto& [address, waiter] : std::exchange(unreferenced_orphans_, {})) {
+      waiter.notify_all();
+      if (++started_count % kOrphansPerSweepStep == 0) {
+        co_await sleep_for(Duration::zero());
+        while (ledger_.get_queued_run_count() >= kDrainRunCount) {
+          co_await ledger_.free_queue_changed.wait();
+        }
+      }
+    }
+  }
+}
+
 Task<> LedgerService::drain_free_queue() {
   for (;;) {
     while (ledger_.get_queued_run_count() == 0) {
@@ -176,6 +226,7 @@ Task<> LedgerService::drain_free_queue() {
     const std::vector<Run> runs = ledger_.begin_drain();
     // No write to a freed unit may be pending when another node reserves it.
     co_await session_.journal->write_all_home();
+    return_inode_locks(*session_.locks, runs);
     const Status status = co_await return_runs(session_, ledger_, runs);
     ++finished_drain_count_;
     drain_finished_.notify_all();

@@ -28,12 +28,16 @@ class LedgerService {
  private:
   Task<> collect_orphan(size_t page_index, Orphan orphan);
   Task<> wait_for_grace_period();
+  Task<> sweep_orphans();
   Task<> drain_free_queue();
   Task<> wait_for_drain();
 
   Session& session_;
   Ledger& ledger_;
   Event is_urgent_;
+  // The orphans that no node references, by address, each waiting for the next sweep.
+  std::map<uint64_t, WaitQueue> unreferenced_orphans_;
+  Event has_unreferenced_orphans_;
   uint64_t started_drain_count_ = 0;
   uint64_t finished_drain_count_ = 0;
   WaitQueue drain_finished_;
