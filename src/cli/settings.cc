@@ -5,6 +5,7 @@
 
 #include <boost/algorithm/string.hpp>
 #include <charconv>
+#include <ranges>
 #include <sstream>
 
 #include "base/text_file.h"
@@ -111,7 +112,10 @@ const std::map<std::string_view, bool HandoffOptions::*> kOptimizations = {
     {"contention_split", &HandoffOptions::disables_contention_split},
     {"exclusive_grant", &HandoffOptions::disables_exclusive_grant},
     {"flushless_handoff", &HandoffOptions::disables_flushless_handoff},
+    {"orphan_batching", &HandoffOptions::disables_orphan_batching},
+    {"prefetch", &HandoffOptions::disables_prefetch},
     {"prompt_return", &HandoffOptions::disables_prompt_return},
+    {"snapshot_listing", &HandoffOptions::disables_snapshot_listing},
     {"value_block", &HandoffOptions::disables_value_block}};
 
 const std::map<std::string_view, bool OptionalFeatures::*> kFeatures = {
@@ -126,7 +130,8 @@ Status parse_switches(std::string_view text,
   for (const std::string& name : split_list(text)) {
     const auto found = switches.find(name);
     if (found == switches.end()) {
-      return make_error(EINVAL, fmt::format("unknown {} {:?}", kind, name));
+      return make_error(EINVAL, fmt::format("unknown {} {:?}; the names are {}", kind, name,
+                                            fmt::join(std::views::keys(switches), ", ")));
     }
     options.*found->second = true;
   }
@@ -165,9 +170,7 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
     {"mount_points", "DIRECTORY,...", "The mount points", parse_mount_points},
     {"flush_latency", "DURATION", "Least duration of a durable write, such as 1ms (default: 0)",
      parse_flush_latency},
-    {"disable", "NAME,...",
-     "Optimizations to turn off for a measurement: contention_split, exclusive_grant, "
-     "flushless_handoff, prompt_return, value_block",
+    {"disable", "NAME,...", "Optimizations to turn off for a measurement; tandemfs(8) lists them",
      parse_disabled_optimizations},
     {"enable", "NAME,...", "Optional features of a mount: one_way_fifos, two_phase_rename",
      parse_enabled_features},
