@@ -244,6 +244,7 @@ Task<Result<Attributes>> link_inode(Transaction& transaction, const Credentials&
   if (inode.link_count == 0) {
     co_return make_error(ENOENT);
   }
+  CO_TRY(check_link_permission(caller, inode));
   if (inode.link_count >= kMaxLinkCount) {
     co_return make_error(EMLINK);
   }

@@ -76,6 +76,14 @@ Status check_removal_permission(const Credentials& caller, const Inode& director
   return {};
 }
 
+Status check_link_permission(const Credentials& caller, const Inode& inode) {
+  const bool is_set_id = (inode.mode & S_ISUID) != 0 || (~inode.mode & (S_ISGID | S_IXGRP)) == 0;
+  const bool is_allowed =
+      is_owner_or_root(caller, inode) ||
+      (S_ISREG(inode.mode) && !is_set_id && check_permission(caller, inode, R_OK | W_OK));
+  return is_allowed ? Status() : make_error(EPERM);
+}
+
 uint32_t restrict_setgid_bit(const Credentials& caller, uint32_t gid, uint32_t mode) {
   const bool is_kept = (mode & S_ISGID) == 0 || caller.uid == 0 || is_group_member(caller, gid);
   return is_kept ? mode : mode & ~S_ISGID;

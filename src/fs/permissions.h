@@ -17,6 +17,10 @@ Status check_permission(const Credentials& caller, const Attributes& attributes,
 Status check_removal_permission(const Credentials& caller, const Inode& directory,
                                 const InodeFields& victim);
 
+// Whether the caller may add a link to `inode`, by the rule of Linux's fs.protected_hardlinks,
+// which the kernel cannot apply because it leaves permission checks to the node. Fails with EPERM.
+Status check_link_permission(const Credentials& caller, const Inode& inode);
+
 // Returns `mode`, without the set-group-ID bit unless the caller may set that for `gid`.
 uint32_t restrict_setgid_bit(const Credentials& caller, uint32_t gid, uint32_t mode);
 

@@ -189,7 +189,7 @@ Operation OperationGenerator::generate_creation(const User& user) {
             },
             {user.uid != 0 && (S_ISCHR(type) || S_ISBLK(type)) ? EPERM : 0}};
   }
-  // fs.protected_hardlinks applies to the reference only, and exempts the owner.
+  // fs.protected_hardlinks may be off for the reference, and exempts the owner.
   const Path source = choose_source();
   struct stat status{};
   if (kind == 3 && lstat((reference_ / source).c_str(), &status) == 0 &&
