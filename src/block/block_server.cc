@@ -10,7 +10,12 @@ namespace tandemfs {
 namespace {
 
 Counter refused_connection_counter("block.server.refused_connections");
-Counter failed_handshake_counter("block.server.failed_handshakes");
+
+Task<Result<bool>> negotiate_within_timeout(Stream& stream, nbd::Export served_export,
+                                            Duration timeout) {
+  co_return (co_await run_with_timeout(nbd::negotiate_as_server(stream, served_export), timeout))
+      .value_or(make_error(ETIMEDOUT));
+}
 
 }  // namespace
 
@@ -33,30 +38,28 @@ Task<> BlockServer::serve_listener(Listener& listener) {
   }
 }
 
-Task<> BlockServer::serve_connection(std::unique_ptr<Stream> stream, BlockDevice& device) {
+Task<> BlockServer::serve_connection(std::unique_ptr<Stream> stream, BlockDevice& device,
+                                     HandshakeLimiter& limiter) {
+  const nbd::Export served_export{.size = device.get_size(), .boot_id = get_boot_id()};
+  const Result<bool> is_transmitting = co_await limiter.run_handshake(
+      *stream, negotiate_within_timeout(*stream, served_export, settings_.handshake_timeout));
+  if (!is_transmitting.value_or(false)) {
+    co_return;
+  }
+
   struct CountGuard {
     std::atomic<uint32_t>& count;
     ~CountGuard() { --count; }
   } const guard{connection_count_};
-  const std::string peer_name = stream->get_peer_name();
   if (++connection_count_ > settings_.max_connection_count) {
     refused_connection_counter.add();
-    spdlog::warn("refused {}: the limit of {} connections is reached", peer_name,
+    spdlog::warn("refused {}: the limit of {} connections is reached", stream->get_peer_name(),
                  settings_.max_connection_count);
     co_return;
   }
 
-  const nbd::Export served_export{.size = device.get_size(), .boot_id = get_boot_id()};
-  const auto outcome = co_await run_with_timeout(nbd::negotiate_as_server(*stream, served_export),
-                                                 settings_.handshake_timeout);
-  const Result<bool> is_transmitting = outcome.value_or(make_error(ETIMEDOUT));
-  if (!is_transmitting) {
-    failed_handshake_counter.add();
-    spdlog::warn("handshake with {} failed: {}", peer_name, is_transmitting.error().to_string());
-  } else if (*is_transmitting) {
-    ServerSession session(*stream, device, registry_, settings_.flush_latency);
-    co_await session.serve_requests();
-  }
+  ServerSession session(*stream, device, registry_, settings_.flush_latency);
+  co_await session.serve_requests();
 }
 
 }  // namespace tandemfs

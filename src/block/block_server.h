@@ -5,6 +5,7 @@
 
 #include "block/fence_store.h"
 #include "block/write_registry.h"
+#include "net/handshake_limiter.h"
 
 namespace tandemfs {
 
@@ -12,7 +13,8 @@ struct BlockServerSettings {
   // The least time from the arrival of a durable write or a flush to its reply.
   Duration flush_latency{};
   Duration handshake_timeout = std::chrono::seconds(10);
-  // Room for two connections from each registration slot, and as many again that linger.
+  // Of authenticated connections. Room for two connections from each registration slot, and as many
+  // again that linger.
   uint32_t max_connection_count = 4 * kRegistrationSlotCount;
 };
 
@@ -31,11 +33,12 @@ class BlockServer {
   // Returns when the connection has closed and its requests have completed. Cancel it only to
   // stop the whole server, because a fence does not wait for a cancelled write.
   Task<> serve_connection(std::unique_ptr<Stream> stream) {
-    return serve_connection(std::move(stream), device_);
+    return serve_connection(std::move(stream), device_, handshake_limiter_);
   }
 
-  // May be called on any thread. `device` is that thread's access to the server's disk.
-  Task<> serve_connection(std::unique_ptr<Stream> stream, BlockDevice& device);
+  // May be called on any thread. `device` and `limiter` belong to that thread.
+  Task<> serve_connection(std::unique_ptr<Stream> stream, BlockDevice& device,
+                          HandshakeLimiter& limiter);
 
  private:
   BlockServer(BlockDevice& device, uint64_t boot_id, BlockServerSettings settings)
@@ -44,6 +47,7 @@ class BlockServer {
   BlockDevice& device_;
   const BlockServerSettings settings_;
   WriteRegistry registry_;
+  HandshakeLimiter handshake_limiter_{kMaxPendingHandshakeCount};
   std::atomic<uint32_t> connection_count_ = 0;
 };
 

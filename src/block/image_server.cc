@@ -33,7 +33,7 @@ class ServerThread {
 
   void assign_connection(BlockServer& server, int fd) {
     loop_.post([this, &server, fd] {
-      connections_.spawn(server.serve_connection(loop_.adopt_socket(fd), device_));
+      connections_.spawn(server.serve_connection(loop_.adopt_socket(fd), device_, limiter_));
     });
   }
 
@@ -55,6 +55,7 @@ class ServerThread {
 
   EventLoop loop_;
   LoopDevice device_;
+  HandshakeLimiter limiter_{kMaxPendingHandshakeCount / 4};  // Connections are spread over threads.
   Event stop_event_;
   TaskScope connections_;
   std::thread thread_;
@@ -119,7 +120,7 @@ class ThreadedImageServer final : public ImageServer {
   // Binds without listening, so that clients are refused while the log is replayed.
   Status bind_acceptor(const Endpoint& endpoint) {
     boost::system::error_code error;
-    const Endpoint numeric = TRY(resolve_endpoint(endpoint)).front();
+    const Endpoint numeric = TRY(resolve_listen_address(endpoint));
     const tcp::endpoint address(boost::asio::ip::make_address(numeric.host), numeric.port);
     // Accepted sockets inherit keep_alive, which ends the connections of vanished hosts.
     if (acceptor_.open(address.protocol(), error) ||

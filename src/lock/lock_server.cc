@@ -6,6 +6,7 @@
 #include "lock/lock_service.h"
 #include "membership/membership_server.h"
 #include "membership/messages.h"
+#include "net/handshake_limiter.h"
 
 namespace tandemfs {
 namespace {
@@ -34,31 +35,29 @@ class ConnectionDispatcher {
   Task<> accept_connections(Listener& listener, size_t max_connection_count) {
     while (true) {
       std::unique_ptr<Stream> stream = co_await listener.accept();
-      if (connection_count_ < max_connection_count) {
-        ++connection_count_;
-        tasks_.spawn(serve_counted_connection(std::move(stream)));
-      } else {
-        refused_connections.add();
-        spdlog::warn("refusing the connection from {}: max_connection_count {} is reached",
-                     stream->get_peer_name(), max_connection_count);
-      }
+      tasks_.spawn(admit_connection(std::move(stream), max_connection_count));
     }
   }
 
-  Task<> serve_counted_connection(std::unique_ptr<Stream> stream) {
-    co_await serve_connection(std::move(stream));
+  Task<> admit_connection(std::unique_ptr<Stream> stream, size_t max_connection_count) {
+    const Result<Service> service =
+        co_await limiter_.run_handshake(*stream, accept_service(*stream));
+    if (!service) {
+      co_return;
+    }
+    if (connection_count_ == max_connection_count) {
+      refused_connections.add();
+      spdlog::warn("refusing the connection from {}: max_connection_count {} is reached",
+                   stream->get_peer_name(), max_connection_count);
+      co_return;
+    }
+    ++connection_count_;
+    co_await serve_connection(std::move(stream), *service);
     --connection_count_;
   }
 
-  Task<> serve_connection(std::unique_ptr<Stream> stream) {
-    const Result<Service> service = co_await accept_service(*stream);
-    if (!service) {
-      refused_connections.add();
-      spdlog::warn("refusing the connection from {}: {}", stream->get_peer_name(),
-                   service.error().to_string());
-      co_return;
-    }
-    switch (*service) {
+  Task<> serve_connection(std::unique_ptr<Stream> stream, Service service) {
+    switch (service) {
       case Service::kMembership:
         co_await membership_.serve_connection(std::move(stream));
         break;
@@ -74,7 +73,8 @@ class ConnectionDispatcher {
 
   MembershipServer& membership_;
   LockService& locks_;
-  size_t connection_count_ = 0;
+  HandshakeLimiter limiter_{kMaxPendingHandshakeCount};
+  size_t connection_count_ = 0;  // Of authenticated connections.
   TaskScope tasks_;
 };
 

@@ -90,6 +90,15 @@ Result<std::vector<Endpoint>> resolve_endpoint(const Endpoint& endpoint) {
   return addresses;
 }
 
+Result<Endpoint> resolve_listen_address(const Endpoint& endpoint) {
+  Endpoint address = TRY(resolve_endpoint(endpoint)).front();
+  // Debian's /etc/hosts gives the machine's own name this address, which no peer can reach.
+  if (address.host == "127.0.1.1" && !is_numeric_address(endpoint)) {
+    address.host = "0.0.0.0";
+  }
+  return address;
+}
+
 Task<Result<FileDescriptor>> connect_socket(Poller& poller, Endpoint address) {
   const ip::tcp::endpoint socket_address = make_socket_address(address);
   FileDescriptor descriptor(
@@ -117,8 +126,7 @@ Task<Result<FileDescriptor>> connect_socket(Poller& poller, Endpoint address) {
 Result<std::unique_ptr<Listener>> create_listener(Poller& poller, const Endpoint& endpoint,
                                                   StreamFactory create_stream) {
   const std::string context = "cannot listen on " + endpoint.to_string();
-  const std::vector<Endpoint> addresses = TRY(resolve_endpoint(endpoint));
-  const ip::tcp::endpoint address = make_socket_address(addresses.front());
+  const ip::tcp::endpoint address = make_socket_address(TRY(resolve_listen_address(endpoint)));
   FileDescriptor descriptor(socket(address.protocol().family(), SOCK_STREAM | kSocketFlags, 0));
   const int enabled = 1;
   if (!descriptor ||

@@ -12,6 +12,8 @@ namespace tandemfs {
 // Returns the numeric addresses of `endpoint`. Blocks unless is_numeric_address(endpoint).
 Result<std::vector<Endpoint>> resolve_endpoint(const Endpoint& endpoint);
 bool is_numeric_address(const Endpoint& endpoint);
+// The numeric address that a server for `endpoint` binds to.
+Result<Endpoint> resolve_listen_address(const Endpoint& endpoint);
 
 // `address` is numeric.
 Task<Result<FileDescriptor>> connect_socket(Poller& poller, Endpoint address);

@@ -220,12 +220,17 @@ TEST_F(BlockServerTest, OversizedOptionClosesTheConnection) {
   EXPECT_TRUE(is_closed_by_server(*stream));
 }
 
-TEST_F(BlockServerTest, HandshakeTimeoutFreesTheConnectionLimit) {
+TEST_F(BlockServerTest, HandshakeTimesOutAndDoesNotCountAgainstTheConnectionLimit) {
   restart_server({.handshake_timeout = 500ms, .max_connection_count = 1});
   const auto idle = connect_for_options();
-  EXPECT_FALSE(run(BlockClient::connect(node, endpoint, kTimeout)));
+  auto first = connect_for_requests();
+  const auto second = run(BlockClient::connect(node, endpoint, kTimeout));
+  EXPECT_FALSE(second && run((*second)->read(0, kSectorBytes)));
   EXPECT_TRUE(is_closed_by_server(*idle));
-  EXPECT_TRUE(run(BlockClient::connect(node, endpoint, kTimeout)));
+  EXPECT_FALSE(is_closed_by_server(*first));
+  first.reset();
+  simulator.run_for(100ms);
+  EXPECT_TRUE(run(connect_reader()->read(0, kSectorBytes)));
 }
 
 TEST_F(BlockServerTest, RequestsInFlightAreBounded) {
