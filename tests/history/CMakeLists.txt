@@ -9,7 +9,7 @@ add_dependencies(tandemfs-history tandemfs)
 
 add_test_program(history_checker tandemfs_history)
 
-# Nine faults are one of each type.
-add_test(NAME history.EachFaultType COMMAND tandemfs-history run --faults 9 --nodes 4 --rate 250)
+# Eleven faults are one of each type.
+add_test(NAME history.EachFaultType COMMAND tandemfs-history run --faults 11 --nodes 4 --rate 250)
 set_tests_properties(history.EachFaultType PROPERTIES LABELS history TIMEOUT 900
                                                       SKIP_RETURN_CODE 77)

@@ -202,9 +202,9 @@ TEST_F(Checker, UnlinkMustSurviveAFaultAfterTheCommitWindow) {
   const uint64_t file = add_delivery({1, 10, 11});
   add_unlink({0, 20, 21});
   add_read({1, 2000, 4500}, 0, file);
-  faults = "0.9 5 stop node-0";
+  faults = "0.9 5 stop node-0\n3 3 fence node-0";
   EXPECT_EQ(find_violated_rules(), Rules{});
-  faults = "1.1 5 stop node-0";
+  faults = "1.1 5 stop node-0\n3 3 fence node-0";
   EXPECT_EQ(find_violated_rules(), kNotLinearizable);
 }
 
@@ -330,12 +330,73 @@ TEST_F(Checker, DetectsFenceAndCrashThatNoFaultExplains) {
 
 TEST_F(Checker, StallCountsForSurvivorsOnly) {
   options.max_stall = 3 * kSecond;
-  faults = "1 6 stop node-0";
+  faults = "1 6 stop node-0\n3 3 fence node-0";
   add_read({0, 1001, 6000}, 0, 0);
   add_read({1, 900, 3900}, 0, 0);
   EXPECT_EQ(find_violated_rules(), Rules{});
   add_read({2, 1100, 4200}, 0, 0);
   EXPECT_EQ(find_violated_rules(), Rules{"stall"});
+}
+
+TEST_F(Checker, LongPauseRequiresAFenceInTheServersLogs) {
+  faults = "1 6 stop node-0\n";
+  EXPECT_EQ(find_violated_rules(), Rules{"fenced"});
+  std::istringstream log("1970-01-01T00:00:03.100Z [warning] fencing node 0 (generation 1): lease");
+  *faults += format_fault_line(parse_fences(log).at(0));
+  EXPECT_EQ(find_violated_rules(), Rules{});
+}
+
+TEST_F(Checker, UnlinkMustSurviveALaterFaultOnceItsDirectoryIsSynced) {
+  const uint64_t file_id = add_delivery({0, 10, 20});
+  faults = "1.5 2 partition node-0";
+  add_unlink({0, 1000, 1001});
+  add_read({1, 5000, 5001}, 0, file_id);
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  records[0].back().source = kSynced;
+  EXPECT_EQ(find_violated_rules(), kNotLinearizable);
+}
+
+TEST_F(Checker, FileLockExcludesOtherHoldersAndLostWriters) {
+  add_record({0, 10, 11}, {.kind = Kind::kIncrement, .value = 0});
+  add_record({1, 20, 21}, {.kind = Kind::kIncrement, .value = 1});
+  add_record({2, 30, 31}, {.kind = Kind::kIncrement, .value = 2});
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  for (const uint64_t repeated_or_unwritten_value : {1, 3}) {
+    records[2].back().value = repeated_or_unwritten_value;
+    EXPECT_EQ(find_violated_rules(), Rules{"file-lock"});
+  }
+  records[2].back().error = EIO;
+  EXPECT_EQ(find_violated_rules(), Rules{"errno (EIO from increment)"});
+  faults = "0.025 1 partition node-2";
+  EXPECT_EQ(find_violated_rules(), Rules{});
+}
+
+TEST_F(Checker, LockedCounterMustNotGoBack) {
+  faults = "0.005 1 partition node-0";
+  add_record({0, 10, 11, EIO}, {.kind = Kind::kIncrement, .value = 0});
+  add_record({1, 20, 21}, {.kind = Kind::kIncrement, .value = 1});
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  add_record({2, 30, 31}, {.kind = Kind::kIncrement, .value = 0});
+  EXPECT_EQ(find_violated_rules(), Rules{"file-lock"});
+}
+
+TEST_F(Checker, SyncedAppendIsStoredOnceAndInOrder) {
+  add_record({1, 10, 11}, {.kind = Kind::kAppend, .value = 1});
+  add_record({2, 20, 21}, {.kind = Kind::kAppend, .value = 2});
+  const auto check_content = [&](const std::vector<uint64_t>& entries) {
+    records[0].clear();
+    add_audit();
+    for (uint64_t index = 0; index < entries.size(); ++index) {
+      add_record(
+          {0, 90'001, 90'002},
+          {.kind = Kind::kSeeAppend, .key = index * kAppendLogCount, .value = entries[index]});
+    }
+    return find_violated_rules();
+  };
+  EXPECT_EQ(check_content({1, 2}), Rules{});
+  EXPECT_EQ(check_content({2, 1}), Rules{"append"});
+  EXPECT_EQ(check_content({1, 2, 2}), Rules{"append"});
+  EXPECT_EQ(check_content({1}), Rules{"append"});
 }
 
 TEST(History, RefusesMissingLogAndMalformedFault) {

@@ -66,4 +66,21 @@ Result<std::vector<Fault>> parse_faults(std::istream& input) {
   return faults;
 }
 
+std::vector<Fault> parse_fences(std::istream& log) {
+  const std::regex pattern(R"((\S+)\.(\d{3})Z \[\w+\] fencing node (\d{1,4}) (.*))");
+  std::vector<Fault> fences;
+  std::smatch match;
+  for (std::string line; std::getline(log, line);) {
+    std::tm date{};
+    if (std::regex_match(line, match, pattern) &&
+        ::strptime(match.str(1).c_str(), "%Y-%m-%dT%H:%M:%S", &date) != nullptr) {
+      // The logged time is rounded down.
+      const Time time = ::timegm(&date) * kSecond + (std::stol(match[2]) + 1) * kMillisecond;
+      const Target node{Target::Role::kNode, static_cast<uint32_t>(std::stoul(match[3]))};
+      fences.push_back({time, time, FaultKind::kFence, node, match[4]});
+    }
+  }
+  return fences;
+}
+
 }  // namespace tandemfs::history

@@ -49,5 +49,7 @@ std::string format_fault_line(const Fault& fault);
 // For a reader: the time of day, the duration, the kind and the target.
 std::string describe_fault(const Fault& fault);
 Result<std::vector<Fault>> parse_faults(std::istream& input);
+// Returns the fences in the log of a lock server.
+std::vector<Fault> parse_fences(std::istream& log);
 
 }  // namespace tandemfs::history

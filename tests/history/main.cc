@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <iostream>
 
 #include "bench/posix.h"
 #include "history/checker/checker.h"
@@ -72,6 +73,7 @@ void add_driver_options(CLI::App& command, DriverOptions& options) {
   command.add_option("--lease", options.lease_seconds, "Lease in seconds")
       ->check(CLI::Range(0.1, 600.0));
   command.add_option("--flush-latency", options.flush_latency, "Passed to the block server");
+  command.add_option("--setting", options.settings, "A further line of the configuration file");
   command.add_option("--size", options.volume_size, "Passed to mkfs");
   command.add_option("--journal-size", options.journal_size, "Passed to mkfs");
   command.add_option("--prefill", options.prefill_count, "Other entries in the delivery directory");
@@ -162,6 +164,9 @@ int run_program(int argument_count, char** arguments) {
   CLI::App& print = *app.add_subcommand("print", "Print the merged logs of all recorders");
   print.add_option("LOG", log_paths, "One log of each recorder")->required();
 
+  CLI::App& fences = *app.add_subcommand(
+      "fences", "Convert lock servers' logs on standard input to lines of a fault file");
+
   DriverOptions driver_options;
   add_driver_options(*app.add_subcommand("run", "Record, inject faults and check on this machine"),
                      driver_options);
@@ -172,6 +177,12 @@ int run_program(int argument_count, char** arguments) {
   }
   if (record || audit) {
     return report_status(record ? run_recorder(recorder_options) : run_audit(recorder_options));
+  }
+  if (fences) {
+    for (const Fault& fence : parse_fences(std::cin)) {
+      fmt::print("{}", format_fault_line(fence));
+    }
+    return 0;
   }
   if (check || print) {
     const Result<History> history = load_history(log_paths, fault_path, check_options);

@@ -30,6 +30,8 @@ inline constexpr uint8_t kNamesPerGroup = 4;
 inline constexpr uint64_t kPolledKeyBase = uint64_t{1} << 32;
 inline constexpr uint64_t kPolledDirectoryCount = 16;
 inline constexpr uint64_t kTokenCount = 300;
+inline constexpr uint64_t kCounterCount = 4;
+inline constexpr uint64_t kAppendLogCount = 16;
 
 // A file id is unique in a history: the recorder id and the log index of its kWriteTemporary.
 inline constexpr int kLogIndexBits = 40;
@@ -56,7 +58,7 @@ enum class Kind : uint8_t {
   kDeliver,          // Rename file `value` from tmp/ to name `target` of group `key`.
   kLink,             // As kDeliver, by link.
   kMove,             // Rename name `source` of group `key` to name `target`.
-  kUnlink,           // Unlink name `target` of group `key`.
+  kUnlink,           // Unlink name `target` of group `key`. source kSynced: and fsync its parent.
   kRead,             // Open name `target` and find file `value`. EBADMSG: not one whole file.
   kStat,             // Stat name `target` and find size `value`.
   kListTokens,       // List tokens/.
@@ -68,6 +70,9 @@ enum class Kind : uint8_t {
   kMoveDirectory,    // Rename tree path `key` into tree path `value`.
   kSeeTemporary,     // The audit found file `value` in tmp/. EBADMSG: not whole.
   kAudit,            // The audit ended, having reached the tree directories in bit mask `value`.
+  kIncrement,        // Lock counter `key`, read `value`, write the next value and unlock.
+  kAppend,           // Append entry `value` to log `key`, and fsync.
+  kSeeAppend,        // The audit found entry `value` at `key`: index * kAppendLogCount + log.
   kCount,
 };
 

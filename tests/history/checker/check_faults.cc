@@ -38,6 +38,19 @@ class FaultChecker {
     }
   }
 
+  // Also fails if fences are no longer recognized in the servers' logs.
+  void check_fences_are_observed() {
+    const auto requires_fence = [&](const Fault& fault) {
+      return fault.kind == FaultKind::kStop && fault.target.role == Target::Role::kNode &&
+             fault.end - fault.start > 2 * options_.fence_delay;
+    };
+    const auto fault = std::ranges::find_if(faults_, requires_fence);
+    if (fault != faults_.end() &&
+        std::ranges::count(faults_, FaultKind::kFence, &Fault::kind) == 0) {
+      verdict_.add_violation("fenced", "no fence was logged, even for " + describe_fault(*fault));
+    }
+  }
+
   void check_interruptions() {
     std::vector<Time> reported_session_end(history_.get_node_count());
     for (const Operation& operation : history_.get_operations()) {
@@ -149,6 +162,7 @@ void check_faults(const History& history, Verdict& verdict) {
     for (const Fault& fault : *history.get_faults()) {
       checker.check_fault(fault);
     }
+    checker.check_fences_are_observed();
     checker.check_interruptions();
   }
 }

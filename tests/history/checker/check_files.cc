@@ -17,6 +17,12 @@ bool has_file_id(Kind kind) {
 // A node that rejoins may fail a file whose creation or writes it had not made durable.
 bool is_file_lost_to_fence(const History& history, const FileIndex& index,
                            const Operation& operation) {
+  if (operation.kind == Kind::kIncrement || operation.kind == Kind::kAppend) {
+    // A lost lock fails its own descriptor. A lost append fails the file until the node restarts.
+    const Time start = operation.kind == Kind::kAppend ? 0 : operation.start;
+    const auto disturbance = history.find_disturbance(operation.node, start, operation.end);
+    return operation.error == EIO && disturbance && disturbance->may_rejoin;
+  }
   if (!has_file_id(operation.kind) || operation.kind == Kind::kSeeTemporary) {
     return false;
   }
@@ -107,6 +113,7 @@ bool is_expected_result(const Operation& operation) {
     case Kind::kMoveDirectory:
       return operation.error == ENOENT || operation.error == EINVAL;
     case Kind::kSeeTemporary:
+    case Kind::kSeeAppend:
       return operation.error == EBADMSG;
     default:
       return false;

@@ -27,6 +27,7 @@ Verdict check_history(const History& history) {
   check_temporary_names(history, index, verdict);
   check_names(history, index, verdict);
   check_tokens(history, verdict);
+  check_shared_files(history, index, verdict);
   check_mtimes(history, verdict);
   check_faults(history, verdict);
   return verdict;

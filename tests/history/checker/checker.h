@@ -32,6 +32,7 @@ void check_errors(const History& history, const FileIndex& index, Verdict& verdi
 void check_temporary_names(const History& history, const FileIndex& index, Verdict& verdict);
 void check_names(const History& history, const FileIndex& index, Verdict& verdict);
 void check_tokens(const History& history, Verdict& verdict);
+void check_shared_files(const History& history, const FileIndex& index, Verdict& verdict);
 void check_mtimes(const History& history, Verdict& verdict);
 void check_faults(const History& history, Verdict& verdict);
 

@@ -36,6 +36,11 @@ std::string describe_arguments(const Operation& operation) {
       return fmt::format("token-{:x} version-{:x}", key, value);
     case Kind::kStatDirectory:
       return fmt::format("group-{:x} mtime {}.{:09}", key, value / kSecond, value % kSecond);
+    case Kind::kIncrement:
+      return fmt::format("counter-{} from {}", key, value);
+    case Kind::kAppend:
+    case Kind::kSeeAppend:
+      return fmt::format("append-{} entry-{:x}", key % kAppendLogCount, value);
     case Kind::kListTree:
     case Kind::kSeeDirectory:
       return fmt::format("path {:x}", key);
@@ -162,9 +167,9 @@ std::optional<Disturbance> History::find_disturbance(uint32_t node, Time start, 
 }
 
 std::optional<Disturbance> History::find_undoing_disturbance(const Operation& unlink) const {
-  return find_disturbance(
-      unlink.node, unlink.start,
-      unlink.is_interrupted() ? unlink.end : unlink.end + options_.commit_window);
+  const bool is_final_at_end = unlink.is_interrupted() || unlink.source == kSynced;
+  return find_disturbance(unlink.node, unlink.start,
+                          unlink.end + (is_final_at_end ? 0 : options_.commit_window));
 }
 
 }  // namespace tandemfs::history

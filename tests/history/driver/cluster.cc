@@ -8,7 +8,6 @@
 #include <cmath>
 #include <csignal>
 #include <fstream>
-#include <regex>
 
 namespace tandemfs::history {
 namespace {
@@ -65,9 +64,10 @@ Status Cluster::create_volume() {
   }
   std::ofstream(get_config_path()) << fmt::format(
       "key_file = \"cluster.key\"\nblock_server = {}\nlock_servers = [{}]\nlease = \"{}ms\"\n"
-      "flush_latency = {:?}\n",
+      "flush_latency = {:?}\n{}\n",
       format_quoted_endpoint(kBlockServer), fmt::join(lock_servers, ", "),
-      std::llround(options_.lease_seconds * 1000), options_.flush_latency);
+      std::llround(options_.lease_seconds * 1000), options_.flush_latency,
+      fmt::join(options_.settings, "\n"));
   TRY(run_tool({"keygen", options_.directory / "cluster.key"}, 60 * kSecond));
   std::vector<std::string> mkfs = {"mkfs",    get_image_path(),
                                    "--size",  options_.volume_size,
@@ -100,7 +100,13 @@ void Cluster::kill_daemon(Target target) {
   signal_daemon(target, SIGKILL);
   for (const Target host : expand_target(target)) {
     daemons_.erase(host);
+    stopping_hosts_.erase(host);
   }
+}
+
+void Cluster::request_stop(Target host) {
+  signal_daemon(host, SIGTERM);
+  stopping_hosts_.insert(host);
 }
 
 void Cluster::signal_daemon(Target target, int signal_number) {
@@ -114,7 +120,8 @@ void Cluster::signal_daemon(Target target, int signal_number) {
 std::map<Target, int> Cluster::reap_exited_daemons() {
   std::map<Target, int> exit_codes;
   for (auto& [host, daemon] : daemons_) {
-    if (const auto exit_code = daemon.poll_exit_code()) {
+    const auto exit_code = daemon.poll_exit_code();
+    if (exit_code && !(exit_code == 0 && stopping_hosts_.contains(host))) {
       exit_codes[host] = *exit_code;
     }
   }
@@ -158,24 +165,10 @@ void Cluster::log_status() const {
 }
 
 std::vector<Fault> Cluster::read_fences() const {
-  const std::regex pattern(R"((\S+)\.(\d{3})Z \[\w+\] fencing node (\d+) (.*))");
   std::vector<Fault> fences;
   for (uint32_t id = 0; id < options_.lock_server_count; ++id) {
     std::ifstream log(get_log_path(format_target({Role::kLockServer, id})));
-    std::smatch match;
-    for (std::string line; std::getline(log, line);) {
-      std::tm date{};
-      if (std::regex_match(line, match, pattern) &&
-          ::strptime(match.str(1).c_str(), "%Y-%m-%dT%H:%M:%S", &date) != nullptr) {
-        // The logged time is rounded down.
-        const Time time = ::timegm(&date) * kSecond + (std::stol(match[2]) + 1) * kMillisecond;
-        fences.push_back({time,
-                          time,
-                          FaultKind::kFence,
-                          {Role::kNode, static_cast<uint32_t>(std::stoul(match[3]))},
-                          fmt::format("by lock-{} {}", id, match.str(4))});
-      }
-    }
+    std::ranges::copy(parse_fences(log), std::back_inserter(fences));
   }
   return fences;
 }

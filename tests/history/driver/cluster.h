@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "history/driver/network.h"
 #include "history/driver/options.h"
@@ -27,6 +28,8 @@ class Cluster {
   // These three accept the target "all".
   void start_daemon(Target target);
   void kill_daemon(Target target);
+  // Sends SIGTERM. Until kill_daemon, an exit with code 0 is expected.
+  void request_stop(Target host);
   void signal_daemon(Target target, int signal_number);
 
   // Returns each daemon that has exited without kill_daemon, with its exit code, and forgets it.
@@ -51,6 +54,7 @@ class Cluster {
   const DriverOptions& options_;
   std::unique_ptr<PrivateNetwork> network_;
   std::map<Target, Process> daemons_;
+  std::set<Target> stopping_hosts_;
 };
 
 }  // namespace tandemfs::history

@@ -174,7 +174,9 @@ class FaultDriver {
       wait_for_rename(fault.target.id);
     }
     fault.start = get_wall_time();
-    if (fault.kind == FaultKind::kKill) {
+    if (fault.is_planned_stop) {
+      cluster_.request_stop(fault.target);
+    } else if (fault.kind == FaultKind::kKill) {
       cluster_.kill_daemon(fault.target);
     } else if (fault.kind == FaultKind::kStop) {
       cluster_.signal_daemon(fault.target, SIGSTOP);
@@ -184,6 +186,8 @@ class FaultDriver {
 
   Status end_fault(PlannedFault& fault) {
     if (fault.kind == FaultKind::kKill) {
+      // Ends a planned stop that has not finished.
+      cluster_.kill_daemon(fault.target);
       cluster_.start_daemon(fault.target);
     } else if (fault.kind == FaultKind::kStop) {
       cluster_.signal_daemon(fault.target, SIGCONT);

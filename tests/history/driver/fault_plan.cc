@@ -17,15 +17,18 @@ struct FaultType {
   Role role;
   FaultKind kind;
   size_t weight;
+  bool is_planned_stop = false;
 };
 
-constexpr std::array<FaultType, 9> kFaultTypes = {{
+constexpr std::array<FaultType, 11> kFaultTypes = {{
     {"node-kill", Role::kNode, FaultKind::kKill, 7},
     {"node-stop", Role::kNode, FaultKind::kStop, 4},
     {"node-partition", Role::kNode, FaultKind::kPartition, 6},
     {"lock-kill", Role::kLockServer, FaultKind::kKill, 3},
     {"lock-stop", Role::kLockServer, FaultKind::kStop, 2},
     {"lock-partition", Role::kLockServer, FaultKind::kPartition, 3},
+    {"node-term", Role::kNode, FaultKind::kKill, 2, true},
+    {"lock-term", Role::kLockServer, FaultKind::kKill, 2, true},
     {"block-kill", Role::kBlockServer, FaultKind::kKill, 2},
     {"block-stop", Role::kBlockServer, FaultKind::kStop, 1},
     {"all-kill", Role::kAll, FaultKind::kKill, 1},
@@ -91,6 +94,8 @@ class FaultPlanner {
     const auto [minimum, maximum] = kLeaseRanges[draw_below(kLeaseRanges.size())];
     PlannedFault fault{{start, start + draw_leases(minimum, maximum), type.kind, {type.role}}};
     fault.target.id = draw_below(std::max<size_t>(host_count, 1));
+    fault.is_planned_stop = type.is_planned_stop;
+    fault.detail = type.is_planned_stop ? "by SIGTERM" : "";
     // A node that resumes behind a partition has only its own clock to tell that its lease is over.
     const bool is_node_stop = type.kind == FaultKind::kStop && type.role == Role::kNode;
     if (type.kind == FaultKind::kPartition || (is_node_stop && draw_below(2) == 0)) {

@@ -11,6 +11,8 @@ namespace tandemfs::history {
 // A fault whose start and end are offsets from the start of its round.
 struct PlannedFault : Fault {
   std::vector<Link> blocked_links;
+  // A kill that starts with SIGTERM.
+  bool is_planned_stop = false;
 };
 
 // Faults with distinct targets. The cluster must recover from one round before the next starts.

@@ -19,6 +19,7 @@ struct DriverOptions {
   uint32_t lock_server_count = 3;
   double lease_seconds = 2;
   std::string flush_latency = "1ms";
+  std::vector<std::string> settings;
   std::string volume_size = "64G";
   std::string journal_size;
   uint64_t prefill_count = 0;

@@ -124,9 +124,17 @@ void Client::move_name(uint64_t group_key, uint8_t source, uint8_t target) {
               });
 }
 
-void Client::unlink_name(uint64_t group_key, uint8_t name) {
+void Client::unlink_name(uint64_t group_key, uint8_t name, bool sync_directory) {
+  const std::string path = get_name_path(group_key, name);
   record_call({.kind = Kind::kUnlink, .target = name, .key = group_key},
-              [&](Record&) { return bench::unlink_file(get_name_path(group_key, name)); });
+              [&](Record& record) -> Status {
+                TRY(bench::unlink_file(path));
+                if (sync_directory) {
+                  TRY(bench::sync_directory(path.substr(0, path.rfind('/'))));
+                  record.source = kSynced;
+                }
+                return {};
+              });
 }
 
 void Client::read_name(uint64_t group_key, uint8_t name, std::chrono::microseconds read_delay) {
@@ -216,17 +224,29 @@ std::vector<uint64_t> Client::list_tree(uint64_t tree_path) {
   return paths;
 }
 
-void Client::move_directory(uint64_t source_path, uint64_t target_parent_path) {
-  record_call({.kind = Kind::kMoveDirectory, .key = source_path, .value = target_parent_path},
-              [&](Record&) {
-                return bench::rename_file(
-                    format_tree_path(source_path),
-                    format_tree_path(target_parent_path << 4 | get_last_component(source_path)));
-              });
+void Client::move_directory(uint64_t source_path, uint64_t target_parent_path,
+                            std::optional<std::chrono::nanoseconds> descriptor_age) {
+  const std::string source = format_tree_path(source_path);
+  const std::string target_parent = format_tree_path(target_parent_path);
+  const std::string name = source.substr(source.rfind('/') + 1);
+  record_call(
+      {.kind = Kind::kMoveDirectory, .key = source_path, .value = target_parent_path},
+      [&](Record&) -> Status {
+        if (!descriptor_age) {
+          return bench::rename_file(source, target_parent + "/" + name);
+        }
+        const File from = TRY(File::open(format_tree_path(get_parent_path(source_path)), O_RDONLY));
+        const File to = TRY(File::open(target_parent, O_RDONLY));
+        std::this_thread::sleep_for(*descriptor_age);
+        return bench::check_call(
+            ::renameat(from.get_descriptor(), name.c_str(), to.get_descriptor(), name.c_str()),
+            "renameat", source);
+      });
 }
 
 void Client::audit_directories() {
-  record_call({.kind = Kind::kAudit}, [&](Record& audit) {
+  record_call({.kind = Kind::kAudit}, [&](Record& audit) -> Status {
+    TRY(audit_append_logs());
     for (const uint64_t path : list_tree()) {
       audit.value |= uint64_t{1} << get_last_component(path);
     }

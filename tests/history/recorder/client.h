@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "base/bytes.h"
@@ -33,7 +34,7 @@ class Client {
 
   void deliver_file(const DeliveryOptions& options);
   void move_name(uint64_t group_key, uint8_t source, uint8_t target);
-  void unlink_name(uint64_t group_key, uint8_t name);
+  void unlink_name(uint64_t group_key, uint8_t name, bool sync_directory);
   // Holds the file open for `read_delay` before reading it.
   void read_name(uint64_t group_key, uint8_t name, std::chrono::microseconds read_delay = {});
   // Returns whether the name exists.
@@ -47,9 +48,15 @@ class Client {
 
   // Returns the tree paths below `tree_path`, and that path itself.
   std::vector<uint64_t> list_tree(uint64_t tree_path = 0);
-  void move_directory(uint64_t source_path, uint64_t target_parent_path);
+  // With `descriptor_age`, opens both parents, waits that long, and passes bare names to renameat.
+  void move_directory(uint64_t source_path, uint64_t target_parent_path,
+                      std::optional<std::chrono::nanoseconds> descriptor_age = {});
 
-  // Logs every name in tmp/ and every tree directory. No other client may be running.
+  // Holds the lock for `write_delay` between the read and the write.
+  void increment_counter(uint64_t counter, std::chrono::microseconds write_delay);
+  void append_entry(uint64_t append_log);
+
+  // Logs every name in tmp/, tree directory and appended entry. No other client may be running.
   void audit_directories();
 
  private:
@@ -58,6 +65,7 @@ class Client {
   // Logs the invocation, makes the call, logs the response and returns it.
   Record record_call(Record record, const Call& call);
   Record record_call(uint64_t log_index, Record record, const Call& call);
+  Status audit_append_logs();
   Result<uint64_t> decode_file(const Result<ByteSpan>& content) const;
 
   LogWriter& log_;

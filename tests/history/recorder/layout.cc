@@ -55,6 +55,14 @@ std::string get_token_path(TokenName name) {
                      name.token, name.version);
 }
 
+std::string get_counter_path(uint64_t counter) {
+  return fmt::format("{}/counter-{}", kRootDirectory, counter);
+}
+
+std::string get_append_log_path(uint64_t append_log) {
+  return fmt::format("{}/append-{}", kRootDirectory, append_log);
+}
+
 std::string format_tree_path(uint64_t tree_path) {
   return tree_path == 0 ? fmt::format("{}/tree", kRootDirectory)
                         : fmt::format("{}/branch-{}", format_tree_path(get_parent_path(tree_path)),
@@ -95,6 +103,12 @@ Status create_layout() {
   }
   for (uint64_t token = 0; token < kTokenCount; ++token) {
     TRY(create_durable_file(get_token_path({token, 0})));
+  }
+  for (uint64_t counter = 0; counter < kCounterCount; ++counter) {
+    TRY(create_durable_file(get_counter_path(counter)));
+  }
+  for (uint64_t append_log = 0; append_log < kAppendLogCount; ++append_log) {
+    TRY(create_durable_file(get_append_log_path(append_log)));
   }
   return create_durable_file(kReadyPath);
 }

@@ -26,6 +26,8 @@ std::string get_temporary_path(uint64_t file_id);
 std::string get_name_path(uint64_t group_key, uint8_t name);
 std::string get_polled_directory(uint64_t group_key);
 std::string get_token_path(TokenName name);
+std::string get_counter_path(uint64_t counter);
+std::string get_append_log_path(uint64_t append_log);
 std::string format_tree_path(uint64_t tree_path);
 
 std::optional<uint64_t> parse_temporary_name(std::string_view name);

@@ -27,8 +27,10 @@ class RandomStep {
 
   void run_step() {
     using Action = void (RandomStep::*)();
-    static constexpr std::array<std::pair<uint64_t, Action>, 10> kActionsPerMille = {{
-        {330, &RandomStep::read_name},
+    static constexpr std::array<std::pair<uint64_t, Action>, 12> kActionsPerMille = {{
+        {290, &RandomStep::read_name},
+        {20, &RandomStep::increment_counter},
+        {20, &RandomStep::append_entry},
         {120, &RandomStep::read_both_names},
         {170, &RandomStep::deliver_to_group},
         {35, &RandomStep::deliver_to_own_name},
@@ -85,7 +87,9 @@ class RandomStep {
   }
 
   void move_name() { client_.move_name(group_, name_, other_name_); }
-  void unlink_name() { client_.unlink_name(group_, name_); }
+  void unlink_name() { client_.unlink_name(group_, name_, draw_percent(30)); }
+  void increment_counter() { client_.increment_counter(draw_below(kCounterCount), draw_delay()); }
+  void append_entry() { client_.append_entry(draw_below(kAppendLogCount)); }
 
   void rename_tokens() {
     // Every node tries to claim token 0.
@@ -106,8 +110,13 @@ class RandomStep {
       if (get_last_component(target) != get_last_component(get_parent_path(source))) {
         // All nodes start their moves on the same clock tick, so that opposite moves race.
         constexpr Time kTick = 50 * kMillisecond;
-        std::this_thread::sleep_for(std::chrono::nanoseconds(kTick - get_wall_time() % kTick));
-        client_.move_directory(source, target);
+        const std::chrono::nanoseconds delay(kTick - get_wall_time() % kTick);
+        if (draw_percent(30)) {
+          client_.move_directory(source, target, delay);
+        } else {
+          std::this_thread::sleep_for(delay);
+          client_.move_directory(source, target);
+        }
       }
     }
   }

@@ -148,6 +148,18 @@ void FaultInjector::reset_connections(HostId first, HostId second) {
   simulator_.get_network().reset_connections(first.get_name(), second.get_name());
 }
 
+// A planned stop. The server is killed if it is still handing over when it is due to restart.
+void FaultInjector::stop_lock_server(HostId host) {
+  const Duration duration = draw_fault_duration();
+  spdlog::info("fault: stopping {} for {:.3f} s", host.get_name(), to_seconds(duration));
+  record_impairment(host, duration);
+  cluster_.request_lock_server_stop(host.index);
+  schedule(duration, [this, host] {
+    cluster_.kill_stopping_lock_servers();
+    cluster_.start_process(host);
+  });
+}
+
 void FaultInjector::remount_node(HostId host) {
   if (cluster_.is_mounted(host.index)) {
     spdlog::info("fault: remounting {}", host.get_name());
@@ -225,6 +237,8 @@ void FaultInjector::inject_fault(FaultType type) {
       return kill_host(draw_lock_server(), mode);
     case FaultType::kPauseLockServer:
       return pause_host(draw_lock_server());
+    case FaultType::kStopLockServer:
+      return stop_lock_server(draw_lock_server());
     case FaultType::kIsolateHost:
       return isolate_host(draw_host());
     case FaultType::kPartitionNodeFromLockServers:
@@ -269,6 +283,7 @@ void FaultInjector::heal_cluster() {
   ++heal_count_;
   replayer_faults_.clear();
   simulator_.get_network().heal_all();
+  cluster_.kill_stopping_lock_servers();
   cluster_.start_all_processes();
   for (const HostId host : cluster_.list_hosts()) {
     cluster_.find_process(host)->resume();

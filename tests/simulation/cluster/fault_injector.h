@@ -13,6 +13,7 @@ enum class FaultType : uint8_t {
   kRemountNode,
   kKillLockServer,
   kPauseLockServer,
+  kStopLockServer,
   kKillLockServerAndPauseNode,
   kIsolateHost,
   kPartitionNodeFromLockServers,
@@ -58,6 +59,7 @@ class FaultInjector {
   void isolate_host(HostId host);
   void partition_hosts(HostId first, const std::vector<HostId>& others);
   void reset_connections(HostId first, HostId second);
+  void stop_lock_server(HostId host);
   void remount_node(HostId host);
   void restart_after_exit(HostId host);
   void lose_array_power();

@@ -12,6 +12,8 @@ namespace {
 
 constexpr uint16_t kPort = 7000;
 
+Task<> wait_for_event(Event& event) { co_await event.wait(); }
+
 }  // namespace
 
 std::string HostId::get_name() const {
@@ -98,7 +100,9 @@ void SimulatedCluster::kill_process(HostId host, KillMode mode) {
     return;
   }
   entry.mapped()->kill(mode);
-  if (host.role == Role::kNode) {
+  if (host.role == Role::kLockServer) {
+    stop_requests_.erase(host.index);
+  } else if (host.role == Role::kNode) {
     Node& node = nodes_[host.index];
     node.file_system = nullptr;
     node.is_unmounting = false;
@@ -127,6 +131,20 @@ void SimulatedCluster::request_unmount(uint32_t node) {
   nodes_[node].unmount_waiters.notify_all();
 }
 
+void SimulatedCluster::request_lock_server_stop(uint32_t index) {
+  if (const auto request = stop_requests_.find(index); request != stop_requests_.end()) {
+    request->second.set();
+  }
+}
+
+void SimulatedCluster::kill_stopping_lock_servers() {
+  for (uint32_t index = 0; index < settings_.lock_server_count; ++index) {
+    if (stop_requests_.contains(index) && stop_requests_.at(index).is_set()) {
+      kill_process({Role::kLockServer, index});
+    }
+  }
+}
+
 Task<> SimulatedCluster::run_block_server(SimulatedProcess& process) {
   const auto server =
       BlockServer::create(disk_, fence_store_, {.flush_latency = settings_.flush_latency});
@@ -145,7 +163,13 @@ Task<> SimulatedCluster::run_block_server(SimulatedProcess& process) {
 }
 
 Task<> SimulatedCluster::run_lock_server_process(SimulatedProcess& process, uint32_t index) {
-  const Status status = co_await run_lock_server(process, config_, index, settings_.lock_server);
+  Event& stop_request = stop_requests_[index];
+  LockServerOptions options = settings_.lock_server;
+  options.wait_for_stop_request = [&stop_request] { return wait_for_event(stop_request); };
+  const Status status = co_await run_lock_server(process, config_, index, options);
+  if (status && stop_request.is_set()) {
+    co_return schedule_exit(process, {Role::kLockServer, index});
+  }
   errors_.push_back(fmt::format("lock server {} exited: {}", index,
                                 status ? "no error" : status.error().to_string()));
 }
@@ -176,7 +200,11 @@ Task<> SimulatedCluster::run_node(SimulatedProcess& process, uint32_t node_id) {
   fault_log_.unmounts.push_back({node_id, simulator_.get_elapsed_time(), Duration::max()});
   co_await (*file_system)->unmount();
   fault_log_.unmounts[unmount_index].end = simulator_.get_elapsed_time();
-  simulator_.schedule({}, [this, &process, host = HostId{Role::kNode, node_id}] {
+  schedule_exit(process, {Role::kNode, node_id});
+}
+
+void SimulatedCluster::schedule_exit(SimulatedProcess& process, HostId host) {
+  simulator_.schedule({}, [this, &process, host] {
     if (find_process(host) == &process) {
       kill_process(host);
     }

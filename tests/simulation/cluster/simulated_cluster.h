@@ -68,6 +68,9 @@ class SimulatedCluster {
   void spawn_client(uint32_t node, Task<> task);
   // Waits for the node's clients, unmounts, and ends the process.
   void request_unmount(uint32_t node);
+  // The server hands over its work, and then its process ends.
+  void request_lock_server_stop(uint32_t index);
+  void kill_stopping_lock_servers();
 
   Simulator& get_simulator() const { return simulator_; }
   SimulatedDisk& get_disk() { return disk_; }
@@ -97,6 +100,7 @@ class SimulatedCluster {
     std::optional<Registration> admission;
   };
 
+  void schedule_exit(SimulatedProcess& process, HostId host);
   Task<> run_block_server(SimulatedProcess& process);
   Task<> run_lock_server_process(SimulatedProcess& process, uint32_t index);
   Task<> run_node(SimulatedProcess& process, uint32_t node_id);
@@ -111,6 +115,8 @@ class SimulatedCluster {
   MemoryFenceStore fence_store_;
   std::map<HostId, SimulatedProcess*> processes_;
   std::vector<Node> nodes_;
+  // One for each running lock server.
+  std::map<uint32_t, Event> stop_requests_;
   View published_view_;
   std::optional<uint32_t> last_connected_node_;
   FaultLog fault_log_;
