@@ -61,3 +61,20 @@ measure_seconds() {
   "$@" >/dev/null || return
   awk -v start="$start_time" -v end="$EPOCHREALTIME" 'BEGIN {printf "%.3f", end - start}'
 }
+
+# run_bench OPTION... prints the JSON result of the delivery benchmark.
+run_bench() {
+  "$tandemfs" bench --mounts "$mounts" --quiet --json "$@"
+}
+
+# report_deliveries LABEL OPTION... prints the rate, the latency and the work for each delivery. The
+# work includes the warm-up and the final verification.
+report_deliveries() {
+  local before result
+  before=$(read_counters)
+  result=$(run_bench "${@:2}")
+  jq -j --arg name "$1" \
+    '"\($name): \(.rate | round)/s, p99 \(.p99_ms * 10 | round / 10) ms, backlog \(.consumer_backlog); "' \
+    <<<"$result"
+  print_counts "$before" "$(jq .acknowledged <<<"$result")"
+}

@@ -152,6 +152,7 @@ class Scan {
     if (inode.link_count == 0) {
       co_return make_error(ENOENT);
     }
+    session.prefetcher.note_listing(inode.id);
     if (!filter_) {
       CO_TRY(spool_.append_entry(".", inode.id.number, DT_DIR, 1));
       CO_TRY(spool_.append_entry("..", inode.parent_address / kSectorBytes, DT_DIR, 2));

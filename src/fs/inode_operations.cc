@@ -152,6 +152,11 @@ Task<Result<Bytes>> read_inode(Transaction& transaction, InodeId id, uint64_t of
   if (!S_ISLNK(inode.mode)) {
     CO_TRY(require_regular_file(inode));
   }
+  if (const SharedBytes content =
+          transaction.get_session().prefetcher.find_content(inode, offset)) {
+    const ByteSpan rest = ByteSpan(*content).subspan(offset);
+    co_return Bytes(rest.data(), rest.data() + std::min(length, rest.size()));
+  }
   co_return co_await read_file_data(transaction, inode, offset, length);
 }
 

@@ -28,6 +28,10 @@ constexpr ResourceId make_resource(ResourceClass resource_class, uint64_t addres
          address / kSectorBytes;
 }
 
+constexpr ResourceClass get_resource_class(ResourceId resource) {
+  return static_cast<ResourceClass>(resource >> kResourceClassShift);
+}
+
 // The address of the page that is the resource's value block.
 constexpr uint64_t get_resource_address(ResourceId resource) {
   return resource % (uint64_t{1} << kResourceClassShift) * kSectorBytes;

@@ -48,6 +48,15 @@ uint64_t Session::get_directory_change_sequence(InodeId directory) const {
   return found == directory_change_sequences_.end() ? 0 : found->second;
 }
 
+Task<> Session::return_when_durable(ResourceId resource) {
+  co_await journal->wait_without_commit(journal->get_dirty_sequence(resource));
+  if (journal->get_dirty_sequence(resource) <= journal->get_durable_sequence()) {
+    if (const LockGuard guard = locks->try_acquire(resource, LockMode::kShared)) {
+      guard.return_when_idle();
+    }
+  }
+}
+
 bool Session::is_dirty(ResourceId resource) {
   return journal && journal->get_dirty_sequence(resource) != 0;
 }

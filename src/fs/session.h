@@ -4,6 +4,7 @@
 #include "fs/directory_hints.h"
 #include "fs/ledger.h"
 #include "fs/local_node.h"
+#include "fs/prefetcher.h"
 #include "runtime/task_scope.h"
 
 namespace tandemfs {
@@ -25,6 +26,10 @@ class Session final : LockOwner {
   void note_directory_change(InodeId directory, uint64_t sequence);
   uint64_t get_directory_change_sequence(InodeId directory) const;
 
+  // Returns a lock to its server once its changes are durable, without hastening their commit,
+  // unless the node has changed it again by then.
+  Task<> return_when_durable(ResourceId resource);
+
   // Asks the node's caller to drop its references to the inode under `resource`.
   void request_dereference(ResourceId resource) override;
 
@@ -36,6 +41,7 @@ class Session final : LockOwner {
   LockGuard ledger_guard;
   std::unique_ptr<Ledger> ledger;
   DirectoryHints hints;
+  Prefetcher prefetcher{*this};
   // For each directory with a merge in progress, hashes of further buckets that were empty.
   std::map<InodeId, std::set<uint64_t>> pending_merges;
   // At least the version of every page that this session has read or written.

@@ -299,7 +299,7 @@ bool Transaction::finish(bool succeeded) {
     }
     for (const HeldLock& held : locks_) {
       if (held.returns_after_commit && !session_.node.options.handoff.disables_prompt_return) {
-        held.guard.return_when_idle();
+        return_lock(held);
       }
     }
     for (const auto& action : commit_actions_) {
@@ -309,6 +309,16 @@ bool Transaction::finish(bool succeeded) {
   completion_.sequence = dependency_ > session_.journal->get_durable_sequence() ? dependency_ : 0;
   locks_.clear();
   return true;
+}
+
+// A root page whose change nobody waits for is often changed again at once, as by rm -r. Returning
+// it now would make that change wait for a commit of its own.
+void Transaction::return_lock(const HeldLock& held) {
+  if (is_durability_required_ || get_resource_class(held.resource) != ResourceClass::kRoot) {
+    held.guard.return_when_idle();
+  } else {
+    session_.scope.spawn(session_.return_when_durable(held.resource));
+  }
 }
 
 void Transaction::append_to_journal() {

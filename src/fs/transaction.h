@@ -142,6 +142,7 @@ class Transaction {
   Task<> wait_until_ready_to_finish();
   // Returns false if the transaction must restart instead.
   bool finish(bool succeeded);
+  void return_lock(const HeldLock& held);
   void append_to_journal();
   void discard_changes();
   Task<Status> restart();

@@ -124,6 +124,10 @@ class RingJournal final : public Journal {
       commit_deadline_ = Instant::min();
       commit_waiters_.notify_all();
     }
+    co_await wait_without_commit(sequence);
+  }
+
+  Task<> wait_without_commit(uint64_t sequence) override {
     while (durable_.sequence < sequence) {
       co_await get_record(sequence).durability_waiters.wait();
     }

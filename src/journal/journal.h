@@ -70,6 +70,8 @@ class Journal {
   virtual uint64_t get_durable_sequence() const = 0;
   // Starts the write of record `sequence` if it is open, whatever else is in flight.
   virtual Task<> wait_until_durable(uint64_t sequence) = 0;
+  // The same wait, except that an open record stays open.
+  virtual Task<> wait_without_commit(uint64_t sequence) = 0;
 
   // The sequence of the owner's latest update, or 0 if all its updates are home.
   virtual uint64_t get_dirty_sequence(uint64_t owner) const = 0;

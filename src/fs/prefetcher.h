@@ -1,0 +1,87 @@
+#pragma once
+
+// Programs that list a directory usually go on to stat, read or remove its entries one at a time,
+// and would wait for a lock and a page each time. Once such an access misses the cache, this
+// fetches the same for the bucket's other files, or its other directories, all at once. No result
+// depends on it.
+//
+// It does nothing in a directory that this node has not listed, or that several nodes are changing,
+// where it would take the files away from other consumers. See journal/whole-workloads.md.
+
+#include <boost/circular_buffer.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <deque>
+
+#include "base/result.h"
+#include "fs/resource.h"
+#include "runtime/task.h"
+
+namespace tandemfs {
+
+class Session;
+struct EntryTarget;
+struct Inode;
+
+class Prefetcher {
+ public:
+  enum class Access : uint8_t { kLookup, kRemoval, kRead };
+
+  explicit Prefetcher(Session& session) : session_(session) {}
+
+  void note_listing(InodeId directory);
+  // Call it before locking the inode that `name` refers to.
+  void note_access(Access access, InodeId directory, std::string_view name, EntryTarget target);
+  // Returns the whole content of a file that is locked, if it was prefetched and is still current.
+  // Otherwise returns null, and counts a read of offset 0 as a miss.
+  SharedBytes find_content(const Inode& inode, uint64_t offset);
+
+ private:
+  struct Lookup {
+    InodeId directory;
+    uint64_t name_hash = 0;
+    InodeId inode;  // Without its generation.
+  };
+  struct Miss {
+    InodeId directory;
+    ResourceId bucket = 0;
+    Access access = Access::kLookup;
+    bool is_of_directory = false;
+    uint32_t count = 0;
+  };
+  struct Content {
+    uint32_t generation = 0;
+    uint64_t data_change_count = 0;
+    SharedBytes bytes;
+  };
+
+  Task<> handle_miss(Access access, Lookup lookup);
+  // Returns how many misses of this kind the bucket has had recently, including this one.
+  uint32_t count_miss(Access access, const Lookup& lookup, ResourceId bucket);
+  Task<> fetch_inode(Access access, InodeId inode);
+  void store_content(const Inode& inode, Bytes bytes);
+
+  // A hit earns the credit for two fetches, and a miss for an eighth of one. That bounds the waste
+  // when the caller uses few of the entries.
+  static constexpr int64_t kFetchCost = 8;
+  static constexpr int64_t kMaxCredit = 1024 * kFetchCost;
+
+  int64_t& get_credit(Access access) { return credits_[static_cast<size_t>(access)]; }
+  void earn_credit(Access access, bool is_miss) {
+    get_credit(access) = std::min(get_credit(access) + (is_miss ? 1 : 2 * kFetchCost), kMaxCredit);
+  }
+
+  Session& session_;
+  std::array<int64_t, 3> credits_ = {kMaxCredit / 4, kMaxCredit / 4, kMaxCredit / 4};
+  // Two generations, so that the ancestors in a tree walk outlast their subdirectories.
+  boost::unordered_flat_set<uint64_t> listed_directories_;
+  boost::unordered_flat_set<uint64_t> older_listed_directories_;
+  boost::circular_buffer<Lookup> recent_lookups_{16};
+  // Short, so that random access to a directory that exceeds the cache rarely repeats a bucket.
+  boost::circular_buffer<Miss> recent_misses_{32};
+  boost::unordered_flat_map<uint64_t, Content> contents_;  // By inode number.
+  std::deque<uint64_t> content_order_;
+  uint64_t content_bytes_ = 0;
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,79 @@
+// What whole workloads cost, in simulated time and in counts, and that the techniques which reduce
+// it change no result.
+
+#include "base/counter.h"
+#include "file_system_fixture.h"
+
+namespace tandemfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+uint64_t get_count(const std::string& name) { return Counter::get_all_values().at(name); }
+
+// Node 0 has written a directory of one page, and node 1 has listed it.
+class ListedDirectoryTest : public FileSystemTest {
+ protected:
+  static constexpr uint64_t kFileCount = 50;
+
+  void SetUp() override {
+    FileSystemTest::SetUp();
+    directory = create_directory(0, root, "directory");
+    for (uint64_t index = 0; index < kFileCount; ++index) {
+      const std::string name = std::to_string(index);
+      files.push_back(create_file(0, directory, name, "content " + name));
+    }
+    simulator.run_for(2s);
+    ASSERT_TRUE(lookup(1, root, "directory"));
+    ASSERT_EQ(list(1, directory).size(), kFileCount + 2);
+  }
+
+  void read_files(uint64_t first_index, uint64_t end_index) {
+    for (uint64_t index = first_index; index < end_index; ++index) {
+      const std::string name = std::to_string(index);
+      EXPECT_EQ(read_path(1, directory, name), "content " + name);
+    }
+    simulator.run_for(100ms);
+  }
+
+  InodeId directory;
+  std::vector<InodeId> files;
+};
+
+TEST_F(ListedDirectoryTest, ReadingTwoFilesPrefetchesTheRest) {
+  read_files(0, 2);
+  const uint64_t request_count = get_count("lock.client.requests");
+  const uint64_t hit_count = get_count("fs.reads_of_prefetched_files");
+  read_files(2, kFileCount);
+  EXPECT_EQ(get_count("lock.client.requests"), request_count);
+  EXPECT_EQ(get_count("fs.reads_of_prefetched_files"), hit_count + kFileCount - 2);
+}
+
+TEST_F(ListedDirectoryTest, PrefetchedContentFollowsLaterChanges) {
+  read_files(0, 2);
+  ASSERT_TRUE(write(0, files[10], 0, "REMOTE"));
+  ASSERT_TRUE(write(1, files[11], 0, "LOCAL"));
+  ASSERT_TRUE(set_attributes(0, files[12], {.size = 3}));
+  ASSERT_TRUE(unlink(0, directory, "13"));
+  create_file(0, directory, "13", "other file");
+  EXPECT_EQ(read_path(1, directory, "10"), "REMOTEt 10");
+  EXPECT_EQ(read_path(1, directory, "11"), "LOCALnt 11");
+  EXPECT_EQ(read_path(1, directory, "12"), "con");
+  EXPECT_EQ(read_path(1, directory, "13"), "other file");
+  EXPECT_EQ(read(1, lookup(1, directory, "14").value().id, 3, 4), "tent");
+}
+
+TEST_F(ListedDirectoryTest, RemovalsShareJournalRecords) {
+  const uint64_t record_count = get_count("journal.records");
+  const uint64_t freed_count = get_count("fs.orphans_freed");
+  for (uint64_t index = 0; index < kFileCount; ++index) {
+    drop_reference(0, files[index]);
+    ASSERT_TRUE(unlink(1, directory, std::to_string(index)));
+  }
+  simulator.run_for(1s);
+  EXPECT_EQ(get_count("fs.orphans_freed"), freed_count + kFileCount);
+  EXPECT_LE(get_count("journal.records"), record_count + 8);
+}
+
+}  // namespace
+}  // namespace tandemfs
