@@ -1,0 +1,288 @@
+// Postfix delivers on nodes 0 and 1 while Dovecot serves the same Maildirs on nodes 2 and 3. Each
+// mailbox has one IMAP client on each Dovecot. It fetches and expunges the messages whose UID has
+// its parity, and changes the flags of the others.
+
+#include <fmt/format.h>
+
+#include <atomic>
+#include <csignal>
+#include <fstream>
+#include <mutex>
+#include <regex>
+#include <thread>
+
+#include "clients/mail/mail_client.h"
+#include "clients/mail/mail_server.h"
+#include "cluster/local_cluster.h"
+
+namespace tandemfs {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ContainsRegex;
+using testing::Not;
+
+using enum MailServer::Kind;
+
+constexpr std::array kServerKinds = {kPostfixLocal, kPostfixVirtual, kDovecot, kDovecot};
+constexpr size_t kNodeCount = kServerKinds.size();
+constexpr size_t kFirstDovecotNode = 2;
+constexpr size_t kSenderCount = 4;
+// Senders wait at this backlog, so that a kill interrupts deliveries and fetches alike.
+constexpr uint64_t kMaxUnfetchedCount = 100;
+constexpr size_t kPollsPerSession = 20;
+
+std::string make_body(uint64_t id) {
+  std::string body = "\r\n\r\n";
+  for (uint64_t line = 0; line <= id * 7919 % (id % 50 == 0 ? 10'000 : 300); ++line) {
+    body += fmt::format("Line {} of message {}\r\n", line, id);
+  }
+  return body;
+}
+
+enum class Fault { kKill, kPause };
+
+// What an IMAP client remembers across connections.
+struct ClientState {
+  std::set<uint64_t> fetched_uids;
+  std::set<uint64_t> expunged_uids;
+};
+
+class MailTest : public ClusterTest {
+ protected:
+  void SetUp() override {
+    enter_private_network();
+    start_cluster({.node_count = kNodeCount});
+    std::filesystem::create_directory(get_mount(0) / "mail");
+    ASSERT_EQ(chown((get_mount(0) / "mail").c_str(), kMailUserId, kMailUserId), 0);
+    for (size_t node = 0; node < kNodeCount; ++node) {
+      servers_.emplace_back(kServerKinds[node], get_directory() / fmt::format("host{}", node),
+                            get_mount(node) / "mail", 2500 + node);
+    }
+    run_in_parallel(kNodeCount, [&](size_t node) { servers_[node].start(); });
+    for (size_t mailbox = 0; mailbox < kMailboxCount; ++mailbox) {
+      uid_validities_.push_back(
+          ImapClient(servers_.back().get_port(), get_user(mailbox)).select_inbox());
+    }
+  }
+
+  void TearDown() override {
+    for (MailServer& server : servers_) {
+      server.kill();
+    }
+    ClusterTest::TearDown();
+  }
+
+  // The faults come at equal intervals, and hit nodes 0, 2 and 1 in turn.
+  void exchange_mail(uint64_t message_count, Fault fault = {}, uint64_t fault_count = 0) {
+    fetch_counts_.resize(message_count);
+    queue_ids_.resize(message_count);
+    run_in_parallel(1 + kSenderCount + 2 * kMailboxCount, [&](size_t index) {
+      try {
+        if (index == 0) {
+          inject_faults(fault, fault_count);
+        } else if (index <= kSenderCount) {
+          send_messages(index % 2);
+        } else {
+          run_imap_client(kFirstDovecotNode + index % 2, (index - kSenderCount - 1) / 2);
+        }
+      } catch (const std::exception& error) {
+        ADD_FAILURE() << error.what();
+      }
+    });
+    check_fetch_counts();
+    check_server_logs(fault);
+  }
+
+ private:
+  void send_messages(size_t node) {
+    SmtpClient client(servers_[node].get_port());
+    for (uint64_t id = next_id_++; id < queue_ids_.size() && !HasFailure(); id = next_id_++) {
+      wait_for_fetched_count(id - std::min(id, kMaxUnfetchedCount));
+      queue_ids_[id] = client.send_message(get_user(id % kMailboxCount) + "@" + kMailDomain,
+                                           fmt::format("Subject: {}{}", id, make_body(id)));
+    }
+  }
+
+  void wait_for_fetched_count(uint64_t count) const {
+    while (fetched_count_ < count && !HasFailure()) {
+      const uint64_t previous_count = fetched_count_;
+      EXPECT_TRUE(wait_until([&] { return fetched_count_ > previous_count || HasFailure(); }, 200s))
+          << "no message was fetched after the first " << previous_count;
+    }
+  }
+
+  void run_imap_client(size_t node, size_t mailbox) {
+    ClientState state;
+    for (bool is_finished = false; !is_finished && !HasFailure();) {
+      const uint64_t fault_phase = fault_phases_[node];
+      try {
+        const bool has_delivery_ended = has_delivery_ended_;
+        ImapClient client(servers_[node].get_port(), get_user(mailbox));
+        EXPECT_EQ(client.select_inbox(), uid_validities_[mailbox]);
+        for (size_t poll = 0; poll < kPollsPerSession && !is_finished; ++poll) {
+          is_finished =
+              process_mailbox(client, node % 2, mailbox, state) == 0 && has_delivery_ended;
+          std::this_thread::sleep_for(10ms);
+        }
+        client.run_command("LOGOUT");
+      } catch (const std::runtime_error&) {
+        if (fault_phase % 2 == 0 && fault_phase == fault_phases_[node]) {
+          throw;
+        }
+        std::this_thread::sleep_for(100ms);
+      }
+    }
+  }
+
+  // Returns the number of messages that the mailbox had.
+  size_t process_mailbox(ImapClient& client, uint64_t parity, size_t mailbox, ClientState& state) {
+    std::array<std::vector<uint64_t>, 2> uids;
+    for (const uint64_t uid : client.list_uids()) {
+      EXPECT_FALSE(state.expunged_uids.contains(uid)) << "expunged UID " << uid << " is back";
+      uids[uid % 2].push_back(uid);
+    }
+    if (!uids[1 - parity].empty()) {
+      client.run_command(
+          fmt::format(R"(UID STORE {} +FLAGS (\Flagged Label))", fmt::join(uids[1 - parity], ",")));
+    }
+    for (const uint64_t uid : uids[parity]) {
+      if (!state.fetched_uids.contains(uid)) {
+        record_message(mailbox, client.fetch_message(uid));
+        state.fetched_uids.insert(uid);
+      }
+    }
+    if (!uids[parity].empty()) {
+      const std::string set = fmt::to_string(fmt::join(uids[parity], ","));
+      client.run_command("UID STORE " + set + R"( +FLAGS (\Deleted))");
+      client.run_command("UID EXPUNGE " + set);
+      state.expunged_uids.insert(uids[parity].begin(), uids[parity].end());
+    }
+    return uids[0].size() + uids[1].size();
+  }
+
+  void record_message(size_t mailbox, const std::string& message) {
+    const size_t subject = message.find("\nSubject: ");
+    if (subject == std::string::npos) {
+      throw std::runtime_error(fmt::format("the fetched message is incomplete: {:.300}", message));
+    }
+    const uint64_t id = std::stoull(message.substr(subject + 10, 20));
+    EXPECT_TRUE(message.ends_with(make_body(id))) << "message " << id << " has another body";
+    EXPECT_EQ(id % kMailboxCount, mailbox);
+    const std::lock_guard lock(mutex_);
+    fetched_count_ += ++fetch_counts_.at(id) == 1 ? 1 : 0;
+  }
+
+  void inject_faults(Fault fault, uint64_t fault_count) {
+    for (uint64_t index = 0; index < fault_count && !HasFailure(); ++index) {
+      wait_for_fetched_count(queue_ids_.size() * (index + 1) / (fault_count + 1));
+      const size_t node = index * 2 % 3;
+      ++fault_phases_[node];
+      fault == Fault::kKill ? kill_and_restart_node(node) : pause_node_until_fenced(node);
+      ++fault_phases_[node];
+    }
+    wait_for_fetched_count(queue_ids_.size());
+    EXPECT_TRUE(wait_until([&] {
+      return HasFailure() || (servers_[0].is_queue_empty() && servers_[1].is_queue_empty());
+    }));
+    has_delivery_ended_ = true;
+  }
+
+  // Postfix runs on with a disconnected mount. Dovecot dies with its node, as with its machine.
+  void kill_and_restart_node(size_t node) {
+    kill_processes({fmt::format("node-{}", node)});
+    if (node >= kFirstDovecotNode) {
+      servers_[node].kill();
+      remove_abandoned_lock_files(node);
+    }
+    EXPECT_TRUE(wait_until_node_is_absent(node));
+    restart_processes();
+    if (node >= kFirstDovecotNode) {
+      servers_[node].start();
+    }
+  }
+
+  void pause_node_until_fenced(size_t node) {
+    const std::string name = fmt::format("node-{}", node);
+    pause_process(name);
+    EXPECT_TRUE(wait_until_node_is_absent(node));
+    signal_process(name, SIGCONT);
+    get_free_bytes(get_mount(node));  // Waits for the rejoin.
+  }
+
+  // Dovecot would override them, but only after 2 minutes.
+  void remove_abandoned_lock_files(size_t node) const {
+    for (size_t mailbox = 0; mailbox < kMailboxCount; ++mailbox) {
+      const Path path = get_mount(0) / "mail" / get_user(mailbox) / "Maildir/dovecot-uidlist.lock";
+      if (std::string owner;
+          std::ifstream(path) >> owner && owner.ends_with(servers_[node].get_host_name())) {
+        std::filesystem::remove(path);
+      }
+    }
+  }
+
+  // If a node dies during link(2), Postfix cannot know the outcome and delivers the message again.
+  void check_fetch_counts() const {
+    const std::regex unknown_outcome(
+        R"(: (\w+): to=.*status=deferred.*/new/.*(not connected|connection abort))");
+    std::multiset<std::string> retried_queue_ids;
+    for (size_t node = 0; node < kFirstDovecotNode; ++node) {
+      for (const std::string& line : servers_[node].read_log_lines()) {
+        if (std::smatch match; line.find("deferred") != std::string::npos &&
+                               std::regex_search(line, match, unknown_outcome)) {
+          retried_queue_ids.insert(match[1]);
+        }
+      }
+    }
+    const bool is_incomplete = HasFailure();
+    uint64_t duplicate_count = 0;
+    for (uint64_t id = 0; id < fetch_counts_.size() && !is_incomplete; ++id) {
+      EXPECT_GE(fetch_counts_[id], 1) << "message " << id;
+      EXPECT_LE(fetch_counts_[id], 1 + retried_queue_ids.count(queue_ids_[id])) << "message " << id;
+      duplicate_count += fetch_counts_[id] - 1;
+    }
+    fmt::print("{} messages fetched; {} links with an unknown outcome; {} duplicates\n",
+               fetched_count_.load(), retried_queue_ids.size(), duplicate_count);
+  }
+
+  void check_server_logs(Fault fault) const {
+    for (size_t node = 0; node < kNodeCount; ++node) {
+      // A pause ends a node's file locks, which only Dovecot uses.
+      const bool is_dovecot = kServerKinds[node] == kDovecot;
+      const bool may_log_errors = fault_phases_[node] > 0 && (fault == Fault::kKill || is_dovecot);
+      std::string forbidden_pattern =
+          "status=bounced|[Pp]anic|[Cc]orrupt|[Bb]roken|fsck|reappeared";
+      if (!may_log_errors) {
+        forbidden_pattern += "|status=deferred|(local|virtual)[^ ]* warning:|Error|[Ff]atal";
+      }
+      const auto is_allowed = Not(ContainsRegex(forbidden_pattern));
+      for (const std::string& line : servers_[node].read_log_lines()) {
+        ASSERT_THAT(line, is_allowed) << "in the log of " << servers_[node].get_host_name();
+      }
+    }
+  }
+
+  std::vector<MailServer> servers_;  // By node.
+  // By node. Odd during a fault.
+  std::array<std::atomic<uint64_t>, kNodeCount> fault_phases_{};
+  std::vector<uint64_t> uid_validities_;  // By mailbox.
+  std::vector<std::string> queue_ids_;    // By message.
+  std::mutex mutex_;                      // Guards fetch_counts_.
+  std::vector<uint64_t> fetch_counts_;    // By message.
+  std::atomic<uint64_t> next_id_ = 0;
+  std::atomic<uint64_t> fetched_count_ = 0;
+  std::atomic<bool> has_delivery_ended_ = false;
+};
+
+TEST_F(MailTest, EachMessageIsFetchedOnce) { exchange_mail(select_size(400, 10'000)); }
+
+TEST_F(MailTest, EachMessageIsFetchedOnceWhileNodesAreKilled) {
+  exchange_mail(select_size(600, 10'000), Fault::kKill, select_size(3, 30));
+}
+
+TEST_F(MailTest, EachMessageIsFetchedOnceWhileNodesArePaused) {
+  exchange_mail(select_size(600, 10'000), Fault::kPause, select_size(3, 30));
+}
+
+}  // namespace
+}  // namespace tandemfs
