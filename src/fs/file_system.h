@@ -34,12 +34,16 @@ class DirectoryListing {
                                                               size_t max_count) = 0;
 };
 
+inline constexpr Duration kDefaultDiscardDelay = std::chrono::seconds(10);
+
 struct MountOptions {
   ClusterConfig cluster;
   uint32_t node_id = 0;
   LockClient::Options locks;
   Journal::Options journal;
   HandoffOptions handoff;
+  // Freed space that stays unused for this long is discarded. nullopt: never.
+  std::optional<Duration> discard_delay = kDefaultDiscardDelay;
   // Called when an inode that this node references has lost its last link. Its space returns
   // once the references are dropped. Must not call the filesystem. An inode that a rejoin has
   // recreated is reported under each of its identifiers.

@@ -24,7 +24,9 @@ struct Redo {
 // The state of a node that survives the loss of its admission.
 struct LocalNode {
   MountOptions options;
+  // Its chunk_count is the addressable one; see volume_growth.h.
   Superblock superblock;
+  uint64_t allocatable_chunk_count = 0;
   std::unique_ptr<MembershipClient> membership;
   ReferenceTable references;
   // Of the current journal, in commit order.

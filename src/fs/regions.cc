@@ -3,6 +3,7 @@
 #include "base/counter.h"
 #include "fs/block_io.h"
 #include "fs/transaction.h"
+#include "journal/batch_io.h"
 
 namespace tandemfs {
 namespace {
@@ -10,10 +11,17 @@ namespace {
 Counter chunk_format_count("fs.chunks_formatted");
 Counter chunk_release_count("fs.chunks_emptied");
 Counter region_transaction_count("fs.region_transactions");
+Counter discarded_byte_count("fs.discarded_bytes");
 
 constexpr uint64_t kRegionsPerRead = 1024;
 // Keeps a transaction's chunk headers well within the smallest journal.
 constexpr size_t kMaxChunksPerTransaction = 8;
+// A free run of a data chunk is worth a discard from this fraction of the chunk on.
+constexpr uint64_t kChunkBytesPerDiscardedByte = 16;
+
+uint64_t count_region_chunks(uint64_t chunk_count, uint64_t region) {
+  return std::min(kChunksPerRegion, chunk_count - std::min(chunk_count, region * kChunksPerRegion));
+}
 
 bool is_allocated(const ChunkHeaderPage& header, uint64_t unit) {
   return (header.items[unit / 64] >> (unit % 64) & 1) != 0;
@@ -21,6 +29,27 @@ bool is_allocated(const ChunkHeaderPage& header, uint64_t unit) {
 
 void flip_bit(ChunkHeaderPage& header, uint64_t unit) {
   header.items[unit / 64] ^= uint64_t{1} << (unit % 64);
+}
+
+// Returns the parts of a chunk that may be discarded and are worth it, by offset in the chunk.
+std::vector<DiskRange> find_discardable_ranges(const ChunkHeaderPage& header,
+                                               uint64_t chunk_bytes) {
+  if (header.kind == ChunkKind::kFree) {
+    return {{kBlockBytes, chunk_bytes - kBlockBytes}};
+  }
+  std::vector<DiskRange> ranges;
+  const uint64_t unit_count =
+      header.kind == ChunkKind::kData ? get_units_per_chunk(header.kind, chunk_bytes) : 0;
+  for (uint64_t first_unit = 0, unit = 0; unit <= unit_count; ++unit) {
+    if (unit == unit_count || is_allocated(header, unit)) {
+      const uint64_t length = (unit - first_unit) * kBlockBytes;
+      if (length * kChunkBytesPerDiscardedByte >= chunk_bytes) {
+        ranges.push_back({(first_unit + 1) * kBlockBytes, length});
+      }
+      first_unit = unit + 1;
+    }
+  }
+  return ranges;
 }
 
 // Returns the index in `page` of the chunk to allocate from.
@@ -44,32 +73,69 @@ std::optional<size_t> choose_chunk(const Superblock& superblock, const RegionPag
   return first_free || choice == ChunkChoice::kContiguous ? first_free : emptiest;
 }
 
+// The region table on the disk, without locks.
+struct RegionTable {
+  const Superblock& superblock;
+  uint64_t chunk_count = 0;
+  std::function<Task<Result<Bytes>>(uint64_t address, uint64_t length)> read;
+};
+
+RegionTable get_region_table(Session& session) {
+  return {session.superblock, session.node.allocatable_chunk_count,
+          std::bind_front(read_blocks, std::ref(session))};
+}
+
 // Calls `visit(region, page)` for the regions from `first_region` around the volume, until it
 // returns false. Skips corrupt pages.
 template <typename Visitor>
-Task<Status> scan_region_table(Session& session, uint64_t first_region, Visitor visit) {
-  const Superblock& superblock = session.superblock;
-  const uint64_t region_count = superblock.get_region_count();
+Task<Status> scan_region_table(RegionTable table, uint64_t first_region, Visitor visit) {
+  const Superblock& superblock = table.superblock;
+  const uint64_t region_count = divide_rounding_up(table.chunk_count, kChunksPerRegion);
   for (uint64_t scanned = 0; scanned < region_count;) {
     const uint64_t first = (first_region + scanned) % region_count;
     const uint64_t count =
         std::min({kRegionsPerRead, region_count - first, region_count - scanned});
-    const Bytes table = CO_TRY(
-        co_await read_blocks(session, superblock.get_region_address(first), count * kSectorBytes));
+    const Bytes pages =
+        CO_TRY(co_await table.read(superblock.get_region_address(first), count * kSectorBytes));
     for (uint64_t index = 0; index < count; ++index) {
       const uint64_t address = superblock.get_region_address(first + index);
-      const auto image = extract_image(ByteSpan(table).subspan(index * kSectorBytes, kSectorBytes),
+      const auto image = extract_image(ByteSpan(pages).subspan(index * kSectorBytes, kSectorBytes),
                                        address, superblock.volume_id);
-      const auto page = image ? RegionPage::decode(*image) : std::nullopt;
+      auto page = image ? RegionPage::decode(*image) : std::nullopt;
       if (!page) {
         report_corrupt_page(address);
-      } else if (!visit(first + index, *page)) {
+        continue;
+      }
+      page->items.resize(count_region_chunks(table.chunk_count, first + index));
+      if (!visit(first + index, *page)) {
         co_return {};
       }
     }
     scanned += count;
   }
   co_return {};
+}
+
+Task<Result<VolumeStatistics>> sum_region_table(RegionTable table) {
+  const uint64_t chunk_bytes = table.superblock.chunk_bytes;
+  const uint64_t inodes_per_chunk = get_units_per_chunk(ChunkKind::kInodes, chunk_bytes);
+  VolumeStatistics statistics{.total_bytes = table.chunk_count * (chunk_bytes - kBlockBytes)};
+  const auto visit = [&](uint64_t /*region*/, const RegionPage& page) {
+    for (const ChunkSummary summary : page.items) {
+      if (summary.kind == ChunkKind::kFree) {
+        statistics.free_bytes += chunk_bytes - kBlockBytes;
+        statistics.free_inode_count += inodes_per_chunk;
+      }
+      statistics.free_bytes += summary.free_unit_count * get_unit_bytes(summary.kind);
+      if (summary.kind == ChunkKind::kInodes) {
+        statistics.free_inode_count += summary.free_unit_count;
+        statistics.used_inode_count += inodes_per_chunk - summary.free_unit_count;
+      }
+    }
+    return true;
+  };
+  CO_TRY(co_await scan_region_table(table, 0, visit));
+  co_return statistics;
 }
 
 // One region, locked by a transaction.
@@ -87,9 +153,14 @@ class LockedRegion {
     CO_TRY(co_await transaction_.lock(resource_, LockMode::kExclusive));
     transaction_.get_guard(resource_).return_when_idle();
     page_ = CO_TRY(co_await transaction_.read_page<RegionPage>(resource_, address_));
-    if (page_.items.size() != std::min(kChunksPerRegion, superblock_.chunk_count - first_chunk_)) {
+    const uint64_t region = first_chunk_ / kChunksPerRegion;
+    if (page_.items.empty() ||
+        page_.items.size() > count_region_chunks(superblock_.chunk_count, region)) {
       co_return report_corrupt_page(address_);
     }
+    // The volume may have grown since the page was written, and this node may not know of it yet.
+    const uint64_t chunk_count = transaction_.get_session().node.allocatable_chunk_count;
+    page_.items.resize(std::max(page_.items.size(), count_region_chunks(chunk_count, region)));
     co_return {};
   }
 
@@ -129,6 +200,7 @@ class LockedRegion {
       co_return report_corrupt_page(get_chunk_address(index));
     }
     write_chunk(index, header, page_.items[index].free_unit_count - reserved_count);
+    transaction_.get_session().discards.remove_chunk(first_chunk_ + index);
     co_return {};
   }
 
@@ -152,9 +224,32 @@ class LockedRegion {
     }
     if (free_count == get_units_per_chunk(kind, superblock_.chunk_bytes)) {
       chunk_release_count.add();
-      write_chunk(index, {}, 0);
-    } else {
-      write_chunk(index, header, free_count);
+      header = {};
+      free_count = 0;
+    }
+    write_chunk(index, header, free_count);
+    if (!find_discardable_ranges(header, superblock_.chunk_bytes).empty()) {
+      transaction_.get_session().discards.add_chunk(first_chunk_ + index, page_.items[index]);
+    }
+    co_return {};
+  }
+
+  Task<Status> discard_free_units(size_t index, ChunkSummary expected) {
+    const ChunkSummary summary = page_.items[index];
+    if (summary.kind != expected.kind || summary.free_unit_count != expected.free_unit_count) {
+      co_return {};
+    }
+    ChunkHeaderPage header;
+    if (summary.kind != ChunkKind::kFree) {
+      header = CO_TRY(co_await read_chunk_header(index, summary.kind));
+    }
+    // Replay must find the header of an emptied chunk on the disk before its pages are invalid.
+    Session& session = transaction_.get_session();
+    co_await session.journal->write_home(resource_);
+    for (const DiskRange range : find_discardable_ranges(header, superblock_.chunk_bytes)) {
+      CO_TRY(
+          co_await session.device->discard(get_chunk_address(index) + range.address, range.length));
+      discarded_byte_count.add(range.length);
     }
     co_return {};
   }
@@ -168,7 +263,7 @@ class LockedRegion {
     auto header = CO_TRY(
         co_await transaction_.read_page<ChunkHeaderPage>(resource_, get_chunk_address(index)));
     const uint64_t unit_count = get_units_per_chunk(kind, superblock_.chunk_bytes);
-    if (header.kind != kind || page_.items[index].kind != kind ||
+    if (header.kind != kind || index >= page_.items.size() || page_.items[index].kind != kind ||
         header.items.size() != divide_rounding_up(unit_count, 64)) {
       co_return report_corrupt_page(get_chunk_address(index));
     }
@@ -221,12 +316,15 @@ Task<Result<std::optional<RegionCandidate>>> find_region(Session& session, uint6
     }
     return true;
   };
-  CO_TRY(co_await scan_region_table(session, first_region, visit));
+  CO_TRY(co_await scan_region_table(get_region_table(session), first_region, visit));
   co_return candidate;
 }
 
 Task<Result<bool>> reserve_units(Session& session, RegionCandidate candidate, ChunkKind kind,
                                  uint64_t unit_count) {
+  if (count_region_chunks(session.node.allocatable_chunk_count, candidate.region) == 0) {
+    co_return false;
+  }
   const auto body = [&](Transaction& transaction) -> Task<Result<bool>> {
     LockedRegion region(transaction, candidate.region);
     CO_TRY(co_await region.lock());
@@ -273,27 +371,23 @@ Task<Status> return_runs(Session& session, Ledger& ledger, std::span<const Run> 
   co_return status;
 }
 
-Task<Result<VolumeStatistics>> compute_volume_statistics(Session& session) {
-  const uint64_t chunk_bytes = session.superblock.chunk_bytes;
-  const uint64_t inodes_per_chunk = get_units_per_chunk(ChunkKind::kInodes, chunk_bytes);
-  VolumeStatistics statistics{.total_bytes =
-                                  session.superblock.chunk_count * (chunk_bytes - kBlockBytes)};
-  const auto visit = [&](uint64_t /*region*/, const RegionPage& page) {
-    for (const ChunkSummary summary : page.items) {
-      if (summary.kind == ChunkKind::kFree) {
-        statistics.free_bytes += chunk_bytes - kBlockBytes;
-        statistics.free_inode_count += inodes_per_chunk;
-      }
-      statistics.free_bytes += summary.free_unit_count * get_unit_bytes(summary.kind);
-      if (summary.kind == ChunkKind::kInodes) {
-        statistics.free_inode_count += summary.free_unit_count;
-        statistics.used_inode_count += inodes_per_chunk - summary.free_unit_count;
-      }
-    }
-    return true;
+Task<Status> discard_free_units(Session& session, uint64_t chunk, ChunkSummary expected) {
+  const auto body = [&](Transaction& transaction) -> Task<Status> {
+    LockedRegion region(transaction, chunk / kChunksPerRegion);
+    CO_TRY(co_await region.lock());
+    co_return co_await region.discard_free_units(chunk % kChunksPerRegion, expected);
   };
-  CO_TRY(co_await scan_region_table(session, 0, visit));
-  co_return statistics;
+  co_return co_await run_transaction(session, body);
+}
+
+Task<Result<VolumeStatistics>> compute_volume_statistics(Session& session) {
+  return sum_region_table(get_region_table(session));
+}
+
+Task<Result<VolumeStatistics>> read_volume_statistics(BlockDevice& device,
+                                                      const Superblock& superblock) {
+  return sum_region_table(
+      {superblock, superblock.chunk_count, std::bind_front(&BlockDevice::read, &device)});
 }
 
 }  // namespace tandemfs

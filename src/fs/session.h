@@ -2,6 +2,7 @@
 
 #include "block/block_client.h"
 #include "fs/directory_hints.h"
+#include "fs/discard_queue.h"
 #include "fs/ledger.h"
 #include "fs/local_node.h"
 #include "fs/prefetcher.h"
@@ -42,6 +43,7 @@ class Session final : LockOwner {
   std::unique_ptr<Ledger> ledger;
   DirectoryHints hints;
   Prefetcher prefetcher{*this};
+  DiscardQueue discards{*this};
   // For each directory with a merge in progress, hashes of further buckets that were empty.
   std::map<InodeId, std::set<uint64_t>> pending_merges;
   // At least the version of every page that this session has read or written.

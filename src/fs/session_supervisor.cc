@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/counter.h"
+#include "fs/volume_growth.h"
 #include "journal/replay.h"
 
 namespace tandemfs {
@@ -99,6 +100,7 @@ Task<> SessionSupervisor::stop() {
   node_.references.drop_all_references();
   const Status status = co_await run_in_session([this](Session& session) -> Task<Status> {
     co_await space_manager_->release_all_space();
+    co_await session.discards.discard_remaining(std::chrono::seconds(1));
     session.is_unmounting = true;
     co_await session.journal->close();
     co_return {};
@@ -256,6 +258,9 @@ Task<Status> SessionSupervisor::open_session(Registration admission) {
   Session& session = *session_;
   const uint32_t slot = node_.options.node_id;
   CO_TRY(co_await session.device->register_writer(admission));
+  CO_TRY(co_await refresh_geometry(session));
+  session.scope.spawn(follow_geometry(session));
+  session.scope.spawn(session.discards.discard_continuously());
   if (unresolved_journal_id_) {
     CO_TRY(co_await read_previous_outcome());
   }

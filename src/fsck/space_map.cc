@@ -43,17 +43,18 @@ Task<Status> SpaceMap::load() {
 void SpaceMap::load_region(uint64_t region, ByteSpan page, std::vector<ChunkSummary>& summaries) {
   const Superblock& superblock = context_.superblock;
   const uint64_t address = superblock.get_region_address(region);
-  const auto decoded = context_.decode_page<RegionPage>(page, address, "region page");
+  auto decoded = context_.decode_page<RegionPage>(page, address, "region page");
   if (!decoded) {
     return;
   }
   const uint64_t first_chunk = region * kChunksPerRegion;
   const uint64_t chunk_count = std::min(kChunksPerRegion, superblock.chunk_count - first_chunk);
-  if (decoded->items.size() != chunk_count) {
+  if (decoded->items.empty() || decoded->items.size() > chunk_count) {
     context_.add_error("region page {:#x} has {} summaries, expected {}", address,
                        decoded->items.size(), chunk_count);
     return;
   }
+  decoded->items.resize(chunk_count);  // The chunks that growth has added are free.
   for (uint64_t chunk = first_chunk; chunk < first_chunk + chunk_count; ++chunk) {
     const ChunkSummary summary = summaries[chunk] = decoded->items[chunk - first_chunk];
     if (summary.kind != ChunkKind::kFree) {

@@ -31,6 +31,7 @@ ClusterSettings draw_cluster_settings(Random& random, bool is_disk_small) {
   settings.journal.commit_delay = random.draw_element(std::array<Duration, 3>{1ms, 20ms, 20ms});
   settings.journal.checkpoint_interval =
       random.draw_element(std::array<Duration, 3>{10ms, 500ms, 5s});
+  settings.discard_delay = settings.journal.checkpoint_interval / 10;
   settings.lock_server.max_value_bytes =
       random.draw_element(std::array<uint64_t, 3>{0, 16 * kKibibyte, 16 * kMebibyte});
   settings.flush_latency = random.draw_element(std::array<Duration, 2>{0ms, 1ms});

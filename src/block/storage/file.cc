@@ -69,6 +69,7 @@ class SystemFile final : public File {
   Status allocate_size(uint64_t size) override {
     const std::lock_guard lock(mapping_mutex_);
     const uint64_t present_size = lseek(descriptor_.get(), 0, SEEK_END);
+    TRY(extend_mapping(size));  // A file that cannot be mapped could not be opened again.
     if (size > present_size && (kind_ == FileKind::kRawDevice ||
                                 ftruncate(descriptor_.get(), static_cast<off_t>(size)) != 0)) {
       return make_error(ENOSPC, fmt::format("{} has {} bytes and cannot be extended to {}",
@@ -80,11 +81,7 @@ class SystemFile final : public File {
   Status update_size() override {
     const std::lock_guard lock(mapping_mutex_);
     const size_t size = lseek(descriptor_.get(), 0, SEEK_END);
-    void* const mapping = mremap(mapping_.data(), mapping_.size(), size, MREMAP_MAYMOVE);
-    if (mapping == MAP_FAILED) {
-      return make_file_error("map", path_);
-    }
-    mapping_ = {static_cast<uint8_t*>(mapping), size};
+    TRY(extend_mapping(size));
     size_ = size;
     return {};
   }
@@ -107,6 +104,17 @@ class SystemFile final : public File {
   }
 
  private:
+  // Requires mapping_mutex_.
+  Status extend_mapping(size_t size) {
+    size = std::max(size, mapping_.size());
+    void* const mapping = mremap(mapping_.data(), mapping_.size(), size, MREMAP_MAYMOVE);
+    if (mapping == MAP_FAILED) {
+      return make_file_error("map", path_);
+    }
+    mapping_ = {static_cast<uint8_t*>(mapping), size};
+    return {};
+  }
+
   Status check_result(int result, std::string_view call) const {
     if (result != 0) {
       return make_file_error(call, path_);

@@ -175,10 +175,12 @@ Task<> SimulatedCluster::run_lock_server_process(SimulatedProcess& process, uint
 }
 
 Task<> SimulatedCluster::run_node(SimulatedProcess& process, uint32_t node_id) {
-  const auto file_system = co_await FileSystem::mount(process, {.cluster = config_,
-                                                                .node_id = node_id,
-                                                                .locks = settings_.locks,
-                                                                .journal = settings_.journal});
+  const auto file_system =
+      co_await FileSystem::mount(process, {.cluster = config_,
+                                           .node_id = node_id,
+                                           .locks = settings_.locks,
+                                           .journal = settings_.journal,
+                                           .discard_delay = settings_.discard_delay});
   if (!file_system) {
     errors_.push_back(
         fmt::format("mount of node {} failed: {}", node_id, file_system.error().to_string()));

@@ -1,0 +1,74 @@
+#include "fs/discard_queue.h"
+
+#include <algorithm>
+
+#include "base/counter.h"
+#include "fs/regions.h"
+
+namespace tandemfs {
+namespace {
+
+// 16 MiB of memory, for 2 TiB of the largest chunks.
+constexpr size_t kMaxQueuedChunkCount = size_t{1} << 18;
+// A discard blocks the writes to an image file. After each, a node pauses for that long times this
+// number plus the number of nodes, so that all together keep less than one in progress.
+constexpr int64_t kMinPauseFactor = 3;
+
+Counter dropped_chunk_count("fs.discards_dropped");
+
+}  // namespace
+
+void DiscardQueue::add_chunk(uint64_t chunk, ChunkSummary summary) {
+  if (!session_.node.options.discard_delay) {
+    return;
+  }
+  if (chunks_.size() == kMaxQueuedChunkCount && !chunks_.contains(chunk)) {
+    dropped_chunk_count.add();
+    return;
+  }
+  chunks_[chunk] = {summary, get_time()};
+  arrivals_.notify_all();
+}
+
+Task<> DiscardQueue::discard_continuously() {
+  const View& view = session_.node.membership->get_view_tracker().get_view();
+  while (true) {
+    while (chunks_.empty()) {
+      co_await arrivals_.wait();
+    }
+    const Instant change_limit = get_time();
+    co_await sleep_for(*session_.node.options.discard_delay);
+    for (std::optional<uint64_t> chunk = 0; chunk;) {
+      const Instant start_time = get_time();
+      chunk = co_await discard_next_chunk(*chunk, change_limit);
+      const int64_t node_count =
+          std::ranges::count(view.nodes, NodeState::kActive, &NodeEntry::state);
+      // The cap is for a wait that a recovery has caused.
+      co_await sleep_for(std::min<Duration>(
+          (get_time() - start_time) * (kMinPauseFactor + node_count), std::chrono::seconds(1)));
+    }
+  }
+}
+
+Task<> DiscardQueue::discard_remaining(Duration duration) {
+  const Instant deadline = get_time() + duration;
+  while (get_time() < deadline && co_await discard_next_chunk(0, Instant::max())) {
+  }
+}
+
+Task<std::optional<uint64_t>> DiscardQueue::discard_next_chunk(uint64_t first_chunk,
+                                                               Instant change_limit) {
+  const auto next =
+      std::find_if(chunks_.lower_bound(first_chunk), chunks_.end(),
+                   [&](const auto& entry) { return entry.second.change_time <= change_limit; });
+  if (next == chunks_.end()) {
+    co_return std::nullopt;
+  }
+  const uint64_t chunk = next->first;
+  const ChunkSummary summary = chunks_.extract(next).mapped().summary;
+  // A corrupt page has been logged, and a failure of the array ends the session.
+  std::ignore = co_await discard_free_units(session_, chunk, summary);
+  co_return chunk;
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,51 @@
+#pragma once
+
+// Gives freed space back to the array, so that a sparse image or a thin device shrinks.
+//
+// A discard is as dangerous as a write of file data, and is allowed in the same case: to units
+// that are free and could be reserved for data now, under their region's lock. That excludes chunk
+// headers, and free units among inodes or pages, whose tombstones replay needs. A node that fails
+// in a discard is fenced, which waits for the request, before the lock is reassigned.
+//
+// Space that is reused within the delay is never discarded. The queue is in memory only: what a
+// crashed node had queued stays allocated in the image until it is used and freed again.
+
+#include <map>
+
+#include "format/space_pages.h"
+#include "runtime/wait.h"
+
+namespace tandemfs {
+
+class Session;
+
+class DiscardQueue {
+ public:
+  explicit DiscardQueue(Session& session) : session_(session) {}
+
+  // Records that this node has returned units to `chunk`, which now has `summary`.
+  void add_chunk(uint64_t chunk, ChunkSummary summary);
+  void remove_chunk(uint64_t chunk) { chunks_.erase(chunk); }
+
+  // Discards each chunk's free space once it has been unchanged for the delay. Cancel it only with
+  // the session, since the region's lock must not be released while a discard is in flight.
+  Task<> discard_continuously();
+  // Discards without delay, for about `duration` at most.
+  Task<> discard_remaining(Duration duration);
+
+ private:
+  struct QueuedChunk {
+    ChunkSummary summary;
+    Instant change_time;
+  };
+
+  // Takes the first chunk from `first_chunk` on that last changed before `change_limit`, and
+  // discards it. Returns its index, or nullopt if there is none.
+  Task<std::optional<uint64_t>> discard_next_chunk(uint64_t first_chunk, Instant change_limit);
+
+  Session& session_;
+  std::map<uint64_t, QueuedChunk> chunks_;
+  WaitQueue arrivals_;
+};
+
+}  // namespace tandemfs
