@@ -28,13 +28,16 @@ Status run_block_server_command(const Arguments& arguments) {
       .state_directory = settings.state_directory,
       .flush_latency = settings.flush_latency,
       .thread_count = arguments.thread_count,
+      .durability_mode = settings.durability_mode,
+      .log_bytes = settings.log_bytes,
       .on_listening = [](const Endpoint&) { notify_readiness(); }};
   if (options.image_path.empty()) {
     return make_error(EINVAL, "missing IMAGE, or image in the configuration file");
   }
   options.endpoint = TRY(get_listen_address(arguments, settings));
   options.key = TRY(load_cluster_key(settings));
-  return run_as_daemon([&options] { return run_block_server(options); });
+  return run_as_daemon(settings, MetricsPortOffset::kBlockServer, 0,
+                       [&options] { return run_block_server(options); });
 }
 
 }  // namespace
@@ -45,7 +48,9 @@ void add_block_server_command(CLI::App& app, int& exit_code) {
   command.add_option("IMAGE", arguments.image_path,
                      "Image file or raw device (default: the setting image)");
   add_cluster_options(command, arguments.sources);
-  add_setting_options(command, arguments.sources, {"flush_latency", "state_directory"});
+  add_setting_options(
+      command, arguments.sources,
+      {"flush_latency", "state_directory", "durability_mode", "log_size", "metrics_address"});
   command
       .add_option("--listen", arguments.listen_address,
                   "Address to listen on (default: the block server's address)")

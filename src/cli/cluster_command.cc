@@ -11,7 +11,8 @@ void add_up_command(CLI::App& cluster, int& exit_code) {
   command.add_option("DIR", options.directory, "Holds the image, mounts, logs and pid files")
       ->required();
   add_setting_options(command, options.sources,
-                      {"nodes", "mounts_per_node", "flush_latency", "lease", "disable", "enable"});
+                      {"nodes", "mounts_per_node", "flush_latency", "lease", "disable", "enable",
+                       "durability_mode", "log_size", "discard_delay", "metrics_address"});
   command
       .add_option("--lock-servers", options.lock_server_count,
                   "Number of lock servers (default: 3)")

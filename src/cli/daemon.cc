@@ -68,13 +68,15 @@ Task<std::optional<Status>> race_termination_signal(EventLoop& loop, Task<Status
 
 }  // namespace
 
-Status run_as_daemon(const std::function<Status()>& serve) {
+Status run_as_daemon(const Settings& settings, MetricsPortOffset port_offset, uint32_t id,
+                     const std::function<Status()>& serve) {
   std::signal(SIGPIPE, SIG_IGN);
   if (rlimit limit{}; getrlimit(RLIMIT_NOFILE, &limit) == 0) {
     limit.rlim_cur = limit.rlim_max;
     setrlimit(RLIMIT_NOFILE, &limit);
   }
   const CounterLogger counter_logger;
+  TRY(start_metrics_server(settings, port_offset, id));
   return serve();
 }
 

@@ -2,13 +2,15 @@
 
 #include <functional>
 
+#include "cli/metrics_server.h"
 #include "net/event_loop.h"
 
 namespace tandemfs {
 
-// Calls `serve` with SIGPIPE ignored and the descriptor limit raised, and logs the counters on
-// SIGUSR1 and on return. Call it before any thread has started.
-Status run_as_daemon(const std::function<Status()>& serve);
+// Calls `serve` with SIGPIPE ignored and the descriptor limit raised, serves the metrics, and logs
+// the counters on SIGUSR1 and on return. Call it before any thread has started.
+Status run_as_daemon(const Settings& settings, MetricsPortOffset port_offset, uint32_t id,
+                     const std::function<Status()>& serve);
 
 // Tells the service manager, if there is one, that this process has started.
 void notify_readiness();

@@ -21,6 +21,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_lock_server_command(app, exit_code);
   add_mount_command(app, exit_code);
   add_status_command(app, exit_code);
+  add_grow_command(app, exit_code);
   add_fsck_command(app, exit_code);
   add_bench_command(app, exit_code);
   add_cluster_command(app, exit_code);

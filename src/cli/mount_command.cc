@@ -25,11 +25,13 @@ Status run_mount_command(const Arguments& arguments) {
     return make_error(EINVAL, "missing DIRECTORY, or mount_points in the configuration file");
   }
   const ClusterKey key = TRY(load_cluster_key(settings));
-  return run_as_daemon([&] {
-    return run_mount(
-        key,
-        {.cluster = settings.cluster, .node_id = arguments.node_id, .handoff = settings.handoff},
-        fuse_options);
+  return run_as_daemon(settings, MetricsPortOffset::kNode, arguments.node_id, [&] {
+    return run_mount(key,
+                     {.cluster = settings.cluster,
+                      .node_id = arguments.node_id,
+                      .handoff = settings.handoff,
+                      .discard_delay = settings.discard_delay},
+                     fuse_options);
   });
 }
 
@@ -46,7 +48,7 @@ void add_mount_command(CLI::App& app, int& exit_code) {
       ->check(CLI::Range(0U, kMaxNodeCount - 1))
       ->required();
   add_cluster_options(command, arguments.sources);
-  add_setting_options(command, arguments.sources, {"enable"});
+  add_setting_options(command, arguments.sources, {"enable", "discard_delay", "metrics_address"});
 }
 
 }  // namespace tandemfs

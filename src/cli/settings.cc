@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "base/text_file.h"
+#include "block/storage/log_format.h"
 #include "cli/units.h"
 #include "fuse/mount.h"
 #include "net/endpoint.h"
@@ -91,6 +92,45 @@ Status parse_flush_latency(std::string_view text, Settings& settings) {
   return {};
 }
 
+const std::map<std::string_view, DurabilityMode> kDurabilityModes = {
+    {"group_sync", DurabilityMode::kGroupSync},
+    {"intent_log", DurabilityMode::kIntentLog},
+    {"write_through", DurabilityMode::kWriteThrough}};
+
+Status parse_durability_mode(std::string_view text, Settings& settings) {
+  const auto found = kDurabilityModes.find(text);
+  if (found == kDurabilityModes.end()) {
+    return make_error(
+        EINVAL, fmt::format("expected intent_log, group_sync or write_through, not {:?}", text));
+  }
+  settings.durability_mode = found->second;
+  return {};
+}
+
+Status parse_log_size(std::string_view text, Settings& settings) {
+  settings.log_bytes = TRY(parse_size(text));
+  if (settings.log_bytes < kMinLogBytes) {
+    return make_error(EINVAL, fmt::format("{} is below {}", text, format_size(kMinLogBytes)));
+  }
+  return {};
+}
+
+Status parse_discard_delay(std::string_view text, Settings& settings) {
+  settings.discard_delay.reset();
+  if (text != "off") {
+    settings.discard_delay = TRY(parse_duration(text));
+  }
+  return {};
+}
+
+Status parse_metrics_address(std::string_view text, Settings& settings) {
+  settings.serves_metrics = text != "off";
+  if (settings.serves_metrics) {
+    settings.metrics_address = TRY(parse_endpoint(text));
+  }
+  return {};
+}
+
 Status parse_count(std::string_view text, uint32_t max_count, uint32_t& count) {
   const auto [end, error] = std::from_chars(text.begin(), text.end(), count);
   if (error != std::errc() || end != text.end() || count == 0 || count > max_count) {
@@ -170,6 +210,17 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
     {"mount_points", "DIRECTORY,...", "The mount points", parse_mount_points},
     {"flush_latency", "DURATION", "Least duration of a durable write, such as 1ms (default: 0)",
      parse_flush_latency},
+    {"durability_mode", "MODE",
+     "intent_log, group_sync or write_through (default: intent_log for an image file on a disk)",
+     parse_durability_mode},
+    {"log_size", "SIZE", "Size of the intent log (default: 1/32 of the image, from 16M to 2G)",
+     parse_log_size},
+    {"discard_delay", "DURATION",
+     "Freed space is discarded after it has been unused for this long, or off (default: 10s)",
+     parse_discard_delay},
+    {"metrics_address", "IP:PORT",
+     "Base address of the Prometheus metrics, or off (default: 127.0.0.1:10400)",
+     parse_metrics_address},
     {"disable", "NAME,...", "Optimizations to turn off for a measurement; tandemfs(8) lists them",
      parse_disabled_optimizations},
     {"enable", "NAME,...", "Optional features of a mount: one_way_fifos, two_phase_rename",
@@ -276,19 +327,31 @@ std::string format_config_file(const Settings& settings) {
   for (const Endpoint& endpoint : settings.cluster.lock_servers) {
     lock_servers.push_back(endpoint.to_string());
   }
+  toml::table table{{"key_file", settings.key_file.string()},
+                    {"block_server", settings.cluster.block_server.to_string()},
+                    {"lock_servers", lock_servers},
+                    {"lease", format_duration(settings.cluster.lease)},
+                    {"flush_latency", format_duration(settings.flush_latency)},
+                    {"disable", list_switches(kOptimizations, settings.handoff)},
+                    {"enable", list_switches(kFeatures, settings.features)},
+                    {"nodes", settings.node_count},
+                    {"mounts_per_node", settings.mounts_per_node}};
+  table.insert("discard_delay",
+               settings.discard_delay ? format_duration(*settings.discard_delay) : "off");
+  if (!settings.serves_metrics || settings.metrics_address) {
+    table.insert("metrics_address",
+                 settings.serves_metrics ? settings.metrics_address->to_string() : "off");
+  }
+  for (const auto& [name, mode] : kDurabilityModes) {
+    if (settings.durability_mode == mode) {
+      table.insert("durability_mode", name);
+    }
+  }
+  if (settings.log_bytes != 0) {
+    table.insert("log_size", std::to_string(settings.log_bytes));
+  }
   std::ostringstream text;
-  text << toml::toml_formatter(
-              toml::table{{"key_file", settings.key_file.string()},
-                          {"block_server", settings.cluster.block_server.to_string()},
-                          {"lock_servers", lock_servers},
-                          {"lease", format_duration(settings.cluster.lease)},
-                          {"flush_latency", format_duration(settings.flush_latency)},
-                          {"disable", list_switches(kOptimizations, settings.handoff)},
-                          {"enable", list_switches(kFeatures, settings.features)},
-                          {"nodes", settings.node_count},
-                          {"mounts_per_node", settings.mounts_per_node}},
-              toml::format_flags::allow_unicode_strings)
-       << '\n';
+  text << toml::toml_formatter(table, toml::format_flags::allow_unicode_strings) << '\n';
   return text.str();
 }
 

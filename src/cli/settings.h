@@ -6,6 +6,8 @@
 #include <filesystem>
 #include <map>
 
+#include "block/storage/durability_mode.h"
+#include "fs/file_system.h"
 #include "fs/handoff_options.h"
 #include "fuse/optional_features.h"
 #include "membership/view.h"
@@ -22,6 +24,11 @@ struct Settings {
   std::filesystem::path state_directory;            // Of the block server.
   std::vector<std::filesystem::path> mount_points;  // Of a node.
   Duration flush_latency{};
+  std::optional<DurabilityMode> durability_mode;  // The default depends on the image.
+  uint64_t log_bytes = 0;                         // 0: depends on the image's size.
+  std::optional<Duration> discard_delay = kDefaultDiscardDelay;
+  bool serves_metrics = true;
+  std::optional<Endpoint> metrics_address;
   HandoffOptions handoff;
   OptionalFeatures features;
   uint32_t node_count = 3;       // Of a local cluster.

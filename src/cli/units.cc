@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <CLI/CLI.hpp>
 #include <algorithm>
 #include <array>
 #include <boost/algorithm/string/trim.hpp>
@@ -44,6 +45,18 @@ std::string format_duration(Duration duration) {
   const DurationUnit& unit = *std::ranges::find_if(
       kDurationUnits, [duration](const auto& unit) { return duration % unit.length == 0ns; });
   return fmt::format("{}{}", duration / unit.length, unit.suffix);
+}
+
+Result<uint64_t> parse_size(std::string_view text) {
+  try {
+    std::string digits(text);
+    const CLI::AsSizeValue convert_to_bytes(/*kb_is_1000=*/false);
+    convert_to_bytes(digits);
+    return std::stoll(digits);
+  } catch (const std::exception&) {
+    return make_error(EINVAL,
+                      fmt::format("invalid size {:?}: expected one such as 4096 or 512M", text));
+  }
 }
 
 std::string format_size(uint64_t bytes) {

@@ -13,6 +13,9 @@ Result<Duration> parse_duration(std::string_view text);
 // The inverse of parse_duration, in the largest unit that is exact.
 std::string format_duration(Duration duration);
 
+// Parses a byte count with an optional binary suffix, such as 512M.
+Result<uint64_t> parse_size(std::string_view text);
+
 // Such as "1.5 GiB".
 std::string format_size(uint64_t bytes);
 

@@ -56,12 +56,25 @@ LockService::LockService(ViewTracker& views, uint32_t server_id, uint64_t instan
       lease_(lease),
       context_{.values = ValueCache(options.max_value_bytes)} {
   tasks_.spawn(follow_views());
+  tasks_.spawn(age_contention_counts());
 }
 
 Task<> LockService::follow_views() {
   while (true) {
     apply_latest_view();
     co_await views_.wait_for_change();
+  }
+}
+
+// The status then shows the present contention, and not that of last week.
+Task<> LockService::age_contention_counts() {
+  while (true) {
+    co_await sleep_for(std::chrono::seconds(30));
+    for (const auto& table : tables_) {
+      if (table) {
+        table->halve_contention_counts();
+      }
+    }
   }
 }
 

@@ -37,6 +37,7 @@ class LockService {
   };
 
   Task<> follow_views();
+  Task<> age_contention_counts();
   void apply_latest_view();
   bool owns_shard(const View& view, uint32_t shard_index) const;
   void detach_nodes(const NodeSet& slots);

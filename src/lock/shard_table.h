@@ -52,6 +52,11 @@ class ShardTable {
   // Drops the holds of detached nodes whose journals need no replay.
   void drop_nodes(const NodeSet& slots);
 
+  void halve_contention_counts() {
+    for (ContendedResource& resource : contended_resources_) {
+      resource.revocation_count /= 2;
+    }
+  }
   void add_to_status(LockServerStatus& status) const;
 
  private:

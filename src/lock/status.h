@@ -25,7 +25,7 @@ struct LockCounts {
 
 struct ContendedResource {
   ResourceId resource = 0;
-  uint64_t revocation_count = 0;  // A lower bound, since the shard epoch began.
+  uint64_t revocation_count = 0;  // A lower bound, which is halved every 30 s.
   uint64_t waiter_count = 0;
 };
 

@@ -20,6 +20,7 @@ using namespace std::chrono_literals;
 constexpr Duration kProbeTimeout = 1s;
 // For each role. Nodes may also have to wait for leases to expire.
 constexpr Duration kStartTimeout = 60s;
+constexpr Duration kAdmissionTimeout = 3s;
 constexpr size_t kQuotedLineCount = 5;
 
 void log_cleanup_failure(const Status& status) {
@@ -36,6 +37,8 @@ class ClusterStarter {
   Task<Status> start_all_processes() {
     CO_TRY(co_await start_role(Role::kBlockServer, 1));
     CO_TRY(co_await start_role(Role::kLockServer, settings_.cluster.lock_servers.size()));
+    // Not an error after the timeout, since the block server may be paused on purpose.
+    co_await run_with_timeout(wait_for_lock_server_admissions(), kAdmissionTimeout);
     co_return co_await start_role(Role::kNode, settings_.node_count);
   }
 
@@ -73,6 +76,21 @@ class ClusterStarter {
         co_return make_process_error(*pending, "was not ready after " + format_duration(timeout));
       }
       co_await sleep_for(kProcessPollInterval);
+    }
+  }
+
+  // A lock server that joins later rebuilds its shards, and so waits for a node that is paused
+  // then.
+  Task<> wait_for_lock_server_admissions() {
+    const std::vector<Endpoint>& endpoints = settings_.cluster.lock_servers;
+    for (uint32_t id = 0; id < endpoints.size(); ++id) {
+      while (children_.contains({Role::kLockServer, id})) {
+        const auto status = co_await query_lock_server(network_, endpoints[id]);
+        if (!status || status->view.lock_server_instances[id] == status->instance) {
+          break;
+        }
+        co_await sleep_for(kProcessPollInterval);
+      }
     }
   }
 

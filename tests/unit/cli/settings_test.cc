@@ -77,6 +77,11 @@ TEST_F(SettingsTest, ErrorNamesLineAndCause) {
       {"lock_servers = ['a:1', 'a:1']", "listed twice"},
       {"mount_points = ['mail']", "absolute paths"},
       {"mount_points = ['/a,/b']", "contains a comma"},
+      {"durability_mode = 'fast'", "expected intent_log"},
+      {"log_size = '1M'", "below 16 MiB"},
+      {"log_size = 'large'", "invalid size"},
+      {"discard_delay = 'no'", "invalid duration"},
+      {"metrics_address = '9100'", "expected HOST:PORT"},
       {"nodes = 257", "from 1 to 256"}};
   for (const auto& [line, cause] : causes) {
     const Result<Settings> settings = load_from("# comment\n\n" + line + "\n");

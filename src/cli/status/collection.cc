@@ -1,0 +1,204 @@
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include "cli/status/lock_locator.h"
+#include "cli/status/report.h"
+#include "fs/regions.h"
+#include "journal/replay.h"
+#include "lock/status.h"
+#include "membership/recovery_history.h"
+#include "membership/timing.h"
+
+namespace tandemfs {
+namespace {
+
+using Json = StatusReport;
+using Reply = Result<LockServerStatus>;
+
+// For each of the lock servers, the volume and the paths.
+constexpr std::chrono::seconds kQueryTimeout(2);
+
+Result<View> find_newest_view(const std::vector<Reply>& replies) {
+  std::optional<View> newest;
+  std::string errors;
+  for (const Reply& reply : replies) {
+    if (!reply) {
+      errors += "\n  " + reply.error().to_string();
+    } else if (!newest || reply->view.is_newer_than(*newest)) {
+      newest = reply->view;
+    }
+  }
+  if (!newest) {
+    return make_error(EHOSTUNREACH, "no lock server answered:" + errors);
+  }
+  return *newest;
+}
+
+Json describe_lock_server(size_t id, const Endpoint& endpoint, const Reply& reply,
+                          const View& view) {
+  Json server = {{"id", id}, {"address", endpoint.to_string()}};
+  if (!reply) {
+    server.update({{"state", "unreachable"}, {"error", reply.error().to_string()}});
+    return server;
+  }
+  const LockCounts& counts = reply->counts;
+  server.update({{"state", view.lock_server_instances[id] == reply->instance ? "live" : "joining"},
+                 {"connected_nodes", counts.connected_node_count},
+                 {"shards", counts.shard_count},
+                 {"rebuilding_shards", counts.rebuilding_shard_count},
+                 {"locks", counts.lock_count},
+                 {"waiters", counts.waiter_count},
+                 {"cached_bytes", counts.value_bytes},
+                 {"grants", counts.grant_count},
+                 {"revocations", counts.revocation_count},
+                 {"contended_locks", Json::array()}});
+  for (const ContendedResource& lock : reply->contended_resources) {
+    server["contended_locks"].push_back({{"resource", fmt::format("{:#x}", lock.resource)},
+                                         {"revocations", lock.revocation_count},
+                                         {"waiters", lock.waiter_count}});
+  }
+  return server;
+}
+
+// Only the coordinator knows the leases. The others' reports serve while it is unreachable.
+Json describe_nodes(const std::vector<Reply>& replies, const View& view) {
+  std::map<uint32_t, MemberReport> members;
+  for (const Reply& reply : replies) {
+    for (const MemberReport& member : reply ? reply->members : std::vector<MemberReport>()) {
+      if (!members.contains(member.node_id) || member.remaining_lease_ns >= 0) {
+        members[member.node_id] = member;
+      }
+    }
+  }
+  Json nodes = Json::array();
+  for (uint32_t id = 0; id < view.nodes.size(); ++id) {
+    const NodeEntry& entry = view.nodes[id];
+    if (entry.state == NodeState::kAbsent) {
+      continue;
+    }
+    Json node = {{"id", id},
+                 {"state", entry.state == NodeState::kActive ? "active" : "recovering"},
+                 {"generation", entry.generation}};
+    if (const auto found = members.find(id); found != members.end()) {
+      const MemberReport& member = found->second;
+      node["address"] = member.address.to_string();
+      node["heartbeat_age_ms"] = to_milliseconds(Duration(member.heartbeat_age_ns));
+      if (member.remaining_lease_ns >= 0) {
+        node["lease_ms"] = to_milliseconds(Duration(member.remaining_lease_ns));
+      }
+    }
+    nodes.push_back(node);
+  }
+  return nodes;
+}
+
+Json describe_recovery(const RecoveryEntry& entry) {
+  const bool is_for_all_nodes = entry.node_id == RecoveryEntry::kAllNodes;
+  Json recovery = {
+      {"time", fmt::format("{:%FT%T}Z", fmt::gmtime(entry.start_time_ns / std::nano::den))},
+      {"node", is_for_all_nodes ? Json("all") : Json(entry.node_id)},
+      {"coordinator", entry.coordinator},
+      {"reason", entry.reason.to_string()}};
+  if (!is_for_all_nodes) {
+    recovery["generation"] = entry.generation;
+  }
+  if (entry.duration_ns >= 0) {
+    recovery["duration_ms"] = to_milliseconds(Duration(entry.duration_ns));
+    recovery["replayer"] = entry.replayer;
+  }
+  return recovery;
+}
+
+struct ContendedLock : ContendedResource {
+  LockLocation location;
+};
+
+std::vector<ContendedLock> select_contended_locks(const std::vector<Reply>& replies) {
+  std::vector<ContendedLock> locks;
+  for (const Reply& reply : replies) {
+    for (const auto& resource :
+         reply ? reply->contended_resources : std::vector<ContendedResource>()) {
+      locks.push_back({resource});
+    }
+  }
+  std::ranges::sort(locks, std::greater(), &ContendedLock::revocation_count);
+  locks.resize(std::min(locks.size(), kMaxContendedResourceCount));
+  return locks;
+}
+
+Json describe_lock(const ContendedLock& lock) {
+  Json description = {{"resource", fmt::format("{:#x}", lock.resource)},
+                      {"kind", get_lock_kind(lock.resource)},
+                      {"revocations", lock.revocation_count},
+                      {"waiters", lock.waiter_count}};
+  if (lock.location.inode_number) {
+    description["inode"] = *lock.location.inode_number;
+  }
+  if (lock.location.path) {
+    description["path"] = *lock.location.path;
+  }
+  return description;
+}
+
+Task<> locate_locks(BlockDevice& device, const Superblock& superblock,
+                    std::vector<ContendedLock>& locks) {
+  LockLocator locator(device, superblock);
+  for (ContendedLock& lock : locks) {
+    std::ignore = co_await locator.locate_lock(lock.resource, lock.location);
+  }
+}
+
+// Adds the fields "space" and "recoveries" to `report`, and the locations to `locks`.
+Task<Status> inspect_volume(Network& network, Endpoint block_server, Json& report,
+                            std::vector<ContendedLock>& locks) {
+  const auto device = CO_TRY(co_await BlockClient::connect(network, block_server, kQueryTimeout));
+  const Superblock superblock = CO_TRY(co_await read_superblock(*device));
+  const VolumeStatistics space = CO_TRY(co_await read_volume_statistics(*device, superblock));
+  report["space"] = {{"total_bytes", space.total_bytes},
+                     {"free_bytes", space.free_bytes},
+                     {"used_inodes", space.used_inode_count},
+                     {"node_slots", superblock.slot_count}};
+  const auto history = CO_TRY(co_await read_recovery_history(*device, superblock.volume_id));
+  report["recoveries"] = Json::array();
+  for (const RecoveryEntry& entry : history) {
+    report["recoveries"].push_back(describe_recovery(entry));
+  }
+  co_await run_with_timeout(locate_locks(*device, superblock, locks), kQueryTimeout);
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Result<StatusReport>> collect_status_report(Network& network, const ClusterConfig& config) {
+  const std::vector<Reply> replies =
+      co_await query_all_lock_servers(network, config, kQueryTimeout);
+  const View view = CO_TRY(find_newest_view(replies));
+  Json report = {{"boot_id", view.boot_id},
+                 {"epoch", view.epoch},
+                 {"coordinator", view.boot_id == 0 ? Json() : Json(view.coordinator)},
+                 {"is_replaying_all_journals", view.needs_full_replay != 0},
+                 {"nodes", describe_nodes(replies, view)},
+                 {"lock_servers", Json::array()},
+                 {"contended_locks", Json::array()}};
+  for (size_t id = 0; id < replies.size(); ++id) {
+    report["lock_servers"].push_back(
+        describe_lock_server(id, config.lock_servers[id], replies[id], view));
+  }
+  std::vector<ContendedLock> locks = select_contended_locks(replies);
+  if (!config.block_server.host.empty()) {
+    // The client pings, so it would wait indefinitely for a live server with a stalled disk.
+    const Status status =
+        (co_await run_with_timeout(inspect_volume(network, config.block_server, report, locks),
+                                   3 * kQueryTimeout))
+            .value_or(make_error(ETIMEDOUT, "the block server's disk does not answer"));
+    if (!status) {
+      report["volume_error"] = status.error().to_string();
+    }
+  }
+  for (const ContendedLock& lock : locks) {
+    report["contended_locks"].push_back(describe_lock(lock));
+  }
+  co_return report;
+}
+
+}  // namespace tandemfs
