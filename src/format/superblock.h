@@ -26,7 +26,10 @@ inline constexpr uint64_t kMaxVolumeBytes = uint64_t{1} << 56;
 // The bits of Superblock::required_features.
 inline constexpr uint64_t kFeatureXattrs = 1;
 inline constexpr uint64_t kFeatureUnwrittenExtents = 2;
-inline constexpr uint64_t kKnownFeatures = kFeatureXattrs | kFeatureUnwrittenExtents;
+// A region page may omit its last chunks, which are then free.
+inline constexpr uint64_t kFeatureGrown = 4;
+inline constexpr uint64_t kKnownFeatures =
+    kFeatureGrown | kFeatureXattrs | kFeatureUnwrittenExtents;
 // Set while the volume is inconsistent because of a repair in progress.
 inline constexpr uint64_t kFeatureRepairPending = uint64_t{1} << 63;
 

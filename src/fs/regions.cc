@@ -154,13 +154,16 @@ class LockedRegion {
     transaction_.get_guard(resource_).return_when_idle();
     page_ = CO_TRY(co_await transaction_.read_page<RegionPage>(resource_, address_));
     const uint64_t region = first_chunk_ / kChunksPerRegion;
-    if (page_.items.empty() ||
+    // The volume may have grown since the page was written, and this node may not know of it yet.
+    const uint64_t min_count =
+        count_region_chunks(transaction_.get_session().node.allocatable_chunk_count, region);
+    if ((superblock_.required_features & kFeatureGrown) != 0 && page_.items.size() < min_count) {
+      page_.items.resize(min_count);
+    }
+    if (page_.items.size() < min_count ||
         page_.items.size() > count_region_chunks(superblock_.chunk_count, region)) {
       co_return report_corrupt_page(address_);
     }
-    // The volume may have grown since the page was written, and this node may not know of it yet.
-    const uint64_t chunk_count = transaction_.get_session().node.allocatable_chunk_count;
-    page_.items.resize(std::max(page_.items.size(), count_region_chunks(chunk_count, region)));
     co_return {};
   }
 

@@ -91,6 +91,7 @@ class VolumeGrower {
       const Bytes sector = CO_TRY(co_await device_.read(0, kSectorBytes));
       superblock_ = CO_TRY(decode_superblock(sector, device_.get_size()));
       superblock_.chunk_count = chunk_count;
+      superblock_.required_features |= kFeatureGrown;
       const Bytes replacement = encode_superblock(superblock_);
       is_written =
           CO_TRY(co_await device_.compare_and_write(0, sector, replacement, Durability::kDurable));
@@ -172,6 +173,7 @@ Task<Status> refresh_geometry(Session& session) {
     }
   }
   node.superblock.chunk_count = get_addressable_chunk_count(superblock, session.device->get_size());
+  node.superblock.required_features |= superblock.required_features & kFeatureGrown;
   node.allocatable_chunk_count = superblock.chunk_count;
   node.membership->report_geometry({node.superblock.chunk_count, node.allocatable_chunk_count});
   co_return Status();

@@ -49,12 +49,14 @@ void SpaceMap::load_region(uint64_t region, ByteSpan page, std::vector<ChunkSumm
   }
   const uint64_t first_chunk = region * kChunksPerRegion;
   const uint64_t chunk_count = std::min(kChunksPerRegion, superblock.chunk_count - first_chunk);
-  if (decoded->items.empty() || decoded->items.size() > chunk_count) {
+  if ((superblock.required_features & kFeatureGrown) != 0 && decoded->items.size() < chunk_count) {
+    decoded->items.resize(chunk_count);
+  }
+  if (decoded->items.size() != chunk_count) {
     context_.add_error("region page {:#x} has {} summaries, expected {}", address,
                        decoded->items.size(), chunk_count);
     return;
   }
-  decoded->items.resize(chunk_count);  // The chunks that growth has added are free.
   for (uint64_t chunk = first_chunk; chunk < first_chunk + chunk_count; ++chunk) {
     const ChunkSummary summary = summaries[chunk] = decoded->items[chunk - first_chunk];
     if (summary.kind != ChunkKind::kFree) {
