@@ -108,8 +108,9 @@ TEST_F(SpaceTest, FileThatARejoinRecreatedElsewhereIsFreedAfterARemoteUnlink) {
   std::filesystem::create_directory(get_mount(1) / "own");
   ASSERT_EQ(fsync(open_file(get_mount(1) / "own/first", O_WRONLY | O_CREAT).get()), 0);
   // The creation cannot commit, and node 0 uses its address while node 1 is expelled.
+  // With O_EXCL, a child process that closes its inherited descriptor sends node 1 no FLUSH.
   pause_process("block");
-  FileDescriptor file = open_file(get_mount(1) / "own/file", O_WRONLY | O_CREAT);
+  FileDescriptor file = open_file(get_mount(1) / "own/file", O_WRONLY | O_CREAT | O_EXCL);
   pause_process("node-1");
   signal_process("block", SIGKILL);
   wait_for_process_exit("block");
