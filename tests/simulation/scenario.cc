@@ -123,6 +123,14 @@ Scenario make_large_cluster_scenario(uint64_t seed, uint32_t node_count) {
   scenario.faults = {{FaultType::kKillSeveralNodes, 1},
                      {FaultType::kPauseNode, 2},
                      {FaultType::kKillLockServer, 6}};
+  Random random(~seed);
+  for (const char* type_name : {"race", "tree", "polling", "listing"}) {
+    add_workload(scenario, random, type_name);
+  }
+  for (uint32_t burst_index = 3; burst_index < scenario.burst_count; burst_index += 2) {
+    scenario.faults.push_back(
+        {static_cast<FaultType>(random.draw_below(kFaultTypeCount)), burst_index});
+  }
   return scenario;
 }
 

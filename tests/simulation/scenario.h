@@ -35,7 +35,8 @@ struct Scenario {
 
 Scenario draw_scenario(uint64_t seed);
 
-// `node_count` nodes deliver into one directory while nodes and a lock server fail.
+// `node_count` nodes deliver into one directory while nodes and a lock server fail. The seed adds
+// other workloads between any of the nodes, and four faults of any type.
 Scenario make_large_cluster_scenario(uint64_t seed, uint32_t node_count);
 
 }  // namespace tandemfs
