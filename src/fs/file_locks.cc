@@ -94,6 +94,8 @@ Status FileLocks::check_writes_kept(const Session& session, InodeId inode, uint6
   return {};
 }
 
+uint64_t FileLocks::create_handle() { return ++supervisor_.get_node().last_file_handle; }
+
 Status FileLocks::check_writer(Transaction& transaction, InodeId inode, OpenFile file) {
   follow_session(transaction.get_session());
   if (is_lost(inode, file)) {

@@ -36,7 +36,7 @@ class FileLocks {
   explicit FileLocks(SessionSupervisor& supervisor) : supervisor_(supervisor) {}
 
   // Returns a new value for OpenFile::handle.
-  uint64_t create_handle() { return ++last_handle_; }
+  uint64_t create_handle();
   // If false, close_descriptor, release_handle and check_handle have no effect and succeed.
   bool has_lock_state(InodeId inode) const { return files_.contains(inode); }
 
@@ -106,7 +106,6 @@ class FileLocks {
   void erase_file_if_idle(InodeId inode);
 
   SessionSupervisor& supervisor_;
-  uint64_t last_handle_ = 0;
   uint64_t journal_id_ = 0;  // Identifies the session of the holders.
   std::map<InodeId, File> files_;
   // Those of LocalNode::incomplete_inodes that lost writes together with locks. The next lock on

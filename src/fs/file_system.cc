@@ -57,11 +57,11 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Result<Attributes>> set_attributes(const Credentials& caller, InodeId inode,
                                           AttributeChanges changes) override {
-    return set_attributes_latency.measure(supervisor_.run_operation([=, this, &caller](
-                                                                        Transaction& transaction) {
-      return file_locks_.guard_change(transaction, inode, changes.file,
-                                      set_inode_attributes(transaction, caller, inode, changes));
-    }));
+    return set_attributes_latency.measure(
+        supervisor_.run_operation([=, this, &caller](Transaction& transaction) {
+          return change_through_file(transaction, inode, changes.file,
+                                     set_inode_attributes(transaction, caller, inode, changes));
+        }));
   }
 
   Task<Status> check_access(const Credentials& caller, InodeId inode, int mask) override {
@@ -161,8 +161,8 @@ class ClusterFileSystem final : public FileSystem {
       const Result<WriteResult> written =
           co_await write_latency.measure(supervisor_.run_operation([&](Transaction& transaction) {
             const auto position = offset ? std::optional(total.end_offset) : std::nullopt;
-            return file_locks_.guard_change(
-                transaction, inode, file, write_inode(transaction, caller, inode, position, part));
+            return change_through_file(transaction, inode, file,
+                                       write_inode(transaction, caller, inode, position, part));
           }));
       if (!written) {
         co_return total.byte_count > 0 ? total : written;
@@ -188,14 +188,13 @@ class ClusterFileSystem final : public FileSystem {
     const uint64_t end_offset = offset + length;
     for (uint64_t next = offset; action != 0 && next < end_offset;) {
       next = CO_TRY(co_await supervisor_.run_operation([&](Transaction& transaction) {
-        return file_locks_.guard_change(
-            transaction, inode, file,
-            punch_inode_range(transaction, caller, inode, next, end_offset));
+        return change_through_file(transaction, inode, file,
+                                   punch_inode_range(transaction, caller, inode, next, end_offset));
       }));
     }
     for (uint64_t next = offset; action != FALLOC_FL_PUNCH_HOLE && next < end_offset;) {
       next = CO_TRY(co_await supervisor_.run_operation([&](Transaction& transaction) {
-        return file_locks_.guard_change(
+        return change_through_file(
             transaction, inode, file,
             allocate_inode_range(transaction, caller, inode, next, end_offset, mode != action));
       }));
@@ -209,9 +208,13 @@ class ClusterFileSystem final : public FileSystem {
     });
   }
 
-  Task<Status> sync(InodeId inode) override {
-    return sync_latency.measure(supervisor_.run_operation(
-        [=](Transaction& transaction) { return sync_inode(transaction, inode); }));
+  Task<Status> sync(InodeId inode, OpenFile file) override {
+    Status status = co_await sync_latency.measure(supervisor_.run_operation(
+        [=](Transaction& transaction) { return sync_inode(transaction, inode, file); }));
+    if (!status) {
+      node_.incomplete_inodes.record_failed_sync(node_.references.resolve_alias(inode));
+    }
+    co_return status;
   }
 
   FileLocks& get_file_locks() override { return file_locks_; }
@@ -225,6 +228,13 @@ class ClusterFileSystem final : public FileSystem {
   }
 
  private:
+  template <typename T>
+  Task<Result<T>> change_through_file(Transaction& transaction, InodeId inode, OpenFile file,
+                                      Task<Result<T>> change) {
+    transaction.file_handle = file.handle;
+    return file_locks_.guard_change(transaction, inode, file, std::move(change));
+  }
+
   SessionSupervisor supervisor_;
   LocalNode& node_;
   FileLocks file_locks_{supervisor_};

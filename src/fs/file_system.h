@@ -122,7 +122,7 @@ class FileSystem {
   // lseek(2) with SEEK_DATA or SEEK_HOLE.
   virtual Task<Result<uint64_t>> seek(InodeId inode, uint64_t offset, SeekTarget target) = 0;
   // fsync of a file or directory.
-  virtual Task<Status> sync(InodeId inode) = 0;
+  virtual Task<Status> sync(InodeId inode, OpenFile file = {}) = 0;
 
   virtual FileLocks& get_file_locks() = 0;
 

@@ -114,7 +114,8 @@ void remove_link(Transaction& transaction, Inode& inode) {
 
 Status check_complete(const Transaction& transaction, InodeId id) {
   const LocalNode& node = transaction.get_session().node;
-  if (node.incomplete_inodes.contains(node.references.resolve_alias(id))) {
+  if (!node.incomplete_inodes.permits_change(node.references.resolve_alias(id),
+                                             transaction.file_handle)) {
     return make_error(EIO);
   }
   return {};

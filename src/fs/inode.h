@@ -39,7 +39,8 @@ Task<Result<Inode>> load_linked_inode(Transaction& transaction, uint64_t address
 // Removes one link and stores the inode. An inode with no link becomes an orphan.
 void remove_link(Transaction& transaction, Inode& inode);
 
-// Fails with EIO if the inode lost an acknowledged change while this node was fenced.
+// Fails with EIO if the inode lost an acknowledged change while this node was fenced, and the
+// transaction's file handle may not change it; see IncompleteInodes.
 Status check_complete(const Transaction& transaction, InodeId id);
 
 // Locks a complete inode exclusively. A redo that depends on the content passes the

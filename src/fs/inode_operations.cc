@@ -94,7 +94,10 @@ Task<Status> apply_attribute_changes(Transaction& transaction, Inode& inode,
   inode.store(transaction);
   transaction.set_redo(
       {[id = inode.id, data_change_count, changes](Transaction& redo) -> Task<Status> {
-         Inode current = CO_TRY(co_await load_unchanged_inode(redo, id, data_change_count));
+         Task<Result<Inode>> loader = changes.size
+                                          ? load_unchanged_inode(redo, id, data_change_count)
+                                          : load_inode(redo, id, LockMode::kExclusive);
+         Inode current = CO_TRY(co_await loader);
          co_return co_await apply_attribute_changes(redo, current, changes);
        },
        inode.id});
@@ -137,6 +140,12 @@ Task<Result<Attributes>> set_inode_attributes(Transaction& transaction, const Cr
   CO_TRY(check_attribute_permissions(caller, inode, changes));
   add_implied_mode(caller, inode, changes);
   CO_TRY(co_await apply_attribute_changes(transaction, inode, changes));
+  if (changes.size == 0) {
+    transaction.run_after_commit(
+        [&node = transaction.get_session().node, id = inode.id, handle = changes.file.handle] {
+          node.incomplete_inodes.record_truncation(id, handle);
+        });
+  }
   co_return co_await collect_attributes(transaction, std::move(inode));
 }
 
@@ -170,8 +179,11 @@ Task<Result<WriteResult>> write_inode(Transaction& transaction, const Credential
   co_return WriteResult{byte_count, first_offset + byte_count};
 }
 
-Task<Status> sync_inode(Transaction& transaction, InodeId id) {
-  CO_TRY(check_complete(transaction, id));
+Task<Status> sync_inode(Transaction& transaction, InodeId id, OpenFile file) {
+  const LocalNode& node = transaction.get_session().node;
+  if (!node.incomplete_inodes.permits_sync(node.references.resolve_alias(id), file.handle)) {
+    co_return make_error(EIO);
+  }
   // Taking a lock makes the changes of its previous holder durable.
   const Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
   const Session& session = transaction.get_session();

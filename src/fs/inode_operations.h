@@ -21,6 +21,6 @@ Task<Result<Bytes>> read_inode(Transaction& transaction, InodeId id, uint64_t of
 Task<Result<WriteResult>> write_inode(Transaction& transaction, const Credentials& caller,
                                       InodeId id, std::optional<uint64_t> offset, ByteSpan data);
 
-Task<Status> sync_inode(Transaction& transaction, InodeId id);
+Task<Status> sync_inode(Transaction& transaction, InodeId id, OpenFile file);
 
 }  // namespace tandemfs

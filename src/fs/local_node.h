@@ -5,6 +5,7 @@
 #include <set>
 
 #include "fs/file_system.h"
+#include "fs/incomplete_inodes.h"
 #include "fs/reference_table.h"
 #include "membership/membership_client.h"
 
@@ -31,8 +32,8 @@ struct LocalNode {
   ReferenceTable references;
   // Of the current journal, in commit order.
   std::deque<Redo> redo_log;
-  // Inodes that lost an acknowledged change. They can be neither changed nor published.
-  std::set<InodeId> incomplete_inodes;
+  IncompleteInodes incomplete_inodes;
+  uint64_t last_file_handle = 0;  // See OpenFile::handle.
   // Whether a referenced inode may have been freed while this node was not a member.
   bool has_rejoined = false;
   // The latest time reported within a write window, by root page, for recently polled directories.

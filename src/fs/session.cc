@@ -48,9 +48,13 @@ uint64_t Session::get_directory_change_sequence(InodeId directory) const {
   return found == directory_change_sequences_.end() ? 0 : found->second;
 }
 
-Task<> Session::return_when_durable(ResourceId resource) {
-  co_await journal->wait_without_commit(journal->get_dirty_sequence(resource));
-  if (journal->get_dirty_sequence(resource) <= journal->get_durable_sequence()) {
+// A root page is often changed again at once, as by rm -r, so it waits for the commit delay. Other
+// nodes soon need a bucket, so it waits only for the records that are already in flight.
+Task<> Session::return_lazily(ResourceId resource) {
+  const uint64_t sequence = journal->get_dirty_sequence(resource);
+  const bool is_root = get_resource_class(resource) == ResourceClass::kRoot;
+  co_await journal->wait_without_commit(is_root || sequence == 0 ? sequence : sequence - 1);
+  if (journal->get_dirty_sequence(resource) <= sequence) {
     if (const LockGuard guard = locks->try_acquire(resource, LockMode::kShared)) {
       guard.return_when_idle();
     }

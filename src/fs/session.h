@@ -27,9 +27,9 @@ class Session final : LockOwner {
   void note_directory_change(InodeId directory, uint64_t sequence);
   uint64_t get_directory_change_sequence(InodeId directory) const;
 
-  // Returns a lock to its server once its changes are durable, without hastening their commit,
-  // unless the node has changed it again by then.
-  Task<> return_when_durable(ResourceId resource);
+  // Returns the lock of a directory page whose changes nobody waits for, such that they can share
+  // a journal record with others.
+  Task<> return_lazily(ResourceId resource);
 
   // Asks the node's caller to drop its references to the inode under `resource`.
   void request_dereference(ResourceId resource) override;

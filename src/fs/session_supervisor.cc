@@ -70,8 +70,8 @@ void report_lost_operation(LocalNode& node, const Redo& redo, const Error& cause
   if (!redo.affected_inode) {
     spdlog::warn("a removal that was not yet durable has no effect: {}", cause.to_string());
   } else if (const InodeId inode = node.references.resolve_alias(*redo.affected_inode);
-             node.incomplete_inodes.insert(inode).second) {
-    spdlog::error("inode {} lost a change that was not yet durable, and now fails with EIO: {}",
+             node.incomplete_inodes.record_loss(inode, node.last_file_handle)) {
+    spdlog::error("inode {} lost a change that was not yet durable; its writers get EIO: {}",
                   inode.number, cause.to_string());
   }
 }

@@ -311,13 +311,12 @@ bool Transaction::finish(bool succeeded) {
   return true;
 }
 
-// A root page whose change nobody waits for is often changed again at once, as by rm -r. Returning
-// it now would make that change wait for a commit of its own.
+// Returning a lock starts the commit of its changes, which an unlink does not need.
 void Transaction::return_lock(const HeldLock& held) {
-  if (is_durability_required_ || get_resource_class(held.resource) != ResourceClass::kRoot) {
+  if (is_durability_required_) {
     held.guard.return_when_idle();
   } else {
-    session_.scope.spawn(session_.return_when_durable(held.resource));
+    session_.scope.spawn(session_.return_lazily(held.resource));
   }
 }
 

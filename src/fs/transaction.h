@@ -118,6 +118,7 @@ class Transaction {
   }
 
   LedgerChanges ledger_changes;
+  uint64_t file_handle = 0;  // The OpenFile::handle through which the caller acts, if any.
 
  private:
   struct HeldLock {

@@ -100,7 +100,7 @@ Task<Status> apply_xattr_change(Transaction& transaction, Inode& inode, XattrCha
   inode.store(transaction);
   transaction.set_redo(
       {[id = inode.id, change = std::move(change)](Transaction& redo) -> Task<Status> {
-         Inode current = CO_TRY(co_await load_unchanged_inode(redo, id, std::nullopt));
+         Inode current = CO_TRY(co_await load_inode(redo, id, LockMode::kExclusive));
          co_return co_await apply_xattr_change(redo, current, change);
        },
        inode.id});

@@ -20,12 +20,12 @@ Task<Status> open_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, in
   const Credentials caller = get_credentials(request);
   const InodeId inode = adapter.get_inode(node);
   CO_TRY(co_await file_system.check_access(caller, inode, get_access_mask(open_flags)));
+  const fuse_file_info file = make_direct_io_file(adapter);
   if ((open_flags & O_TRUNC) != 0) {
-    const AttributeChanges truncation{.size = 0,
-                                      .modification_time_ns = AttributeChanges::kCurrentTime};
+    const AttributeChanges truncation{
+        .size = 0, .modification_time_ns = AttributeChanges::kCurrentTime, .file = {file.fh}};
     CO_TRY(co_await file_system.set_attributes(caller, inode, truncation));
   }
-  const fuse_file_info file = make_direct_io_file(adapter);
   if (fuse_reply_open(request, &file) == 0) {
     ++adapter.get_nodes().get_node(node).open_count;
   }
@@ -58,7 +58,7 @@ Task<Status> write_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, u
       CO_TRY(co_await file_system.write(caller, inode, position, data, file));
   // O_SYNC includes this bit. The kernel sends no FSYNC after a direct write.
   if ((open_flags & O_DSYNC) != 0) {
-    CO_TRY(co_await file_system.sync(inode));
+    CO_TRY(co_await file_system.sync(inode, file));
   }
   fuse_reply_write(request, result.byte_count);
   co_return {};
@@ -66,7 +66,7 @@ Task<Status> write_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, u
 
 Task<Status> sync_inode(FuseAdapter& adapter, fuse_req_t request, NodeId node, uint64_t handle) {
   const InodeId inode = adapter.get_inode(node);
-  CO_TRY(co_await adapter.get_file_system().sync(inode));
+  CO_TRY(co_await adapter.get_file_system().sync(inode, {handle}));
   if (FileLocks& locks = adapter.get_file_system().get_file_locks(); locks.has_lock_state(inode)) {
     CO_TRY(co_await locks.check_handle(inode, {handle}));
   }
