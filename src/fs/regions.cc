@@ -179,7 +179,9 @@ class LockedRegion {
     write_chunk(index, header, unit_count);
   }
 
-  Task<Status> reserve_units(size_t index, ChunkKind kind, uint64_t unit_count, size_t run_count) {
+  // Returns how many units it reserved. Requires that the transaction has fewer than `run_count`.
+  Task<Result<uint64_t>> reserve_units(size_t index, ChunkKind kind, uint64_t unit_count,
+                                       size_t run_count) {
     ChunkHeaderPage header = CO_TRY(co_await read_chunk_header(index, kind));
     std::vector<Run>& runs = transaction_.ledger_changes.reserved;
     const uint64_t chunk_unit_count = get_units_per_chunk(kind, superblock_.chunk_bytes);
@@ -204,7 +206,7 @@ class LockedRegion {
     }
     write_chunk(index, header, page_.items[index].free_unit_count - reserved_count);
     transaction_.get_session().discards.remove_chunk(first_chunk_ + index);
-    co_return {};
+    co_return reserved_count;
   }
 
   // `runs` lie in one chunk.
@@ -307,8 +309,10 @@ Task<> return_region_runs(Session& session, Ledger& ledger, uint64_t region_inde
 }  // namespace
 
 Task<Result<std::optional<RegionCandidate>>> find_region(Session& session, uint64_t first_region,
-                                                         ChunkKind kind) {
+                                                         ChunkKind kind,
+                                                         ChunkChoice expected_choice) {
   std::optional<RegionCandidate> candidate;
+  uint64_t visited_count = 0;
   const auto visit = [&](uint64_t region, const RegionPage& page) {
     if (choose_chunk(session.superblock, page, kind, ChunkChoice::kContiguous)) {
       candidate = {region, ChunkChoice::kContiguous};
@@ -317,7 +321,7 @@ Task<Result<std::optional<RegionCandidate>>> find_region(Session& session, uint6
     if (!candidate && choose_chunk(session.superblock, page, kind, ChunkChoice::kAny)) {
       candidate = {region, ChunkChoice::kAny};
     }
-    return true;
+    return ++visited_count < kRegionsPerRead || !candidate || expected_choice != ChunkChoice::kAny;
   };
   CO_TRY(co_await scan_region_table(get_region_table(session), first_region, visit));
   co_return candidate;
@@ -331,7 +335,7 @@ Task<Result<bool>> reserve_units(Session& session, RegionCandidate candidate, Ch
   const auto body = [&](Transaction& transaction) -> Task<Result<bool>> {
     LockedRegion region(transaction, candidate.region);
     CO_TRY(co_await region.lock());
-    const auto index = choose_chunk(session.superblock, region.get_page(), kind, candidate.choice);
+    auto index = choose_chunk(session.superblock, region.get_page(), kind, candidate.choice);
     if (!index) {
       co_return false;
     }
@@ -340,11 +344,20 @@ Task<Result<bool>> reserve_units(Session& session, RegionCandidate candidate, Ch
       // Replay must find the header of an emptied chunk on the disk before file data is there.
       co_await session.journal->write_home(region.get_resource());
     }
-    if (const size_t run_count = session.ledger->get_run_capacity(kind); run_count > 0) {
-      if (is_free) {
-        region.format_chunk(*index, kind);
-      }
-      CO_TRY(co_await region.reserve_units(*index, kind, unit_count, run_count));
+    const size_t run_count = session.ledger->get_run_capacity(kind);
+    if (is_free && run_count > 0) {
+      region.format_chunk(*index, kind);
+    }
+    // A chunk of an aged volume yields little, and each transaction costs a commit.
+    uint64_t missing_count = unit_count;
+    for (size_t chunk_count = 0; chunk_count < kMaxChunksPerTransaction && missing_count > 0 &&
+                                 index && region.get_page().items[*index].kind == kind &&
+                                 transaction.ledger_changes.reserved.size() < run_count;
+         ++chunk_count) {
+      const uint64_t reserved_count =
+          CO_TRY(co_await region.reserve_units(*index, kind, missing_count, run_count));
+      missing_count -= reserved_count;
+      index = choose_chunk(session.superblock, region.get_page(), kind, candidate.choice);
     }
     co_return true;
   };

@@ -19,12 +19,14 @@ struct RegionCandidate {
   ChunkChoice choice = ChunkChoice::kContiguous;
 };
 
-// Searches the region table, from `first_region` around the volume, for units of `kind`.
+// Searches the region table, from `first_region` around the volume, for units of `kind`. If
+// `expected_choice` is kAny, a fragmented region ends the search after one read of the table.
 Task<Result<std::optional<RegionCandidate>>> find_region(Session& session, uint64_t first_region,
-                                                         ChunkKind kind);
+                                                         ChunkKind kind,
+                                                         ChunkChoice expected_choice);
 
-// Moves up to `unit_count` units of one chunk into the session's reservation. Returns false if the
-// region has no suitable chunk.
+// Moves up to `unit_count` units of a few chunks into the session's reservation. Returns false if
+// the region has no suitable chunk.
 Task<Result<bool>> reserve_units(Session& session, RegionCandidate candidate, ChunkKind kind,
                                  uint64_t unit_count);
 

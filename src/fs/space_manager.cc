@@ -17,7 +17,10 @@ constexpr PerKind<uint64_t> kMaxTargetUnitCounts = {{1024, 128, 4096}};
 constexpr Duration kFrequentRefillInterval = seconds(1);
 // An unused reservation is returned after this time, so that an idle volume reports its space.
 constexpr Duration kIdleTimeout = seconds(3);
+// How often a node that allocates from fragments reads the whole region table for better space. A
+// larger table is read less often, so that this takes at most 50 KiB/s.
 constexpr Duration kSearchInterval = seconds(10);
+constexpr uint64_t kRegionsPerSearchInterval = 1024;
 constexpr uint64_t kPrefetchedInodeCount = 32;
 
 constexpr ResourceId kSpaceResource = make_resource(ResourceClass::kSpace, 0);
@@ -169,7 +172,9 @@ Task<Result<bool>> SpaceManager::fill_reservation(ChunkKind kind, uint64_t unit_
     if (now - std::exchange(state.refill_time, now) < kFrequentRefillInterval) {
       state.target_unit_count = std::min(2 * state.target_unit_count, kMaxTargetUnitCounts[kind]);
     }
-    if (now - state.search_time > kSearchInterval) {
+    const auto interval_count = static_cast<int64_t>(
+        divide_rounding_up(session_.superblock.get_region_count(), kRegionsPerSearchInterval));
+    if (now - state.search_time > interval_count * kSearchInterval) {
       state.candidate.choice = ChunkChoice::kContiguous;
     }
     const uint64_t missing_count =
@@ -182,8 +187,11 @@ Task<Result<bool>> SpaceManager::fill_reservation(ChunkKind kind, uint64_t unit_
     if (!has_reserved && !failed_regions.insert(state.candidate.region).second) {
       co_return tl::unexpected(has_reserved.error());
     }
-    state.search_time = now;
-    const auto candidate = CO_TRY(co_await find_region(session_, state.candidate.region + 1, kind));
+    if (state.candidate.choice == ChunkChoice::kContiguous) {
+      state.search_time = now;
+    }
+    const auto candidate = CO_TRY(
+        co_await find_region(session_, state.candidate.region + 1, kind, state.candidate.choice));
     if (!has_reserved && !candidate) {
       co_return tl::unexpected(has_reserved.error());
     }

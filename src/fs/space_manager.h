@@ -24,7 +24,7 @@ class SpaceManager {
     uint64_t target_unit_count = 0;  // Doubles while refills are frequent.
     RegionCandidate candidate;
     Instant refill_time;
-    Instant search_time;        // Of the last search of the region table.
+    Instant search_time;        // Of the last search for contiguous space.
     Instant next_attempt_time;  // Of a refill that nobody waits for.
   };
 
