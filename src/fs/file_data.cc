@@ -5,6 +5,7 @@
 #include "base/counter.h"
 #include "fs/block_io.h"
 #include "fs/extent_tree.h"
+#include "fs/page_cache.h"
 
 namespace tandemfs {
 namespace {
@@ -247,6 +248,7 @@ Task<Result<uint64_t>> write_file_data(Transaction& transaction, Inode& inode, u
     co_return make_error(EFBIG);
   }
   CO_TRY(require_finished_truncation(transaction, inode));
+  CO_TRY(co_await PageCache::prepare_change(transaction, inode, offset + data.size()));
   const uint64_t first_block = offset / kBlockBytes;
   const uint64_t head_bytes = offset % kBlockBytes;
   std::vector<Extent> unwritten_extents;
@@ -306,6 +308,7 @@ Task<Status> resize_file(Transaction& transaction, Inode& inode, uint64_t size) 
     co_return make_error(EFBIG);
   }
   CO_TRY(require_finished_truncation(transaction, inode));
+  CO_TRY(co_await PageCache::prepare_change(transaction, inode, size));
   Session& session = transaction.get_session();
   // An unchanged size frees the blocks that are preallocated beyond it.
   if (const uint64_t old_size = std::exchange(inode.size, size); size <= old_size) {

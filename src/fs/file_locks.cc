@@ -6,6 +6,7 @@
 #include <boost/scope_exit.hpp>
 
 #include "base/counter.h"
+#include "fs/page_cache.h"
 #include "fs/session_supervisor.h"
 #include "lock/node_file_locks.h"
 
@@ -34,10 +35,16 @@ FileLockRequest make_unlock_request(InodeId inode, std::pair<FileLockKind, uint6
 // An exclusive lock may protect other files, so it waits for the changes to all of them.
 Task<> make_changes_durable(Session& session, const FileLockRequest& request) {
   const InodeId inode = session.node.references.resolve_alias(request.inode);
+  const bool is_exclusive = get_held_ranges(session, request)
+                                .find_segment(request.lock.range, FileLockType::kExclusive)
+                                .has_value();
+  if (is_exclusive) {
+    std::ignore = co_await run_transaction(session, [inode](Transaction& transaction) {
+      return PageCache::write_dirty_pages(transaction, inode);
+    });
+  }
   uint64_t sequence = session.journal->get_dirty_sequence(get_inode_resource(inode));
-  if (!session.node.redo_log.empty() &&
-      get_held_ranges(session, request)
-          .find_segment(request.lock.range, FileLockType::kExclusive)) {
+  if (is_exclusive && !session.node.redo_log.empty()) {
     sequence = std::max(sequence, session.node.redo_log.back().sequence);
   }
   if (sequence > session.journal->get_durable_sequence()) {
@@ -295,13 +302,6 @@ Task<Status> FileLocks::release_handle(InodeId inode, uint64_t handle) {
     co_return {};
   };
   co_return co_await run_in_session([&](Session& session) { return apply_release(session); });
-}
-
-Task<Status> FileLocks::check_handle(InodeId inode, OpenFile file) {
-  const auto check = [&]() -> Task<Status> {
-    co_return is_lost(inode, file) ? make_error(EIO) : Status();
-  };
-  co_return co_await run_in_session([&](Session& /*session*/) { return check(); });
 }
 
 void FileLocks::erase_file_if_idle(InodeId inode) {

@@ -37,7 +37,7 @@ class FileLocks {
 
   // Returns a new value for OpenFile::handle.
   uint64_t create_handle();
-  // If false, close_descriptor, release_handle and check_handle have no effect and succeed.
+  // If false, close_descriptor and release_handle have no effect and succeed.
   bool has_lock_state(InodeId inode) const { return files_.contains(inode); }
 
   // F_GETLK. The process ID of a lock on another node is 0.
@@ -55,7 +55,7 @@ class FileLocks {
   // handles that are now released.
   Task<Status> release_handle(InodeId inode, uint64_t handle);
   // Fails with EIO if `file` is lost.
-  Task<Status> check_handle(InodeId inode, OpenFile file);
+  Status check_writer(Transaction& transaction, InodeId inode, OpenFile file);
 
   // Runs `change`, a part of `transaction` that changes the data of `inode`, unless `file` is lost.
   template <typename T>
@@ -88,7 +88,6 @@ class FileLocks {
     co_return result;
   }
 
-  Status check_writer(Transaction& transaction, InodeId inode, OpenFile file);
   void replace_redo(Transaction& transaction, InodeId inode, OpenFile file);
 
   // Runs `work` in the current session, after marking the holders of earlier ones as lost.

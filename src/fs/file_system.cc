@@ -7,6 +7,7 @@
 #include "fs/file_space.h"
 #include "fs/inode_operations.h"
 #include "fs/name_operations.h"
+#include "fs/page_cache.h"
 #include "fs/rename.h"
 #include "fs/xattr_operations.h"
 #include "runtime/latency_histogram.h"
@@ -58,9 +59,8 @@ class ClusterFileSystem final : public FileSystem {
   Task<Result<Attributes>> set_attributes(const Credentials& caller, InodeId inode,
                                           AttributeChanges changes) override {
     return set_attributes_latency.measure(
-        supervisor_.run_operation([=, this, &caller](Transaction& transaction) {
-          return change_through_file(transaction, inode, changes.file,
-                                     set_inode_attributes(transaction, caller, inode, changes));
+        change_data(inode, changes.file, [=, &caller](Transaction& transaction) {
+          return set_inode_attributes(transaction, caller, inode, changes);
         }));
   }
 
@@ -159,10 +159,9 @@ class ClusterFileSystem final : public FileSystem {
           total.byte_count,
           std::min(data.size() - total.byte_count, node_.superblock.get_max_write_bytes()));
       const Result<WriteResult> written =
-          co_await write_latency.measure(supervisor_.run_operation([&](Transaction& transaction) {
+          co_await write_latency.measure(change_data(inode, file, [&](Transaction& transaction) {
             const auto position = offset ? std::optional(total.end_offset) : std::nullopt;
-            return change_through_file(transaction, inode, file,
-                                       write_inode(transaction, caller, inode, position, part));
+            return write_inode(transaction, caller, inode, position, part);
           }));
       if (!written) {
         co_return total.byte_count > 0 ? total : written;
@@ -187,16 +186,13 @@ class ClusterFileSystem final : public FileSystem {
     }
     const uint64_t end_offset = offset + length;
     for (uint64_t next = offset; action != 0 && next < end_offset;) {
-      next = CO_TRY(co_await supervisor_.run_operation([&](Transaction& transaction) {
-        return change_through_file(transaction, inode, file,
-                                   punch_inode_range(transaction, caller, inode, next, end_offset));
+      next = CO_TRY(co_await change_data(inode, file, [&](Transaction& transaction) {
+        return punch_inode_range(transaction, caller, inode, next, end_offset);
       }));
     }
     for (uint64_t next = offset; action != FALLOC_FL_PUNCH_HOLE && next < end_offset;) {
-      next = CO_TRY(co_await supervisor_.run_operation([&](Transaction& transaction) {
-        return change_through_file(
-            transaction, inode, file,
-            allocate_inode_range(transaction, caller, inode, next, end_offset, mode != action));
+      next = CO_TRY(co_await change_data(inode, file, [&](Transaction& transaction) {
+        return allocate_inode_range(transaction, caller, inode, next, end_offset, mode != action);
       }));
     }
     co_return {};
@@ -209,8 +205,12 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   Task<Status> sync(InodeId inode, OpenFile file) override {
-    Status status = co_await sync_latency.measure(supervisor_.run_operation(
-        [=](Transaction& transaction) { return sync_inode(transaction, inode, file); }));
+    Status status = co_await sync_latency.measure(
+        supervisor_.run_operation([=, this](Transaction& transaction) -> Task<Status> {
+          CO_TRY(file_locks_.check_writer(transaction, inode, file));
+          CO_TRY(co_await PageCache::write_dirty_pages(transaction, inode, file.kernel_inode_id));
+          co_return co_await sync_inode(transaction, inode, file);
+        }));
     if (!status) {
       node_.incomplete_inodes.record_failed_sync(node_.references.resolve_alias(inode));
     }
@@ -218,6 +218,11 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   FileLocks& get_file_locks() override { return file_locks_; }
+
+  std::unique_ptr<PageCache> create_page_cache(InodeId inode, KernelInode& kernel,
+                                               uint64_t kernel_inode_id) override {
+    return std::make_unique<PageCache>(supervisor_, inode, kernel, kernel_inode_id);
+  }
 
   std::unique_ptr<DirectoryListing> open_listing(InodeId directory) override {
     return create_directory_listing(supervisor_, directory);
@@ -228,11 +233,21 @@ class ClusterFileSystem final : public FileSystem {
   }
 
  private:
-  template <typename T>
-  Task<Result<T>> change_through_file(Transaction& transaction, InodeId inode, OpenFile file,
-                                      Task<Result<T>> change) {
-    transaction.file_handle = file.handle;
-    return file_locks_.guard_change(transaction, inode, file, std::move(change));
+  // Runs an operation that may change the data or the size of `inode`.
+  template <typename Body>
+  std::invoke_result_t<Body&, Transaction&> change_data(InodeId inode, OpenFile file, Body body) {
+    DataChange change{file};
+    auto result = co_await supervisor_.run_operation([&](Transaction& transaction) {
+      transaction.file_handle = file.handle;
+      transaction.data_change = &change;
+      return file_locks_.guard_change(transaction, inode, file, body(transaction));
+    });
+    if (result && change.must_announce_growth) {
+      CO_TRY(co_await supervisor_.run_in_session([&](Session& session) {
+        return PageCache::announce_growth(session, inode, file.kernel_inode_id);
+      }));
+    }
+    co_return result;
   }
 
   SessionSupervisor supervisor_;

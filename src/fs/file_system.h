@@ -21,6 +21,8 @@
 namespace tandemfs {
 
 class FileLocks;
+class KernelInode;
+class PageCache;
 
 // A pass over a directory, including "." and "..". It shows each entry that exists throughout
 // the pass once, and exactly one name of each rename within the directory.
@@ -125,6 +127,9 @@ class FileSystem {
   virtual Task<Status> sync(InodeId inode, OpenFile file = {}) = 0;
 
   virtual FileLocks& get_file_locks() = 0;
+  // Destroy it before the filesystem.
+  virtual std::unique_ptr<PageCache> create_page_cache(InodeId inode, KernelInode& kernel,
+                                                       uint64_t kernel_inode_id) = 0;
 
   virtual std::unique_ptr<DirectoryListing> open_listing(InodeId directory) = 0;
   virtual Task<Result<VolumeStatistics>> get_statistics() = 0;

@@ -11,6 +11,7 @@
 
 namespace tandemfs {
 
+class PageCache;
 class Transaction;
 
 // An operation that returned before it was durable, in a form that can be applied again.
@@ -34,6 +35,7 @@ struct LocalNode {
   std::deque<Redo> redo_log;
   IncompleteInodes incomplete_inodes;
   uint64_t last_file_handle = 0;  // See OpenFile::handle.
+  std::map<InodeId, std::vector<PageCache*>> page_caches;
   // Whether a referenced inode may have been freed while this node was not a member.
   bool has_rejoined = false;
   // The latest time reported within a write window, by root page, for recently polled directories.

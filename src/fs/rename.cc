@@ -5,6 +5,7 @@
 #include "base/planted_bug.h"
 #include "fs/directory_structure.h"
 #include "fs/name_operations.h"
+#include "fs/page_cache.h"
 #include "fs/permissions.h"
 
 namespace tandemfs {
@@ -141,8 +142,10 @@ Task<Result<RenameResult>> rename_entry(Transaction& transaction, const Credenti
   }
   CO_TRY(check_removal_permission(caller, from.inode, source));
   CO_TRY(check_target(caller, to, source, target, request.mode));
+  CO_TRY(co_await PageCache::write_dirty_pages(transaction, source.id));
   CO_TRY(move_inode(caller, source, to));
   if (is_exchange) {
+    CO_TRY(co_await PageCache::write_dirty_pages(transaction, target->id));
     CO_TRY(move_inode(caller, *target, from));
   } else if (target) {
     if (target->id.is_directory) {

@@ -10,7 +10,8 @@ namespace tandemfs {
 
 // In lock order.
 enum class ResourceClass : uint8_t {
-  kLedger = 1,
+  kPageCache,
+  kLedger,
   kSpace,
   kListing,
   kDirectory,

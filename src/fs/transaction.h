@@ -13,6 +13,8 @@
 
 namespace tandemfs {
 
+struct DataChange;
+
 // An Error code that never leaves Transaction::run.
 inline constexpr int kRestart = -1;
 
@@ -118,7 +120,8 @@ class Transaction {
   }
 
   LedgerChanges ledger_changes;
-  uint64_t file_handle = 0;  // The OpenFile::handle through which the caller acts, if any.
+  uint64_t file_handle = 0;           // The OpenFile::handle through which the caller acts, if any.
+  DataChange* data_change = nullptr;  // Set if a caller changes file data.
 
  private:
   struct HeldLock {

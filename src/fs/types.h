@@ -31,10 +31,13 @@ struct Credentials {
   uint32_t umask = 0;  // Restricts a new inode's mode, unless its directory has a default ACL.
 };
 
-// The route by which a caller changes a file, which decides whether its file locks apply.
+// The route by which a caller changes a file, which decides which file locks and cached pages
+// concern it.
 struct OpenFile {
-  uint64_t handle = 0;      // The open file description; 0 for none.
-  uint64_t lock_owner = 0;  // The calling process; 0 if unknown.
+  uint64_t handle = 0;           // The open file description; 0 for none.
+  uint64_t lock_owner = 0;       // The calling process; 0 if unknown.
+  uint64_t kernel_inode_id = 0;  // See PageCache; 0 for none.
+  bool is_write_back = false;    // Of pages that a mapping has dirtied.
 };
 
 struct Attributes {

@@ -50,7 +50,8 @@ Result<RenameMode> convert_to_rename_mode(unsigned flags) {
 FuseAdapter::FuseAdapter(FileSystem& file_system, Notifier& notifier, size_t max_node_count)
     : file_system_(file_system),
       nodes_(file_system.get_root()),
-      invalidator_(file_system, nodes_, notifier, max_node_count),
+      invalidator_(nodes_, notifier, max_node_count),
+      kernel_pages_(file_system, nodes_, notifier),
       rename_guard_(file_system, nodes_) {}
 
 void FuseAdapter::start_request(fuse_req_t request, Task<Status> handler) {
@@ -112,6 +113,7 @@ fuse_entry_param FuseAdapter::add_entry(EntryName entry, const Attributes& attri
   // A lookup returns no link count for a directory, and the kernel takes 0 for a removed inode.
   // stat does not show this value: with timeout 0 it always sends GETATTR.
   parameters.attr.st_nlink = std::max(attributes.link_count, 1U);
+  kernel_pages_.record_entry_size(parameters.ino, attributes.size);
   invalidator_.enforce_node_limit();
   return parameters;
 }
@@ -134,6 +136,7 @@ void FuseAdapter::forget_lookups(NodeId node, uint64_t count) {
 
 Task<Status> FuseAdapter::get_attributes(fuse_req_t request, NodeId node) {
   const Attributes attributes = CO_TRY(co_await file_system_.get_attributes(get_inode(node)));
+  co_await kernel_pages_.prepare_size_reply(node, attributes.size);
   co_return reply_with_attributes(request, attributes);
 }
 
@@ -142,6 +145,7 @@ Task<Status> FuseAdapter::set_attributes(fuse_req_t request, NodeId node,
   const Credentials caller = get_credentials(request);
   const Attributes attributes =
       CO_TRY(co_await file_system_.set_attributes(caller, get_inode(node), changes));
+  nodes_.get_node(node).kernel_size = attributes.size;
   co_return reply_with_attributes(request, attributes);
 }
 

@@ -12,6 +12,7 @@
 
 #include "fuse/cache_invalidator.h"
 #include "fuse/directory_handle.h"
+#include "fuse/kernel_pages.h"
 #include "fuse/optional_features.h"
 #include "fuse/rename_guard.h"
 
@@ -33,6 +34,7 @@ class FuseAdapter {
   NodeTable& get_nodes() { return nodes_; }
   InodeId get_inode(NodeId node) const { return nodes_.get_node(node).inode; }
   CacheInvalidator& get_cache_invalidator() { return invalidator_; }
+  KernelPages& get_kernel_pages() { return kernel_pages_; }
 
   // Runs `handler`, and replies with its error if it fails.
   void start_request(fuse_req_t request, Task<Status> handler);
@@ -75,6 +77,7 @@ class FuseAdapter {
   FileSystem& file_system_;
   NodeTable nodes_;
   CacheInvalidator invalidator_;
+  KernelPages kernel_pages_;
   RenameGuard rename_guard_;
   OptionalFeatures features_;
   boost::unordered_flat_map<uint64_t, std::unique_ptr<DirectoryHandle>> directory_handles_;

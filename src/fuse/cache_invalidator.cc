@@ -1,16 +1,11 @@
 #include "fuse/cache_invalidator.h"
 
-#include "fuse/system_call.h"
-
 namespace tandemfs {
 namespace {
 
 // Collects a batch, and lets FORGET arrive for nodes that the kernel has dropped already.
 constexpr Duration kBatchDelay = std::chrono::milliseconds(20);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(500);
-constexpr Duration kPageCachePollInterval = std::chrono::milliseconds(100);
-// Lets the reader wake and take the pages. If it is slower, it sends the READ again.
-constexpr Duration kSplicedPageLifetime = std::chrono::milliseconds(1);
 
 // Unhashing a working directory, or an ancestor of one, makes getcwd fail.
 bool is_in_use(const KernelNode& node) {
@@ -19,12 +14,8 @@ bool is_in_use(const KernelNode& node) {
 
 }  // namespace
 
-CacheInvalidator::CacheInvalidator(FileSystem& file_system, NodeTable& nodes, Notifier& notifier,
-                                   size_t max_node_count)
-    : file_system_(file_system),
-      nodes_(nodes),
-      notifier_(notifier),
-      max_node_count_(max_node_count) {
+CacheInvalidator::CacheInvalidator(NodeTable& nodes, Notifier& notifier, size_t max_node_count)
+    : nodes_(nodes), notifier_(notifier), max_node_count_(max_node_count) {
   tasks_.spawn(run_evictions());
   tasks_.spawn(retry_unlinked_inodes());
 }
@@ -38,35 +29,6 @@ void CacheInvalidator::enforce_node_limit() {
 void CacheInvalidator::evict_unlinked_inode(InodeId inode) {
   unlinked_inodes_.push_back(inode);
   has_evictions_.set();
-}
-
-Task<> CacheInvalidator::monitor_page_cache(NodeId id, pid_t thread_id) {
-  if (!std::exchange(nodes_.get_node(id).is_page_cache_monitored, true)) {
-    tasks_.spawn(poll_for_changes(id));
-    // A mapping whose pages expired would fault forever.
-    const SystemCall call = co_await inspect_system_call(thread_id);
-    nodes_.get_node(id).is_spliced = call.kind == SystemCall::Kind::kSplice;
-  }
-}
-
-void CacheInvalidator::expire_spliced_pages(NodeId id, uint64_t offset, uint64_t length) {
-  if (nodes_.get_node(id).is_spliced) {
-    tasks_.spawn(invalidate_pages_after_use(id, offset, length));
-  }
-}
-
-Task<> CacheInvalidator::invalidate_pages_after_use(NodeId id, uint64_t offset, uint64_t length) {
-  co_await sleep_for(kSplicedPageLifetime);
-  const KernelNode* node = nodes_.find_node(id);
-  if (node == nullptr || node->open_count == 0) {  // The next open drops the pages.
-    co_return;
-  }
-  const uint64_t published_size = node->published_size;
-  const Result<Attributes> attributes = co_await file_system_.get_attributes(node->inode);
-  if (attributes && attributes->size != published_size) {
-    co_await publish_size(id, *attributes);
-  }
-  co_await notifier_.invalidate_pages(id, offset, length);
 }
 
 Task<> CacheInvalidator::run_evictions() {
@@ -144,43 +106,6 @@ std::vector<NodeId> CacheInvalidator::select_excess_nodes() {
     }
   }
   return ids;
-}
-
-// Precedes a page invalidation, which makes the kernel ignore the size in replies that are due.
-Task<> CacheInvalidator::publish_size(NodeId id, Attributes attributes) {
-  if (attributes.size != 0) {
-    const Result<Bytes> data = co_await file_system_.read(attributes.id, attributes.size - 1, 1);
-    if (data && !data->empty()) {
-      co_await notifier_.extend_size(id, attributes.size, data->front());
-      if (const KernelNode* node = nodes_.find_node(id)) {
-        node->published_size = attributes.size;
-      }
-    }
-  }
-}
-
-Task<> CacheInvalidator::poll_for_changes(NodeId id) {
-  std::optional<std::tuple<int64_t, int64_t, uint64_t>> previous_version;
-  while (true) {
-    co_await sleep_for(kPageCachePollInterval);
-    const KernelNode* node = nodes_.find_node(id);
-    if (node == nullptr) {
-      co_return;
-    }
-    if (node->open_count == 0) {  // The next open drops the pages.
-      node->is_page_cache_monitored = false;
-      co_return;
-    }
-    const Result<Attributes> attributes = co_await file_system_.get_attributes(node->inode);
-    if (attributes) {
-      const std::tuple version(attributes->change_time_ns, attributes->modification_time_ns,
-                               attributes->size);
-      if (std::exchange(previous_version, version) != version) {
-        co_await publish_size(id, *attributes);
-        co_await notifier_.invalidate_pages(id);
-      }
-    }
-  }
 }
 
 }  // namespace tandemfs

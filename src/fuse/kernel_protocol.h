@@ -19,6 +19,9 @@ struct PruneNotification {
   uint64_t spare = 0;
 };
 
+// FUSE_DIRECT_IO_ALLOW_MMAP in the second word of the flags of INIT. Linux 6.6 has it.
+inline constexpr uint32_t kInitFlag2AllowMmap = 1U << (36 - 32);
+
 // __FMODE_EXEC in the flags of OPEN: the caller is execve.
 inline constexpr int kOpenFlagExecute = 0x20;
 

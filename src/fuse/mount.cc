@@ -29,6 +29,10 @@ class NodeProcess {
   Task<Status> run_until_stopped(MountOptions mount_options) {
     TaskScope signal_scope;
     signal_scope.spawn(stop_on_signal());
+    TaskScope notifier_scope;
+    for (const std::unique_ptr<Notifier>& notifier : notifiers_) {
+      notifier_scope.spawn(notifier->receive_completions(loop_));
+    }
     mount_options.on_inode_unlinked = [this](InodeId inode) {
       for (FuseSession& session : sessions_) {
         session.get_adapter().get_cache_invalidator().evict_unlinked_inode(inode);
@@ -50,6 +54,7 @@ class NodeProcess {
       options_.on_mounted();
       status = (co_await stoppable_.run(serve_until_unmounted())).value_or(Status());
     }
+    signal_scope.close();
     const bool has_left =
         (co_await run_with_timeout(leave_cluster(*file_system), options_.unmount_timeout))
             .has_value();
@@ -99,7 +104,15 @@ class NodeProcess {
   Task<> stop_on_signal() {
     const int signal_number = co_await loop_.wait_for_termination_signal();
     spdlog::info("stopping on signal {}", signal_number);
+    co_await run_with_timeout(sync_dirty_pages(), options_.unmount_timeout);
     stoppable_.close();
+  }
+
+  // The kernel writes them by requests, so this precedes the end of serve_until_unmounted.
+  Task<> sync_dirty_pages() {
+    for (FuseSession& session : sessions_) {
+      co_await session.get_adapter().get_kernel_pages().sync_dirty_pages();
+    }
   }
 
   Task<> leave_cluster(FileSystem& file_system) {

@@ -41,15 +41,14 @@ struct KernelNode {
   std::string name;
   bool is_isolated = false;  // See fuse/special_files.h.
   // The table does not index these members.
-  mutable uint64_t lookup_count = 0;    // Equals the filesystem references held for this node.
-  mutable uint64_t published_size = 0;  // Last sent by Notifier::extend_size.
+  mutable uint64_t lookup_count = 0;  // Equals the filesystem references held for this node.
+  mutable uint64_t kernel_size = 0;   // The file size that the kernel was last told.
   // The dentry's parent. Unlike `parent`, it remains when the dentry loses its name.
   mutable NodeId dentry_parent = 0;
   mutable uint32_t open_count = 0;
+  mutable uint32_t read_write_open_count = 0;
   mutable uint32_t child_count = 0;
   mutable bool may_be_working_directory = false;
-  mutable bool is_page_cache_monitored = false;
-  mutable bool is_spliced = false;     // Its pages are read by sendfile or splice.
   mutable bool is_superseded = false;  // The latest lookup of its name returned another node.
   mutable bool is_retired = false;     // No lookup returns it again.
 

@@ -10,6 +10,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <boost/scope_exit.hpp>
 #include <csignal>
 #include <thread>
 
@@ -27,6 +28,20 @@ constexpr Duration kFullQueueRetryInterval = std::chrono::milliseconds(5);
 Counter pruned_node_count("fuse.pruned_nodes");
 Counter invalidated_entry_count("fuse.invalidated_entries");
 Counter page_invalidation_count("fuse.page_invalidations");
+Counter size_extension_count("fuse.size_extensions");
+
+struct SocketPair {
+  FileDescriptor parent;
+  FileDescriptor child;
+};
+
+Result<SocketPair> create_socket_pair() {
+  int sockets[2];
+  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets) != 0) {
+    return make_system_error(errno, "cannot create the FUSE notifier's socket");
+  }
+  return SocketPair{FileDescriptor(sockets[0]), FileDescriptor(sockets[1])};
+}
 
 void fail_requests_after_daemon_exit(int socket, int device) {
   pollfd hangup{.fd = socket, .events = POLLRDHUP};
@@ -41,17 +56,19 @@ void fail_requests_after_daemon_exit(int socket, int device) {
   }
 }
 
-[[noreturn]] void run_notifier_process(int socket, int device) {
+[[noreturn]] void run_notifier_process(int socket, int page_socket, int device) {
   prctl(PR_SET_NAME, "tandemfs-notify");
   // A signal to the process group must not end the child before the daemon.
   std::signal(SIGINT, SIG_IGN);
   std::signal(SIGTERM, SIG_IGN);
   std::thread(fail_requests_after_daemon_exit, socket, device).detach();
+  std::thread page_thread(serve_page_commands, page_socket, device);
   Bytes notification(kMaxNotificationBytes);
   ssize_t byte_count = 0;
   while ((byte_count = recv(socket, notification.data(), notification.size(), 0)) > 0) {
     std::ignore = write(device, notification.data(), byte_count);
   }
+  page_thread.join();
   _exit(0);
 }
 
@@ -63,30 +80,29 @@ Result<std::unique_ptr<Notifier>> Notifier::start_process(
   if (!device) {
     return make_system_error(errno, "cannot open /dev/fuse");
   }
-  int sockets[2];
-  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets) != 0) {
-    return make_system_error(errno, "cannot create the FUSE notifier's socket");
-  }
-  FileDescriptor parent_socket(sockets[0]);
-  const FileDescriptor child_socket(sockets[1]);
+  SocketPair sockets = TRY(create_socket_pair());
+  SocketPair page_sockets = TRY(create_socket_pair());
   const pid_t process_id = fork();
   if (process_id < 0) {
     return make_system_error(errno, "cannot fork the FUSE notifier");
   }
   if (process_id == 0) {
-    parent_socket = FileDescriptor();
+    sockets.parent = FileDescriptor();
+    page_sockets.parent = FileDescriptor();
     for (const std::unique_ptr<Notifier>& other : others) {
       other->socket_ = FileDescriptor();
+      other->page_socket_ = FileDescriptor();
       other->device_ = FileDescriptor();
     }
-    run_notifier_process(child_socket.get(), device.get());
+    run_notifier_process(sockets.child.get(), page_sockets.child.get(), device.get());
   }
-  return std::unique_ptr<Notifier>(
-      new Notifier(process_id, std::move(parent_socket), std::move(device)));
+  return std::unique_ptr<Notifier>(new Notifier(process_id, std::move(sockets.parent),
+                                                std::move(page_sockets.parent), std::move(device)));
 }
 
 Notifier::~Notifier() {
   socket_ = FileDescriptor();
+  page_socket_ = FileDescriptor();
   waitpid(process_id_, nullptr, 0);
 }
 
@@ -120,16 +136,55 @@ Task<> Notifier::invalidate_entry(NodeId parent, std::string name) {
                              as_byte_span(name));
 }
 
-Task<> Notifier::extend_size(NodeId node, uint64_t size, uint8_t last_byte) {
-  const fuse_notify_store_out arguments{.nodeid = node, .offset = size - 1, .size = 1};
-  co_await send_notification(FUSE_NOTIFY_STORE, get_struct_bytes(arguments), {&last_byte, 1});
+Task<> Notifier::drop_pages(NodeId node, uint64_t offset, uint64_t length) {
+  page_invalidation_count.add();
+  return run_page_command(
+      {.kind = PageCommand::Kind::kDropPages, .node = node, .offset = offset, .length = length});
 }
 
-Task<> Notifier::invalidate_pages(NodeId node, uint64_t offset, uint64_t length) {
-  page_invalidation_count.add();
-  const fuse_notify_inval_inode_out arguments{
-      .ino = node, .off = static_cast<int64_t>(offset), .len = static_cast<int64_t>(length)};
-  co_await send_notification(FUSE_NOTIFY_INVAL_INODE, get_struct_bytes(arguments), {});
+Task<> Notifier::extend_size(NodeId node, uint64_t size) {
+  size_extension_count.add();
+  return run_page_command({.kind = PageCommand::Kind::kExtendSize, .node = node, .length = size});
+}
+
+Task<> Notifier::set_page_expiry(NodeId node, Instant expiry) {
+  const PageCommand command{.kind = PageCommand::Kind::kSetExpiry,
+                            .node = node,
+                            .length = static_cast<uint64_t>(expiry.time_since_epoch().count())};
+  co_await send_message(page_socket_, get_struct_bytes(command));
+}
+
+Task<> Notifier::run_page_command(PageCommand command) {
+  command.id = ++last_command_id_;
+  Event& completion = completions_[command.id];
+  BOOST_SCOPE_EXIT_ALL(&) { completions_.erase(command.id); };
+  co_await send_message(page_socket_, get_struct_bytes(command));
+  if (is_running_) {
+    co_await completion.wait();
+  }
+}
+
+Task<> Notifier::receive_completions(EventLoop& loop) {
+  const auto watcher = loop.watch_input(page_socket_.get());
+  while (true) {
+    uint64_t id = 0;
+    const ssize_t byte_count = recv(page_socket_.get(), &id, sizeof(id), MSG_DONTWAIT);
+    if (byte_count < 0 && errno == EAGAIN) {
+      co_await watcher->wait_for_event();
+    } else if (byte_count <= 0) {
+      break;
+    } else if (const auto completion = completions_.find(id); completion != completions_.end()) {
+      completion->second.set();
+    }
+  }
+  spdlog::error(
+      "FUSE notifier process {} has exited; until this node is remounted, mmap and exec fail, "
+      "and files unlinked on other nodes may keep their space",
+      process_id_);
+  is_running_ = false;
+  for (auto& [id, completion] : completions_) {
+    completion.set();
+  }
 }
 
 Task<> Notifier::send_notification(int32_t code, ByteSpan arguments, ByteSpan tail) {
@@ -139,15 +194,12 @@ Task<> Notifier::send_notification(int32_t code, ByteSpan arguments, ByteSpan ta
   append_struct(message, fuse_out_header{.len = length, .error = code});
   append_bytes(message, arguments);
   append_bytes(message, tail);
-  while (socket_ &&
-         send(socket_.get(), message.data(), message.size(), MSG_DONTWAIT | MSG_NOSIGNAL) < 0) {
-    if (errno == EPIPE || errno == ECONNRESET) {
-      spdlog::error(
-          "FUSE notifier process {} has exited; until this node is remounted, files "
-          "unlinked on other nodes may keep their space",
-          process_id_);
-      socket_ = FileDescriptor();
-    }
+  co_await send_message(socket_, message);
+}
+
+Task<> Notifier::send_message(const FileDescriptor& socket, ByteSpan message) const {
+  while (is_running_ &&
+         send(socket.get(), message.data(), message.size(), MSG_DONTWAIT | MSG_NOSIGNAL) < 0) {
     co_await sleep_for(kFullQueueRetryInterval);
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
-// Sends invalidations to the kernel from a child process.
+// Sends invalidations to the kernel from a child process, which also outlives a pause of the
+// daemon.
 //
 // An entry invalidation waits, uninterruptibly, for the parent directory's i_rwsem, which a
 // caller may hold while it waits for this daemon. The event loop therefore cannot send one. Nor
@@ -12,18 +13,18 @@
 #include <sys/types.h>
 
 #include <boost/noncopyable.hpp>
+#include <map>
 #include <memory>
 #include <span>
 
 #include "base/bytes.h"
 #include "base/file_descriptor.h"
-#include "fuse/node_table.h"
-#include "runtime/task.h"
+#include "fuse/page_notifications.h"
+#include "net/event_loop.h"
 
 namespace tandemfs {
 
-// The send functions return once the notification is queued. Failures in the kernel, such as an
-// entry that is no longer cached, are ignored.
+// Failures in the kernel, such as an entry that is no longer cached, are ignored.
 class Notifier : boost::noncopyable {
  public:
   // Forks, so no other thread may hold a lock. The child closes the descriptors of `others`, the
@@ -36,25 +37,42 @@ class Notifier : boost::noncopyable {
   // Connects the child to the mounted session that owns `session_device`.
   Status attach_to_session(int session_device);
 
+  // Must run for drop_pages and extend_size to return. Returns if the child has exited.
+  Task<> receive_completions(EventLoop& loop);
+  bool is_running() const { return is_running_; }
+
+  // These two return once the notification is queued.
   // Drops those of `nodes` that nothing uses, without a kernel lock. Requires FUSE 7.45.
   Task<> prune_nodes(std::span<const NodeId> nodes);
   // Unhashes the dentry. FORGET follows when its last user leaves.
   Task<> invalidate_entry(NodeId parent, std::string name);
-  // A `length` of 0 extends to the end of the file.
-  Task<> invalidate_pages(NodeId node, uint64_t offset = 0, uint64_t length = 0);
-  // Raises the kernel's file size, at which sendfile and splice stop without a request. The
-  // kernel does so only for a notification that stores data.
-  Task<> extend_size(NodeId node, uint64_t size, uint8_t last_byte);
+
+  // Returns when the kernel has written back and dropped the pages.
+  Task<> drop_pages(NodeId node, uint64_t offset, uint64_t length);
+  // Raises the kernel's file size, at which mappings, sendfile and splice stop without a request.
+  Task<> extend_size(NodeId node, uint64_t size);
+  // The child drops all pages of the node at `expiry`, unless a later call has replaced it.
+  Task<> set_page_expiry(NodeId node, Instant expiry);
 
  private:
-  Notifier(pid_t process_id, FileDescriptor socket, FileDescriptor device)
-      : process_id_(process_id), socket_(std::move(socket)), device_(std::move(device)) {}
+  Notifier(pid_t process_id, FileDescriptor socket, FileDescriptor page_socket,
+           FileDescriptor device)
+      : process_id_(process_id),
+        socket_(std::move(socket)),
+        page_socket_(std::move(page_socket)),
+        device_(std::move(device)) {}
 
   Task<> send_notification(int32_t code, ByteSpan arguments, ByteSpan tail);
+  Task<> run_page_command(PageCommand command);
+  Task<> send_message(const FileDescriptor& socket, ByteSpan message) const;
 
   pid_t process_id_;
   FileDescriptor socket_;
+  FileDescriptor page_socket_;
   FileDescriptor device_;
+  bool is_running_ = true;
+  uint64_t last_command_id_ = 0;
+  std::map<uint64_t, Event> completions_;  // By command id.
 };
 
 }  // namespace tandemfs

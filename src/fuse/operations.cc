@@ -18,8 +18,9 @@ void configure_connection(void* /*user_data*/, fuse_conn_info* connection) {
                      (FUSE_CAP_ASYNC_READ | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA |
                       FUSE_CAP_DONT_MASK | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS);
   connection->max_write = kMaxFuseWriteBytes;
-  // RELEASE is a background request, and the default limit of 12 would delay it under load.
-  connection->max_background = 256;
+  // Readahead that waits for a page lock must not keep RELEASE or a write-back in the kernel's
+  // queue.
+  connection->max_background = 8192;
 }
 
 void add_name_operations(fuse_lowlevel_ops& operations) {
@@ -77,7 +78,7 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
   operations.setattr = [](fuse_req_t request, fuse_ino_t node, struct stat* values, int field_mask,
                           fuse_file_info* file) {
     AttributeChanges changes = convert_to_attribute_changes(*values, field_mask, file != nullptr);
-    changes.file.handle = file != nullptr ? file->fh : 0;
+    changes.file = make_open_file(request, node, file != nullptr ? *file : fuse_file_info{});
     start_handler(&FuseAdapter::set_attributes, request, node, changes);
   };
   operations.access = [](fuse_req_t request, fuse_ino_t node, int mask) {
@@ -108,8 +109,7 @@ void add_directory_operations(fuse_lowlevel_ops& operations) {
 
 }  // namespace
 
-// libfuse answers the other requests with ENOSYS, after which the kernel stops sending them. It
-// treats FLUSH as successful.
+// libfuse answers the other requests with ENOSYS, after which the kernel stops sending them.
 fuse_lowlevel_ops make_fuse_operations() {
   fuse_lowlevel_ops operations{.init = configure_connection};
   add_name_operations(operations);

@@ -28,7 +28,9 @@ thread_local bool is_answering_init = false;
 
 ssize_t write_reply(int device, iovec* parts, int part_count, void* /*user_data*/) {
   if (is_answering_init && part_count == 2) {
-    static_cast<fuse_init_out*>(parts[1].iov_base)->flags |= kAddedInitFlags;
+    auto* reply = static_cast<fuse_init_out*>(parts[1].iov_base);
+    reply->flags |= kAddedInitFlags;
+    reply->flags2 |= kInitFlag2AllowMmap;
   }
   return writev(device, parts, part_count);
 }

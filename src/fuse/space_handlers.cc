@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "fuse/conversions.h"
+#include "fuse/file_handlers.h"
 #include "fuse/request.h"
 
 namespace tandemfs {
@@ -31,7 +32,8 @@ Task<Status> seek_in_file(FuseAdapter& adapter, fuse_req_t request, NodeId node,
 void add_space_operations(fuse_lowlevel_ops& operations) {
   operations.fallocate = [](fuse_req_t request, fuse_ino_t node, int mode, off_t offset,
                             off_t length, fuse_file_info* file) {
-    start_handler(allocate_range, request, node, mode, offset, length, OpenFile{file->fh});
+    start_handler(allocate_range, request, node, mode, offset, length,
+                  make_open_file(request, node, *file));
   };
   operations.lseek = [](fuse_req_t request, fuse_ino_t node, off_t offset, int whence,
                         fuse_file_info*) {

@@ -63,6 +63,9 @@ class LockGuard {
   LockMode get_mode() const { return mode_; }
   LockCache& get_cache() const;
 
+  // Whether the node has kExclusive and no other node holds the lock, even in kReference.
+  bool is_sole_holder() const;
+
   // Converts kShared to kExclusive if that needs no wait.
   bool try_upgrade();
 

@@ -21,6 +21,8 @@ LockGuard::~LockGuard() {
 
 LockCache& LockGuard::get_cache() const { return entry_->cache; }
 
+bool LockGuard::is_sole_holder() const { return entry_->is_sole_holder; }
+
 bool LockGuard::try_upgrade() {
   if (entry_->mode != LockMode::kExclusive || entry_->guard_count != 1) {
     return false;

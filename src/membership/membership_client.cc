@@ -78,6 +78,8 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
            (get_time() < lease_end_ || is_bug_planted(PlantedBug::kIgnoreLeaseExpiry));
   }
 
+  Instant get_lease_end() const override { return lease_end_; }
+
   Task<> wait_for_lease() override {
     while (!has_lease()) {
       co_await lease_renewals_.wait();

@@ -36,6 +36,8 @@ class MembershipClient {
 
   // Whether no lock of the current admission can have been reassigned by now.
   virtual bool has_lease() const = 0;
+  // When has_lease becomes false unless the lease is renewed.
+  virtual Instant get_lease_end() const = 0;
   // Never returns if the admission has ended; watch the view for that.
   virtual Task<> wait_for_lease() = 0;
 

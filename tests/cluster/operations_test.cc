@@ -1,7 +1,5 @@
 // Each operation on one mount, observed from another.
 
-#include <sys/mman.h>
-#include <sys/sendfile.h>
 #include <sys/statvfs.h>
 #include <sys/sysmacros.h>
 
@@ -243,40 +241,6 @@ TEST_F(OperationsTest, OpenFilesSurviveRemoteUnlinkAndReplacement) {
 TEST_F(OperationsTest, ProgramRunsFromTheMount) {
   std::filesystem::copy_file("/bin/echo", first_mount / "echo");
   EXPECT_EQ(run_command({second_mount / "echo", "text"}).output, "text\n");
-}
-
-TEST_F(OperationsTest, SendfileAndPrivateMappingsFollowRemoteOverwrites) {
-  const auto send_file = [](const FileDescriptor& file) {
-    const FileDescriptor copy(memfd_create("copy", MFD_CLOEXEC));
-    off_t offset = 0;
-    EXPECT_GE(sendfile(copy.get(), file.get(), &offset, kMebibyte), 0);
-    return read_contents(copy);
-  };
-  write_file(first_mount / "file", "first");
-  const FileDescriptor writer = open_file(first_mount / "file", O_WRONLY);
-  const FileDescriptor reader = open_file(second_mount / "file", O_RDONLY);
-  EXPECT_EQ(send_file(reader), "first");
-  write_range(writer, 0, "second");
-  EXPECT_EQ(send_file(open_file(second_mount / "file", O_RDONLY)), "second");
-  write_range(writer, 0, "THIRD!");
-  get_status(reader);
-  EXPECT_EQ(send_file(reader), "THIRD!");
-  write_range(writer, 0, "fourth");
-  EXPECT_TRUE(wait_until([&] { return send_file(reader) == "fourth"; }));
-
-  void* mapping = mmap(nullptr, 6, PROT_READ, MAP_PRIVATE, reader.get(), 0);
-  ASSERT_NE(mapping, MAP_FAILED);
-  const std::string_view mapped(static_cast<char*>(mapping), 6);
-  EXPECT_EQ(mapped, "fourth");
-  write_range(writer, 0, "FIFTH!");
-  EXPECT_TRUE(wait_until([&] { return mapped == "FIFTH!"; }));
-  munmap(mapping, 6);
-}
-
-TEST_F(OperationsTest, UnsupportedFeaturesFailInsteadOfActingLocally) {
-  const FileDescriptor file = open_file(first_mount / "file", O_RDWR | O_CREAT);
-  EXPECT_EQ(mmap(nullptr, 1, PROT_WRITE, MAP_SHARED, file.get(), 0), MAP_FAILED);
-  EXPECT_EQ(errno, ENODEV);
 }
 
 }  // namespace

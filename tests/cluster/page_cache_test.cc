@@ -1,0 +1,247 @@
+// What the kernel serves without a request: mappings, sendfile, and the offset of an append.
+
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/sendfile.h>
+#include <sys/utsname.h>
+
+#include <atomic>
+#include <csignal>
+#include <cstring>
+#include <future>
+#include <thread>
+
+#include "cluster/local_cluster.h"
+
+namespace tandemfs {
+namespace {
+
+constexpr size_t kPageBytes = 4096;
+
+class Mapping {
+ public:
+  Mapping(const FileDescriptor& file, size_t length, int protection = PROT_READ | PROT_WRITE,
+          int flags = MAP_SHARED)
+      : length_(length),
+        address_(static_cast<char*>(mmap(nullptr, length, protection, flags, file.get(), 0))) {
+    if (address_ == MAP_FAILED) {
+      throw std::system_error(errno, std::generic_category(), "mmap");
+    }
+  }
+  Mapping(const Mapping&) = delete;
+  Mapping& operator=(const Mapping&) = delete;
+  ~Mapping() { munmap(address_, length_); }
+
+  char* get_address() const { return address_; }
+  std::string load(size_t offset, size_t length) const { return {address_ + offset, length}; }
+  void store(size_t offset, std::string_view data) const {
+    std::ranges::copy(data, address_ + offset);
+  }
+  int sync() const { return get_errno(msync(address_, length_, MS_SYNC)); }
+
+ private:
+  size_t length_;
+  char* address_;
+};
+
+std::string send_file(const FileDescriptor& file, off_t offset = 0) {
+  const FileDescriptor copy(memfd_create("copy", MFD_CLOEXEC));
+  EXPECT_GE(sendfile(copy.get(), file.get(), &offset, 16 * kMebibyte), 0);
+  return read_contents(copy);
+}
+
+class PageCacheTest : public ClusterTest {
+ protected:
+  void SetUp() override { start_cluster({.node_count = 2, .lock_server_count = 1}); }
+
+  FileDescriptor open_on(size_t node, int flags = O_RDWR, const std::string& name = "file") {
+    return open_file(get_mount(node) / name, flags);
+  }
+  void create_file(std::string_view content) { write_file(get_mount(0) / "file", content); }
+};
+
+class SharedMappingTest : public PageCacheTest {
+ protected:
+  void SetUp() override {
+    utsname system{};
+    uname(&system);
+    if (strverscmp(system.release, "6.6") < 0) {
+      GTEST_SKIP() << "shared mappings need Linux 6.6";
+    }
+    PageCacheTest::SetUp();
+    create_file(std::string(kPageBytes, '\0'));
+  }
+};
+
+TEST_F(PageCacheTest, SendfileAndPrivateMappingsSeeEachRemoteChangeAtOnce) {
+  std::string content = "first";
+  create_file(content);
+  const FileDescriptor writer = open_on(0, O_WRONLY);
+  const FileDescriptor reader = open_on(1, O_RDONLY);
+  const Mapping mapping(reader, kMebibyte, PROT_READ, MAP_PRIVATE);
+  ASSERT_EQ(send_file(reader), content);
+  for (uint64_t step = 0; step < select_size(40, 300); ++step) {
+    const std::string tail = generate_data(3000, step);
+    write_range(writer, content.size(), tail);
+    ASSERT_TRUE(step % 2 == 0 ? send_file(reader, static_cast<off_t>(content.size())) == tail
+                              : mapping.load(content.size(), tail.size()) == tail);
+    content += tail;
+    content.replace(0, 5, generate_data(5, step));
+    write_range(writer, 0, content.substr(0, 5));
+    ASSERT_EQ(mapping.load(0, 5), content.substr(0, 5));
+    ASSERT_TRUE(send_file(reader) == content);
+  }
+  ASSERT_EQ(ftruncate(writer.get(), 3), 0);
+  EXPECT_EQ(send_file(reader), content.substr(0, 3));
+}
+
+TEST_F(PageCacheTest, ReaderThatFaultsContinuouslyNeverSeesAnOlderValueThanWasWritten) {
+  constexpr size_t kPageCount = 64;
+  create_file(std::string(kPageCount * kPageBytes, '\0'));
+  const FileDescriptor writer = open_on(0, O_WRONLY);
+  const Mapping mapping(open_on(1, O_RDONLY), kPageCount * kPageBytes, PROT_READ, MAP_PRIVATE);
+  const uint64_t write_count = select_size(150, 5000);
+  std::atomic<uint64_t> written_value = 0;
+  run_in_parallel(3, [&](size_t index) {
+    while (written_value < write_count) {
+      const uint64_t value = written_value;
+      if (index == 0) {
+        write_range(writer, (value + 1) * 7 % kPageCount * kPageBytes,
+                    as_string_view(get_struct_bytes(value + 1)));
+        ++written_value;
+      } else {
+        const char* page = mapping.get_address() + value * 7 % kPageCount * kPageBytes;
+        ASSERT_GE(*reinterpret_cast<const volatile uint64_t*>(page), value);
+      }
+    }
+  });
+}
+
+TEST_F(PageCacheTest, KernelOfAPausedNodeServesNoStalePage) {
+  create_file("old");
+  write_file(get_mount(0) / "mapped", "old");
+  const FileDescriptor reader = open_on(1, O_RDONLY);
+  const Mapping mapping(open_on(1, O_RDONLY, "mapped"), 3, PROT_READ, MAP_PRIVATE);
+  ASSERT_EQ(send_file(reader), "old");
+  ASSERT_EQ(mapping.load(0, 3), "old");
+  pause_process("node-1");
+  write_range(open_on(0), 0, "new");
+  write_range(open_on(0, O_RDWR, "mapped"), 0, "new");
+  auto sent = std::async(std::launch::async, [&] { return send_file(reader); });
+  auto loaded = std::async(std::launch::async, [&] { return mapping.load(0, 3); });
+  EXPECT_EQ(sent.wait_for(std::chrono::milliseconds(200)), std::future_status::timeout);
+  signal_process("node-1", SIGCONT);
+  EXPECT_EQ(sent.get(), "new");
+  EXPECT_EQ(loaded.get(), "new");
+}
+
+TEST_F(PageCacheTest, AppendsThatAlternateBetweenNodesLeaveTheOffsetAtTheEnd) {
+  create_file("");
+  const std::array files = {open_on(0, O_WRONLY | O_APPEND), open_on(1, O_WRONLY | O_APPEND)};
+  off_t size = 0;
+  for (int step = 0; step < 100; ++step) {
+    const FileDescriptor& file = files.at(step % 5 % 2);
+    ASSERT_EQ(try_write(file, std::string(100 + step, 'x')), 0);
+    size += 100 + step;
+    ASSERT_EQ(lseek(file.get(), 0, SEEK_CUR), size);
+  }
+}
+
+TEST_F(PageCacheTest, SynchronousWritesSurviveACrashAndDirectOnesNeedNoAlignment) {
+  create_file("");
+  {
+    write_range(open_on(0, O_WRONLY | O_DIRECT), 1, "direct");
+    EXPECT_EQ(read_range(open_on(1, O_RDONLY | O_DIRECT), 2, 9), "irect");
+    const FileDescriptor file = open_on(0, O_WRONLY | O_SYNC);
+    write_range(file, 0, "durable");
+    kill_processes(list_process_names());
+  }
+  restart_processes();
+  EXPECT_EQ(read_file(get_mount(1) / "file"), "durable");
+}
+
+TEST_F(SharedMappingTest, AtomicIncrementsFromTwoNodesAndTwoNamesAreAllKept) {
+  std::filesystem::create_hard_link(get_mount(0) / "file", get_mount(0) / "alias");
+  const uint64_t round_count = select_size(30, 1000);
+  std::atomic<uint64_t> increment_count = 0;
+  run_in_parallel(3, [&](size_t index) {
+    const Mapping mapping(open_on(index % 2, O_RDWR, index == 2 ? "alias" : "file"), kPageBytes);
+    auto* words = reinterpret_cast<uint64_t*>(mapping.get_address());
+    const std::atomic_ref counter(words[0]);
+    const std::atomic_ref turn(words[1]);
+    uint64_t own_count = 0;
+    for (uint64_t round = 0; round < round_count; ++round) {
+      for (; turn != 3 * round + index; ++own_count) {
+        ++counter;
+        std::this_thread::yield();
+      }
+      ++turn;
+    }
+    increment_count += own_count;
+  });
+  EXPECT_EQ(read_range(open_on(1), 0, 8), as_string_view(get_struct_bytes(increment_count.load())));
+}
+
+TEST_F(SharedMappingTest, WriteAndStoreToOnePageAreBothKept) {
+  const FileDescriptor file = open_on(0);
+  const Mapping mapping(file, kPageBytes);
+  mapping.store(0, "mapped");
+  write_range(open_on(1), 6, " remote");
+  mapping.store(13, " again");
+  write_range(file, 19, " local");
+  EXPECT_EQ(mapping.load(0, 25), "mapped remote again local");
+  mapping.store(0, "MAPPED");
+  ASSERT_EQ(ftruncate(file.get(), 25), 0);
+  ASSERT_EQ(ftruncate(open_on(1).get(), 13), 0);
+  EXPECT_EQ(read_file(get_mount(1) / "file"), "MAPPED remote");
+}
+
+TEST_F(SharedMappingTest, StoresArePublishedByEachCallThatPromisesIt) {
+  const FileDescriptor file = open_on(0);
+  const FileDescriptor remote = open_on(1, O_RDONLY);
+  std::optional<Mapping> mapping(std::in_place, file, kPageBytes);
+  const std::vector<std::function<int()>> calls = {
+      [&] { return mapping->sync(); },
+      [&] { return fsync(file.get()); },
+      [&] { return flock(file.get(), LOCK_EX) + flock(file.get(), LOCK_UN); },
+      [&] { return link((get_mount(0) / "file").c_str(), (get_mount(0) / "alias").c_str()); },
+      [&] { return try_rename(get_mount(0) / "file", get_mount(0) / "renamed"); },
+      [&] { return close(dup(file.get())); },
+      [&] {
+        mapping.reset();
+        return 0;
+      }};
+  for (size_t index = 0; index < calls.size(); ++index) {
+    mapping->store(0, std::to_string(index));
+    ASSERT_EQ(calls[index](), 0);
+    EXPECT_EQ(read_range(remote, 0, 1), std::to_string(index));
+  }
+}
+
+TEST_F(SharedMappingTest, DirtyPagesSurviveAFenceUnlessAnotherNodeHasWritten) {
+  write_file(get_mount(0) / "contested", "initial");
+  const FileDescriptor remote = open_on(1, O_RDWR, "contested");
+  const Mapping kept(open_on(0), kPageBytes);
+  const Mapping contested(open_on(0, O_RDWR, "contested"), 7);
+  kept.store(0, "kept");
+  contested.store(0, "refused");
+  pause_process("node-0");
+  write_range(remote, 0, "written");
+  signal_process("node-0", SIGCONT);
+  EXPECT_EQ(kept.sync(), 0);
+  EXPECT_EQ(contested.sync(), EIO);
+  EXPECT_EQ(read_range(open_on(1), 0, 4), "kept");
+  EXPECT_EQ(read_file(get_mount(1) / "contested"), "written");
+  EXPECT_EQ(contested.load(0, 7), "written");
+}
+
+TEST_F(SharedMappingTest, DirtyPagesAreWrittenWhenTheNodeStops) {
+  const Mapping mapping(open_on(0), kPageBytes);
+  mapping.store(0, "kept");
+  signal_process("node-0", SIGTERM);
+  wait_for_process_exit("node-0");
+  EXPECT_EQ(read_range(open_on(1), 0, 4), "kept");
+}
+
+}  // namespace
+}  // namespace tandemfs
