@@ -82,9 +82,12 @@ Task<Result<bool>> FileRepairer::claim_xattrs(DamagedFile& file) {
   const bool had_acl = (inode.flags & kInodeFlagHasAcl) != 0;
   inode.flags &= ~kInodeFlagHasAcl;
   const auto xattrs = address == 0 && !addresses.empty() ? decode_xattrs(content) : std::nullopt;
-  if (!xattrs) {
+  if (had_acl && !(xattrs && has_acl(*xattrs))) {
     // The group bits were the mask of the ACL, which may also have denied access to others.
-    inode.mode &= had_acl ? ~uint32_t{S_IRWXG | S_IRWXO} : ~0U;
+    inode.mode &= ~uint32_t{S_IRWXG | S_IRWXO};
+    file.has_lost_data = true;
+  }
+  if (!xattrs) {
     inode.xattr_address = 0;
     file.has_lost_data = true;
     co_return false;

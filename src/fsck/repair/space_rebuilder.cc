@@ -49,12 +49,13 @@ Task<Status> SpaceRebuilder::load_chunk(uint64_t chunk, std::optional<ChunkKind>
   const Superblock& superblock = context_.superblock;
   auto header =
       CO_TRY(co_await context_.read_page<ChunkHeaderPage>(superblock.get_chunk_address(chunk)));
+  Chunk& state = chunks_[chunk];
+  state.had_header = header.has_value();
   if (header && header->kind > ChunkKind::kData) {
     header.reset();
   }
   const ChunkKind header_kind = header ? header->kind : ChunkKind::kFree;
   ChunkKind kind = summary_kind.value_or(header_kind);
-  Chunk& state = chunks_[chunk];
   state.version_floor = header ? header->version_floor : 0;
   context_.highest_version = std::max(context_.highest_version, state.version_floor);
   if (chunk == superblock.get_chunk_index(superblock.root_inode_address)) {
@@ -246,7 +247,10 @@ Task<Result<ChunkSummary>> SpaceRebuilder::store_chunk_header(uint64_t chunk) {
     }
   }
   const uint64_t address = context_.superblock.get_chunk_address(chunk);
-  const auto old_header = CO_TRY(co_await context_.read_page<ChunkHeaderPage>(address));
+  std::optional<ChunkHeaderPage> old_header;
+  if (state.had_header) {
+    old_header = CO_TRY(co_await context_.read_page<ChunkHeaderPage>(address));
+  }
   if (old_header.value_or(ChunkHeaderPage()).encode() != header.encode()) {
     context_.write_image(address, header.encode());
   }

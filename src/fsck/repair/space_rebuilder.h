@@ -40,6 +40,7 @@ class SpaceRebuilder {
  private:
   struct Chunk {
     ChunkKind kind = ChunkKind::kFree;
+    bool had_header = false;
     uint64_t version_floor = 0;
     std::vector<bool> was_in_use;  // Allocated, and in no ledger. Empty if that is unknown.
     std::vector<bool> is_claimed;

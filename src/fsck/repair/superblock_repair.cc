@@ -1,6 +1,6 @@
 #include "fsck/repair/superblock_repair.h"
 
-#include "format/space_pages.h"
+#include "format/page.h"
 #include "format/superblock_copy.h"
 #include "runtime/scheduler.h"
 
@@ -29,21 +29,22 @@ Task<Result<std::optional<SuperblockCopy>>> find_newest_copy(BlockDevice& device
   co_return newest;
 }
 
-// The volume may have grown since the copy was written.
+// The volume may have grown since the copy was written. It extends to the end of its last region,
+// or of the device.
 Task<Result<uint64_t>> infer_chunk_count(BlockDevice& device, const Superblock& superblock) {
-  uint64_t chunk_count = superblock.chunk_count;
-  for (uint64_t region = superblock.get_region_count() - 1;
-       region < superblock.region_table_capacity &&
-       superblock.get_chunk_address(region * kChunksPerRegion) < device.get_size();
+  if (device.get_size() < superblock.get_volume_bytes()) {
+    co_return superblock.chunk_count;
+  }
+  const uint64_t max_chunk_count = superblock.get_chunk_index(device.get_size());
+  uint64_t region_count = superblock.get_region_count();
+  for (uint64_t region = region_count;
+       region < superblock.region_table_capacity && region * kChunksPerRegion < max_chunk_count;
        ++region) {
     const uint64_t address = superblock.get_region_address(region);
     const Bytes sector = CO_TRY(co_await device.read(address, kSectorBytes));
-    const auto image = extract_image(sector, address, superblock.volume_id);
-    if (const auto page = image ? RegionPage::decode(*image) : std::nullopt) {
-      chunk_count = std::max(chunk_count, region * kChunksPerRegion + page->items.size());
-    }
+    region_count = extract_image(sector, address, superblock.volume_id) ? region + 1 : region_count;
   }
-  co_return chunk_count;
+  co_return std::min(region_count * kChunksPerRegion, max_chunk_count);
 }
 
 Result<LoadedSuperblock> validate_superblock(Superblock superblock, SuperblockState state,
