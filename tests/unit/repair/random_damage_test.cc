@@ -10,6 +10,11 @@ namespace {
 
 class RandomDamageTest : public RepairTest, public testing::WithParamInterface<int> {
  protected:
+  void TearDown() override {
+    RepairTest::TearDown();
+    EXPECT_FALSE(HasFailure()) << damage_log << changes;
+  }
+
   // Each type of page is equally likely.
   StoredPage draw_page() {
     std::map<PageType, std::vector<StoredPage>> pages_by_type;
@@ -20,11 +25,41 @@ class RandomDamageTest : public RepairTest, public testing::WithParamInterface<i
   }
 
   void record_damage(const StoredPage& page, bool is_sealed) {
+    damaged_addresses.insert(page.address);
     if (page.type != PageType::kDirectory) {
       damaged_inodes.insert(page.owner_address);
     }
     if (page.holds_names || is_sealed) {
       directories_with_lost_names.insert(page.owner_address);
+    }
+  }
+
+  // If the byte at `offset` belongs to the kind or the version floor of a chunk.
+  void record_misstated_chunk(const StoredPage& page, uint64_t offset) {
+    constexpr uint64_t kSummariesOffset = sizeof(PageHeader) + sizeof(RegionPage::Fields);
+    if (page.type == PageType::kChunkHeader &&
+        offset < sizeof(PageHeader) + offsetof(ChunkHeaderFields, reserved)) {
+      misstated_chunks.insert(superblock.get_chunk_index(page.address));
+    } else if (page.type == PageType::kRegion && offset >= kSummariesOffset) {
+      const uint64_t region = (page.address - superblock.region_table_offset) / kSectorBytes;
+      misstated_chunks.insert(region * kChunksPerRegion +
+                              (offset - kSummariesOffset) / sizeof(ChunkSummary));
+    }
+  }
+
+  // Nothing contradicts a misstatement if the chunk's other page is damaged too, and replay
+  // consults only the header. Such pages are made corrupt instead.
+  void zero_undetectable_misstatements(bool has_open_journals) {
+    for (const uint64_t chunk : misstated_chunks) {
+      const uint64_t header = superblock.get_chunk_address(chunk);
+      const uint64_t region = superblock.get_region_address(chunk / kChunksPerRegion);
+      if (damaged_addresses.contains(header) &&
+          (has_open_journals || damaged_addresses.contains(region))) {
+        zero_page({header, PageType::kChunkHeader});
+        if (damaged_addresses.contains(region)) {
+          zero_page({region, PageType::kRegion});
+        }
+      }
     }
   }
 
@@ -38,7 +73,12 @@ class RandomDamageTest : public RepairTest, public testing::WithParamInterface<i
       return edit_image(page.address, page.type, [&](Bytes& sealed) {
         // Mostly the fixed fields, which few bytes hold.
         const uint64_t last = method == 4 ? sealed.size() : std::min<uint64_t>(sealed.size(), 128);
-        sealed[random.draw_between(sizeof(PageHeader), last - 1)] ^= 1 << random.draw_below(8);
+        const uint64_t mask = 1U << random.draw_below(8);
+        const uint64_t offset = random.draw_between(sizeof(PageHeader), last - 1);
+        sealed[offset] ^= mask;
+        record_misstated_chunk(page, offset);
+        damage_log += fmt::format("sealed {:#x} of type {}: byte {} ^ {}\n", page.address,
+                                  static_cast<int>(page.type), offset, mask);
       });
     }
     if (method == 0) {
@@ -52,6 +92,7 @@ class RandomDamageTest : public RepairTest, public testing::WithParamInterface<i
       bytes.assign(page_bytes, 0);
     }
     record_damage(page, false);
+    damage_log += fmt::format("corrupt {:#x} by method {}\n", page.address, method);
     disk.write_immediately(page.address, bytes);
   }
 
@@ -76,12 +117,16 @@ class RandomDamageTest : public RepairTest, public testing::WithParamInterface<i
   }
 
   Random random{static_cast<uint64_t>(GetParam())};
+  std::string damage_log;
+  std::set<uint64_t> damaged_addresses;
+  std::set<uint64_t> misstated_chunks;
   std::set<uint64_t> damaged_inodes;
   std::set<uint64_t> directories_with_lost_names;
 };
 
 TEST_P(RandomDamageTest, UndamagedFilesAreKept) {
-  if (random.draw_chance(0.3)) {
+  const bool has_open_journals = random.draw_chance(0.3);
+  if (has_open_journals) {
     stop_by_power_loss();
   } else {
     stop_cleanly();
@@ -92,6 +137,7 @@ TEST_P(RandomDamageTest, UndamagedFilesAreKept) {
   if (const StoredPage page = draw_page(); page.owner_address != 0 && random.draw_chance(0.3)) {
     zero_chunk(superblock.get_chunk_index(page.address));
   }
+  zero_undetectable_misstatements(has_open_journals);
   run_repair();
   mount_all_nodes();
   const Tree actual = read_tree();
@@ -101,10 +147,9 @@ TEST_P(RandomDamageTest, UndamagedFilesAreKept) {
   }
   for (const auto& [path, state] : tree) {
     if (!damaged_inodes.contains(state.address)) {
-      EXPECT_EQ(actual_inodes[state.address], state) << path << "\n" << changes;
+      EXPECT_EQ(actual_inodes[state.address], state) << path;
       EXPECT_TRUE(!must_keep_path(path) || (actual.contains(path) && actual.at(path) == state))
-          << path << "\n"
-          << changes;
+          << path;
     }
   }
   expect_volume_is_usable();

@@ -146,7 +146,8 @@ void RepairTest::read_subtree(InodeId inode, const std::string& path, Tree& outp
   FileState& state = output[path] = {inode.number * kSectorBytes, attributes.mode, attributes.uid};
   const auto names = run(0, get_node(0).list_xattrs(caller, inode)).value();
   for (const std::string& name : names) {
-    state.xattrs[name] = run(0, get_node(0).get_xattr(caller, inode, name)).value();
+    // Damage behind a valid checksum may have moved the name to an unsupported namespace.
+    state.xattrs[name] = run(0, get_node(0).get_xattr(caller, inode, name)).value_or("unreadable");
   }
   if (S_ISREG(attributes.mode) || S_ISLNK(attributes.mode)) {
     state.size = attributes.size;
