@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <list>
 
 #include "format/directory_page.h"
 
@@ -15,17 +16,27 @@ class DirectoryHints {
     std::vector<DirectoryChild> children;
   };
 
-  const Index* find_index(uint64_t address) const {
+  const Index* find_index(uint64_t address) {
     const auto found = indexes_.find(address);
-    return found == indexes_.end() ? nullptr : &found->second;
+    if (found == indexes_.end()) {
+      return nullptr;
+    }
+    lru_list_.splice(lru_list_.end(), lru_list_, found->second);
+    return &found->second->second;
   }
   void store_index(uint64_t address, Index index) {
+    erase_index(address);
     if (indexes_.size() >= kMaxHintCount) {
-      indexes_.erase(indexes_.begin());
+      erase_index(lru_list_.front().first);
     }
-    indexes_.insert_or_assign(address, std::move(index));
+    indexes_[address] = lru_list_.emplace(lru_list_.end(), address, std::move(index));
   }
-  void erase_index(uint64_t address) { indexes_.erase(address); }
+  void erase_index(uint64_t address) {
+    if (const auto found = indexes_.find(address); found != indexes_.end()) {
+      lru_list_.erase(found->second);
+      indexes_.erase(found);
+    }
+  }
 
   // Whether the root page at `address` had an open write window when it was last read.
   bool is_shared(uint64_t address) const { return shared_roots_.contains(address); }
@@ -41,7 +52,10 @@ class DirectoryHints {
   // At most 16 MiB of index pages, which cover about 30 million entries.
   static constexpr size_t kMaxHintCount = 4096;
 
-  boost::unordered_flat_map<uint64_t, Index> indexes_;
+  using IndexList = std::list<std::pair<uint64_t, Index>>;
+
+  IndexList lru_list_;  // Least recently used first.
+  boost::unordered_flat_map<uint64_t, IndexList::iterator> indexes_;
   boost::unordered_flat_set<uint64_t> shared_roots_;
 };
 
