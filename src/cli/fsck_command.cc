@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include "block/image_file.h"
 #include "cli/commands.h"
@@ -33,6 +34,8 @@ Result<RepairReport> check_or_repair_image(Arguments arguments) {
       next_time = time + kProgressInterval;
     }
   };
+  arguments.options.owner_uid = geteuid();
+  arguments.options.owner_gid = getegid();
   arguments.options.on_change = [](const std::string& description) {
     fmt::print("repair: {}\n", description);
     std::fflush(stdout);  // A repetition after an interruption does not print it again.

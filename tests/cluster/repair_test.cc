@@ -70,10 +70,8 @@ TEST_F(RepairCommandTest, LinksFilesOfALostDirectoryPageIntoLostAndFound) {
   EXPECT_THAT(result.output, HasSubstr(lost_name));
   EXPECT_EQ(run_repair().exit_code, 0);
   restart_processes();
-  if (geteuid() == 0) {
     ASSERT_EQ(try_rename(get_mount(0) / lost_name, get_mount(0) / "inbox" / "message"), 0);
     EXPECT_EQ(read_file(get_mount(1) / "inbox" / "message"), "body");
-  }
 }
 
 TEST_F(RepairCommandTest, RestoresTheSuperblockOfAGrownVolume) {

@@ -5,11 +5,13 @@
 namespace tandemfs {
 namespace {
 
-// The former owner and mode are unknown, so only root may access it.
-InodePage make_private_inode(uint32_t file_type, uint64_t generation) {
+// The former owner and mode are unknown, so only the user who repairs may access it.
+InodePage make_private_inode(const RepairOptions& options, uint32_t file_type, uint64_t generation) {
   const int64_t time_ns = get_wall_time_ns();
   return {{.generation = static_cast<uint32_t>(generation),
            .mode = file_type | (S_ISDIR(file_type) ? 0700 : 0600),
+           .uid = options.owner_uid,
+           .gid = options.owner_gid,
            .link_count = 1,
            .access_time_ns = time_ns,
            .modification_time_ns = time_ns,
@@ -18,7 +20,7 @@ InodePage make_private_inode(uint32_t file_type, uint64_t generation) {
 }
 
 // Returns the size and extents of what looks like a regular file, although its checksum is wrong.
-std::optional<InodePage> parse_corrupt_inode(ByteSpan sector, uint64_t address) {
+std::optional<InodePage> parse_corrupt_inode(const RepairOptions& options, ByteSpan sector, uint64_t address) {
   const PageHeader header = get_page_header(sector);
   if (header.address != address || header.image_bytes > kSectorBytes) {
     return std::nullopt;
@@ -27,7 +29,7 @@ std::optional<InodePage> parse_corrupt_inode(ByteSpan sector, uint64_t address) 
   if (!stored || !S_ISREG(stored->mode) || stored->link_count == 0) {
     return std::nullopt;
   }
-  InodePage inode = make_private_inode(S_IFREG, generate_random());
+  InodePage inode = make_private_inode(options, S_IFREG, generate_random());
   inode.size = stored->size <= kMaxFileBytes ? stored->size : 0;
   inode.extent_depth = stored->extent_depth;
   inode.items = stored->items;
@@ -45,7 +47,7 @@ Task<Status> InodeRepairer::claim_inodes() {
         (address != context_.superblock.root_inode_address || S_ISDIR(inode->mode))) {
       co_return co_await add_valid_inode(address, std::move(*inode));
     }
-    if (auto parsed = parse_corrupt_inode(sector, address)) {
+    if (auto parsed = parse_corrupt_inode(context_.options, sector, address)) {
       corrupt_inodes[address] = std::move(*parsed);
     }
     co_return Status();
@@ -55,7 +57,7 @@ Task<Status> InodeRepairer::claim_inodes() {
   // Verified inodes have had the first claim to every block.
   const uint64_t root_address = context_.superblock.root_inode_address;
   CO_TRY(co_await add_unverified_inode(
-      root_address, make_private_inode(S_IFDIR, context_.superblock.root_inode_generation)));
+      root_address, make_private_inode(context_.options, S_IFDIR, context_.superblock.root_inode_generation)));
   for (const PageSummary& page : pages_.get_all_pages()) {
     if (inodes_.find_inode(page.owner_address) == nullptr &&
         (page.type == PageType::kDirectory ||
@@ -122,9 +124,9 @@ Task<Status> InodeRepairer::recreate_owner(const PageSummary& page) {
   }
   if (page.type == PageType::kDirectory) {
     co_return co_await add_unverified_inode(page.owner_address,
-                                            make_private_inode(S_IFDIR, page.owner_generation));
+                                            make_private_inode(context_.options, S_IFDIR, page.owner_generation));
   }
-  InodePage inode = make_private_inode(S_IFREG, generate_random());
+  InodePage inode = make_private_inode(context_.options, S_IFREG, generate_random());
   inode.extent_depth = 1;  // An empty index is damage, so the leaves are collected.
   co_return co_await add_unverified_inode(page.owner_address, std::move(inode));
 }
@@ -140,7 +142,7 @@ Task<Status> InodeRepairer::rewrite_damaged_inodes() {
 
 Result<DirectoryRecord> InodeRepairer::create_directory() {
   const uint64_t address = TRY(space_.allocate_unit(ChunkKind::kInodes));
-  const InodePage inode = make_private_inode(S_IFDIR, generate_random());
+  const InodePage inode = make_private_inode(context_.options, S_IFDIR, generate_random());
   context_.write_image(address, inode.encode());
   inodes_.add_inode(address, {.link_count = 1, .type = DT_DIR});
   return DirectoryRecord{address, inode.generation};

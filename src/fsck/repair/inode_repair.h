@@ -28,7 +28,7 @@ class InodeRepairer {
   Task<Status> claim_inodes();
   Task<Status> rewrite_damaged_inodes();
 
-  // Creates the inode of a directory that only root can access. It has no root page yet.
+  // Creates the inode of a private directory. It has no root page yet.
   Result<DirectoryRecord> create_directory();
 
   InodeMap& get_inodes() { return inodes_; }

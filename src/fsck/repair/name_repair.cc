@@ -97,7 +97,7 @@ class NameRepairer {
     DirectoryTree& tree = directories_[index];
     InodeState& inode = *inodes_.find_inode(tree.address);
     if (inode.is_unverified) {
-      notes_.push_back({index, "", "inode recreated, with owner root and mode 0700"});
+      notes_.push_back({index, "", "inode recreated; restore its owner and mode"});
     } else if (tree.is_broken) {
       notes_.push_back({index, "", "rebuilt; the files of lost entries are in lost+found"});
     }
@@ -224,7 +224,7 @@ class NameRepairer {
         co_return index;
       }
       const auto inode = CO_TRY(co_await context_.read_valid_page<InodePage>(entry->inode_address));
-      if (S_ISDIR(inode.mode) && inode.uid == 0 && (inode.mode & (S_IRWXG | S_IRWXO)) == 0) {
+      if (S_ISDIR(inode.mode) && inode.uid == context_.options.owner_uid && (inode.mode & (S_IRWXG | S_IRWXO)) == 0) {
         co_return find_directory(entry->inode_address);
       }
     }

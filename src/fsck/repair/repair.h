@@ -7,6 +7,9 @@ namespace tandemfs {
 struct RepairOptions {
   // Restore the superblock from a copy although sector 0 has no magic, as in a foreign image.
   bool restores_missing_superblock = false;
+  // The only user with access to lost+found and to inodes whose owner is unknown.
+  uint32_t owner_uid = 0;
+  uint32_t owner_gid = 0;
   ProgressCallback on_progress = ignore_progress;
   // Called with the description of each change, before the changes are written.
   std::function<void(const std::string& description)> on_change = [](const std::string&) {};

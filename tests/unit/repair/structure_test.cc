@@ -142,9 +142,11 @@ TEST_F(StructureTest, LostDirectoryInodesAreRecreatedInPlace) {
   for (const std::string path : {"", "/a/b", "/large"}) {
     zero_inode(path);
     tree[path].mode = S_IFDIR | 0700;
-    tree[path].uid = 0;
+    tree[path].uid = 5;
   }
-  EXPECT_EQ(repair_and_read_tree(), tree);
+  run_repair({.owner_uid = 5});
+  mount_all_nodes();
+  EXPECT_EQ(read_tree(), tree);
   EXPECT_THAT(changes, HasSubstr("\"/a/b\": inode recreated"));
 }
 
