@@ -35,8 +35,8 @@ The kind of a chunk is stated twice. If the two statements conflict or are both 
 decides. Scanning whenever just one is lost was rejected: without the header's version floor, a
 stale page in an unwritten block would turn a chunk of file data into one of pages.
 
-A directory with any structural damage is rebuilt whole. Patching its tree would save 21 s and
-5.3 GiB for 20 million entries, at the cost of a second implementation of splits. Entries of lost
+A directory with any structural damage is rebuilt whole. Patching its tree would save about 20 s and
+5 GiB for 20 million entries, at the cost of a second implementation of splits. Entries of lost
 inodes are removed in place, since one lost chunk of inodes can touch 16,000 directories.
 
 ## Names from corrupt pages

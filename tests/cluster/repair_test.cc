@@ -70,8 +70,8 @@ TEST_F(RepairCommandTest, LinksFilesOfALostDirectoryPageIntoLostAndFound) {
   EXPECT_THAT(result.output, HasSubstr(lost_name));
   EXPECT_EQ(run_repair().exit_code, 0);
   restart_processes();
-    ASSERT_EQ(try_rename(get_mount(0) / lost_name, get_mount(0) / "inbox" / "message"), 0);
-    EXPECT_EQ(read_file(get_mount(1) / "inbox" / "message"), "body");
+  ASSERT_EQ(try_rename(get_mount(0) / lost_name, get_mount(0) / "inbox" / "message"), 0);
+  EXPECT_EQ(read_file(get_mount(1) / "inbox" / "message"), "body");
 }
 
 TEST_F(RepairCommandTest, RestoresTheSuperblockOfAGrownVolume) {
@@ -83,6 +83,19 @@ TEST_F(RepairCommandTest, RestoresTheSuperblockOfAGrownVolume) {
   EXPECT_EQ(run_repair().exit_code, 8);
   EXPECT_EQ(run_repair({"--restore-superblock"}).exit_code, 1);
   EXPECT_EQ(run_fsck().output, summary);
+  expect_message_after_restart();
+}
+
+TEST_F(RepairCommandTest, NamesACorruptIntentLogAndATruncatedImage) {
+  stop_cluster();
+  const Path log_path = get_image_path().string() + ".log";
+  write_file(log_path, generate_data(kMebibyte, 1));
+  EXPECT_THAT(run_repair().error_output, HasSubstr(log_path.string()));
+  std::filesystem::remove(log_path);
+  const uint64_t size = std::filesystem::file_size(get_image_path());
+  std::filesystem::resize_file(get_image_path(), size - kMebibyte);
+  EXPECT_THAT(run_repair().error_output, HasSubstr("smaller than the volume"));
+  std::filesystem::resize_file(get_image_path(), size);
   expect_message_after_restart();
 }
 

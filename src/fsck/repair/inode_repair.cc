@@ -6,7 +6,8 @@ namespace tandemfs {
 namespace {
 
 // The former owner and mode are unknown, so only the user who repairs may access it.
-InodePage make_private_inode(const RepairOptions& options, uint32_t file_type, uint64_t generation) {
+InodePage make_private_inode(const RepairOptions& options, uint32_t file_type,
+                             uint64_t generation) {
   const int64_t time_ns = get_wall_time_ns();
   return {{.generation = static_cast<uint32_t>(generation),
            .mode = file_type | (S_ISDIR(file_type) ? 0700 : 0600),
@@ -20,7 +21,8 @@ InodePage make_private_inode(const RepairOptions& options, uint32_t file_type, u
 }
 
 // Returns the size and extents of what looks like a regular file, although its checksum is wrong.
-std::optional<InodePage> parse_corrupt_inode(const RepairOptions& options, ByteSpan sector, uint64_t address) {
+std::optional<InodePage> parse_corrupt_inode(const RepairOptions& options, ByteSpan sector,
+                                             uint64_t address) {
   const PageHeader header = get_page_header(sector);
   if (header.address != address || header.image_bytes > kSectorBytes) {
     return std::nullopt;
@@ -57,7 +59,8 @@ Task<Status> InodeRepairer::claim_inodes() {
   // Verified inodes have had the first claim to every block.
   const uint64_t root_address = context_.superblock.root_inode_address;
   CO_TRY(co_await add_unverified_inode(
-      root_address, make_private_inode(context_.options, S_IFDIR, context_.superblock.root_inode_generation)));
+      root_address,
+      make_private_inode(context_.options, S_IFDIR, context_.superblock.root_inode_generation)));
   for (const PageSummary& page : pages_.get_all_pages()) {
     if (inodes_.find_inode(page.owner_address) == nullptr &&
         (page.type == PageType::kDirectory ||
@@ -123,8 +126,8 @@ Task<Status> InodeRepairer::recreate_owner(const PageSummary& page) {
     co_return Status();
   }
   if (page.type == PageType::kDirectory) {
-    co_return co_await add_unverified_inode(page.owner_address,
-                                            make_private_inode(context_.options, S_IFDIR, page.owner_generation));
+    co_return co_await add_unverified_inode(
+        page.owner_address, make_private_inode(context_.options, S_IFDIR, page.owner_generation));
   }
   InodePage inode = make_private_inode(context_.options, S_IFREG, generate_random());
   inode.extent_depth = 1;  // An empty index is damage, so the leaves are collected.

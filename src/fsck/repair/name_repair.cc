@@ -224,7 +224,8 @@ class NameRepairer {
         co_return index;
       }
       const auto inode = CO_TRY(co_await context_.read_valid_page<InodePage>(entry->inode_address));
-      if (S_ISDIR(inode.mode) && inode.uid == context_.options.owner_uid && (inode.mode & (S_IRWXG | S_IRWXO)) == 0) {
+      if (S_ISDIR(inode.mode) && inode.uid == context_.options.owner_uid &&
+          (inode.mode & (S_IRWXG | S_IRWXO)) == 0) {
         co_return find_directory(entry->inode_address);
       }
     }
