@@ -292,7 +292,8 @@ bool CrashModel::drop_change(size_t rolled_back_index) {
   changes.erase(changes.begin() + static_cast<int64_t>(rolled_back_index));
   const uint32_t node = dropped.change->operation->node;
   for (const KeyValue& write : dropped.change->previous_values) {
-    if (write.key.field == Field::kContent || write.key.field == Field::kPermissions) {
+    if (write.key.field == Field::kContent || write.key.field == Field::kPermissions ||
+        write.key.field == Field::kXattr) {
       model_.get_store().set({Field::kLostOnNode, write.key.file, node}, dropped.failure_order);
       // The node's later writes to the file are lost with it.
       std::erase_if(changes, [&](const RolledBackChange& later) {

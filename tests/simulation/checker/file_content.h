@@ -20,6 +20,9 @@ class ContentTable {
 
   uint64_t get_size(ContentId id) const { return contents_[id]->size; }
   ContentId write(ContentId id, uint64_t offset, uint64_t length, uint32_t seed);
+  ContentId punch_hole(ContentId id, uint64_t offset, uint64_t length) {
+    return intern(copy_without_range(id, offset, offset + length));
+  }
   ContentId truncate(ContentId id, uint64_t size);
   // The range must lie within the file.
   uint64_t get_checksum(ContentId id, uint64_t offset, uint64_t length);

@@ -57,6 +57,15 @@ std::string describe_call(const History& history, const Operation& operation) {
       return fmt::format("truncate #{} {}", operation.file, operation.length);
     case OperationType::kChangeMode:
       return fmt::format("chmod #{} {:o}", operation.file, operation.permissions);
+    case OperationType::kGetXattr:
+      return fmt::format("getxattr #{}", operation.file);
+    case OperationType::kSetXattr:
+      return fmt::format("setxattr #{} {:x}", operation.file, operation.xattr_checksum);
+    case OperationType::kPreallocate:
+    case OperationType::kPunchHole:
+      return fmt::format("{} #{} {}+{}",
+                         operation.type == OperationType::kPunchHole ? "punch" : "preallocate",
+                         operation.file, operation.offset, operation.length);
     case OperationType::kSync:
       return fmt::format("sync #{}", operation.file);
   }
@@ -80,7 +89,8 @@ std::string describe_result(const History& history, const Operation& operation) 
   if (operation.type == OperationType::kRename) {
     text += fmt::format(" source inode {} target inode {}", operation.renamed.source.number,
                         operation.renamed.target.value_or(InodeId()).number);
-  } else if (operation.type == OperationType::kRead || operation.type == OperationType::kWrite) {
+  } else if (operation.type == OperationType::kRead || operation.type == OperationType::kWrite ||
+             operation.type == OperationType::kGetXattr) {
     text += fmt::format(" {} bytes, end {}, checksum {:x}", operation.byte_count,
                         operation.end_offset, operation.checksum);
   }

@@ -35,6 +35,7 @@ enum class OperationType : uint8_t {
   kLookup,
   kGetAttributes,
   kRead,
+  kGetXattr,
   kList,
   kCreate,
   kOpenOrCreate,
@@ -45,6 +46,9 @@ enum class OperationType : uint8_t {
   kWrite,
   kTruncate,
   kChangeMode,
+  kSetXattr,
+  kPreallocate,  // With KEEP_SIZE, so that no read may show it.
+  kPunchHole,
   kSync,
 };
 
@@ -70,6 +74,7 @@ struct Operation {
   uint64_t length = 0;  // Of a read or write, or the new size.
   uint32_t permissions = 0;
   uint32_t data_seed = 0;
+  uint64_t xattr_checksum = 0;  // Of the value that is set; 0 removes it.
   // When the client obtained the oldest reference that it passes, and the one to `file`.
   Timestamp reference_time;
   Timestamp file_reference_time;
@@ -92,6 +97,7 @@ struct Operation {
   }
   bool is_durable_on_return() const {
     return type == OperationType::kLink || type == OperationType::kRename ||
+           type == OperationType::kPreallocate || type == OperationType::kPunchHole ||
            type == OperationType::kSync;
   }
 };

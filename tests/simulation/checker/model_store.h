@@ -14,6 +14,7 @@ enum class Field : uint8_t {
   kParent,       // Of a directory: the FileTag.
   kContent,      // A ContentId.
   kPermissions,  // The low bits of the mode.
+  kXattr,        // The checksum of the one extended attribute.
   kLostOnNode,   // Of a file and a node: the Timestamp::order of the failure that lost its data.
 };
 

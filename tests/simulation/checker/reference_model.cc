@@ -284,7 +284,28 @@ class OperationCheck {
            (!operation_.return_time || operation_.end_offset == offset + length);
   }
 
+  bool apply_set_xattr() {
+    fails_with(ENODATA, [&] {
+      return operation_.xattr_checksum == 0 && get(Field::kXattr, operation_.file) == 0;
+    });
+    if (is_decided()) {
+      return false;
+    }
+    set(Field::kXattr, operation_.file, operation_.xattr_checksum);
+    return get(Field::kIsCreated, operation_.file) != 0;
+  }
+
+  // A preallocation changes no byte, but conflicts with other changes as a write does.
+  bool apply_fallocate() {
+    const uint64_t length = operation_.type == OperationType::kPunchHole ? operation_.length : 0;
+    const ContentId content = get(Field::kContent, operation_.file);
+    set(Field::kContent, operation_.file,
+        length == 0 ? content : model_.contents_.punch_hole(content, operation_.offset, length));
+    return get(Field::kIsCreated, operation_.file) != 0;
+  }
+
   bool apply_sync() {
+    get(Field::kXattr, operation_.file);
     get(Field::kContent, operation_.file);
     get(Field::kPermissions, operation_.file);
     return true;
@@ -322,6 +343,14 @@ class OperationCheck {
       case OperationType::kChangeMode:
         set(Field::kPermissions, file, operation_.permissions);
         return get(Field::kIsCreated, file) != 0 && matches_attributes(file);
+      case OperationType::kGetXattr:
+        return !fails_with(ENODATA, [&] { return get(Field::kXattr, file) == 0; }) &&
+               get(Field::kXattr, file) == operation_.checksum;
+      case OperationType::kSetXattr:
+        return apply_set_xattr();
+      case OperationType::kPreallocate:
+      case OperationType::kPunchHole:
+        return apply_fallocate();
       case OperationType::kSync:
         return apply_sync();
     }

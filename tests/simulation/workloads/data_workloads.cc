@@ -34,7 +34,7 @@ Task<> access_file(ClientSession& session, Handle file) {
   RecordingClient& client = session.client;
   const uint64_t offset = draw_offset(session.random);
   const uint64_t length = draw_length(session.random);
-  const uint64_t choice = session.random.draw_below(100);
+  const uint64_t choice = session.random.draw_below(120);
   if (choice < 25) {
     co_await client.write(file, offset, length);
   } else if (choice < 40) {
@@ -49,8 +49,16 @@ Task<> access_file(ClientSession& session, Handle file) {
     co_await client.get_attributes(file);
   } else if (choice < 80) {
     co_await client.read(file, offset, length);
-  } else {
+  } else if (choice < 100) {
     co_await client.read(file, 0, kDenseRangeBytes + kMaxWriteBytes);
+  } else if (choice < 105) {
+    co_await client.allocate_range(OperationType::kPreallocate, file, offset, length);
+  } else if (choice < 110) {
+    co_await client.allocate_range(OperationType::kPunchHole, file, offset, length);
+  } else if (choice < 115) {
+    co_await client.set_xattr(file, session.random.draw_element(std::array{0, 100, 100, 9000}));
+  } else {
+    co_await client.get_xattr(file);
   }
 }
 

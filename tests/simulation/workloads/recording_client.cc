@@ -10,6 +10,8 @@
 namespace tandemfs {
 namespace {
 
+constexpr std::string_view kXattrName = "user.value";
+
 Counter recorded_operations("simulation.operations");
 Counter no_space_errors("simulation.enospc_errors");
 Counter lost_file_errors("simulation.eio_errors");
@@ -26,6 +28,9 @@ void store_result(Operation& operation, const WriteResult& result) {
 void store_result(Operation& operation, const Bytes& result) {
   operation.byte_count = result.size();
   operation.checksum = compute_checksum(result, 0);
+}
+void store_result(Operation& operation, const std::string& result) {
+  store_result(operation, Bytes(result.begin(), result.end()));
 }
 
 }  // namespace
@@ -189,6 +194,33 @@ Task<bool> RecordingClient::write(Handle file, std::optional<uint64_t> offset, u
   const Bytes data = generate_data(operation.data_seed, operation.length);
   const size_t index = record_invocation(std::move(operation));
   co_return record_return(index, co_await file_system_.write(root_user_, file->id, offset, data));
+}
+
+Task<> RecordingClient::set_xattr(Handle file, uint64_t length) {
+  const Bytes value = generate_data(static_cast<uint32_t>(generate_random()), length);
+  Operation operation = make_operation(OperationType::kSetXattr, file);
+  operation.xattr_checksum = length == 0 ? 0 : compute_checksum(value, 0);
+  const size_t index = record_invocation(std::move(operation));
+  record_return(index, co_await file_system_.set_xattr(
+                           root_user_, file->id, kXattrName,
+                           length == 0 ? std::nullopt : std::optional(as_string_view(value)), 0));
+}
+
+Task<> RecordingClient::get_xattr(Handle file) {
+  const size_t index = record_invocation(make_operation(OperationType::kGetXattr, file));
+  record_return(index, co_await file_system_.get_xattr(root_user_, file->id, kXattrName));
+}
+
+Task<> RecordingClient::allocate_range(OperationType type, Handle file, uint64_t offset,
+                                       uint64_t length) {
+  Operation operation = make_operation(type, file);
+  operation.offset = offset;
+  operation.length = length;
+  const int mode =
+      FALLOC_FL_KEEP_SIZE | (type == OperationType::kPunchHole ? FALLOC_FL_PUNCH_HOLE : 0);
+  const size_t index = record_invocation(std::move(operation));
+  record_return(index,
+                co_await file_system_.allocate_range(root_user_, file->id, mode, offset, length));
 }
 
 Task<bool> RecordingClient::sync(Handle inode) {

@@ -56,6 +56,11 @@ class RecordingClient {
   Task<> read(Handle file, uint64_t offset, uint64_t length);
   // Appends if `offset` is nullopt.
   Task<bool> write(Handle file, std::optional<uint64_t> offset, uint64_t length);
+  // A `length` of 0 removes the attribute.
+  Task<> set_xattr(Handle file, uint64_t length);
+  Task<> get_xattr(Handle file);
+  // `type` is kPreallocate or kPunchHole. Only a range of up to 50 blocks is punched atomically.
+  Task<> allocate_range(OperationType type, Handle file, uint64_t offset, uint64_t length);
   Task<bool> sync(Handle inode);
   // One pass without "." and "..", with up to `max_delay` between its calls.
   Task<std::vector<std::string>> list(Handle directory, Duration max_delay = {});

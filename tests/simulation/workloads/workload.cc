@@ -10,6 +10,9 @@ constexpr uint64_t kAuditReadBytes = kMebibyte;
 
 Task<> audit_file(ClientSession& session, Handle file) {
   co_await session.client.read(file, 0, kAuditReadBytes);
+  if (session.workload.type.run_step == run_data_step) {
+    co_await session.client.get_xattr(file);
+  }
   const auto attributes = co_await session.client.get_attributes(file);
   if (attributes && attributes->size > kAuditReadBytes) {
     co_await session.client.read(file, attributes->size - kAuditReadBytes, kAuditReadBytes);
