@@ -201,8 +201,8 @@ Task<Result<Error>> SessionSupervisor::run_session() {
                                              options.node_id, node_.superblock.slot_count));
   }
   if (!node_.membership) {
-    node_.membership =
-        MembershipClient::create(network_, options.cluster, options.node_id, replay_journals);
+    node_.membership = MembershipClient::create(network_, options.cluster, options.node_id,
+                                                replay_journals, trim_journal);
   }
   const Registration admission = CO_TRY(co_await node_.membership->join());
   session_ = std::make_unique<Session>(node_, network_, std::move(device), admission);

@@ -30,6 +30,7 @@ constexpr size_t kJournalConcurrency = 8;
 
 Counter replayed_journal_count("replay.journals");
 Counter replayed_record_count("replay.records");
+Counter trimmed_record_count("replay.records_trimmed");
 Counter written_page_count("replay.pages_written");
 Counter written_block_count("replay.blocks_written");
 
@@ -38,6 +39,8 @@ struct OpenJournal {
   JournalHeader header;
   // The position of each record from header.start_sequence on, and then the end position.
   std::vector<uint64_t> positions;
+
+  uint64_t get_end_sequence() const { return header.start_sequence + positions.size() - 1; }
 
   JournalHeader get_cursor(uint64_t sequence) const {
     JournalHeader cursor = header;
@@ -115,8 +118,7 @@ Task<Status> apply_journal(BlockDevice& device, const OpenJournal& journal,
 }
 
 Task<Status> close_journal(const OpenJournal& journal) {
-  JournalHeader header =
-      journal.get_cursor(journal.header.start_sequence + journal.positions.size() - 1);
+  JournalHeader header = journal.get_cursor(journal.get_end_sequence());
   header.state = JournalState::kClosed;
   replayed_journal_count.add();
   return journal.area.write_header(header);
@@ -163,6 +165,23 @@ Task<Status> replay_journals(BlockDevice& device, std::optional<uint32_t> slot) 
 
   const auto close = [&](size_t index) { return close_journal(journals[index]); };
   co_return co_await run_concurrently(journals.size(), journals.size(), close);
+}
+
+Task<Status> trim_journal(BlockDevice& device, uint32_t slot) {
+  const Superblock superblock = CO_TRY(co_await read_superblock(device));
+  auto journals = CO_TRY(co_await find_open_journals(device, superblock, slot));
+  if (journals.empty()) {
+    co_return Status();
+  }
+  OpenJournal& journal = journals.front();
+  ReplayPlan plan(superblock, /*is_live=*/false);
+  CO_TRY(co_await scan_journal(journal, plan));
+  const ReplayPlan::Selection missing = CO_TRY(co_await plan.select_missing_updates(device));
+  const uint64_t sequence =
+      missing.empty() ? journal.get_end_sequence() : missing.begin()->first.sequence;
+  CO_TRY(co_await device.flush());  // What has been read can be visible and not yet durable.
+  trimmed_record_count.add(sequence - journal.header.start_sequence);
+  co_return co_await journal.area.write_header(journal.get_cursor(sequence));
 }
 
 }  // namespace tandemfs

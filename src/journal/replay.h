@@ -15,4 +15,9 @@ Task<Result<Superblock>> read_superblock(BlockDevice& device);
 // closed. May be interrupted at any point and repeated. The rules are in journal/recovery.md.
 Task<Status> replay_journals(BlockDevice& device, std::optional<uint32_t> slot);
 
+// Moves the start of the journal of `slot` past the records whose updates are durably at home, as a
+// checkpoint would have. No node may be running. It needs no other journal, so after a loss of
+// writes all nodes can do it at once, and leave little to the replay of all journals.
+Task<Status> trim_journal(BlockDevice& device, uint32_t slot);
+
 }  // namespace tandemfs

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "base/counter.h"
 #include "base/planted_bug.h"
 #include "format/inode_pages.h"
@@ -15,6 +16,7 @@ namespace {
 
 Counter converted_chunk_count("replay.images_in_converted_chunks");
 Counter stale_epoch_count("replay.blocks_of_stale_epochs");
+Counter intact_block_count("replay.blocks_found_at_home");
 Counter invalid_page_count("replay.invalid_pages_replaced");
 
 }  // namespace
@@ -54,7 +56,8 @@ Status ReplayPlan::add_record(RecordId record, const RecordBody& body) {
           EIO, fmt::format("record {} in the journal of slot {} has data without its inode {:#x}",
                            record.sequence, record.slot, block.inode_address));
     }
-    blocks_.push_back({block, version->second, record});
+    blocks_.push_back(
+        {block, version->second, record, compute_checksum(block.content, superblock_.volume_id)});
   }
   return {};
 }
@@ -87,19 +90,58 @@ Task<Result<ReplayPlan::Selection>> ReplayPlan::select_writes(BlockDevice& devic
       selection[page.record].push_back(address);
     }
   }
-  boost::unordered_flat_map<uint64_t, RecordId> last_block_records;
-  for (const BlockState& block : blocks_) {
-    if (is_block_needed(block)) {
-      last_block_records[block.address] = block.record;
-    }
-  }
-  for (const auto& [address, record] : last_block_records) {
-    selection[record].push_back(address);
-  }
+  CO_TRY(co_await select_blocks(device, &ReplayPlan::is_block_needed, selection));
   for (auto& [record, addresses] : selection) {
     std::ranges::sort(addresses);
   }
   co_return selection;
+}
+
+Task<Result<ReplayPlan::Selection>> ReplayPlan::select_missing_updates(BlockDevice& device) {
+  std::vector<uint64_t> addresses;
+  addresses.reserve(pages_.size());
+  for (const auto& [address, page] : pages_) {
+    addresses.push_back(address);
+  }
+  CO_TRY(co_await read_disk_pages(device, std::move(addresses)));
+  Selection selection;
+  for (const auto& [address, page] : pages_) {
+    if (page.journal.version > page.disk.version) {
+      selection[page.record].push_back(address);
+    }
+  }
+  CO_TRY(co_await select_blocks(device, &ReplayPlan::has_current_epoch, selection));
+  co_return selection;
+}
+
+Task<Status> ReplayPlan::select_blocks(BlockDevice& device,
+                                       bool (ReplayPlan::*is_candidate)(const BlockState&) const,
+                                       Selection& selection) const {
+  std::map<uint64_t, const BlockState*> last_blocks;
+  for (const BlockState& block : blocks_) {
+    if ((this->*is_candidate)(block)) {
+      last_blocks[block.address] = &block;
+    }
+  }
+  // After a loss of writes, no inode proves that its blocks are at home, although most are.
+  if (!is_live_) {
+    std::vector<DiskRange> ranges;
+    ranges.reserve(last_blocks.size());
+    for (const auto& [address, block] : last_blocks) {
+      ranges.push_back({address, kBlockBytes});
+    }
+    CO_TRY(co_await read_ranges(device, ranges, [&](size_t index, ByteSpan content) {
+      const auto block = last_blocks.find(ranges[index].address);
+      if (compute_checksum(content, superblock_.volume_id) == block->second->content_checksum) {
+        intact_block_count.add();
+        last_blocks.erase(block);
+      }
+    }));
+  }
+  for (const auto& [address, block] : last_blocks) {
+    selection[block->record].push_back(address);
+  }
+  co_return Status();
 }
 
 ReplayPlan::ImageSummary ReplayPlan::summarize_image(ByteSpan image) {
@@ -162,12 +204,14 @@ bool ReplayPlan::is_block_needed(const BlockState& block) const {
   if (is_live_ && inode.disk.version >= block.inode_version) {
     return false;
   }
-  const ImageSummary& final_inode = inode.get_final();
-  if (final_inode.type != PageType::kInode || final_inode.data_epoch != block.data_epoch) {
-    stale_epoch_count.add();
-    return false;
-  }
-  return is_in_current_chunk(block.inode_address, final_inode);
+  return has_current_epoch(block) && is_in_current_chunk(block.inode_address, inode.get_final());
+}
+
+bool ReplayPlan::has_current_epoch(const BlockState& block) const {
+  const ImageSummary& inode = pages_.at(block.inode_address).get_final();
+  const bool is_current = inode.type == PageType::kInode && inode.data_epoch == block.data_epoch;
+  stale_epoch_count.add(is_current ? 0 : 1);
+  return is_current;
 }
 
 }  // namespace tandemfs

@@ -44,6 +44,10 @@ class ReplayPlan {
   // Compares the added records with the disk.
   Task<Result<Selection>> select_writes(BlockDevice& device);
 
+  // Selects what the disk lacks, whether or not replay would write it. Unlike select_writes, it
+  // omits nothing that other journals could make necessary.
+  Task<Result<Selection>> select_missing_updates(BlockDevice& device);
+
  private:
   // What replay needs to know about an image. Version 0 stands for no valid image.
   struct ImageSummary {
@@ -67,6 +71,7 @@ class ReplayPlan {
   struct BlockState : BlockDescriptor {
     uint64_t inode_version = 0;  // In the block's record.
     RecordId record;
+    uint64_t content_checksum = 0;
   };
 
   static ImageSummary summarize_image(ByteSpan image);
@@ -76,6 +81,11 @@ class ReplayPlan {
   bool is_in_current_chunk(uint64_t address, const ImageSummary& image) const;
   bool is_page_needed(uint64_t address, const PageState& page) const;
   bool is_block_needed(const BlockState& block) const;
+  bool has_current_epoch(const BlockState& block) const;
+  // Adds the last block of each address among those for which `is_candidate` holds.
+  Task<Status> select_blocks(BlockDevice& device,
+                             bool (ReplayPlan::*is_candidate)(const BlockState&) const,
+                             Selection& selection) const;
 
   const Superblock& superblock_;
   bool is_live_;

@@ -88,11 +88,13 @@ inline constexpr uint64_t kAllJournals = UINT64_MAX;
 struct ReplayTicket {
   Registration registration;
   uint64_t journal_slot = 0;  // Or kAllJournals.
+  uint64_t is_trim = 0;       // Nonzero to trim the journal instead of replaying it.
 };
 
 struct ReplayResult {
   Registration registration;
   int64_t error_code = 0;
+  uint64_t journal_slot = 0;
 };
 
 template <PackedStruct T>

@@ -313,6 +313,8 @@ Task<> NodeManager::recover_volume(const char* reason) {
     co_await fence_scope.join();
     draft_.has_unfenced_nodes = 0;
   }
+  // A fenced node writes nothing, so this need not wait for its lease.
+  co_await trim_journals();
   if (draft_.has_stale_leases != 0) {
     co_await wait_for_stale_leases();
     draft_.has_stale_leases = 0;
@@ -328,6 +330,25 @@ Task<> NodeManager::recover_volume(const char* reason) {
   draft_.view.needs_full_replay = 0;
   publisher_.request_write();
   admit_waiting_nodes();
+}
+
+// The trims share the slot of the full replay, whose fence therefore ends any that is late.
+Task<> NodeManager::trim_journals() {
+  std::vector<uint32_t> node_ids;
+  for (uint32_t node_id = 0; node_id < context_.slot_count; ++node_id) {
+    if (slots_[node_id].stale_join_token) {
+      node_ids.push_back(node_id);
+    }
+  }
+  if (node_ids.size() < 2) {
+    co_return;
+  }
+  const Instant start_time = get_time();
+  const Registration registration = co_await fence_slot(kFullReplaySlot);
+  co_await publisher_.commit_draft();
+  co_await dispatcher_.trim_journals(std::move(node_ids), registration);
+  spdlog::info("the nodes trimmed their journals in {} ms",
+               to_milliseconds(get_time() - start_time));
 }
 
 Task<> NodeManager::wait_for_stale_leases() {

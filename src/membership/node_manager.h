@@ -46,6 +46,7 @@ class NodeManager {
   Task<> recover_node(uint32_t node_id, std::string reason);
   // `reason` is null if no node has lost its admission.
   Task<> recover_volume(const char* reason);
+  Task<> trim_journals();
   Task<> wait_for_stale_leases();
   // Evaluates to the id of the replayer.
   Task<uint32_t> replay_until_complete(std::optional<uint32_t> node_id);

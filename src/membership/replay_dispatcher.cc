@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "runtime/task_scope.h"
+
 namespace tandemfs {
 
 Task<Result<uint32_t>> ReplayDispatcher::dispatch_ticket(ReplayTicket ticket) {
@@ -11,11 +13,35 @@ Task<Result<uint32_t>> ReplayDispatcher::dispatch_ticket(ReplayTicket ticket) {
   while (!(peer_id = select_replayer())) {
     co_await changes_.wait();
   }
-  Peer& peer = *context_.peers.find_peer(*peer_id);
-  const uint32_t node_id = peer.heartbeat.id;
-  send_membership_message(*peer.stream, MembershipMessage::kReplayTicket, ticket);
+  co_return co_await run_assignment(*peer_id, ticket);
+}
 
-  Assignment assignment{.registration = ticket.registration, .peer_id = *peer_id};
+Task<> ReplayDispatcher::trim_journals(std::vector<uint32_t> node_ids, Registration registration) {
+  // A journal that is not trimmed only takes longer to replay.
+  const auto trim = [&](PeerTable::PeerId peer_id, uint32_t node_id) -> Task<> {
+    std::ignore = co_await run_assignment(peer_id, {registration, node_id, /*is_trim=*/1});
+  };
+  TaskScope scope;
+  for (const auto& [peer_id, peer] : context_.peers.get_peers()) {
+    if (peer.is_node() &&
+        context_.peers.has_heartbeat_within(peer, context_.timing.recent_heartbeat_age) &&
+        std::erase(node_ids, peer.heartbeat.id) > 0) {
+      scope.spawn(trim(peer_id, peer.heartbeat.id));
+    }
+  }
+  co_await scope.join();
+}
+
+Task<Result<uint32_t>> ReplayDispatcher::run_assignment(PeerTable::PeerId peer_id,
+                                                        ReplayTicket ticket) {
+  const Peer* peer = context_.peers.find_peer(peer_id);
+  if (peer == nullptr) {
+    co_return make_error(ENOTCONN, "the replayer has disconnected");
+  }
+  const uint32_t node_id = peer->heartbeat.id;
+  send_membership_message(*peer->stream, MembershipMessage::kReplayTicket, ticket);
+
+  Assignment assignment{.ticket = ticket, .peer_id = peer_id};
   assignments_.push_back(assignment);
   const Status status = co_await wait_for_result(assignment);
   if (!status) {
@@ -42,7 +68,8 @@ Task<Status> ReplayDispatcher::wait_for_result(const Assignment& assignment) {
 
 void ReplayDispatcher::handle_result(const ReplayResult& result) {
   for (Assignment& assignment : assignments_) {
-    if (assignment.registration == result.registration) {
+    if (assignment.ticket.registration == result.registration &&
+        assignment.ticket.journal_slot == result.journal_slot) {
       assignment.error_code = static_cast<int>(result.error_code);
       changes_.notify_all();
     }

@@ -14,18 +14,23 @@ class ReplayDispatcher {
   // may then still be writing, so the ticket's slot must be fenced before another attempt.
   Task<Result<uint32_t>> dispatch_ticket(ReplayTicket ticket);
 
+  // Has each connected process of `node_ids` trim its own journal under `registration`, and waits
+  // until all have finished or failed. Fence the registration's slot afterwards.
+  Task<> trim_journals(std::vector<uint32_t> node_ids, Registration registration);
+
   void handle_result(const ReplayResult& result);
   // Call after a heartbeat and at each tick.
   void notify_peers_changed() { changes_.notify_all(); }
 
  private:
   struct Assignment : ListHook {
-    Registration registration;
+    ReplayTicket ticket;
     PeerTable::PeerId peer_id = 0;
     std::optional<int> error_code;
   };
 
   std::optional<PeerTable::PeerId> select_replayer();
+  Task<Result<uint32_t>> run_assignment(PeerTable::PeerId peer_id, ReplayTicket ticket);
   Task<Status> wait_for_result(const Assignment& assignment);
 
   ServerContext& context_;

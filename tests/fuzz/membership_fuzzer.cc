@@ -24,7 +24,8 @@ Task<> answer_replay_tickets(Stream& stream, FuzzInput& input) {
     if (const auto ticket =
             decode_membership_message<ReplayTicket>(*frame, MembershipMessage::kReplayTicket)) {
       send_frame(stream, static_cast<uint16_t>(MembershipMessage::kReplayResult),
-                 input.mutate_bytes(concatenate_structs(ReplayResult{ticket->registration})));
+                 input.mutate_bytes(concatenate_structs(
+                     ReplayResult{ticket->registration, 0, ticket->journal_slot})));
     }
   }
 }

@@ -12,6 +12,8 @@ namespace {
 constexpr uint64_t kFixedSeedCount = 200;
 
 constexpr std::array kRarePathCounters = {
+    "fs.discarded_bytes",
+    "replay.records_trimmed",
     "block.server.fence_drain_waits",
     "block.server.fenced_writes",
     "checker.dropped_changes",

@@ -219,6 +219,11 @@ class CrashScenario : TestVolume {
 
   // Kills the replaying process after a random number of its and other nodes' writes.
   bool try_replay(std::optional<uint32_t> slot) {
+    for (uint32_t trimmed_slot = 0; !slot && trimmed_slot < superblock.slot_count; ++trimmed_slot) {
+      if (simulator.get_random().draw_chance(0.3)) {
+        expect_true(simulator.run(trim_journal(disk, trimmed_slot)).has_value(), "trim failed");
+      }
+    }
     SimulatedProcess& replayer = simulator.create_process("replayer");
     std::optional<Status> status;
     replayer.spawn(detail::store_task_result(replay_journals(disk, slot), status));

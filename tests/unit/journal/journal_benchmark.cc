@@ -49,10 +49,14 @@ class JournalBenchmark {
     co_await time_replay("one journal, 7 MiB, written back as usual", 0);
     co_await fill_journal(0, 3100, false);
     co_await time_replay("one journal, 31 MiB, nothing at home", 0);
-    for (uint32_t slot = 0; slot < 64; ++slot) {
-      co_await fill_journal(slot, 700, false);
+    for (const bool has_write_back : {true, false}) {
+      for (uint32_t slot = 0; slot < 64; ++slot) {
+        co_await fill_journal(slot, 700, has_write_back);
+      }
+      co_await time_replay(has_write_back ? "64 journals, 7 MiB each, all but the last 15% at home"
+                                          : "64 journals, 7 MiB each, nothing at home",
+                           std::nullopt);
     }
-    co_await time_replay("64 journals, 7 MiB each, nothing at home", std::nullopt);
     fmt::print("append: {:.2f} us for a delivery\n", append_milliseconds_ * 1000 / append_count_);
   }
 
@@ -98,6 +102,10 @@ class JournalBenchmark {
                       {{inode, inode, 1, first_block + unit * kBlockBytes, block}});
       append_milliseconds_ += get_milliseconds_since(start);
       ++append_count_;
+      // Under load, pages go home within about 150 ms, and the ring is trimmed once a second.
+      if (has_write_back && index == delivery_count * 85 / 100) {
+        co_await journal->write_all_home();
+      }
       if (index % kDeliveriesPerRecord == 0) {
         co_await journal->wait_until_durable(journal->get_appended_sequence());
       }

@@ -110,11 +110,15 @@ Task<> TestCluster::run_array(SimulatedProcess& process) {
 }
 
 Task<> TestCluster::run_node(TestNode& node, ClusterConfig node_config) {
-  const auto client =
-      MembershipClient::create(*node.process, node_config, node.id,
-                               [this, &node](BlockDevice& device, std::optional<uint32_t> slot) {
-                                 return replay_markers(node, device, slot);
-                               });
+  const auto client = MembershipClient::create(
+      *node.process, node_config, node.id,
+      [this, &node](BlockDevice& device, std::optional<uint32_t> slot) {
+        return replay_markers(node, device, slot);
+      },
+      [this](BlockDevice&, uint32_t) -> Task<Status> {
+        co_await sleep_for(replay_duration / 10);
+        co_return Status();
+      });
   node.client = client.get();
   while (!node.has_left) {
     node.admission.reset();
