@@ -88,6 +88,10 @@ std::string ImapClient::run_command(const std::string& command) {
   std::string responses;
   std::string line;
   while (!(line = read_line(stream_)).starts_with("tag ")) {
+    // Dovecot follows this with a tagged OK, also if it could not expunge.
+    if (line.starts_with("* NO [SERVERBUG]")) {
+      break;
+    }
     responses += line + "\n";
     if (line.ends_with('}')) {
       last_literal_.resize(std::stoull(line.substr(line.rfind('{') + 1)));

@@ -29,13 +29,13 @@ enable_long_queue_ids = yes
 queue_run_delay = 1s
 minimal_backoff_time = 1s
 maximal_backoff_time = 1s
+
+default_delivery_status_filter = regexp:{{ {{/^5([0-9.]+ maildir delivery failed.*)/ 4$$1}} }}
 )";
 
 constexpr const char* kLocalDeliverySettings = R"(mydestination = {domain}
 alias_maps = inline:{{{aliases}}}
 biff = no
-
-local_delivery_status_filter = regexp:{{ {{/^5([0-9.]+ maildir delivery failed.*)/ 4$$1}} }}
 )";
 
 constexpr const char* kVirtualDeliverySettings = R"(mydestination =
@@ -87,7 +87,6 @@ service imap-login {{
 }}
 
 mmap_disable = yes
-mail_fsync = always
 )";
 
 // The shell is process 1 of the namespace, so all others die when its standard input closes.
