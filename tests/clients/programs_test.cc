@@ -5,6 +5,7 @@
 #include <atomic>
 #include <sstream>
 
+#include "clients/shared_mappings.h"
 #include "cluster/local_cluster.h"
 
 namespace tandemfs {
@@ -66,24 +67,23 @@ class ProgramsTest : public ClusterTest {
   }
 
   // Each transaction moves one unit between two rows, and appends a row of 3,000 bytes.
-  void check_sqlite(const std::string& journal_mode,
-                    const std::vector<size_t>& writer_nodes) const {
+  void check_sqlite(const std::string& journal_mode) const {
     const uint64_t count = select_size(60, 5000);
     const std::string command = "sqlite3 -bail -cmd '.timeout 240000' database";
     run_script(0, fmt::format(R"({} 'PRAGMA journal_mode = {};
       CREATE TABLE accounts(id, balance); INSERT INTO accounts VALUES (0, 0), (1, 0);
       CREATE TABLE transfers(balance UNIQUE, padding)')",
                               command, journal_mode));
-    run_in_parallel(writer_nodes.size(), [&](size_t index) {
-      run_script(writer_nodes[index], fmt::format(R"(for _ in $(seq {}); do echo 'BEGIN IMMEDIATE;
+    run_in_parallel(2, [&](size_t node) {
+      run_script(node, fmt::format(R"(for _ in $(seq {}); do echo 'BEGIN IMMEDIATE;
         UPDATE accounts SET balance = balance + 2 * id - 1;
         INSERT INTO transfers SELECT balance, randomblob(3000) FROM accounts WHERE id = 1;
         COMMIT;'; done | {})",
-                                                  count, command));
+                                   count, command));
     });
     EXPECT_EQ(run_script(2, command + R"( 'PRAGMA integrity_check; SELECT balance FROM accounts;
                                            SELECT count(*) FROM transfers')"),
-              fmt::format("ok\n-{0}\n{0}\n{0}\n", count * writer_nodes.size()));
+              fmt::format("ok\n-{0}\n{0}\n{0}\n", 2 * count));
   }
 };
 
@@ -91,7 +91,14 @@ TEST_F(ProgramsTest, PythonMaildir) { check_python_mailbox("Maildir"); }
 
 TEST_F(ProgramsTest, PythonMbox) { check_python_mailbox("mbox"); }
 
-TEST_F(ProgramsTest, SqliteFromTwoNodes) { check_sqlite("DELETE", {0, 1}); }
+TEST_F(ProgramsTest, SqliteFromTwoNodes) { check_sqlite("DELETE"); }
+
+TEST_F(ProgramsTest, SqliteWithAWriteAheadLog) {
+  if (!supports_shared_mappings(get_mount(0))) {
+    GTEST_SKIP() << "shared mappings need Linux 6.6";
+  }
+  check_sqlite("WAL");
+}
 
 TEST_F(ProgramsTest, RsyncAndTar) {
   create_source_tree();

@@ -7,6 +7,7 @@
 #include <sys/sysmacros.h>
 #include <sys/xattr.h>
 
+#include <regex>
 #include <sstream>
 
 #include "block/block_client.h"
@@ -48,7 +49,16 @@ class NetworkSecurityTest : public ClusterTest {
   ClusterConfig config;
 };
 
-TEST_F(NetworkSecurityTest, OnlyTheConfiguredAddressesListen) {
+TEST_F(NetworkSecurityTest, OnlyTheServersAndLoopbackMetricsListen) {
+  std::vector<std::string> expected = {config.block_server.to_string(),
+                                       config.lock_servers[0].to_string()};
+  for (const std::string& name : list_process_names()) {
+    const std::string log = read_log(name);
+    std::smatch match;
+    ASSERT_TRUE(std::regex_search(log, match, std::regex(R"(http://(127\.0\.0\.1:\d+)/metrics)")))
+        << name;
+    expected.push_back(match[1]);
+  }
   std::vector<std::string> addresses;
   std::istringstream lines(run_checked_command({"ss", "-Hlnptux"}).output);
   for (std::string line; std::getline(lines, line);) {
@@ -60,8 +70,7 @@ TEST_F(NetworkSecurityTest, OnlyTheConfiguredAddressesListen) {
       }
     }
   }
-  EXPECT_THAT(addresses, testing::UnorderedElementsAre(config.block_server.to_string(),
-                                                       config.lock_servers[0].to_string()));
+  EXPECT_THAT(addresses, testing::UnorderedElementsAreArray(expected));
 }
 
 TEST_F(NetworkSecurityTest, EveryServiceRefusesAnotherKey) {

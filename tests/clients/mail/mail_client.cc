@@ -89,7 +89,7 @@ std::string ImapClient::run_command(const std::string& command) {
   std::string line;
   while (!(line = read_line(stream_)).starts_with("tag ")) {
     // Dovecot follows this with a tagged OK, also if it could not expunge.
-    if (line.starts_with("* NO [SERVERBUG]")) {
+    if (line.starts_with("* NO Internal error")) {
       break;
     }
     responses += line + "\n";

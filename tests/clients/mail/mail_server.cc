@@ -86,7 +86,8 @@ service imap-login {{
   }}
 }}
 
-mmap_disable = yes
+mmap_disable = {mmap_disable}
+mail_fsync = always
 )";
 
 // The shell is process 1 of the namespace, so all others die when its standard input closes.
@@ -118,6 +119,7 @@ MailServer::MailServer(Kind kind, Path directory, const Path& mail_root, uint16_
                fmt::format(fmt::runtime(text), fmt::arg("directory", directory_.string()),
                            fmt::arg("host", get_host_name()), fmt::arg("domain", kMailDomain),
                            fmt::arg("mail_root", mail_root.string()), fmt::arg("port", port),
+                           fmt::arg("mmap_disable", kind == Kind::kDovecot ? "no" : "yes"),
                            fmt::arg("aliases", aliases), fmt::arg("mailboxes", mailboxes),
                            fmt::arg("user", kMailUserId)));
     // Postfix waits while its configuration is less than a second old.
@@ -125,7 +127,7 @@ MailServer::MailServer(Kind kind, Path directory, const Path& mail_root, uint16_
                                      std::chrono::file_clock::now() - std::chrono::minutes(1));
   };
   std::filesystem::create_directories(config_directory);
-  if (kind != Kind::kDovecot) {
+  if (kind == Kind::kPostfixLocal || kind == Kind::kPostfixVirtual) {
     std::filesystem::create_directory(directory_ / "queue");
     write_config_file("main.cf", std::string(kPostfixSettings) + (kind == Kind::kPostfixLocal
                                                                       ? kLocalDeliverySettings

@@ -13,6 +13,7 @@
 
 #include "clients/mail/mail_client.h"
 #include "clients/mail/mail_server.h"
+#include "clients/shared_mappings.h"
 #include "cluster/local_cluster.h"
 
 namespace tandemfs {
@@ -24,8 +25,7 @@ using testing::Not;
 
 using enum MailServer::Kind;
 
-constexpr std::array kServerKinds = {kPostfixLocal, kPostfixVirtual, kDovecot, kDovecot};
-constexpr size_t kNodeCount = kServerKinds.size();
+constexpr size_t kNodeCount = 4;
 constexpr size_t kFirstDovecotNode = 2;
 constexpr size_t kSenderCount = 4;
 // Senders wait at this backlog, so that a kill interrupts deliveries and fetches alike.
@@ -48,15 +48,19 @@ struct ClientState {
   std::set<uint64_t> expunged_uids;
 };
 
-class MailTest : public ClusterTest {
+class MailTest : public ClusterTest, public testing::WithParamInterface<MailServer::Kind> {
  protected:
   void SetUp() override {
     enter_private_network();
     start_cluster({.node_count = kNodeCount});
+    if (GetParam() == kDovecot && !supports_shared_mappings(get_mount(0))) {
+      GTEST_SKIP() << "shared mappings need Linux 6.6";
+    }
+    const std::array kinds = {kPostfixLocal, kPostfixVirtual, GetParam(), GetParam()};
     std::filesystem::create_directory(get_mount(0) / "mail");
     ASSERT_EQ(chown((get_mount(0) / "mail").c_str(), kMailUserId, kMailUserId), 0);
     for (size_t node = 0; node < kNodeCount; ++node) {
-      servers_.emplace_back(kServerKinds[node], get_directory() / fmt::format("host{}", node),
+      servers_.emplace_back(kinds[node], get_directory() / fmt::format("host{}", node),
                             get_mount(node) / "mail", 2500 + node);
     }
     run_in_parallel(kNodeCount, [&](size_t node) { servers_[node].start(); });
@@ -248,7 +252,7 @@ class MailTest : public ClusterTest {
   void check_server_logs(Fault fault) const {
     for (size_t node = 0; node < kNodeCount; ++node) {
       // A pause ends a node's file locks, which only Dovecot uses.
-      const bool is_dovecot = kServerKinds[node] == kDovecot;
+      const bool is_dovecot = node >= kFirstDovecotNode;
       const bool may_log_errors = fault_phases_[node] > 0 && (fault == Fault::kKill || is_dovecot);
       std::string forbidden_pattern =
           "status=bounced|[Pp]anic|[Cc]orrupt|[Bb]roken|fsck|reappeared";
@@ -274,15 +278,20 @@ class MailTest : public ClusterTest {
   std::atomic<bool> has_delivery_ended_ = false;
 };
 
-TEST_F(MailTest, EachMessageIsFetchedOnce) { exchange_mail(select_size(400, 10'000)); }
+TEST_P(MailTest, EachMessageIsFetchedOnce) { exchange_mail(select_size(400, 10'000)); }
 
-TEST_F(MailTest, EachMessageIsFetchedOnceWhileNodesAreKilled) {
+TEST_P(MailTest, EachMessageIsFetchedOnceWhileNodesAreKilled) {
   exchange_mail(select_size(600, 10'000), Fault::kKill, select_size(3, 30));
 }
 
-TEST_F(MailTest, EachMessageIsFetchedOnceWhileNodesArePaused) {
+TEST_P(MailTest, EachMessageIsFetchedOnceWhileNodesArePaused) {
   exchange_mail(select_size(600, 10'000), Fault::kPause, select_size(3, 30));
 }
+
+INSTANTIATE_TEST_SUITE_P(Dovecot, MailTest, testing::Values(kDovecot, kDovecotWithoutMmap),
+                         [](const auto& info) {
+                           return info.param == kDovecot ? "Default" : "WithoutMmap";
+                         });
 
 }  // namespace
 }  // namespace tandemfs
