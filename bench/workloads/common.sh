@@ -47,7 +47,8 @@ print_counts() {
     END {
       printf "fuse %.2f, lock %.2f, block %.2f, durable %.2f, node CPU %.1f us\n",
         count["fuse.requests"],
-        count["lock.client.requests"] + count["lock.client.snapshot_reads"],
+        count["lock.client.requests"] + count["lock.client.snapshot_reads"] \
+          + count["lock.client.length_queries"],
         count["block.client.requests"], count["journal.records"], count["cpu_us"]
       if (prints_all) {
         for (name in count) if (count[name] >= 0.001) printf "%s=%.3f\n", name, count[name] | "sort | xargs"

@@ -1,9 +1,19 @@
 #include "fs/bucket_reader.h"
 
+#include "base/counter.h"
 #include "fs/block_io.h"
 
 namespace tandemfs {
 namespace {
+
+Counter skipped_bucket_count("fs.empty_buckets_skipped");
+
+constexpr uint64_t kMinSparseBucketCount = 8;
+constexpr uint64_t kMaxSparseBucketCount = 32768;
+constexpr size_t kMaxSparseDirectoryCount = 4096;
+// A scan of every bucket then finds those that can be merged.
+constexpr Duration kSparseStateLifetime = std::chrono::seconds(10);
+constexpr size_t kEmptyBucketBytes = sizeof(PageHeader) + sizeof(DirectoryFields);
 
 // The window grows by one with each bucket, so the first entries do not queue behind the rest.
 constexpr size_t kInitialWindowSize = 32;
@@ -37,6 +47,24 @@ Task<Result<BucketRange>> find_buckets(Transaction& transaction, InodeId id, uin
   co_return report_corrupt_page(node.get_address());
 }
 
+// Appends the buckets below `node`, and leaves the index pages locked. Stops at a size limit.
+Task<Status> collect_buckets(const Directory& directory, const DirectoryNode& node, size_t depth,
+                             std::vector<DirectoryChild>& buckets) {
+  if (depth == kMaxDirectoryDepth) {
+    co_return report_corrupt_page(node.get_address());
+  }
+  const std::vector<DirectoryChild> children = CO_TRY(node.get_children());
+  for (const DirectoryChild& child : children) {
+    if (!child.is_index) {
+      buckets.push_back(child);
+    } else if (buckets.size() <= kMaxSparseBucketCount) {
+      const DirectoryNode index = CO_TRY(co_await directory.read_child(child, LockMode::kShared));
+      CO_TRY(co_await collect_buckets(directory, index, depth + 1, buckets));
+    }
+  }
+  co_return {};
+}
+
 }  // namespace
 
 BucketReader::BucketReader(Session& session, const Inode& directory, const DirectoryNode& root)
@@ -46,9 +74,66 @@ BucketReader::BucketReader(Session& session, const Inode& directory, const Direc
       !session.node.options.handoff.disables_snapshot_listing && children &&
       (root.write_window_end_ns != 0 ||
        std::ranges::any_of(*children, [](const DirectoryChild& child) { return child.is_index; }));
+  const auto sparse = session.sparse_directories.find(directory_.number);
+  is_sparse_ =
+      uses_snapshots_ && sparse != session.sparse_directories.end() && get_time() < sparse->second;
+}
+
+// While the index is locked no bucket changes its range, so its length shows whether it is empty.
+Task<Status> BucketReader::skip_empty_buckets() {
+  std::vector<DirectoryChild> buckets;
+  std::vector<uint16_t> lengths;
+  CO_TRY(co_await run_transaction(session_, [&](Transaction& transaction) -> Task<Status> {
+    buckets.clear();
+    lengths.clear();
+    const Directory directory = CO_TRY(co_await Directory::open(transaction, directory_));
+    const DirectoryNode root = CO_TRY(co_await directory.read_root(LockMode::kShared));
+    if (root.has_children != 0) {
+      CO_TRY(co_await collect_buckets(directory, root, 0, buckets));
+    }
+    if (buckets.size() <= kMaxSparseBucketCount) {
+      std::vector<ResourceId> resources(buckets.size());
+      std::ranges::transform(buckets, resources.begin(), get_child_resource);
+      lengths = co_await session_.locks->read_value_lengths(resources);
+    }
+    co_return {};
+  }));
+  for (size_t index = 0; index < lengths.size(); ++index) {
+    PendingBucket& pending = unrequested_.emplace_back(buckets[index]);
+    if (lengths[index] == kEmptyBucketBytes) {
+      while (index + 1 < lengths.size() && lengths[index + 1] == kEmptyBucketBytes) {
+        ++index;
+      }
+      DirectoryNode empty;
+      empty.first_hash = pending.child.first_hash;
+      empty.last_hash =
+          index + 1 < buckets.size() ? buckets[index + 1].first_hash - 1 : kMaxNameHash;
+      empty.contention_time_ns = INT64_MAX;  // Unknown, so not to be merged.
+      pending.result = std::move(empty);
+    }
+    next_index_hash_ = kMaxNameHash + 1;
+  }
+  skipped_bucket_count.add(std::ranges::count(lengths, kEmptyBucketBytes));
+  max_window_size_ = kMaxWindowSize;
+  co_return {};
+}
+
+void BucketReader::count_bucket(const DirectoryNode& bucket) {
+  ++bucket_count_;
+  empty_bucket_count_ += bucket.items.empty() ? 1 : 0;
+  if (bucket.last_hash == kMaxNameHash && !is_sparse_ && bucket_count_ >= kMinSparseBucketCount &&
+      2 * empty_bucket_count_ >= bucket_count_) {
+    if (session_.sparse_directories.size() >= kMaxSparseDirectoryCount) {
+      session_.sparse_directories.clear();
+    }
+    session_.sparse_directories[directory_.number] = get_time() + kSparseStateLifetime;
+  }
 }
 
 Task<Result<DirectoryNode>> BucketReader::read_bucket(uint64_t hash) {
+  if (hash == 0 && is_sparse_) {
+    CO_TRY(co_await skip_empty_buckets());
+  }
   for (;;) {
     // Refilling in bursts lets the requests share network packets.
     if (window_.size() <= max_window_size_ * 3 / 4) {
@@ -64,7 +149,11 @@ Task<Result<DirectoryNode>> BucketReader::read_bucket(uint64_t hash) {
     Result<DirectoryNode> bucket = std::move(*window_.front().result);
     window_.pop_front();
     max_window_size_ = std::min(max_window_size_ + 1, kMaxWindowSize);
-    if (!bucket || bucket->covers_hash(hash)) {
+    if (!bucket) {
+      co_return bucket;
+    }
+    if (bucket->covers_hash(hash)) {
+      count_bucket(*bucket);
       co_return bucket;
     }
   }
@@ -73,14 +162,19 @@ Task<Result<DirectoryNode>> BucketReader::read_bucket(uint64_t hash) {
 Task<Status> BucketReader::fill_window() {
   while (window_.size() < max_window_size_) {
     if (!unrequested_.empty()) {
-      scope_.spawn(fetch_bucket(window_.emplace_back(unrequested_.front())));
+      PendingBucket& pending = window_.emplace_back(std::move(unrequested_.front()));
       unrequested_.pop_front();
+      if (!pending.result) {
+        scope_.spawn(fetch_bucket(pending));
+      }
     } else if (next_index_hash_ <= kMaxNameHash) {
       const BucketRange range =
           CO_TRY(co_await run_transaction(session_, [this](Transaction& transaction) {
             return find_buckets(transaction, directory_, next_index_hash_);
           }));
-      unrequested_.assign(range.children.begin(), range.children.end());
+      for (const DirectoryChild& child : range.children) {
+        unrequested_.emplace_back(child);
+      }
       next_index_hash_ = range.last_hash + 1;
     } else {
       break;

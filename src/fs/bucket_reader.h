@@ -6,7 +6,9 @@
 //
 // The buckets of a small directory are locked shared, so that they are cached for the lookups and
 // listings that follow. Those of a large or shared directory are read as snapshots, which delay no
-// writer and displace nothing from the lock cache. See journal/listings.md.
+// writer and displace nothing from the lock cache. Contention splits a nearly empty
+// directory into thousands of buckets; a repeated listing of one asks the lock servers which of
+// them are empty, and reads only the others. See journal/listings.md.
 
 #include <deque>
 
@@ -28,6 +30,9 @@ class BucketReader {
     std::optional<Result<DirectoryNode>> result;
   };
 
+  // Plans the whole scan, with each run of empty buckets as one that has been read.
+  Task<Status> skip_empty_buckets();
+  void count_bucket(const DirectoryNode& bucket);
   Task<Status> fill_window();
   Task<> fetch_bucket(PendingBucket& pending);
   Task<Result<DirectoryNode>> read_locked_bucket(uint64_t hash);
@@ -37,8 +42,11 @@ class BucketReader {
   Session& session_;
   InodeId directory_;
   bool uses_snapshots_ = false;
-  std::deque<DirectoryChild> unrequested_;  // From the last index page that was read.
-  uint64_t next_index_hash_ = 0;            // The first hash after those children.
+  bool is_sparse_ = false;
+  uint64_t bucket_count_ = 0;
+  uint64_t empty_bucket_count_ = 0;
+  std::deque<PendingBucket> unrequested_;  // From the last index page that was read.
+  uint64_t next_index_hash_ = 0;           // The first hash after those children.
   std::deque<PendingBucket> window_;
   size_t max_window_size_;
   WaitQueue front_completed_;

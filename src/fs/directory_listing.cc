@@ -195,7 +195,7 @@ class Scan {
       co_await session.node.membership->wait_for_lease();
     }
     for (const uint64_t hash : quiet_hashes) {
-      schedule_bucket_merge(session, inode.id, hash);
+      schedule_bucket_merge(session, inode.id, hash, quiet_time_ns);
     }
     co_return {};
   }

@@ -228,22 +228,27 @@ Task<Result<bool>> merge_bucket(const Directory& directory, Path& path) {
   co_return true;
 }
 
-Task<Status> merge_empty_buckets(Session& session, InodeId id, uint64_t hash) {
-  return restructure_path(session, id, hash,
-                          [](const Directory& directory, Path& path) -> Task<Result<bool>> {
-                            const bool has_merged = CO_TRY(co_await merge_bucket(directory, path));
-                            co_return !has_merged;
-                          });
+Task<Status> merge_empty_buckets(Session& session, InodeId id, uint64_t hash,
+                                 int64_t max_change_time_ns = INT64_MAX) {
+  return restructure_path(
+      session, id, hash,
+      [max_change_time_ns](const Directory& directory, Path& path) -> Task<Result<bool>> {
+        if (path.back().contention_time_ns > max_change_time_ns) {
+          co_return true;
+        }
+        const bool has_merged = CO_TRY(co_await merge_bucket(directory, path));
+        co_return !has_merged;
+      });
 }
 
 // One at a time: concurrent merges of one run of empty buckets all need the same next neighbor,
 // so each step would restart all of them.
 Task<> run_pending_merges(Session& session, InodeId id) {
-  std::set<uint64_t>& hashes = session.pending_merges.at(id);
+  std::map<uint64_t, int64_t>& hashes = session.pending_merges.at(id);
   while (!hashes.empty()) {
-    const uint64_t hash = hashes.extract(hashes.begin()).value();
+    const auto merge = hashes.extract(hashes.begin());
     // The only failure is corruption, which has been logged.
-    std::ignore = co_await merge_empty_buckets(session, id, hash);
+    std::ignore = co_await merge_empty_buckets(session, id, merge.key(), merge.mapped());
   }
   session.pending_merges.erase(id);
 }
@@ -280,9 +285,10 @@ Task<> split_contended_bucket(Session& session, InodeId id, uint64_t hash, uint6
   std::ignore = co_await restructure_path(session, id, hash, step);
 }
 
-void schedule_bucket_merge(Session& session, InodeId id, uint64_t hash) {
+void schedule_bucket_merge(Session& session, InodeId id, uint64_t hash,
+                           int64_t max_change_time_ns) {
   const auto [entry, is_new] = session.pending_merges.try_emplace(id);
-  entry->second.insert(hash);
+  entry->second[hash] = max_change_time_ns;
   if (is_new) {
     session.scope.spawn(run_pending_merges(session, id));
   }

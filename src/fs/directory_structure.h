@@ -16,7 +16,9 @@ bool can_split_for_contention(const DirectoryNode& bucket);
 Task<> split_contended_bucket(Session& session, InodeId id, uint64_t hash, uint64_t width);
 
 // Gives the range of the bucket of `hash`, if that is empty, to a neighbor, in the background.
-void schedule_bucket_merge(Session& session, InodeId id, uint64_t hash);
+// Continues with that neighbor. Spares a bucket that has changed after `max_change_time_ns`.
+void schedule_bucket_merge(Session& session, InodeId id, uint64_t hash,
+                           int64_t max_change_time_ns = INT64_MAX);
 
 // Fails with ENOTEMPTY unless the directory, whose inode is locked exclusively, has no entry. On
 // success it consists of its root page alone.

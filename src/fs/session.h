@@ -44,8 +44,10 @@ class Session final : LockOwner {
   DirectoryHints hints;
   Prefetcher prefetcher{*this};
   DiscardQueue discards{*this};
-  // For each directory with a merge in progress, hashes of further buckets that were empty.
-  std::map<InodeId, std::set<uint64_t>> pending_merges;
+  // For each directory with a merge in progress, further arguments of schedule_bucket_merge.
+  std::map<InodeId, std::map<uint64_t, int64_t>> pending_merges;
+  // Until when each directory, by inode number, is expected to consist mostly of empty buckets.
+  std::map<uint64_t, Instant> sparse_directories;
   // At least the version of every page that this session has read or written.
   uint64_t highest_version = 0;
   // Set before the journal is closed. A transaction that finishes later stalls.

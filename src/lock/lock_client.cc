@@ -50,6 +50,9 @@ class ClusterLockClient final : public LockClient, LockServerLink::Observer {
   Task<SharedBytes> read_snapshot(ResourceId resource) override {
     return table_.read_snapshot(resource);
   }
+  Task<std::vector<uint16_t>> read_value_lengths(std::span<const ResourceId> resources) override {
+    return table_.read_value_lengths(resources);
+  }
   void notify_dereferenced(ResourceId resource) override { table_.notify_dereferenced(resource); }
   Task<> wait_until_sole_holder(ResourceId resource) override {
     return table_.wait_until_sole_holder(resource);

@@ -117,6 +117,9 @@ class LockClient {
   // Returns the value block as of a moment during the call at which no node held kExclusive, or
   // null if the disk was current then. Takes no hold, so it makes no later request wait.
   virtual Task<SharedBytes> read_snapshot(ResourceId resource) = 0;
+  // Returns the length that such a snapshot would have for each resource, or 0 if the server cannot
+  // tell at once. It costs one message for each shard, and revokes nothing.
+  virtual Task<std::vector<uint16_t>> read_value_lengths(std::span<const ResourceId> resources) = 0;
 
   // Reports that is_referenced has become false.
   virtual void notify_dereferenced(ResourceId resource) = 0;

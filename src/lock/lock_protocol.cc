@@ -24,6 +24,8 @@ bool has_valid_fields(LockFrameType type, LockMode mode, size_t tail_bytes) {
     case LockFrameType::kSnapshotQuery:
       return tail_bytes == sizeof(uint64_t);
     case LockFrameType::kSnapshotReply:
+    case LockFrameType::kLengthQuery:
+    case LockFrameType::kLengthReply:
       return tail_bytes >= sizeof(uint64_t) && tail_bytes <= sizeof(uint64_t) + kMaxValueBytes;
     default:
       return false;
@@ -42,7 +44,8 @@ Result<ResourceFrame> decode_resource_frame(const Frame& frame) {
   }
   ResourceFrame decoded{.type = type, .message = *message};
   if (type == LockFrameType::kSoleHolderQuery || type == LockFrameType::kSoleHolderReply ||
-      type == LockFrameType::kSnapshotQuery || type == LockFrameType::kSnapshotReply) {
+      type == LockFrameType::kSnapshotQuery || type == LockFrameType::kSnapshotReply ||
+      type == LockFrameType::kLengthQuery || type == LockFrameType::kLengthReply) {
     decoded.query_id = *reader.read_struct<uint64_t>();
   }
   decoded.value = reader.get_remaining();

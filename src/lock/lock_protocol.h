@@ -60,7 +60,9 @@ enum class LockFrameType : uint16_t {
   kSnapshotQuery,     // From a node: LockMessage, then a uint64_t query id.
   kSnapshotReply,     // LockMessage, the node's latest query id, then an optional value block.
   // From either.
-  kFileLock,  // FileLockMessage.
+  kFileLock,     // FileLockMessage.
+  kLengthQuery,  // From a node: LockMessage, a query id, then resources of the same shard.
+  kLengthReply,  // LockMessage, that query id, then a uint16_t for each resource.
 };
 
 struct AdmissionMessage {

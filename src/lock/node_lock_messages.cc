@@ -13,6 +13,7 @@ Counter received_revocations("lock.client.revocations");
 Counter crossed_revocations("lock.client.crossed_revocations");
 Counter ignored_frames("lock.client.ignored_frames");
 Counter sent_queries("lock.client.sole_holder_queries");
+Counter length_queries("lock.client.length_queries");
 Counter snapshot_reads("lock.client.snapshot_reads");
 
 // Keeps `key` in `map` for its own lifetime.
@@ -80,7 +81,7 @@ void NodeLockTable::attach_shard(uint32_t shard_index, Stream& stream, uint32_t 
     }
   }
   for (const auto& [key, query] : shard.queries) {
-    send_message(query->type, {key.first}, get_struct_bytes(key.second));
+    send_message(query->type, {key.first}, query->tail);
   }
   for (LockEntry* entry : revoked_entries) {
     advance_entry(*entry);
@@ -129,6 +130,9 @@ Status NodeLockTable::handle_frame(const Stream& stream, const ResourceFrame& fr
       return {};
     case LockFrameType::kSoleHolderReply:
       handle_query_reply(LockFrameType::kSoleHolderQuery, frame);
+      return {};
+    case LockFrameType::kLengthReply:
+      handle_query_reply(LockFrameType::kLengthQuery, frame);
       return {};
     case LockFrameType::kSnapshotReply:
       handle_query_reply(LockFrameType::kSnapshotQuery, frame);
@@ -196,18 +200,22 @@ void NodeLockTable::handle_query_reply(LockFrameType query_type, const ResourceF
       reply.value.empty() ? nullptr : share_bytes({reply.value.begin(), reply.value.end()});
   for (const auto& [key, query] : std::ranges::subrange(
            queries.lower_bound({resource, 0}), queries.upper_bound({resource, reply.query_id}))) {
-    if (query->type == query_type) {
+    if (query->type == query_type &&
+        (query_type != LockFrameType::kLengthQuery || key.second == reply.query_id)) {
       query->value = value;
       query->answered.notify_all();
     }
   }
 }
 
-Task<SharedBytes> NodeLockTable::run_query(LockFrameType type, ResourceId resource) {
+Task<SharedBytes> NodeLockTable::run_query(LockFrameType type, ResourceId resource,
+                                           ByteSpan arguments) {
   const uint64_t query_id = ++last_query_id_;
   Query query{.type = type};
+  append_struct(query.tail, query_id);
+  append_bytes(query.tail, arguments);
   const ScopedMapElement element(get_shard(resource).queries, {resource, query_id}, &query);
-  send_message(type, {resource}, get_struct_bytes(query_id));
+  send_message(type, {resource}, query.tail);
   co_await query.answered.wait();
   co_return std::move(query.value);
 }
@@ -215,6 +223,42 @@ Task<SharedBytes> NodeLockTable::run_query(LockFrameType type, ResourceId resour
 Task<SharedBytes> NodeLockTable::read_snapshot(ResourceId resource) {
   snapshot_reads.add();
   return run_query(LockFrameType::kSnapshotQuery, resource);
+}
+
+Task<> NodeLockTable::query_lengths(std::span<const ResourceId> resources,
+                                    std::span<const uint32_t> indexes,
+                                    std::span<uint16_t> lengths) {
+  length_queries.add();
+  std::vector<ResourceId> arguments(indexes.size());
+  std::ranges::transform(indexes, arguments.begin(),
+                         [&](uint32_t index) { return resources[index]; });
+  const SharedBytes reply = co_await run_query(
+      LockFrameType::kLengthQuery, arguments.front(),
+      {reinterpret_cast<const uint8_t*>(arguments.data()), arguments.size() * sizeof(ResourceId)});
+  ByteReader reader(reply ? ByteSpan(*reply) : ByteSpan());
+  for (const uint32_t index : indexes) {
+    lengths[index] = reader.read_struct<uint16_t>().value_or(0);
+  }
+}
+
+Task<std::vector<uint16_t>> NodeLockTable::read_value_lengths(
+    std::span<const ResourceId> resources) {
+  std::array<std::vector<uint32_t>, kShardCount> indexes_by_shard;
+  for (uint32_t index = 0; index < resources.size(); ++index) {
+    std::vector<uint32_t>& indexes = indexes_by_shard[get_shard_index(resources[index])];
+    if (indexes.size() < kMaxValueBytes / sizeof(ResourceId)) {
+      indexes.push_back(index);
+    }
+  }
+  std::vector<uint16_t> lengths(resources.size());
+  TaskScope queries;
+  for (const std::vector<uint32_t>& indexes : indexes_by_shard) {
+    if (!indexes.empty()) {
+      queries.spawn(query_lengths(resources, indexes, lengths));
+    }
+  }
+  co_await queries.join();
+  co_return lengths;
 }
 
 Task<> NodeLockTable::wait_until_sole_holder(ResourceId resource) {

@@ -30,6 +30,7 @@ class NodeLockTable {
   void prefetch(ResourceId resource, LockMode mode, bool accepts_exclusive = false);
   LockMode get_cached_mode(ResourceId resource) const;
   Task<SharedBytes> read_snapshot(ResourceId resource);
+  Task<std::vector<uint16_t>> read_value_lengths(std::span<const ResourceId> resources);
   void notify_dereferenced(ResourceId resource);
   Task<> wait_until_sole_holder(ResourceId resource);
   void close();
@@ -48,9 +49,10 @@ class NodeLockTable {
   void advance_entry(LockEntry& entry);
 
  private:
-  // A pending call of wait_until_sole_holder or read_snapshot.
+  // A pending call of wait_until_sole_holder or read_snapshot, or a part of read_value_lengths.
   struct Query {
     LockFrameType type = LockFrameType::kSoleHolderQuery;
+    Bytes tail;  // The query id, and what follows it.
     WaitQueue answered;
     SharedBytes value;
   };
@@ -83,7 +85,10 @@ class NodeLockTable {
   void handle_revocation(const LockMessage& message);
   void handle_notice(ResourceId resource);
   void handle_query_reply(LockFrameType query_type, const ResourceFrame& reply);
-  Task<SharedBytes> run_query(LockFrameType type, ResourceId resource);
+  Task<SharedBytes> run_query(LockFrameType type, ResourceId resource, ByteSpan arguments = {});
+  // Sets lengths[index] for each of `indexes`, whose resources have one shard.
+  Task<> query_lengths(std::span<const ResourceId> resources, std::span<const uint32_t> indexes,
+                       std::span<uint16_t> lengths);
   void send_report(uint32_t shard_index);
   void send_message(LockFrameType type, LockMessage message, ByteSpan tail = {});
   void send_request(const LockEntry& entry);

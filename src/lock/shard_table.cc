@@ -103,6 +103,9 @@ Status ShardTable::handle_frame(uint32_t slot, const ResourceFrame& frame) {
     case LockFrameType::kSnapshotQuery:
       handle_query(slot, frame);
       return {};
+    case LockFrameType::kLengthQuery:
+      send_lengths(slot, frame);
+      return {};
     default:
       return make_state_error("server frame type from a node", message.resource, message.mode);
   }
@@ -318,6 +321,19 @@ void ShardTable::answer_queries(ResourceId resource, const Holders& holders, Que
     }
     return is_sole_holder;
   });
+}
+
+// An exclusive grant erases the value, so a stored value implies that there is no such holder.
+void ShardTable::send_lengths(uint32_t slot, const ResourceFrame& query) {
+  Bytes tail;
+  append_struct(tail, query.query_id);
+  ByteReader reader(query.value);
+  while (const auto resource = reader.read_struct<ResourceId>()) {
+    const bool is_known = is_open() && get_shard_index(*resource) == shard_index_;
+    append_struct(
+        tail, static_cast<uint16_t>(is_known ? context_.values.find_value(*resource).size() : 0));
+  }
+  send_message(slot, LockFrameType::kLengthReply, {.resource = query.message.resource}, tail);
 }
 
 void ShardTable::send_snapshot(ResourceId resource, const Query& query) {

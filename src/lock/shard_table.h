@@ -104,6 +104,7 @@ class ShardTable {
                   bool is_last_request, bool was_contended);
   void revoke_conflicting_holds(ResourceId resource, Holders& holders, Queue& queue);
   void answer_queries(ResourceId resource, const Holders& holders, Queue& queue);
+  void send_lengths(uint32_t slot, const ResourceFrame& query);
   void send_snapshot(ResourceId resource, const Query& query);
   void send_notices(ResourceId resource, Holders& holders, const Queue& queue);
   void record_revocation(ResourceId resource);

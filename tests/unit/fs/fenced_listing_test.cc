@@ -2,6 +2,7 @@
 
 #include "base/counter.h"
 #include "file_system_fixture.h"
+#include "simulator/random.h"
 
 namespace tandemfs {
 namespace {
@@ -123,6 +124,36 @@ TEST_F(FencedListingTest, ShowsOneNameOfEachRename) {
   replace_name(expected, moved_name, early[0]);
   replace_name(expected, chain_name, early[2]);
   EXPECT_TRUE(finish_listing() == expected);
+}
+
+// The renames use a small pool of names, so they form chains and cycles across the reader's
+// position.
+TEST_F(FencedListingTest, RandomRenamesKeepTheNumberOfNames) {
+  Random random(1);
+  for (int round = 0; round < 8; ++round) {
+    std::vector<std::string> pool = find_late_names(10);
+    const std::vector<std::string> early = start_listing_and_fence(10);
+    pool.insert(pool.end(), early.begin(), early.end());
+    std::generate_n(std::back_inserter(pool), 5, [this] { return make_name(); });
+    for (int step = 0; step < 40; ++step) {
+      const std::string& source = pool[random.draw_below(pool.size())];
+      const std::string& target = pool[random.draw_below(pool.size())];
+      if (files.contains(source) && !files.contains(target)) {
+        move_file(source, target);
+      } else if (files.contains(source)) {
+        ASSERT_TRUE(rename(1, root, source, root, target, RenameMode::kExchange));
+      }
+    }
+    std::vector<std::string> listed = finish_listing();
+    EXPECT_EQ(listed.size(), kFileCount) << "round " << round;
+    EXPECT_EQ(std::ranges::adjacent_find(listed), listed.end());
+    std::vector<std::string> expected = get_current_names();
+    for (const std::string& name : pool) {
+      std::erase(listed, name);
+      std::erase(expected, name);
+    }
+    EXPECT_TRUE(listed == expected) << "round " << round;
+  }
 }
 
 TEST_F(FencedListingTest, RemovedHardLinkIsNotTakenForARename) {

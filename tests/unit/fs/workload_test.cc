@@ -75,5 +75,37 @@ TEST_F(ListedDirectoryTest, RemovalsShareJournalRecords) {
   EXPECT_LE(get_count("journal.records"), record_count + 8);
 }
 
+// Two nodes that take turns leave the buckets of a large directory empty and unmerged.
+TEST_F(FileSystemTest, RepeatedListingSkipsEmptyBucketsAndSeesEveryChange) {
+  constexpr uint32_t kPeakEntryCount = 6000;
+  const auto make_name = [](uint32_t index) {
+    return std::to_string(index) + std::string(200, '_');
+  };
+  for (uint32_t index = 0; index < kPeakEntryCount; ++index) {
+    drop_reference(0, create(0, root, make_name(index)).value().id);
+  }
+  for (uint32_t index = 0; index < kPeakEntryCount; ++index) {
+    ASSERT_TRUE(unlink(index % 2, root, make_name(index)));
+  }
+  ASSERT_EQ(list(0, root).size(), 2U);
+
+  const uint64_t skipped_count = get_count("fs.empty_buckets_skipped");
+  std::set<std::string> expected = {".", ".."};
+  for (uint32_t index = 0; index < 60; ++index) {
+    ASSERT_TRUE(create(index % 2, root, make_name(index)));
+    expected.insert(make_name(index));
+    if (index % 3 == 2) {
+      ASSERT_TRUE(unlink(index % 2, root, make_name(index - 1)));
+      expected.erase(make_name(index - 1));
+    }
+    std::multiset<std::string> names;
+    for (const ListedEntry& entry : list(0, root)) {
+      names.insert(entry.name);
+    }
+    ASSERT_TRUE(std::ranges::equal(names, expected)) << "step " << index;
+  }
+  EXPECT_GT(get_count("fs.empty_buckets_skipped"), skipped_count + 60 * 100);
+}
+
 }  // namespace
 }  // namespace tandemfs

@@ -22,6 +22,19 @@ TEST_F(SnapshotTest, ReturnsTheWritersValueAndLeavesNoHold) {
   EXPECT_EQ(cluster_.get_mode(1, kResource), kNone);
 }
 
+TEST_F(SnapshotTest, LengthIsKnownOnlyForAValueThatNoWriterHolds) {
+  const std::vector<ResourceId> resources = {kResource, kResource + 1, kResource + 2};
+  cluster_.write_version(0, resources[0], 1);
+  cluster_.write_version(0, resources[1], 1);
+  cluster_.read_version(2, resources[0]);
+  cluster_.read_version(2, resources[1]);
+  cluster_.write_version(0, resources[1], 2);
+  TestNode& reader = *cluster_.nodes[1];
+  EXPECT_THAT(reader.process.run(reader.client->read_value_lengths(resources)),
+              testing::ElementsAre(encode_version(1)->size(), 0, 0));
+  EXPECT_EQ(cluster_.get_mode(0, resources[1]), kExclusive);
+}
+
 TEST_F(SnapshotTest, GoesBeforeQueuedWriters) {
   Acquisition holder(*cluster_.nodes[0], kResource, kExclusive);
   cluster_.run_until_quiescent();
