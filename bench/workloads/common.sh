@@ -45,11 +45,12 @@ print_counts() {
     NR == FNR {before[$1] = $2; next}
     {count[$1] = ($2 - before[$1]) / item_count}
     END {
-      printf "fuse %.2f, lock %.2f, block %.2f, durable %.2f, node CPU %.1f us\n",
+      printf "fuse %.2f, lock %.2f, block %.2f, durable %.2f, receives %.2f, node CPU %.1f us\n",
         count["fuse.requests"],
         count["lock.client.requests"] + count["lock.client.snapshot_reads"] \
           + count["lock.client.length_queries"],
-        count["block.client.requests"], count["journal.records"], count["cpu_us"]
+        count["block.client.requests"], count["journal.records"], count["net.recv_calls"],
+        count["cpu_us"]
       if (prints_all) {
         for (name in count) if (count[name] >= 0.001) printf "%s=%.3f\n", name, count[name] | "sort | xargs"
       }

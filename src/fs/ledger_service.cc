@@ -203,7 +203,7 @@ Task<> LedgerService::sweep_orphans() {
       waiter.notify_all();
       if (++started_count % kOrphansPerSweepStep == 0) {
         co_await sleep_for(Duration::zero());
-        while (ledger_.get_queued_run_count() >= kDrainRunCount) {
+        while (!ledger_.free_queue_waiters.empty()) {
           co_await ledger_.free_queue_changed.wait();
         }
       }

@@ -9,6 +9,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+uint64_t get_resumed_count() { return Counter::get_all_values().at("fs.listings_resumed"); }
+
 // Node 0 is fenced after its reader has received the first entries of a large directory.
 class FencedListingTest : public FileSystemTest {
  protected:
@@ -20,6 +22,11 @@ class FencedListingTest : public FileSystemTest {
     for (uint64_t index = 0; index < kFileCount; ++index) {
       add_file(make_name());
     }
+  }
+
+  void TearDown() override {
+    EXPECT_GT(get_resumed_count(), initial_resumed_count_);
+    FileSystemTest::TearDown();
   }
 
   // Long names make many buckets, and so a long scan.
@@ -48,14 +55,12 @@ class FencedListingTest : public FileSystemTest {
   }
 
   std::vector<std::string> finish_listing() {
-    const uint64_t resumed_count = Counter::get_all_values().at("fs.listings_resumed");
     simulator.run_for(3s);
     simulator.get_network().heal_all();
     const Scheduler::Activation activation(get_process(0));
     while (read_batch()) {
     }
     listing_.reset();
-    EXPECT_GT(Counter::get_all_values().at("fs.listings_resumed"), resumed_count);
     std::ranges::sort(listed_names_);
     return listed_names_;
   }
@@ -89,6 +94,7 @@ class FencedListingTest : public FileSystemTest {
     return !batch.empty();
   }
 
+  uint64_t initial_resumed_count_ = get_resumed_count();
   uint64_t name_count_ = 0;
   std::unique_ptr<DirectoryListing> listing_;
   std::vector<std::string> listed_names_;
