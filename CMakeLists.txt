@@ -43,6 +43,7 @@ foreach(layer base runtime net block membership lock format journal fs fuse fsck
   add_subdirectory(src/${layer})
 endforeach()
 
+add_subdirectory(src/preload)
 add_subdirectory(packaging)
 
 if(TANDEMFS_BUILD_TESTS)

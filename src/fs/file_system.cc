@@ -44,6 +44,10 @@ class ClusterFileSystem final : public FileSystem {
     node_.references.drop_references(inode, count);
   }
 
+  void add_reference(InodeId inode) override {
+    ReferenceTable::Hold(node_.references, node_.references.resolve_alias(inode)).pass_to_caller();
+  }
+
   Task<Result<Attributes>> lookup(const Credentials& caller, InodeId directory,
                                   std::string_view name) override {
     return lookup_latency.measure(supervisor_.run_operation([=, &caller](Transaction& transaction) {

@@ -68,6 +68,8 @@ class FileSystem {
   // lookup, create, open_or_create and link each add one reference to the inode that they
   // return. A referenced inode is not freed, whichever node unlinks it.
   virtual void drop_references(InodeId inode, uint64_t count) = 0;
+  // Requires an inode that is referenced already.
+  virtual void add_reference(InodeId inode) = 0;
 
   // For a directory, lookup returns no current size, link count or times; get_attributes does.
   virtual Task<Result<Attributes>> lookup(const Credentials& caller, InodeId directory,

@@ -52,7 +52,9 @@ FuseAdapter::FuseAdapter(FileSystem& file_system, Notifier& notifier, size_t max
       nodes_(file_system.get_root()),
       invalidator_(nodes_, notifier, max_node_count),
       kernel_pages_(file_system, nodes_, notifier),
-      rename_guard_(file_system, nodes_) {}
+      rename_guard_(file_system, nodes_),
+      rename_channel_(file_system, nodes_),
+      two_phase_renamer_(file_system, nodes_) {}
 
 void FuseAdapter::start_request(fuse_req_t request, Task<Status> handler) {
   rename_guard_.record_other_request(get_thread_id(request));
@@ -73,6 +75,18 @@ void FuseAdapter::start_rename(fuse_req_t request, EntryName source, EntryName t
 Task<> FuseAdapter::serve_lookup(PendingRequest pending, NodeId parent, std::string name) {
   const pid_t thread_id = get_thread_id(pending.get());
   const Credentials caller = get_credentials(pending.get());
+  if (two_phase_renamer_.is_pending(thread_id, caller.uid)) {
+    const auto replayed =
+        co_await two_phase_renamer_.replay_lookup(thread_id, {get_inode(parent), name});
+    if (replayed && *replayed) {
+      reply_with_entry(pending.release(), {parent, name}, **replayed);
+    } else if (replayed) {
+      fuse_reply_err(pending.release(), replayed->error().code);
+    }
+    if (replayed) {
+      co_return;
+    }
+  }
   rename_guard_.begin_lookup(thread_id, {parent, name});
   const Result<Attributes> attributes =
       co_await file_system_.lookup(caller, get_inode(parent), name);
@@ -100,6 +114,9 @@ Task<Status> FuseAdapter::reply_to_lookup(fuse_req_t request, const Credentials&
   }
   CO_TRY(co_await rename_guard_.check_lookup(thread_id, attributes.id));
   const NodeId node = reply_with_entry(request, entry, attributes, is_isolated);
+  if (const KernelNode* replied = nodes_.find_node(node)) {
+    replied->uncovered_thread_id = 0;
+  }
   rename_guard_.record_reply(thread_id, node, attributes);
   co_return {};
 }
@@ -128,7 +145,7 @@ NodeId FuseAdapter::reply_with_entry(fuse_req_t request, EntryName entry,
 }
 
 void FuseAdapter::forget_lookups(NodeId node, uint64_t count) {
-  if (node != kRootNodeId) {
+  if (node != kRootNodeId && (node & RenameChannel::kControlBit) == 0) {
     file_system_.drop_references(get_inode(node), count);
     nodes_.forget_lookups(node, count);
   }
@@ -137,6 +154,9 @@ void FuseAdapter::forget_lookups(NodeId node, uint64_t count) {
 Task<Status> FuseAdapter::get_attributes(fuse_req_t request, NodeId node) {
   const Attributes attributes = CO_TRY(co_await file_system_.get_attributes(get_inode(node)));
   co_await kernel_pages_.prepare_size_reply(node, attributes.size);
+  if (auto& thread_id = nodes_.get_node(node).uncovered_thread_id) {
+    thread_id = get_thread_id(request);
+  }
   co_return reply_with_attributes(request, attributes);
 }
 
@@ -213,22 +233,48 @@ Task<Status> FuseAdapter::remove_entry(fuse_req_t request, NodeId parent, std::s
   co_return reply_with_success(request);
 }
 
+// Runs the whole rename, or one phase of a two-phase rename.
+Task<Status> FuseAdapter::run_rename_phase(fuse_req_t request, EntryName source, EntryName target,
+                                           RenameMode mode, RenameGuard::RenameLookups lookups) {
+  const pid_t thread_id = get_thread_id(request);
+  const Credentials caller = get_credentials(request);
+  const InodeId source_directory = get_inode(source.parent);
+  const InodeId target_directory = get_inode(target.parent);
+  if (features_.has_two_phase_rename) {
+    const TwoPhaseRenamer::Request arguments{caller.uid,
+                                             {source_directory, std::string(source.name)},
+                                             {target_directory, std::string(target.name)},
+                                             mode};
+    if (two_phase_renamer_.is_pending(thread_id, caller.uid)) {
+      if (const auto status = co_await two_phase_renamer_.finish_rename(thread_id, arguments)) {
+        co_return *status;
+      }
+    } else if (lookups.allows_two_phases && mode != RenameMode::kExchange) {
+      two_phase_renamer_.begin_rename(thread_id, caller, arguments, lookups.source, target.parent);
+      rename_guard_.record_restart(thread_id);
+      co_return make_error(ESTALE);
+    }
+  }
+  const bool is_move = source.parent != target.parent;
+  if (is_move) {
+    rename_guard_.set_move_in_progress(true);
+  }
+  const auto result = co_await file_system_.rename(caller, source_directory, source.name,
+                                                   target_directory, target.name, mode);
+  if (is_move) {
+    rename_guard_.set_move_in_progress(false);
+  }
+  CO_TRY(result);
+  co_return {};
+}
+
 Task<Status> FuseAdapter::rename_entry(fuse_req_t request, NodeId source_parent,
                                        std::string source_name, NodeId target_parent,
                                        std::string target_name, unsigned flags,
                                        RenameGuard::RenameLookups lookups) {
   const RenameMode mode = CO_TRY(convert_to_rename_mode(flags));
-  const Credentials caller = get_credentials(request);
-  const bool is_move = source_parent != target_parent;
-  if (is_move) {
-    rename_guard_.set_move_in_progress(true);
-  }
-  const auto status = co_await file_system_.rename(caller, get_inode(source_parent), source_name,
-                                                   get_inode(target_parent), target_name, mode);
-  if (is_move) {
-    rename_guard_.set_move_in_progress(false);
-  }
-  CO_TRY(status);
+  CO_TRY(co_await run_rename_phase(request, {source_parent, source_name},
+                                   {target_parent, target_name}, mode, lookups));
   // The kernel moves the dentries that it looked up, even if the rename found other inodes. The
   // next lookup then returns another node ID, which replaces the dentry.
   if (mode == RenameMode::kExchange) {

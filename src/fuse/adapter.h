@@ -14,7 +14,9 @@
 #include "fuse/directory_handle.h"
 #include "fuse/kernel_pages.h"
 #include "fuse/optional_features.h"
+#include "fuse/rename_channel.h"
 #include "fuse/rename_guard.h"
+#include "fuse/two_phase_renamer.h"
 
 namespace tandemfs {
 
@@ -33,6 +35,7 @@ class FuseAdapter {
   FileSystem& get_file_system() { return file_system_; }
   NodeTable& get_nodes() { return nodes_; }
   InodeId get_inode(NodeId node) const { return nodes_.get_node(node).inode; }
+  RenameChannel& get_rename_channel() { return rename_channel_; }
   CacheInvalidator& get_cache_invalidator() { return invalidator_; }
   KernelPages& get_kernel_pages() { return kernel_pages_; }
 
@@ -64,6 +67,8 @@ class FuseAdapter {
   Task<Status> rename_entry(fuse_req_t request, NodeId source_parent, std::string source_name,
                             NodeId target_parent, std::string target_name, unsigned flags,
                             RenameGuard::RenameLookups lookups);
+  Task<Status> run_rename_phase(fuse_req_t request, EntryName source, EntryName target,
+                                RenameMode mode, RenameGuard::RenameLookups lookups);
   Task<> serve_lookup(PendingRequest pending, NodeId parent, std::string name);
   // Replies, and takes over the reference that came with `attributes`, if and only if it succeeds.
   Task<Status> reply_to_lookup(fuse_req_t request, const Credentials& caller, EntryName entry,
@@ -79,6 +84,8 @@ class FuseAdapter {
   CacheInvalidator invalidator_;
   KernelPages kernel_pages_;
   RenameGuard rename_guard_;
+  RenameChannel rename_channel_;
+  TwoPhaseRenamer two_phase_renamer_;
   OptionalFeatures features_;
   boost::unordered_flat_map<uint64_t, std::unique_ptr<DirectoryHandle>> directory_handles_;
   uint64_t next_directory_handle_ = 1;

@@ -12,6 +12,7 @@
 #include <boost/multi_index/key.hpp>
 #include <boost/multi_index/sequenced_index.hpp>
 #include <boost/multi_index_container.hpp>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -48,6 +49,9 @@ struct KernelNode {
   mutable uint32_t open_count = 0;
   mutable uint32_t read_write_open_count = 0;
   mutable uint32_t child_count = 0;
+  // A mount on the node needs a LOOKUP, and hides it from GETATTR. This is unset before the first
+  // LOOKUP, 0 after each, and then the thread of the latest GETATTR.
+  mutable std::optional<pid_t> uncovered_thread_id;
   mutable bool may_be_working_directory = false;
   mutable bool is_superseded = false;  // The latest lookup of its name returned another node.
   mutable bool is_retired = false;     // No lookup returns it again.
@@ -79,6 +83,7 @@ class NodeTable {
 
   // Whether the dentry of `ancestor` is that of `descendant` or one of its ancestors.
   bool is_ancestor(NodeId ancestor, NodeId descendant) const;
+  bool may_be_mount_point(EntryName entry, pid_t thread_id) const;
   // These ignore a node that the kernel has forgotten.
   void set_dentry_parent(NodeId id, NodeId parent);
   void retire_node(NodeId id);

@@ -116,6 +116,7 @@ fuse_lowlevel_ops make_fuse_operations() {
   add_attribute_operations(operations);
   add_file_operations(operations);
   add_directory_operations(operations);
+  add_rename_ioctl(operations);
   add_xattr_operations(operations);
   add_space_operations(operations);
   return operations;

@@ -44,6 +44,7 @@ void RenameGuard::record_reply(pid_t thread_id, NodeId node, const Attributes& a
     Lookup& current = found->second.current;
     current.node = node;
     current.inode = attributes.id;
+    current.mode = attributes.mode;
     current.change_time_ns = attributes.change_time_ns;
   }
 }
@@ -62,11 +63,12 @@ RenameGuard::RenameLookups RenameGuard::get_rename_lookups(pid_t thread_id, Entr
     return {};
   }
   const History& history = found->second;
-  return {.source = history.previous.node,
-          .target = history.current.node,
-          .has_path_walk = history.second_previous_node == source.parent ||
-                           history.second_previous_node == target.parent,
-          .is_restarted = history.is_restarted};
+  const bool has_path_walk = history.second_previous_node == source.parent ||
+                             history.second_previous_node == target.parent;
+  const bool has_regular_files = S_ISREG(history.previous.mode) &&
+                                 (history.current.node == 0 || S_ISREG(history.current.mode));
+  return {history.previous.node, history.current.node,
+          thread_id != 0 && !history.is_restarted && has_path_walk && has_regular_files};
 }
 
 Task<Status> RenameGuard::check_lookup(pid_t thread_id, std::optional<InodeId> inode) {

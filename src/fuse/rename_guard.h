@@ -28,8 +28,9 @@ class RenameGuard {
   struct RenameLookups {
     NodeId source = 0;
     NodeId target = 0;
-    bool has_path_walk = false;  // A lookup of one of the parents preceded the two.
-    bool is_restarted = false;   // The call may have had its ESTALE.
+    // Both are regular files, the call has not had its ESTALE, and a restart begins with a lookup
+    // for which the kernel holds no lock.
+    bool allows_two_phases = false;
   };
 
   RenameGuard(FileSystem& file_system, NodeTable& nodes)
@@ -56,6 +57,7 @@ class RenameGuard {
     std::string name;
     NodeId node = 0;  // 0 if the lookup failed.
     InodeId inode;
+    uint32_t mode = 0;
     int64_t change_time_ns = 0;
 
     EntryName get_entry_name() const { return {parent, name}; }

@@ -118,6 +118,9 @@ Task<Status> FuseSession::serve_requests() {
 
 void FuseSession::process_request(std::span<uint8_t> request) {
   request_count.add();
+  if (adapter_->get_rename_channel().answer_control_request(fuse_session_fd(session_), request)) {
+    return;
+  }
   ByteReader reader(request);
   is_answering_init = reader.read_struct<fuse_in_header>()->opcode == FUSE_INIT;
   if (is_answering_init) {

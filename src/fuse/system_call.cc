@@ -95,10 +95,6 @@ SystemCall decode_system_call(pid_t thread_id, int64_t number, const Arguments& 
     case SYS_sendmsg:
     case SYS_sendmmsg:
       return {Kind::kSocketSend};
-    case SYS_sendfile:
-    case SYS_splice:
-    case SYS_copy_file_range:
-      return {Kind::kSplice};
     default:
       return {Kind::kOther};
   }

@@ -21,7 +21,6 @@ struct SystemCall {
     kRename,
     kOpen,
     kSocketSend,  // connect, or a send to an address.
-    kSplice,      // sendfile, splice or copy_file_range.
   };
 
   struct Name {

@@ -13,3 +13,6 @@ set_source_files_properties(
   compatibility_test.cc
   PROPERTIES COMPILE_DEFINITIONS
              TANDEMFS_COMPATIBILITY_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/compatibility")
+set_source_files_properties(
+  concurrent_rename_test.cc rename_ioctl_test.cc
+  PROPERTIES COMPILE_DEFINITIONS TANDEMFS_PRELOAD_LIBRARY="$<TARGET_FILE:tandemfs-preload>")

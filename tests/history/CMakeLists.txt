@@ -13,3 +13,13 @@ add_test_program(history_checker tandemfs_history)
 add_test(NAME history.EachFaultType COMMAND tandemfs-history run --faults 11 --nodes 4 --rate 250)
 set_tests_properties(history.EachFaultType PROPERTIES LABELS history TIMEOUT 900
                                                       SKIP_RETURN_CODE 77)
+
+# The renames that bypass the kernel's mutex, across a crash and a rejoin.
+set(rename_faults run --faults 2 --fault-types node-kill,node-stop --nodes 3 --rate 250)
+add_test(NAME history.IoctlRename COMMAND tandemfs-history ${rename_faults})
+add_test(NAME history.TwoPhaseRename COMMAND tandemfs-history ${rename_faults} --setting
+                                             "enable = 'two_phase_rename'")
+set_tests_properties(history.IoctlRename history.TwoPhaseRename
+                     PROPERTIES LABELS history TIMEOUT 900 SKIP_RETURN_CODE 77)
+set_tests_properties(history.IoctlRename PROPERTIES ENVIRONMENT
+                                                    LD_PRELOAD=$<TARGET_FILE:tandemfs-preload>)

@@ -1,0 +1,66 @@
+#pragma once
+
+// Renames a file on an ioctl, for which the kernel holds no lock, so that many renames of one
+// mount can wait for their flushes together. src/preload is the client.
+//
+// Any user can forge the ioctl, so it must allow no more than rename(2) does:
+//
+// - Each directory has an unlisted control file, which can be opened only for writing. The ioctl
+//   names the two directories by control files that its own thread has open. The kernel has then
+//   walked to both with the caller's credentials, inside its chroot and on writable mounts.
+// - The filesystem checks the permissions of the rename itself, as for RENAME.
+// - A name that the kernel has looked up may be a mount point, unless the thread has since reached
+//   the file itself by stat.
+//
+// The kernel's dentries stay as they are, as after a rename on another mount. That would detach a
+// directory, FIFO or socket from its users, so those need the system call.
+
+#include <fuse_lowlevel.h>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <set>
+
+#include "fs/file_system.h"
+#include "fuse/node_table.h"
+#include "fuse/rename_ioctl_protocol.h"
+
+namespace tandemfs {
+
+class RenameChannel {
+ public:
+  RenameChannel(FileSystem& file_system, const NodeTable& nodes)
+      : file_system_(file_system), nodes_(nodes) {}
+
+  // Control files have no entry in the node table. Their ID is their directory's with this bit.
+  static constexpr NodeId kControlBit = NodeId{1} << 63;
+
+  // Answers `request` on `device` and returns true if it concerns a control file, except for IOCTL
+  // and FORGET. No other handler therefore meets the ID of one.
+  bool answer_control_request(int device, ByteSpan request);
+
+  // Replies if and only if it succeeds.
+  Task<Status> rename_file(fuse_req_t request, NodeId control, RenameIoctl arguments);
+
+ private:
+  struct OpenControl {
+    pid_t thread_id = 0;
+    uint32_t uid = 0;
+    NodeId directory = 0;
+
+    auto operator<=>(const OpenControl&) const = default;
+  };
+
+  Task<Result<RenameIoctlResult>> try_rename(pid_t thread_id, Credentials caller, EntryName source,
+                                             EntryName target, RenameMode mode);
+
+  FileSystem& file_system_;
+  const NodeTable& nodes_;
+  std::multiset<OpenControl> open_controls_;
+  boost::unordered_flat_map<uint64_t, std::multiset<OpenControl>::iterator> handles_;
+  uint64_t next_handle_ = 1;
+};
+
+// Adds the IOCTL callback.
+void add_rename_ioctl(fuse_lowlevel_ops& operations);
+
+}  // namespace tandemfs

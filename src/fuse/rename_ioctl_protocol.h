@@ -1,0 +1,43 @@
+#pragma once
+
+// The interface between the preload library and a node. See fuse/rename_channel.h.
+
+#include <sys/ioctl.h>
+
+#include <array>
+#include <climits>
+#include <cstdint>
+#include <string_view>
+
+namespace tandemfs {
+
+// Exceeds NAME_MAX, so it is the name of no real file, and other filesystems refuse it.
+inline constexpr auto kControlNameBytes = [] {
+  std::array<char, NAME_MAX + 1> bytes{};
+  bytes.fill('_');
+  constexpr std::string_view kPrefix = ".tandemfs-rename-1";
+  kPrefix.copy(bytes.data(), kPrefix.size());
+  return bytes;
+}();
+inline constexpr std::string_view kControlName{kControlNameBytes.data(), kControlNameBytes.size()};
+
+// Sent to the control file of the source's directory.
+struct RenameIoctl {
+  // The inode number of a control file that the calling thread has open.
+  uint64_t target_control_number = 0;
+  uint64_t flags = 0;  // 0 or RENAME_NOREPLACE.
+  char source_name[NAME_MAX + 1] = {};
+  char target_name[NAME_MAX + 1] = {};
+};
+
+inline constexpr unsigned kRenameIoctlCommand = _IOW('t', 0xf5, RenameIoctl);
+
+// The results other than an errno. Only kRenamed has an effect.
+enum RenameIoctlResult : int {
+  kRenamed = 1,
+  kNeedsSystemCall,
+  // A name may be a mount point. The thread can show that it is none by stat, and ask again.
+  kNeedsStat,
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,266 @@
+// The preload library must give the results of the system call, and a forged ioctl no more.
+
+#include <sched.h>
+#include <sys/file.h>
+#include <sys/mount.h>
+#include <sys/xattr.h>
+
+#include <map>
+
+#include "cluster/hidden_callers.h"
+#include "cluster/preload_library.h"
+#include "fuse/rename_ioctl_protocol.h"
+
+namespace tandemfs {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+
+const User kUser{5001, 6001, {6002}};
+
+class RenameIoctlTest : public ClusterTest {
+ protected:
+  void SetUp() override {
+    if (geteuid() != 0) {
+      GTEST_SKIP() << "changing the user ID requires root";
+    }
+    start_cluster({.node_count = 2});
+    local = get_mount(0);
+    remote = get_mount(1);
+    ASSERT_EQ(chmod(local.c_str(), 0755), 0);
+  }
+
+  static void create_directory(const Path& path, mode_t mode, gid_t gid = 0) {
+    fs::create_directory(path);
+    write_file(path / "file", path.filename().string());
+    ASSERT_EQ(chown(path.c_str(), 0, gid), 0);
+    ASSERT_EQ(chmod(path.c_str(), mode), 0);
+  }
+
+  static void create_tree(const Path& base) {
+    fs::create_directory(base);
+    for (const auto& [name, mode] : {std::pair{"open", 0777},
+                                     {"group", 0770},
+                                     {"sticky", 01777},
+                                     {"readable", 0755},
+                                     {"closed", 0700},
+                                     {"open/directory", 0777}}) {
+      create_directory(base / name, mode, kUser.supplementary_groups[0]);
+    }
+    fs::create_hard_link(base / "open/file", base / "open/link");
+    fs::create_symlink("../group", base / "open/symlink");
+    ASSERT_EQ(mkfifo((base / "open/fifo").c_str(), 0666), 0);
+  }
+
+  static std::map<Path, std::string> describe_tree(const Path& base) {
+    std::map<Path, std::string> entries;
+    for (const fs::directory_entry& entry : fs::recursive_directory_iterator(base)) {
+      const mode_t mode = get_status(entry.path()).st_mode;
+      entries[entry.path().lexically_relative(base)] =
+          S_ISREG(mode) ? read_file(entry) : std::to_string(mode);
+    }
+    return entries;
+  }
+
+  static FileDescriptor open_control(const Path& directory) {
+    return open_file(directory / kControlName, O_WRONLY);
+  }
+
+  static uint64_t get_control_number(const Path& directory) {
+    return get_status(directory / kControlName).st_ino;
+  }
+
+  // Returns a RenameIoctlResult or the negated errno.
+  static int forge_ioctl(const FileDescriptor& source, std::string_view source_name,
+                         uint64_t target_number, std::string_view target_name, uint64_t flags = 0) {
+    RenameIoctl request{target_number, flags};
+    source_name.copy(request.source_name, sizeof(request.source_name));
+    target_name.copy(request.target_name, sizeof(request.target_name));
+    const int result = ioctl(source.get(), kRenameIoctlCommand, &request);
+    return result < 0 ? -errno : result;
+  }
+
+  // Runs `function` on a thread whose mounts no other thread sees.
+  static void run_with_private_mounts(const std::function<void()>& function) {
+    run_in_parallel(1, [&](size_t) {
+      ASSERT_EQ(unshare(CLONE_NEWNS), 0);
+      ASSERT_EQ(mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr), 0);
+      function();
+    });
+  }
+
+  uint64_t count_ioctl_renames() { return query_counter("node-0", "fuse.ioctl_renames"); }
+
+  Path local;
+  Path remote;
+};
+
+TEST_F(RenameIoctlTest, ResultsEqualThoseOfTheSystemCall) {
+  const std::vector<std::string> names = {"open/file",
+                                          "open/link",
+                                          "open/absent",
+                                          "open/directory",
+                                          "open/directory/",
+                                          "open/symlink",
+                                          "open/symlink/file",
+                                          "open/fifo",
+                                          "open/file/",
+                                          "open/file/x",
+                                          "open/..",
+                                          "sticky/file",
+                                          "readable/file",
+                                          "closed/file",
+                                          "absent/file",
+                                          "open/" + std::string(NAME_MAX, 'x'),
+                                          "open/" + std::string(NAME_MAX + 1, 'x')};
+  const unsigned all_flags[] = {0, RENAME_NOREPLACE, RENAME_EXCHANGE, 1U << 9};
+  const uint64_t variant_count = select_size(1, 2 * std::size(all_flags));
+  run_in_parallel(names.size(), [&](size_t source) {
+    Path base;
+    for (size_t index = 0; index < names.size() * variant_count; ++index) {
+      const std::string& target = names[index % names.size()];
+      const size_t variant = source + index % names.size() + index / names.size();
+      const unsigned flags = all_flags[variant / 2 % std::size(all_flags)];
+      SCOPED_TRACE(names[source] + " to " + target + ", variant " + std::to_string(variant));
+      if (base.empty()) {
+        base = local / (std::to_string(source) + "." + std::to_string(index));
+        fs::create_directory(base);
+        create_tree(base / "expected");
+        create_tree(base / "actual");
+      }
+      int expected = 0;
+      run_as_user(variant % 2 == 0 ? kUser : User(), [&] {
+        expected = try_rename(base / "expected" / names[source], base / "expected" / target, flags);
+        EXPECT_EQ(
+            try_preloaded_rename(base / "actual" / names[source], base / "actual" / target, flags),
+            expected);
+      });
+      if (expected == 0 || index + 1 == names.size() * variant_count) {
+        EXPECT_EQ(describe_tree(base / "actual"), describe_tree(base / "expected"));
+        base.clear();
+      }
+    }
+  });
+  EXPECT_GT(count_ioctl_renames(), 0);
+}
+
+TEST_F(RenameIoctlTest, UnmodifiedProgramUsesTheIoctlOnlyOnThisFilesystem) {
+  create_directory(local / "from", 0755);
+  create_directory(get_directory() / "outside", 0755);
+  const auto move_file = [](const Path& source, const Path& target) {
+    run_checked_command({"env", "LD_PRELOAD=" TANDEMFS_PRELOAD_LIBRARY, "mv", source, target});
+  };
+  move_file(get_directory() / "outside/file", get_directory() / "outside/moved");
+  EXPECT_EQ(try_preloaded_rename(get_directory() / "outside/moved", local / "moved"), EXDEV);
+  EXPECT_EQ(try_preloaded_rename(local / "from/file", remote / "moved"), EXDEV);
+  EXPECT_EQ(count_ioctl_renames(), 0);
+  move_file(local / "from/file", local / "moved");
+  EXPECT_EQ(count_ioctl_renames(), 1);
+  EXPECT_EQ(read_file(remote / "moved"), "from");
+  EXPECT_EQ(try_open(local / "from/file", O_RDONLY), ENOENT);
+  EXPECT_THAT(list_names(local), ElementsAre("from", "moved"));
+}
+
+TEST_F(RenameIoctlTest, ForgedRequestPassesNoPermissionCheck) {
+  create_tree(local / "tree");
+  const Path base = local / "tree";
+  create_directory(base / "closed/inner", 0777);
+  write_file(remote / "tree/closed/unseen", "");
+  const auto expected_tree = describe_tree(remote);
+  // Root holds the control file of the unreachable directory open.
+  const FileDescriptor inner = open_control(base / "closed/inner");
+  const uint64_t inner_number = get_status(inner).st_ino;
+  run_as_user(kUser, [&] {
+    const FileDescriptor open = open_control(base / "open");
+    const uint64_t open_number = get_status(open).st_ino;
+    // These show that the names are no mount points, which is checked first.
+    for (const char* name : {"open", "readable", "sticky"}) {
+      get_status(base / name / "file");
+    }
+    EXPECT_EQ(try_open(base / "closed/inner" / kControlName, O_WRONLY), EACCES);
+    EXPECT_EQ(forge_ioctl(open, "file", inner_number, "x"), -EBADF);
+    EXPECT_EQ(forge_ioctl(inner, "file", open_number, "x"), -EBADF);
+    EXPECT_EQ(forge_ioctl(open, "file", UINT64_MAX, "x"), -EBADF);
+    EXPECT_EQ(forge_ioctl(open_file(base / "open", O_DIRECTORY), "file", open_number, "x"),
+              -ENOTTY);
+    for (const auto& [name, error] :
+         {std::pair{"closed", EACCES}, {"readable", EACCES}, {"sticky", EPERM}}) {
+      const FileDescriptor control = open_control(base / name);
+      const char* const source = name == std::string("closed") ? "unseen" : "file";
+      EXPECT_EQ(forge_ioctl(control, source, open_number, "x"), -error) << name;
+      EXPECT_EQ(
+          forge_ioctl(open, "file", get_status(control).st_ino, error == EPERM ? "file" : "x"),
+          -error)
+          << name;
+    }
+    for (const char* name : {"", "..", "../closed/inner/file"}) {
+      EXPECT_EQ(forge_ioctl(open, name, open_number, "x"), -EINVAL) << name;
+      EXPECT_EQ(forge_ioctl(open, "file", open_number, name), -EINVAL) << name;
+    }
+    EXPECT_EQ(forge_ioctl(open, std::string(NAME_MAX + 1, 'x'), open_number, "x"), -ENAMETOOLONG);
+    EXPECT_EQ(forge_ioctl(open, "file", open_number, "link", RENAME_EXCHANGE), -EINVAL);
+  });
+  EXPECT_EQ(describe_tree(remote), expected_tree);
+}
+
+TEST_F(RenameIoctlTest, ReadOnlyMountsAndMountPointsAreRespected) {
+  if (!can_create_pid_namespace()) {
+    GTEST_SKIP() << "cannot create namespaces";
+  }
+  for (const char* name : {"open", "protected", "bound"}) {
+    create_directory(local / name, 0777);
+  }
+  write_file(local / "open/covered", "covered");
+  const auto expected_tree = describe_tree(remote);
+  run_with_private_mounts([&] {
+    const Path read_only = local / "protected";
+    const Path covered = local / "open/covered";
+    for (const Path& path : {read_only, covered, local / "bound"}) {
+      const Path source = path == covered ? get_config_path() : path;
+      ASSERT_EQ(mount(source.c_str(), path.c_str(), nullptr, MS_BIND, nullptr), 0);
+    }
+    ASSERT_EQ(mount(nullptr, read_only.c_str(), nullptr, MS_REMOUNT | MS_BIND | MS_RDONLY, nullptr),
+              0);
+    EXPECT_EQ(try_preloaded_rename(read_only / "file", read_only / "x"), EROFS);
+    EXPECT_EQ(try_preloaded_rename(local / "open/file", local / "bound/x"), EXDEV);
+    EXPECT_EQ(try_preloaded_rename(covered, local / "open/x"), EBUSY);
+    EXPECT_EQ(try_preloaded_rename(local / "open/file", covered), EBUSY);
+    EXPECT_EQ(try_open(read_only / kControlName, O_RDONLY), EPERM);
+    const FileDescriptor open = open_control(local / "open");
+    EXPECT_EQ(forge_ioctl(open, "file", get_control_number(read_only), "x"), -EBADF);
+    EXPECT_EQ(forge_ioctl(open, "file", get_status(open).st_ino, "covered"), kNeedsStat);
+  });
+  EXPECT_EQ(describe_tree(remote), expected_tree);
+}
+
+TEST_F(RenameIoctlTest, ControlFileSupportsNothingElse) {
+  const Path path = local / kControlName;
+  const FileDescriptor control = open_control(local);
+  EXPECT_EQ(try_write(control, "x"), EPERM);
+  EXPECT_EQ(get_errno(fsync(control.get())), EPERM);
+  EXPECT_EQ(get_errno(ftruncate(control.get(), 1)), EPERM);
+  EXPECT_EQ(get_errno(fchmod(control.get(), 0777)), EPERM);
+  EXPECT_EQ(get_errno(fallocate(control.get(), 0, 0, 1)), EPERM);
+  EXPECT_EQ(get_errno(flock(control.get(), LOCK_EX)), EPERM);
+  EXPECT_EQ(get_errno(fsetxattr(control.get(), "user.x", "", 0, 0)), EPERM);
+  EXPECT_EQ(get_errno(link(path.c_str(), (local / "link").c_str())), EPERM);
+  EXPECT_EQ(get_errno(unlink(path.c_str())), ENAMETOOLONG);
+  EXPECT_EQ(try_rename(path, local / "moved"), ENAMETOOLONG);
+  EXPECT_THAT(list_names(local), ElementsAre());
+}
+
+TEST_F(RenameIoctlTest, CallerOutsideTheNodesPidNamespaceCanUseIt) {
+  if (!can_create_pid_namespace()) {
+    GTEST_SKIP() << "cannot create a PID namespace";
+  }
+  create_directory(local / "from", 0755);
+  const ContainedNode node(get_config_path(), get_directory() / "contained");
+  const FileDescriptor source = open_control(node.get_mount() / "from");
+  const FileDescriptor target = open_control(node.get_mount());
+  EXPECT_EQ(forge_ioctl(source, "file", get_status(target).st_ino, "moved"), kRenamed);
+  EXPECT_EQ(read_file(local / "moved"), "from");
+}
+
+}  // namespace
+}  // namespace tandemfs
