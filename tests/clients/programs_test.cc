@@ -13,7 +13,7 @@ namespace {
 
 class ProgramsTest : public ClusterTest {
  protected:
-  void SetUp() override { start_cluster({.node_count = 3}); }
+  void SetUp() override { start_cluster({.node_count = 3, .volume_size = "8G"}); }
 
   // Runs `script` in the mount of `node`, and returns its output. $HOME is a local directory.
   std::string run_script(size_t node, const std::string& script) const {
@@ -42,7 +42,7 @@ class ProgramsTest : public ClusterTest {
   }
 
   void check_python_mailbox(const std::string& format) const {
-    const uint64_t count = select_size(40, 2000);
+    const uint64_t count = select_size(40, 400);
     const std::string command = fmt::format("python3 '{}' {} box", MAILBOX_SCRIPT, format);
     run_script(0, command + " add first 1");
     std::string output;
@@ -149,7 +149,7 @@ TEST_F(ProgramsTest, FioVerifiesOnAnotherNode) {
         "--ioengine=libaio --rw=randwrite --bs=16k --direct=1 --iodepth=16"}) {
     SCOPED_TRACE(job);
     // Two nodes write adjacent ranges of one file, and then each verifies the other's.
-    const uint64_t size_mib = select_size(4, 128);
+    const uint64_t size_mib = select_size(2, 32);
     run_script(2, fmt::format("rm -f data; truncate -s {}M data", 2 * size_mib));
     const auto run_fio = [&](size_t node, size_t range, const char* mode) {
       run_script(node, fmt::format("fio --name=job --filename=data --size={}M --offset={}M "

@@ -52,7 +52,7 @@ class MailTest : public ClusterTest, public testing::WithParamInterface<MailServ
  protected:
   void SetUp() override {
     enter_private_network();
-    start_cluster({.node_count = kNodeCount});
+    start_cluster({.node_count = kNodeCount, .volume_size = "8G"});
     if (GetParam() == kDovecot && !supports_shared_mappings(get_mount(0))) {
       GTEST_SKIP() << "shared mappings need Linux 6.6";
     }
@@ -255,7 +255,7 @@ class MailTest : public ClusterTest, public testing::WithParamInterface<MailServ
       const bool is_dovecot = node >= kFirstDovecotNode;
       const bool may_log_errors = fault_phases_[node] > 0 && (fault == Fault::kKill || is_dovecot);
       std::string forbidden_pattern =
-          "status=bounced|[Pp]anic|[Cc]orrupt|[Bb]roken|fsck|reappeared";
+          "status=bounced|[Pp]anic|[Cc]orrupt|[Bb]roken|fsck|reappeared|under us|overridden";
       if (!may_log_errors) {
         forbidden_pattern += "|status=deferred|(local|virtual)[^ ]* warning:|Error|[Ff]atal";
       }
