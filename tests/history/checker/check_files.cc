@@ -18,9 +18,9 @@ bool has_file_id(Kind kind) {
 bool is_file_lost_to_fence(const History& history, const FileIndex& index,
                            const Operation& operation) {
   if (operation.kind == Kind::kIncrement || operation.kind == Kind::kAppend) {
-    // A lost lock fails its own descriptor. A lost append fails the file until the node restarts.
-    const Time start = operation.kind == Kind::kAppend ? 0 : operation.start;
-    const auto disturbance = history.find_disturbance(operation.node, start, operation.end);
+    // A lost lock or append fails the descriptors that were open then, and no later ones.
+    const auto disturbance =
+        history.find_disturbance(operation.node, operation.start, operation.end);
     return operation.error == EIO && disturbance && disturbance->may_rejoin;
   }
   if (!has_file_id(operation.kind) || operation.kind == Kind::kSeeTemporary) {
