@@ -7,7 +7,9 @@
 namespace tandemfs {
 namespace {
 
-constexpr uint64_t kReadAheadBytes = 2 * kMebibyte;
+// The read-ahead doubles between these, since many journals hold only a few records.
+constexpr uint64_t kMinReadAheadBytes = 128 * kKibibyte;
+constexpr uint64_t kMaxReadAheadBytes = 2 * kMebibyte;
 // How far verify_end searches without finding a record. It exceeds the record of the largest write.
 constexpr uint64_t kMaxDamageBytes = 2 * kMebibyte;
 
@@ -36,6 +38,7 @@ Task<Result<std::optional<RecordBody>>> RecordReader::read_record() {
 Task<Status> RecordReader::verify_end() {
   uint64_t position = next_.start_position;
   uint64_t search_end = position + kMaxDamageBytes;
+  CO_TRY(co_await read_bytes(position, kMaxDamageBytes));  // With no read-ahead beyond it.
   while (position < std::min(search_end, limit_position_)) {
     const auto header = CO_TRY(co_await read_record_header(position));
     if (!header || header->sequence < next_.start_sequence) {
@@ -60,7 +63,8 @@ Task<Result<ByteSpan>> RecordReader::read_bytes(uint64_t position, uint64_t leng
     buffer_.erase(buffer_.begin(), buffer_.begin() + static_cast<ptrdiff_t>(consumed_bytes));
     buffer_position_ = position;
     const uint64_t kept_bytes = buffer_.size();
-    buffer_.resize(std::min(std::max(length, kReadAheadBytes), limit_position_ - position));
+    read_ahead_bytes_ = std::clamp(2 * read_ahead_bytes_, kMinReadAheadBytes, kMaxReadAheadBytes);
+    buffer_.resize(std::min(std::max(length, read_ahead_bytes_), limit_position_ - position));
     CO_TRY(co_await area_.read_ring(position + kept_bytes, std::span(buffer_).subspan(kept_bytes)));
   }
   co_return ByteSpan(buffer_).subspan(position - buffer_position_, end_position - position);

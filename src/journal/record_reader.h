@@ -36,6 +36,7 @@ class RecordReader {
   uint64_t limit_position_;  // One whole ring after the start.
   uint64_t buffer_position_;
   Bytes buffer_;
+  uint64_t read_ahead_bytes_ = 0;
 };
 
 }  // namespace tandemfs

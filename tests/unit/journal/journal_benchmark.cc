@@ -27,6 +27,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr uint64_t kImageBytes = 16'000'000'000'000;
+constexpr uint32_t kNodeCount = 64;
 constexpr uint64_t kBucketBytes = 2800;
 constexpr uint64_t kBucketCount = 2000;
 constexpr uint64_t kDeliveriesPerRecord = 8;
@@ -37,7 +38,8 @@ double get_milliseconds_since(Instant start) {
 
 class JournalBenchmark {
  public:
-  explicit JournalBenchmark(BlockDevice& device) : device_(device) {}
+  JournalBenchmark(BlockDevice& device, std::function<void()> trim_journals)
+      : device_(device), trim_journals_(std::move(trim_journals)) {}
 
   Task<> run_scenarios() {
     const Instant start = get_time();
@@ -49,14 +51,15 @@ class JournalBenchmark {
     co_await time_replay("one journal, 7 MiB, written back as usual", 0);
     co_await fill_journal(0, 3100, false);
     co_await time_replay("one journal, 31 MiB, nothing at home", 0);
-    for (const bool has_write_back : {true, false}) {
-      for (uint32_t slot = 0; slot < 64; ++slot) {
-        co_await fill_journal(slot, 700, has_write_back);
-      }
-      co_await time_replay(has_write_back ? "64 journals, 7 MiB each, all but the last 15% at home"
-                                          : "64 journals, 7 MiB each, nothing at home",
-                           std::nullopt);
-    }
+    co_await fill_all_journals(true);
+    co_await time_replay("64 journals, 7 MiB each, all but the last 15% at home", std::nullopt);
+    co_await fill_all_journals(true);
+    const Instant trim_start = get_time();
+    trim_journals_();
+    fmt::print("trim of the same, in parallel: {:.1f} ms\n", get_milliseconds_since(trim_start));
+    co_await time_replay("what the trim has left", std::nullopt);
+    co_await fill_all_journals(false);
+    co_await time_replay("64 journals, 7 MiB each, nothing at home", std::nullopt);
     fmt::print("append: {:.2f} us for a delivery\n", append_milliseconds_ * 1000 / append_count_);
   }
 
@@ -113,6 +116,12 @@ class JournalBenchmark {
     co_await journal->wait_until_durable(journal->get_appended_sequence());
   }
 
+  Task<> fill_all_journals(bool has_write_back) {
+    for (uint32_t slot = 0; slot < kNodeCount; ++slot) {
+      co_await fill_journal(slot, 700, has_write_back);
+    }
+  }
+
   Task<> time_replay(std::string_view description, std::optional<uint32_t> slot) {
     const Instant start = get_time();
     CHECK(co_await replay_journals(device_, slot));
@@ -123,6 +132,7 @@ class JournalBenchmark {
   }
 
   BlockDevice& device_;
+  std::function<void()> trim_journals_;
   Superblock superblock_;
   uint64_t version_ = 1;
   uint64_t next_chunk_ = 2;
@@ -130,11 +140,25 @@ class JournalBenchmark {
   double append_count_ = 0;
 };
 
-Task<> run_client(Network& network, Endpoint endpoint) {
+Task<> trim_as_node(Network& network, Endpoint endpoint, Registration registration, uint32_t slot) {
   const auto client = (co_await BlockClient::connect(network, std::move(endpoint), 60s)).value();
+  CHECK(co_await client->register_writer(registration));
+  CHECK(co_await trim_journal(*client, slot));
+}
+
+Task<> run_client(Network& network, Endpoint endpoint, ClusterKey key) {
+  const auto client = (co_await BlockClient::connect(network, endpoint, 60s)).value();
   const Registration registration = (co_await client->fence(0)).value();
   CHECK(co_await client->register_writer(registration));
-  JournalBenchmark benchmark(*client);
+  JournalBenchmark benchmark(*client, [&] {
+    std::array<std::jthread, kNodeCount> nodes;
+    for (uint32_t slot = 0; slot < kNodeCount; ++slot) {
+      nodes[slot] = std::jthread([&, slot] {
+        EventLoop loop(key);
+        loop.run(trim_as_node(loop, endpoint, registration, slot));
+      });
+    }
+  });
   co_await benchmark.run_scenarios();
 }
 
@@ -149,7 +173,7 @@ void run_benchmark(const std::filesystem::path& image_path) {
       .on_listening = [&](const Endpoint& bound) { endpoint.set_value(bound); }};
   const std::jthread server([&] { CHECK(run_block_server(options)); });
   EventLoop loop(options.key);
-  loop.run(run_client(loop, endpoint.get_future().get()));
+  loop.run(run_client(loop, endpoint.get_future().get(), options.key));
   CHECK(std::raise(SIGTERM) == 0);
 }
 
