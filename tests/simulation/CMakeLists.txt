@@ -20,8 +20,8 @@ if(TANDEMFS_PLANTED_BUGS)
   foreach(bug ${bugs})
     list(FIND bugs ${bug} bug_index)
     if(bug_index GREATER 0)
-      add_test(NAME planted.${bug} COMMAND simulate --planted-bug ${bug_index} --seeds 2000
-                                           --max-failures 1)
+      add_test(NAME planted.${bug} COMMAND simulate --planted-bug ${bug_index} --seeds 6000
+                                           --max-failures 1 --timeout 60)
       set_tests_properties(planted.${bug} PROPERTIES LABELS planted TIMEOUT 900
                                                      PASS_REGULAR_EXPRESSION "FAILED seed")
     endif()

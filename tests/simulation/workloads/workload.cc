@@ -6,6 +6,8 @@ namespace tandemfs {
 namespace {
 
 constexpr size_t kMaxOpenInodeCount = 3;
+// Only a cycle of directories is this deep.
+constexpr size_t kMaxAuditDepth = 1000;
 constexpr uint64_t kAuditReadBytes = kMebibyte;
 
 Task<> audit_file(ClientSession& session, Handle file) {
@@ -19,7 +21,9 @@ Task<> audit_file(ClientSession& session, Handle file) {
   }
 }
 
-Task<> audit_directory(ClientSession& session, Handle directory, size_t max_entry_count) {
+Task<> audit_directory(ClientSession& session, Handle directory, size_t max_entry_count,
+                       size_t depth = 0) {
+  CHECK(depth < kMaxAuditDepth);
   const std::vector<std::string> names = co_await session.client.list(directory);
   co_await session.client.get_attributes(directory);
   // The files of a large directory are empty, so the listing shows everything.
@@ -29,7 +33,7 @@ Task<> audit_directory(ClientSession& session, Handle directory, size_t max_entr
   for (size_t index = 0; index < entry_count; ++index) {
     const Handle inode = co_await session.client.lookup({directory, names[index]});
     if (inode && inode->id.is_directory) {
-      co_await audit_directory(session, inode, max_entry_count);
+      co_await audit_directory(session, inode, max_entry_count, depth + 1);
     } else if (inode && !has_empty_files && index < max_entry_count) {
       co_await audit_file(session, inode);
     }
