@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <boost/scope_exit.hpp>
-#include <ranges>
 
 #include "base/counter.h"
 #include "fs/inode.h"
@@ -93,19 +92,19 @@ std::vector<PageCache*> PageCache::find_caches(const Session& session, InodeId i
 
 Task<> PageCache::run_until_refused(Task<Status> (PageCache::*work)(Session&)) {
   status_ = co_await supervisor_.run_in_session(std::bind_front(work, this));
-  admit_fills({}, LockMode::kExclusive);
+  admit_fills({});
   state_changed_.notify_all();
 }
 
 Task<Result<Bytes>> PageCache::run_fill(ByteRange range, bool may_be_dirtied,
                                         Task<Result<Bytes>> read) {
   CO_TRY(status_);
-  WaitingFill fill{.range = range,
-                   .mode = may_be_dirtied ? LockMode::kExclusive : LockMode::kShared};
+  may_be_dirtied_ = may_be_dirtied;
+  WaitingFill fill{.range = range};
   waiting_fills_.push_back(fill);
   BOOST_SCOPE_EXIT_ALL(&) { has_finished_fill_.set(); };
-  if (!is_dropping_) {
-    admit_fills({}, page_mode_);
+  if (page_mode_ != LockMode::kNone && !is_dropping_) {
+    admit_fills({});
   }
   state_changed_.notify_all();
   co_await fill.is_admitted.wait();
@@ -113,11 +112,17 @@ Task<Result<Bytes>> PageCache::run_fill(ByteRange range, bool may_be_dirtied,
   co_return co_await read;
 }
 
-void PageCache::admit_fills(ByteRange range, LockMode held_mode) {
+Task<> PageCache::prepare_for_dirty_pages() {
+  may_be_dirtied_ = true;
+  state_changed_.notify_all();
+  while (page_mode_ == LockMode::kShared || is_acquiring_) {
+    co_await state_changed_.wait();
+  }
+}
+
+void PageCache::admit_fills(ByteRange range) {
   waiting_fills_.remove_and_dispose_if(
-      [&](const WaitingFill& fill) {
-        return fill.range.overlaps(range) && satisfies_mode(held_mode, fill.mode);
-      },
+      [&](const WaitingFill& fill) { return fill.range.overlaps(range); },
       [&](WaitingFill* fill) {
         filled_ranges_.set_type(fill->range, FileLockType::kShared);
         unblocking_fill_count.add(is_dropping_ ? 1 : 0);
@@ -135,13 +140,13 @@ Task<Status> PageCache::hold_page_lock(Session& session) {
       is_dropping_ = true;
       tasks_.spawn(drop_pages_of_ended_session());
     }
+    state_changed_.notify_all();
   };
   while (true) {
     while (waiting_fills_.empty() || is_dropping_) {
       co_await state_changed_.wait();
     }
-    const LockMode mode =
-        std::ranges::max(waiting_fills_ | std::views::transform(&WaitingFill::mode));
+    const LockMode mode = may_be_dirtied_ ? LockMode::kExclusive : LockMode::kShared;
     is_acquiring_ = true;
     const LockGuard guard =
         co_await session.locks->acquire(get_page_resource(session, inode_), mode);
@@ -155,7 +160,8 @@ Task<Status> PageCache::hold_page_lock(Session& session) {
     renewal.spawn(renew_page_expiry(*session.node.membership, kernel_));
     is_acquiring_ = false;
     page_mode_ = mode;
-    admit_fills({}, mode);
+    admit_fills({});
+    state_changed_.notify_all();
     if (!filled_ranges_.empty()) {
       has_finished_fill_.reset();
       co_await has_finished_fill_.wait();
@@ -166,10 +172,11 @@ Task<Status> PageCache::hold_page_lock(Session& session) {
     co_await drop_all_pages();
     page_mode_ = LockMode::kNone;
     is_dropping_ = false;
+    state_changed_.notify_all();
   }
 }
 
-// Returns when another node or kernel inode needs the lock, or a fill needs a stronger mode.
+// Returns when another node or kernel inode needs the lock, or it is too weak.
 Task<> PageCache::wait_until_page_lock_is_needed(const LockGuard& guard) {
   bool is_contended = false;
   const auto watch_guard = [&]() -> Task<> {
@@ -179,30 +186,48 @@ Task<> PageCache::wait_until_page_lock_is_needed(const LockGuard& guard) {
   };
   TaskScope watcher;
   watcher.spawn(watch_guard());
-  while (!is_contended && waiting_fills_.empty()) {
+  while (!is_contended && (page_mode_ == LockMode::kExclusive || !may_be_dirtied_)) {
     co_await state_changed_.wait();
   }
 }
 
-// Leaves is_dropping_ set. A fill that is admitted meanwhile adds its range again, and the loop
-// ends with an invalidation that no fill has blocked.
+// Leaves is_dropping_ set.
 Task<> PageCache::drop_all_pages() {
   is_dropping_ = true;
-  while (const auto segment = filled_ranges_.find_segment({}, FileLockType::kShared)) {
-    filled_ranges_.set_type(segment->range, FileLockType::kUnlocked);
-    const auto unblock_invalidation = [&]() -> Task<> {
-      while (true) {
-        co_await sleep_for(kBlockedDropTimeout);
-        admit_fills(segment->range, LockMode::kExclusive);
-      }
-    };
-    TaskScope unblocker;
-    unblocker.spawn(unblock_invalidation());
-    co_await kernel_.drop_pages(segment->range);
+  while (true) {
+    // The kernel has no valid copy of a page that it is waiting to fill.
+    for (const WaitingFill& fill : waiting_fills_) {
+      filled_ranges_.set_type(fill.range, FileLockType::kUnlocked);
+    }
+    const auto segment = filled_ranges_.find_segment({}, FileLockType::kShared);
+    if (!segment) {
+      break;
+    }
+    co_await drop_range(segment->range);
   }
   // Before Linux 6.16 an invalidation does not wait for the write-back of a page that is clean.
   while (write_back_count_ > 0) {
     co_await state_changed_.wait();
+  }
+}
+
+// A fill that starts meanwhile may block the invalidation. It is admitted after a timeout, which
+// records its range again, because the invalidation may also have passed it already.
+Task<> PageCache::drop_range(ByteRange range) {
+  filled_ranges_.set_type(range, FileLockType::kUnlocked);
+  const auto unblock_invalidation = [&]() -> Task<> {
+    while (true) {
+      co_await sleep_for(kBlockedDropTimeout);
+      admit_fills(range);
+    }
+  };
+  TaskScope unblocker;
+  unblocker.spawn(unblock_invalidation());
+  co_await kernel_.drop_pages(range);
+  unblocker.close();
+  if (filled_ranges_.find_segment(range, FileLockType::kShared)) {
+    // The thread is about to fault again. Unless that is seen first, it blocks the next round too.
+    co_await sleep_for(kBlockedDropTimeout);
   }
 }
 
@@ -283,7 +308,11 @@ Task<Status> PageCache::prepare_change(Transaction& transaction, const Inode& in
   const bool is_known_elsewhere = !transaction.get_guard(inode.get_resource()).is_sole_holder() ||
                                   caches.size() > (cache == nullptr ? 0 : 1);
   change.must_announce_growth = is_known_elsewhere && end_offset > inode.size;
-  if (is_known_elsewhere && (cache == nullptr || cache->page_mode_ != LockMode::kExclusive)) {
+  // A write-back must not wait for the lock whose release waits for it, in whichever mode.
+  const bool has_page_lock =
+      cache != nullptr &&
+      cache->page_mode_ >= (change.file.is_write_back ? LockMode::kShared : LockMode::kExclusive);
+  if (is_known_elsewhere && !has_page_lock) {
     // A truncation must not queue behind its own kernel inode, which it keeps from writing pages.
     if (cache != nullptr && cache->is_acquiring_) {
       co_return transaction.restart_after(wait_before_retry);
@@ -293,8 +322,7 @@ Task<Status> PageCache::prepare_change(Transaction& transaction, const Inode& in
   if (cache == nullptr) {
     co_return {};
   }
-  if (cache->page_mode_ == LockMode::kExclusive ||
-      inode.data_change_count <= cache->expected_change_count_) {
+  if (has_page_lock || inode.data_change_count <= cache->expected_change_count_) {
     cache->expected_change_count_ = inode.data_change_count + 1;
   } else if (change.file.is_write_back) {
     conflicting_page_count.add();

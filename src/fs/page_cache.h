@@ -59,6 +59,8 @@ class PageCache {
   // Runs `read`, which fills the pages of `range`. `may_be_dirtied` says whether the kernel
   // inode is open for both reading and writing.
   Task<Result<Bytes>> run_fill(ByteRange range, bool may_be_dirtied, Task<Result<Bytes>> read);
+  // Precedes an open for both reading and writing.
+  Task<> prepare_for_dirty_pages();
   // From now on the kernel's size follows other nodes' changes: before they return for the next
   // few, and then with a delay of 100 ms until the next call.
   void record_size_use();
@@ -82,7 +84,6 @@ class PageCache {
   // A read that waits for the page lock, and keeps its pages locked in the kernel meanwhile.
   struct WaitingFill : ListHook {
     ByteRange range;
-    LockMode mode = LockMode::kNone;
     Event is_admitted;
   };
 
@@ -91,8 +92,9 @@ class PageCache {
   Task<> run_until_refused(Task<Status> (PageCache::*work)(Session&));
   Task<Status> hold_page_lock(Session& session);
   Task<> wait_until_page_lock_is_needed(const LockGuard& guard);
-  void admit_fills(ByteRange range, LockMode held_mode);
+  void admit_fills(ByteRange range);
   Task<> drop_all_pages();
+  Task<> drop_range(ByteRange range);
   Task<> drop_pages_of_ended_session();
 
   Task<Status> hold_size_lock(Session& session);
@@ -104,6 +106,7 @@ class PageCache {
   const uint64_t kernel_inode_id_;
 
   LockMode page_mode_ = LockMode::kNone;
+  bool may_be_dirtied_ = false;
   bool is_acquiring_ = false;
   bool is_dropping_ = false;  // No fill is admitted unless the kernel's invalidation waits for it.
   RangeSet filled_ranges_;    // A superset of the kernel's pages.

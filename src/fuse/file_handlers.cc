@@ -35,6 +35,10 @@ Task<Status> open_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, in
     adapter.get_nodes().get_node(node).kernel_size = 0;
   }
   pages.record_open(node, open_flags);
+  if (PageCache* cache = pages.find_cache(node);
+      cache != nullptr && (open_flags & O_ACCMODE) == O_RDWR) {
+    co_await cache->prepare_for_dirty_pages();
+  }
   if (needs_current_size(open_flags)) {
     // It fails only on a node that fails every request.
     std::ignore = co_await pages.find_or_create_cache(node).watch_size();

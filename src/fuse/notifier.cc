@@ -14,6 +14,7 @@
 #include <csignal>
 #include <thread>
 
+#include "base/check.h"
 #include "base/counter.h"
 #include "fuse/kernel_protocol.h"
 #include "runtime/wait.h"
@@ -43,10 +44,14 @@ Result<SocketPair> create_socket_pair() {
   return SocketPair{FileDescriptor(sockets[0]), FileDescriptor(sockets[1])};
 }
 
-void fail_requests_after_daemon_exit(int socket, int device) {
+void wait_for_hangup(int socket) {
   pollfd hangup{.fd = socket, .events = POLLRDHUP};
   while (poll(&hangup, 1, -1) < 0) {
   }
+}
+
+void fail_requests_after_daemon_exit(int socket, int device) {
+  wait_for_hangup(socket);
   Bytes request(kRequestBufferBytes);
   while (read(device, request.data(), request.size()) > 0 || errno == ENOENT) {
     const auto header = *ByteReader(request).read_struct<fuse_in_header>();
@@ -56,11 +61,31 @@ void fail_requests_after_daemon_exit(int socket, int device) {
   }
 }
 
+// A notifier that is killed while the kernel makes it wait cannot exit, and keeps the connection
+// alive with nobody to answer. The watchdog fails the requests until the notifier's end of
+// `notifier_socket` is closed, which happens only when all its threads have exited.
+[[noreturn]] void run_watchdog_process(int socket, int notifier_socket, int device) {
+  prctl(PR_SET_NAME, "fuse-watchdog");
+  setsid();
+  std::thread(fail_requests_after_daemon_exit, socket, device).detach();
+  wait_for_hangup(notifier_socket);
+  _exit(0);
+}
+
 [[noreturn]] void run_notifier_process(int socket, int page_socket, int device) {
   prctl(PR_SET_NAME, "tandemfs-notify");
-  // A signal to the process group must not end the child before the daemon.
+  // A signal to the daemon's process group or service must not stop or end the child.
+  setsid();
   std::signal(SIGINT, SIG_IGN);
   std::signal(SIGTERM, SIG_IGN);
+  Result<SocketPair> watchdog_sockets = create_socket_pair();
+  const pid_t watchdog_id = watchdog_sockets ? fork() : -1;
+  CHECK(watchdog_id >= 0);
+  if (watchdog_id == 0) {
+    close(page_socket);
+    watchdog_sockets->parent = FileDescriptor();
+    run_watchdog_process(socket, watchdog_sockets->child.get(), device);
+  }
   std::thread(fail_requests_after_daemon_exit, socket, device).detach();
   std::thread page_thread(serve_page_commands, page_socket, device);
   Bytes notification(kMaxNotificationBytes);
@@ -69,6 +94,8 @@ void fail_requests_after_daemon_exit(int socket, int device) {
     std::ignore = write(device, notification.data(), byte_count);
   }
   page_thread.join();
+  watchdog_sockets->parent = FileDescriptor();
+  waitpid(watchdog_id, nullptr, 0);
   _exit(0);
 }
 

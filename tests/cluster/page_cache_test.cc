@@ -2,6 +2,7 @@
 
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/mount.h>
 #include <sys/sendfile.h>
 #include <sys/utsname.h>
 
@@ -196,6 +197,23 @@ TEST_F(SharedMappingTest, WriteAndStoreToOnePageAreBothKept) {
   EXPECT_EQ(read_file(get_mount(1) / "file"), "MAPPED remote");
 }
 
+TEST_F(SharedMappingTest, FileBecomesWritableWhileBothNodesReadItsMapping) {
+  for (uint64_t round = 1; round <= select_size(20, 500); ++round) {
+    const std::string value = std::to_string(1000 + round);
+    const std::array readers = {Mapping(open_on(0, O_RDONLY), kPageBytes, PROT_READ),
+                                Mapping(open_on(1, O_RDONLY), kPageBytes, PROT_READ)};
+    ASSERT_EQ(readers[0].load(0, 4), readers[1].load(0, 4));
+    run_in_parallel(3, [&](size_t index) {
+      if (index == 2) {
+        Mapping(open_on(round % 2), kPageBytes).store(0, value);
+      }
+      while (readers.at(index % 2).load(0, 4) != value) {
+        std::this_thread::yield();
+      }
+    });
+  }
+}
+
 TEST_F(SharedMappingTest, StoresArePublishedByEachCallThatPromisesIt) {
   const FileDescriptor file = open_on(0);
   const FileDescriptor remote = open_on(1, O_RDONLY);
@@ -233,6 +251,24 @@ TEST_F(SharedMappingTest, DirtyPagesSurviveAFenceUnlessAnotherNodeHasWritten) {
   EXPECT_EQ(read_range(open_on(1), 0, 4), "kept");
   EXPECT_EQ(read_file(get_mount(1) / "contested"), "written");
   EXPECT_EQ(contested.load(0, 7), "written");
+}
+
+TEST_F(SharedMappingTest, CallersReturnWhenTheDaemonAndItsBlockedNotifierAreKilled) {
+  const std::string daemon =
+      std::to_string(std::stoi(read_file(get_directory() / "run/node-0.pid")));
+  const pid_t notifier = std::stoi(read_file("/proc/" + daemon + "/task/" + daemon + "/children"));
+  const FileDescriptor remote = open_on(1);
+  const Mapping mapping(open_on(0), kPageBytes);
+  mapping.store(0, "dirty");
+  pause_process("node-0");
+  // Once this has returned the lease has ended, and the notifier waits for the write of the page.
+  write_range(remote, 0, "written");
+  auto caller = std::async(std::launch::async, [&] { return mapping.sync(); });
+  ASSERT_EQ(kill(notifier, SIGKILL), 0);
+  kill_processes({"node-0"});
+  EXPECT_EQ(caller.wait_for(std::chrono::seconds(30)), std::future_status::ready);
+  umount2(get_mount(0).c_str(), MNT_FORCE);
+  EXPECT_NE(caller.get(), 0);
 }
 
 TEST_F(SharedMappingTest, DirtyPagesAreWrittenWhenTheNodeStops) {

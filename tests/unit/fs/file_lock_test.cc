@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <deque>
 
 #include "file_system_fixture.h"
@@ -294,6 +296,96 @@ TEST_F(FileLockTest, WaiterKeepsWaitingAcrossItsOwnFence) {
   EXPECT_EQ(waiter.error, 0);
   EXPECT_EQ(write_through(descriptor, "written"), 0);
 }
+
+// What the threads of one owner know that it holds.
+struct KnownLocks {
+  std::array<FileLockType, 6> types{};
+  uint64_t started_lowering_count = 0;
+  uint64_t finished_lowering_count = 0;
+};
+
+class RandomFileLockTest : public FileLockTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  Task<> run_thread(Descriptor descriptor, KnownLocks& known) {
+    while (!is_stopping) {
+      const uint64_t start = random.draw_below(known.types.size());
+      const ByteRange range{start, random.draw_between(start + 1, known.types.size())};
+      const auto type = static_cast<FileLockType>(random.draw_below(3));
+      const std::span types = std::span(known.types).subspan(start, range.end - start);
+      const bool has_no_earlier_lowering =
+          known.started_lowering_count == known.finished_lowering_count;
+      const uint64_t lowering_count = known.started_lowering_count += type == kExclusive ? 0 : 1;
+      for (FileLockType& known_type : types) {
+        known_type = std::min(known_type, type);
+      }
+      const Status status = co_await set_lock_with_timeout(descriptor, type, range);
+      known.finished_lowering_count += type == kExclusive ? 0 : 1;
+      ++outcome_counts[get_error(status)];
+      if (status && has_no_earlier_lowering && known.started_lowering_count == lowering_count) {
+        std::ranges::fill(types, type);
+        check_exclusion();
+      }
+      co_await sleep_for(random.draw_duration({}, 5ms));
+    }
+    ++stopped_count;
+  }
+
+  Task<Status> set_lock_with_timeout(Descriptor descriptor, FileLockType type, ByteRange range) {
+    TaskScope interruption;
+    TaskScope timer;
+    timer.spawn(detail::close_scope_after(interruption, random.draw_duration({}, 3ms)));
+    co_return co_await get_locks(descriptor.node)
+        .set_lock(make_request(descriptor, type, range),
+                  random.draw_chance(0.3) ? nullptr : &interruption);
+  }
+
+  void check_exclusion() const {
+    for (size_t offset = 0; offset < owners[0].types.size(); ++offset) {
+      const auto count_holders = [&](FileLockType type) {
+        return std::ranges::count(owners, type,
+                                  [&](const auto& owner) { return owner.types[offset]; });
+      };
+      EXPECT_LE(count_holders(kExclusive) + (count_holders(kShared) > 0 ? 1 : 0), 1);
+    }
+  }
+
+  Random random{GetParam()};
+  std::array<KnownLocks, 4> owners;
+  std::map<int, uint64_t> outcome_counts;
+  bool is_stopping = false;
+  size_t stopped_count = 0;
+};
+
+TEST_P(RandomFileLockTest, ThreadsThatShareOwnersKeepExclusionAndLeakNothing) {
+  std::vector<Descriptor> descriptors;
+  for (uint32_t index = 0; index < owners.size(); ++index) {
+    descriptors.push_back(open(index % 3, index + 1));
+    cluster.spawn_client(index % 3, run_thread(descriptors.back(), owners[index]));
+    cluster.spawn_client(index % 3, run_thread(descriptors.back(), owners[index]));
+  }
+  for (int step = 0; step < 30; ++step) {
+    simulator.run_for(random.draw_duration(50ms, 200ms));
+    const HostId server{Role::kLockServer, static_cast<uint32_t>(random.draw_below(2))};
+    if (step == 10) {
+      cluster.kill_process(server);
+      simulator.run_for(3s);
+      mount_all_nodes();
+    } else {
+      simulator.get_network().reset_connections(fmt::format("node{}", step % 3), server.get_name());
+    }
+  }
+  is_stopping = true;
+  ASSERT_TRUE(simulator.run_until([this] { return stopped_count == 2 * owners.size(); }));
+  for (const Descriptor descriptor : descriptors) {
+    EXPECT_EQ(close(descriptor), 0);
+  }
+  EXPECT_EQ(try_lock(open(2, 99), kExclusive), 0);
+  EXPECT_THAT(outcome_counts,
+              testing::UnorderedElementsAre(testing::Key(0), testing::Key(EINTR),
+                                            testing::Key(EAGAIN), testing::Key(EDEADLK)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomFileLockTest, testing::Range<uint64_t>(0, 8));
 
 }  // namespace
 }  // namespace tandemfs

@@ -1,0 +1,168 @@
+#include "fs/page_cache.h"
+
+#include "base/counter.h"
+#include "file_system_fixture.h"
+
+namespace tandemfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A kernel that maps the first page of a file. Like Linux, it keeps the page locked while it fills
+// it or writes it back, and an invalidation waits for that lock.
+class ModelKernel final : public KernelInode {
+ public:
+  ModelKernel(FileSystem& file_system, InodeId inode, uint64_t id)
+      : file_system_(file_system),
+        inode_(inode),
+        id_(id),
+        cache_(file_system.create_page_cache(inode, *this, id)) {}
+
+  // The result is valid until the caller's next suspension.
+  Task<Bytes*> access_page(bool is_store) {
+    while (!page_ || is_locked_) {
+      co_await lock_page();
+      if (!page_) {
+        page_ = (co_await cache_->run_fill({0, kBlockBytes}, is_store,
+                                           file_system_.read(inode_, 0, kBlockBytes)))
+                    .value();
+      }
+      unlock_page();
+      co_await sleep_for(50us);
+    }
+    is_dirty_ = is_dirty_ || is_store;
+    co_return &*page_;
+  }
+
+  Task<> drop_pages(ByteRange /*range*/) override {
+    // The rest of a larger file takes time, in which the page can be faulted in again.
+    for (int pass = 0; pass < 1 + static_cast<int>(generate_random() % 2); ++pass) {
+      co_await sleep_for(100us);
+      co_await lock_page();
+      if (std::exchange(is_dirty_, false)) {
+        const OpenFile file{.kernel_inode_id = id_, .is_write_back = true};
+        write_back_error = get_error(
+            co_await cache_->run_write_back(file_system_.write({}, inode_, 0, *page_, file)));
+      }
+      page_.reset();
+      unlock_page();
+    }
+  }
+  Task<> publish_size(uint64_t new_size) override {
+    co_await sleep_for(100us);
+    size = new_size;
+  }
+  Task<> set_page_expiry(Instant /*expiry*/) override { co_return; }
+
+  uint64_t size = 0;
+  int write_back_error = 0;
+
+ private:
+  Task<> lock_page() {
+    while (std::exchange(is_locked_, true)) {
+      co_await unlocked_.wait();
+    }
+  }
+  void unlock_page() {
+    is_locked_ = false;
+    unlocked_.notify_all();
+  }
+
+  FileSystem& file_system_;
+  InodeId inode_;
+  uint64_t id_;
+  std::optional<Bytes> page_;
+  bool is_dirty_ = false;
+  bool is_locked_ = false;
+  WaitQueue unlocked_;
+  std::unique_ptr<PageCache> cache_;
+};
+
+class PageCacheTest : public FileSystemTest {
+ protected:
+  void SetUp() override {
+    FileSystemTest::SetUp();
+    inode = create_file(0, root, "file", std::string(2, '\0'));
+    ASSERT_TRUE(lookup(1, root, "file"));
+  }
+  void TearDown() override {
+    FileSystemTest::TearDown();
+    for (const HostId host : cluster.list_hosts()) {
+      cluster.kill_process(host);
+    }
+  }
+
+  // The kernel lives as long as the node's process.
+  ModelKernel& create_kernel(uint32_t node) {
+    ModelKernel* kernel = nullptr;
+    cluster.spawn_client(node, own_kernel(node, kernel));
+    simulator.run_until([&] { return kernel != nullptr; });
+    return *kernel;
+  }
+  Task<> own_kernel(uint32_t node, ModelKernel*& output) {
+    ModelKernel kernel(get_node(node), inode, ++kernel_count);
+    output = &kernel;
+    co_await sleep_until(Instant::max());
+  }
+
+  InodeId inode;
+  uint64_t kernel_count = 0;
+};
+
+TEST_F(PageCacheTest, StoresAndWritesToOnePageAreAllKeptThroughALockServerFailure) {
+  constexpr int kIncrementCount = 80;
+  int finished_count = 0;
+  const auto increment = [&](ModelKernel& kernel) -> Task<> {
+    for (int index = 0; index < kIncrementCount; ++index) {
+      ++(co_await kernel.access_page(true))->front();
+      co_await sleep_for(Duration(generate_random() % 400'000));
+    }
+    ++finished_count;
+  };
+  for (const uint32_t node : {0, 0, 1}) {
+    cluster.spawn_client(node, increment(create_kernel(node)));
+  }
+  ModelKernel& reader = create_kernel(1);
+  for (char value = 1; finished_count < 3; ++value) {
+    if (value == 3) {
+      cluster.kill_process({Role::kLockServer, cluster.get_coordinator()}, KillMode::kHost);
+    }
+    ASSERT_TRUE(write(value % 2, inode, 1, std::string(1, value)));
+    ASSERT_EQ(run(1, reader.access_page(false))->at(1), static_cast<uint8_t>(value));
+  }
+  EXPECT_EQ(run(1, reader.access_page(false))->front(), 3 * kIncrementCount);
+  EXPECT_GT(Counter::get_all_values().at("fs.fills_admitted_during_invalidation"), 0U);
+}
+
+TEST_F(PageCacheTest, GrowthIsPublishedBeforeItReturnsUntilTheKernelIsIdle) {
+  ModelKernel& kernel = create_kernel(1);
+  run(1, kernel.access_page(false));
+  for (uint64_t size = 3; size < 10; ++size) {
+    ASSERT_TRUE(write(0, inode, std::nullopt, "x"));
+    ASSERT_EQ(kernel.size, size);
+  }
+  for (int index = 0; index < 91; ++index) {
+    ASSERT_TRUE(write(0, inode, std::nullopt, "x"));
+  }
+  EXPECT_LT(kernel.size, 100U);
+  simulator.run_for(150ms);
+  EXPECT_EQ(kernel.size, 100U);
+}
+
+TEST_F(PageCacheTest, DirtyPageOfAFencedNodeNeverReplacesAnotherNodesWrite) {
+  expect_faults();
+  ModelKernel& kernel = create_kernel(0);
+  for (const bool has_remote_write : {false, true}) {
+    run(0, kernel.access_page(true))->front() = has_remote_write ? 'b' : 'a';
+    simulator.get_network().isolate("node0");
+    simulator.run_for(3s);
+    ASSERT_TRUE(!has_remote_write || write(1, inode, 1, "w"));
+    simulator.get_network().heal_all();
+    simulator.run_for(3s);
+    EXPECT_EQ(kernel.write_back_error, has_remote_write ? EIO : 0);
+    EXPECT_EQ(read(1, inode, 0, 1), "a");
+  }
+}
+
+}  // namespace
+}  // namespace tandemfs
