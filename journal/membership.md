@@ -12,11 +12,11 @@ L is the configured lease, 2 s by default. The constants are in `src/membership/
 | Interval | Value | Default | Reason |
 | --- | --- | --- | --- |
 | Lease, at the coordinator | L from the heartbeat's receipt | 2 s | |
-| Lease, at the node | 0.9 L from its sending | 1.8 s | 0.9 < 0.95 / 1.05: both clocks may be 5% off |
-| Heartbeat | L / 10 | 200 ms | A node always has 0.8 L left when its coordinator fails |
+| Lease, at the node | 0.9 L from its sending, less the age of the coordinator's last write | 1.7 to 1.8 s | 0.9 < 0.95 / 1.05: both clocks may be 5% off |
+| Heartbeat | L / 10 | 200 ms | A node normally has 0.75 L left when its coordinator fails |
 | Write and poll of the view record | L / 20 | 100 ms | |
 | Coordinator's lease | L / 4, of which it uses 0.9 | 500 ms | Several writes may be late |
-| Takeover | 8 unchanged polls; 3 if the coordinator is not connected | 800, 300 ms | Within the nodes' 0.8 L |
+| Takeover | 8 unchanged polls; 3 if the coordinator is not connected | 800, 300 ms | Within the nodes' 0.75 L |
 | Silent lock server or replayer | L / 2 | 1 s | No lease is involved |
 | Least gap between views | L / 200 | 10 ms | Batches joins |
 
@@ -34,7 +34,8 @@ excludes the nodes' reports. No survivor is without a lease at any time.
 | Cut off inbound (one more heartbeat arrives) | 2,762 ms | 1,281 ms | 1,255 ms |
 | Cut off from the other role only | 2,551 ms | 1,523 ms | 1,521 ms |
 
-A node that fails together with the coordinator costs L / 4 + L / 20 more, which can exceed 3 s.
+A node that fails together with the coordinator stalls the others for 2,571 ms (`DoubleFault`). It
+was 3,102 ms while a successor also waited out its predecessor's own lease.
 
 One run on real processes (64 idle nodes, 3 lock servers, loopback TLS, a busy 32-core machine,
 empty journals) agreed: 1.87 s for a killed node, 1.91 s for a stopped one, 0.84 s for a stopped
@@ -51,12 +52,22 @@ A heartbeat is sent only after the previous one was answered, which turns a one-
 silence.
 
 **A takeover is safe at any time.** The predecessor's last write started before the successor read
-it, so its own lease ends within L / 4 of that read, and every lease that it grants within a further
-L. The successor expels nobody before then. When to take over is therefore policy. The record says how
+it, and it shortens each lease that it grants by the age of that write, so all end within L of that
+read. The successor expels nobody before then. The age is subtracted after the drift margin: in the
+other order, a slow clock at the predecessor would use up the margin. When to take over is therefore policy. The record says how
 many nodes the coordinator hears, and a server that hears more than twice as many replaces it. The
 alternative, in which the coordinator resigns when it hears nobody, leaves a coordinator on the
 minority side of a partition to fence the majority. By the same rule, a lock server that hears fewer
 than half as many nodes as the coordinator loses its shards.
+
+**A planned stop is a takeover on request.** A stopping lock server says so in its heartbeats, and a
+coordinator also in the record, where a restarted sole server finds it. It keeps serving until a view
+omits it, so a failed handover costs only what a crash does. Since any takeover is safe, the model
+needs no new step. Three intervals that a planned change waits for no longer grow with the lease, and
+a node sends a heartbeat when the coordinator changes. With a lease of 600 s, each restart in the
+simulator then takes under 0.5 s. A list of lock servers that may differ between processes was not
+built: the coordinator would have to know that every node can reach a new server, and spare entries
+give the same result.
 
 **Timeouts count listening time.** The coordinator's clock for expulsions advances at most L / 10
 between two ticks, and elections count polls. Restarting all timeouts after a pause would be simpler,

@@ -33,7 +33,7 @@ that it does needs a compare-and-write, which fails.
 
 A registration includes the block server's boot id. After a restart of the block server, which may
 have lost plain writes, every writer is therefore fenced. The coordinator publishes a view with no
-members, waits one lease unless the last view was intact and empty, has all journals replayed
+members, waits one lease unless the last view was intact and empty, has all journals trimmed and replayed
 under a registration of a dedicated slot, and admits nodes again. A cold start is the same case.
 Having each node rewrite its own unflushed pages would stall less, but would need a second recovery
 protocol, with a barrier before any read and a rule for nodes that die in the middle of it.

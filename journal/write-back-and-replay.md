@@ -48,7 +48,24 @@ With `POSIX_FADV_RANDOM` on the image that step took 0.8 and 1.2 s, against 1.9 
 The block server now sets it; fsck opens the image read-only and keeps read-ahead. Its cost for one
 cold sequential reader (fio on an image file, two runs on a loaded machine) was unclear: 699 and
 734 MiB/s against 571 and 1,603 with 1 MiB reads, and 527 and 570 against 275 and 452 with 128 KiB.
-Several connections have not been tried.
+
+**Each node trims its own journal first.** After a restart of the block server, the replayer and the
+server's thread each spent about 3 s of CPU time on 64 busy journals, so more connections would not
+help. But nearly all updates are at home, and a node can verify that alone: it compares page versions
+and block checksums, flushes, and moves its journal's start as a checkpoint would. That needs no rule
+between journals, and a trim that fails costs only time. The trims share the full replay's slot, whose
+fence ends a late one. Replaying in parallel was rejected: it needs three barriers (headers, pages,
+data) and a compare-and-write for each page.
+
+| Load average 50 to 120 on 32 cores | Without the trim | With it |
+| --- | --- | --- |
+| 64 journals of 7 MiB, 85% at home (`journal_benchmark`, two runs) | 2.3 and 4.4 s | 0.5 + 1.0 and 1.5 + 1.2 s |
+| 64 real nodes under load (`bench/block-server-restart`), 2 MiB read-ahead | 1.3 and 1.4 s | 0.5 + 1.2 and 0.6 + 1.3 s |
+| The same, with a read-ahead that starts at 128 KiB | not measured | 0.6 + 0.6 and 0.4 + 0.4 s |
+
+The second row was a surprise: the trim gained nothing, because a nearly empty journal still cost
+6 MiB of reads. Skipping intact blocks, without the trim, gained about 10%. With nothing at home the
+time is still about 4 s. What remains is mostly the search of 2 MiB beyond each journal's end.
 
 **Closing journals one by one is safe.** No journal is closed until the writes of all are flushed.
 A repetition with some journals closed finds the final image of each page on the disk. An image

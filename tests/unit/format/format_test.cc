@@ -59,8 +59,8 @@ TEST(SuperblockTest, DistinguishesTheCausesOfFailure) {
   ++newer.format_version;
   EXPECT_THAT(get_decode_error(encode_superblock(newer)), HasSubstr("unsupported format"));
   newer = kSuperblock;
-  newer.required_features = 4;
-  EXPECT_THAT(get_decode_error(encode_superblock(newer)), HasSubstr("required_features 0x4"));
+  newer.required_features = 0x10000;
+  EXPECT_THAT(get_decode_error(encode_superblock(newer)), HasSubstr("required_features 0x10000"));
 }
 
 TEST(SuperblockTest, RejectsExtremeValuesOfEveryGeometryField) {
