@@ -24,7 +24,8 @@ constexpr int kTicksPerTimeout = 4;
 constexpr uint64_t kPingCookie = nbd::kMaxRequestsInFlight;
 
 uint16_t get_request_flags(Durability durability) {
-  return durability == Durability::kDurable ? nbd::kRequestFua : 0;
+  return (durability != Durability::kVolatile ? nbd::kRequestFua : 0) |
+         (durability == Durability::kStreamed ? nbd::kRequestStreamed : 0);
 }
 
 class NbdClient final : public BlockClient {

@@ -9,6 +9,9 @@ namespace tandemfs {
 enum class Durability : uint8_t {
   kVolatile,  // Visible to all readers on return; durable after a later flush.
   kDurable,   // Force unit access: durable on return.
+  // As kDurable, for bulk data, where bandwidth matters more than latency and caching. No other
+  // write may overlap it while it is in progress.
+  kStreamed,
 };
 
 // An array of sectors: the array as a node sees it, an image file, or a simulated disk.

@@ -17,14 +17,16 @@ using boost::asio::ip::tcp;
 
 // The disk's queue depth for uncached reads.
 constexpr size_t kWorkerCount = 32;
+// The disk's queue depth for streamed writes, which a commit of the log may find ahead of it.
+constexpr size_t kStreamWorkerCount = 4;
 
 // One event loop with the connections that were assigned to it.
 class ServerThread {
  public:
   ServerThread(const BlockServerOptions& options, ImageStore& store,
-               boost::asio::thread_pool& workers)
+               boost::asio::thread_pool& workers, boost::asio::thread_pool& stream_workers)
       : loop_(options.key),
-        device_(loop_, store, workers),
+        device_(loop_, store, workers, stream_workers),
         thread_([this, polling_duration = options.polling_duration] {
           loop_.set_polling_duration(polling_duration);
           prctl(PR_SET_NAME, "block-loop");
@@ -78,7 +80,8 @@ class ThreadedImageServer final : public ImageServer {
                                       ? options.thread_count
                                       : std::clamp(std::thread::hardware_concurrency() / 4, 1U, 8U);
     for (uint32_t index = 0; index < thread_count; ++index) {
-      threads_.push_back(std::make_unique<ServerThread>(options, *store_, workers_));
+      threads_.push_back(
+          std::make_unique<ServerThread>(options, *store_, workers_, stream_workers_));
     }
     const Scheduler::Activation wall_clock_source(threads_.front()->get_loop());
     server_ = TRY(BlockServer::create(threads_.front()->get_device(), fence_store,
@@ -179,6 +182,7 @@ class ThreadedImageServer final : public ImageServer {
       thread->stop();
     }
     workers_.join();
+    stream_workers_.join();
   }
 
   std::unique_ptr<File> image_;
@@ -187,6 +191,7 @@ class ThreadedImageServer final : public ImageServer {
   std::unique_ptr<ImageStore> store_;
   std::unique_ptr<BlockServer> server_;
   boost::asio::thread_pool workers_{kWorkerCount};
+  boost::asio::thread_pool stream_workers_{kStreamWorkerCount};
   boost::asio::thread_pool acceptor_thread_{1};
   tcp::acceptor acceptor_{acceptor_thread_};
   Endpoint endpoint_;

@@ -37,6 +37,7 @@ inline constexpr uint16_t kExportSendTrim = 1 << 5;
 inline constexpr uint16_t kExportMultiConnection = 1 << 8;
 
 inline constexpr uint16_t kRequestFua = 1 << 0;
+inline constexpr uint16_t kRequestStreamed = 1 << 15;  // An extension: Durability::kStreamed.
 
 // The enumerations are unscoped because peers may send any value.
 enum Option : uint32_t {

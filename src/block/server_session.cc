@@ -131,7 +131,7 @@ Task<> ServerSession::run_operation(Operation operation) {
 
 Task<Result<Bytes>> ServerSession::execute(const Operation& operation) {
   const nbd::Request& request = operation.request;
-  if ((request.flags & ~nbd::kRequestFua) != 0) {
+  if ((request.flags & ~(nbd::kRequestFua | nbd::kRequestStreamed)) != 0) {
     co_return make_error(nbd::kErrorInvalid);
   }
   switch (request.command) {
@@ -235,7 +235,10 @@ Task<Status> ServerSession::modify(const Operation& operation) {
   const bool is_durable = needs_durability(request);
   (is_durable ? durable_write_counter : volatile_write_counter).add();
   written_byte_counter.add(length);
-  const Durability durability = is_durable ? Durability::kDurable : Durability::kVolatile;
+  Durability durability = is_durable ? Durability::kDurable : Durability::kVolatile;
+  if (is_durable && (request.flags & nbd::kRequestStreamed) != 0) {
+    durability = Durability::kStreamed;
+  }
   co_return report_device_error(co_await device_.write(offset, payload.last(length), durability),
                                 request);
 }

@@ -103,7 +103,7 @@ Task<Status> SimulatedDisk::write(uint64_t offset, ByteSpan data, Durability dur
   if (!co_await wait_for_latency()) {
     co_return make_io_error();
   }
-  if (durability == Durability::kDurable) {
+  if (durability != Durability::kVolatile) {
     make_durable([&](uint64_t id) { return id == write_id; }, offset, data.size());
   }
   co_return {};

@@ -57,7 +57,7 @@ class SystemFile final : public File {
 
   Status write(uint64_t offset, ByteSpan data, Durability durability) override {
     return transfer("write", pwritev2, offset, data,
-                    durability == Durability::kDurable ? RWF_DSYNC : 0);
+                    durability != Durability::kVolatile ? RWF_DSYNC : 0);
   }
 
   Status discard(uint64_t offset, uint64_t length) override {
@@ -101,6 +101,11 @@ class SystemFile final : public File {
         sync_file_range(descriptor_.get(), static_cast<off_t>(offset), static_cast<off_t>(length),
                         SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER),
         "write back");
+  }
+
+  void drop_cached_pages(uint64_t offset, uint64_t length) override {
+    posix_fadvise(descriptor_.get(), static_cast<off_t>(offset), static_cast<off_t>(length),
+                  POSIX_FADV_DONTNEED);
   }
 
  private:

@@ -45,6 +45,8 @@ class File {
   virtual Status sync_range(uint64_t offset, uint64_t length) = 0;
   // Writes a range's dirty pages, which shortens a later sync but promises no durability.
   virtual Status write_back(uint64_t offset, uint64_t length) = 0;
+  // A hint, which affects only clean pages.
+  virtual void drop_cached_pages(uint64_t /*offset*/, uint64_t /*length*/) {}
 };
 
 enum class FileAccess : uint8_t {

@@ -9,6 +9,7 @@ namespace tandemfs {
 namespace {
 
 Counter omitted_sector_counter("block.storage.unchanged_sectors");
+Counter streamed_byte_counter("block.storage.streamed_bytes");
 Counter full_buffer_counter("block.storage.full_buffer_waits");
 
 // Plain writes start a commit at this size, so a durable write never waits behind many of them.
@@ -187,6 +188,32 @@ Status ImageStore::extend(uint64_t size) {
 
 Status ImageStore::sync_range(uint64_t offset, uint64_t length) {
   return sync_guard_.run_sync([&] { return image_.sync_range(offset, length); });
+}
+
+Status ImageStore::write_streamed(uint64_t offset, ByteSpan data) {
+  streamed_byte_counter.add(data.size());
+  const Status status =
+      visit_extents(offset, data.size(), [&](Stripe&, uint64_t part_offset, uint64_t part_bytes) {
+        return image_
+            .write(part_offset, data.subspan(part_offset - offset, part_bytes),
+                   Durability::kVolatile)
+            .map([] { return true; });
+      }).map([](uint64_t) {});
+  if (!status) {
+    std::ignore = visit_extents(offset, data.size(), [](Stripe& stripe, uint64_t, uint64_t) {
+      stripe.recent_blocks = {};  // The image may now differ from the log.
+      return true;
+    });
+    return status;
+  }
+  TRY(sync_range(offset, data.size()));
+  image_.drop_cached_pages(offset, data.size());
+  return {};
+}
+
+bool ImageStore::try_revoke_records(uint64_t offset, uint64_t length) {
+  const LogWriter::Record record{.image_offset = offset, .revoked_bytes = length};
+  return log_->try_append({&record, 1}).has_value();
 }
 
 Status ImageStore::sync() {

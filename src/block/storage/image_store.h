@@ -8,7 +8,8 @@
 // - An extent's mutex is held from a write's append until it is in the image and marked dirty,
 //   so the log and the image agree on the order of overlapping writes.
 // - Every write is logged, and a flush is a commit. Replay thus leaves each sector with its last
-//   committed content and never undoes a flushed write.
+//   committed content and never undoes a flushed write. A streamed write is instead synced in
+//   the image, so that it is written only once, and then revokes the records of its range.
 // - A sector is omitted from a record only if the log, or the durable image, already ends with
 //   the same content for it.
 
@@ -41,6 +42,10 @@ class ImageStore {
   Status extend(uint64_t size);
   Status sync_range(uint64_t offset, uint64_t length);
   Status sync();
+  // Writes and syncs `data`, and drops it from the page cache, where it would displace metadata.
+  // It is durable once try_revoke_records of its range has been committed. Until then, no other
+  // write may overlap it. Requires the intent log, and an offset beyond the first extent.
+  Status write_streamed(uint64_t offset, ByteSpan data);
 
   // Returns false if the caller must use `read`.
   bool read_if_cached(uint64_t offset, std::span<uint8_t> output);
@@ -54,6 +59,9 @@ class ImageStore {
   // Writes a prefix of `data` and returns its length. If that is not all, the log's buffer is
   // full; continue after a commit.
   Result<size_t> write_some(uint64_t offset, ByteSpan data);
+
+  // Returns false if the log's buffer is full.
+  bool try_revoke_records(uint64_t offset, uint64_t length);
 
  private:
   static constexpr size_t kStripeCount = 1024;

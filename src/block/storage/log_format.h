@@ -56,6 +56,10 @@ struct LogGroupHeader {
   uint64_t length = 0;  // With this header and without the padding.
 };
 
+// In LogRecordHeader::length: the record has no data, and cancels what earlier records wrote to its
+// range, which has newer content that is durable in the image.
+inline constexpr uint64_t kRevocationFlag = uint64_t{1} << 63;
+
 struct LogRecordHeader {
   uint64_t image_offset = 0;
   uint64_t length = 0;

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <boost/icl/interval_map.hpp>
+#include <boost/range/iterator_range.hpp>
 
 #include "base/counter.h"
 
@@ -93,6 +95,41 @@ Result<Bytes> LogReader::read_group(uint64_t position) const {
 }
 
 Status LogReader::visit_records(const RecordVisitor& visit) const {
+  using Interval = boost::icl::interval<uint64_t>;
+  // This pass also verifies the whole log, a prefix of which would replace newer data with older.
+  boost::icl::interval_map<uint64_t, uint64_t> revocation_positions;
+  TRY(scan_records([&](const LogRecordHeader& record, ByteSpan data, uint64_t position) {
+    if (data.empty()) {
+      revocation_positions.set(
+          {Interval::right_open(record.image_offset, record.image_offset + record.length),
+           position});
+    }
+    return Status();
+  }));
+  return scan_records(
+      [&](const LogRecordHeader& record, ByteSpan data, uint64_t position) -> Status {
+        if (data.empty()) {
+          return {};
+        }
+        const uint64_t end_offset = record.image_offset + data.size();
+        const auto visit_part = [&](uint64_t begin, uint64_t end) {
+          const uint64_t index = begin - record.image_offset;
+          return begin < end ? visit(begin, data.subspan(index, end - begin), position + index)
+                             : Status();
+        };
+        uint64_t offset = record.image_offset;
+        for (const auto& [range, revocation_position] : boost::make_iterator_range(
+                 revocation_positions.equal_range(Interval::right_open(offset, end_offset)))) {
+          if (revocation_position > position) {
+            TRY(visit_part(offset, range.lower()));
+            offset = range.upper();
+          }
+        }
+        return visit_part(offset, end_offset);
+      });
+}
+
+Status LogReader::scan_records(const RawVisitor& visit) const {
   uint64_t position = header_.tail_position;
   while (true) {
     const Bytes group = TRY(read_group(position));
@@ -100,13 +137,18 @@ Status LogReader::visit_records(const RecordVisitor& visit) const {
       break;
     }
     for (ByteReader reader(ByteSpan(group).subspan(sizeof(LogGroupHeader))); !reader.empty();) {
-      const auto record = reader.read_struct<LogRecordHeader>();
-      const auto data = record ? reader.read_bytes(record->length) : std::nullopt;
+      auto record = reader.read_struct<LogRecordHeader>();
+      if (!record) {
+        return make_corruption_error(position);
+      }
+      const bool is_revocation = (record->length & kRevocationFlag) != 0;
+      record->length &= ~kRevocationFlag;
+      const auto data = reader.read_bytes(is_revocation ? 0 : record->length);
       if (!data || record->image_offset > header_.image_bytes ||
           record->length > header_.image_bytes - record->image_offset) {
         return make_corruption_error(position);
       }
-      TRY(visit(record->image_offset, *data, position + (data->data() - group.data())));
+      TRY(visit(*record, *data, position + (data->data() - group.data())));
     }
     position += round_up(group.size(), kBlockBytes);
   }
@@ -129,17 +171,13 @@ Status replay_log(File& log, File& image) {
   if (!reader) {
     return {};
   }
-  // Verified first, because a prefix of the log would replace newer data with older.
   uint64_t record_count = 0;
-  TRY(reader->visit_records([&](uint64_t, ByteSpan, uint64_t) {
-    ++record_count;
-    return Status();
-  }));
-  spdlog::info("replaying {} writes from {}", record_count, log.get_path().string());
-  replayed_record_counter.add(record_count);
   TRY(reader->visit_records([&](uint64_t image_offset, ByteSpan data, uint64_t) {
+    ++record_count;
     return image.write(image_offset, data, Durability::kVolatile);
   }));
+  spdlog::info("replayed {} writes from {}", record_count, log.get_path().string());
+  replayed_record_counter.add(record_count);
   return image.sync();
 }
 

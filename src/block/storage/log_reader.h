@@ -17,7 +17,8 @@ class LogReader {
   using RecordVisitor =
       std::function<Status(uint64_t image_offset, ByteSpan data, uint64_t data_position)>;
 
-  // Visits the committed records in order. Fails with EUCLEAN if a committed group is corrupt.
+  // Visits, in order, the parts of the committed records that have not been revoked. Fails with
+  // EUCLEAN, before the first visit, if a committed group is corrupt.
   Status visit_records(const RecordVisitor& visit) const;
 
   Status read_ring(uint64_t position, std::span<uint8_t> output) const;
@@ -25,6 +26,11 @@ class LogReader {
  private:
   LogReader(File& log, const LogHeader& header) : log_(&log), header_(header) {}
 
+  // `data` is empty for a revocation.
+  using RawVisitor =
+      std::function<Status(const LogRecordHeader& record, ByteSpan data, uint64_t data_position)>;
+
+  Status scan_records(const RawVisitor& visit) const;
   // Returns no bytes unless a valid group starts at `position`.
   Result<Bytes> read_group(uint64_t position) const;
   tl::unexpected<Error> make_corruption_error(uint64_t position) const;

@@ -49,8 +49,9 @@ std::optional<uint64_t> LogWriter::try_append(std::span<const Record> records) {
   }
   uint8_t* output = open_buffer_->data() + open_bytes_;
   for (const Record& record : records) {
-    output = copy_bytes(get_struct_bytes(LogRecordHeader{record.image_offset, record.data.size()}),
-                        output);
+    const uint64_t length =
+        record.revoked_bytes > 0 ? record.revoked_bytes | kRevocationFlag : record.data.size();
+    output = copy_bytes(get_struct_bytes(LogRecordHeader{record.image_offset, length}), output);
     output = copy_bytes(record.data, output);
   }
   return open_bytes_ += record_bytes;

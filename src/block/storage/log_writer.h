@@ -17,6 +17,7 @@ class LogWriter {
   struct Record {
     uint64_t image_offset = 0;
     ByteSpan data;
+    uint64_t revoked_bytes = 0;  // Instead of data.
   };
 
   // Durably starts an empty log in `log`, which has at least kMinLogBytes.

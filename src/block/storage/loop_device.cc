@@ -24,11 +24,10 @@ GroupCommitter::Callback LoopDevice::create_callback(
   };
 }
 
-Task<Status> LoopDevice::run_on_worker(std::function<Status()> job) {
+Task<Status> LoopDevice::run_on_pool(boost::asio::thread_pool& pool, std::function<Status()> job) {
   const auto completion = std::make_shared<Completion>();
-  boost::asio::post(workers_, [job = std::move(job), callback = create_callback(completion)] {
-    callback(job());
-  });
+  boost::asio::post(
+      pool, [job = std::move(job), callback = create_callback(completion)] { callback(job()); });
   co_await completion->event.wait();
   co_return completion->status;
 }
@@ -45,7 +44,24 @@ Task<Result<Bytes>> LoopDevice::read(uint64_t offset, uint64_t length) {
   co_return std::move(*buffer);
 }
 
+Task<Status> LoopDevice::write_streamed(uint64_t offset, ByteSpan data) {
+  // The job has a copy of the data, because this coroutine may be cancelled.
+  CO_TRY(co_await run_on_pool(stream_workers_,
+                              [&store = store_, offset, copy = Bytes(data.begin(), data.end())] {
+                                return store.write_streamed(offset, copy);
+                              }));
+  while (!store_.try_revoke_records(offset, data.size())) {
+    CO_TRY(co_await flush());
+  }
+  co_return co_await flush();
+}
+
 Task<Status> LoopDevice::write(uint64_t offset, ByteSpan data, Durability durability) {
+  // The first extent holds the sectors by which the log identifies its image.
+  if (durability == Durability::kStreamed && store_.get_mode() == DurabilityMode::kIntentLog &&
+      offset >= kExtentBytes) {
+    co_return co_await write_streamed(offset, data);
+  }
   // To write part of an uncached block, the kernel would read it on this thread, and with the
   // inode locked against all other writers.
   for (const uint64_t boundary : {offset, offset + data.size()}) {

@@ -8,11 +8,13 @@
 namespace tandemfs {
 
 // One event loop's BlockDevice over a shared ImageStore. Writes and cached reads run on the loop,
-// other reads and discards on `workers`. The loop must outlive the store and the workers' jobs.
+// other reads and discards on `workers`, and streamed writes on `stream_workers`. The loop must
+// outlive the store and the workers' jobs.
 class LoopDevice final : public BlockDevice {
  public:
-  LoopDevice(EventLoop& loop, ImageStore& store, boost::asio::thread_pool& workers)
-      : loop_(loop), store_(store), workers_(workers) {}
+  LoopDevice(EventLoop& loop, ImageStore& store, boost::asio::thread_pool& workers,
+             boost::asio::thread_pool& stream_workers)
+      : loop_(loop), store_(store), workers_(workers), stream_workers_(stream_workers) {}
 
   uint64_t get_size() const override { return store_.get_size(); }
   Task<Result<Bytes>> read(uint64_t offset, uint64_t length) override;
@@ -30,11 +32,16 @@ class LoopDevice final : public BlockDevice {
 
   // Returns a function that any thread may call to set `completion`.
   GroupCommitter::Callback create_callback(const std::shared_ptr<Completion>& completion);
-  Task<Status> run_on_worker(std::function<Status()> job);
+  Task<Status> run_on_pool(boost::asio::thread_pool& pool, std::function<Status()> job);
+  Task<Status> run_on_worker(std::function<Status()> job) {
+    return run_on_pool(workers_, std::move(job));
+  }
+  Task<Status> write_streamed(uint64_t offset, ByteSpan data);
 
   EventLoop& loop_;
   ImageStore& store_;
   boost::asio::thread_pool& workers_;
+  boost::asio::thread_pool& stream_workers_;
   // This loop's latest request. All its writes for one commit share one wakeup.
   std::shared_ptr<Completion> commit_completion_;
   uint64_t commit_number_ = 0;

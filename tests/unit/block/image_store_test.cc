@@ -47,6 +47,14 @@ class ImageStoreTest : public testing::Test {
     return {};
   }
 
+  Status write_streamed(uint64_t offset, ByteSpan data) {
+    TRY(store->write_streamed(offset, data));
+    while (!store->try_revoke_records(offset, data.size())) {
+      TRY(commit());
+    }
+    return {};
+  }
+
   static Result<Bytes> recover(Bytes image_content, Bytes log_content) {
     LossyDisk new_disk;
     LossyFile new_image(new_disk, "image", std::move(image_content));
@@ -112,7 +120,10 @@ class CrashTest : public ImageStoreTest, public testing::WithParamInterface<Dura
       versions[index] += random.draw_below(2);
       append_bytes(data, create_sector(index, versions[index]));
     }
-    require_value(write(first * kSectorBytes, data));
+    const uint64_t offset = first * kSectorBytes;
+    const bool is_streamed = store->get_mode() == DurabilityMode::kIntentLog &&
+                             offset >= kExtentBytes && random.draw_chance(0.1);
+    require_value(is_streamed ? write_streamed(offset, data) : write(offset, data));
   }
 
   std::vector<uint64_t> versions = std::vector<uint64_t>(kSectorCount);
@@ -189,6 +200,18 @@ TEST_F(ImageStoreTest, ReplayRepeatsTheOrderOfRacingWrites) {
   threads.clear();
   ASSERT_TRUE(commit());
   EXPECT_TRUE(recover_without_unsynced_writes() == image.get_visible_content());
+}
+
+TEST_F(ImageStoreTest, StreamedWriteRevokesOnlyEarlierRecordsOfItsRange) {
+  open_store();
+  const uint64_t logged_bytes = get_counter_value("block.storage.logged_bytes");
+  require_value(write(kMebibyte, Bytes(3 * kBlockBytes, 1)));
+  require_value(write_streamed(kMebibyte + kBlockBytes, Bytes(kBlockBytes, 2)));
+  require_value(write(kMebibyte + kBlockBytes, Bytes(kSectorBytes, 3)));
+  require_value(write_streamed(2 * kMebibyte, Bytes(kMebibyte, 4)));
+  require_value(commit());
+  EXPECT_TRUE(recover_without_unsynced_writes() == image.get_visible_content());
+  EXPECT_LT(get_counter_value("block.storage.logged_bytes") - logged_bytes, 8 * kBlockBytes);
 }
 
 TEST_F(ImageStoreTest, ZerosWrittenAfterADiscardAreDurable) {
