@@ -24,6 +24,13 @@ std::set<FileTag> get_changed_files(const CrashModel::Change& change) {
   return files;
 }
 
+// A write that ends beyond the write-behind threshold, which is this low with the smallest journal
+// of the scenarios, is committed and repeated in order only with the changes that it conflicts
+// with.
+bool may_be_batched(const Operation& operation) {
+  return operation.type == OperationType::kWrite && operation.end_offset > 64 * kKibibyte;
+}
+
 uint64_t hash_change(const CrashModel::Change& change) {
   uint64_t hash = change.operation->invoke_time.order;
   for (const auto* values : {&change.reads, &change.previous_values}) {
@@ -48,7 +55,9 @@ bool CrashModel::Change::must_precede(const Change& later) const {
   if (operation->node != later.operation->node) {
     return false;
   }
-  return (operation->return_time && *operation->return_time < later.operation->invoke_time) ||
+  const bool is_earlier =
+      operation->return_time && *operation->return_time < later.operation->invoke_time;
+  return (is_earlier && !may_be_batched(*operation) && !may_be_batched(*later.operation)) ||
          conflicts_with(later);
 }
 
