@@ -149,14 +149,18 @@ Status parse_mounts_per_node(std::string_view text, Settings& settings) {
 }
 
 const std::map<std::string_view, bool HandoffOptions::*> kOptimizations = {
+    {"bulk_connection", &HandoffOptions::disables_bulk_connection},
     {"contention_split", &HandoffOptions::disables_contention_split},
     {"exclusive_grant", &HandoffOptions::disables_exclusive_grant},
     {"flushless_handoff", &HandoffOptions::disables_flushless_handoff},
     {"orphan_batching", &HandoffOptions::disables_orphan_batching},
     {"prefetch", &HandoffOptions::disables_prefetch},
     {"prompt_return", &HandoffOptions::disables_prompt_return},
+    {"read_ahead", &HandoffOptions::disables_read_ahead},
     {"snapshot_listing", &HandoffOptions::disables_snapshot_listing},
-    {"value_block", &HandoffOptions::disables_value_block}};
+    {"streamed_writes", &HandoffOptions::disables_streamed_writes},
+    {"value_block", &HandoffOptions::disables_value_block},
+    {"write_behind", &HandoffOptions::disables_write_behind}};
 
 const std::map<std::string_view, bool OptionalFeatures::*> kFeatures = {
     {"one_way_fifos", &OptionalFeatures::has_one_way_fifos},

@@ -7,11 +7,19 @@
 
 namespace tandemfs {
 
+// The disk address of each block of a buffer; 0 for a block that is not transferred.
+using BlockAddresses = std::vector<uint64_t>;
+
 inline WaitAwaiter wait_for_cancellation() { return sleep_until(Instant::max()); }
 
 // Fails only with EIO, for a media error.
 Task<Result<Bytes>> read_blocks(Session& session, uint64_t address, uint64_t length);
-Task<> write_blocks_durably(Session& session, uint64_t address, ByteSpan data);
 Task<> flush_array(Session& session);
+
+// Returns the current content of blocks of the file under `owner`, with zeros for address 0.
+// Requires at least one block.
+Task<Result<Bytes>> read_file_blocks(Session& session, ResourceId owner, BlockAddresses addresses);
+Task<> write_file_blocks_durably(Session& session, const BlockAddresses& addresses,
+                                 ByteSpan blocks);
 
 }  // namespace tandemfs

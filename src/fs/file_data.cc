@@ -3,22 +3,17 @@
 #include <algorithm>
 
 #include "base/counter.h"
-#include "fs/block_io.h"
 #include "fs/extent_tree.h"
 #include "fs/page_cache.h"
 
 namespace tandemfs {
 namespace {
 
-Counter direct_write_count("fs.direct_writes");
 Counter epoch_flush_count("fs.data_epoch_flushes");
 Counter deferred_truncation_count("fs.deferred_truncations");
 
 // Up to this size, new data is durable in one flush time, at the cost of being written twice.
 constexpr uint64_t kMaxJournaledHoleBytes = 64 * kKibibyte + kBlockBytes;
-
-// The disk address of each file block of a range; 0 for a hole.
-using BlockAddresses = std::vector<uint64_t>;
 
 // `addresses` starts at `first_block`, and includes the blocks of `extent`.
 void set_addresses(BlockAddresses& addresses, uint64_t first_block, const Extent& extent) {
@@ -43,52 +38,6 @@ Task<Result<BlockAddresses>> map_blocks(Transaction& transaction, const Inode& i
     set_addresses(addresses, first_block, clip_extent(extent, first_block, end_block));
   }
   co_return addresses;
-}
-
-// Calls `visit(index, block_count)` for each run of consecutive, nonzero addresses.
-template <typename Visitor>
-void for_each_address_run(const BlockAddresses& addresses, Visitor visit) {
-  for (size_t index = 0; index < addresses.size();) {
-    size_t count = 1;
-    if (addresses[index] != 0) {
-      while (index + count < addresses.size() &&
-             addresses[index + count] == addresses[index] + count * kBlockBytes) {
-        ++count;
-      }
-      visit(index, count);
-    }
-    index += count;
-  }
-}
-
-Task<> read_run(Session& session, uint64_t address, std::span<uint8_t> output, Status& status) {
-  const auto blocks = co_await read_blocks(session, address, output.size());
-  if (blocks) {
-    std::ranges::copy(*blocks, output.begin());
-  } else {
-    status = tl::unexpected(blocks.error());
-  }
-}
-
-// Fills the zeroed `output` with the current content of the blocks.
-Task<Status> read_mapped_blocks(Session& session, const Inode& inode, BlockAddresses addresses,
-                                std::span<uint8_t> output) {
-  if (session.journal->get_dirty_sequence(inode.get_resource()) != 0) {
-    for (size_t index = 0; index < addresses.size(); ++index) {
-      if (const auto block = session.journal->find_dirty(inode.get_resource(), addresses[index])) {
-        std::ranges::copy(*block, &output[index * kBlockBytes]);
-        addresses[index] = 0;
-      }
-    }
-  }
-  Status status;
-  TaskScope scope;
-  for_each_address_run(addresses, [&](size_t index, size_t count) {
-    scope.spawn(read_run(session, addresses[index],
-                         output.subspan(index * kBlockBytes, count * kBlockBytes), status));
-  });
-  co_await scope.join();
-  co_return status;
 }
 
 Task<> journal_block(Transaction& transaction, Inode& inode, uint64_t address, ByteSpan block) {
@@ -162,17 +111,6 @@ Task<Result<BlockAddresses>> allocate_holes(Transaction& transaction, Inode& ino
   co_return new_addresses;
 }
 
-Task<> write_new_blocks_directly(Session& session, const BlockAddresses& addresses,
-                                 ByteSpan blocks) {
-  direct_write_count.add();
-  TaskScope scope;
-  for_each_address_run(addresses, [&](size_t index, size_t count) {
-    scope.spawn(write_blocks_durably(session, addresses[index],
-                                     blocks.subspan(index * kBlockBytes, count * kBlockBytes)));
-  });
-  co_await scope.join();
-}
-
 }  // namespace
 
 Task<> end_data_epoch(Session& session, Inode& inode) {
@@ -208,8 +146,8 @@ Task<Status> zero_block_part(Transaction& transaction, Inode& inode, uint64_t of
   const uint64_t block = offset / kBlockBytes;
   const auto addresses = CO_TRY(co_await map_blocks(transaction, inode, block, block + 1));
   if (addresses[0] != 0) {
-    Bytes content(kBlockBytes);
-    CO_TRY(co_await read_mapped_blocks(transaction.get_session(), inode, addresses, content));
+    Bytes content = CO_TRY(
+        co_await read_file_blocks(transaction.get_session(), inode.get_resource(), addresses));
     std::fill_n(&content[offset % kBlockBytes], end_offset - offset, 0);
     co_await journal_block(transaction, inode, addresses[0], content);
   }
@@ -225,6 +163,11 @@ Task<Result<uint64_t>> preallocate_blocks(Transaction& transaction, Inode& inode
   co_return addresses.size();
 }
 
+Task<Result<BlockAddresses>> map_file_blocks(Transaction& transaction, const Inode& inode,
+                                             uint64_t first_block, uint64_t end_block) {
+  return map_blocks(transaction, inode, first_block, end_block);
+}
+
 Task<Result<Bytes>> read_file_data(Transaction& transaction, const Inode& inode, uint64_t offset,
                                    uint64_t length) {
   if (offset >= inode.size || length == 0) {
@@ -233,22 +176,16 @@ Task<Result<Bytes>> read_file_data(Transaction& transaction, const Inode& inode,
   length = std::min(length, inode.size - offset);
   BlockAddresses addresses = CO_TRY(co_await map_blocks(
       transaction, inode, offset / kBlockBytes, divide_rounding_up(offset + length, kBlockBytes)));
-  Bytes content(addresses.size() * kBlockBytes);
-  CO_TRY(
-      co_await read_mapped_blocks(transaction.get_session(), inode, std::move(addresses), content));
+  Bytes content = CO_TRY(co_await read_file_blocks(transaction.get_session(), inode.get_resource(),
+                                                   std::move(addresses)));
   content.erase(content.begin(), content.begin() + static_cast<ptrdiff_t>(offset % kBlockBytes));
   content.resize(length);
   co_return content;
 }
 
-Task<Result<uint64_t>> write_file_data(Transaction& transaction, Inode& inode, uint64_t offset,
-                                       ByteSpan data) {
+Task<Result<StagedWrite>> stage_file_data(Transaction& transaction, Inode& inode, uint64_t offset,
+                                          ByteSpan data, bool may_journal_holes) {
   Session& session = transaction.get_session();
-  if (offset > kMaxFileBytes - data.size()) {
-    co_return make_error(EFBIG);
-  }
-  CO_TRY(require_finished_truncation(transaction, inode));
-  CO_TRY(co_await PageCache::prepare_change(transaction, inode, offset + data.size()));
   const uint64_t first_block = offset / kBlockBytes;
   const uint64_t head_bytes = offset % kBlockBytes;
   std::vector<Extent> unwritten_extents;
@@ -270,8 +207,7 @@ Task<Result<uint64_t>> write_file_data(Transaction& transaction, Inode& inode, u
   data = data.first(std::min(data.size(), block_count * kBlockBytes - head_bytes));
 
   // Completes the first and last block with their old content.
-  Bytes padded_data;
-  ByteSpan blocks = data;
+  StagedWrite write{.byte_count = data.size(), .blocks = data};
   if (data.size() != block_count * kBlockBytes) {
     BlockAddresses partial_blocks(block_count);
     if (head_bytes != 0) {
@@ -280,27 +216,43 @@ Task<Result<uint64_t>> write_file_data(Transaction& transaction, Inode& inode, u
     if ((head_bytes + data.size()) % kBlockBytes != 0) {
       partial_blocks.back() = old_addresses.back();
     }
-    padded_data.resize(block_count * kBlockBytes);
-    CO_TRY(co_await read_mapped_blocks(session, inode, std::move(partial_blocks), padded_data));
-    std::ranges::copy(data, &padded_data[head_bytes]);
-    blocks = padded_data;
+    write.padded_data =
+        CO_TRY(co_await read_file_blocks(session, inode.get_resource(), std::move(partial_blocks)));
+    std::ranges::copy(data, &write.padded_data[head_bytes]);
+    write.blocks = write.padded_data;
   }
 
   const uint64_t hole_bytes = std::ranges::count(old_addresses, 0) * kBlockBytes;
   const bool is_direct =
+      !may_journal_holes ||
       hole_bytes > std::min(kMaxJournaledHoleBytes, session.superblock.get_max_write_bytes() / 2);
-  if (is_direct) {
-    co_await write_new_blocks_directly(session, new_addresses, blocks);
-  }
   for (size_t index = 0; index < block_count; ++index) {
     if (old_addresses[index] != 0 || !is_direct) {
       co_await journal_block(transaction, inode, old_addresses[index] | new_addresses[index],
-                             blocks.subspan(index * kBlockBytes, kBlockBytes));
+                             write.blocks.subspan(index * kBlockBytes, kBlockBytes));
     }
   }
   inode.size = std::max(inode.size, offset + data.size());
+  if (is_direct) {
+    write.addresses = std::move(new_addresses);
+  }
+  co_return write;
+}
+
+Task<Result<uint64_t>> write_file_data(Transaction& transaction, Inode& inode, uint64_t offset,
+                                       ByteSpan data) {
+  if (offset > kMaxFileBytes - data.size()) {
+    co_return make_error(EFBIG);
+  }
+  CO_TRY(require_finished_truncation(transaction, inode));
+  CO_TRY(co_await PageCache::prepare_change(transaction, inode, offset + data.size()));
+  const StagedWrite write = CO_TRY(
+      co_await stage_file_data(transaction, inode, offset, data, /*may_journal_holes=*/true));
+  if (!write.addresses.empty()) {
+    co_await write_file_blocks_durably(transaction.get_session(), write.addresses, write.blocks);
+  }
   store_changed_data(transaction, inode);
-  co_return data.size();
+  co_return write.byte_count;
 }
 
 Task<Status> resize_file(Transaction& transaction, Inode& inode, uint64_t size) {

@@ -4,9 +4,14 @@
 // directly to new blocks, durably, before the transaction that maps them. The bytes of the last
 // block beyond the file's size are always zero. journal/format.md explains the data epoch.
 
+#include "fs/block_io.h"
 #include "fs/inode.h"
 
 namespace tandemfs {
+
+// Holes and unwritten blocks have address 0.
+Task<Result<BlockAddresses>> map_file_blocks(Transaction& transaction, const Inode& inode,
+                                             uint64_t first_block, uint64_t end_block);
 
 Task<Result<Bytes>> read_file_data(Transaction& transaction, const Inode& inode, uint64_t offset,
                                    uint64_t length);
@@ -27,6 +32,18 @@ Status require_finished_truncation(Transaction& transaction, const Inode& inode)
 void store_changed_data(Transaction& transaction, Inode& inode);
 
 // The remaining functions leave storing the inode to the caller.
+
+// What must be durable before the transaction of a staged write commits.
+struct StagedWrite {
+  uint64_t byte_count = 0;
+  BlockAddresses addresses;
+  ByteSpan blocks;  // The caller's data, or padded_data.
+  Bytes padded_data;
+};
+
+// The part of write_file_data that changes the extents, the size and the journal.
+Task<Result<StagedWrite>> stage_file_data(Transaction& transaction, Inode& inode, uint64_t offset,
+                                          ByteSpan data, bool may_journal_holes);
 
 // Makes the journaled data of the current epoch durable at home, so that replay may ignore it. A
 // transaction that frees blocks of a file calls it before it writes data.

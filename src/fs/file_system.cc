@@ -9,6 +9,7 @@
 #include "fs/name_operations.h"
 #include "fs/page_cache.h"
 #include "fs/rename.h"
+#include "fs/write_behind.h"
 #include "fs/xattr_operations.h"
 #include "runtime/latency_histogram.h"
 
@@ -33,7 +34,10 @@ class ClusterFileSystem final : public FileSystem {
       : supervisor_(network, std::move(options)), node_(supervisor_.get_node()) {}
 
   Task<Status> start() { return supervisor_.start(); }
-  Task<> unmount() override { return supervisor_.stop(); }
+  Task<> unmount() override {
+    co_await write_behind_.wait_for_batches();
+    co_await supervisor_.stop();
+  }
 
   InodeId get_root() const override {
     return {node_.superblock.root_inode_address / kSectorBytes,
@@ -162,11 +166,9 @@ class ClusterFileSystem final : public FileSystem {
       const ByteSpan part = data.subspan(
           total.byte_count,
           std::min(data.size() - total.byte_count, node_.superblock.get_max_write_bytes()));
+      const auto position = offset ? std::optional(total.end_offset) : std::nullopt;
       const Result<WriteResult> written =
-          co_await write_latency.measure(change_data(inode, file, [&](Transaction& transaction) {
-            const auto position = offset ? std::optional(total.end_offset) : std::nullopt;
-            return write_inode(transaction, caller, inode, position, part);
-          }));
+          co_await write_latency.measure(write_part(caller, inode, position, part, file));
       if (!written) {
         co_return total.byte_count > 0 ? total : written;
       }
@@ -247,16 +249,39 @@ class ClusterFileSystem final : public FileSystem {
       return file_locks_.guard_change(transaction, inode, file, body(transaction));
     });
     if (result && change.must_announce_growth) {
-      CO_TRY(co_await supervisor_.run_in_session([&](Session& session) {
-        return PageCache::announce_growth(session, inode, file.kernel_inode_id);
-      }));
+      CO_TRY(co_await announce_growth(inode, file));
     }
     co_return result;
+  }
+
+  Task<Result<WriteResult>> write_part(const Credentials& caller, InodeId inode,
+                                       std::optional<uint64_t> offset, ByteSpan data,
+                                       OpenFile file) {
+    // Whether a write under a file lock may be repeated after a fence depends on that lock.
+    if (write_behind_.is_candidate(offset, data.size()) && !file_locks_.has_lock_state(inode)) {
+      DataChange change{file};
+      if (const auto accepted = co_await write_behind_.try_write(inode, offset, data, change)) {
+        if (change.must_announce_growth) {
+          CO_TRY(co_await announce_growth(inode, file));
+        }
+        co_return *accepted;
+      }
+    }
+    co_return co_await change_data(inode, file, [&](Transaction& transaction) {
+      return write_inode(transaction, caller, inode, offset, data);
+    });
+  }
+
+  Task<Status> announce_growth(InodeId inode, OpenFile file) {
+    return supervisor_.run_in_session([=](Session& session) {
+      return PageCache::announce_growth(session, inode, file.kernel_inode_id);
+    });
   }
 
   SessionSupervisor supervisor_;
   LocalNode& node_;
   FileLocks file_locks_{supervisor_};
+  WriteBehind write_behind_{supervisor_};
 };
 
 }  // namespace

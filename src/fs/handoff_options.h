@@ -2,18 +2,22 @@
 
 namespace tandemfs {
 
-// Each flag turns off one technique for moving locks between nodes, so that its effect can be
+// Each flag turns off one optimization, so that its effect can be
 // measured alone. Set one only for a measurement. All give the same results; what each costs is in
-// journal/hot-directories.md, listings.md and whole-workloads.md.
+// journal/hot-directories.md, large-files.md, listings.md and whole-workloads.md.
 struct HandoffOptions {
+  bool disables_bulk_connection = false;
   bool disables_contention_split = false;
   bool disables_exclusive_grant = false;
   bool disables_flushless_handoff = false;
   bool disables_orphan_batching = false;
   bool disables_prefetch = false;
   bool disables_prompt_return = false;
+  bool disables_read_ahead = false;
   bool disables_snapshot_listing = false;
+  bool disables_streamed_writes = false;
   bool disables_value_block = false;
+  bool disables_write_behind = false;
 };
 
 }  // namespace tandemfs

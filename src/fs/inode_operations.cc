@@ -112,19 +112,25 @@ Task<Result<uint64_t>> apply_write(Transaction& transaction, Inode& inode, uint6
     CO_TRY(co_await remove_capabilities(transaction, inode));
   }
   const uint64_t byte_count = CO_TRY(co_await write_file_data(transaction, inode, offset, data));
-  transaction.set_redo(
-      {[id = inode.id, data_change_count, offset, cleared_bits,
-        written = Bytes(data.data(), data.data() + byte_count)](Transaction& redo) -> Task<Status> {
-         Inode current = CO_TRY(co_await load_unchanged_inode(redo, id, data_change_count));
-         const uint64_t count =
-             CO_TRY(co_await apply_write(redo, current, offset, written, cleared_bits));
-         co_return count == written.size() ? Status() : make_error(ENOSPC);
-       },
-       inode.id});
+  transaction.set_redo(make_write_redo(inode.id, data_change_count, offset,
+                                       {share_bytes({data.data(), data.data() + byte_count})},
+                                       cleared_bits));
   co_return byte_count;
 }
 
 }  // namespace
+
+Redo make_write_redo(InodeId id, uint64_t data_change_count, uint64_t offset, BufferSuffix data,
+                     uint32_t cleared_bits) {
+  return {[=, data = std::move(data)](Transaction& redo) -> Task<Status> {
+            Inode current = CO_TRY(co_await load_unchanged_inode(redo, id, data_change_count));
+            const ByteSpan written = ByteSpan(*data.buffer).subspan(data.start_index);
+            const uint64_t count =
+                CO_TRY(co_await apply_write(redo, current, offset, written, cleared_bits));
+            co_return count == written.size() ? Status() : make_error(ENOSPC);
+          },
+          id};
+}
 
 Task<Result<Attributes>> get_inode_attributes(Transaction& transaction, InodeId id) {
   Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
@@ -166,7 +172,8 @@ Task<Result<Bytes>> read_inode(Transaction& transaction, InodeId id, uint64_t of
     const ByteSpan rest = ByteSpan(*content).subspan(offset);
     co_return Bytes(rest.data(), rest.data() + std::min(length, rest.size()));
   }
-  co_return co_await read_file_data(transaction, inode, offset, length);
+  co_return co_await transaction.get_session().read_ahead.read_data(transaction, inode, offset,
+                                                                    length);
 }
 
 Task<Result<WriteResult>> write_inode(Transaction& transaction, const Credentials& caller,

@@ -21,6 +21,15 @@ Task<Result<Bytes>> read_inode(Transaction& transaction, InodeId id, uint64_t of
 Task<Result<WriteResult>> write_inode(Transaction& transaction, const Credentials& caller,
                                       InodeId id, std::optional<uint64_t> offset, ByteSpan data);
 
+struct BufferSuffix {
+  SharedBytes buffer;
+  size_t start_index = 0;
+};
+
+// Repeats a write that found `data_change_count` and removed `cleared_bits` from the mode.
+Redo make_write_redo(InodeId id, uint64_t data_change_count, uint64_t offset, BufferSuffix data,
+                     uint32_t cleared_bits);
+
 Task<Status> sync_inode(Transaction& transaction, InodeId id, OpenFile file);
 
 }  // namespace tandemfs

@@ -331,6 +331,13 @@ Task<Status> PageCache::prepare_change(Transaction& transaction, const Inode& in
   co_return {};
 }
 
+bool PageCache::may_have_pages(const Session& session, InodeId inode) {
+  return std::ranges::any_of(find_caches(session, inode), [](const PageCache* cache) {
+    return cache->page_mode_ != LockMode::kNone || cache->is_acquiring_ || cache->is_dropping_ ||
+           cache->write_back_count_ > 0 || !cache->filled_ranges_.empty();
+  });
+}
+
 Task<Status> PageCache::announce_growth(Session& session, InodeId inode, uint64_t kernel_inode_id) {
   LockMode mode = LockMode::kSharedWrite;
   for (PageCache* cache : find_caches(session, inode)) {

@@ -73,6 +73,8 @@ class PageCache {
   // Fails with EIO for dirty pages that outlived their lock, if the file has changed since.
   static Task<Status> prepare_change(Transaction& transaction, const Inode& inode,
                                      uint64_t end_offset);
+  // Whether a kernel inode of this node has pages of `inode`, or is about to.
+  static bool may_have_pages(const Session& session, InodeId inode);
   // Follows a change that has set DataChange::must_announce_growth.
   static Task<Status> announce_growth(Session& session, InodeId inode, uint64_t kernel_inode_id);
   // Makes this node's kernel inodes of `inode` write their dirty pages. It skips the kernel inode

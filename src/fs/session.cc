@@ -16,6 +16,8 @@ Session::Session(LocalNode& local_node, Network& network, std::unique_ptr<BlockC
     : node(local_node),
       superblock(local_node.superblock),
       device(std::move(block_client)),
+      bulk_connection(network, node.options.cluster.block_server,
+                      node.options.cluster.lease * 3 / 4, admission, *device),
       locks(LockClient::create(network, node.options.cluster, node.membership->get_view_tracker(),
                                admission, *this, node.options.locks)) {
   node.references.on_dereferenced = [this](ResourceId resource) {
@@ -30,6 +32,7 @@ void Session::close() {
   node.references.on_dereferenced = nullptr;
   locks->close();
   device->close();
+  bulk_connection.close();
   scope.close();
 }
 

@@ -1,11 +1,13 @@
 #pragma once
 
 #include "block/block_client.h"
+#include "fs/bulk_connection.h"
 #include "fs/directory_hints.h"
 #include "fs/discard_queue.h"
 #include "fs/ledger.h"
 #include "fs/local_node.h"
 #include "fs/prefetcher.h"
+#include "fs/read_ahead.h"
 #include "runtime/task_scope.h"
 
 namespace tandemfs {
@@ -37,6 +39,7 @@ class Session final : LockOwner {
   LocalNode& node;
   const Superblock& superblock;
   const std::unique_ptr<BlockClient> device;
+  BulkConnection bulk_connection;
   std::unique_ptr<Journal> journal;
   const std::unique_ptr<LockClient> locks;
   LockGuard ledger_guard;
@@ -48,6 +51,7 @@ class Session final : LockOwner {
   std::map<InodeId, std::map<uint64_t, int64_t>> pending_merges;
   // Until when each directory, by inode number, is expected to consist mostly of empty buckets.
   std::map<uint64_t, Instant> sparse_directories;
+  ReadAhead read_ahead;
   // At least the version of every page that this session has read or written.
   uint64_t highest_version = 0;
   // Set before the journal is closed. A transaction that finishes later stalls.

@@ -12,7 +12,6 @@ constexpr std::string_view kUserPrefix = "user.";
 constexpr std::string_view kTrustedPrefix = "trusted.";
 constexpr std::string_view kSecurityPrefix = "security.";
 constexpr std::string_view kSystemPrefix = "system.";
-constexpr std::string_view kCapabilityName = "security.capability";
 
 // A checked change, which needs no credentials to be applied.
 struct XattrChange {

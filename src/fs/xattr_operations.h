@@ -7,6 +7,8 @@
 
 namespace tandemfs {
 
+inline constexpr std::string_view kCapabilityName = "security.capability";
+
 Task<Result<std::string>> get_inode_xattr(Transaction& transaction, const Credentials& caller,
                                           InodeId id, std::string_view name);
 

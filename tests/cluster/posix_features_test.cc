@@ -1,5 +1,5 @@
-// Extended attributes, ACLs and sparse files through real mounts: what the random operations of
-// differential_test.cc do not reach.
+// Extended attributes, ACLs, and sparse and large files through real mounts: what the random
+// operations of differential_test.cc do not reach.
 
 #include <sys/xattr.h>
 
@@ -82,6 +82,33 @@ TEST_F(PosixFeaturesTest, DeliveryUnderADefaultAclSendsNoAttributeRequest) {
   EXPECT_EQ(query_counter("node-0", "fuse.xattr_reads"), read_count);
   EXPECT_GT(getxattr((get_mount(0) / "message").c_str(), "system.posix_acl_access", nullptr, 0), 0);
   EXPECT_EQ(query_counter("node-0", "fuse.xattr_reads"), read_count + 1);
+}
+
+using LargeFileTest = ClusterTest;
+
+// The intent log still holds the small files' data when the large file receives their blocks.
+TEST_F(LargeFileTest, StreamedFileSurvivesTheReplayOfOlderWritesToItsBlocks) {
+  start_cluster({.node_count = 1, .lock_server_count = 1, .volume_size = "64M"});
+  const std::string content = generate_data(64 * kMebibyte, 1);
+  for (int index = 0; index < 40; ++index) {
+    write_file(get_mount(0) / "small", content.substr(index, 60 * kKibibyte));
+    EXPECT_EQ(try_rename(get_mount(0) / "small", get_mount(0) / std::to_string(index)), 0);
+  }
+  for (int index = 0; index < 40; ++index) {
+    std::filesystem::remove(get_mount(0) / std::to_string(index));
+  }
+  uint64_t size = 0;
+  {
+    const FileDescriptor file = open_file(get_mount(0) / "large", O_CREAT | O_RDWR);
+    EXPECT_EQ(try_write(file, content), ENOSPC);
+    ASSERT_EQ(fsync(file.get()), 0);
+    size = get_status(file).st_size;
+  }
+  EXPECT_GT(size, 48 * kMebibyte);
+  EXPECT_GT(query_counter("node-0", "fs.write_batch_bytes"), size / 2);
+  kill_processes(list_process_names());
+  restart_processes();
+  EXPECT_TRUE(read_file(get_mount(0) / "large") == content.substr(0, size));
 }
 
 }  // namespace

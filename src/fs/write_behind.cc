@@ -1,0 +1,359 @@
+#include "fs/write_behind.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
+#include "fs/extent_tree.h"
+#include "fs/file_data.h"
+#include "fs/inode_operations.h"
+#include "fs/page_cache.h"
+#include "fs/xattr_operations.h"
+
+namespace tandemfs {
+namespace {
+
+Counter batch_count("fs.write_batches");
+Counter batched_byte_count("fs.write_batch_bytes");
+
+// A node keeps a batch's data until the batch is durable. Further files write synchronously.
+constexpr size_t kMaxBatchCount = 4;
+constexpr uint64_t kMaxBatchBytes = 16 * kMebibyte;
+constexpr uint64_t kMaxBytesInFlight = 4 * kMebibyte;
+// Each claim takes one of the reservation page's runs, so a long batch claims ahead.
+constexpr uint64_t kMaxClaimAheadBytes = kMebibyte;
+// Redo::sequence until the batch is committed: greater than that of any record.
+constexpr uint64_t kUncommittedSequence = UINT64_MAX;
+
+// Shorter writes are collected up to this size, and shorter files do not use batches.
+uint64_t get_segment_bytes(const Superblock& superblock) {
+  return std::min(kMaxAtomicWriteBytes, superblock.get_max_write_bytes());
+}
+
+// Enough for the leaves of a full reservation page of extents, and for their ancestors.
+uint64_t get_spare_page_count(const Inode& inode) { return 4 + 2 * uint64_t{inode.extent_depth}; }
+
+struct WriteRequest : ListHook {
+  std::optional<uint64_t> offset;
+  ByteSpan data;
+  OpenFile file;
+  std::optional<WriteResult> result;
+  bool is_declined = false;
+  bool must_announce_growth = false;
+  WaitQueue completion;
+
+  void complete() {
+    unlink();
+    completion.notify_all();
+  }
+};
+
+}  // namespace
+
+class WriteBatch {
+ public:
+  void add_request(WriteRequest& request) {
+    requests_.push_back(request);
+    changed_.notify_all();
+  }
+
+  // The transaction body. Fails, without having accepted a write, if the first is not suitable.
+  Task<Status> collect_writes(Transaction& transaction, InodeId id) {
+    CHECK(!has_accepted_writes());
+    transaction_ = &transaction;
+    CO_TRY(co_await prepare_batch(id));
+    Session& session = transaction.get_session();
+    TaskScope transfers;
+    const Status status = co_await serve_requests(transfers);
+    // Also after a failure, because the blocks then return to the reservation.
+    co_await transfers.join();
+    CO_TRY(status);
+    inode_.data_change_count = data_change_count_;
+    inode_.modification_time_ns = inode_.change_time_ns = last_write_time_ns_;
+    inode_.store(transaction);
+    transaction.run_after_commit(
+        [this, &session] { set_redo_sequence(session.journal->get_appended_sequence()); });
+    co_return {};
+  }
+
+  bool has_accepted_writes() const { return end_offset_ > start_offset_; }
+
+  // For a batch that has failed after it acknowledged writes.
+  void mark_incomplete(const Error& cause) {
+    spdlog::error("inode {} lost writes that were not yet durable, and now fails with EIO: {}",
+                  inode_.id.number, cause.to_string());
+    node_->incomplete_inodes.record_loss(inode_.id, node_->last_file_handle);
+    set_redo_sequence(0);
+  }
+
+  // The remaining requests start another batch, unless this one could not serve any.
+  void release_requests() {
+    while (!requests_.empty()) {
+      requests_.front().is_declined = !has_accepted_writes();
+      requests_.front().complete();
+    }
+  }
+
+ private:
+  Task<Status> prepare_batch(InodeId id) {
+    Transaction& transaction = *transaction_;
+    Session& session = transaction.get_session();
+    node_ = &session.node;
+    segment_bytes_ = get_segment_bytes(session.superblock);
+    inode_ = CO_TRY(co_await load_unchanged_inode(transaction, id, std::nullopt));
+    CO_TRY(require_regular_file(inode_));
+    CO_TRY(require_finished_truncation(transaction, inode_));
+    const Xattrs xattrs = CO_TRY(co_await load_xattrs(transaction, inode_));
+    if ((inode_.mode & (S_ISUID | S_ISGID)) != 0 || xattrs.contains(kCapabilityName) ||
+        requests_.empty() || PageCache::may_have_pages(session, inode_.id)) {
+      co_return make_error(EAGAIN);
+    }
+    change_.file = requests_.front().file;
+    const uint64_t offset = requests_.front().offset.value_or(inode_.size);
+    const uint64_t end_offset = offset + requests_.front().data.size();
+    if (offset > kMaxFileBytes - kMaxBatchBytes || end_offset <= segment_bytes_) {
+      co_return make_error(EAGAIN);
+    }
+    start_offset_ = end_offset_ = segment_offset_ = offset;
+    CO_TRY(co_await find_writable_range());
+    if (end_offset > limit_offset_) {
+      co_return make_error(EAGAIN);
+    }
+    transaction.data_change = &change_;
+    CO_TRY(co_await PageCache::prepare_change(transaction, inode_, limit_offset_));
+    const uint64_t page_count =
+        CO_TRY(transaction.claim_units(ChunkKind::kPages, get_spare_page_count(inode_)));
+    const uint64_t missing_count =
+        std::max(divide_rounding_up(end_offset, kBlockBytes), mapped_end_block_) -
+        mapped_end_block_;
+    const uint64_t block_count = CO_TRY(transaction.claim_units(ChunkKind::kData, missing_count));
+    if (page_count < get_spare_page_count(inode_) || block_count < missing_count) {
+      co_return make_error(EAGAIN);
+    }
+    claimed_end_block_ = mapped_end_block_ + block_count;
+    data_change_count_ = inode_.data_change_count;
+    // A change that builds on one that may yet be executed again cannot be acknowledged early.
+    co_await session.journal->wait_until_durable(
+        transaction.get_guard(inode_.get_resource()).get_cache().visible_sequence);
+    co_return {};
+  }
+
+  // Only the block in which the batch starts may hold data already.
+  Task<Status> find_writable_range() {
+    const uint64_t first_block = start_offset_ / kBlockBytes;
+    limit_offset_ = first_block * kBlockBytes + kMaxBatchBytes;
+    mapped_end_block_ = first_block;
+    const auto extents = CO_TRY(
+        co_await find_extents(*transaction_, inode_, first_block, limit_offset_ / kBlockBytes));
+    for (const Extent& extent : extents) {
+      const Extent part =
+          clip_extent(extent, divide_rounding_up(start_offset_, kBlockBytes), UINT64_MAX);
+      if (!extent.is_unwritten() && part.block_count > 0) {
+        limit_offset_ = std::min(limit_offset_, part.file_block * kBlockBytes);
+      }
+      if (extent.file_block <= mapped_end_block_) {
+        mapped_end_block_ = extent.get_end_block();
+      }
+    }
+    co_return {};
+  }
+
+  Task<Status> serve_requests(TaskScope& transfers) {
+    const Instant deadline = get_time() + node_->options.journal.commit_delay;
+    TaskScope watcher;
+    watcher.spawn(watch_contention());
+    do {
+      if (requests_.empty()) {
+        co_await changed_.wait_until(deadline);
+      } else if (segment_write_bytes_ > 0 &&
+                 segment_write_bytes_ + requests_.front().data.size() > segment_bytes_) {
+        CO_TRY(co_await send_segment(transfers, /*is_last=*/false));
+      } else if (bytes_in_flight_ >= kMaxBytesInFlight) {
+        co_await changed_.wait();
+      } else if (!accept_write(requests_.front())) {
+        break;
+      } else if (segment_write_bytes_ >= segment_bytes_) {
+        CO_TRY(co_await send_segment(transfers, /*is_last=*/false));
+      }
+    } while (!is_contended_ && get_time() < deadline);
+    if (!has_accepted_writes()) {
+      co_return make_error(EAGAIN);
+    }
+    co_return co_await send_segment(transfers, /*is_last=*/true);
+  }
+
+  Task<> watch_contention() {
+    co_await transaction_->get_guard(inode_.get_resource()).wait_until_contended();
+    is_contended_ = true;
+    changed_.notify_all();
+  }
+
+  // Claims only what the reservation has now, because waiting would restart the transaction.
+  bool claim_blocks(uint64_t end_offset) {
+    const uint64_t end_block = divide_rounding_up(end_offset, kBlockBytes);
+    if (end_block <= claimed_end_block_) {
+      return true;
+    }
+    const uint64_t available_end_block =
+        claimed_end_block_ +
+        transaction_->get_session().ledger->get_available_unit_count(ChunkKind::kData);
+    if (end_block > available_end_block) {
+      return false;
+    }
+    const uint64_t ahead_bytes = std::min(end_offset_ - start_offset_, kMaxClaimAheadBytes);
+    claimed_end_block_ =
+        std::clamp(claimed_end_block_ + ahead_bytes / kBlockBytes, end_block, available_end_block);
+    const uint64_t unused_count =
+        claimed_end_block_ - std::max(segment_offset_ / kBlockBytes, mapped_end_block_);
+    CHECK(transaction_->claim_units(ChunkKind::kData, unused_count) == unused_count);
+    return true;
+  }
+
+  bool accept_write(WriteRequest& request) {
+    const uint64_t end_offset = end_offset_ + request.data.size();
+    if (request.offset.value_or(std::max(inode_.size, end_offset_)) != end_offset_ ||
+        request.file.kernel_inode_id != change_.file.kernel_inode_id ||
+        end_offset > limit_offset_ || !node_->membership->has_lease() ||
+        !claim_blocks(end_offset)) {
+      return false;
+    }
+    if (segment_write_bytes_ == 0) {
+      node_->redo_log.push_back(make_write_redo(inode_.id, data_change_count_++, end_offset_,
+                                                {segment_, segment_->size()}, 0));
+      node_->redo_log.back().sequence = kUncommittedSequence;
+      segment_->reserve(segment_->size() + std::max(segment_bytes_, request.data.size()));
+    }
+    append_bytes(*segment_, request.data);
+    segment_write_bytes_ += request.data.size();
+    batched_byte_count.add(request.data.size());
+    end_offset_ = end_offset;
+    last_write_time_ns_ = get_wall_time_ns();
+    request.result = {request.data.size(), end_offset};
+    request.must_announce_growth = change_.must_announce_growth && end_offset > inode_.size;
+    request.complete();
+    return true;
+  }
+
+  // Maps the segment's blocks and starts their transfer. A partial last block goes with the next.
+  Task<Status> send_segment(TaskScope& transfers, bool is_last) {
+    const uint64_t offset = segment_offset_;
+    segment_offset_ =
+        is_last ? end_offset_ : std::max(offset, round_down(end_offset_, kBlockBytes));
+    const ByteSpan data = ByteSpan(*segment_).first(segment_offset_ - offset);
+    const ByteSpan rest = ByteSpan(*segment_).subspan(data.size());
+    SharedBytes segment =
+        std::exchange(segment_, std::make_shared<Bytes>(rest.begin(), rest.end()));
+    segment_write_bytes_ = 0;
+    if (!data.empty()) {
+      StagedWrite write =
+          CO_TRY(co_await stage_file_data(*transaction_, inode_, offset, data, is_last));
+      CHECK(write.byte_count == data.size());
+      bytes_in_flight_ += write.byte_count;
+      transfers.spawn(transfer_segment(std::move(write), std::move(segment)));
+    }
+    co_return {};
+  }
+
+  Task<> transfer_segment(StagedWrite write, [[maybe_unused]] SharedBytes segment) {
+    co_await write_file_blocks_durably(transaction_->get_session(), write.addresses, write.blocks);
+    bytes_in_flight_ -= write.byte_count;
+    changed_.notify_all();
+  }
+
+  void set_redo_sequence(uint64_t sequence) {
+    for (Redo& redo : node_->redo_log) {
+      if (redo.sequence == kUncommittedSequence && redo.affected_inode == inode_.id) {
+        redo.sequence = sequence;
+      }
+    }
+  }
+
+  IntrusiveList<WriteRequest> requests_;
+  WaitQueue changed_;
+  Transaction* transaction_ = nullptr;
+  LocalNode* node_ = nullptr;
+  Inode inode_;
+  DataChange change_;
+  bool is_contended_ = false;
+
+  // The accepted writes cover [start_offset_, end_offset_), which may grow to limit_offset_.
+  uint64_t start_offset_ = 0;
+  uint64_t end_offset_ = 0;
+  uint64_t limit_offset_ = 0;
+  uint64_t mapped_end_block_ = 0;   // The blocks before it need no claim.
+  uint64_t claimed_end_block_ = 0;  // The blocks before it are mapped or claimed.
+  uint64_t data_change_count_ = 0;  // Counts each segment, as its redo would.
+  int64_t last_write_time_ns_ = 0;
+
+  // The bytes from segment_offset_, which have not been sent. The last segment_write_bytes_ of
+  // them are whole writes that share one redo.
+  std::shared_ptr<Bytes> segment_ = std::make_shared<Bytes>();
+  uint64_t segment_offset_ = 0;
+  uint64_t segment_write_bytes_ = 0;
+  uint64_t segment_bytes_ = 0;
+  uint64_t bytes_in_flight_ = 0;
+};
+
+bool WriteBehind::is_candidate(std::optional<uint64_t> offset, uint64_t length) const {
+  const LocalNode& node = supervisor_.get_node();
+  return (!offset || *offset + length > get_segment_bytes(node.superblock)) &&
+         !node.options.handoff.disables_write_behind;
+}
+
+Task<std::optional<WriteResult>> WriteBehind::try_write(InodeId inode,
+                                                        std::optional<uint64_t> offset,
+                                                        ByteSpan data, DataChange& change) {
+  WriteRequest request{.offset = offset, .data = data, .file = change.file};
+  const auto attempt = [&](Session& session) -> Task<Status> {
+    const InodeId id = session.node.references.resolve_alias(inode);
+    while (!request.result && !request.is_declined &&
+           session.node.incomplete_inodes.permits_change(id, change.file.handle)) {
+      std::erase_if(batches_, [](const auto& entry) { return entry.second.expired(); });
+      if (!batches_.contains(id)) {
+        // A batch that declined would pass a contended lock on unused.
+        if (batches_.size() == kMaxBatchCount ||
+            session.locks->get_cached_mode(get_inode_resource(id)) != LockMode::kExclusive) {
+          break;
+        }
+        auto batch = std::make_shared<WriteBatch>();
+        batches_[id] = batch;
+        session.scope.spawn(run_batch(session, id, std::move(batch)));
+      }
+      batches_.at(id).lock()->add_request(request);
+      co_await request.completion.wait();
+    }
+    co_return {};
+  };
+  // After a refusal, the caller's own transaction reports the error.
+  std::ignore = co_await supervisor_.run_in_session(attempt);
+  change.must_announce_growth = request.must_announce_growth;
+  co_return request.result;
+}
+
+Task<> WriteBehind::run_batch(Session& session, InodeId inode, std::shared_ptr<WriteBatch> batch) {
+  const Status status = co_await run_transaction(
+      session, [&](Transaction& transaction) { return batch->collect_writes(transaction, inode); });
+  if (!status && batch->has_accepted_writes()) {
+    batch->mark_incomplete(status.error());
+  }
+  batches_.erase(inode);
+  batch->release_requests();
+  batch_finished_.notify_all();
+  if (status) {
+    batch_count.add();
+    // The batch has used up the commit delay already.
+    co_await session.journal->wait_until_durable(session.journal->get_appended_sequence());
+  }
+}
+
+Task<> WriteBehind::wait_for_batches() {
+  const auto wait = [this](Session& /*session*/) -> Task<Status> {
+    while (
+        std::ranges::any_of(batches_, [](const auto& entry) { return !entry.second.expired(); })) {
+      co_await batch_finished_.wait();
+    }
+    co_return {};
+  };
+  std::ignore = co_await supervisor_.run_in_session(wait);
+}
+
+}  // namespace tandemfs

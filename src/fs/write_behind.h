@@ -1,0 +1,47 @@
+#pragma once
+
+// Lets a sequential writer of a large file continue while its data travels to the array.
+//
+// A record may map new blocks only once they are durable. Making the journal wait for them would
+// delay every other commit of the node. Consecutive writes to holes of one file instead join a
+// *batch*: one transaction that stays open, with the inode's lock, until its data is durable.
+//
+// Invariants:
+// - Whatever else uses the file, on any node, waits for that lock, and so ends the batch and
+//   then finds all its writes.
+// - A write is acknowledged only with a lease, with its space claimed, and with its redo logged.
+//   After that the transaction never restarts, which would release the lock.
+// - A crash loses a batch whole. Changes to other files that were made later may survive it.
+//
+// See journal/large-files.md.
+
+#include "fs/session_supervisor.h"
+
+namespace tandemfs {
+
+class WriteBatch;
+
+class WriteBehind {
+ public:
+  explicit WriteBehind(SessionSupervisor& supervisor) : supervisor_(supervisor) {}
+
+  // Whether a write may end beyond the size from which files use batches.
+  bool is_candidate(std::optional<uint64_t> offset, uint64_t length) const;
+
+  // Like write_inode. Returns nullopt, having done nothing, if the write needs a transaction of
+  // its own.
+  Task<std::optional<WriteResult>> try_write(InodeId inode, std::optional<uint64_t> offset,
+                                             ByteSpan data, DataChange& change);
+
+  Task<> wait_for_batches();
+
+ private:
+  Task<> run_batch(Session& session, InodeId inode, std::shared_ptr<WriteBatch> batch);
+
+  SessionSupervisor& supervisor_;
+  // A batch belongs to a task of its session, so the end of the session leaves expired entries.
+  std::map<InodeId, std::weak_ptr<WriteBatch>> batches_;
+  WaitQueue batch_finished_;
+};
+
+}  // namespace tandemfs

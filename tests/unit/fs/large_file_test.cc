@@ -1,0 +1,177 @@
+// Write-behind and read-ahead.
+
+#include <linux/falloc.h>
+
+#include "recovery_fixture.h"
+#include "simulation/checker/file_content.h"
+
+namespace tandemfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+class LargeFileTest : public FaultInjectionTest {
+ protected:
+  LargeFileTest() : FaultInjectionTest({.node_count = 2, .flush_latency = 1ms}) {}
+
+  static std::string generate_content(uint32_t seed, uint64_t length) {
+    return std::string(as_string_view(generate_data(seed, length)));
+  }
+
+  // Extends `content` and the file by the same bytes.
+  void extend_file(InodeId file, std::string& content, uint64_t length, uint64_t write_bytes) {
+    const std::string added = generate_content(content.size(), length);
+    for (uint64_t done = 0; done < length; done += write_bytes) {
+      const std::string_view part = std::string_view(added).substr(done, write_bytes);
+      ASSERT_EQ(write(0, file, content.size(), part).value().byte_count, part.size());
+      content += part;
+    }
+  }
+
+  // Returns a durable file that is long enough for its next writes to join a batch.
+  InodeId create_large_file(std::string& content) {
+    const InodeId file = create_file(0, root, "file");
+    extend_file(file, content, 4 * kMebibyte + 100, 200'000);
+    EXPECT_TRUE(sync(0, file));
+    return file;
+  }
+
+  std::string read_sequentially(uint32_t node, InodeId file, uint64_t read_bytes) {
+    std::string content;
+    for (std::string part; !(part = read(node, file, content.size(), read_bytes)).empty();) {
+      content += part;
+    }
+    return content;
+  }
+};
+
+TEST_F(LargeFileTest, WritesOfAnySizeAreBatchedAndAnotherNodeSeesThemAtOnce) {
+  std::string content;
+  const InodeId file = create_large_file(content);
+  ASSERT_TRUE(lookup(1, root, "file"));
+  for (const uint64_t write_bytes : {1000, 4096, 70'000, 256 * 1024, 1024 * 1024 + 1}) {
+    const uint64_t batched_bytes = get_counter("fs.write_batch_bytes");
+    extend_file(file, content, 5 * kMebibyte, write_bytes);
+    EXPECT_EQ(get_attributes(1, file).size, content.size());
+    EXPECT_GT(get_counter("fs.write_batch_bytes"), batched_bytes + 4 * kMebibyte) << write_bytes;
+    EXPECT_TRUE(read_sequentially(1, file, write_bytes * 3) == content) << write_bytes;
+  }
+}
+
+TEST_F(LargeFileTest, BatchFillsPreallocatedBlocksAndStopsBeforeExistingData) {
+  const InodeId file = create_file(0, root, "file");
+  ASSERT_TRUE(run(0, get_node(0).allocate_range(caller, file, 0, kMebibyte, kMebibyte)));
+  ASSERT_TRUE(write(0, file, 3 * kMebibyte, "overwritten"));
+  ASSERT_TRUE(write(0, file, 5 * kMebibyte - 4, "kept"));
+  std::string content;
+  extend_file(file, content, 5 * kMebibyte - 4, 50'000);
+  EXPECT_EQ(write(0, file, std::nullopt, "end").value().end_offset, 5 * kMebibyte + 3);
+  ASSERT_TRUE(rename(0, root, "file", root, "delivered"));
+  restart_after_power_loss();
+  EXPECT_TRUE(read(1, lookup(1, root, "delivered").value().id, 0, 6 * kMebibyte) ==
+              content + "keptend");
+}
+
+TEST_F(LargeFileTest, OpenBatchIsAppliedAgainAfterAFence) {
+  std::string content;
+  const InodeId file = create_large_file(content);
+  const uint64_t durable_bytes = content.size();
+  extend_file(file, content, 600'000, 30'000);
+  isolate_first_node();
+  EXPECT_EQ(lookup(1, root, "file").value().size, durable_bytes);
+  end_isolation();
+  ASSERT_TRUE(rename(0, root, "file", root, "delivered"));
+  EXPECT_TRUE(read_sequentially(1, file, kMebibyte) == content);
+}
+
+TEST_F(LargeFileTest, FileWhoseBatchConflictsAfterAFenceIsNeverPublished) {
+  std::string content;
+  const InodeId file = create_large_file(content);
+  extend_file(file, content, 600'000, 30'000);
+  isolate_first_node();
+  ASSERT_TRUE(write(1, lookup(1, root, "file").value().id, 0, "other"));
+  end_isolation();
+  EXPECT_EQ(get_error(write(0, file, std::nullopt, "more")), EIO);
+  EXPECT_EQ(get_error(rename(0, root, "file", root, "delivered")), EIO);
+}
+
+TEST_F(LargeFileTest, PowerLossKeepsAPrefixOfWholeWrites) {
+  constexpr uint64_t kWriteBytes = 100'001;
+  std::set<uint64_t> kept_counts;
+  for (int delay_ms = 0; delay_ms <= 40; delay_ms += 4) {
+    const std::string name = std::to_string(delay_ms);
+    const InodeId file = create_file(0, root, name);
+    ASSERT_TRUE(sync(0, file));
+    std::string content;
+    extend_file(file, content, 40 * kWriteBytes, kWriteBytes);
+    simulator.run_for(std::chrono::milliseconds(delay_ms));
+    restart_after_power_loss(PowerLossMode::kRandom);
+    const std::string kept = read_path(1, root, name);
+    EXPECT_TRUE(content.starts_with(kept));
+    EXPECT_EQ(kept.size() % kWriteBytes, 0U);
+    kept_counts.insert(kept.size() / kWriteBytes);
+  }
+  EXPECT_LT(*kept_counts.begin(), 40U);
+  EXPECT_EQ(*kept_counts.rbegin(), 40U);
+}
+
+TEST_F(LargeFileTest, UnmountCommitsAnOpenBatch) {
+  std::string content;
+  extend_file(create_large_file(content), content, 300'000, 30'000);
+  cluster.request_unmount(0);
+  ASSERT_TRUE(simulator.run_until([this] { return !cluster.is_mounted(0); }));
+  EXPECT_TRUE(read_sequentially(1, lookup(1, root, "file").value().id, kMebibyte) == content);
+}
+
+TEST_F(LargeFileTest, ModificationTimeIsThatOfTheWriteAndNotOfTheCommit) {
+  std::string content;
+  const InodeId file = create_large_file(content);
+  extend_file(file, content, 1000, 1000);
+  simulator.run_for(1ms);
+  const int64_t later_time_ns = create(0, root, "later").value().modification_time_ns;
+  simulator.run_for(1s);
+  EXPECT_LT(get_attributes(0, file).modification_time_ns, later_time_ns);
+}
+
+TEST_F(LargeFileTest, DeliveryDoesNotWaitForAnotherFilesBatch) {
+  std::string content;
+  const InodeId file = create_large_file(content);
+  const uint64_t batch_count = get_counter("fs.write_batches");
+  extend_file(file, content, 300'000, 30'000);
+  create_file(0, root, "temporary", "message");
+  ASSERT_TRUE(rename(0, root, "temporary", root, "message"));
+  EXPECT_EQ(get_counter("fs.write_batches"), batch_count);
+}
+
+TEST_F(LargeFileTest, PrefetchedDataIsNotUsedAfterAnyChange) {
+  constexpr uint64_t kReadBytes = 100'000;
+  std::string content;
+  const InodeId file = create_large_file(content);
+  ASSERT_TRUE(lookup(1, root, "file"));
+  uint64_t offset = 0;
+  const auto expect_next_reads = [&] {
+    const uint64_t prefetched_bytes = get_counter("fs.read_ahead_bytes");
+    for (int index = 0; index < 3; ++index, offset += kReadBytes) {
+      ASSERT_TRUE(read(1, file, offset, kReadBytes) == content.substr(offset, kReadBytes))
+          << offset;
+    }
+    EXPECT_GT(get_counter("fs.read_ahead_bytes"), prefetched_bytes + 3 * kReadBytes);
+  };
+  expect_next_reads();
+  for (const uint32_t node : {0, 1}) {
+    ASSERT_TRUE(write(node, file, offset + 10, "changed"));
+    content.replace(offset + 10, 7, "changed");
+    expect_next_reads();
+    ASSERT_TRUE(run(
+        node, get_node(node).allocate_range(caller, file, FALLOC_FL_ZERO_RANGE, offset, 20'000)));
+    content.replace(offset, 20'000, 20'000, '\0');
+    expect_next_reads();
+  }
+  ASSERT_TRUE(set_attributes(0, file, {.size = offset + 5}));
+  ASSERT_TRUE(set_attributes(0, file, {.size = content.size()}));
+  std::fill(content.begin() + static_cast<ptrdiff_t>(offset) + 5, content.end(), '\0');
+  expect_next_reads();
+}
+
+}  // namespace
+}  // namespace tandemfs
