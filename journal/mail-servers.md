@@ -1,0 +1,27 @@
+# Mail servers
+
+## Problem
+
+Postfix and Dovecot must work with as few settings as possible. `MailTest` started from their
+defaults, and its long form has 10,000 messages with 30 faults.
+
+| Observation | Cause | Outcome |
+| --- | --- | --- |
+| Dovecot logged ENODEV and crashed | No shared mappings, at the time | `mmap_disable`, now only before Linux 6.6 |
+| `local(8)` bounced 8 accepted messages in one kill | It takes ENOTCONN for permanent | A delivery status filter. `soft_bounce` would also retry unknown users. |
+| `virtual(8)` passed the short form, and bounced 2 messages in 9 kills | It retries a failed create, but not a failed write | The filter covers both agents |
+| "dotlock was immediately recreated under us", once in 10 pauses of a Dovecot node | An `O_EXCL` create had returned and was not durable when its node was fenced; another node created the name | `dotlock_use_excl = no`, since `link` is durable. A durable create would put a second flush into each delivery. |
+| One duplicate in 30 kills | The node died after its `link` was durable and before it replied, so Postfix retried | No filesystem can answer a call after its death. The test accepts a duplicate only for a message whose link Postfix logged as disconnected. |
+
+## A wrong guess
+
+Expunged messages came back after a kill, three times. The first guess was an unlink lost with the
+node's last 20 ms, but `mail_fsync = always` changed nothing. Dovecot answers EXPUNGE with a tagged OK
+even when its sync fails, and reports the failure only in an untagged NO, which the test's client
+ignored. With that fixed, 30 kills passed without the setting. The test keeps it, because without it
+nothing promises that an expunge survives.
+
+## Not a filesystem fault
+
+Python's `mailbox.mbox` renames a rewritten file into place before it locks it, so a concurrent
+writer can take the lock in between. The test removes messages only after the writers have ended.
