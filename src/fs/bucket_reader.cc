@@ -19,11 +19,13 @@ constexpr size_t kEmptyBucketBytes = sizeof(PageHeader) + sizeof(DirectoryFields
 constexpr size_t kInitialWindowSize = 32;
 // 2 MiB of pages. The scan runs at full speed while no bucket takes over 5 ms.
 constexpr size_t kMaxWindowSize = 512;
+constexpr ptrdiff_t kPrefetchedIndexCount = 4;
 
 // Consecutive buckets under one index page.
 struct BucketRange {
   std::vector<DirectoryChild> children;
   uint64_t last_hash = kMaxNameHash;
+  std::vector<DirectoryChild> next_indexes;  // A few siblings that follow the index page.
 };
 
 // Returns the buckets from that of `hash` up to the next index page. Reads none of them.
@@ -33,6 +35,7 @@ Task<Result<BucketRange>> find_buckets(Transaction& transaction, InodeId id, uin
   if (node.has_children == 0) {
     co_return BucketRange();
   }
+  std::vector<DirectoryChild> next_indexes;
   for (size_t depth = 0; depth < kMaxDirectoryDepth && node.covers_hash(hash); ++depth) {
     const std::vector<DirectoryChild> children = CO_TRY(node.get_children());
     const auto first = children.begin() + static_cast<ptrdiff_t>(find_child_index(children, hash));
@@ -40,11 +43,25 @@ Task<Result<BucketRange>> find_buckets(Transaction& transaction, InodeId id, uin
                                   [](const DirectoryChild& child) { return child.is_index; });
     if (first != end) {
       co_return BucketRange{{first, end},
-                            end == children.end() ? node.last_hash : end->first_hash - 1};
+                            end == children.end() ? node.last_hash : end->first_hash - 1,
+                            std::move(next_indexes)};
     }
+    next_indexes.assign(first + 1,
+                        first + std::min(1 + kPrefetchedIndexCount, children.end() - first));
+    std::erase_if(next_indexes, [](const DirectoryChild& child) { return !child.is_index; });
     node = CO_TRY(co_await directory.read_child(*first, LockMode::kShared));
   }
   co_return report_corrupt_page(node.get_address());
+}
+
+// The page may have been freed, and an error is found again when the page is needed.
+Task<> prefetch_index(Session& session, DirectoryChild child) {
+  const ResourceId resource = get_child_resource(child);
+  std::ignore = co_await run_transaction(session, [&](Transaction& transaction) -> Task<Status> {
+    CO_TRY(co_await transaction.lock(resource, LockMode::kShared));
+    CO_TRY(co_await transaction.read_image(resource, child.address, kBlockBytes));
+    co_return {};
+  });
 }
 
 // Appends the buckets below `node`, and leaves the index pages locked. Stops at a size limit.
@@ -174,6 +191,9 @@ Task<Status> BucketReader::fill_window() {
           }));
       for (const DirectoryChild& child : range.children) {
         unrequested_.emplace_back(child);
+      }
+      for (const DirectoryChild& child : range.next_indexes) {
+        scope_.spawn(prefetch_index(session_, child));
       }
       next_index_hash_ = range.last_hash + 1;
     } else {

@@ -4,12 +4,13 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <climits>
 
 namespace tandemfs {
 namespace {
 
-constexpr size_t kSegmentBytes = 8 * kKibibyte;
-constexpr size_t kMaxResidentSegmentCount = 128;
+constexpr size_t kSegmentBytes = 32 * kKibibyte;
+constexpr size_t kMaxResidentSegmentCount = 32;
 
 struct SpooledEntry {
   uint64_t cookie;
@@ -47,7 +48,10 @@ Status EntrySpool::append_entry(std::string_view name, uint64_t inode_number, ui
     if (segments_.size() > kMaxResidentSegmentCount) {
       TRY(write_last_segment());
     }
-    segments_.emplace_back();
+    // Only the first segment is likely to stay small.
+    const size_t expected_bytes =
+        segments_.empty() ? 0 : kSegmentBytes + sizeof(SpooledEntry) + NAME_MAX;
+    segments_.emplace_back().bytes.reserve(expected_bytes);
   }
   Segment& segment = segments_.back();
   append_struct(segment.bytes, SpooledEntry{cookie, inode_number, type, name.size()});
@@ -60,6 +64,7 @@ Status EntrySpool::append_entry(std::string_view name, uint64_t inode_number, ui
 
 Result<std::vector<ListedEntry>> EntrySpool::read_entries(uint64_t cookie, size_t max_count) const {
   std::vector<ListedEntry> entries;
+  entries.reserve(std::min<uint64_t>(max_count, entry_count_));
   Bytes buffer;
   for (auto segment = std::ranges::upper_bound(segments_, cookie, {}, &Segment::last_cookie);
        segment != segments_.end() && entries.size() < max_count; ++segment) {

@@ -22,7 +22,7 @@ constexpr size_t kDrainRunCount = FreeQueuePage::kCapacity * 2 / 3;
 // The files that a consumer removes lie in the regions of all producers. Freeing many in address
 // order makes each drain touch few regions. A sweep starts when any of these limits is reached.
 constexpr size_t kSweepOrphanCount = 2048;
-constexpr Duration kSweepQuietTime = milliseconds(50);
+constexpr Duration kSweepQuietTime = milliseconds(200);
 constexpr Duration kMaxSweepDelay = std::chrono::seconds(3);
 constexpr size_t kOrphansPerSweepStep = 32;
 constexpr Duration kDrainRetryDelay = std::chrono::seconds(1);

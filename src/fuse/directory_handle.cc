@@ -7,17 +7,14 @@
 namespace tandemfs {
 namespace {
 
-constexpr size_t kBatchEntryCount = 1024;
+constexpr size_t kBatchEntryCount = 2048;
 
 }  // namespace
 
 Task<Status> DirectoryHandle::reply_with_entries(fuse_req_t request, uint64_t cookie,
                                                  size_t max_bytes) {
-  auto entry = std::ranges::find(batch_, cookie, &ListedEntry::cookie);
-  if (entry != batch_.end()) {
-    ++entry;
-  }
-  if (entry == batch_.end()) {
+  auto entry = std::ranges::upper_bound(batch_, cookie, {}, &ListedEntry::cookie);
+  if (entry == batch_.begin() || entry == batch_.end()) {
     batch_ = CO_TRY(co_await listing_->read_entries(cookie, kBatchEntryCount));
     entry = batch_.begin();
   }
