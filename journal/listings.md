@@ -24,7 +24,55 @@ parallel with itself and nothing else takes the lock. A directory of one page ne
 one read is atomic. The scan copies entries to a spool at full speed, into a temporary file beyond
 1 MiB, so the wait is the time of the scan and does not depend on the reader.
 
-A node that is fenced during a scan loses the lock. If the reader has received nothing, which holds
-for the first 4,096 entries, the scan starts again. Otherwise it reads the buckets that it had
-passed and compares the sum of their rename counts. If a rename has touched them, the pass fails
-with EIO, because entries that the reader already has cannot be taken back.
+## A fence during the scan
+
+A fenced node loses the lock, and entries that the reader has cannot be taken back.
+
+| Option | Result |
+| --- | --- |
+| Compare the rename counts of the buckets already read, and fail if they differ | The first design. Never wrong, but gives EIO. The pages still keep the count |
+| Give the reader nothing until the scan ends | Exact, but the first entry of 2 million takes about a second |
+| Stream everything, scan again, and omit new names of the inodes whose old name has gone | Wrong for hard links: if `a` was listed and then unlinked, its other name `b` looks like a rename of `a`, and is lost |
+| Stream only entries that are seen to be the sole name of their inode (chosen) | Exact. Each costs a lock and an inode, so there are at most 4,096, fetched on the reader's demand |
+
+The price is that the reader of a huge directory works after the scan and not beside it, and that a
+hard link among the first entries makes it wait for the scan. The reconciliation is by name. If an
+unlisted file has taken a listed name, that name stands for it, with the `d_ino` of its predecessor,
+and the predecessor is listed under its new name. Applying that to every changed name would show
+three names for two files after the chain `a` to `c`, `b` to `a`, so the filter follows chains.
+
+## Reading the buckets
+
+The first scan locked the buckets of one index page shared, waited for the slowest, and went on. It
+now keeps 512 buckets and 4 index pages in flight.
+
+**Snapshots.** A shared lock costs a request, a grant and a release, and a writer that arrives
+between them waits for the lister, which also counts as contention and splits the bucket further.
+A snapshot query leaves no hold. With 16 nodes that deliver 1,000 messages a second into one
+directory and consume them (`DISABLE=snapshot_listing bench/workloads/consumers 16 3000 --rate 1000
+--duration 8`), for each message:
+
+| | Revocations | Receive calls of the nodes |
+| --- | --- | --- |
+| Shared locks | 12.3 | 24.4 |
+| Snapshots | 3.9 | 18.3 |
+
+For an idle directory of 200,000 entries the two are equal within the noise of a loaded machine
+(0.27 and 0.33 s).
+
+**Empty buckets.** Snapshots alone made a second cliff worse, because a consumer that is no longer
+delayed lists more often. After a peak has split a nearly empty directory, each message costs a pass
+over all its buckets. 16 nodes, 400 messages a second after 6 s of closed-loop load:
+
+| | Lock messages for each message | Node CPU for each message | p99 of a delivery |
+| --- | --- | --- | --- |
+| Snapshots; a quiet bucket merges with all its empty neighbors | 690 to 1,670 | 5.3 to 7.9 ms | 340 to 780 ms |
+| Only quiet buckets merge, after 2 s | 1,950 to 2,230 | 7.4 to 8.2 ms | 75 to 88 ms |
+| Only quiet buckets merge, after 10 s; length queries (chosen) | 68 to 77 | 3.7 to 3.9 ms | 69 to 158 ms |
+
+These ran on a machine with a load average above 80, so only the counts are exact. The wrong guess
+was that merging sooner would do: a merge needs the index page that every lister holds, and the
+cluster made fewer than 160 a second. Merging busy neighbors too undid the splits that writers still
+needed. A length query asks each shard, in one message, how long the value blocks of the buckets
+are. With the index locked, the length of an empty bucket proves that its range is empty. One
+listing in 10 s still reads every bucket, to find those that can merge.
