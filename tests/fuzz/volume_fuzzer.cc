@@ -1,8 +1,9 @@
 // Corrupts the superblock, pages and a journal record of a populated volume, with valid checksums.
 // fsck must terminate and write nothing, and a volume that it accepts must replay and stay clean.
+// A repair must fail with a message or leave no error.
 
 #include "format/journal_format.h"
-#include "fsck/fsck.h"
+#include "fsck/repair/repair.h"
 #include "fuzz/fuzz_input.h"
 #include "unit/fsck/sample_volume.h"
 
@@ -80,6 +81,11 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       volume.replay(std::nullopt).and_then([&] { return check_without_writes(volume); });
   if (was_clean && !status) {
     spdlog::critical("fsck accepted the volume before replay: {}", status.error().to_string());
+    std::abort();
+  }
+  const auto repair = volume.simulator.run(repair_volume(volume.disk, {}));
+  if (const Status repaired = check_without_writes(volume); repair && !repaired) {
+    spdlog::critical("the repair left an error: {}", repaired.error().to_string());
     std::abort();
   }
   return 0;

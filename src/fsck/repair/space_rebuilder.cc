@@ -51,7 +51,7 @@ Task<Status> SpaceRebuilder::load_chunk(uint64_t chunk, std::optional<ChunkKind>
       CO_TRY(co_await context_.read_page<ChunkHeaderPage>(superblock.get_chunk_address(chunk)));
   Chunk& state = chunks_[chunk];
   state.had_header = header.has_value();
-  if (header && header->kind > ChunkKind::kData) {
+  if (header && (header->kind > ChunkKind::kData || header->version_floor > INT64_MAX)) {
     header.reset();
   }
   const ChunkKind header_kind = header ? header->kind : ChunkKind::kFree;

@@ -114,10 +114,13 @@ void RepairTest::index_pages() {
   }
 }
 
-RepairReport RepairTest::run_repair(RepairOptions options) {
+RepairReport RepairTest::run_repair(const RepairOptions& options) {
   changes.clear();
-  options.on_change = [this](const std::string& description) { changes += description + "\n"; };
-  const Result<RepairReport> report = simulator.run(repair_volume(disk, options));
+  RepairOptions logging_options = options;
+  logging_options.on_change = [this](const std::string& description) {
+    changes += description + "\n";
+  };
+  const Result<RepairReport> report = simulator.run(repair_volume(disk, logging_options));
   EXPECT_TRUE(report) << report.error().to_string();
   EXPECT_THAT(report.value().check.errors, testing::IsEmpty()) << changes;
   disk.lose_power(PowerLossMode::kDropAll);

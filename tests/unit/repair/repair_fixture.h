@@ -62,7 +62,7 @@ class RepairTest : public FileSystemTest {
   void stop_by_power_loss();
 
   // Expects a clean result, on which a second repair changes nothing.
-  RepairReport run_repair(RepairOptions options = {});
+  RepairReport run_repair(const RepairOptions& options = {});
   // Repairs, mounts, and returns the tree.
   Tree repair_and_read_tree();
   Tree read_tree();

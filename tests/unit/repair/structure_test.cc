@@ -104,7 +104,7 @@ TEST_F(StructureTest, LostRootAndIndexPagesLoseNoName) {
 
 TEST_F(StructureTest, FilesOfAZeroedBucketGoToLostAndFound) {
   const StoredPage bucket = find_fullest_bucket();
-  const DirectoryPage page = edit_page<DirectoryPage>(bucket.address);
+  const auto page = edit_page<DirectoryPage>(bucket.address);
   zero_page(bucket);
   const Tree actual = repair_and_read_tree();
   Tree expected = tree;
@@ -117,7 +117,7 @@ TEST_F(StructureTest, FilesOfAZeroedBucketGoToLostAndFound) {
 
 TEST_F(StructureTest, CorruptBucketLosesOnlyItsDamagedEntries) {
   const StoredPage bucket = find_fullest_bucket();
-  const DirectoryPage page = edit_page<DirectoryPage>(bucket.address);
+  const auto page = edit_page<DirectoryPage>(bucket.address);
   auto entries = decode_entries(page).value();
   const Bytes header = disk.read_immediately(bucket.address, sizeof(PageHeader));
   // The first name is damaged, and the second entry refers to the inode of the third.
@@ -213,7 +213,7 @@ TEST_F(StructureTest, LostExtentNodeLeavesAHole) {
   Tree actual = repair_and_read_tree();
   const InodeId file = lookup(0, root, "fragmented").value().id;
   EXPECT_EQ(read(0, file, 0, 1), std::string(1, 0));
-  EXPECT_EQ(read(0, file, 2 * 199 * kBlockBytes), "199");
+  EXPECT_EQ(read(0, file, 2 * kBlockBytes * 199), "199");
   drop_reference(0, file);
   actual["/fragmented"].content_hash = tree["/fragmented"].content_hash;
   EXPECT_EQ(actual, tree);
