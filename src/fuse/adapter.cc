@@ -109,8 +109,8 @@ Task<Status> FuseAdapter::reply_to_lookup(fuse_req_t request, const Credentials&
   const pid_t thread_id = get_thread_id(request);
   bool is_isolated = false;
   if (S_ISFIFO(attributes.mode) || S_ISSOCK(attributes.mode)) {
-    is_isolated = CO_TRY(co_await check_special_file_access(thread_id, caller, attributes,
-                                                            features_.has_one_way_fifos));
+    is_isolated = CO_TRY(co_await check_special_file_access(
+        thread_id, caller, entry.name, attributes, features_.has_one_way_fifos));
   }
   CO_TRY(co_await rename_guard_.check_lookup(thread_id, attributes.id));
   const NodeId node = reply_with_entry(request, entry, attributes, is_isolated);
@@ -249,8 +249,8 @@ Task<Status> FuseAdapter::run_rename_phase(fuse_req_t request, EntryName source,
       if (const auto status = co_await two_phase_renamer_.finish_rename(thread_id, arguments)) {
         co_return *status;
       }
-    } else if (lookups.allows_two_phases && mode != RenameMode::kExchange) {
-      two_phase_renamer_.begin_rename(thread_id, caller, arguments, lookups.source, target.parent);
+    } else if (two_phase_renamer_.try_begin_rename(thread_id, caller, arguments, lookups,
+                                                   target.parent)) {
       rename_guard_.record_restart(thread_id);
       co_return make_error(ESTALE);
     }

@@ -150,6 +150,7 @@ std::vector<NodeId> NodeTable::find_nodes_of_entry(EntryName entry) const {
 
 void NodeTable::set_entry_names(const std::vector<NodeId>& ids, EntryName entry) {
   for (const NodeId id : ids) {
+    directory_rename_count_ += get_node(id).inode.is_directory ? 1 : 0;
     adjust_child_count(get_node(id).parent, -1);
     adjust_child_count(entry.parent, 1);
     nodes_.modify(nodes_.find(id), [&](KernelNode& node) {

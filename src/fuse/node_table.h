@@ -83,6 +83,8 @@ class NodeTable {
 
   // Whether the dentry of `ancestor` is that of `descendant` or one of its ancestors.
   bool is_ancestor(NodeId ancestor, NodeId descendant) const;
+  // The number of times that a directory's node has changed or lost its name.
+  uint64_t get_directory_rename_count() const { return directory_rename_count_; }
   bool may_be_mount_point(EntryName entry, pid_t thread_id) const;
   // These ignore a node that the kernel has forgotten.
   void set_dentry_parent(NodeId id, NodeId parent);
@@ -114,6 +116,7 @@ class NodeTable {
 
   boost::multi_index_container<KernelNode, Indexes> nodes_;
   NodeId next_id_ = kRootNodeId + 1;
+  uint64_t directory_rename_count_ = 0;
 };
 
 }  // namespace tandemfs

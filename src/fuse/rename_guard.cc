@@ -27,7 +27,10 @@ void RenameGuard::begin_lookup(pid_t thread_id, EntryName entry) {
   if (histories_.size() >= kMaxHistoryCount) {
     histories_.clear();
   }
-  History& history = histories_[thread_id];
+  History& history = histories_
+                         .try_emplace(thread_id, History{.directory_rename_count =
+                                                             nodes_.get_directory_rename_count()})
+                         .first->second;
   // The kernel repeats a failed revalidation as a fresh lookup within the same call.
   history.is_repeated = entry == history.current.get_entry_name();
   if (!history.is_repeated) {
@@ -67,8 +70,12 @@ RenameGuard::RenameLookups RenameGuard::get_rename_lookups(pid_t thread_id, Entr
                              history.second_previous_node == target.parent;
   const bool has_regular_files = S_ISREG(history.previous.mode) &&
                                  (history.current.node == 0 || S_ISREG(history.current.mode));
-  return {history.previous.node, history.current.node,
-          thread_id != 0 && !history.is_restarted && has_path_walk && has_regular_files};
+  return {.source = history.previous.node,
+          .target = history.current.node,
+          .last_walked_directory = history.second_previous_node,
+          .directory_rename_count = history.directory_rename_count,
+          .allows_two_phases =
+              thread_id != 0 && !history.is_restarted && has_path_walk && has_regular_files};
 }
 
 Task<Status> RenameGuard::check_lookup(pid_t thread_id, std::optional<InodeId> inode) {

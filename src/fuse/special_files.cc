@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "fs/permissions.h"
 #include "fuse/conversions.h"
 #include "fuse/system_call.h"
@@ -24,7 +26,8 @@ int get_required_access(const SystemCall& call) {
 }  // namespace
 
 Task<Result<bool>> check_special_file_access(pid_t thread_id, const Credentials& caller,
-                                             const Attributes& attributes, bool has_one_way_fifos) {
+                                             std::string_view name, const Attributes& attributes,
+                                             bool has_one_way_fifos) {
   const auto is_permitted = [&](int mask) {
     return check_permission(caller, attributes, mask).has_value();
   };
@@ -41,6 +44,11 @@ Task<Result<bool>> check_special_file_access(pid_t thread_id, const Credentials&
   if (is_fifo && (has_one_way_fifos || caller.uid == attributes.uid) &&
       is_permitted(required_access)) {
     co_return false;
+  }
+  // The kernel answers a path that continues below the file with ENOTDIR.
+  const std::filesystem::path& path = call.source.path;
+  if (path.filename() != name && std::find(path.begin(), path.end(), name) != path.end()) {
+    co_return true;
   }
   co_return make_error(EACCES);
 }

@@ -5,6 +5,8 @@
 // use the file therefore gets an isolated node: another kernel inode, which leads to no other
 // user's pipe or socket by any route. The lookup still succeeds for stat, unlink and the like.
 
+#include <string_view>
+
 #include "base/result.h"
 #include "fs/types.h"
 #include "runtime/task.h"
@@ -15,6 +17,7 @@ namespace tandemfs {
 // evidently opening or connecting. A FIFO needs both read and write permission, unless `caller`
 // owns it or `has_one_way_fifos` is set.
 Task<Result<bool>> check_special_file_access(pid_t thread_id, const Credentials& caller,
-                                             const Attributes& attributes, bool has_one_way_fifos);
+                                             std::string_view name, const Attributes& attributes,
+                                             bool has_one_way_fifos);
 
 }  // namespace tandemfs

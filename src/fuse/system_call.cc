@@ -69,24 +69,27 @@ SystemCall decode_system_call(pid_t thread_id, int64_t number, const Arguments& 
     return SystemCall{Kind::kRename, flags, read_name(thread_id, arguments[0], arguments[1]),
                       read_name(thread_id, arguments[2], arguments[3])};
   };
+  const auto decode_open = [&](uint64_t flags, size_t path_index) {
+    return SystemCall{Kind::kOpen, flags, {read_path(thread_id, arguments[path_index])}};
+  };
   switch (number) {
 #ifdef SYS_open  // Newer architectures have only the calls that take a directory descriptor.
     case SYS_rename:
       return {Kind::kRename, 0, read_name(thread_id, AT_FDCWD, arguments[0]),
               read_name(thread_id, AT_FDCWD, arguments[1])};
     case SYS_open:
-      return {Kind::kOpen, arguments[1]};
+      return decode_open(arguments[1], 0);
     case SYS_creat:
-      return {Kind::kOpen, O_WRONLY};
+      return decode_open(O_WRONLY, 0);
 #endif
     case SYS_renameat:
       return decode_rename(0);
     case SYS_renameat2:
       return decode_rename(arguments[4]);
     case SYS_openat:
-      return {Kind::kOpen, arguments[2]};
+      return decode_open(arguments[2], 1);
     case SYS_openat2: {
-      SystemCall call{Kind::kOpen};  // The flags are the first member of struct open_how.
+      SystemCall call = decode_open(0, 1);  // The flags are the first member of struct open_how.
       read_memory(thread_id, arguments[2], &call.flags, sizeof(call.flags));
       return call;
     }

@@ -31,8 +31,8 @@ struct SystemCall {
 
   Kind kind = Kind::kUnknown;
   uint64_t flags = 0;  // Of kRename and kOpen.
-  Name source;         // Of kRename.
-  Name target;
+  Name source;         // Of kRename, and the path of kOpen.
+  Name target;         // Of kRename.
 };
 
 // Requires that the thread is waiting, or about to wait, for an unanswered request.

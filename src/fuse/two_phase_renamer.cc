@@ -29,15 +29,23 @@ TwoPhaseRenamer::TwoPhaseRenamer(FileSystem& file_system, const NodeTable& nodes
   tasks_.spawn(remove_abandoned_calls());
 }
 
-void TwoPhaseRenamer::begin_rename(pid_t thread_id, Credentials caller, Request request,
-                                   NodeId source, NodeId target_parent) {
+bool TwoPhaseRenamer::try_begin_rename(pid_t thread_id, Credentials caller, Request request,
+                                       const RenameGuard::RenameLookups& lookups,
+                                       NodeId target_parent) {
+  // After a directory's rename, the node table may no longer have the names that were walked.
+  if (!lookups.allows_two_phases || request.mode == RenameMode::kExchange ||
+      lookups.directory_rename_count != nodes_.get_directory_rename_count()) {
+    return false;
+  }
   begun_rename_count.add();
   const auto call = std::make_shared<Call>(file_system_, std::move(request));
-  record_path(*call, source);
+  call->last_walked_directory = nodes_.get_node(lookups.last_walked_directory).inode;
+  record_path(*call, lookups.source);
   record_path(*call, target_parent);
   calls_[thread_id] = call;
   has_calls_.set();
   tasks_.spawn(run_rename(call, std::move(caller)));
+  return true;
 }
 
 void TwoPhaseRenamer::record_path(Call& call, NodeId id) {
@@ -75,12 +83,22 @@ bool TwoPhaseRenamer::is_pending(pid_t thread_id, uint32_t uid) const {
 Task<std::optional<Result<Attributes>>> TwoPhaseRenamer::replay_lookup(pid_t thread_id, Name name) {
   const std::shared_ptr<Call> call = calls_.at(thread_id);
   co_await call->has_result.wait();
+  // Out of order, these lookups belong to a later call, and must see the rename.
+  const bool follows_source = call->last_replayed_inode == call->entries.front().second;
+  const bool follows_walk = call->last_replayed_inode == call->last_walked_directory;
+  if (!follows_source &&
+      (name == call->request.source ? !follows_walk : name == call->request.target)) {
+    abandoned_rename_count.add();
+    calls_.erase(thread_id);
+    co_return std::nullopt;
+  }
   const auto entry = std::ranges::find(call->entries, name, &std::pair<Name, InodeId>::first);
   if (entry == call->entries.end()) {
     co_return name == call->request.target ? std::optional<Result<Attributes>>(make_error(ENOENT))
                                            : std::nullopt;
   }
   const InodeId inode = entry->second;
+  call->last_replayed_inode = inode;
   // For a directory, get_attributes also collects the times, which costs more than a lookup.
   if (inode.is_directory) {
     const Credentials root_credentials;

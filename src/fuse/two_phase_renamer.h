@@ -12,7 +12,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "fs/file_system.h"
-#include "fuse/node_table.h"
+#include "fuse/rename_guard.h"
 #include "runtime/task_scope.h"
 
 namespace tandemfs {
@@ -36,13 +36,14 @@ class TwoPhaseRenamer {
 
   TwoPhaseRenamer(FileSystem& file_system, const NodeTable& nodes);
 
-  // Starts the operation. `source` is the node that the kernel has looked up.
-  void begin_rename(pid_t thread_id, Credentials caller, Request request, NodeId source,
-                    NodeId target_parent);
+  // Starts the operation and returns true, unless the call must be served in one phase.
+  bool try_begin_rename(pid_t thread_id, Credentials caller, Request request,
+                        const RenameGuard::RenameLookups& lookups, NodeId target_parent);
   bool is_pending(pid_t thread_id, uint32_t uid) const;
 
   // These require is_pending, and wait for the operation.
-  // Returns what FileSystem::lookup would have before it, or nullopt for a name on neither path.
+  // Returns what FileSystem::lookup would have before it, or nullopt for a lookup that is not
+  // part of the restarted call.
   Task<std::optional<Result<Attributes>>> replay_lookup(pid_t thread_id, Name name);
   // Returns nullopt if `request` is not the one that was begun.
   Task<std::optional<Status>> finish_rename(pid_t thread_id, Request request);
@@ -57,6 +58,8 @@ class TwoPhaseRenamer {
     FileSystem& file_system;
     Request request;
     std::vector<std::pair<Name, InodeId>> entries;  // The source, and both parents' ancestors.
+    InodeId last_walked_directory;                  // Found by the lookup before the source's.
+    InodeId last_replayed_inode;
     Status result;
     Event has_result;
     Instant result_time = Instant::max();

@@ -141,9 +141,14 @@ TEST_F(TwoPhaseRenameTest, StateOfAKilledCallerIsRemoved) {
   write_file(first, "data");
   EXPECT_TRUE(wait_until([&] {
     const pid_t child = fork();
-    while (child == 0) {
-      rename(first.c_str(), second.c_str());
-      rename(second.c_str(), first.c_str());
+    if (child == 0) {
+      while (true) {
+        rename(first.c_str(), second.c_str());
+        rename(second.c_str(), first.c_str());
+      }
+    }
+    if (child < 0) {
+      return false;
     }
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
     kill(child, SIGKILL);

@@ -92,6 +92,7 @@ TEST_F(FifoPermissionTest, NoRouteOpensAFifoWithoutBothPermissions) {
     EXPECT_EQ(try_open(closed, kWriteFlags), EACCES);
     EXPECT_EQ(try_open(closed, kReadFlags), EACCES);
     EXPECT_EQ(try_open(closed, O_CREAT | O_EXCL), EEXIST);
+    EXPECT_EQ(try_open(closed / "below", O_RDONLY), ENOTDIR);
     EXPECT_EQ(get_status(closed).st_mode, S_IFIFO | 0600);
     EXPECT_EQ(run_command({"ls", "-l", get_mount(0)}).exit_code, 0);
   });

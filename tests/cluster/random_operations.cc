@@ -151,11 +151,7 @@ bool OperationGenerator::is_device_or_socket(const Path& path) const {
 // Usually a path whose parent is a directory.
 Path OperationGenerator::choose_target() {
   Path parent = paths_.empty() || choose_below(4) == 0 ? "" : paths_[choose_below(paths_.size())];
-  const mode_t mode = find_mode(reference_ / parent);
-  // Opening a path through an inaccessible FIFO or socket gives EACCES instead of ENOTDIR; see
-  // "Known gaps" in docs/guarantees.md.
-  if (S_ISFIFO(mode) || S_ISSOCK(mode) ||
-      (!S_ISDIR(get_status(reference_ / parent).st_mode) && choose_below(8) != 0)) {
+  if (!S_ISDIR(get_status(reference_ / parent).st_mode) && choose_below(8) != 0) {
     parent = parent.parent_path();
   }
   return parent / choose_name();

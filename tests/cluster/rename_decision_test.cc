@@ -174,6 +174,65 @@ TEST_F(RenameDecisionTest, DirectoryMovesIntoADescendantOfItsRemovedChild) {
   EXPECT_EQ(get_errno(renameat(AT_FDCWD, (local / "a").c_str(), moved.get(), "a")), 0);
 }
 
+// Each mount keeps descriptors of all directories, under ancestors that have long been outdated.
+TEST_F(RenameDecisionTest, RandomMovesByDescriptorFailExactlyIfTheyFormACycle) {
+  constexpr size_t kDirectoryCount = 7;  // Number 0 is the root.
+  std::array<size_t, kDirectoryCount> parents{};
+  std::array<std::array<FileDescriptor, kDirectoryCount>, 2> descriptors;
+  const auto get_path = [&](size_t directory) {
+    Path path = ".";
+    for (; directory != 0; directory = parents[directory]) {
+      path = std::to_string(directory) / path;
+    }
+    return path;
+  };
+  const auto is_inside = [&](size_t directory, size_t ancestor) {
+    while (directory != ancestor && directory != 0) {
+      directory = parents[directory];
+    }
+    return directory == ancestor;
+  };
+  for (size_t directory = 0; directory < kDirectoryCount; ++directory) {
+    create_directories(local / get_path(directory));
+    for (size_t node = 0; node < 2; ++node) {
+      descriptors[node][directory] = open_file(get_mount(node) / get_path(directory), O_PATH);
+    }
+  }
+  std::mt19937 random(1);
+  for (uint64_t round = 0; round < 4 * round_count; ++round) {
+    const size_t node = random() % 2;
+    const size_t reopened = random() % kDirectoryCount;
+    descriptors[node][reopened] = open_file(get_mount(node) / get_path(reopened), O_PATH);
+    const size_t moved = 1 + random() % (kDirectoryCount - 1);
+    const size_t other = random() % kDirectoryCount;
+    const bool is_exchange = other != 0 && other != moved && random() % 4 == 0;
+    const size_t target = is_exchange ? parents[other] : other;
+    const bool is_cycle = is_inside(target, moved) || (is_exchange && is_inside(moved, other));
+    const auto rename = [&](size_t from, size_t source_name, size_t to, size_t target_name,
+                            unsigned flags) {
+      return rename_directly(descriptors[node][from].get(), std::to_string(source_name).c_str(),
+                             descriptors[node][to].get(), std::to_string(target_name).c_str(),
+                             flags);
+    };
+    ASSERT_EQ(rename(parents[moved], moved, target, is_exchange ? other : moved,
+                     is_exchange ? RENAME_EXCHANGE : 0),
+              is_cycle ? EINVAL : 0)
+        << "round " << round;
+    if (!is_cycle && is_exchange) {
+      // The two names stay where they are, and now denote each other's directory.
+      for (auto& of_node : descriptors) {
+        std::swap(of_node[moved], of_node[other]);
+      }
+      for (size_t& parent : parents) {
+        parent = parent == moved ? other : (parent == other ? moved : parent);
+      }
+    } else if (!is_cycle) {
+      parents[moved] = target;
+    }
+  }
+  EXPECT_GT(query_counter("node-0", "fuse.restarted_lookups"), 0);
+}
+
 // "d" is never inside "a", because "c" leaves "a" before "d" enters "c".
 TEST_F(RenameDecisionTest, ConcurrentDirectoryMovesGiveNoSpuriousError) {
   std::mt19937 random(1);

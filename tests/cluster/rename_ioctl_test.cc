@@ -149,7 +149,8 @@ TEST_F(RenameIoctlTest, UnmodifiedProgramUsesTheIoctlOnlyOnThisFilesystem) {
   create_directory(local / "from", 0755);
   create_directory(get_directory() / "outside", 0755);
   const auto move_file = [](const Path& source, const Path& target) {
-    run_checked_command({"env", "LD_PRELOAD=" TANDEMFS_PRELOAD_LIBRARY, "mv", source, target});
+    run_checked_command(
+        {"env", std::string("LD_PRELOAD=") + TANDEMFS_PRELOAD_LIBRARY, "mv", source, target});
   };
   move_file(get_directory() / "outside/file", get_directory() / "outside/moved");
   EXPECT_EQ(try_preloaded_rename(get_directory() / "outside/moved", local / "moved"), EXDEV);
