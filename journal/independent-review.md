@@ -44,4 +44,6 @@ punch, or to read another attribute: 10 of 40 seeds failed each time.
 | A connection in its handshake no longer counts against the block server's limit | Yes. The limit, the timeout and the release of a slot are each still asserted. |
 | The rename cases of `kernel_decision_test.cc` moved, and first wait until all lock servers have shards | Yes. The wait avoids a stall that is by design and ends with the paused node's lease. |
 | The differential test enables `one_way_fifos` | No longer for the default, which refuses a FIFO that another user may only read or only write. `FifoPermissionTest` asserts that difference from ext4. |
+| The crash model no longer orders a write that ends beyond 64 KiB with changes to other files | Weaker, and still what is promised: write-behind gives up the journal's total order, which no promise included. Order within a file, fsync, rename, link and the 100 ms limit are checked as before. |
+| The mail client takes an untagged IMAP `NO` for a failed command | Yes. It had counted an expunge that Dovecot did not run as acknowledged. |
 | The lease model's takeover waits one lease, and grants are shortened | Yes. Each half has a mutation that must fail. |

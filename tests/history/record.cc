@@ -17,7 +17,7 @@ std::string format_time(Time time) {
 size_t get_file_size(uint64_t file_id) {
   const uint64_t bits = bench::mix_bits(file_id);
   const uint64_t size_class = bits % 256;
-  const uint64_t limit = size_class == 0   ? 2 * kMebibyte
+  const uint64_t limit = size_class < 4    ? 2 * kMebibyte
                          : size_class < 24 ? 96 * kKibibyte
                          : size_class < 64 ? 256
                                            : 9 * kKibibyte;

@@ -30,6 +30,7 @@ constexpr std::array kRarePathCounters = {
     "fs.ledgers_adopted",
     "fs.operations_found_committed",
     "fs.operations_redone",
+    "fs.read_ahead_bytes",
     "fs.redo_conflicts",
     "fs.space_shortages",
     "fs.waits_for_free_queue",

@@ -30,6 +30,15 @@ Task<> write_fragments(ClientSession& session, Handle file) {
   }
 }
 
+// The pauses let other clients change what has been read ahead.
+Task<> read_sequentially(ClientSession& session, Handle file) {
+  const uint64_t length = session.random.draw_between(1, 20'000);
+  for (uint64_t index = 0; index < 8; ++index) {
+    co_await session.client.read(file, index * length, length);
+    co_await sleep_for(session.random.draw_duration({}, std::chrono::milliseconds(1)));
+  }
+}
+
 Task<> access_file(ClientSession& session, Handle file) {
   RecordingClient& client = session.client;
   const uint64_t offset = draw_offset(session.random);
@@ -49,6 +58,8 @@ Task<> access_file(ClientSession& session, Handle file) {
     co_await client.get_attributes(file);
   } else if (choice < 80) {
     co_await client.read(file, offset, length);
+  } else if (choice < 85) {
+    co_await read_sequentially(session, file);
   } else if (choice < 100) {
     co_await client.read(file, 0, kDenseRangeBytes + kMaxWriteBytes);
   } else if (choice < 105) {
