@@ -17,11 +17,14 @@ target_compile_definitions(
 if(TANDEMFS_PLANTED_BUGS)
   file(STRINGS ${PROJECT_SOURCE_DIR}/src/base/planted_bug.h bugs REGEX "^  k[A-Za-z]+,$")
   list(TRANSFORM bugs REPLACE "^  k|,$" "")
+  # Most bugs are found within a few seeds, and a few need hundreds.
+  cmake_host_system_information(RESULT core_count QUERY NUMBER_OF_LOGICAL_CORES)
+  math(EXPR job_count "(${core_count} + 3) / 4")
   foreach(bug ${bugs})
     list(FIND bugs ${bug} bug_index)
     if(bug_index GREATER 0)
       add_test(NAME planted.${bug} COMMAND simulate --planted-bug ${bug_index} --seeds 6000
-                                           --max-failures 1 --timeout 60)
+                                           --max-failures 1 --timeout 60 --jobs ${job_count})
       set_tests_properties(planted.${bug} PROPERTIES LABELS planted TIMEOUT 900
                                                      PASS_REGULAR_EXPRESSION "FAILED seed")
     endif()
