@@ -11,6 +11,7 @@ defaults, and its long form has 10,000 messages with 30 faults.
 | `local(8)` bounced 8 accepted messages in one kill | It takes ENOTCONN for permanent | A delivery status filter. `soft_bounce` would also retry unknown users. |
 | `virtual(8)` passed the short form, and bounced 2 messages in 9 kills | It retries a failed create, but not a failed write | The filter covers both agents |
 | "dotlock was immediately recreated under us", once in 10 pauses of a Dovecot node | An `O_EXCL` create had returned and was not durable when its node was fenced; another node created the name | `dotlock_use_excl = no`, since `link` is durable. A durable create would put a second flush into each delivery. |
+| "Log synchronization error" and "fscking index file (in-memory index)" in one session of a fenced node, once in 10 pauses | Its `fdatasync` and then its `ftruncate` failed, because the lock was lost. Dovecot's `log_buffer_move_to_memory` then reads the log, with the record, and appends the record again in memory. | No other session saw an error. The test allows lines about an in-memory index on a node that had a fault. |
 | One duplicate in 30 kills | The node died after its `link` was durable and before it replied, so Postfix retried | No filesystem can answer a call after its death. The test accepts a duplicate only for a message whose link Postfix logged as disconnected. |
 
 ## A wrong guess

@@ -261,6 +261,11 @@ class MailTest : public ClusterTest, public testing::WithParamInterface<MailServ
       }
       const auto is_allowed = Not(ContainsRegex(forbidden_pattern));
       for (const std::string& line : servers_[node].read_log_lines()) {
+        // After a failed write, a session continues on a private copy of the index, to which it can
+        // apply that write twice.
+        if (may_log_errors && line.find("(in-memory index)") != std::string::npos) {
+          continue;
+        }
         ASSERT_THAT(line, is_allowed) << "in the log of " << servers_[node].get_host_name();
       }
     }
