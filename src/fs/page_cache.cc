@@ -23,6 +23,8 @@ constexpr size_t kMaxFilledRangeCount = 64;
 // delay, because each time costs the appending node a journal flush.
 constexpr uint32_t kSizeCreditCount = 8;
 constexpr Duration kIdleSizeInterval = 100ms;
+// Appends that overlap in time get a stale offset anyway, so for this long they count as idle.
+constexpr Duration kConcurrentAppendsPeriod = 1s;
 
 Counter page_release_count("fs.page_lock_releases");
 Counter unblocking_fill_count("fs.fills_admitted_during_invalidation");
@@ -254,6 +256,18 @@ void PageCache::record_size_use() {
   }
   size_credit_count_ = kSizeCreditCount;
   size_credit_added_.notify_all();
+}
+
+void PageCache::record_append(bool had_current_size) {
+  if (get_time() < concurrent_appends_end_) {
+    return;
+  }
+  if (!had_current_size && size_credit_count_ > 0) {
+    size_credit_count_ = 0;
+    concurrent_appends_end_ = get_time() + kConcurrentAppendsPeriod;
+  } else {
+    record_size_use();
+  }
 }
 
 Task<Status> PageCache::watch_size() {

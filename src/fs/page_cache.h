@@ -64,6 +64,8 @@ class PageCache {
   // From now on the kernel's size follows other nodes' changes: before they return for the next
   // few, and then with a delay of 100 ms until the next call.
   void record_size_use();
+  // Follows an append, whose offset the kernel took from its size.
+  void record_append(bool had_current_size);
   // Calls record_size_use, and waits until the kernel's size is current.
   Task<Status> watch_size();
   // Runs the write of dirty pages, which the page lock waits for.
@@ -122,6 +124,7 @@ class PageCache {
   bool is_size_watched_ = false;
   bool has_extended_file_ = false;
   uint32_t size_credit_count_ = 0;
+  Instant concurrent_appends_end_ = Instant::min();
   WaitQueue size_credit_added_;
 
   Status status_;  // An error once the node has been refused for good.

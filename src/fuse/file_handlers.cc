@@ -79,8 +79,8 @@ Task<Status> write_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, u
   }
   uint64_t& kernel_size = adapter.get_nodes().get_node(node).kernel_size;
   kernel_size = std::max(kernel_size, offset + result.byte_count);
-  if (cache != nullptr && is_append && result.end_offset == offset + result.byte_count) {
-    cache->record_size_use();
+  if (cache != nullptr && is_append) {
+    cache->record_append(result.end_offset == offset + result.byte_count);
   }
   fuse_reply_write(request, result.byte_count);
   co_return {};

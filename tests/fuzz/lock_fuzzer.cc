@@ -2,7 +2,7 @@
 // server must grant its locks to another node.
 
 #include "fuzz/fuzz_input.h"
-#include "lock/lock_protocol.h"
+#include "lock/file_lock_protocol.h"
 #include "unit/lock/test_cluster.h"
 
 namespace tandemfs {
@@ -26,6 +26,15 @@ std::vector<std::pair<LockFrameType, Bytes>> make_frames(uint32_t epoch) {
          {LockFrameType::kRequest, concatenate_structs(message)},
          {LockFrameType::kRelease, concatenate_structs(message)},
          {LockFrameType::kSoleHolderQuery, concatenate_structs(message, uint64_t{1})}});
+  }
+  for (const FileLockOperation operation :
+       {FileLockOperation::kReport, FileLockOperation::kRetain, FileLockOperation::kTest,
+        FileLockOperation::kTry, FileLockOperation::kWait, FileLockOperation::kAnnounceClose}) {
+    for (const uint64_t owner : {1, 2}) {
+      const FileLock lock{.owner = owner, .range = {owner, 4}, .type = FileLockType::kExclusive};
+      frames.emplace_back(LockFrameType::kFileLock, concatenate_structs(FileLockMessage{
+                                                        {kResource}, lock, 1, epoch, operation}));
+    }
   }
   return frames;
 }
