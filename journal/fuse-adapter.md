@@ -94,7 +94,7 @@ uninterruptibly for the directory's `i_rwsem`. If the daemon is killed while a c
 lock, a thread would keep the device open and nothing would ever answer the caller. The child owns a
 clone of the device and fails the remaining requests. Checked by stalling a create, seeing the child
 blocked in `fuse_reverse_inval_entry`, and killing the daemon: both callers returned and the child
-exited. If both processes are killed at that moment, `umount -f` is needed.
+exited. A watchdog process covers the case that both are killed.
 
 **Pruning before entry invalidation.** In a steady state each delivery evicts one node, and an entry
 invalidation would take the hot directory's lock each time. `FUSE_NOTIFY_PRUNE` (protocol 7.45)
@@ -104,29 +104,8 @@ older kernels and for nodes that survive pruning. It spares open files, director
 children, and directories for which `chdir` has asked. It cannot see that an idle directory is a
 mount point, and would detach that mount.
 
-**Pages.** Private mappings use the page cache, and so do `splice` and `sendfile` on kernels whose
-`fuse_splice_read` ignores direct I/O (7.3 did; the upstream fix calls `copy_splice_read`). They
-send no request for a cached page, so only a lock release that waits for the kernel could make them
-exact, and that deadlocks. Instead:
-
-- Pages that `sendfile` or `splice` read are dropped 1 ms after their READ, so a later call sends a
-  request, and blocks if the daemon is paused. A mapping would fault forever, so the system call
-  behind the first READ of an open file decides whether its pages expire.
-- `open` and `fstat` drop stale pages, and a file that has filled the cache is polled every 100 ms
-  while it is open.
-- These calls stop at the kernel's size without a request. `FUSE_NOTIFY_STORE` of the last byte
-  raises it; a store of 0 bytes does not.
-- An invalidation makes the kernel ignore the attributes in replies that are due. The first version
-  therefore lost the new size in `open` and `fstat`; the size is now stored before each invalidation.
-
-What remains on those kernels: stale data until the invalidation arrives, or throughout a pause that
-begins in that millisecond; growth seen up to 100 ms late, or only after `open` or `fstat` if no
-page has been read; the 100 ms poll alone for a file that was mapped first; and a `SEEK_END` that
-races with an invalidation can miss a remote truncation.
-`DIRECT_IO_ALLOW_MMAP` is off: shared mappings fail with ENODEV.
-
-**File locks fail with ENOLCK.** Left to the kernel they would succeed and exclude no other node,
-and mbox or SQLite users would corrupt their files without an error.
+**Pages and file locks** have their own entries: [page-cache.md](page-cache.md) and
+[file-locks.md](file-locks.md).
 
 **FIFOs and sockets.** The kernel opens and connects to them without a request.
 `default_permissions` would check them, but doubles the requests of a delivery, and EACCES for every
@@ -150,7 +129,6 @@ request for an open. Whoever has one direction can take the other.
 
 **What the kernel still decides.** Without `default_permissions` it checks no permission for
 following `..`, and the `fs.protected_*` sysctls have no effect.
-After an append, the descriptor's offset comes from a size that may be stale; the data is right.
 `RWF_APPEND` is not visible to the daemon. `link` from a name that is being replaced can give
 ENOENT, and `stat` can show 0 links, both as on ext4. A call that lacks permission and also names
 a missing path or the wrong file type gets the second error, where ext4 gives EACCES.
