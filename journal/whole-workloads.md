@@ -48,11 +48,11 @@ returned when its record has become durable anyway, and a bucket when the record
 
 | | Durable writes | Region transactions | Block requests |
 | --- | --- | --- | --- |
-| Delivery alone, 1,500/s | 2.02 | 0.02 | 6.0, with the verifier's reads |
-| Consumed, before | 4.03 | 0.52 | 14.0 |
-| Consumed, now | 2.45 | 0.10 | 11.1 |
-| Consumed at 1,000/s with a quiet time of 50 ms | 2.52 | 0.29 | 11.3 |
-| The same without orphan batching | 3.45 | 0.65 | 13.1 |
+| 1,500/s, delivery alone | 2.02 | 0.02 | 6.0, with the verifier's reads |
+| 1,500/s, consumed, before these changes | 4.03 | 0.52 | 14.0 |
+| 1,000/s, consumed, without orphan batching | 3.45 | 0.65 | 13.1 |
+| The same with a sweep after 50 ms without a new orphan | 2.52 | 0.29 | 11.3 |
+| The same with a sweep after 200 ms (chosen) | 2.52 | 0.19 | 10.7 |
 
 **Orphan batching.** Freeing an inode returned its lock at once, which forced a commit. A consumer's
 frees also fall in the regions of all producers, and the free queue holds only about 80 messages, so
@@ -63,13 +63,21 @@ Reusing freed units from the node's own queue was the first idea, and was not bu
 for a node that only consumes. It would also fill the reservation page, which every delivery
 journals, with up to 3 KiB of single-block runs.
 
+**Handing a file over.** A consumer's first lookup revoked the producer's inode lock and waited for two
+home writes, while its kernel held the directory's mutex against that mount's own renames. A node
+whose new files are being revoked now returns eight of nine with the rename
+(`fs/consumption_predictor.h`). With 8 nodes and 400 messages a second into one directory,
+revocations fell from 3.7 to 2.8 for each message, and receives from 24.7 to 23.2. It gains nothing
+once consumers are more than 200 ms behind, as they are in a closed loop, and costs nothing without them.
+
 **Tried and dropped:** asking for the root page exclusively at `opendir`, to save the consumer's
 upgrade at its unlink. Several consumers list one mailbox, so lock requests rose from 12.4 to 16.6
 for each message and revocations from 3.6 to 7.6.
 
 What remains is the consumer's own calls. It sends about 28 FUSE requests for each message, more than
-the delivery, and 18 of them look up directories of a path. Its read revokes the producer's inode
-lock, which makes the producer write the data and the inode home at once instead of in a batch.
+the delivery, and 18 of them look up directories of a path. Its `getdents`, its first lookup and its
+unlink each hold the kernel's mutex of `new/`, which a rename holds through its flush. In a closed loop
+one consumer therefore falls behind four producers of the same mount.
 
 ## Other styles of delivery
 

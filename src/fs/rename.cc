@@ -85,6 +85,16 @@ Status move_inode(const Credentials& caller, Inode& inode, const Directory& dest
   return {};
 }
 
+// Returns the lock of a file that this node has just written, if another is likely to read it next.
+void hand_over_to_consumer(Transaction& transaction, const Inode& inode) {
+  Session& session = transaction.get_session();
+  if (session.consumption.is_reader_expected() && !inode.id.is_directory &&
+      session.journal->get_dirty_sequence(inode.get_resource()) != 0) {
+    transaction.return_after_commit(inode.get_resource());
+    transaction.run_after_commit([&session] { session.consumption.record_early_return(); });
+  }
+}
+
 int count_directories(const std::optional<EntryTarget>& entry) {
   return entry && entry->is_directory() ? 1 : 0;
 }
@@ -144,6 +154,9 @@ Task<Result<RenameResult>> rename_entry(Transaction& transaction, const Credenti
   CO_TRY(check_target(caller, to, source, target, request.mode));
   CO_TRY(co_await PageCache::write_dirty_pages(transaction, source.id));
   CO_TRY(move_inode(caller, source, to));
+  if (!is_one_directory) {
+    hand_over_to_consumer(transaction, source);
+  }
   if (is_exchange) {
     CO_TRY(co_await PageCache::write_dirty_pages(transaction, target->id));
     CO_TRY(move_inode(caller, *target, from));

@@ -70,6 +70,9 @@ bool Session::is_dirty(ResourceId resource) {
 
 Task<> Session::write_back(ResourceId resource) {
   handoff_count.add();
+  if (get_resource_class(resource) == ResourceClass::kFile) {
+    consumption.record_dirty_handoff();
+  }
   if (journal->get_dirty_sequence(resource) > journal->get_durable_sequence()) {
     handoff_flush_count.add();
   }

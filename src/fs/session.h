@@ -2,6 +2,7 @@
 
 #include "block/block_client.h"
 #include "fs/bulk_connection.h"
+#include "fs/consumption_predictor.h"
 #include "fs/directory_hints.h"
 #include "fs/discard_queue.h"
 #include "fs/ledger.h"
@@ -45,6 +46,7 @@ class Session final : LockOwner {
   LockGuard ledger_guard;
   std::unique_ptr<Ledger> ledger;
   DirectoryHints hints;
+  ConsumptionPredictor consumption;
   Prefetcher prefetcher{*this};
   DiscardQueue discards{*this};
   // For each directory with a merge in progress, further arguments of schedule_bucket_merge.

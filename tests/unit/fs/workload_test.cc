@@ -75,6 +75,34 @@ TEST_F(ListedDirectoryTest, RemovalsShareJournalRecords) {
   EXPECT_LE(get_count("journal.records"), record_count + 8);
 }
 
+TEST_F(FileSystemTest, DeliveredFilesAreHandedOverOnlyWhileTheyAreConsumed) {
+  constexpr uint64_t kMessageCount = 90;
+  const InodeId source = create_directory(0, root, "tmp");
+  InodeId target = create_directory(0, root, "new");
+  uint64_t revocation_count = 0;
+  const auto deliver = [&](const std::string& name) {
+    create_file(0, source, name, "content");
+    ASSERT_TRUE(rename(0, source, name, target, name));
+    simulator.run_for(10ms);
+  };
+  for (uint64_t index = 0; index < kMessageCount; ++index) {
+    deliver("consumed");
+    list(1, target);
+    const uint64_t initial_count = get_count("lock.client.revocations");
+    EXPECT_EQ(read_path(1, target, "consumed"), "content");
+    revocation_count += get_count("lock.client.revocations") - initial_count;
+    ASSERT_TRUE(unlink(1, target, "consumed"));
+  }
+  EXPECT_LE(revocation_count, kMessageCount / 8);
+
+  target = create_directory(0, root, "unread");
+  const uint64_t handoff_count = get_count("fs.dirty_handoffs");
+  for (uint64_t index = 0; index < kMessageCount; ++index) {
+    deliver(std::to_string(index));
+  }
+  EXPECT_LE(get_count("fs.dirty_handoffs") - handoff_count, kMessageCount / 2);
+}
+
 // Two nodes that take turns leave the buckets of a large directory empty and unmerged.
 TEST_F(FileSystemTest, RepeatedListingSkipsEmptyBucketsAndSeesEveryChange) {
   constexpr uint32_t kPeakEntryCount = 6000;

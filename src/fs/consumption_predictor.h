@@ -1,0 +1,40 @@
+#pragma once
+
+// Predicts whether another node will read a file soon after this node has delivered it.
+//
+// That reader would revoke the file's lock and wait for two home writes, while its kernel holds the
+// directory's mutex against local renames. Returning the lock with the rename avoids this, but
+// gives up batched home writes, which is a loss if nobody reads. See journal/whole-workloads.md.
+
+#include <algorithm>
+#include <cstdint>
+
+namespace tandemfs {
+
+class ConsumptionPredictor {
+ public:
+  bool is_reader_expected() const { return credit_ > 0; }
+
+  void record_early_return() {
+    credit_ -= credit_ > 0 ? 1 : 0;
+    ++pending_return_count_;
+  }
+
+  // A file's lock leaves before its changes are home: by an early return, or else by a revocation.
+  void record_dirty_handoff() {
+    if (pending_return_count_ > 0) {
+      --pending_return_count_;
+    } else {
+      credit_ = std::min(credit_ + kReturnsPerRevocation, 4 * kReturnsPerRevocation);
+    }
+  }
+
+ private:
+  // The delivery after these keeps its lock, which tests the prediction again.
+  static constexpr uint32_t kReturnsPerRevocation = 8;
+
+  uint32_t credit_ = 0;
+  uint64_t pending_return_count_ = 0;
+};
+
+}  // namespace tandemfs
