@@ -51,9 +51,15 @@ Task<> DiscardQueue::discard_continuously() {
 }
 
 Task<> DiscardQueue::discard_remaining(Duration duration) {
-  const Instant deadline = get_time() + duration;
+  // In the session's scope, because the caller may be cancelled alone.
+  session_.scope.spawn(discard_until(get_time() + duration));
+  co_await has_finished_.wait();
+}
+
+Task<> DiscardQueue::discard_until(Instant deadline) {
   while (get_time() < deadline && co_await discard_next_chunk(0, Instant::max())) {
   }
+  has_finished_.set();
 }
 
 Task<std::optional<uint64_t>> DiscardQueue::discard_next_chunk(uint64_t first_chunk,

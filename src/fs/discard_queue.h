@@ -30,7 +30,7 @@ class DiscardQueue {
   // Discards each chunk's free space once it has been unchanged for the delay. Cancel it only with
   // the session, since the region's lock must not be released while a discard is in flight.
   Task<> discard_continuously();
-  // Discards without delay, for about `duration` at most.
+  // Discards without delay, for about `duration` at most. Call it once, before an unmount.
   Task<> discard_remaining(Duration duration);
 
  private:
@@ -39,6 +39,7 @@ class DiscardQueue {
     Instant change_time;
   };
 
+  Task<> discard_until(Instant deadline);
   // Takes the first chunk from `first_chunk` on that last changed before `change_limit`, and
   // discards it. Returns its index, or nullopt if there is none.
   Task<std::optional<uint64_t>> discard_next_chunk(uint64_t first_chunk, Instant change_limit);
@@ -46,6 +47,7 @@ class DiscardQueue {
   Session& session_;
   std::map<uint64_t, QueuedChunk> chunks_;
   WaitQueue arrivals_;
+  Event has_finished_;
 };
 
 }  // namespace tandemfs
