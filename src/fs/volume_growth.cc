@@ -58,7 +58,13 @@ class VolumeGrower {
     CO_TRY(co_await device_.register_writer(registration));
     superblock_ = CO_TRY(co_await read_superblock(device_));
     CO_TRY(validate_device_size(superblock_, device_bytes));
-    CO_TRY(co_await device_.extend(device_bytes));
+    if (const Status status = co_await device_.extend(device_bytes); !status) {
+      co_return make_error(
+          status.error().code,
+          fmt::format("the block server cannot extend its image from {} to {} bytes ({}); a raw "
+                      "device must be enlarged first, and ext4 limits a file to 16 TiB",
+                      device_.get_size(), device_bytes, Error{status.error().code}.to_string()));
+    }
     const uint64_t chunk_count = get_addressable_chunk_count(superblock_, device_bytes);
     if (chunk_count > superblock_.chunk_count) {
       CO_TRY(co_await write_region_pages(chunk_count));
