@@ -132,7 +132,7 @@ TEST_F(FileSystemTest, RepeatedListingSkipsEmptyBucketsAndSeesEveryChange) {
     }
     ASSERT_TRUE(std::ranges::equal(names, expected)) << "step " << index;
   }
-  EXPECT_GT(get_count("fs.empty_buckets_skipped"), skipped_count + 60 * 100);
+  EXPECT_GT(get_count("fs.empty_buckets_skipped"), skipped_count + 6000);
 }
 
 }  // namespace
