@@ -192,7 +192,7 @@ Status ImageStore::sync_range(uint64_t offset, uint64_t length) {
 
 Status ImageStore::write_streamed(uint64_t offset, ByteSpan data) {
   streamed_byte_counter.add(data.size());
-  const Status status =
+  Status status =
       visit_extents(offset, data.size(), [&](Stripe&, uint64_t part_offset, uint64_t part_bytes) {
         return image_
             .write(part_offset, data.subspan(part_offset - offset, part_bytes),
