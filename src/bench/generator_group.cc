@@ -15,8 +15,8 @@ namespace tandemfs::bench {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sample, delivery_count, p99_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadReport, seconds, delivery_count, megabytes_per_second,
-                                   max_ms, longest_stall_ms, mean_step_ms, unsent_count,
-                                   consumer_backlog, generator_cpu_cores,
+                                   small_p99_ms, max_ms, longest_stall_ms, mean_step_ms,
+                                   unsent_count, consumer_backlog, generator_cpu_cores,
                                    generator_cpu_us_per_delivery, timeline)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, acknowledged_count, unknown_count, consumed_count,
                                    verified_count, errors, mismatches)
@@ -86,6 +86,7 @@ void add_load(const LoadReport& load, LoadReport& total) {
   total.seconds = std::max(total.seconds, load.seconds);
   total.delivery_count += load.delivery_count;
   total.megabytes_per_second += load.megabytes_per_second * load.seconds;
+  total.small_p99_ms = std::max(total.small_p99_ms, load.small_p99_ms);
   total.max_ms = std::max(total.max_ms, load.max_ms);
   total.longest_stall_ms = std::max(total.longest_stall_ms, load.longest_stall_ms);
   total.unsent_count += load.unsent_count;

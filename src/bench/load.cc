@@ -108,6 +108,8 @@ class LoadMonitor {
           cpu_seconds * 1e6 / static_cast<double>(state_.get_started_count());
     }
     set_percentiles(latency_us, report_);
+    report_.small_p99_ms = std::min(
+        get_percentile_ms(sum_histograms(&MountState::small_latency_us), 99), report_.max_ms);
     report_.generator_cpu_cores = cpu_seconds / Seconds(Clock::now() - schedule_.start).count();
     if (state_.options.consumers_per_mount == 0) {
       report_.consumer_backlog = 0;
@@ -116,10 +118,10 @@ class LoadMonitor {
   }
 
  private:
-  Histogram sum_histograms() const {
+  Histogram sum_histograms(Histogram MountState::* histogram = &MountState::latency_us) const {
     Histogram total;
     for (MountState& mount : mounts_) {
-      total.add_counts(mount.latency_us);
+      total.add_counts(mount.*histogram);
     }
     return total;
   }

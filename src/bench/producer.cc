@@ -121,6 +121,9 @@ class Producer {
     }
     const int64_t latency_ns = (step_end_time_ - scheduled_time).count();
     mount_.latency_us.record_value(latency_ns / 1000);
+    if (size_bytes <= kMaxSmallBodyBytes) {
+      mount_.small_latency_us.record_value(latency_ns / 1000);
+    }
     raise_maximum(mount_.max_latency_ns, latency_ns);
     raise_maximum(mount_.longest_stall_ns,
                   now_ns - std::max<int64_t>(previous_ns, start_time.time_since_epoch().count()));

@@ -11,6 +11,8 @@
 
 namespace tandemfs::bench {
 
+inline constexpr size_t kMaxSmallBodyBytes = 65536;
+
 inline constexpr uint64_t kMaxDeliveryCount = 1'000'000'000;
 inline constexpr size_t kMaxMountCount = 4096;
 
@@ -58,6 +60,7 @@ struct alignas(64) MountState {
   std::atomic<uint64_t> delivered_bytes;
   std::array<std::atomic<uint64_t>, kStepNames.size()> step_total_ns;
   Histogram latency_us;
+  Histogram small_latency_us;  // Of the bodies up to kMaxSmallBodyBytes.
 };
 
 struct Counters {

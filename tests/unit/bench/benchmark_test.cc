@@ -66,6 +66,15 @@ class Benchmark : public testing::Test {
   std::unique_ptr<RunState> recorded;
 };
 
+TEST_F(Benchmark, SmallPercentileCountsOnlyBodiesUpTo64KiB) {
+  options.workload.fixed_size_bytes = 65536;
+  const LoadReport small = run_successfully().load.value();
+  EXPECT_EQ(small.small_p99_ms, small.p99_ms);
+  options.workload.directory = "large";
+  options.workload.fixed_size_bytes = 65537;
+  EXPECT_EQ(run_successfully().load.value().small_p99_ms, 0);
+}
+
 TEST_F(Benchmark, DeliversTheRequestedCount) {
   options.skip_fsync = false;
   options.fsync_directory = true;
