@@ -22,7 +22,7 @@ std::string_view get_lock_kind(ResourceId resource) {
       {ResourceClass::kListing, "listing"}, {ResourceClass::kDirectory, "directory"},
       {ResourceClass::kRoot, "root"},       {ResourceClass::kIndex, "index"},
       {ResourceClass::kBucket, "bucket"},   {ResourceClass::kFile, "file"},
-      {ResourceClass::kRegion, "region"}};
+      {ResourceClass::kRegion, "region"},   {ResourceClass::kPageCache, "page_cache"}};
   const auto kind = kinds.find(get_class(resource));
   return kind == kinds.end() ? "other" : kind->second;
 }
