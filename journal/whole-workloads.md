@@ -37,6 +37,18 @@ bucket, which needs no order and no copy of the listing. Two corrections came fr
   caused 0.74 file reads for each message, of which 0.03 were used. Fetches now spend a credit that
   hits earn.
 
+Buckets do not help in a directory that exceeds the lock cache and is visited by inode number, as
+`find`, `grep -r` and `rm` do above 10,000 entries. The node therefore keeps the inode numbers of the
+last listing of 4,096 to 131,072 files, and follows a rising sequence in them. Receives for each entry
+of one directory of 40,000 files:
+
+| | `stat` | `grep -r` | `diff -r` | `rm -rf` |
+| --- | --- | --- | --- | --- |
+| By bucket | 1.93 | 2.72 | 2.24 | 1.59 |
+| Also by inode number | 0.11 | 0.24 | 0.37 | 0.47 |
+
+A larger directory is prefetched only in the order of its listing.
+
 **Returning a lock starts a commit.** A directory that another node wrote last is returned after each
 of the next eight changes. After a rename that is free. After an unlink it forced a commit, and the
 next unlink waited for it: 0.6 durable writes for each entry of `rm -rf`. Such a root page is now

@@ -136,6 +136,7 @@ class Scan {
 
   Task<Status> scan(Session& session) {
     spool_ = {};
+    file_numbers_.clear();
     next_hash_ = 0;
     filter_.reset();
     if (!prefix_.empty()) {
@@ -194,6 +195,7 @@ class Scan {
     while (!session.node.membership->has_lease()) {
       co_await session.node.membership->wait_for_lease();
     }
+    session.prefetcher.note_listed_files(inode.id, std::move(file_numbers_));
     for (const uint64_t hash : quiet_hashes) {
       schedule_bucket_merge(session, inode.id, hash, quiet_time_ns);
     }
@@ -209,6 +211,9 @@ class Scan {
           (!filter_ || filter_->accept_entry(entry.name, inode_number, entry.type))) {
         TRY(spool_.append_entry(entry.name, inode_number, entry.type,
                                 std::max(entry.hash + kFirstNameCookie, first_cookie)));
+        if (entry.type != DT_DIR && file_numbers_.size() <= Prefetcher::kMaxOrderedFileCount) {
+          file_numbers_.push_back(inode_number);
+        }
       }
     }
     next_hash_ = bucket.last_hash + 1;
@@ -261,6 +266,7 @@ class Scan {
   std::vector<ListedEntry> prefix_;
   std::optional<PrefixFilter> filter_;  // Set if the prefix is from an earlier scan.
   EntrySpool spool_;
+  std::vector<uint64_t> file_numbers_;  // For the prefetcher.
   uint64_t next_hash_ = 0;
   bool is_reader_at_prefix_end_ = false;
   std::optional<Status> outcome_;

@@ -14,6 +14,7 @@ Counter content_hit_count("fs.reads_of_prefetched_files");
 constexpr size_t kMaxListedDirectoryCount = 4096;
 constexpr uint64_t kMaxFileBytesToPrefetch = 64 * kKibibyte;
 constexpr uint64_t kMaxContentBytes = 16 * kMebibyte;
+constexpr size_t kOrderedFetchCount = 64;
 constexpr int64_t kRecentContentionNs = 1'000'000'000;
 
 // Returns nullopt if several nodes are changing the directory.
@@ -67,6 +68,13 @@ void Prefetcher::note_listing(InodeId directory) {
   listed_directories_.insert(directory.number);
   for (Miss& miss : recent_misses_) {
     miss.count = miss.directory == directory ? 0 : miss.count;
+  }
+}
+
+void Prefetcher::note_listed_files(InodeId directory, std::vector<uint64_t> inode_numbers) {
+  if (inode_numbers.size() >= kMinOrderedFileCount &&
+      inode_numbers.size() <= kMaxOrderedFileCount) {
+    order_ = {directory, std::move(inode_numbers)};
   }
 }
 
@@ -126,6 +134,35 @@ uint32_t Prefetcher::count_miss(Access access, const Lookup& lookup, ResourceId 
   return ++miss->count;
 }
 
+bool Prefetcher::follow_inode_order(Access access, const Lookup& lookup) {
+  if (order_.directory != lookup.directory || lookup.inode.is_directory) {
+    return false;
+  }
+  std::vector<uint64_t>& numbers = order_.inode_numbers;
+  if (!std::exchange(order_.is_sorted, true)) {
+    std::ranges::sort(numbers);
+  }
+  const auto index =
+      static_cast<size_t>(std::ranges::lower_bound(numbers, lookup.inode.number) - numbers.begin());
+  size_t& next_index = order_.next_indexes[static_cast<size_t>(access)];
+  size_t& first_index = order_.first_fetched_indexes[static_cast<size_t>(access)];
+  if (first_index <= index && index < next_index) {
+    return true;  // Its fetch is in progress.
+  }
+  const bool is_sequential = next_index <= index && index <= next_index + 2;
+  first_index = next_index = index + 1;
+  for (; is_sequential && next_index < std::min(first_index + kOrderedFetchCount, numbers.size());
+       ++next_index) {
+    start_fetch(access, {.number = numbers[next_index]});
+  }
+  return is_sequential;
+}
+
+void Prefetcher::start_fetch(Access access, InodeId inode) {
+  get_credit(access) -= inode.is_directory ? 0 : kFetchCost;
+  session_.scope.spawn(fetch_inode(access, inode));
+}
+
 Task<> Prefetcher::handle_miss(Access access, Lookup lookup) {
   if (get_credit(access) <= 0) {
     co_return;
@@ -133,7 +170,7 @@ Task<> Prefetcher::handle_miss(Access access, Lookup lookup) {
   const auto result = co_await run_transaction(session_, [&](Transaction& transaction) {
     return read_quiet_bucket(transaction, lookup.directory, lookup.name_hash);
   });
-  if (!result || !*result) {
+  if (!result || !*result || follow_inode_order(access, lookup)) {
     co_return;
   }
   const DirectoryNode& bucket = **result;
@@ -146,8 +183,7 @@ Task<> Prefetcher::handle_miss(Access access, Lookup lookup) {
        decode_entries(bucket).value_or(std::vector<DirectoryEntry>())) {
     const InodeId id = get_inode_id({entry.inode_address, entry.type});
     if (id != lookup.inode && id.is_directory == lookup.inode.is_directory) {
-      get_credit(access) -= id.is_directory ? 0 : kFetchCost;
-      session_.scope.spawn(fetch_inode(access, id));
+      start_fetch(access, id);
     }
   }
 }

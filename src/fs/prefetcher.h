@@ -3,7 +3,7 @@
 // Programs that list a directory usually go on to stat, read or remove its entries one at a time,
 // and would wait for a lock and a page each time. Once such an access misses the cache, this
 // fetches the same for the bucket's other files, or its other directories, all at once. No result
-// depends on it.
+// depends on it. In a large directory find and rm go by inode number, and so does the prefetch.
 //
 // It does nothing in a directory that this node has not listed, or that several nodes are changing,
 // where it would take the files away from other consumers. See journal/whole-workloads.md.
@@ -29,7 +29,13 @@ class Prefetcher {
 
   explicit Prefetcher(Session& session) : session_(session) {}
 
+  // fts(3) sorts directories of more than 10,000 entries by inode number, 100,000 at a time.
+  static constexpr size_t kMinOrderedFileCount = 4096;
+  static constexpr size_t kMaxOrderedFileCount = 131072;
+
   void note_listing(InodeId directory);
+  // The files that a scan has found, in any order, or some more than kMaxOrderedFileCount of them.
+  void note_listed_files(InodeId directory, std::vector<uint64_t> inode_numbers);
   // Call it before locking the inode that `name` refers to.
   void note_access(Access access, InodeId directory, std::string_view name, EntryTarget target);
   // Returns the whole content of a file that is locked, if it was prefetched and is still current.
@@ -55,6 +61,19 @@ class Prefetcher {
     SharedBytes bytes;
   };
 
+  // The files of the last large directory that was listed.
+  struct InodeOrder {
+    InodeId directory;
+    std::vector<uint64_t> inode_numbers;
+    bool is_sorted = false;
+    // For each Access, the index after the last miss, or after the inodes that were then fetched.
+    std::array<size_t, 3> next_indexes{};
+    std::array<size_t, 3> first_fetched_indexes{};
+  };
+
+  // Returns false unless the miss continues a sequence of rising inode numbers.
+  bool follow_inode_order(Access access, const Lookup& lookup);
+  void start_fetch(Access access, InodeId inode);
   Task<> handle_miss(Access access, Lookup lookup);
   // Returns how many misses of this kind the bucket has had recently, including this one.
   uint32_t count_miss(Access access, const Lookup& lookup, ResourceId bucket);
@@ -81,6 +100,7 @@ class Prefetcher {
   boost::circular_buffer<Miss> recent_misses_{32};
   boost::unordered_flat_map<uint64_t, Content> contents_;  // By inode number.
   std::deque<uint64_t> content_order_;
+  InodeOrder order_;
   uint64_t content_bytes_ = 0;
 };
 

@@ -75,6 +75,22 @@ TEST_F(ListedDirectoryTest, RemovalsShareJournalRecords) {
   EXPECT_LE(get_count("journal.records"), record_count + 8);
 }
 
+TEST_F(FileSystemTest, LookupsInInodeOrderFindTheirLocksPrefetched) {
+  for (int index = 0; index < 5000; ++index) {
+    drop_reference(0, create(0, root, std::to_string(index) + std::string(100, '_')).value().id);
+  }
+  simulator.run_for(2s);
+  std::vector<ListedEntry> entries = list(1, root);
+  entries.erase(entries.begin(), entries.begin() + 2);
+  std::ranges::sort(entries, {}, &ListedEntry::inode_number);
+  const uint64_t initial_count = get_count("fs.prefetched_inodes");
+  for (const ListedEntry& entry : std::span(entries).first(1000)) {
+    ASSERT_EQ(lookup(1, root, entry.name).value().id.number, entry.inode_number);
+  }
+  EXPECT_THAT(get_count("fs.prefetched_inodes") - initial_count,
+              testing::AllOf(testing::Gt(950U), testing::Lt(1200U)));
+}
+
 TEST_F(FileSystemTest, DeliveredFilesAreHandedOverOnlyWhileTheyAreConsumed) {
   constexpr uint64_t kMessageCount = 90;
   const InodeId source = create_directory(0, root, "tmp");
