@@ -6,7 +6,7 @@ namespace tandemfs {
 struct OptionalFeatures {
   // Lets the renames of unmodified programs on one mount wait for their flushes concurrently. Off
   // because a rename that took effect can report an error if its paths change during the call.
-  // Turn it on if directories are never removed and the path to the mount never changes. See
+  // Turn it on if the cases in docs/concurrent-renames.md cannot occur. See
   // journal/concurrent-renames.md.
   bool has_two_phase_rename = false;
   // Lets a user with only read or only write permission open another user's FIFO. Off because
