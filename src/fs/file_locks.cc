@@ -32,21 +32,39 @@ FileLockRequest make_unlock_request(InodeId inode, std::pair<FileLockKind, uint6
   return {.inode = inode, .kind = owner.first, .lock = {.owner = owner.second}};
 }
 
+// Ends the open write batches, and returns the last record that holds an acknowledged change.
+Task<uint64_t> commit_acknowledged_changes(Session& session) {
+  std::set<InodeId> batched_inodes;
+  for (const Redo& redo : session.node.redo_log) {
+    if (redo.sequence > session.journal->get_appended_sequence()) {
+      batched_inodes.insert(*redo.affected_inode);
+    }
+  }
+  for (const InodeId inode : batched_inodes) {
+    co_await session.locks->acquire(get_inode_resource(inode), LockMode::kShared);
+  }
+  uint64_t sequence = 0;
+  for (const Redo& redo : session.node.redo_log) {
+    // The others belong to batches that have started since.
+    if (redo.sequence <= session.journal->get_appended_sequence()) {
+      sequence = std::max(sequence, redo.sequence);
+    }
+  }
+  co_return sequence;
+}
+
 // An exclusive lock may protect other files, so it waits for the changes to all of them.
 Task<> make_changes_durable(Session& session, const FileLockRequest& request) {
   const InodeId inode = session.node.references.resolve_alias(request.inode);
-  const bool is_exclusive = get_held_ranges(session, request)
-                                .find_segment(request.lock.range, FileLockType::kExclusive)
-                                .has_value();
-  if (is_exclusive) {
+  uint64_t sequence = 0;
+  if (get_held_ranges(session, request)
+          .find_segment(request.lock.range, FileLockType::kExclusive)) {
     std::ignore = co_await run_transaction(session, [inode](Transaction& transaction) {
       return PageCache::write_dirty_pages(transaction, inode);
     });
+    sequence = co_await commit_acknowledged_changes(session);
   }
-  uint64_t sequence = session.journal->get_dirty_sequence(get_inode_resource(inode));
-  if (is_exclusive && !session.node.redo_log.empty()) {
-    sequence = std::max(sequence, session.node.redo_log.back().sequence);
-  }
+  sequence = std::max(sequence, session.journal->get_dirty_sequence(get_inode_resource(inode)));
   if (sequence > session.journal->get_durable_sequence()) {
     co_await session.journal->wait_until_durable(sequence);
   }

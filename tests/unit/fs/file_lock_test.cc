@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/counter.h"
 #include "file_system_fixture.h"
 #include "fs/file_locks.h"
 #include "lock/range_set.h"
@@ -235,6 +236,29 @@ TEST_F(FileLockTest, WritesBeforeAnUnlockSurviveTheNode) {
   ASSERT_EQ(try_lock(holder, kUnlocked), 0);
   cluster.kill_process({Role::kNode, 0}, KillMode::kHost);
   EXPECT_EQ(read_path(1, root, "other"), "new");
+}
+
+TEST_F(FileLockTest, WritesOfAnOpenBatchBeforeAnUnlockSurviveTheNode) {
+  expect_faults();
+  const Descriptor holder = open(0, 1);
+  const std::string part(64 * kKibibyte, 'x');
+  const InodeId large = create_file(0, root, "large");
+  const auto count_batched_bytes = [] {
+    return Counter::get_all_values().at("fs.write_batch_bytes");
+  };
+  uint64_t size = 0;
+  // In the first round the batch's redo is the last of the log, and in the second it is not.
+  for (const bool has_later_write : {false, true}) {
+    ASSERT_EQ(try_lock(holder, kExclusive), 0);
+    for (const uint64_t initial_bytes = count_batched_bytes();
+         count_batched_bytes() == initial_bytes; size += part.size()) {
+      ASSERT_TRUE(write(0, large, size, part));
+    }
+    ASSERT_TRUE(!has_later_write || write_through(holder, "written") == 0);
+    ASSERT_EQ(try_lock(holder, kUnlocked), 0);
+  }
+  cluster.kill_process({Role::kNode, 0}, KillMode::kHost);
+  EXPECT_EQ(lookup(1, root, "large").value().size, size);
 }
 
 TEST_F(FileLockTest, FencedHolderCannotWriteAndItsWriteIsNotRedone) {
