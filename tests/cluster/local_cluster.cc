@@ -136,7 +136,15 @@ void ClusterTest::signal_process(const std::string& name, int signal_number) {
 }
 
 void ClusterTest::wait_for_process_exit(const std::string& name) {
-  EXPECT_TRUE(wait_until([&] { return !is_process_running(name); })) << name << " is running";
+  // The main thread is a zombie while other threads still hold the process's files and locks.
+  const Path threads = fmt::format("/proc/{}/task", read_process_id(name));
+  EXPECT_TRUE(wait_until([&] {
+    struct stat status{};
+    constexpr nlink_t kLinkCountWithOneThread = 3;
+    return !is_process_running(name) &&
+           (stat(threads.c_str(), &status) != 0 || status.st_nlink <= kLinkCountWithOneThread);
+  })) << name
+      << " is running";
   ended_process_ids_.insert(read_process_id(name));
 }
 
