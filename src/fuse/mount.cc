@@ -15,10 +15,10 @@ namespace {
 
 using Notifiers = std::vector<std::unique_ptr<Notifier>>;
 
-// Whether `path` is a FUSE mount whose daemon has exited.
+// Whether `path` is a FUSE mount whose daemon has exited, or exits during this call.
 bool is_disconnected_mount(const std::filesystem::path& path) {
   struct statfs statistics{};
-  return statfs(path.c_str(), &statistics) != 0 && errno == ENOTCONN;
+  return statfs(path.c_str(), &statistics) != 0 && (errno == ENOTCONN || errno == ECONNABORTED);
 }
 
 class NodeProcess {
