@@ -31,8 +31,11 @@ bool may_be_batched(const Operation& operation) {
   return operation.type == OperationType::kWrite && operation.end_offset > 64 * kKibibyte;
 }
 
-uint64_t hash_change(const CrashModel::Change& change) {
-  uint64_t hash = change.operation->invoke_time.order;
+uint64_t hash_change(const CrashModel::Change& change, bool ignores_order) {
+  uint64_t hash = combine_hashes(change.operation->invoke_time.order, 0);
+  if (ignores_order) {
+    return hash;
+  }
   for (const auto* values : {&change.reads, &change.previous_values}) {
     for (const auto& [key, value] : *values) {
       hash = combine_hashes(hash, hash_key_value(key, value));
@@ -71,13 +74,14 @@ bool CrashModel::has_changed_since(const Snapshot& snapshot) {
          state_.volatile_changes.size() != snapshot.state.volatile_changes.size();
 }
 
-uint64_t CrashModel::compute_hash() {
+uint64_t CrashModel::compute_hash(bool ignores_order) {
   uint64_t hash = model_.get_store().get_hash();
   for (const auto& change : state_.volatile_changes) {
-    hash += hash_change(*change);
+    hash += hash_change(*change, ignores_order);
   }
   for (const RolledBackChange& rolled_back : state_.rolled_back_changes) {
-    hash += combine_hashes(hash_change(*rolled_back.change), rolled_back.has_conflict ? 2 : 1);
+    hash += combine_hashes(hash_change(*rolled_back.change, ignores_order),
+                           rolled_back.has_conflict ? 2 : 1);
   }
   for (const auto& listing : state_.listings) {
     hash += listing->compute_hash();

@@ -52,7 +52,8 @@ class CrashModel {
   void restore_snapshot(const Snapshot& snapshot);
   // Whether a step since `snapshot` has changed the store or made a change durable.
   bool has_changed_since(const Snapshot& snapshot);
-  uint64_t compute_hash();
+  // With `ignores_order`, states that differ only in the order of their volatile changes are equal.
+  uint64_t compute_hash(bool ignores_order);
   const TransientState& get_state() const { return state_; }
 
   // The steps. Each returns whether it is legal; if not, the caller must restore a snapshot.

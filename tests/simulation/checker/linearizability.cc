@@ -5,7 +5,8 @@
 //
 // A wrong guess about one file can hide behind all the ways in which writes to other files may
 // have been lost. A search that grows large is therefore repeated with such losses permitted only
-// for the files at which earlier attempts stopped. Any order that it finds is still a valid one.
+// for the files at which earlier attempts stopped, and without the many orders of concurrent
+// writes that give one content. Any order that it finds is still a valid one.
 
 #include "simulation/checker/linearizability.h"
 
@@ -137,6 +138,10 @@ class Search {
   // Tries the loss of more changes first.
   void prefer_rollback() { prefers_rollback_ = true; }
 
+  // Visits only one order of the volatile changes that lead to a state, and so may miss the valid
+  // one.
+  void ignore_order() { ignores_order_ = true; }
+
   // The files that were in use at the furthest point that the search reached.
   std::set<FileTag> get_blocking_files() const {
     std::set<FileTag> files;
@@ -168,7 +173,7 @@ class Search {
   }
 
   uint64_t compute_hash(const Frontier& frontier) {
-    uint64_t hash = combine_hashes(model_.compute_hash(),
+    uint64_t hash = combine_hashes(model_.compute_hash(ignores_order_),
                                    2 * frontier.next_index + (frontier.is_in_failure ? 1 : 0));
     for (const size_t index : frontier.pending) {
       hash = combine_hashes(hash, index);
@@ -319,6 +324,7 @@ class Search {
   CrashModel model_;
   std::optional<std::set<FileTag>> lossy_files_;
   bool prefers_rollback_ = false;
+  bool ignores_order_ = false;
   std::vector<SearchFrame> stack_;
   boost::unordered_flat_set<uint64_t> visited_;
   uint64_t furthest_end_ = 0;
@@ -334,8 +340,12 @@ Status search_for_order(const std::function<Search()>& make_search) {
   std::set<FileTag> lossy_files;
   for (size_t file_count = SIZE_MAX; file_count != lossy_files.size();) {
     file_count = lossy_files.size();
-    for (const bool prefers_rollback : {false, true}) {
+    for (const auto& [prefers_rollback, ignores_order] :
+         {std::pair{false, true}, {true, true}, {false, false}, {true, false}}) {
       Search search = make_search();
+      if (ignores_order) {
+        search.ignore_order();
+      }
       if (prefers_rollback) {
         search.prefer_rollback();
       }

@@ -8,6 +8,7 @@ namespace {
 constexpr uint64_t kDenseRangeBytes = 200 * kKibibyte;
 constexpr uint64_t kSparseOffset = uint64_t{1} << 40;
 constexpr uint64_t kMaxWriteBytes = 150 * kKibibyte;
+constexpr uint64_t kFragmentsPerRead = 8;
 
 uint64_t draw_offset(Random& random) {
   const uint64_t offset = random.draw_below(random.draw_chance(0.5) ? 10'000 : kDenseRangeBytes);
@@ -27,6 +28,13 @@ Task<> write_fragments(ClientSession& session, Handle file) {
   for (uint64_t index = 0; index < fragment_count; ++index) {
     const uint64_t block = 2 * (is_descending ? fragment_count - index : index);
     co_await session.client.write(file, block * kBlockBytes, 100);
+    // Two clients that write the same fragments leave exponentially many possible contents, until
+    // a read shows which write won each.
+    if (index % kFragmentsPerRead == kFragmentsPerRead - 1) {
+      const uint64_t first_block = is_descending ? block : block - 2 * (kFragmentsPerRead - 1);
+      co_await session.client.read(file, first_block * kBlockBytes,
+                                   2 * kFragmentsPerRead * kBlockBytes);
+    }
   }
 }
 
