@@ -47,7 +47,8 @@ Task<Result<bool>> check_special_file_access(pid_t thread_id, const Credentials&
   }
   // The kernel answers a path that continues below the file with ENOTDIR.
   const std::filesystem::path& path = call.source.path;
-  if (path.filename() != name && std::find(path.begin(), path.end(), name) != path.end()) {
+  if (path.filename() != name &&
+      std::ranges::find(path, std::filesystem::path(name)) != path.end()) {
     co_return true;
   }
   co_return make_error(EACCES);
