@@ -64,6 +64,8 @@ Task<> LedgerAdopter::adopt_ledger(uint32_t slot) {
       TaskScope watcher;
       watcher.spawn(close_when_contended(*guard, work));
       co_await work.run(drain_ledger(slot, **ledger));
+      // The ledger's next holder drains its free queue, and waits only for its own home writes.
+      co_await session_.journal->write_all_home();
     }
   }
   adoptions_.erase(slot);

@@ -1,4 +1,6 @@
+#include "base/counter.h"
 #include "file_system_fixture.h"
+#include "format/page.h"
 #include "fs/file_locks.h"
 
 namespace tandemfs {
@@ -129,6 +131,27 @@ TEST_F(RecoveryTest, OrphanOfDeadNodeIsFreed) {
   EXPECT_EQ(check_crash_image().orphan_count, 1U);
   simulator.run_for(30s);
   EXPECT_EQ(check_crash_image().orphan_count, 0U);
+}
+
+// The returning node may reuse the freed inode at once, so no write to it may be pending.
+TEST_F(RecoveryTest, AdopterWritesFreedInodesHomeBeforeItReturnsTheLedger) {
+  expect_faults();
+  const InodeId freed_file = create_file(1, root, "freed");
+  create_file(1, root, "kept");
+  ASSERT_TRUE(unlink(0, root, "freed"));
+  ASSERT_TRUE(unlink(0, root, "kept"));
+  ASSERT_TRUE(sync(0, root));
+  cluster.kill_process({Role::kNode, 0});
+  simulator.run_for(30s);
+
+  const auto get_freed_count = [] { return Counter::get_all_values().at("fs.orphans_freed"); };
+  const uint64_t initial_count = get_freed_count();
+  drop_reference(1, freed_file);
+  ASSERT_TRUE(simulator.run_until([&] { return get_freed_count() > initial_count; }));
+  mount_all_nodes();
+  const Bytes page =
+      cluster.get_disk().read_immediately(freed_file.number * kSectorBytes, kSectorBytes);
+  EXPECT_EQ(get_page_header(page).type, PageType::kFreedInode);
 }
 
 TEST_F(RecoveryTest, CorruptInodeFailsOnlyItsFile) {
