@@ -70,6 +70,10 @@ class DeliveryModel {
   void run_model() {
     cluster_.start_all_processes();
     CHECK(simulator_.run_until([&] { return cluster_.are_all_nodes_mounted(); }));
+    for (const char* name : {"tmp", "new"}) {
+      cluster_.find_process({Role::kNode, 0})
+          ->run(create_directory(cluster_.get_file_system(0), name));
+    }
     for (size_t index = 0; index < mounts_.size() * options_.threads_per_mount; ++index) {
       const size_t mount_index = index % mounts_.size();
       const uint32_t node = mount_index % options_.node_count;
@@ -107,12 +111,12 @@ class DeliveryModel {
     }
   }
 
+  static Task<> create_directory(FileSystem& file_system, std::string name) {
+    (co_await file_system.create({}, file_system.get_root(), name, {S_IFDIR | 0755})).value();
+  }
+
   static Task<InodeId> open_directory(FileSystem& file_system, std::string name) {
-    auto found = co_await file_system.lookup({}, file_system.get_root(), name);
-    if (!found) {
-      std::ignore = co_await file_system.create({}, file_system.get_root(), name, {S_IFDIR | 0755});
-      found = co_await file_system.lookup({}, file_system.get_root(), name);
-    }
+    const auto found = co_await file_system.lookup({}, file_system.get_root(), name);
     co_return found.value().id;
   }
 
