@@ -11,8 +11,10 @@ Counter direct_write_count("fs.direct_writes");
 
 // Longer transfers of file data use the bulk connection, and longer writes are streamed.
 constexpr uint64_t kMaxMainTransferBytes = 128 * kKibibyte;
-// The node, the network and the block server then work on different parts of one transfer.
-constexpr uint64_t kMaxRequestBlockCount = 256 * kKibibyte / kBlockBytes;
+// The block server answers a cached read of this size on its event loop.
+constexpr uint64_t kMaxReadBytes = 256 * kKibibyte;
+// It syncs each streamed write by itself, which shorter writes would not amortize.
+constexpr uint64_t kMaxWriteBytes = kMebibyte;
 
 BlockDevice& choose_device(Session& session, const BlockAddresses& addresses) {
   return addresses.size() * kBlockBytes > kMaxMainTransferBytes &&
@@ -23,11 +25,11 @@ BlockDevice& choose_device(Session& session, const BlockAddresses& addresses) {
 
 // Calls `visit(index, block_count)` for each run of consecutive, nonzero addresses.
 template <typename Visitor>
-void for_each_request(const BlockAddresses& addresses, Visitor visit) {
+void for_each_request(const BlockAddresses& addresses, uint64_t max_bytes, Visitor visit) {
   for (size_t index = 0; index < addresses.size();) {
     size_t count = 1;
     if (addresses[index] != 0) {
-      while (index + count < addresses.size() && count < kMaxRequestBlockCount &&
+      while (index + count < addresses.size() && count * kBlockBytes < max_bytes &&
              addresses[index + count] == addresses[index] + count * kBlockBytes) {
         ++count;
       }
@@ -80,7 +82,7 @@ Task<> flush_array(Session& session) {
 Task<Result<Bytes>> read_file_blocks(Session& session, ResourceId owner, BlockAddresses addresses) {
   const bool is_dirty = session.journal->get_dirty_sequence(owner) != 0;
   size_t longest_count = 0;
-  for_each_request(addresses,
+  for_each_request(addresses, kMaxReadBytes,
                    [&](size_t, size_t count) { longest_count = std::max(longest_count, count); });
   BlockDevice& device = choose_device(session, addresses);
   if (!is_dirty && longest_count == addresses.size()) {
@@ -95,7 +97,7 @@ Task<Result<Bytes>> read_file_blocks(Session& session, ResourceId owner, BlockAd
   }
   Status status;
   TaskScope scope;
-  for_each_request(addresses, [&](size_t index, size_t count) {
+  for_each_request(addresses, kMaxReadBytes, [&](size_t index, size_t count) {
     scope.spawn(read_run(device, addresses[index],
                          {&content[index * kBlockBytes], count * kBlockBytes}, status));
   });
@@ -109,7 +111,7 @@ Task<> write_file_blocks_durably(Session& session, const BlockAddresses& address
   direct_write_count.add(addresses.empty() ? 0 : 1);
   BlockDevice& device = choose_device(session, addresses);
   TaskScope scope;
-  for_each_request(addresses, [&](size_t index, size_t count) {
+  for_each_request(addresses, kMaxWriteBytes, [&](size_t index, size_t count) {
     const bool is_streamed = count * kBlockBytes > kMaxMainTransferBytes &&
                              !session.node.options.handoff.disables_streamed_writes;
     scope.spawn(write_run(device, addresses[index],

@@ -18,7 +18,7 @@ Counter batched_byte_count("fs.write_batch_bytes");
 // A node keeps a batch's data until the batch is durable. Further files write synchronously.
 constexpr size_t kMaxBatchCount = 4;
 constexpr uint64_t kMaxBatchBytes = 16 * kMebibyte;
-constexpr uint64_t kMaxBytesInFlight = 4 * kMebibyte;
+constexpr uint64_t kMaxBytesInFlight = 8 * kMebibyte;
 // Each claim takes one of the reservation page's runs, so a long batch claims ahead.
 constexpr uint64_t kMaxClaimAheadBytes = kMebibyte;
 // Redo::sequence until the batch is committed: greater than that of any record.
