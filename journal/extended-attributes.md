@@ -51,7 +51,7 @@ volume that this one had filled with plain files, and refused it after one `setf
 | --- | --- |
 | A `chown` or truncation that was refused still removed `security.capability`. The kernel sends REMOVEXATTR before the daemon's permission check | Fixed: that request gets EOPNOTSUPP, which the kernel ignores, and the operation removes the attribute itself |
 | `mknod` of a device, without privilege, in an unwritable directory: EPERM for EACCES | Both apply; the kernel decides |
-| A path through a FIFO or socket that the caller may not open: EACCES for ENOTDIR | A known gap; the generator avoids it |
+| A path through a FIFO or socket that the caller may not open: EACCES for ENOTDIR | Fixed in the lookup of special files |
 
 Where ext4 reports holes depends on its page cache, so the test compares what a sparse copy gets.
 Exact offsets are checked against a model in `FileSpaceTest`.
