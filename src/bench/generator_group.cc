@@ -143,7 +143,9 @@ Result<Report> merge_results(const BenchOptions& options, const GroupDirectory& 
       const auto result = nlohmann::json::parse(as_string_view(content));
       add_counts(result.at("counts"), total);
       add_load(result.at("load"), load);
-      auto histogram = std::bit_cast<Histogram>(result.at("latency_us").get<HistogramCounts>());
+      // get() would expand to one expression for each element, on which clang-tidy stalls.
+      HistogramCounts counts;
+      auto histogram = std::bit_cast<Histogram>(result.at("latency_us").get_to(counts));
       latency_us.add_counts(histogram);
     } catch (const nlohmann::json::exception& error) {
       return make_error(EBADMSG, fmt::format("result file {:?}: {}", path, error.what()));

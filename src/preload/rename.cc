@@ -28,8 +28,7 @@ struct Name {
 };
 
 // Copies the last component to `output`. Returns nullopt unless it is an ordinary name.
-std::optional<Name> split_path(int directory, const char* path,
-                               char (&output)[NAME_MAX + 1]) {
+std::optional<Name> split_path(int directory, const char* path, char (&output)[NAME_MAX + 1]) {
   // libc declares `path` as not null, but the system call answers null with EFAULT.
   if (const char* const volatile unchecked_path = path; unchecked_path == nullptr) {
     return std::nullopt;
