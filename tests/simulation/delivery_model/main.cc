@@ -97,7 +97,9 @@ class DeliveryModel {
 
  private:
   double get_percentile_ms(size_t percent) const {
-    return latencies_.empty() ? 0 : latencies_[latencies_.size() * percent / 100] / 1.0ms;
+    const std::chrono::duration<double, std::milli> latency =
+        latencies_.empty() ? Duration() : latencies_[latencies_.size() * percent / 100];
+    return latency.count();
   }
 
   void print_counters_per_delivery(const std::map<std::string, uint64_t>& initial_values) const {
