@@ -97,7 +97,7 @@ Task<> measure_server(Listener& listener, Duration lease) {
              1e6 * cpu_seconds / message_count);
 }
 
-Task<> measure_cached_acquire(EventLoop& loop, Listener& listener, ClusterConfig config) {
+Task<> measure_cached_acquire(EventLoop& loop, Listener& listener, const ClusterConfig& config) {
   ViewTracker views;
   LockService service(views, 0, 1, config.lease, {});
   TaskScope scope;
