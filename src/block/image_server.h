@@ -19,10 +19,8 @@ struct BlockServerOptions {
   Endpoint endpoint;  // Port 0 selects a free port.
   ClusterKey key;
   Duration flush_latency{};
-  uint32_t thread_count = 0;  // Event loops; 0 selects a number from the count of CPUs.
-  // See EventLoop::set_polling_duration. Off because no gain could be told from noise
-  // (journal/block-server-durability.md); try 50 us where the server has its own cores.
-  Duration polling_duration{};
+  uint32_t thread_count = 0;    // Event loops; 0 selects a number from the count of CPUs.
+  Duration polling_duration{};  // See EventLoop::set_polling_duration.
   std::optional<DurabilityMode> durability_mode;  // The default depends on the image's kind.
   uint64_t log_bytes = 0;  // 0 selects 1/32 of the image, from 16 MiB to 2 GiB.
   // Called once, when the server accepts connections.

@@ -28,6 +28,7 @@ Status run_block_server_command(const Arguments& arguments) {
       .state_directory = settings.state_directory,
       .flush_latency = settings.flush_latency,
       .thread_count = arguments.thread_count,
+      .polling_duration = settings.polling_duration,
       .durability_mode = settings.durability_mode,
       .log_bytes = settings.log_bytes,
       .on_listening = [](const Endpoint&) { notify_readiness(); }};
@@ -48,9 +49,9 @@ void add_block_server_command(CLI::App& app, int& exit_code) {
   command.add_option("IMAGE", arguments.image_path,
                      "Image file or raw device (default: the setting image)");
   add_cluster_options(command, arguments.sources);
-  add_setting_options(
-      command, arguments.sources,
-      {"flush_latency", "state_directory", "durability_mode", "log_size", "metrics_address"});
+  add_setting_options(command, arguments.sources,
+                      {"flush_latency", "polling", "state_directory", "durability_mode", "log_size",
+                       "metrics_address"});
   command
       .add_option("--listen", arguments.listen_address,
                   "Address to listen on (default: the block server's address)")

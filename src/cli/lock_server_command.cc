@@ -25,6 +25,7 @@ Status run_lock_server_command(const Arguments& arguments) {
   const ClusterKey key = TRY(load_cluster_key(settings));
   return run_as_daemon(settings, MetricsPortOffset::kLockServer, arguments.server_id, [&] {
     EventLoop loop(key);
+    loop.set_polling_duration(settings.polling_duration);
     LockServerOptions options = arguments.options;
     options.wait_for_stop_request = [&loop] { return wait_for_stop_signal(loop); };
     return loop.run(run_lock_server(loop, settings.cluster, arguments.server_id, options));
@@ -41,7 +42,7 @@ void add_lock_server_command(CLI::App& app, int& exit_code) {
       ->required();
   arguments.options.on_listening = notify_readiness;
   add_cluster_options(command, arguments.sources);
-  add_setting_options(command, arguments.sources, {"metrics_address"});
+  add_setting_options(command, arguments.sources, {"polling", "metrics_address"});
   add_size_option(command, "--cache-size", arguments.options.max_value_bytes,
                   "Memory for cached page images (default: 512M)");
 }

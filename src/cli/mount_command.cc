@@ -16,6 +16,7 @@ Status run_mount_command(const Arguments& arguments) {
   TRY(require_block_server(settings));
   TRY(require_lock_servers(settings));
   FuseOptions fuse_options{.mount_points = settings.mount_points,
+                           .polling_duration = settings.polling_duration,
                            .features = settings.features,
                            .on_mounted = notify_readiness};
   if (!arguments.mount_points.empty()) {
@@ -48,7 +49,8 @@ void add_mount_command(CLI::App& app, int& exit_code) {
       ->check(CLI::Range(0U, kMaxNodeCount - 1))
       ->required();
   add_cluster_options(command, arguments.sources);
-  add_setting_options(command, arguments.sources, {"enable", "discard_delay", "metrics_address"});
+  add_setting_options(command, arguments.sources,
+                      {"enable", "polling", "discard_delay", "metrics_address"});
 }
 
 }  // namespace tandemfs

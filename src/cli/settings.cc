@@ -92,6 +92,11 @@ Status parse_flush_latency(std::string_view text, Settings& settings) {
   return {};
 }
 
+Status parse_polling(std::string_view text, Settings& settings) {
+  settings.polling_duration = TRY(parse_duration(text));
+  return {};
+}
+
 const std::map<std::string_view, DurabilityMode> kDurabilityModes = {
     {"group_sync", DurabilityMode::kGroupSync},
     {"intent_log", DurabilityMode::kIntentLog},
@@ -214,6 +219,8 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
     {"mount_points", "DIRECTORY,...", "The mount points", parse_mount_points},
     {"flush_latency", "DURATION", "Least duration of a durable write, such as 1ms (default: 0)",
      parse_flush_latency},
+    {"polling", "DURATION", "How long a process polls before it sleeps, such as 1ms (default: 0)",
+     parse_polling},
     {"durability_mode", "MODE",
      "intent_log, group_sync or write_through (default: intent_log for an image file on a disk)",
      parse_durability_mode},
@@ -340,6 +347,7 @@ std::string format_config_file(const Settings& settings) {
                     {"enable", list_switches(kFeatures, settings.features)},
                     {"nodes", settings.node_count},
                     {"mounts_per_node", settings.mounts_per_node}};
+  table.insert("polling", format_duration(settings.polling_duration));
   table.insert("discard_delay",
                settings.discard_delay ? format_duration(*settings.discard_delay) : "off");
   if (!settings.serves_metrics || settings.metrics_address) {

@@ -24,6 +24,9 @@ struct Settings {
   std::filesystem::path state_directory;            // Of the block server.
   std::vector<std::filesystem::path> mount_points;  // Of a node.
   Duration flush_latency{};
+  // Polling saves wakeups, which are slow on a virtual machine. It is off because each busy event
+  // loop then occupies a CPU; set about 1ms where CPUs are spare. See journal/delivery-cost.md.
+  Duration polling_duration{};
   std::optional<DurabilityMode> durability_mode;  // The default depends on the image.
   uint64_t log_bytes = 0;                         // 0: depends on the image's size.
   std::optional<Duration> discard_delay = kDefaultDiscardDelay;

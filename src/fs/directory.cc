@@ -62,12 +62,13 @@ size_t find_child_index(const std::vector<DirectoryChild>& children, uint64_t ha
 uint16_t update_contention(Transaction& transaction, DirectoryNode& node) {
   const int64_t now_ns = get_wall_time_ns();
   const int64_t interval_ns = std::abs(now_ns - std::exchange(node.contention_time_ns, now_ns));
-  const bool has_waited = transaction.get_guard(node.resource).consume_contention_flag();
-  if (interval_ns > kContentionResetNs) {
-    node.contention_count = 0;
-  } else if (has_waited && interval_ns < kRecentChangeNs) {
+  const LockGuard& guard = transaction.get_guard(node.resource);
+  // In a long queue for the lock, changes are far apart, but the next node is always waiting.
+  if (guard.consume_contention_flag() && (interval_ns < kRecentChangeNs || guard.is_revoked())) {
     node.contention_count =
         std::min<uint16_t>(node.contention_count + kContentionStep, 2 * kSplitContentionLevel);
+  } else if (interval_ns > kContentionResetNs) {
+    node.contention_count = 0;
   } else if (node.contention_count > 0) {
     --node.contention_count;
   }

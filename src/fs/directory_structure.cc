@@ -10,7 +10,8 @@ Counter index_split_count("fs.directory_index_splits");
 Counter contention_split_count("fs.directory_contention_splits");
 Counter merge_count("fs.directory_merges");
 
-constexpr uint64_t kContentionSplitWays = 8;
+// One transaction can claim at most 32 scattered pages (kMaxRunCounts in ledger.cc).
+constexpr uint64_t kContentionSplitWays = 16;
 // Each listing reads every bucket, so contention alone creates no more than this many.
 constexpr uint64_t kMaxContentionBucketCount = 4096;
 
@@ -64,6 +65,7 @@ Task<Status> split_node(Transaction& transaction, Path& path, size_t level, uint
   CO_TRY(co_await transaction.lock(parent.resource, LockMode::kExclusive));
   CO_TRY(co_await transaction.lock(node.resource, LockMode::kExclusive));
   auto parts = CO_TRY(divide_node(node, part_count));
+  CO_TRY(transaction.claim_units(ChunkKind::kPages, level == 0 ? part_count : part_count - 1));
 
   Children new_children;
   for (const DirectoryNode& part : parts) {
@@ -93,6 +95,12 @@ Task<Status> split_node(Transaction& transaction, Path& path, size_t level, uint
     parent.items = encode_children(children);
   }
   parent.store(transaction);
+  if (part_count > 2) {  // Other nodes are waiting for these pages.
+    for (const DirectoryNode& part : parts) {
+      transaction.return_after_commit(part.resource);
+    }
+    transaction.return_after_commit(parent.resource);
+  }
   co_return {};
 }
 
@@ -116,7 +124,8 @@ Task<Result<bool>> split_next_node(Transaction& transaction, Path& path, uint64_
   }
   if (level == 1 && should_move_buckets_from_root(path.front())) {
     level = 0;
-    part_count = 2;
+    part_count =
+        std::min(path.front().items.size() / sizeof(DirectoryChild), kContentionSplitWays) / 2;
   }
   CO_TRY(co_await split_node(transaction, path, level, part_count));
   const bool is_bucket = level + 1 == path.size();
@@ -126,14 +135,18 @@ Task<Result<bool>> split_next_node(Transaction& transaction, Path& path, uint64_
 }
 
 // Runs transactions on the path to the bucket of `hash` until `step` returns true. A directory
-// that has been removed ends them too.
+// that has been removed ends them too. Each restart queues again for a contended lock, which
+// claiming `page_count` pages first and locking the root in `root_mode` at once can avoid.
 template <typename Step>
-Task<Status> restructure_path(Session& session, InodeId id, uint64_t hash, Step step) {
+Task<Status> restructure_path(Session& session, InodeId id, uint64_t hash, Step step,
+                              uint64_t page_count = 0, LockMode root_mode = LockMode::kShared) {
   const auto body = [&](Transaction& transaction) -> Task<Result<bool>> {
+    CO_TRY(transaction.claim_units(ChunkKind::kPages, page_count));
     const Directory directory = CO_TRY(co_await Directory::open(transaction, id));
     if (directory.inode.link_count == 0) {
       co_return true;
     }
+    CO_TRY(co_await transaction.lock(directory.get_root_resource(), root_mode));
     Path path = CO_TRY(co_await directory.read_path(hash, LockMode::kShared));
     co_return co_await step(directory, path);
   };
@@ -272,17 +285,18 @@ bool can_split_for_contention(const DirectoryNode& bucket) {
 }
 
 Task<> split_contended_bucket(Session& session, InodeId id, uint64_t hash, uint64_t width) {
-  const auto step = [width](const Directory& directory, Path& path) -> Task<Result<bool>> {
+  const uint64_t ways =
+      std::min(kContentionSplitWays, width / (kMaxNameHash / kMaxContentionBucketCount));
+  const auto step = [width, ways](const Directory& directory, Path& path) -> Task<Result<bool>> {
     if (path.back().last_hash - path.back().first_hash < width) {
       co_return true;
     }
     contention_split_count.add();
-    const uint64_t ways =
-        std::min(kContentionSplitWays, width / (kMaxNameHash / kMaxContentionBucketCount));
     co_return co_await split_next_node(directory.get_transaction(), path, ways);
   };
+  const LockMode root_mode = width == kMaxNameHash ? LockMode::kExclusive : LockMode::kShared;
   // Without space for the new pages, the bucket stays as it is.
-  std::ignore = co_await restructure_path(session, id, hash, step);
+  std::ignore = co_await restructure_path(session, id, hash, step, ways, root_mode);
 }
 
 void schedule_bucket_merge(Session& session, InodeId id, uint64_t hash,

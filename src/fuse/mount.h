@@ -23,9 +23,7 @@ struct FuseOptions {
   // Limit on leaving the cluster at shutdown. After it the node exits and is recovered as after
   // a crash.
   Duration unmount_timeout = std::chrono::seconds(10);
-  // Polling this long after each event saves the daemon's wakeup for a caller's next request. It is
-  // off because it needs a spare core for each busy daemon; see journal/fuse-adapter.md.
-  Duration polling_duration{};
+  Duration polling_duration{};  // See EventLoop::set_polling_duration.
   OptionalFeatures features;
   // Called once, when every mount point is mounted.
   std::function<void()> on_mounted = [] {};

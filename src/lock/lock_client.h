@@ -73,6 +73,9 @@ class LockGuard {
   // hold, and clears that flag.
   bool consume_contention_flag() const;
 
+  // Whether another node is waiting for the lock now.
+  bool is_revoked() const;
+
   // Returns the lock to its server, after write_back, as soon as it has no local holder or
   // waiter, so that the next node gets it in one round trip.
   void return_when_idle() const;

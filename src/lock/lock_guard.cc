@@ -37,6 +37,8 @@ bool LockGuard::consume_contention_flag() const {
   return was_contended;
 }
 
+bool LockGuard::is_revoked() const { return entry_->is_revoked(); }
+
 void LockGuard::return_when_idle() const { entry_->returns_when_idle = true; }
 
 Task<> LockGuard::wait_until_contended() const { return wait_for_contention(*entry_); }

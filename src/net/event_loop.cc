@@ -14,6 +14,7 @@
 #include <boost/asio/thread_pool.hpp>
 #include <deque>
 #include <mutex>
+#include <thread>
 
 #include "base/check.h"
 #include "base/counter.h"
@@ -212,6 +213,7 @@ void EventLoop::wait_for_events() {
     if (!state_->post_queue.empty() || state_->poller.dispatch_events(/*should_block=*/false)) {
       return;
     }
+    std::this_thread::yield();
     now = get_time();
     if (deadline <= now) {
       return;

@@ -49,8 +49,7 @@ class EventLoop final : public Scheduler, public Network {
   std::unique_ptr<Stream> adopt_socket(int fd);
 
   // After an event, polls without blocking for up to `duration` before the thread sleeps. That
-  // saves a wakeup when the next event follows closely. The default is 0, because on shared cores
-  // it tripled the round trip (journal/event-loop.md); enable it only for a loop with its own core.
+  // saves a wakeup when the next event follows closely. The thread yields between polls.
   void set_polling_duration(Duration duration);
 
   Task<Result<std::unique_ptr<Stream>>> connect(Endpoint endpoint) override;
