@@ -31,8 +31,18 @@ One check could have stopped working unnoticed. `healthy-node-fenced` reads fenc
 servers' logs, so a reworded log line would have made it pass always. A run with a pause of more than
 two leases now fails unless some fence was recognized.
 
-The additions found no bug in the filesystem. As a control, the simulated client was made to omit the
-punch, or to read another attribute: 10 of 40 seeds failed each time.
+As a control, the simulated client was made to omit the punch, or to read another attribute: 10 of 40
+seeds failed each time.
+
+## What repeated runs found
+
+The simulator and the history checker ran on the main branch six times while features were added.
+
+| Found by | Bug | Fix |
+| --- | --- | --- |
+| Seed 223842 on ab2baf5, one of about 120,000 | A node returned an adopted ledger to its rejoining owner before it had written the freed inodes home. The owner reused one for a directory, which has another lock, and the late write destroyed it. The first release has this bug, which its 100,000 seeds missed. | 4b12d8c |
+| Rule `crash`, in three of six runs | An exclusive unlock waited for the sequence number of an open write batch, which has none, and the node aborted. Each feature had passed alone; the recorder mixes them. | b532099 |
+| Seeds 201530 and 230379 | The checker's state limit. Two clients that write the same 200 fragments leave exponentially many contents. Merging equal states decided the first; the second stayed undecided, and its read had the expected extents. | The workload reads fragments back |
 
 ## Changed tests
 
@@ -46,4 +56,8 @@ punch, or to read another attribute: 10 of 40 seeds failed each time.
 | The differential test enables `one_way_fifos` | No longer for the default, which refuses a FIFO that another user may only read or only write. `FifoPermissionTest` asserts that difference from ext4. |
 | The crash model no longer orders a write that ends beyond 64 KiB with changes to other files | Weaker, and still what is promised: write-behind gives up the journal's total order, which no promise included. Order within a file, fsync, rename, link and the 100 ms limit are checked as before. |
 | The mail client takes an untagged IMAP `NO` for a failed command | Yes. It had counted an expunge that Dovecot did not run as acknowledged. |
+| The mail test allows log lines about Dovecot's in-memory index | Slightly weaker: one message, and only on a node that was fenced. Errors about an index on the volume still fail it. |
+| The random-damage test zeroes a chunk header that is wrong behind a valid checksum and that nothing contradicts | Weaker. The 7 seeds that lost files pass because that damage is no longer applied, so it is a limit of the repair and not a fix. Only a bug in a node could write such a page. |
+| `SpaceTest` creates its file with `O_EXCL` | Yes. No assertion changed. |
+| The simulator reads fragments back, and a retried search merges states with equal content | Yes. An order is accepted only if every result fits it, and a search that gives up still fails the seed. The reviewer wrote this change. |
 | The lease model's takeover waits one lease, and grants are shortened | Yes. Each half has a mutation that must fail. |
