@@ -5,6 +5,7 @@
 namespace tandemfs {
 
 inline constexpr uint64_t kMaxFileBytes = uint64_t{1} << 62;
+inline constexpr uint64_t kMaxFileBlockCount = kMaxFileBytes / kBlockBytes;
 inline constexpr uint32_t kMaxLinkCount = 65000;
 inline constexpr uint16_t kMaxExtentDepth = 8;
 

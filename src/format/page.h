@@ -12,6 +12,9 @@
 
 namespace tandemfs {
 
+// The version of a page that mkfs or grow has written and no transaction has changed.
+inline constexpr uint64_t kInitialPageVersion = 1;
+
 enum class PageType : uint16_t {
   kRegion = 1,
   kChunkHeader,

@@ -41,6 +41,7 @@ struct ChunkHeaderFields {
 
 // The items are a bitmap with one bit for each unit, least significant first; 1 is allocated.
 using ChunkHeaderPage = Page<PageType::kChunkHeader, ChunkHeaderFields, uint64_t>;
+inline constexpr uint64_t kBitmapWordBits = 64;
 
 // Consecutive units of one chunk.
 struct Run {

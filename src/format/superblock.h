@@ -2,6 +2,7 @@
 
 // The superblock, at offset 0, and the volume geometry that follows from it. See docs/format.md.
 
+#include <algorithm>
 #include <array>
 
 #include "base/bytes.h"
@@ -106,5 +107,10 @@ Bytes encode_superblock(const Superblock& superblock);
 // Fails with a message that distinguishes a foreign image, a newer format, a corrupt superblock
 // and a device that is smaller than the volume. The code is EINPROGRESS for a pending repair.
 Result<Superblock> decode_superblock(ByteSpan sector, uint64_t device_bytes);
+
+// How many of a volume's `chunk_count` chunks belong to `region`; 0 beyond the volume.
+constexpr uint64_t count_region_chunks(uint64_t chunk_count, uint64_t region) {
+  return std::min(kChunksPerRegion, chunk_count - std::min(chunk_count, region * kChunksPerRegion));
+}
 
 }  // namespace tandemfs

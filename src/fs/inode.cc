@@ -31,12 +31,11 @@ Task<Status> load_acls(Transaction& transaction, Inode& inode) {
 
 bool are_valid_extents(const Superblock& superblock, std::span<const Extent> entries,
                        uint64_t depth) {
-  constexpr uint64_t kMaxBlockCount = kMaxFileBytes / kBlockBytes;
   uint64_t next_block = 0;
   for (const Extent& entry : entries) {
     const uint64_t block_count = depth == 0 ? entry.block_count : 1;
     if (block_count == 0 || entry.file_block < next_block ||
-        entry.file_block > kMaxBlockCount - block_count || entry.address % kBlockBytes != 0 ||
+        entry.file_block > kMaxFileBlockCount - block_count || entry.address % kBlockBytes != 0 ||
         !superblock.is_allocatable_range(entry.address, block_count * kBlockBytes)) {
       return false;
     }

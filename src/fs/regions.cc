@@ -19,10 +19,6 @@ constexpr size_t kMaxChunksPerTransaction = 8;
 // A free run of a data chunk is worth a discard from this fraction of the chunk on.
 constexpr uint64_t kChunkBytesPerDiscardedByte = 16;
 
-uint64_t count_region_chunks(uint64_t chunk_count, uint64_t region) {
-  return std::min(kChunksPerRegion, chunk_count - std::min(chunk_count, region * kChunksPerRegion));
-}
-
 bool is_allocated(const ChunkHeaderPage& header, uint64_t unit) {
   return (header.items[unit / 64] >> (unit % 64) & 1) != 0;
 }

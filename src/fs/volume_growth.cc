@@ -18,8 +18,6 @@ using namespace std::chrono_literals;
 constexpr Duration kRefreshInterval = 1s;
 constexpr Duration kMemberPollInterval = 100ms;
 constexpr Duration kServerTimeout = 2s;
-// The version of a page that no transaction has changed, as after mkfs.
-constexpr uint64_t kInitialVersion = 1;
 
 Counter adopted_growth_count("fs.adopted_growths");
 
@@ -81,9 +79,9 @@ class VolumeGrower {
     for (uint64_t region = superblock_.get_region_count(); region * kChunksPerRegion < chunk_count;
          ++region) {
       RegionPage page;
-      page.items.resize(std::min(kChunksPerRegion, chunk_count - region * kChunksPerRegion));
+      page.items.resize(count_region_chunks(chunk_count, region));
       Bytes image = page.encode();
-      seal_page(image, superblock_.get_region_address(region), kInitialVersion,
+      seal_page(image, superblock_.get_region_address(region), kInitialPageVersion,
                 superblock_.volume_id);
       writes.push_back(make_page_write(share_bytes(std::move(image))));
     }

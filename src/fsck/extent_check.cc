@@ -7,8 +7,6 @@
 namespace tandemfs {
 namespace {
 
-constexpr uint64_t kMaxFileBlockCount = kMaxFileBytes / kBlockBytes;
-
 // The file blocks at which the extents of a subtree may start.
 struct KeyRange {
   uint64_t first_block = 0;

@@ -4,11 +4,6 @@
 #include "journal/batch_io.h"
 
 namespace tandemfs {
-namespace {
-
-constexpr uint64_t kWordBits = 64;
-
-}  // namespace
 
 Task<Status> SpaceMap::load() {
   const Superblock& superblock = context_.superblock;
@@ -48,7 +43,7 @@ void SpaceMap::load_region(uint64_t region, ByteSpan page, std::vector<ChunkSumm
     return;
   }
   const uint64_t first_chunk = region * kChunksPerRegion;
-  const uint64_t chunk_count = std::min(kChunksPerRegion, superblock.chunk_count - first_chunk);
+  const uint64_t chunk_count = count_region_chunks(superblock.chunk_count, region);
   if ((superblock.required_features & kFeatureGrown) != 0 && decoded->items.size() < chunk_count) {
     decoded->items.resize(chunk_count);
   }
@@ -83,8 +78,8 @@ void SpaceMap::load_chunk(uint64_t chunk, ChunkSummary summary, ByteSpan page) {
     return;
   }
   const uint64_t unit_count = get_units_per_chunk(header->kind, context_.superblock.chunk_bytes);
-  const uint64_t last_word_bits = unit_count % kWordBits;
-  if (header->items.size() != divide_rounding_up(unit_count, kWordBits) ||
+  const uint64_t last_word_bits = unit_count % kBitmapWordBits;
+  if (header->items.size() != divide_rounding_up(unit_count, kBitmapWordBits) ||
       (last_word_bits != 0 && header->items.back() >> last_word_bits != 0)) {
     context_.add_error("chunk header {:#x} does not have a bitmap of exactly {} units", address,
                        unit_count);
@@ -134,9 +129,9 @@ std::string_view SpaceMap::mark_claimed(const Run& run) {
   std::string_view problem;
   uint64_t unit = (run.address - get_unit_address(chunk, 0)) / get_unit_bytes(run.kind);
   for (const uint64_t end_unit = unit + run.unit_count; unit < end_unit;) {
-    const uint64_t bit_count = std::min(end_unit - unit, kWordBits - unit % kWordBits);
-    const uint64_t mask = UINT64_MAX >> (kWordBits - bit_count) << (unit % kWordBits);
-    BitmapWord& word = state.words[unit / kWordBits];
+    const uint64_t bit_count = std::min(end_unit - unit, kBitmapWordBits - unit % kBitmapWordBits);
+    const uint64_t mask = UINT64_MAX >> (kBitmapWordBits - bit_count) << (unit % kBitmapWordBits);
+    BitmapWord& word = state.words[unit / kBitmapWordBits];
     if ((word.allocated & mask) != mask) {
       problem = "a unit is not allocated";
     } else if ((word.claimed & mask) != 0) {
@@ -165,7 +160,7 @@ std::vector<uint32_t> SpaceMap::get_unclaimed_units(uint64_t chunk) const {
     for (uint64_t bits = word.allocated & ~word.claimed; bits != 0; bits &= bits - 1) {
       units.push_back(first_unit + static_cast<uint32_t>(std::countr_zero(bits)));
     }
-    first_unit += kWordBits;
+    first_unit += kBitmapWordBits;
   }
   return units;
 }

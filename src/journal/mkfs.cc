@@ -32,7 +32,6 @@ constexpr uint64_t kTargetChunkCount = 8192;
 
 constexpr uint64_t kRootInodeChunk = 0;
 constexpr uint64_t kRootPageChunk = 1;
-constexpr uint64_t kInitialVersion = 1;
 
 // On a small device the rings shrink first, and then the number of slots.
 FormatOptions apply_defaults(FormatOptions options, uint64_t device_bytes) {
@@ -103,7 +102,7 @@ class EmptyVolumeBuilder {
 
  private:
   void add_page(uint64_t address, Bytes image) {
-    seal_page(image, address, kInitialVersion, superblock_.volume_id);
+    seal_page(image, address, kInitialPageVersion, superblock_.volume_id);
     writes_.push_back(make_page_write(share_bytes(std::move(image))));
   }
 
@@ -118,8 +117,7 @@ class EmptyVolumeBuilder {
 
   void add_region(uint64_t region) {
     RegionPage page;
-    page.items.resize(
-        std::min(kChunksPerRegion, superblock_.chunk_count - region * kChunksPerRegion));
+    page.items.resize(count_region_chunks(superblock_.chunk_count, region));
     if (region == 0) {
       page.items[kRootInodeChunk] = add_chunk_header(kRootInodeChunk, ChunkKind::kInodes);
       page.items[kRootPageChunk] = add_chunk_header(kRootPageChunk, ChunkKind::kPages);

@@ -7,8 +7,6 @@
 namespace tandemfs {
 namespace {
 
-constexpr uint64_t kMaxFileBlockCount = kMaxFileBytes / kBlockBytes;
-
 uint64_t count_blocks(std::span<const Extent> extents) {
   uint64_t block_count = 0;
   for (const Extent& extent : extents) {

@@ -5,7 +5,6 @@
 namespace tandemfs {
 namespace {
 
-constexpr uint64_t kWordBits = 64;
 // A page in a free chunk, which is not read, may have had the version of a region page that is
 // lost.
 constexpr uint64_t kVersionMargin = uint64_t{1} << 32;
@@ -66,10 +65,11 @@ Task<Status> SpaceRebuilder::load_chunk(uint64_t chunk, std::optional<ChunkKind>
   }
   set_chunk_kind(state, kind);
   const uint64_t unit_count = state.is_claimed.size();
-  if (header && header_kind == kind && header->items.size() * kWordBits >= unit_count) {
+  if (header && header_kind == kind && header->items.size() * kBitmapWordBits >= unit_count) {
     state.was_in_use.resize(unit_count);
     for (uint64_t unit = 0; unit < unit_count; ++unit) {
-      state.was_in_use[unit] = (header->items[unit / kWordBits] >> (unit % kWordBits) & 1) != 0;
+      state.was_in_use[unit] =
+          (header->items[unit / kBitmapWordBits] >> (unit % kBitmapWordBits) & 1) != 0;
     }
   }
   co_return Status();
@@ -241,9 +241,10 @@ Task<Result<ChunkSummary>> SpaceRebuilder::store_chunk_header(uint64_t chunk) {
   if (free_count < std::ssize(state.is_claimed)) {
     summary = {state.kind, static_cast<uint16_t>(free_count)};
     header = {{state.version_floor, state.kind},
-              std::vector<uint64_t>(divide_rounding_up(state.is_claimed.size(), kWordBits))};
+              std::vector<uint64_t>(divide_rounding_up(state.is_claimed.size(), kBitmapWordBits))};
     for (uint64_t unit = 0; unit < state.is_claimed.size(); ++unit) {
-      header.items[unit / kWordBits] |= uint64_t{state.is_claimed[unit]} << (unit % kWordBits);
+      header.items[unit / kBitmapWordBits] |= uint64_t{state.is_claimed[unit]}
+                                              << (unit % kBitmapWordBits);
     }
   }
   const uint64_t address = context_.superblock.get_chunk_address(chunk);
