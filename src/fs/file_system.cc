@@ -8,6 +8,7 @@
 #include "fs/inode_operations.h"
 #include "fs/name_operations.h"
 #include "fs/page_cache.h"
+#include "fs/region_table.h"
 #include "fs/rename.h"
 #include "fs/write_behind.h"
 #include "fs/xattr_operations.h"

@@ -2,6 +2,7 @@
 
 #include "base/counter.h"
 #include "fs/block_io.h"
+#include "fs/region_table.h"
 #include "fs/transaction.h"
 #include "journal/batch_io.h"
 
@@ -13,18 +14,17 @@ Counter chunk_release_count("fs.chunks_emptied");
 Counter region_transaction_count("fs.region_transactions");
 Counter discarded_byte_count("fs.discarded_bytes");
 
-constexpr uint64_t kRegionsPerRead = 1024;
 // Keeps a transaction's chunk headers well within the smallest journal.
 constexpr size_t kMaxChunksPerTransaction = 8;
 // A free run of a data chunk is worth a discard from this fraction of the chunk on.
 constexpr uint64_t kChunkBytesPerDiscardedByte = 16;
 
 bool is_allocated(const ChunkHeaderPage& header, uint64_t unit) {
-  return (header.items[unit / 64] >> (unit % 64) & 1) != 0;
+  return (header.items[unit / kBitmapWordBits] >> (unit % kBitmapWordBits) & 1) != 0;
 }
 
 void flip_bit(ChunkHeaderPage& header, uint64_t unit) {
-  header.items[unit / 64] ^= uint64_t{1} << (unit % 64);
+  header.items[unit / kBitmapWordBits] ^= uint64_t{1} << (unit % kBitmapWordBits);
 }
 
 // Returns the parts of a chunk that may be discarded and are worth it, by offset in the chunk.
@@ -69,71 +69,6 @@ std::optional<size_t> choose_chunk(const Superblock& superblock, const RegionPag
   return first_free || choice == ChunkChoice::kContiguous ? first_free : emptiest;
 }
 
-// The region table on the disk, without locks.
-struct RegionTable {
-  const Superblock& superblock;
-  uint64_t chunk_count = 0;
-  std::function<Task<Result<Bytes>>(uint64_t address, uint64_t length)> read;
-};
-
-RegionTable get_region_table(Session& session) {
-  return {session.superblock, session.node.allocatable_chunk_count,
-          std::bind_front(read_blocks, std::ref(session))};
-}
-
-// Calls `visit(region, page)` for the regions from `first_region` around the volume, until it
-// returns false. Skips corrupt pages.
-template <typename Visitor>
-Task<Status> scan_region_table(RegionTable table, uint64_t first_region, Visitor visit) {
-  const Superblock& superblock = table.superblock;
-  const uint64_t region_count = divide_rounding_up(table.chunk_count, kChunksPerRegion);
-  for (uint64_t scanned = 0; scanned < region_count;) {
-    const uint64_t first = (first_region + scanned) % region_count;
-    const uint64_t count =
-        std::min({kRegionsPerRead, region_count - first, region_count - scanned});
-    const Bytes pages =
-        CO_TRY(co_await table.read(superblock.get_region_address(first), count * kSectorBytes));
-    for (uint64_t index = 0; index < count; ++index) {
-      const uint64_t address = superblock.get_region_address(first + index);
-      const auto image = extract_image(ByteSpan(pages).subspan(index * kSectorBytes, kSectorBytes),
-                                       address, superblock.volume_id);
-      auto page = image ? RegionPage::decode(*image) : std::nullopt;
-      if (!page) {
-        report_corrupt_page(address);
-        continue;
-      }
-      page->items.resize(count_region_chunks(table.chunk_count, first + index));
-      if (!visit(first + index, *page)) {
-        co_return {};
-      }
-    }
-    scanned += count;
-  }
-  co_return {};
-}
-
-Task<Result<VolumeStatistics>> sum_region_table(RegionTable table) {
-  const uint64_t chunk_bytes = table.superblock.chunk_bytes;
-  const uint64_t inodes_per_chunk = get_units_per_chunk(ChunkKind::kInodes, chunk_bytes);
-  VolumeStatistics statistics{.total_bytes = table.chunk_count * (chunk_bytes - kBlockBytes)};
-  const auto visit = [&](uint64_t /*region*/, const RegionPage& page) {
-    for (const ChunkSummary summary : page.items) {
-      if (summary.kind == ChunkKind::kFree) {
-        statistics.free_bytes += chunk_bytes - kBlockBytes;
-        statistics.free_inode_count += inodes_per_chunk;
-      }
-      statistics.free_bytes += summary.free_unit_count * get_unit_bytes(summary.kind);
-      if (summary.kind == ChunkKind::kInodes) {
-        statistics.free_inode_count += summary.free_unit_count;
-        statistics.used_inode_count += inodes_per_chunk - summary.free_unit_count;
-      }
-    }
-    return true;
-  };
-  CO_TRY(co_await scan_region_table(table, 0, visit));
-  co_return statistics;
-}
-
 // One region, locked by a transaction.
 class LockedRegion {
  public:
@@ -170,8 +105,9 @@ class LockedRegion {
   void format_chunk(size_t index, ChunkKind kind) {
     chunk_format_count.add();
     const uint64_t unit_count = get_units_per_chunk(kind, superblock_.chunk_bytes);
-    const ChunkHeaderPage header{{transaction_.get_session().highest_version, kind},
-                                 std::vector<uint64_t>(divide_rounding_up(unit_count, 64))};
+    const ChunkHeaderPage header{
+        {transaction_.get_session().highest_version, kind},
+        std::vector<uint64_t>(divide_rounding_up(unit_count, kBitmapWordBits))};
     write_chunk(index, header, unit_count);
   }
 
@@ -265,7 +201,7 @@ class LockedRegion {
         co_await transaction_.read_page<ChunkHeaderPage>(resource_, get_chunk_address(index)));
     const uint64_t unit_count = get_units_per_chunk(kind, superblock_.chunk_bytes);
     if (header.kind != kind || index >= page_.items.size() || page_.items[index].kind != kind ||
-        header.items.size() != divide_rounding_up(unit_count, 64)) {
+        header.items.size() != divide_rounding_up(unit_count, kBitmapWordBits)) {
       co_return report_corrupt_page(get_chunk_address(index));
     }
     co_return header;
@@ -319,7 +255,7 @@ Task<Result<std::optional<RegionCandidate>>> find_region(Session& session, uint6
     }
     return ++visited_count < kRegionsPerRead || !candidate || expected_choice != ChunkChoice::kAny;
   };
-  CO_TRY(co_await scan_region_table(get_region_table(session), first_region, visit));
+  CO_TRY(co_await scan_region_table(session, first_region, visit));
   co_return candidate;
 }
 
@@ -390,16 +326,6 @@ Task<Status> discard_free_units(Session& session, uint64_t chunk, ChunkSummary e
     co_return co_await region.discard_free_units(chunk % kChunksPerRegion, expected);
   };
   co_return co_await run_transaction(session, body);
-}
-
-Task<Result<VolumeStatistics>> compute_volume_statistics(Session& session) {
-  return sum_region_table(get_region_table(session));
-}
-
-Task<Result<VolumeStatistics>> read_volume_statistics(BlockDevice& device,
-                                                      const Superblock& superblock) {
-  return sum_region_table(
-      {superblock, superblock.chunk_count, std::bind_front(&BlockDevice::read, &device)});
 }
 
 }  // namespace tandemfs

@@ -37,9 +37,4 @@ Task<Status> return_runs(Session& session, Ledger& ledger, std::span<const Run> 
 // in use, or another node has queued it. See discard_queue.h.
 Task<Status> discard_free_units(Session& session, uint64_t chunk, ChunkSummary expected);
 
-// Both sum the region table. Reservations and free queues count as used.
-Task<Result<VolumeStatistics>> compute_volume_statistics(Session& session);
-Task<Result<VolumeStatistics>> read_volume_statistics(BlockDevice& device,
-                                                      const Superblock& superblock);
-
 }  // namespace tandemfs

@@ -3,7 +3,7 @@
 
 #include "cli/status/lock_locator.h"
 #include "cli/status/report.h"
-#include "fs/regions.h"
+#include "fs/region_table.h"
 #include "journal/replay.h"
 #include "lock/status.h"
 #include "membership/recovery_history.h"

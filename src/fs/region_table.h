@@ -1,0 +1,25 @@
+#pragma once
+
+// Reads the region table from the disk, without locks. The result is a hint: regions.h says why it
+// is nearly current.
+
+#include <functional>
+
+#include "fs/session.h"
+
+namespace tandemfs {
+
+inline constexpr uint64_t kRegionsPerRead = 1024;
+
+using RegionVisitor = std::function<bool(uint64_t region, const RegionPage& page)>;
+
+// Calls `visit` for the regions from `first_region` around the volume, until it returns false.
+// Skips corrupt pages.
+Task<Status> scan_region_table(Session& session, uint64_t first_region, RegionVisitor visit);
+
+// Both sum the region table. Reservations and free queues count as used.
+Task<Result<VolumeStatistics>> compute_volume_statistics(Session& session);
+Task<Result<VolumeStatistics>> read_volume_statistics(BlockDevice& device,
+                                                      const Superblock& superblock);
+
+}  // namespace tandemfs
