@@ -30,7 +30,7 @@ Status run_mount_command(const Arguments& arguments) {
     return run_mount(key,
                      {.cluster = settings.cluster,
                       .node_id = arguments.node_id,
-                      .handoff = settings.handoff,
+                      .optimizations = settings.optimizations,
                       .discard_delay = settings.discard_delay},
                      fuse_options);
   });

@@ -153,19 +153,19 @@ Status parse_mounts_per_node(std::string_view text, Settings& settings) {
   return parse_count(text, kMaxMountPointCount, settings.mounts_per_node);
 }
 
-const std::map<std::string_view, bool HandoffOptions::*> kOptimizations = {
-    {"bulk_connection", &HandoffOptions::disables_bulk_connection},
-    {"contention_split", &HandoffOptions::disables_contention_split},
-    {"exclusive_grant", &HandoffOptions::disables_exclusive_grant},
-    {"flushless_handoff", &HandoffOptions::disables_flushless_handoff},
-    {"orphan_batching", &HandoffOptions::disables_orphan_batching},
-    {"prefetch", &HandoffOptions::disables_prefetch},
-    {"prompt_return", &HandoffOptions::disables_prompt_return},
-    {"read_ahead", &HandoffOptions::disables_read_ahead},
-    {"snapshot_listing", &HandoffOptions::disables_snapshot_listing},
-    {"streamed_writes", &HandoffOptions::disables_streamed_writes},
-    {"value_block", &HandoffOptions::disables_value_block},
-    {"write_behind", &HandoffOptions::disables_write_behind}};
+const std::map<std::string_view, bool OptimizationOptions::*> kOptimizations = {
+    {"bulk_connection", &OptimizationOptions::disables_bulk_connection},
+    {"contention_split", &OptimizationOptions::disables_contention_split},
+    {"exclusive_grant", &OptimizationOptions::disables_exclusive_grant},
+    {"flushless_handoff", &OptimizationOptions::disables_flushless_handoff},
+    {"orphan_batching", &OptimizationOptions::disables_orphan_batching},
+    {"prefetch", &OptimizationOptions::disables_prefetch},
+    {"prompt_return", &OptimizationOptions::disables_prompt_return},
+    {"read_ahead", &OptimizationOptions::disables_read_ahead},
+    {"snapshot_listing", &OptimizationOptions::disables_snapshot_listing},
+    {"streamed_writes", &OptimizationOptions::disables_streamed_writes},
+    {"value_block", &OptimizationOptions::disables_value_block},
+    {"write_behind", &OptimizationOptions::disables_write_behind}};
 
 const std::map<std::string_view, bool OptionalFeatures::*> kFeatures = {
     {"one_way_fifos", &OptionalFeatures::has_one_way_fifos},
@@ -200,7 +200,7 @@ toml::array list_switches(const std::map<std::string_view, bool Options::*>& swi
 }
 
 Status parse_disabled_optimizations(std::string_view text, Settings& settings) {
-  return parse_switches(text, kOptimizations, "optimization", settings.handoff);
+  return parse_switches(text, kOptimizations, "optimization", settings.optimizations);
 }
 
 Status parse_enabled_features(std::string_view text, Settings& settings) {
@@ -343,7 +343,7 @@ std::string format_config_file(const Settings& settings) {
                     {"lock_servers", lock_servers},
                     {"lease", format_duration(settings.cluster.lease)},
                     {"flush_latency", format_duration(settings.flush_latency)},
-                    {"disable", list_switches(kOptimizations, settings.handoff)},
+                    {"disable", list_switches(kOptimizations, settings.optimizations)},
                     {"enable", list_switches(kFeatures, settings.features)},
                     {"nodes", settings.node_count},
                     {"mounts_per_node", settings.mounts_per_node}};

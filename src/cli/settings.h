@@ -8,7 +8,7 @@
 
 #include "block/storage/durability_mode.h"
 #include "fs/file_system.h"
-#include "fs/handoff_options.h"
+#include "fs/optimization_options.h"
 #include "fuse/optional_features.h"
 #include "membership/view.h"
 #include "net/cluster_key.h"
@@ -32,7 +32,7 @@ struct Settings {
   std::optional<Duration> discard_delay = kDefaultDiscardDelay;
   bool serves_metrics = true;
   std::optional<Endpoint> metrics_address;
-  HandoffOptions handoff;
+  OptimizationOptions optimizations;
   OptionalFeatures features;
   uint32_t node_count = 3;       // Of a local cluster.
   uint32_t mounts_per_node = 1;  // Of a local cluster.

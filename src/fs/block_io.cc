@@ -18,7 +18,7 @@ constexpr uint64_t kMaxWriteBytes = kMebibyte;
 
 BlockDevice& choose_device(Session& session, const BlockAddresses& addresses) {
   return addresses.size() * kBlockBytes > kMaxMainTransferBytes &&
-                 !session.node.options.handoff.disables_bulk_connection
+                 !session.node.options.optimizations.disables_bulk_connection
              ? session.bulk_connection.get_device()
              : *session.device;
 }
@@ -113,7 +113,7 @@ Task<> write_file_blocks_durably(Session& session, const BlockAddresses& address
   TaskScope scope;
   for_each_request(addresses, kMaxWriteBytes, [&](size_t index, size_t count) {
     const bool is_streamed = count * kBlockBytes > kMaxMainTransferBytes &&
-                             !session.node.options.handoff.disables_streamed_writes;
+                             !session.node.options.optimizations.disables_streamed_writes;
     scope.spawn(write_run(device, addresses[index],
                           blocks.subspan(index * kBlockBytes, count * kBlockBytes),
                           is_streamed ? Durability::kStreamed : Durability::kDurable));

@@ -88,7 +88,7 @@ BucketReader::BucketReader(Session& session, const Inode& directory, const Direc
     : session_(session), directory_(directory.id), max_window_size_(kInitialWindowSize) {
   const auto children = decode_children(root);
   uses_snapshots_ =
-      !session.node.options.handoff.disables_snapshot_listing && children &&
+      !session.node.options.optimizations.disables_snapshot_listing && children &&
       (root.write_window_end_ns != 0 ||
        std::ranges::any_of(*children, [](const DirectoryChild& child) { return child.is_index; }));
   const auto sparse = session.sparse_directories.find(directory_.number);

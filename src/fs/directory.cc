@@ -230,7 +230,8 @@ Task<Status> Directory::set_entry(std::string_view name, std::optional<EntryTarg
 
   bucket.rename_count += kind == ChangeKind::kRenameWithinDirectory ? 1 : 0;
   if (update_contention(*transaction_, bucket) >= kSplitContentionLevel &&
-      can_split_for_contention(bucket) && !session.node.options.handoff.disables_contention_split) {
+      can_split_for_contention(bucket) &&
+      !session.node.options.optimizations.disables_contention_split) {
     bucket.contention_count = 0;
     transaction_->run_after_commit(
         [&session, id, hash, width = bucket.last_hash - bucket.first_hash] {
@@ -250,7 +251,7 @@ Task<Status> Directory::set_entry(std::string_view name, std::optional<EntryTarg
     }
   }
   bucket.store(*transaction_);
-  transaction_->note_directory_change(id);
+  transaction_->record_directory_change(id);
   co_return {};
 }
 

@@ -153,7 +153,7 @@ class Scan {
     if (inode.link_count == 0) {
       co_return make_error(ENOENT);
     }
-    session.prefetcher.note_listing(inode.id);
+    session.prefetcher.record_listing(inode.id);
     if (!filter_) {
       CO_TRY(spool_.append_entry(".", inode.id.number, DT_DIR, 1));
       CO_TRY(spool_.append_entry("..", inode.parent_address / kSectorBytes, DT_DIR, 2));
@@ -195,7 +195,7 @@ class Scan {
     while (!session.node.membership->has_lease()) {
       co_await session.node.membership->wait_for_lease();
     }
-    session.prefetcher.note_listed_files(inode.id, std::move(file_numbers_));
+    session.prefetcher.record_listed_files(inode.id, std::move(file_numbers_));
     for (const uint64_t hash : quiet_hashes) {
       schedule_bucket_merge(session, inode.id, hash, quiet_time_ns);
     }

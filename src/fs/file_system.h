@@ -5,15 +5,16 @@
 // fails with the errno of a local filesystem. While the node is fenced, operations stall; the
 // node rejoins and completes each exactly once.
 //
-// rename, link and sync are durable on return. Other changes are durable within the journal's
-// commit delay, and before another node sees them.
+// rename, link, sync and allocate_range are durable on return. Other changes are durable within the
+// journal's commit delay, plus the transfer time of a batch (write_behind.h), and before another
+// node sees them.
 //
 // Arguments passed by reference or view must outlive the returned task. Destroy every unfinished
 // task and every listing before the filesystem; destroying it without unmount is a node crash.
 
 #include <string_view>
 
-#include "fs/handoff_options.h"
+#include "fs/optimization_options.h"
 #include "fs/types.h"
 #include "journal/journal.h"
 #include "lock/lock_client.h"
@@ -43,7 +44,7 @@ struct MountOptions {
   uint32_t node_id = 0;
   LockClient::Options locks;
   Journal::Options journal;
-  HandoffOptions handoff;
+  OptimizationOptions optimizations;
   // Freed space that stays unused for this long is discarded. nullopt: never.
   std::optional<Duration> discard_delay = kDefaultDiscardDelay;
   // Called when an inode that this node references has lost its last link. Its space returns

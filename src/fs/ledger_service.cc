@@ -59,7 +59,7 @@ Task<Result<bool>> free_orphan(Transaction& transaction, InodeId id) {
   if (is_empty) {
     CO_TRY(co_await store_xattrs(transaction, inode, {}));
     transaction.free_page(resource, inode.get_address(), ChunkKind::kInodes);
-    if (transaction.get_session().node.options.handoff.disables_orphan_batching) {
+    if (transaction.get_session().node.options.optimizations.disables_orphan_batching) {
       transaction.get_guard(resource).return_when_idle();
     }
   } else {
@@ -167,7 +167,7 @@ Task<> LedgerService::collect_orphan(size_t page_index, Orphan orphan) {
     epoch = view.epoch;
     co_await wait_for_grace_period();
     co_await session_.locks->wait_until_sole_holder(resource);
-    if (!session_.node.options.handoff.disables_orphan_batching) {
+    if (!session_.node.options.optimizations.disables_orphan_batching) {
       has_unreferenced_orphans_.set();
       co_await unreferenced_orphans_[orphan.address].wait();
     }

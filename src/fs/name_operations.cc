@@ -195,8 +195,8 @@ Task<Result<Attributes>> look_up_name(Transaction& transaction, const Credential
   if (!target) {
     co_return make_error(ENOENT);
   }
-  transaction.get_session().prefetcher.note_access(Prefetcher::Access::kLookup, directory.inode.id,
-                                                   name, *target);
+  transaction.get_session().prefetcher.record_access(Prefetcher::Access::kLookup,
+                                                     directory.inode.id, name, *target);
   if (!target->is_directory()) {
     transaction.expect_update(make_resource(ResourceClass::kFile, target->inode_address));
   }
@@ -272,8 +272,8 @@ Task<Status> remove_name(Transaction& transaction, const Credentials& caller, In
   if (!target) {
     co_return make_error(ENOENT);
   }
-  transaction.get_session().prefetcher.note_access(Prefetcher::Access::kRemoval, directory.inode.id,
-                                                   name, *target);
+  transaction.get_session().prefetcher.record_access(Prefetcher::Access::kRemoval,
+                                                     directory.inode.id, name, *target);
   Inode inode = CO_TRY(co_await load_entry_target(transaction, *target, LockMode::kExclusive));
   const ReferenceTable& references = transaction.get_session().node.references;
   if (expected_inode && references.resolve_alias(*expected_inode) != inode.id) {

@@ -67,9 +67,9 @@ Status check_permission(const Credentials& caller, const Attributes& attributes,
 }
 
 Status check_removal_permission(const Credentials& caller, const Inode& directory,
-                                const InodeFields& victim) {
+                                const InodeFields& target) {
   TRY(check_permission(caller, directory, W_OK | X_OK));
-  if ((directory.mode & S_ISVTX) != 0 && !is_owner_or_root(caller, victim) &&
+  if ((directory.mode & S_ISVTX) != 0 && !is_owner_or_root(caller, target) &&
       caller.uid != directory.uid) {
     return make_error(EPERM);
   }

@@ -13,9 +13,9 @@ bool is_owner_or_root(const Credentials& caller, const InodeFields& inode);
 Status check_permission(const Credentials& caller, const Inode& inode, int mask);
 Status check_permission(const Credentials& caller, const Attributes& attributes, int mask);
 
-// Whether the caller may remove or replace an entry of `directory` that refers to `victim`.
+// Whether the caller may remove or replace an entry of `directory` that refers to `target`.
 Status check_removal_permission(const Credentials& caller, const Inode& directory,
-                                const InodeFields& victim);
+                                const InodeFields& target);
 
 // Whether the caller may add a link to `inode`, by the rule of Linux's fs.protected_hardlinks,
 // which the kernel cannot apply because it leaves permission checks to the node. Fails with EPERM.

@@ -58,8 +58,8 @@ uint64_t get_charged_bytes(const Bytes& content) { return round_up(content.size(
 
 }  // namespace
 
-void Prefetcher::note_listing(InodeId directory) {
-  if (session_.node.options.handoff.disables_prefetch) {
+void Prefetcher::record_listing(InodeId directory) {
+  if (session_.node.options.optimizations.disables_prefetch) {
     return;
   }
   if (listed_directories_.size() >= kMaxListedDirectoryCount) {
@@ -71,15 +71,15 @@ void Prefetcher::note_listing(InodeId directory) {
   }
 }
 
-void Prefetcher::note_listed_files(InodeId directory, std::vector<uint64_t> inode_numbers) {
+void Prefetcher::record_listed_files(InodeId directory, std::vector<uint64_t> inode_numbers) {
   if (inode_numbers.size() >= kMinOrderedFileCount &&
       inode_numbers.size() <= kMaxOrderedFileCount) {
     order_ = {directory, std::move(inode_numbers)};
   }
 }
 
-void Prefetcher::note_access(Access access, InodeId directory, std::string_view name,
-                             EntryTarget target) {
+void Prefetcher::record_access(Access access, InodeId directory, std::string_view name,
+                               EntryTarget target) {
   if (older_listed_directories_.erase(directory.number) != 0) {
     listed_directories_.insert(directory.number);
   } else if (!listed_directories_.contains(directory.number)) {
@@ -92,7 +92,7 @@ void Prefetcher::note_access(Access access, InodeId directory, std::string_view 
   if (inode.is_directory && !is_miss) {
     return;  // Most lookups are steps of a path.
   }
-  earn_credit(access, is_miss);
+  add_credit(access, is_miss);
   recent_lookups_.push_front({directory, hash_name(session_.superblock, name), inode});
   if (is_miss) {
     session_.scope.spawn(handle_miss(access, recent_lookups_.front()));
@@ -108,14 +108,14 @@ SharedBytes Prefetcher::find_content(const Inode& inode, uint64_t offset) {
       content->second.data_change_count == inode.data_change_count &&
       content->second.bytes->size() == inode.size) {
     content_hit_count.add();
-    earn_credit(Access::kRead, /*is_miss=*/offset != 0);
+    add_credit(Access::kRead, /*is_miss=*/offset != 0);
     return content->second.bytes;
   }
   const auto lookup = std::ranges::find_if(recent_lookups_, [&](const Lookup& candidate) {
     return candidate.inode.number == inode.id.number;
   });
   if (offset == 0 && lookup != recent_lookups_.end()) {
-    earn_credit(Access::kRead, /*is_miss=*/true);
+    add_credit(Access::kRead, /*is_miss=*/true);
     session_.scope.spawn(handle_miss(Access::kRead, *lookup));
     recent_lookups_.erase(lookup);
   }

@@ -33,11 +33,11 @@ class Prefetcher {
   static constexpr size_t kMinOrderedFileCount = 4096;
   static constexpr size_t kMaxOrderedFileCount = 131072;
 
-  void note_listing(InodeId directory);
+  void record_listing(InodeId directory);
   // The files that a scan has found, in any order, or some more than kMaxOrderedFileCount of them.
-  void note_listed_files(InodeId directory, std::vector<uint64_t> inode_numbers);
+  void record_listed_files(InodeId directory, std::vector<uint64_t> inode_numbers);
   // Call it before locking the inode that `name` refers to.
-  void note_access(Access access, InodeId directory, std::string_view name, EntryTarget target);
+  void record_access(Access access, InodeId directory, std::string_view name, EntryTarget target);
   // Returns the whole content of a file that is locked, if it was prefetched and is still current.
   // Otherwise returns null, and counts a read of offset 0 as a miss.
   SharedBytes find_content(const Inode& inode, uint64_t offset);
@@ -86,7 +86,7 @@ class Prefetcher {
   static constexpr int64_t kMaxCredit = 1024 * kFetchCost;
 
   int64_t& get_credit(Access access) { return credits_[static_cast<size_t>(access)]; }
-  void earn_credit(Access access, bool is_miss) {
+  void add_credit(Access access, bool is_miss) {
     get_credit(access) = std::min(get_credit(access) + (is_miss ? 1 : 2 * kFetchCost), kMaxCredit);
   }
 

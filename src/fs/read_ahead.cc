@@ -25,7 +25,7 @@ Task<Result<Bytes>> ReadAhead::read_data(Transaction& transaction, const Inode& 
   std::list<ReadStream> current;
   Bytes content;
   if (found == streams_.end() ||
-      transaction.get_session().node.options.handoff.disables_read_ahead) {
+      transaction.get_session().node.options.optimizations.disables_read_ahead) {
     content = CO_TRY(co_await read_file_data(transaction, inode, offset, length));
     if (offset + length < inode.size) {
       current.push_back({inode.id, inode.data_change_count, offset, offset + length});

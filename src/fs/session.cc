@@ -36,7 +36,7 @@ void Session::close() {
   scope.close();
 }
 
-void Session::note_directory_change(InodeId directory, uint64_t sequence) {
+void Session::record_directory_change(InodeId directory, uint64_t sequence) {
   const uint64_t durable_sequence = journal->get_durable_sequence();
   if (directory_change_sequences_.try_emplace(directory.number).second &&
       directory_change_sequences_.size() % 1024 == 0) {
@@ -77,7 +77,7 @@ Task<> Session::write_back(ResourceId resource) {
     handoff_flush_count.add();
   }
   co_await journal->write_home(resource);
-  if (node.options.handoff.disables_flushless_handoff) {
+  if (node.options.optimizations.disables_flushless_handoff) {
     co_await flush_array(*this);
   }
 }

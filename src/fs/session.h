@@ -27,7 +27,7 @@ class Session final : LockOwner {
   void close();
 
   // Records that record `sequence` changes the entries of a directory and nobody waits for it.
-  void note_directory_change(InodeId directory, uint64_t sequence);
+  void record_directory_change(InodeId directory, uint64_t sequence);
   uint64_t get_directory_change_sequence(InodeId directory) const;
 
   // Returns the lock of a directory page whose changes nobody waits for, such that they can share

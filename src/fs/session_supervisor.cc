@@ -80,7 +80,7 @@ void report_lost_operation(LocalNode& node, const Redo& redo, const Error& cause
 
 SessionSupervisor::SessionSupervisor(Network& network, MountOptions options)
     : network_(network), node_{.options = std::move(options)} {
-  node_.options.locks.sends_values = !node_.options.handoff.disables_value_block;
+  node_.options.locks.sends_values = !node_.options.optimizations.disables_value_block;
 }
 
 SessionSupervisor::~SessionSupervisor() {

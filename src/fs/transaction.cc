@@ -83,7 +83,7 @@ const LockGuard& Transaction::get_guard(ResourceId resource) {
 }
 
 void Transaction::expect_update(ResourceId resource) const {
-  if (!session_.node.options.handoff.disables_exclusive_grant) {
+  if (!session_.node.options.optimizations.disables_exclusive_grant) {
     session_.locks->prefetch_for_update(resource);
   }
 }
@@ -298,7 +298,8 @@ bool Transaction::finish(bool succeeded) {
       completion_.reference.emplace(session_.node.references, *referenced_inode_);
     }
     for (const HeldLock& held : locks_) {
-      if (held.returns_after_commit && !session_.node.options.handoff.disables_prompt_return) {
+      if (held.returns_after_commit &&
+          !session_.node.options.optimizations.disables_prompt_return) {
         return_lock(held);
       }
     }
@@ -348,7 +349,7 @@ void Transaction::append_to_journal() {
     return;
   }
   if (changed_directory_) {
-    session_.note_directory_change(*changed_directory_, sequence);
+    session_.record_directory_change(*changed_directory_, sequence);
   }
   std::deque<Redo>& redo_log = session_.node.redo_log;
   while (!redo_log.empty() && redo_log.front().sequence <= durable_sequence) {

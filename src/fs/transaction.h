@@ -109,7 +109,7 @@ class Transaction {
   // How to apply the transaction again if it is acknowledged and then lost.
   void set_redo(Redo redo) { redo_ = std::move(redo); }
   void add_reference(InodeId inode) { referenced_inode_ = inode; }
-  void note_directory_change(InodeId directory) { changed_directory_ = directory; }
+  void record_directory_change(InodeId directory) { changed_directory_ = directory; }
   // Returns the lock to its server after a successful commit, once its pages are home.
   void return_after_commit(ResourceId resource) {
     find_lock(resource)->returns_after_commit = true;

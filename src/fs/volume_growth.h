@@ -21,10 +21,10 @@
 
 namespace tandemfs {
 
-// Grows the volume to fill `device_bytes`, and returns its
-// superblock once every member allocates from the new chunks. Needs the block server, and a lock
-// server if there are members. May be repeated after any failure. Fails with EINVAL if the volume
-// would shrink, and with EFBIG beyond the capacity of its region table.
+// Grows the volume to fill `device_bytes`, and returns its superblock once every member allocates
+// from the new chunks. Needs the block server, and a lock server if there are members. May be
+// repeated after any failure. Fails with EINVAL if the volume would shrink, and with EFBIG beyond
+// the capacity of its region table.
 Task<Result<Superblock>> grow_volume(Network& network, const ClusterConfig& config,
                                      uint64_t device_bytes);
 

@@ -296,7 +296,7 @@ class WriteBatch {
 bool WriteBehind::is_candidate(std::optional<uint64_t> offset, uint64_t length) const {
   const LocalNode& node = supervisor_.get_node();
   return (!offset || *offset + length > get_segment_bytes(node.superblock)) &&
-         !node.options.handoff.disables_write_behind;
+         !node.options.optimizations.disables_write_behind;
 }
 
 Task<std::optional<WriteResult>> WriteBehind::try_write(InodeId inode,

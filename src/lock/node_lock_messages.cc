@@ -1,3 +1,6 @@
+// The part of NodeLockTable that exchanges frames with the lock servers. node_lock_table.h states
+// the invariants.
+
 #include <fmt/format.h>
 
 #include <algorithm>

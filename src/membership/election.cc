@@ -58,7 +58,7 @@ Task<Status> Election::poll_record(Observation& observation) {
   }
   if (const auto& record = observation.record) {
     const bool is_coordinator_isolated =
-        is_isolated(record->heard_node_count, context_.peers.count_heard_nodes());
+        is_isolated(record->heard_node_count, context_.peers.count_responsive_nodes());
     observation.isolated_poll_count =
         is_coordinator_isolated ? observation.isolated_poll_count + 1 : 0;
     if (record->view.boot_id == context_.array.get_boot_id() &&
@@ -115,9 +115,9 @@ const char* Election::find_takeover_reason(const Observation& observation) {
   }
   uint32_t timeout_polls = kTimeoutPolls;
   if (record.count_active_nodes() > 0 &&
-      is_isolated(context_.peers.count_heard_nodes(), record.heard_node_count)) {
+      is_isolated(context_.peers.count_responsive_nodes(), record.heard_node_count)) {
     timeout_polls = kIsolatedCandidateTimeoutPolls;
-  } else if (!context_.peers.hears_lock_server(coordinator_instance)) {
+  } else if (!context_.peers.is_lock_server_responsive(coordinator_instance)) {
     timeout_polls = kDisconnectedTimeoutPolls;
   }
   return observation.unchanged_poll_count >= timeout_polls

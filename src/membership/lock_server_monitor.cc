@@ -5,8 +5,8 @@ namespace tandemfs {
 void LockServerMonitor::update_live_servers() {
   // A coordinator that hears few of the members is probably the one that is cut off, and is about
   // to be replaced. If the members are dead instead, moved shards would wait for their recovery.
-  const bool may_drop_servers =
-      !is_isolated(context_.peers.count_heard_nodes(), publisher_.get_draft().count_active_nodes());
+  const bool may_drop_servers = !is_isolated(context_.peers.count_responsive_nodes(),
+                                             publisher_.get_draft().count_active_nodes());
   for (uint32_t server_id = 0; server_id < context_.settings.lock_server_count; ++server_id) {
     uint64_t& instance = publisher_.get_draft().view.lock_server_instances[server_id];
     const uint64_t selected =

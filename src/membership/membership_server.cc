@@ -87,7 +87,7 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
     while (get_time() < deadline) {
       const bool is_replaceable = coordinator_ == nullptr || coordinator_->resign();
       const bool is_in_view = views_.get_view().lock_server_instances[server_id_] == instance_;
-      if (is_replaceable && (!is_in_view || !peers_.hears_successor())) {
+      if (is_replaceable && (!is_in_view || !peers_.has_responsive_successor())) {
         spdlog::info("lock server {} has {}", server_id_,
                      is_in_view ? "no successor" : "handed over");
         co_return;
@@ -133,7 +133,7 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
     return {.state = PeerState::kLockServer,
             .instance = instance_,
             .id = server_id_,
-            .heard_node_count = peers_.count_heard_nodes(),
+            .heard_node_count = peers_.count_responsive_nodes(),
             .is_handing_over = is_handing_over_ ? 1U : 0U};
   }
 
@@ -189,7 +189,8 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
     while (true) {
       co_await sleep_for(timing_.tick_interval);
       // The coordinator gives this server no shards until it knows that nodes can reach it.
-      const uint32_t previous_count = std::exchange(heard_node_count, peers_.count_heard_nodes());
+      const uint32_t previous_count =
+          std::exchange(heard_node_count, peers_.count_responsive_nodes());
       if (heard_node_count > previous_count) {
         request_heartbeats();
       }

@@ -22,7 +22,7 @@ void PeerTable::record_heartbeat(Peer& peer, const Heartbeat& heartbeat) {
   peer.heartbeat_time = get_listening_time();
   peer.known_view_version =
       std::max(peer.known_view_version, {heartbeat.view_boot_id, heartbeat.view_epoch});
-  if (peer.is_lock_server() && !is_isolated(heartbeat.heard_node_count, count_heard_nodes())) {
+  if (peer.is_lock_server() && !is_isolated(heartbeat.heard_node_count, count_responsive_nodes())) {
     peer.reachable_time = peer.heartbeat_time;
   }
   if (heartbeat.is_handing_over != 0 && heartbeat.id == views_.get_view().coordinator) {
@@ -30,14 +30,14 @@ void PeerTable::record_heartbeat(Peer& peer, const Heartbeat& heartbeat) {
   }
 }
 
-uint32_t PeerTable::count_heard_nodes() {
+uint32_t PeerTable::count_responsive_nodes() {
   const Duration oldest_time = get_listening_time() - timing_.recent_heartbeat_age;
   return static_cast<uint32_t>(std::ranges::count_if(peers_, [&](const auto& entry) {
     return entry.second.is_node() && entry.second.heartbeat_time > oldest_time;
   }));
 }
 
-bool PeerTable::hears_lock_server(uint64_t instance) {
+bool PeerTable::is_lock_server_responsive(uint64_t instance) {
   return std::ranges::any_of(peers_, [&](const auto& entry) {
     const Peer& peer = entry.second;
     return peer.is_lock_server() && peer.heartbeat.instance == instance &&
@@ -52,7 +52,7 @@ bool PeerTable::is_handing_over(uint64_t instance) const {
   });
 }
 
-bool PeerTable::hears_successor() {
+bool PeerTable::has_responsive_successor() {
   return std::ranges::any_of(peers_, [&](const auto& entry) {
     const Peer& peer = entry.second;
     return peer.is_lock_server() && peer.heartbeat.is_handing_over == 0 &&

@@ -83,12 +83,12 @@ class PeerTable {
   bool has_heartbeat_within(const Peer& peer, Duration max_age) {
     return get_listening_time() - peer.heartbeat_time < max_age;
   }
-  uint32_t count_heard_nodes();
-  bool hears_lock_server(uint64_t instance);
+  uint32_t count_responsive_nodes();
+  bool is_lock_server_responsive(uint64_t instance);
   // Whether the lock server `instance` has announced its exit.
   bool is_handing_over(uint64_t instance) const;
   // Whether there is a lock server that could take over this one's work.
-  bool hears_successor();
+  bool has_responsive_successor();
   // Waits for a heartbeat from a coordinator that is handing over, or for `timeout`.
   WaitAwaiter wait_for_resignation(Duration timeout) { return resignations_.wait_for(timeout); }
 

@@ -43,7 +43,7 @@ ViewPublisher::ViewPublisher(ServerContext& context, const Predecessor& predeces
 
 bool ViewPublisher::prepare_draft() {
   ++draft_.write_count;
-  draft_.heard_node_count = context_.peers.count_heard_nodes();
+  draft_.heard_node_count = context_.peers.count_responsive_nodes();
   draft_.view.is_reclaim_paused =
       std::ranges::any_of(draft_.has_recent_failure, std::identity()) ? 1 : 0;
   const bool is_first_write = lease_end_ == Instant::min();

@@ -229,11 +229,6 @@ void EventLoop::post(std::function<void()> function) {
   state_->post_queue.push(std::move(function));
 }
 
-Task<> EventLoop::wait_until_readable(int fd) {
-  Poller::Watcher watcher(state_->poller, fd, EPOLLIN);
-  co_await watcher.wait_for_event();
-}
-
 std::unique_ptr<Poller::Watcher> EventLoop::watch_input(int fd) {
   return std::make_unique<Poller::Watcher>(state_->poller, fd, EPOLLIN);
 }

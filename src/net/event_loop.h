@@ -33,12 +33,8 @@ class EventLoop final : public Scheduler, public Network {
   // scheduler. A function that has not run is destroyed with the loop.
   void post(std::function<void()> function);
 
-  // Waits until `fd` is readable or has an error, which may already be the case. May wake
-  // spuriously. One coroutine may wait for a descriptor at a time. Does not take ownership.
-  Task<> wait_until_readable(int fd);
-
-  // For a descriptor that is awaited often: wait_until_readable makes two system calls, and the
-  // watcher's wait_for_event none. Read until EAGAIN immediately before each wait.
+  // The watcher's wait_for_event returns when `fd` becomes readable or has an error, or spuriously.
+  // Read until EAGAIN immediately before each wait. Does not take ownership of `fd`.
   std::unique_ptr<Poller::Watcher> watch_input(int fd);
 
   // Waits for SIGINT or SIGTERM and returns its number. The handlers are installed when the

@@ -148,7 +148,7 @@ Status run_benchmark(const Options& options) {
   Progress& progress = *new (memory) Progress();
   // Node 0 is left to `cluster up`, which starts the servers.
   MountOptions mount_options{
-      .cluster = settings.cluster, .node_id = 1, .handoff = settings.handoff};
+      .cluster = settings.cluster, .node_id = 1, .optimizations = settings.optimizations};
   std::vector<pid_t> node_pids;
   for (; mount_options.node_id <= options.node_count; ++mount_options.node_id) {
     const pid_t pid = fork();

@@ -37,6 +37,11 @@ HandshakeResult perform_handshake(EventLoop& client_loop, const ClusterKey& serv
   return result;
 }
 
+Task<> wait_until_readable(EventLoop& loop, int fd) {
+  const auto watcher = loop.watch_input(fd);
+  co_await watcher->wait_for_event();
+}
+
 class EventLoopTest : public testing::Test {
  protected:
   ClusterKey key_ = generate_cluster_key();
@@ -79,7 +84,7 @@ TEST_F(EventLoopTest, LaterDeadlineDoesNotReprogramTimer) {
   const FileDescriptor event(eventfd(1, EFD_CLOEXEC));
   const uint64_t initial_count = Counter::get_all_values().at("net.timerfd_settime_calls");
   for (int iteration = 0; iteration < 100; ++iteration) {
-    EXPECT_TRUE(loop_.run(run_with_timeout(loop_.wait_until_readable(event.get()), 1h)));
+    EXPECT_TRUE(loop_.run(run_with_timeout(wait_until_readable(loop_, event.get()), 1h)));
   }
   EXPECT_EQ(Counter::get_all_values().at("net.timerfd_settime_calls") - initial_count, 1);
 }
@@ -109,9 +114,9 @@ TEST_F(EventLoopTest, RunsFunctionsFromOtherThreadsInOrder) {
 
 TEST_F(EventLoopTest, WaitsUntilDescriptorIsReadable) {
   const FileDescriptor event(eventfd(0, EFD_CLOEXEC));
-  EXPECT_FALSE(loop_.run(run_with_timeout(loop_.wait_until_readable(event.get()), 5ms)));
+  EXPECT_FALSE(loop_.run(run_with_timeout(wait_until_readable(loop_, event.get()), 5ms)));
   eventfd_write(event.get(), 1);
-  EXPECT_TRUE(loop_.run(run_with_timeout(loop_.wait_until_readable(event.get()), 60s)));
+  EXPECT_TRUE(loop_.run(run_with_timeout(wait_until_readable(loop_, event.get()), 60s)));
 }
 
 TEST_F(EventLoopTest, QueuesTerminationSignal) {

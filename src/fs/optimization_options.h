@@ -2,10 +2,10 @@
 
 namespace tandemfs {
 
-// Each flag turns off one optimization, so that its effect can be
-// measured alone. Set one only for a measurement. All give the same results; what each costs is in
-// journal/hot-directories.md, large-files.md, listings.md and whole-workloads.md.
-struct HandoffOptions {
+// Each flag turns off one optimization, so that its effect can be measured alone. Set one only for
+// a measurement. All give the same results; what each costs is in journal/hot-directories.md,
+// large-files.md, listings.md and whole-workloads.md.
+struct OptimizationOptions {
   bool disables_bulk_connection = false;
   bool disables_contention_split = false;
   bool disables_exclusive_grant = false;
