@@ -137,5 +137,6 @@ to allocating pages and reserving blocks. The rest of the CPU time is mostly soc
 | Adaptive mutexes | Kept: sleeping and waking on mutexes was 10% of the loops' CPU time. The gain was within the noise. |
 | Polling for 50 us before sleeping | Within the noise; off. |
 
-Not built: letting large plain writes bypass the log, which would save 0.13 s of the disk's second
-but needs revocation records; and one thread that applies all writes, which would end the spinning.
+Not built: one thread that applies all writes, which would end the spinning. Letting large writes
+bypass the log was estimated to save 0.13 s of the disk's second, and needs revocation records. It was
+built later, as the streamed writes of `large-files.md`.
