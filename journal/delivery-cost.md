@@ -1,4 +1,4 @@
-# What a delivery costs, and why 64 mounts reach 9,000 a second
+# What a delivery costs, and why 64 mounts reach 10,000 a second
 
 ## Roofline
 
@@ -49,10 +49,51 @@ so the rate is bound by latency under load and not by total CPU time. Making it 
 the kernel starts the timeout when the caller processes the reply, which may be arbitrarily late,
 and jiffies stop while a virtual machine is paused.
 
+## Where the time goes
+
+With four nodes, the servers and the generator all on one CPU and the image on tmpfs, a delivery
+costs about 1.05 ms: 590 µs in the node, 200 in the block server, 90 in the lock server and 180 in
+the generator. The same test gave 2.6 ms on a disk while the host was busy. A node executes about
+540,000 instructions and 780 allocations for each delivery under callgrind.
+
+| On one CPU, three runs | Node CPU for each delivery, µs |
+| --- | --- |
+| Default (mimalloc) | 555, 589, 595 |
+| jemalloc | 536, 564, 596 |
+| tcmalloc | 440, 530, 531 |
+| Huge pages for the heap | 467, 524, 592 |
+| No address randomization (`setarch -R`) | 341, 353, 407 |
+
+The last row suggests that processes with different addresses evict each other's branch predictions.
+We expected the same 40% on 64 nodes, and got 2%. There the limit is latency: with pinning, 40 to
+55% of the CPU time is idle. The serial section has 21 wakeups, 7 in the create and 14 in the rename.
+Timers in the node showed 1.7 to 2.3 ms for a journal write of 1 ms, and 0.5 to 1 ms for an
+uncontended lock. Waits behind other nodes added 0.4 to 0.7 ms for each delivery.
+
+| 64 nodes, single runs on one machine; each row has no address randomization | Deliveries/s |
+| --- | --- |
+| Nothing else (10,049 with randomization) | 10,280 |
+| Each node and its load pinned to one vCPU | 12,491 |
+| All processes in one session, and so in one scheduling group | 10,660 |
+| One session, polling for 50 µs with `sched_yield` | 11,568 |
+| One session, polling for 1 ms | 14,582 |
+| One session, polling for 1 ms, pinned | 15,796 |
+| One session, pinned, nodes in `SCHED_BATCH` | 14,477 |
+| One session, pinned, 3 block threads and one lock server | 7,290 |
+| One session, image on tmpfs | 13,353 |
+
+Polling gains up to 40%, because a halted vCPU is slow to wake; a second pair of runs gained 18%. It
+is not the default. `sched_yield` gives way only within a scheduling group, and daemons normally have
+one each: then polling cut 11,667 a second to 3,319. It would do the same to a busy server's own
+programs. Pinning and shared addresses help only nodes that share a machine, and were not kept.
+
+Concurrent renames (`concurrent-renames.md`) remove the latency limit and meet the CPU limit at about
+14,000 a second.
+
 ## Not tried
 
-- Shortening the serial section: the two-phase rename, or rename as an ioctl. These take the flush
-  and the lock round trip out from under the kernel's mutex, and are the likeliest large gain.
+- Fewer messages: sending the home writes with the journal write, and releases with the next request.
+- Requesting the target's bucket before the rename, where the name repeats the temporary one.
+- Synchronous paths for cached locks and pages, which would remove most coroutine frames, and a TLS
+  library with less work for each record; OpenSSL is 7 to 11% of all samples.
 - A sibling pointer in each bucket, so that a stale hint costs one round trip and not three.
-- Reusing freed inodes and blocks from the node's own free queue, without the bitmaps.
-- Read-ahead and write-behind for large files, which now take one round trip for each MiB.
