@@ -30,6 +30,8 @@ inline constexpr uint16_t kInodeFlagTruncating = 1;
 // The extended attributes include an ACL, so a permission check must read them.
 inline constexpr uint16_t kInodeFlagHasAcl = 2;
 inline constexpr uint16_t kKnownInodeFlags = kInodeFlagTruncating | kInodeFlagHasAcl;
+// The change time of an orphan of which some blocks have been freed. No call may use it any more.
+inline constexpr int64_t kFreeingChangeTimeNs = 0;
 
 // The inode number is the address divided by kSectorBytes. Times are nanoseconds since the Unix
 // epoch. A symbolic link's target is its file data. A directory keeps its modification time and

@@ -73,6 +73,10 @@ Task<Result<Inode>> load_inode(Transaction& transaction, InodeId id, LockMode mo
     if (!is_valid_inode(node.superblock, *inode)) {
       co_return report_corrupt_page(get_inode_address(id));
     }
+    // A node that rejoins may still have it open.
+    if (inode->link_count == 0 && inode->change_time_ns == kFreeingChangeTimeNs) {
+      co_return make_error(ESTALE);
+    }
     if ((inode->flags & kInodeFlagHasAcl) != 0) {
       CO_TRY(co_await load_acls(transaction, *inode));
     }

@@ -65,6 +65,7 @@ Task<Result<bool>> free_orphan(Transaction& transaction, InodeId id) {
   } else {
     inode.size = inode.data_epoch = inode.data_journal_id = 0;
     inode.flags |= kInodeFlagTruncating;
+    inode.change_time_ns = kFreeingChangeTimeNs;
     inode.store(transaction);
   }
   co_return is_empty;
