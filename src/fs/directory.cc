@@ -64,11 +64,13 @@ uint16_t update_contention(Transaction& transaction, DirectoryNode& node) {
   const int64_t interval_ns = std::abs(now_ns - std::exchange(node.contention_time_ns, now_ns));
   const LockGuard& guard = transaction.get_guard(node.resource);
   // In a long queue for the lock, changes are far apart, but the next node is always waiting.
-  if (guard.consume_contention_flag() && (interval_ns < kRecentChangeNs || guard.is_revoked())) {
+  const bool is_contended =
+      guard.consume_contention_flag() && (interval_ns < kRecentChangeNs || guard.is_revoked());
+  if (interval_ns > kContentionResetNs) {
+    node.contention_count = 0;
+  } else if (is_contended) {
     node.contention_count =
         std::min<uint16_t>(node.contention_count + kContentionStep, 2 * kSplitContentionLevel);
-  } else if (interval_ns > kContentionResetNs) {
-    node.contention_count = 0;
   } else if (node.contention_count > 0) {
     --node.contention_count;
   }
