@@ -391,6 +391,13 @@ bool ReferenceModel::reapply(const Operation& operation, ReadSet& reads) {
     truncation.file = operation.attributes.gid;
     return OperationCheck(*this, truncation, reads, false).run();
   }
+  // Another node has removed the attribute too, so nothing is lost.
+  const ModelKey xattr_key{Field::kXattr, operation.file};
+  if (operation.type == OperationType::kSetXattr && operation.xattr_checksum == 0 &&
+      store_.get(xattr_key) == 0) {
+    reads.push_back({xattr_key, 0});
+    return true;
+  }
   return OperationCheck(*this, operation, reads, false).run();
 }
 
