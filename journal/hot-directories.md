@@ -61,7 +61,7 @@ directly below it revoked all 64 nodes. A shared directory now moves its buckets
 which are only hints, once the root has four children.
 
 **Contention went unnoticed under overload.** A wait counted only if the bucket had changed within
-20 ms, and under load a delivery took longer than that. The limit is now 100 ms, and does not apply
+20 ms, and under load a delivery took longer than that. The limit is now 100 ms, or 1 s
 while another node is waiting.
 
 **One name, 19 renames a second.** The replaced inode is out of lock order half of the time. The
