@@ -36,7 +36,7 @@ seeds failed each time.
 
 ## What repeated runs found
 
-The simulator and the history checker ran on the main branch six times while features were added.
+The simulator and the history checker ran on the main branch repeatedly while features were added.
 
 | Found by | Bug | Fix |
 | --- | --- | --- |
@@ -60,4 +60,28 @@ The simulator and the history checker ran on the main branch six times while fea
 | The random-damage test zeroes a chunk header that is wrong behind a valid checksum and that nothing contradicts | Weaker. The 7 seeds that lost files pass because that damage is no longer applied, so it is a limit of the repair and not a fix. Only a bug in a node could write such a page. |
 | `SpaceTest` creates its file with `O_EXCL` | Yes. No assertion changed. |
 | The simulator reads fragments back, and a retried search merges states with equal content | Yes. An order is accepted only if every result fits it, and a search that gives up still fails the seed. The reviewer wrote this change. |
+| A simulated client stops writing fragments at its first error | Slightly weaker, and reviewed by another. It no longer makes 200 writes in a row to a full volume. Each ENOSPC took 0.3 to 0.9 s there, which is unchanged. |
 | The lease model's takeover waits one lease, and grants are shortened | Yes. Each half has a mutation that must fail. |
+| Seed 6945 on e1a077a | A large orphan has size 0 between the transactions that free it, so a node that rejoined after its grace period read an open file as empty. The first release has this bug. | 20a49f6 |
+| Seeds 53907 and 95080 on e1a077a | The faster contention split had stopped resetting the level after a quiet second. One writer then opened a write window, and mtime went back by the clocks' skew. | 114427f |
+| Five more seeds on e1a077a | Three were an error of the model: a repeated removal of an absent attribute succeeds. Two were slow ENOSPC results; see above. | e4f6453 |
+
+The reviewer wrote the last two fixes of the filesystem, and another reviewed them.
+
+## After the last fix
+
+On the code of e4f6453, each run on a virtual machine of 8 vCPUs. None found a violation.
+
+| Run | Faults | Longest isolated stall |
+| --- | --- | --- |
+| Simulator, seeds 1 to 100,500 | | |
+| Simulator, 256 nodes, seeds 1 to 120 | | |
+| `tandemfs-history run --nodes 6`, default settings, nine runs | 540 | 2.52 s |
+| With the preload library; with `two_phase_rename` | 60; 120 | 2.24 s; 2.32 s |
+| `--lease 0.5 --flush-latency 0 --journal-size 1M --rate 2000` | 60 | 0.55 s |
+| `--nodes 8 --prefill 2000000 --fault-types node-kill` | 10 | 2.05 s |
+| `--nodes 8 --fault-types node-kill,lock-kill --concurrent-faults 1 --max-stall 3` | 50 | 2.11 s for a node, 0.31 s for a lock server |
+| `--nodes 8`, beside 48 busy loops | 30 | 2.28 s |
+
+The history runs have 870 faults and 6.2 million calls. `separate-machines.md` has the run with real
+power loss.

@@ -82,5 +82,6 @@ server dies. Clients that only poll one name were added for the ignored lease, w
 
 ## Runs
 
-Seeds 1 to 100,000 had four failures on 98520e3, all one bug, and none on 348078b. A seed takes about
+Seeds 1 to 100,000 had four failures on 98520e3, all one bug, and none on 348078b. For later runs and their bugs, see
+`independent-review.md`. A seed takes about
 0.2 s of CPU time. CI runs 200 seeds under ASan and UBSan.
