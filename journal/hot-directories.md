@@ -45,7 +45,7 @@ for its upgrade of the root. Each row below adds to the one above; the patches a
 | Claim the pages before any lock | 6 4 20 51 105 277 568 197 1330 366 | 6,207 |
 | Lock the root exclusively at once | 6 2 24 59 137 228 16 737 602 1337 | 6,456 |
 | Return the new locks | 6 2 32 121 582 466 755 1460 2256 1439 | 9,033 |
-| **16 ways, 8 index pages, and a waiting node counts as contention** | 6 2 87 1175 1065 1902 2434 3109 3375 4043 | about 11,500 |
+| **16 ways, 8 index pages, and a waiting node counts as contention** | 6 2 87 1343 858 1431 2532 3032 2784 3799 | 12,110 |
 | 32 ways, 16 index pages, bucket locked exclusively at once | 6 9 202 758 3489 3988 4006 3745 4120 4075 | 17,666 |
 
 32 ways ramps faster, but every mildly contended mailbox would get 32 pages, and it is at the limit
