@@ -37,8 +37,10 @@ Status run_block_server_command(const Arguments& arguments) {
   }
   options.endpoint = TRY(get_listen_address(arguments, settings));
   options.key = TRY(load_cluster_key(settings));
-  return run_as_daemon(settings, MetricsPortOffset::kBlockServer, 0,
-                       [&options] { return run_block_server(options); });
+  return run_as_daemon(settings, MetricsPortOffset::kBlockServer, 0, [&] {
+    raise_server_priority(settings);
+    return run_block_server(options);
+  });
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "cli/daemon.h"
 
+#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <systemd/sd-daemon.h>
@@ -78,6 +79,19 @@ Status run_as_daemon(const Settings& settings, MetricsPortOffset port_offset, ui
   const CounterLogger counter_logger;
   TRY(start_metrics_server(settings, port_offset, id));
   return serve();
+}
+
+void raise_server_priority(const Settings& settings) {
+  // A real-time thread that polls would yield to no ordinary one.
+  if (settings.optimizations.disables_server_priority ||
+      settings.polling_duration > Duration::zero()) {
+    return;
+  }
+  const sched_param parameters{.sched_priority = 1};
+  if (sched_setscheduler(0, SCHED_RR, &parameters) != 0) {
+    spdlog::info("{}",
+                 make_system_error(errno, "running without real-time priority").value().message);
+  }
 }
 
 void notify_readiness() { sd_notify(/*unset_environment=*/0, "READY=1"); }

@@ -12,6 +12,10 @@ namespace tandemfs {
 Status run_as_daemon(const Settings& settings, MetricsPortOffset port_offset, uint32_t id,
                      const std::function<Status()>& serve);
 
+// Gives this thread, and those that it starts, the lowest real-time priority if the process may.
+// Every node waits for a server, so a server should not wait for a CPU behind other work.
+void raise_server_priority(const Settings& settings);
+
 // Tells the service manager, if there is one, that this process has started.
 void notify_readiness();
 

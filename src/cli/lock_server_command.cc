@@ -24,6 +24,7 @@ Status run_lock_server_command(const Arguments& arguments) {
   }
   const ClusterKey key = TRY(load_cluster_key(settings));
   return run_as_daemon(settings, MetricsPortOffset::kLockServer, arguments.server_id, [&] {
+    raise_server_priority(settings);
     EventLoop loop(key);
     loop.set_polling_duration(settings.polling_duration);
     LockServerOptions options = arguments.options;

@@ -3,17 +3,19 @@
 namespace tandemfs {
 
 // Each flag turns off one optimization, so that its effect can be measured alone. Set one only for
-// a measurement. All give the same results; what each costs is in journal/hot-directories.md,
-// large-files.md, listings.md and whole-workloads.md.
+// a measurement. All give the same results; what each costs is in journal/delivery-cost.md,
+// hot-directories.md, large-files.md, listings.md and whole-workloads.md.
 struct OptimizationOptions {
   bool disables_bulk_connection = false;
   bool disables_contention_split = false;
   bool disables_exclusive_grant = false;
   bool disables_flushless_handoff = false;
+  bool disables_node_affinity = false;
   bool disables_orphan_batching = false;
   bool disables_prefetch = false;
   bool disables_prompt_return = false;
   bool disables_read_ahead = false;
+  bool disables_server_priority = false;
   bool disables_snapshot_listing = false;
   bool disables_streamed_writes = false;
   bool disables_value_block = false;

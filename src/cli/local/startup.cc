@@ -125,6 +125,9 @@ class ClusterStarter {
       const pid_t pid =
           TRY(spawn_daemon(get_arguments(process), log_path, directory_.get_pid_path(process)));
       children_[process] = {pid, log_offset};
+      if (role == Role::kNode && !settings_.optimizations.disables_node_affinity) {
+        bind_to_cpu_if_oversubscribed(pid, process.index, count);
+      }
     }
     return {};
   }
