@@ -180,6 +180,7 @@ Task<> SimulatedCluster::run_node(SimulatedProcess& process, uint32_t node_id) {
                                            .node_id = node_id,
                                            .locks = settings_.locks,
                                            .journal = settings_.journal,
+                                           .optimizations = settings_.optimizations,
                                            .discard_delay = settings_.discard_delay});
   if (!file_system) {
     errors_.push_back(

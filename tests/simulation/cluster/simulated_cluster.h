@@ -20,6 +20,7 @@ struct ClusterSettings {
   FormatOptions format = {.journal_bytes = kMebibyte, .chunk_bytes = 256 * kKibibyte};
   LockClient::Options locks;
   Journal::Options journal;
+  OptimizationOptions optimizations;
   std::optional<Duration> discard_delay = kDefaultDiscardDelay;
   LockServerOptions lock_server;
   Duration flush_latency{};
