@@ -1,3 +1,2 @@
-find_package(OpenSSL 3 REQUIRED)
-add_layer(net tandemfs_runtime)
-target_link_libraries(tandemfs_net PRIVATE OpenSSL::SSL)
+pkg_check_modules(gnutls REQUIRED IMPORTED_TARGET gnutls>=3.7)
+add_layer(net tandemfs_runtime PkgConfig::gnutls)

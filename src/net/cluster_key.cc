@@ -1,7 +1,7 @@
 #include "net/cluster_key.h"
 
 #include <fmt/format.h>
-#include <openssl/rand.h>
+#include <gnutls/crypto.h>
 #include <sys/stat.h>
 
 #include <boost/algorithm/hex.hpp>
@@ -34,7 +34,7 @@ std::optional<ClusterKey> decode_key(const std::string& digits) {
 
 ClusterKey generate_cluster_key() {
   ClusterKey key{Bytes(kGeneratedKeyBytes)};
-  CHECK(RAND_priv_bytes(key.secret.data(), kGeneratedKeyBytes) == 1);
+  CHECK(gnutls_rnd(GNUTLS_RND_KEY, key.secret.data(), kGeneratedKeyBytes) == 0);
   return key;
 }
 

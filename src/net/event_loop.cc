@@ -4,7 +4,7 @@
 
 #include "net/event_loop.h"
 
-#include <openssl/rand.h>
+#include <gnutls/crypto.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/timerfd.h>
@@ -276,7 +276,7 @@ int64_t EventLoop::get_wall_time_ns() { return read_clock(CLOCK_REALTIME).count(
 uint64_t EventLoop::generate_random() {
   auto& values = state_->random_values;
   if (state_->unused_random_count == 0) {
-    CHECK(RAND_bytes(reinterpret_cast<uint8_t*>(values.data()), sizeof(values)) == 1);
+    CHECK(gnutls_rnd(GNUTLS_RND_RANDOM, values.data(), sizeof(values)) == 0);
     state_->unused_random_count = values.size();
   }
   return values[--state_->unused_random_count];

@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "runtime/scheduler.h"
 #include "runtime/task.h"
 
 namespace tandemfs {
@@ -48,6 +49,9 @@ class Stream {
   virtual void close() = 0;
 
   virtual std::string get_peer_name() const = 0;
+
+  // A time, no later than now, by which the bytes that receive has returned had reached this host.
+  virtual Instant get_arrival_time() const { return get_time(); }
 };
 
 class Listener {

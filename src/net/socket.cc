@@ -17,6 +17,22 @@ Counter send_count("net.send_calls");
 constexpr int kKeepaliveIdleSeconds = 60;
 constexpr int kKeepaliveIntervalSeconds = 10;
 
+// The most that one system call of read_buffered returns.
+constexpr size_t kReadAheadBytes = 128 * kKibibyte;
+
+// The kernel's timestamp is wall time, so only its age is used.
+std::optional<Instant> decode_arrival_time(const msghdr& message) {
+  const cmsghdr* const header = CMSG_FIRSTHDR(&message);
+  if (header == nullptr || header->cmsg_type != SCM_TIMESTAMPNS) {
+    return std::nullopt;
+  }
+  const auto stamp = *ByteReader({CMSG_DATA(header), sizeof(timespec)}).read_struct<timespec>();
+  const Duration age =
+      Duration(get_wall_time_ns() - stamp.tv_nsec) - std::chrono::seconds(stamp.tv_sec);
+  // The clocks are read in this order so that a preemption makes the result later, not earlier.
+  return get_time() - std::max(age, Duration::zero());
+}
+
 void set_socket_option(int fd, int level, int option, int value) {
   setsockopt(fd, level, option, &value, sizeof(value));
 }
@@ -49,32 +65,41 @@ Socket::Socket(Poller& poller, FileDescriptor descriptor, std::function<void()> 
 }
 
 size_t Socket::read(std::span<uint8_t> buffer) {
-  if (!unread_input_.empty()) {
-    const size_t byte_count = std::min(buffer.size(), unread_input_.size());
-    std::ranges::copy(unread_input_.get_bytes().first(byte_count), buffer.begin());
-    unread_input_.consume(byte_count);
-    return byte_count;
+  return input_.empty() ? receive_bytes(buffer) : read_buffered(buffer);
+}
+
+size_t Socket::read_buffered(std::span<uint8_t> buffer) {
+  if (input_.empty()) {
+    input_.commit(receive_bytes(input_.reserve(kReadAheadBytes)));
   }
-  if (!is_readable_ || error_ != 0) {
+  const size_t byte_count = std::min(buffer.size(), input_.size());
+  std::copy_n(input_.get_bytes().data(), byte_count, buffer.data());
+  input_.consume(byte_count);
+  return byte_count;
+}
+
+size_t Socket::receive_bytes(std::span<uint8_t> buffer) {
+  if (!std::exchange(is_readable_, false) || error_ != 0) {
     return 0;
   }
   recv_count.add();
-  const ssize_t byte_count = recv(descriptor_.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+  iovec vector{buffer.data(), buffer.size()};
+  alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(timespec))> control;
+  msghdr message{.msg_iov = &vector,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
+  const ssize_t byte_count = recvmsg(descriptor_.get(), &message, MSG_DONTWAIT);
   if (byte_count > 0) {
     // A short read has drained the socket, except for a FIN whose edge was already reported.
     is_readable_ = has_hangup_ || byte_count == std::ssize(buffer);
+    arrival_time_ = decode_arrival_time(message);
     return byte_count;
   }
-  is_readable_ = false;
   if (byte_count == 0 || errno != EAGAIN) {
     error_ = byte_count == 0 ? ECONNRESET : errno;
   }
   return 0;
-}
-
-void Socket::unread(ByteSpan bytes) {
-  unread_input_.append(bytes);
-  is_readable_ |= !bytes.empty();
 }
 
 size_t Socket::write(ByteSpan bytes) {

@@ -16,9 +16,14 @@ class Socket final : Poller::DeferredOutput {
 
   // Returns the number of bytes read, or 0 if none is available or get_error() is set.
   size_t read(std::span<uint8_t> buffer);
-  bool is_readable() const { return is_readable_; }
+  // As read, through a buffer, so that many short reads share one system call.
+  size_t read_buffered(std::span<uint8_t> buffer);
+  bool is_readable() const { return is_readable_ || !input_.empty(); }
+  // When the kernel received the last bytes that were read, if SO_TIMESTAMPNS is set. Otherwise
+  // now.
+  Instant get_arrival_time() const { return arrival_time_ ? *arrival_time_ : get_time(); }
   // Puts `bytes`, which read returned, back in front of the input.
-  void unread(ByteSpan bytes);
+  void unread(ByteSpan bytes) { input_.append(bytes); }
 
   void queue_output(ByteSpan bytes) { output_.append(bytes); }
   size_t get_queued_bytes() const { return output_.size(); }
@@ -47,15 +52,17 @@ class Socket final : Poller::DeferredOutput {
   };
 
   void flush() override { flush_owner_(); }
+  size_t receive_bytes(std::span<uint8_t> buffer);
   size_t send_bytes(ByteSpan bytes);
 
   Poller& poller_;
   FileDescriptor descriptor_;
   std::function<void()> flush_owner_;
   std::optional<Watcher> watcher_;
-  ByteQueue unread_input_;
+  ByteQueue input_;
   ByteQueue output_;
   WaitQueue readers_;
+  std::optional<Instant> arrival_time_;
   int error_ = 0;
   bool is_readable_ = false;
   bool is_writable_ = true;

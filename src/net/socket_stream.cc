@@ -8,7 +8,6 @@
 namespace tandemfs {
 namespace {
 
-constexpr size_t kTlsRecordBytes = 16 * kKibibyte;
 // Encrypting this much for each send keeps the ciphertext in the CPU cache.
 constexpr size_t kEncryptionBatchBytes = 256 * kKibibyte;
 // A receiver whose socket is never empty lets the loop poll after this many bytes.
@@ -88,6 +87,7 @@ class SocketStream final : public Stream {
   }
 
   std::string get_peer_name() const override { return peer_name_; }
+  Instant get_arrival_time() const override { return socket_.get_arrival_time(); }
 
  private:
   void fail(const Error& error) {
@@ -98,11 +98,11 @@ class SocketStream final : public Stream {
 
   // Returns whether it added to input_.
   bool read_input(size_t missing_bytes) {
-    if (!socket_.is_readable() && !(tls_ && tls_->has_buffered_input()) &&
-        socket_.get_error() == 0) {
+    if (!socket_.is_readable() && socket_.get_error() == 0) {
       return false;
     }
-    const std::span<uint8_t> buffer = input_.reserve(std::max(missing_bytes, kTlsRecordBytes));
+    const std::span<uint8_t> buffer =
+        input_.reserve(std::max(missing_bytes, TlsSession::kMaxRecordBytes));
     Result<size_t> byte_count = tls_ ? tls_->read(buffer) : socket_.read(buffer);
     if (byte_count == 0 && socket_.get_error() != 0) {
       byte_count = make_error(socket_.get_error());

@@ -1,151 +1,146 @@
 #include "net/tls.h"
 
-#include <openssl/err.h>
-#include <openssl/ssl.h>
-
 #include "base/check.h"
 
 namespace tandemfs {
 namespace {
 
-// The most that one recv returns, and so the bound on read-ahead.
-constexpr size_t kReadBufferBytes = 128 * kKibibyte;
+// No session has credentials for a certificate, so only the pre-shared key can authenticate.
+constexpr const char* kPriorities =
+    "NORMAL:-VERS-ALL:+VERS-TLS1.3:-CIPHER-ALL:+AES-128-GCM:-KX-ALL:+ECDHE-PSK:-GROUP-ALL:"
+    "+GROUP-X25519:+GROUP-SECP256R1";
 
-Socket& get_socket(BIO* bio) { return *static_cast<Socket*>(BIO_get_data(bio)); }
-
-int read_from_socket(BIO* bio, char* buffer, size_t capacity, size_t* byte_count) {
-  *byte_count = get_socket(bio).read({reinterpret_cast<uint8_t*>(buffer), capacity});
-  BIO_clear_retry_flags(bio);
-  if (*byte_count == 0) {
-    BIO_set_retry_read(bio);
-  }
-  return *byte_count > 0 ? 1 : 0;
+// `allocate` is a GnuTLS function that stores a new handle through its first parameter.
+template <typename Handle, typename... Parameters>
+TlsHandle<Handle> create_handle(void (*release)(Handle), int (*allocate)(Handle*, Parameters...),
+                                std::type_identity_t<Parameters>... arguments) {
+  Handle handle = nullptr;
+  CHECK(allocate(&handle, arguments...) == GNUTLS_E_SUCCESS);
+  return {handle, release};
 }
 
-int write_to_socket(BIO* bio, const char* bytes, size_t size, size_t* byte_count) {
-  get_socket(bio).queue_output(as_byte_span({bytes, size}));
-  *byte_count = size;
-  return 1;
+ssize_t read_from_socket(void* socket, void* buffer, size_t capacity) {
+  const size_t byte_count =
+      static_cast<Socket*>(socket)->read_buffered({static_cast<uint8_t*>(buffer), capacity});
+  return byte_count > 0 ? static_cast<ssize_t>(byte_count) : -1;
 }
 
-const BIO_METHOD* get_socket_bio_method() {
-  static const BIO_METHOD* const method = [] {
-    BIO_METHOD* created = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "tandemfs");
-    CHECK(created != nullptr);
-    BIO_meth_set_read_ex(created, read_from_socket);
-    BIO_meth_set_write_ex(created, write_to_socket);
-    BIO_meth_set_ctrl(created, [](BIO*, int command, long, void*) -> long {
-      return command == BIO_CTRL_FLUSH ? 1 : 0;
-    });
-    return created;
-  }();
-  return method;
-}
-
-unsigned copy_secret(SSL* session, unsigned char* secret, unsigned capacity) {
-  const auto& key = *static_cast<ClusterKey*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(session)));
-  CHECK(key.secret.size() <= capacity);
-  std::ranges::copy(key.secret, secret);
-  return key.secret.size();
-}
-
-unsigned get_client_secret(SSL* session, const char* /*hint*/, char* identity,
-                           unsigned identity_capacity, unsigned char* secret, unsigned capacity) {
-  CHECK(kClusterKeyIdentity.size() < identity_capacity);
-  *std::ranges::copy(kClusterKeyIdentity, identity).out = '\0';
-  return copy_secret(session, secret, capacity);
-}
-
-unsigned get_server_secret(SSL* session, const char* identity, unsigned char* secret,
-                           unsigned capacity) {
-  return identity == kClusterKeyIdentity ? copy_secret(session, secret, capacity) : 0;
-}
-
-bool is_authentication_failure(int reason) {
-  // OpenSSL 3.0 answers a wrong binder with illegal_parameter, and later versions with
-  // decrypt_error.
-  return reason == SSL_R_BINDER_DOES_NOT_VERIFY || reason == SSL_R_SSLV3_ALERT_ILLEGAL_PARAMETER ||
-         reason == SSL_R_TLSV1_ALERT_DECRYPT_ERROR;
+ssize_t write_to_socket(void* socket, const void* bytes, size_t size) {
+  static_cast<Socket*>(socket)->queue_output({static_cast<const uint8_t*>(bytes), size});
+  return static_cast<ssize_t>(size);
 }
 
 }  // namespace
 
 TlsContext::TlsContext(ClusterKey key)
-    : key_(std::move(key)), context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
-  SSL_CTX* const context = context_.get();
-  CHECK(context != nullptr);
-  CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
-  CHECK(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1);
-  // The host's OpenSSL configuration may prefer P-384, which is many times slower.
-  CHECK(SSL_CTX_set1_groups_list(context, "X25519:P-256") == 1);
-  SSL_CTX_set_num_tickets(context, 0);
-  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-  SSL_CTX_set_read_ahead(context, 1);
-  SSL_CTX_set_default_read_buffer_len(context, kReadBufferBytes);
-  SSL_CTX_set_app_data(context, &key_);
-  SSL_CTX_set_psk_client_callback(context, get_client_secret);
-  SSL_CTX_set_psk_server_callback(context, get_server_secret);
+    : key_(std::move(key)),
+      priorities_(
+          create_handle(gnutls_priority_deinit, gnutls_priority_init, kPriorities, nullptr)),
+      client_credentials_(create_handle(gnutls_psk_free_client_credentials,
+                                        gnutls_psk_allocate_client_credentials)),
+      server_credentials_(create_handle(gnutls_psk_free_server_credentials,
+                                        gnutls_psk_allocate_server_credentials)) {
+  const gnutls_datum_t secret{key_.secret.data(), static_cast<unsigned>(key_.secret.size())};
+  CHECK(gnutls_psk_set_client_credentials(client_credentials_.get(),
+                                          std::string(kClusterKeyIdentity).c_str(), &secret,
+                                          GNUTLS_PSK_KEY_RAW) == GNUTLS_E_SUCCESS);
+  gnutls_psk_set_server_credentials_function(server_credentials_.get(),
+                                             TlsSession::get_server_secret);
 }
 
 TlsSession::TlsSession(const TlsContext& context, TlsRole role, Socket& socket)
-    : socket_(socket), session_(SSL_new(context.context_.get()), SSL_free) {
-  BIO* const bio = BIO_new(get_socket_bio_method());
-  CHECK(session_ != nullptr && bio != nullptr);
-  BIO_set_data(bio, &socket);
-  BIO_set_init(bio, 1);
-  SSL_set_bio(session_.get(), bio, bio);
-  if (role == TlsRole::kClient) {
-    // No authority is trusted, so a server that offers a certificate instead of the key fails.
-    SSL_set_verify(session_.get(), SSL_VERIFY_PEER, nullptr);
-    SSL_set_connect_state(session_.get());
-  } else {
-    SSL_set_accept_state(session_.get());
+    : context_(context),
+      socket_(socket),
+      session_(create_handle(gnutls_deinit, gnutls_init,
+                             (role == TlsRole::kClient ? GNUTLS_CLIENT : GNUTLS_SERVER) |
+                                 GNUTLS_NONBLOCK | GNUTLS_NO_TICKETS)) {
+  gnutls_session_t session = session_.get();
+  void* const credentials = role == TlsRole::kClient
+                                ? static_cast<void*>(context.client_credentials_.get())
+                                : context.server_credentials_.get();
+  CHECK(gnutls_priority_set(session, context.priorities_.get()) == GNUTLS_E_SUCCESS);
+  CHECK(gnutls_credentials_set(session, GNUTLS_CRD_PSK, credentials) == GNUTLS_E_SUCCESS);
+  gnutls_session_set_ptr(session, this);
+  gnutls_handshake_set_timeout(session, 0);  // The callers have their own timeouts.
+  gnutls_transport_set_ptr(session, &socket);
+  gnutls_transport_set_pull_function(session, read_from_socket);
+  gnutls_transport_set_push_function(session, write_to_socket);
+  // The socket keeps its own error, which classify_failure reports.
+  gnutls_transport_set_errno_function(session, [](void*) { return EAGAIN; });
+}
+
+int TlsSession::get_server_secret(gnutls_session_t session, const char* identity,
+                                  gnutls_datum_t* secret) {
+  auto& self = *static_cast<TlsSession*>(gnutls_session_get_ptr(session));
+  self.has_peer_offered_key_ = true;
+  if (identity != kClusterKeyIdentity) {
+    return -1;
   }
+  const Bytes& key = self.context_.key_.secret;
+  *secret = {static_cast<uint8_t*>(gnutls_malloc(key.size())), static_cast<unsigned>(key.size())};
+  CHECK(secret->data != nullptr);
+  std::ranges::copy(key, secret->data);
+  return 0;
+}
+
+// GnuTLS also returns GNUTLS_E_AGAIN after a record without data, such as a key update.
+ssize_t TlsSession::repeat_while_readable(const auto& call) {
+  ssize_t result = call();
+  while (result == GNUTLS_E_AGAIN && socket_.is_readable()) {
+    result = call();
+  }
+  return result;
 }
 
 Result<bool> TlsSession::advance_handshake() {
-  const int return_code = SSL_do_handshake(session_.get());
-  if (return_code == 1) {
+  const auto result =
+      static_cast<int>(repeat_while_readable([this] { return gnutls_handshake(session_.get()); }));
+  if (result == GNUTLS_E_SUCCESS) {
     return true;
   }
-  TRY(classify_failure(return_code));
+  if (result != GNUTLS_E_AGAIN) {
+    gnutls_alert_send_appropriate(session_.get(), result);
+  }
+  const gnutls_alert_description_t alert = gnutls_alert_get(session_.get());
+  // A server answers a wrong binder with one of these two alerts, depending on its library.
+  if ((result == GNUTLS_E_RECEIVED_ILLEGAL_PARAMETER && has_peer_offered_key_) ||
+      (result == GNUTLS_E_FATAL_ALERT_RECEIVED &&
+       (alert == GNUTLS_A_ILLEGAL_PARAMETER || alert == GNUTLS_A_DECRYPT_ERROR))) {
+    return make_error(EACCES, "authentication failed: the peer has a different cluster key");
+  }
+  TRY(classify_failure(result));
   return false;
 }
 
 Result<size_t> TlsSession::read(std::span<uint8_t> buffer) {
-  size_t byte_count = 0;
-  if (SSL_read_ex(session_.get(), buffer.data(), buffer.size(), &byte_count) != 1) {
-    TRY(classify_failure(0));
+  const ssize_t result = repeat_while_readable(
+      [&] { return gnutls_record_recv(session_.get(), buffer.data(), buffer.size()); });
+  if (result > 0) {
+    return result;
   }
-  return byte_count;
+  if (result == 0) {
+    return make_error(ECONNRESET);
+  }
+  TRY(classify_failure(static_cast<int>(result)));
+  return 0;
 }
 
-bool TlsSession::has_buffered_input() const { return SSL_has_pending(session_.get()) == 1; }
-
 Status TlsSession::write(ByteSpan bytes) {
-  size_t byte_count = 0;
-  if (SSL_write_ex(session_.get(), bytes.data(), bytes.size(), &byte_count) != 1) {
-    ERR_clear_error();
-    return make_error(EPROTO, "TLS encryption failed");
+  while (!bytes.empty()) {
+    const ssize_t byte_count = gnutls_record_send(session_.get(), bytes.data(), bytes.size());
+    if (byte_count <= 0) {
+      return make_error(EPROTO, "TLS encryption failed");
+    }
+    bytes = bytes.subspan(byte_count);
   }
   return {};
 }
 
-Status TlsSession::classify_failure(int return_code) {
-  const int error = SSL_get_error(session_.get(), return_code);
-  if (error == SSL_ERROR_WANT_READ) {
+Status TlsSession::classify_failure(int error_code) const {
+  if (error_code == GNUTLS_E_AGAIN) {
     return socket_.get_error() == 0 ? Status() : make_error(socket_.get_error());
   }
-  const unsigned long library_error = ERR_get_error();
-  ERR_clear_error();
-  if (error == SSL_ERROR_ZERO_RETURN) {
-    return make_error(ECONNRESET);
-  }
-  if (is_authentication_failure(ERR_GET_REASON(library_error))) {
-    return make_error(EACCES, "authentication failed: the peer has a different cluster key");
-  }
-  const char* const reason = ERR_reason_error_string(library_error);
-  return make_error(EPROTO, std::string("TLS error: ") + (reason != nullptr ? reason : "unknown"));
+  return make_error(EPROTO, std::string("TLS error: ") + gnutls_strerror(error_code));
 }
 
 }  // namespace tandemfs
