@@ -2,6 +2,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "runtime/scheduler.h"
 #include "runtime/task.h"
 
 namespace tandemfs {
@@ -29,6 +30,11 @@ class BlockDevice {
   virtual uint64_t get_size() const = 0;
   virtual Task<Result<Bytes>> read(uint64_t offset, uint64_t length) = 0;
   virtual Task<Status> write(uint64_t offset, ByteSpan data, Durability durability) = 0;
+  // A kDurable write whose result is not needed before `due_time`. It may return as late as that,
+  // which saves a wakeup.
+  virtual Task<Status> write_durably_by(uint64_t offset, ByteSpan data, Instant /*due_time*/) {
+    return write(offset, data, Durability::kDurable);
+  }
   // Makes durable every write, from any client, that completed before the call.
   virtual Task<Status> flush() = 0;
   // Deallocates a range, whose content is then unspecified.

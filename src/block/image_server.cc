@@ -74,6 +74,11 @@ class ThreadedImageServer final : public ImageServer {
     }
     FileFenceStore fence_store(TRY(get_fence_path(options)));
     TRY(bind_acceptor(options.endpoint));
+    // Accepted sockets inherit the option. The time until a loop reads a request is then a part of
+    // flush_latency, and no addition to it.
+    const int has_timestamps = options.flush_latency > Duration::zero() ? 1 : 0;
+    setsockopt(acceptor_.native_handle(), SOL_SOCKET, SO_TIMESTAMPNS, &has_timestamps,
+               sizeof(has_timestamps));
     TRY(open_store(options));
 
     const uint32_t thread_count = options.thread_count != 0

@@ -112,7 +112,8 @@ Task<Status> ServerSession::receive_requests() {
     }
     ++requests_in_flight_;
     bytes_in_flight_ += transfer_bytes;
-    operations_.spawn(run_operation({request, std::move(payload), registration_, get_time()}));
+    operations_.spawn(
+        run_operation({request, std::move(payload), registration_, stream_.get_arrival_time()}));
   }
 }
 
@@ -235,12 +236,17 @@ Task<Status> ServerSession::modify(const Operation& operation) {
   const bool is_durable = needs_durability(request);
   (is_durable ? durable_write_counter : volatile_write_counter).add();
   written_byte_counter.add(length);
-  Durability durability = is_durable ? Durability::kDurable : Durability::kVolatile;
-  if (is_durable && (request.flags & nbd::kRequestStreamed) != 0) {
-    durability = Durability::kStreamed;
+  const ByteSpan data = payload.last(length);
+  Task<Status> transfer;
+  if (!is_durable || (request.flags & nbd::kRequestStreamed) != 0) {
+    transfer =
+        device_.write(offset, data, is_durable ? Durability::kStreamed : Durability::kVolatile);
+  } else {
+    // Other writes to its range wait for a conditional write, so it must not be prolonged.
+    transfer = device_.write_durably_by(
+        offset, data, is_conditional ? Instant::min() : operation.arrival_time + flush_latency_);
   }
-  co_return report_device_error(co_await device_.write(offset, payload.last(length), durability),
-                                request);
+  co_return report_device_error(co_await transfer, request);
 }
 
 Status ServerSession::register_writer(ByteSpan payload) {

@@ -29,6 +29,14 @@ constexpr double kPlannedFraction = 0.8;
 constexpr auto kMaxStartInterval = 10s;
 constexpr auto kMaxSweepTime = 10s;
 
+// The disk's work to write the blocks of one extent, with a request for each run of them.
+uint64_t estimate_cost_bytes(uint32_t blocks) {
+  static_assert(kExtentBytes == 32 * kBlockBytes);
+  return std::min(std::popcount(blocks) * kBlockBytes +
+                      std::popcount(blocks & ~(blocks << 1)) * kRequestCostBytes,
+                  kExtentBytes);
+}
+
 // Spreads what remains of a sweep evenly over the log space, or the time, that remains for it.
 class SweepPacer {
  public:
@@ -81,19 +89,34 @@ Checkpointer::Checkpointer(File& image, LogWriter& log, SyncGuard& sync_guard,
 Checkpointer::~Checkpointer() { is_stopping_ = true; }
 
 void Checkpointer::mark_dirty(uint64_t offset, uint64_t length) {
-  const std::lock_guard lock(dirty_mutex_);
-  const uint64_t extent_offset = round_down(offset, kExtentBytes);
-  uint64_t& cost = dirty_costs_[extent_offset];
-  const uint64_t new_cost = std::min(std::max(cost, kRequestCostBytes) + length, kExtentBytes);
-  total_cost_bytes_ += new_cost - cost;
-  if (extent_offset >= sweep_begin_ && extent_offset < sweep_end_) {
-    sweep_cost_bytes_ += new_cost - cost;
+  const std::lock_guard lock(writes_mutex_);
+  new_writes_.push_back({offset, length});
+}
+
+void Checkpointer::collect_writes() {
+  std::vector<Write> writes;
+  {
+    const std::lock_guard lock(writes_mutex_);
+    writes.swap(new_writes_);
   }
-  cost = new_cost;
+  for (const auto [offset, length] : writes) {
+    const uint64_t extent_offset = round_down(offset, kExtentBytes);
+    const uint64_t first_block = (offset - extent_offset) / kBlockBytes;
+    const uint64_t end_block = divide_rounding_up(offset + length - extent_offset, kBlockBytes);
+    uint32_t& blocks = dirty_blocks_[extent_offset];
+    const uint64_t old_cost = estimate_cost_bytes(blocks);
+    blocks |= (uint64_t{1} << end_block) - (uint64_t{1} << first_block);
+    const uint64_t cost_change = estimate_cost_bytes(blocks) - old_cost;  // Modulo 2^64.
+    total_cost_bytes_ += cost_change;
+    if (extent_offset >= sweep_begin_ && extent_offset < sweep_end_) {
+      sweep_cost_bytes_ += cost_change;
+    }
+  }
 }
 
 bool Checkpointer::sleep_briefly(Clock::duration duration) {
   std::this_thread::sleep_for(duration);
+  collect_writes();
   return !is_stopping_;
 }
 
@@ -116,15 +139,15 @@ void Checkpointer::run_checkpoints() {
 }
 
 Checkpointer::Slice Checkpointer::take_slice(uint64_t max_cost_bytes) {
-  const std::lock_guard lock(dirty_mutex_);
+  collect_writes();
   Slice slice{.begin = sweep_begin_, .end = sweep_begin_};
-  for (auto extent = dirty_costs_.lower_bound(sweep_begin_);
-       extent != dirty_costs_.end() && extent->first < sweep_end_ &&
-       slice.cost_bytes + extent->second <= max_cost_bytes;
-       extent = dirty_costs_.erase(extent)) {
+  for (auto extent = dirty_blocks_.lower_bound(sweep_begin_);
+       extent != dirty_blocks_.end() && extent->first < sweep_end_ &&
+       slice.cost_bytes + estimate_cost_bytes(extent->second) <= max_cost_bytes;
+       extent = dirty_blocks_.erase(extent)) {
     slice.begin = slice.cost_bytes == 0 ? extent->first : slice.begin;
     slice.end = extent->first + kExtentBytes;
-    slice.cost_bytes += extent->second;
+    slice.cost_bytes += estimate_cost_bytes(extent->second);
   }
   sweep_begin_ = slice.end;
   sweep_cost_bytes_ -= slice.cost_bytes;
@@ -135,12 +158,10 @@ Checkpointer::Slice Checkpointer::take_slice(uint64_t max_cost_bytes) {
 Status Checkpointer::run_checkpoint() {
   const uint64_t start_position = log_.get_head_position();
   wait_for_writes_();
-  {
-    const std::lock_guard lock(dirty_mutex_);
-    sweep_begin_ = 0;
-    sweep_end_ = dirty_costs_.empty() ? 0 : dirty_costs_.rbegin()->first + kExtentBytes;
-    sweep_cost_bytes_ = total_cost_bytes_;
-  }
+  collect_writes();
+  sweep_begin_ = 0;
+  sweep_end_ = dirty_blocks_.empty() ? 0 : dirty_blocks_.rbegin()->first + kExtentBytes;
+  sweep_cost_bytes_ = total_cost_bytes_;
   SweepPacer pacer(log_, tail_position_);
   Slice unsynced;
   for (bool has_more = true; has_more;) {

@@ -40,6 +40,13 @@ class Checkpointer {
     uint64_t cost_bytes = 0;
   };
 
+  struct Write {
+    uint64_t offset = 0;
+    uint64_t length = 0;
+  };
+
+  // Moves new_writes_ into the map, whose cache misses the event loops are thus spared.
+  void collect_writes();
   void run_checkpoints();
   Status run_checkpoint();
   // Advances the sweep over dirty extents that cost at most `max_cost_bytes`, and removes them
@@ -54,14 +61,16 @@ class Checkpointer {
   const std::function<void()> wait_for_writes_;
   uint64_t tail_position_ = 0;
 
-  AdaptiveMutex dirty_mutex_;  // Guards the next five members.
-  // By offset, an estimate of the disk's work to write each dirty extent, in bytes.
-  std::map<uint64_t, uint64_t> dirty_costs_;
+  AdaptiveMutex writes_mutex_;
+  std::vector<Write> new_writes_;  // Guarded by writes_mutex_.
+
+  // By offset, a bitmap of the dirty blocks of each extent.
+  std::map<uint64_t, uint32_t> dirty_blocks_;
   uint64_t total_cost_bytes_ = 0;
   // The range that the current sweep has yet to cover, and the cost of its dirty extents.
   uint64_t sweep_begin_ = 0;
   uint64_t sweep_end_ = 0;
-  std::atomic<uint64_t> sweep_cost_bytes_ = 0;
+  uint64_t sweep_cost_bytes_ = 0;
 
   std::atomic<bool> is_stopping_ = false;
   std::jthread thread_;

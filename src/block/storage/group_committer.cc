@@ -21,11 +21,8 @@ GroupCommitter::~GroupCommitter() {
   request_arrived_.notify_one();
 }
 
-uint64_t GroupCommitter::request_commit(Callback callback) {
+uint64_t GroupCommitter::request_commit() {
   std::unique_lock lock(mutex_);
-  if (callback) {
-    callbacks_.push_back(std::move(callback));
-  }
   const uint64_t commit_number = next_commit_number_;
   if (!std::exchange(is_requested_, true)) {
     lock.unlock();
@@ -34,25 +31,46 @@ uint64_t GroupCommitter::request_commit(Callback callback) {
   return commit_number;
 }
 
+void GroupCommitter::call_after_commit(uint64_t commit_number, Callback callback) {
+  std::unique_lock lock(mutex_);
+  if (status_ && !has_succeeded(commit_number)) {
+    (commit_number == next_commit_number_ ? next_callbacks_ : running_callbacks_)
+        .push_back(std::move(callback));
+    return;
+  }
+  const Status status = has_succeeded(commit_number) ? Status() : status_;
+  lock.unlock();
+  callback(status);
+}
+
 void GroupCommitter::run_commits() {
   prctl(PR_SET_NAME, "block-commit");
   prctl(PR_SET_TIMERSLACK, 1);  // The default of 50 us would lengthen every interval.
   std::vector<Callback> callbacks;
   while (true) {
-    {
-      std::unique_lock lock(mutex_);
-      request_arrived_.wait(lock, [this] { return is_requested_ || is_stopping_; });
-      if (!std::exchange(is_requested_, false)) {
-        return;
-      }
-      callbacks.swap(callbacks_);
-      ++next_commit_number_;
+    std::unique_lock lock(mutex_);
+    request_arrived_.wait(lock, [this] { return is_requested_ || is_stopping_; });
+    if (!std::exchange(is_requested_, false)) {
+      return;
     }
+    running_callbacks_.swap(next_callbacks_);
+    const uint64_t commit_number = next_commit_number_++;
+    Status status = status_;
+    lock.unlock();
+
     const auto start_time = std::chrono::steady_clock::now();
-    const Status status = commit_();
+    status = status.and_then(commit_);
     commit_counter.add();
     commit_time_counter.add((std::chrono::steady_clock::now() - start_time) /
                             std::chrono::microseconds(1));
+
+    lock.lock();
+    status_ = status;
+    if (status) {
+      succeeded_number_ = commit_number;
+    }
+    callbacks.swap(running_callbacks_);
+    lock.unlock();
     for (const Callback& callback : callbacks) {
       callback(status);
     }

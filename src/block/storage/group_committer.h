@@ -23,9 +23,13 @@ class GroupCommitter {
   // Serves the pending requests first.
   ~GroupCommitter();
 
-  // Calls `callback`, unless it is empty, on the committer's thread with the result of a commit
-  // that starts after this call. Returns the number of that commit.
-  uint64_t request_commit(Callback callback);
+  // Returns the number of a commit that starts after this call.
+  uint64_t request_commit();
+
+  // Calls `callback`, on any thread, once the requested commit `commit_number` has ended. After
+  // a failure, no commit succeeds.
+  void call_after_commit(uint64_t commit_number, Callback callback);
+  bool has_succeeded(uint64_t commit_number) const { return commit_number <= succeeded_number_; }
 
   // The number of the first commit that has not started.
   uint64_t get_next_commit_number() const { return next_commit_number_; }
@@ -37,7 +41,10 @@ class GroupCommitter {
   const Duration min_interval_;
   std::mutex mutex_;
   std::condition_variable request_arrived_;
-  std::vector<Callback> callbacks_;               // Guarded by mutex_.
+  std::vector<Callback> running_callbacks_;       // Of the commit in progress. Guarded by mutex_.
+  std::vector<Callback> next_callbacks_;          // Guarded by mutex_.
+  Status status_;                                 // Of the last commit. Guarded by mutex_.
+  std::atomic<uint64_t> succeeded_number_ = 0;    // Set under mutex_.
   bool is_requested_ = false;                     // Guarded by mutex_.
   bool is_stopping_ = false;                      // Guarded by mutex_.
   std::atomic<uint64_t> next_commit_number_ = 1;  // Set under mutex_.

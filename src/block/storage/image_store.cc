@@ -148,7 +148,7 @@ Result<bool> ImageStore::write_logged(Stripe& stripe, uint64_t offset, ByteSpan 
     recent_block = offset + kBlockBytes;
   }
   if (*group_bytes >= kEagerCommitBytes) {
-    committer_.request_commit({});
+    committer_.request_commit();
   }
   return true;
 }

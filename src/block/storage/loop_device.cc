@@ -8,6 +8,7 @@ namespace tandemfs {
 namespace {
 
 Counter worker_read_counter("block.storage.worker_reads");
+Counter late_commit_counter("block.storage.writes_beyond_flush_latency");
 
 // Longer reads would keep the loop from its other connections.
 constexpr uint64_t kMaxInlineReadBytes = 256 * kKibibyte;
@@ -57,15 +58,49 @@ Task<Status> LoopDevice::write_streamed(uint64_t offset, ByteSpan data) {
 }
 
 Task<Status> LoopDevice::write(uint64_t offset, ByteSpan data, Durability durability) {
+  if (durability == Durability::kVolatile) {
+    return write_buffered(offset, data);
+  }
   // The first extent holds the sectors by which the log identifies its image.
   if (durability == Durability::kStreamed && store_.get_mode() == DurabilityMode::kIntentLog &&
       offset >= kExtentBytes) {
-    co_return co_await write_streamed(offset, data);
+    return write_streamed(offset, data);
   }
+  return write_durably_by(offset, data, Instant::min());
+}
+
+Task<Status> LoopDevice::write_durably_by(uint64_t offset, ByteSpan data, Instant due_time) {
+  CO_TRY(co_await write_buffered(offset, data));
+  if (store_.get_mode() == DurabilityMode::kWriteThrough) {
+    co_return co_await run_on_worker([&store = store_, offset, length = data.size()] {
+      return store.sync_range(offset, length);
+    });
+  }
+  const uint64_t commit_number = request_commit();
+  if (get_time() < due_time) {
+    co_await sleep_until(due_time);
+    if (store_.get_committer().has_succeeded(commit_number)) {
+      co_return Status();
+    }
+    late_commit_counter.add();
+  }
+  co_return co_await wait_for_commit(commit_number);
+}
+
+bool LoopDevice::is_block_cached(uint64_t boundary) {
+  const uint64_t block_end = round_up(boundary, kBlockBytes);
+  uint64_t& entry = partial_blocks_[block_end / kBlockBytes % partial_blocks_.size()];
+  if (entry != block_end && store_.is_cached(boundary - 1)) {
+    entry = block_end;
+  }
+  return entry == block_end;
+}
+
+Task<Status> LoopDevice::write_buffered(uint64_t offset, ByteSpan data) {
   // To write part of an uncached block, the kernel would read it on this thread, and with the
   // inode locked against all other writers.
   for (const uint64_t boundary : {offset, offset + data.size()}) {
-    if (boundary % kBlockBytes != 0 && !store_.is_cached(boundary - 1)) {
+    if (boundary % kBlockBytes != 0 && !is_block_cached(boundary)) {
       CO_TRY(co_await read(boundary - kSectorBytes, kSectorBytes));
     }
   }
@@ -76,28 +111,28 @@ Task<Status> LoopDevice::write(uint64_t offset, ByteSpan data, Durability durabi
       const size_t byte_count = CO_TRY(store_.write_some(offset + done, data.subspan(done)));
       done += byte_count;
       if (done == data.size()) {
-        break;
+        co_return Status();
       }
       full_commit_number_ = commit_number;
     }
     CO_TRY(co_await flush());
   }
-  if (durability == Durability::kVolatile) {
-    co_return Status();
-  }
-  if (store_.get_mode() == DurabilityMode::kWriteThrough) {
-    co_return co_await run_on_worker([&store = store_, offset, length = data.size()] {
-      return store.sync_range(offset, length);
-    });
-  }
-  co_return co_await flush();
 }
 
-Task<Status> LoopDevice::flush() {
+Task<Status> LoopDevice::flush() { co_return co_await wait_for_commit(request_commit()); }
+
+uint64_t LoopDevice::request_commit() {
   GroupCommitter& committer = store_.get_committer();
-  if (commit_number_ != committer.get_next_commit_number()) {
+  if (requested_commit_number_ != committer.get_next_commit_number()) {
+    requested_commit_number_ = committer.request_commit();
+  }
+  return requested_commit_number_;
+}
+
+Task<Status> LoopDevice::wait_for_commit(uint64_t commit_number) {
+  if (std::exchange(awaited_commit_number_, commit_number) != commit_number) {
     commit_completion_ = std::make_shared<Completion>();
-    commit_number_ = committer.request_commit(create_callback(commit_completion_));
+    store_.get_committer().call_after_commit(commit_number, create_callback(commit_completion_));
   }
   const auto completion = commit_completion_;
   co_await completion->event.wait();

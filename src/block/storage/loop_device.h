@@ -19,6 +19,7 @@ class LoopDevice final : public BlockDevice {
   uint64_t get_size() const override { return store_.get_size(); }
   Task<Result<Bytes>> read(uint64_t offset, uint64_t length) override;
   Task<Status> write(uint64_t offset, ByteSpan data, Durability durability) override;
+  Task<Status> write_durably_by(uint64_t offset, ByteSpan data, Instant due_time) override;
   Task<Status> flush() override;
   Task<Status> discard(uint64_t offset, uint64_t length) override;
   Task<Status> extend(uint64_t size) override;
@@ -37,15 +38,24 @@ class LoopDevice final : public BlockDevice {
     return run_on_pool(workers_, std::move(job));
   }
   Task<Status> write_streamed(uint64_t offset, ByteSpan data);
+  Task<Status> write_buffered(uint64_t offset, ByteSpan data);
+  // Whether writing a part of the block that ends at or after `boundary` needs no disk read.
+  bool is_block_cached(uint64_t boundary);
+  uint64_t request_commit();
+  Task<Status> wait_for_commit(uint64_t commit_number);
 
   EventLoop& loop_;
   ImageStore& store_;
   boost::asio::thread_pool& workers_;
   boost::asio::thread_pool& stream_workers_;
-  // This loop's latest request. All its writes for one commit share one wakeup.
+  uint64_t requested_commit_number_ = 0;
+  // The commit that this loop last began to wait for. All its waiters share one wakeup.
   std::shared_ptr<Completion> commit_completion_;
-  uint64_t commit_number_ = 0;
+  uint64_t awaited_commit_number_ = 0;
   uint64_t full_commit_number_ = 0;  // The latest commit whose group this loop found full.
+  // A direct-mapped set of the end offsets of blocks that this loop has partly written. A journal
+  // record starts in the block in which its predecessor ended.
+  std::array<uint64_t, 251> partial_blocks_{};
 };
 
 }  // namespace tandemfs

@@ -136,6 +136,17 @@ INSTANTIATE_TEST_SUITE_P(Modes, ImageServerModeTest,
                          testing::Values(DurabilityMode::kIntentLog, DurabilityMode::kGroupSync,
                                          DurabilityMode::kWriteThrough));
 
+TEST_F(ImageServerTest, EachDurableWriteTakesAtLeastTheFlushLatency) {
+  options.flush_latency = std::chrono::milliseconds(5);
+  start_server();
+  Writer writer = connect_writer();
+  for (uint64_t index = 1; index <= 20; ++index) {
+    const auto start_time = std::chrono::steady_clock::now();
+    writer.write(index * kBlockBytes, ones);
+    EXPECT_GE(std::chrono::steady_clock::now() - start_time, options.flush_latency);
+  }
+}
+
 TEST_F(ImageServerTest, StandardToolsNeedTheKey) {
   start_server();
   connect_writer().write(0, ones, Durability::kVolatile);

@@ -5,8 +5,10 @@
 #include <spdlog/spdlog.h>
 
 #include <future>
+#include <semaphore>
 
 #include "block/storage/log_reader.h"
+#include "block/storage/loop_device.h"
 #include "lossy_file.h"
 #include "test_support.h"
 
@@ -33,7 +35,8 @@ class ImageStoreTest : public testing::Test {
   Status commit() {
     const auto promise = std::make_shared<std::promise<Status>>();
     auto future = promise->get_future();
-    store->get_committer().request_commit(
+    store->get_committer().call_after_commit(
+        store->get_committer().request_commit(),
         [promise](const Status& status) { promise->set_value(status); });
     return future.get();
   }
@@ -250,6 +253,61 @@ TEST_F(ImageStoreTest, CorruptionBeforeTheEndOfTheLogIsDetected) {
     corrupt_log[offset] ^= 1;
     EXPECT_EQ(get_error_code(recover(Bytes(kImageBytes), corrupt_log)), EUCLEAN);
   }
+}
+
+TEST(GroupCommitterTest, CallbackReportsItsOwnCommitWheneverItIsAdded) {
+  std::binary_semaphore commit_started(0);
+  std::binary_semaphore commit_allowed(0);
+  GroupCommitter committer(
+      [&, commit_count = 0]() mutable {
+        commit_started.release();
+        commit_allowed.acquire();
+        return ++commit_count == 2 ? make_error(EIO) : Status();
+      },
+      {});
+  const auto get_error_future = [&](uint64_t commit_number) {
+    const auto promise = std::make_shared<std::promise<int>>();
+    committer.call_after_commit(commit_number, [promise](const Status& status) {
+      promise->set_value(get_error_code(status));
+    });
+    return promise->get_future();
+  };
+  const uint64_t first_number = committer.request_commit();
+  commit_started.acquire();
+  const uint64_t second_number = committer.request_commit();
+  auto first_error = get_error_future(first_number);
+  auto second_error = get_error_future(second_number);
+  EXPECT_FALSE(committer.has_succeeded(first_number));
+  commit_allowed.release();
+  EXPECT_EQ(first_error.get(), 0);
+  commit_started.acquire();
+  EXPECT_EQ(second_error.wait_for(Duration::zero()), std::future_status::timeout);
+  commit_allowed.release();
+  EXPECT_EQ(second_error.get(), EIO);
+  EXPECT_EQ(get_error_future(committer.request_commit()).get(), EIO);
+  EXPECT_EQ(get_error_future(first_number).get(), 0);
+  EXPECT_TRUE(committer.has_succeeded(first_number));
+  EXPECT_FALSE(committer.has_succeeded(second_number));
+}
+
+TEST_F(ImageStoreTest, WriteWithADueTimeStillWaitsForItsCommit) {
+  using namespace std::chrono_literals;
+  EventLoop loop(generate_cluster_key());
+  boost::asio::thread_pool workers(1);
+  open_store();
+  LoopDevice device(loop, *store, workers, workers);
+  set_request_hook([](const File&, bool is_sync) {
+    std::this_thread::sleep_for(is_sync ? 30ms : 0ms);
+    return Status();
+  });
+  const Bytes block(kBlockBytes, 1);
+  const uint64_t commit_number = store->get_committer().get_next_commit_number();
+  EXPECT_TRUE(loop.run(device.write_durably_by(kBlockBytes, block, loop.get_time() + 5ms)));
+  EXPECT_TRUE(store->get_committer().has_succeeded(commit_number));
+  EXPECT_EQ(recover_without_unsynced_writes()[kBlockBytes], 1);
+  fail_next_sync_of(log);
+  EXPECT_FALSE(loop.run(device.write_durably_by(2 * kBlockBytes, block, loop.get_time() + 50ms)));
+  store.reset();
 }
 
 TEST(SyncGuardTest, SyncFailsIfAConcurrentOneConsumedTheError) {
