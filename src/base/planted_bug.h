@@ -20,6 +20,7 @@ enum class PlantedBug {
   kSkipAncestorCheck,
   kSkipListingLock,
   kReexecuteCommittedOperation,
+  kAbsorbLaterRequest,
 };
 
 #ifdef TANDEMFS_PLANTED_BUGS

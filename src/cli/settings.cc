@@ -164,6 +164,7 @@ const std::map<std::string_view, bool OptimizationOptions::*> kOptimizations = {
     {"prompt_return", &OptimizationOptions::disables_prompt_return},
     {"read_ahead", &OptimizationOptions::disables_read_ahead},
     {"server_priority", &OptimizationOptions::disables_server_priority},
+    {"rename_absorption", &OptimizationOptions::disables_rename_absorption},
     {"snapshot_listing", &OptimizationOptions::disables_snapshot_listing},
     {"streamed_writes", &OptimizationOptions::disables_streamed_writes},
     {"value_block", &OptimizationOptions::disables_value_block},

@@ -4,7 +4,7 @@ namespace tandemfs {
 
 // Each flag turns off one optimization, so that its effect can be measured alone. Set one only for
 // a measurement. All give the same results; what each costs is in journal/delivery-cost.md,
-// hot-directories.md, large-files.md, listings.md and whole-workloads.md.
+// hot-directories.md, large-files.md, listings.md, one-name.md and whole-workloads.md.
 struct OptimizationOptions {
   bool disables_bulk_connection = false;
   bool disables_contention_split = false;
@@ -16,6 +16,7 @@ struct OptimizationOptions {
   bool disables_prompt_return = false;
   bool disables_read_ahead = false;
   bool disables_server_priority = false;
+  bool disables_rename_absorption = false;
   bool disables_snapshot_listing = false;
   bool disables_streamed_writes = false;
   bool disables_value_block = false;

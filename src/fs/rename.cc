@@ -7,6 +7,7 @@
 #include "fs/name_operations.h"
 #include "fs/page_cache.h"
 #include "fs/permissions.h"
+#include "fs/rename_absorption.h"
 
 namespace tandemfs {
 namespace {
@@ -95,6 +96,46 @@ void hand_over_to_consumer(Transaction& transaction, const Inode& inode) {
   }
 }
 
+Directory::ChangeKind get_change_kind(bool is_one_directory) {
+  return is_one_directory ? Directory::ChangeKind::kRenameWithinDirectory
+                          : Directory::ChangeKind::kOther;
+}
+
+// Locks the source before the target's bucket, if that needs no message and may permit absorption.
+Task<Result<std::optional<Inode>>> load_source_early(EntryTarget entry,
+                                                     const Directory& destination,
+                                                     RenameMode mode) {
+  Transaction& transaction = destination.get_transaction();
+  const Session& session = transaction.get_session();
+  if (mode != RenameMode::kReplace || entry.is_directory() ||
+      (destination.inode.mode & S_ISVTX) != 0 ||
+      session.node.options.optimizations.disables_rename_absorption ||
+      session.locks->get_cached_mode(make_resource(ResourceClass::kFile, entry.inode_address)) !=
+          LockMode::kExclusive) {
+    co_return std::nullopt;
+  }
+  co_return co_await load_entry_target(transaction, entry, LockMode::kExclusive);
+}
+
+// The target name has had `source` and lost it again, so only the removal is left to do.
+Task<Result<RenameResult>> finish_absorbed_rename(const Credentials& caller, const Directory& from,
+                                                  std::string_view source_name, const Directory& to,
+                                                  Inode& source) {
+  Transaction& transaction = from.get_transaction();
+  const bool is_one_directory = from.inode.id == to.inode.id;
+  transaction.require_durability();
+  CO_TRY(check_removal_permission(caller, from.inode, source));
+  CO_TRY(check_permission(caller, to.inode, W_OK | X_OK));
+  CO_TRY(check_complete(transaction, source.id));
+  remove_link(transaction, source);
+  CO_TRY(co_await from.set_entry(source_name, std::nullopt, get_change_kind(is_one_directory)));
+  CO_TRY(co_await from.record_change());
+  if (!is_one_directory) {
+    CO_TRY(co_await to.record_change());
+  }
+  co_return RenameResult{.source = source.id, .is_absorbed = true};
+}
+
 int count_directories(const std::optional<EntryTarget>& entry) {
   return entry && entry->is_directory() ? 1 : 0;
 }
@@ -127,8 +168,17 @@ Task<Result<RenameResult>> rename_entry(Transaction& transaction, const Credenti
   if (!source_entry) {
     co_return make_error(ENOENT);
   }
-  const auto target_entry =
-      CO_TRY(co_await to.find_entry(request.target_name, LockMode::kExclusive));
+  auto locked_source = CO_TRY(co_await load_source_early(*source_entry, to, request.mode));
+  const OverwrittenName target_name{to.inode.id, request.target_name};
+  transaction.absorbable_name =
+      locked_source && locked_source->link_count == 1 ? &target_name : nullptr;
+  auto found_target = co_await to.find_entry(request.target_name, LockMode::kExclusive);
+  transaction.absorbable_name = nullptr;
+  if (!found_target && found_target.error().code == kAbsorbed) {
+    co_return co_await finish_absorbed_rename(caller, from, request.source_name, to,
+                                              *locked_source);
+  }
+  const auto target_entry = CO_TRY(std::move(found_target));
   if (target_entry && request.mode == RenameMode::kNoReplace) {
     co_return make_error(EEXIST);
   }
@@ -139,8 +189,11 @@ Task<Result<RenameResult>> rename_entry(Transaction& transaction, const Credenti
     CO_TRY(co_await check_ancestry(from, *source_entry, to, target_entry, request.mode));
   }
 
-  Inode source =
-      CO_TRY(co_await load_entry_target(transaction, *source_entry, LockMode::kExclusive));
+  if (!locked_source) {
+    locked_source =
+        CO_TRY(co_await load_entry_target(transaction, *source_entry, LockMode::kExclusive));
+  }
+  Inode& source = *locked_source;
   std::optional<Inode> target;
   if (target_entry) {
     target = CO_TRY(co_await load_entry_target(transaction, *target_entry, LockMode::kExclusive));
@@ -163,12 +216,17 @@ Task<Result<RenameResult>> rename_entry(Transaction& transaction, const Credenti
   } else if (target) {
     if (target->id.is_directory) {
       CO_TRY(co_await require_empty_directory(Directory(transaction, *target)));
+    } else {
+      CO_TRY(co_await announce_overwrite(to, request.target_name));
+      // Other nodes have used the name, so they will probably need its new file too.
+      if (!transaction.get_guard(target->get_resource()).is_sole_holder()) {
+        transaction.return_after_commit(source.get_resource());
+      }
     }
     remove_link(transaction, *target);
   }
 
-  const auto kind = is_one_directory ? Directory::ChangeKind::kRenameWithinDirectory
-                                     : Directory::ChangeKind::kOther;
+  const auto kind = get_change_kind(is_one_directory);
   const auto new_source_entry = is_exchange ? target_entry : std::nullopt;
   CO_TRY(co_await from.set_entry(request.source_name, new_source_entry, kind));
   CO_TRY(co_await to.set_entry(request.target_name, source_entry, kind));

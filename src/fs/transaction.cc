@@ -100,6 +100,10 @@ Task<Status> Transaction::lock(ResourceId resource, LockMode mode) {
   const bool is_in_order =
       std::ranges::all_of(locks_, [&](const HeldLock& held) { return held.resource < resource; });
   LockGuard guard = session_.locks->try_acquire(resource, mode);
+  if (!guard && absorbable_name != nullptr &&
+      get_resource_class(resource) == ResourceClass::kBucket) {
+    co_return co_await lock_unless_absorbed(resource);
+  }
   if (!guard && is_in_order) {
     guard = co_await session_.locks->acquire(resource, mode);
   }

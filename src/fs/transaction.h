@@ -14,9 +14,12 @@
 namespace tandemfs {
 
 struct DataChange;
+struct OverwrittenName;
 
 // An Error code that never leaves Transaction::run.
 inline constexpr int kRestart = -1;
+// An Error code of Transaction::lock; see rename_absorption.h.
+inline constexpr int kAbsorbed = -2;
 
 // Logs that the page at `address` is corrupt and returns EIO.
 tl::unexpected<Error> report_corrupt_page(uint64_t address);
@@ -122,6 +125,7 @@ class Transaction {
   LedgerChanges ledger_changes;
   uint64_t file_handle = 0;           // The OpenFile::handle through which the caller acts, if any.
   DataChange* data_change = nullptr;  // Set if a caller changes file data.
+  const OverwrittenName* absorbable_name = nullptr;  // Set while its bucket is being locked.
 
  private:
   struct HeldLock {
@@ -137,6 +141,7 @@ class Transaction {
   };
 
   HeldLock* find_lock(ResourceId resource);
+  Task<Status> lock_unless_absorbed(ResourceId resource);
   void cache_image(ResourceId owner, uint64_t address, SharedBytes image);
   uint64_t count_unused_units(ChunkKind kind) const;
   Task<Status> wait_for_claim(ChunkKind kind, uint64_t unit_count);

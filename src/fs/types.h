@@ -81,6 +81,8 @@ enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };
 struct RenameResult {
   InodeId source;
   std::optional<InodeId> target;  // The replaced or exchanged inode.
+  // Another rename replaced `source` at once, and reports the inode that this one replaced.
+  bool is_absorbed = false;
 };
 
 struct WriteResult {

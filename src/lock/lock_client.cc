@@ -37,6 +37,9 @@ class ClusterLockClient final : public LockClient, LockServerLink::Observer {
   Task<LockGuard> acquire(ResourceId resource, LockMode mode) override {
     return table_.acquire(resource, mode);
   }
+  Task<LockGuard> acquire_unless_overwritten(ResourceId resource, std::string_view key) override {
+    return table_.acquire(resource, LockMode::kExclusive, key);
+  }
   LockGuard try_acquire(ResourceId resource, LockMode mode) override {
     return table_.try_acquire(resource, mode);
   }

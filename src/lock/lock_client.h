@@ -80,6 +80,10 @@ class LockGuard {
   // waiter, so that the next node gets it in one round trip.
   void return_when_idle() const;
 
+  // Declares that the node has overwritten the item `key` under this kExclusive guard, whatever its
+  // content was. See LockClient::acquire_unless_overwritten.
+  void record_overwrite(std::string key) const;
+
   // Waits until another node requests a conflicting mode, or a local request queues behind
   // this guard.
   Task<> wait_until_contended() const;
@@ -108,6 +112,11 @@ class LockClient {
   // Waits in FIFO order. A grant is used by the requests that waited for it before the node
   // honours a revocation.
   virtual Task<LockGuard> acquire(ResourceId resource, LockMode mode) = 0;
+  // Acquires kExclusive in order to overwrite the item `key`, of at most 512 bytes. Returns an
+  // empty guard instead if another node was granted the lock during the call, has called
+  // record_overwrite with that key, and has made its change durable. The caller's write is then
+  // absorbed: it counts as made just before that one.
+  virtual Task<LockGuard> acquire_unless_overwritten(ResourceId resource, std::string_view key) = 0;
   // Returns an empty guard unless the lock is cached, not being revoked and locally available.
   virtual LockGuard try_acquire(ResourceId resource, LockMode mode) = 0;
   // Requests the lock into the cache without holding it.

@@ -7,11 +7,15 @@ namespace tandemfs {
 
 class NodeLockTable;
 
-// A suspended call of LockClient::acquire. It is in its entry's queue until it is given `guard`.
+// A suspended call of LockClient::acquire. It is in its entry's queue until it is given `guard`,
+// or is absorbed.
 struct LocalWaiter : ListHook {
   LockMode mode = LockMode::kNone;
   // It waited for the current grant, and so goes before a revocation.
   bool has_turn = false;
+  // It was waiting when the outstanding request was sent with its `overwrite_key`.
+  bool is_absorbable = false;
+  std::string_view overwrite_key;
   LockGuard guard;
   WaitQueue wakeup;
 };
@@ -56,6 +60,7 @@ class LockEntry : public boost::intrusive::list_base_hook<> {
   bool was_contended : 1 = false;
   bool server_has_value : 1 = false;
 
+  std::string overwritten_key;         // The latest under the current kExclusive grant.
   IntrusiveList<LocalWaiter> waiters;  // Those with a turn are first.
   WaitQueue contention_waiters;
   LockCache cache;

@@ -1,3 +1,4 @@
+#include "base/check.h"
 #include "lock/node_lock_table.h"
 
 namespace tandemfs {
@@ -40,6 +41,11 @@ bool LockGuard::consume_contention_flag() const {
 bool LockGuard::is_revoked() const { return entry_->is_revoked(); }
 
 void LockGuard::return_when_idle() const { entry_->returns_when_idle = true; }
+
+void LockGuard::record_overwrite(std::string key) const {
+  CHECK(mode_ == LockMode::kExclusive && key.size() <= kMaxOverwriteKeyBytes);
+  entry_->overwritten_key = std::move(key);
+}
 
 Task<> LockGuard::wait_until_contended() const { return wait_for_contention(*entry_); }
 

@@ -11,6 +11,10 @@ bool has_valid_fields(LockFrameType type, LockMode mode, size_t tail_bytes) {
   const bool is_requestable = mode > LockMode::kReference && mode <= LockMode::kExclusive;
   switch (type) {
     case LockFrameType::kRequest:
+      return is_requestable &&
+             tail_bytes <= (mode == LockMode::kExclusive ? kMaxOverwriteKeyBytes : 0);
+    case LockFrameType::kOverwrite:
+      return tail_bytes > 0 && tail_bytes <= kMaxOverwriteKeyBytes;
     case LockFrameType::kRevoke:
       return is_requestable && tail_bytes == 0;
     case LockFrameType::kGrant:
@@ -18,6 +22,7 @@ bool has_valid_fields(LockFrameType type, LockMode mode, size_t tail_bytes) {
     case LockFrameType::kRelease:
       return mode <= LockMode::kShared && tail_bytes <= kMaxValueBytes;
     case LockFrameType::kSoleHolderNotice:
+    case LockFrameType::kAbsorption:
       return tail_bytes == 0;
     case LockFrameType::kSoleHolderQuery:
     case LockFrameType::kSoleHolderReply:

@@ -12,6 +12,7 @@
 namespace tandemfs {
 
 inline constexpr size_t kMaxValueBytes = kBlockBytes;
+inline constexpr size_t kMaxOverwriteKeyBytes = 512;
 inline constexpr size_t kMaxHoldsPerReportFrame = 4096;
 
 // Whether two nodes, or two guards of one node, may hold the modes at the same time.
@@ -48,7 +49,7 @@ enum class LockFrameType : uint16_t {
   kAdmission,        // AdmissionMessage.
   kReport,           // ReportHeader, then ReportedHold entries.
   kPing,             // Empty.
-  kRequest,          // LockMessage with the requested mode.
+  kRequest,          // LockMessage with the requested mode, then an optional overwrite key.
   kRelease,          // LockMessage with the retained mode, then an optional value block.
   kSoleHolderQuery,  // LockMessage, then a uint64_t query id.
   // From a server.
@@ -63,6 +64,8 @@ enum class LockFrameType : uint16_t {
   kFileLock,     // FileLockMessage.
   kLengthQuery,  // From a node: LockMessage, a query id, then resources of the same shard.
   kLengthReply,  // LockMessage, that query id, then a uint16_t for each resource.
+  kOverwrite,   // From a kExclusive holder, before its release: LockMessage, then an overwrite key.
+  kAbsorption,  // LockMessage. It answers a request that had that key, instead of a grant.
 };
 
 struct AdmissionMessage {

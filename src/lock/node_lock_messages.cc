@@ -58,10 +58,18 @@ void NodeLockTable::send_message(LockFrameType type, LockMessage message, ByteSp
   }
 }
 
-void NodeLockTable::send_request(const LockEntry& entry) {
-  send_message(LockFrameType::kRequest, {.resource = entry.resource,
-                                         .mode = entry.requested_mode,
-                                         .accepts_exclusive = entry.accepts_exclusive});
+// Only the first waiter's key is sent, so an absorption never delays that waiter.
+void NodeLockTable::send_request(LockEntry& entry) {
+  const bool has_key = entry.requested_mode == LockMode::kExclusive && !entry.waiters.empty();
+  const std::string_view key = has_key ? entry.waiters.front().overwrite_key : std::string_view();
+  for (LocalWaiter& waiter : entry.waiters) {
+    waiter.is_absorbable = !key.empty() && waiter.overwrite_key == key;
+  }
+  send_message(LockFrameType::kRequest,
+               {.resource = entry.resource,
+                .mode = entry.requested_mode,
+                .accepts_exclusive = entry.accepts_exclusive},
+               as_byte_span(key));
 }
 
 void NodeLockTable::attach_shard(uint32_t shard_index, Stream& stream, uint32_t epoch) {
@@ -125,6 +133,8 @@ Status NodeLockTable::handle_frame(const Stream& stream, const ResourceFrame& fr
   switch (frame.type) {
     case LockFrameType::kGrant:
       return handle_grant(frame);
+    case LockFrameType::kAbsorption:
+      return handle_absorption(frame.message.resource);
     case LockFrameType::kRevoke:
       handle_revocation(frame.message);
       return {};
@@ -168,6 +178,19 @@ Status NodeLockTable::handle_grant(const ResourceFrame& frame) {
   entry->was_contended = message.was_contended != 0;
   assign_turns(*entry);
   mark_recently_used(*entry);
+  advance_entry(*entry);
+  return {};
+}
+
+Status NodeLockTable::handle_absorption(ResourceId resource) {
+  LockEntry* entry = find_entry(resource);
+  if (entry == nullptr || entry->requested_mode != LockMode::kExclusive) {
+    return make_error(EPROTO, fmt::format("unexpected absorption for resource {:#x}", resource));
+  }
+  entry->requested_mode = LockMode::kNone;
+  entry->waiters.remove_and_dispose_if(
+      [](const LocalWaiter& waiter) { return waiter.is_absorbable; },
+      [](LocalWaiter* waiter) { waiter->wakeup.notify_all(); });
   advance_entry(*entry);
   return {};
 }

@@ -23,7 +23,9 @@ LatencyHistogram wait_latency("lock.client.wait");
 // Takes a waiter that was cancelled before it was chosen out of the queue. One that is cancelled
 // later already owns a guard, whose destructor passes the turn on.
 struct QueuedWaiter : LocalWaiter {
-  QueuedWaiter(LockEntry& queue_entry, LockMode required_mode) : entry(queue_entry) {
+  QueuedWaiter(LockEntry& queue_entry, LockMode required_mode, std::string_view key)
+      : entry(queue_entry) {
+    overwrite_key = key;
     mode = required_mode;
     entry.waiters.push_back(*this);
   }
@@ -92,11 +94,12 @@ LockGuard NodeLockTable::try_acquire(ResourceId resource, LockMode mode) {
   return entry->create_guard(mode);
 }
 
-Task<LockGuard> NodeLockTable::acquire(ResourceId resource, LockMode mode) {
+Task<LockGuard> NodeLockTable::acquire(ResourceId resource, LockMode mode,
+                                       std::string_view overwrite_key) {
   if (LockGuard guard = try_acquire(resource, mode)) {
     co_return guard;
   }
-  QueuedWaiter waiter(find_or_create_entry(resource), mode);
+  QueuedWaiter waiter(find_or_create_entry(resource), mode, overwrite_key);
   advance_entry(waiter.entry);
   if (!waiter.guard) {
     const Instant start_time = get_time();
@@ -238,6 +241,10 @@ void NodeLockTable::demote_entry(LockEntry& entry, LockMode retained_mode) {
     CHECK(value.size() <= kMaxValueBytes);
     entry.server_has_value = true;
     sent_values.add();
+  }
+  if (const std::string key = std::exchange(entry.overwritten_key, {});
+      !key.empty() && entry.is_revoked()) {
+    send_message(LockFrameType::kOverwrite, {.resource = entry.resource}, as_byte_span(key));
   }
   sent_releases.add();
   send_message(LockFrameType::kRelease, {.resource = entry.resource, .mode = retained_mode}, value);

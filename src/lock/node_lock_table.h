@@ -25,7 +25,7 @@ class NodeLockTable {
   NodeLockTable(LockOwner& owner, LockClient::Options options);
 
   // As in LockClient.
-  Task<LockGuard> acquire(ResourceId resource, LockMode mode);
+  Task<LockGuard> acquire(ResourceId resource, LockMode mode, std::string_view overwrite_key = {});
   LockGuard try_acquire(ResourceId resource, LockMode mode);
   void prefetch(ResourceId resource, LockMode mode, bool accepts_exclusive = false);
   LockMode get_cached_mode(ResourceId resource) const;
@@ -82,6 +82,7 @@ class NodeLockTable {
   Task<> evict_excess_locks();
 
   Status handle_grant(const ResourceFrame& frame);
+  Status handle_absorption(ResourceId resource);
   void handle_revocation(const LockMessage& message);
   void handle_notice(ResourceId resource);
   void handle_query_reply(LockFrameType query_type, const ResourceFrame& reply);
@@ -91,7 +92,7 @@ class NodeLockTable {
                        std::span<uint16_t> lengths);
   void send_report(uint32_t shard_index);
   void send_message(LockFrameType type, LockMessage message, ByteSpan tail = {});
-  void send_request(const LockEntry& entry);
+  void send_request(LockEntry& entry);
 
   LockOwner& owner_;
   LockClient::Options options_;

@@ -11,6 +11,7 @@
 namespace tandemfs {
 namespace {
 
+Counter absorbed_requests("lock.server.absorbed_requests");
 Counter applied_reports("lock.server.reports");
 Counter granted_values("lock.server.granted_values");
 LatencyHistogram queue_latency("lock.server.queue");
@@ -95,8 +96,13 @@ Status ShardTable::handle_frame(uint32_t slot, const ResourceFrame& frame) {
   }
   switch (frame.type) {
     case LockFrameType::kRequest:
-      return handle_request(message.resource, {static_cast<uint16_t>(slot), message.mode,
-                                               message.accepts_exclusive != 0});
+      return handle_request(message.resource,
+                            {.slot = static_cast<uint16_t>(slot),
+                             .mode = message.mode,
+                             .accepts_exclusive = message.accepts_exclusive != 0,
+                             .overwrite_key = std::string(as_string_view(frame.value))});
+    case LockFrameType::kOverwrite:
+      return handle_overwrite(slot, message.resource, as_string_view(frame.value));
     case LockFrameType::kRelease:
       return handle_release(slot, message.resource, message.mode, frame.value);
     case LockFrameType::kSoleHolderQuery:
@@ -138,7 +144,8 @@ Status ShardTable::handle_request(ResourceId resource, Request request) {
   Queue& queue = queues_[resource];
   request.initial_conflict_count = queue.conflict_count;
   request.queue_time = get_time();
-  queue.requests.push_back(request);
+  request.initial_exclusive_grant_count = queue.exclusive_grant_count;
+  queue.requests.push_back(std::move(request));
   process_queue(resource);
   return {};
 }
@@ -167,6 +174,32 @@ Status ShardTable::handle_release(uint32_t slot, ResourceId resource, LockMode m
     }
   }
   process_queue(resource);
+  return {};
+}
+
+// The holder's grant is the latest kExclusive one. Its release follows, and processes the queue.
+Status ShardTable::handle_overwrite(uint32_t slot, ResourceId resource, std::string_view key) {
+  const auto held = holders_.find(resource);
+  const Holder* holder = held == holders_.end() ? nullptr : find_holder(held->second, slot);
+  if (holder == nullptr || holder->mode != LockMode::kExclusive) {
+    return make_state_error("overwrite without a hold", resource, LockMode::kExclusive);
+  }
+  const auto queued = queues_.find(resource);
+  if (queued == queues_.end()) {
+    return {};
+  }
+  Queue& queue = queued->second;
+  erase_matching(queue.requests, [&](const Request& request) {
+    const bool is_absorbed =
+        request.overwrite_key == key &&
+        (request.initial_exclusive_grant_count != queue.exclusive_grant_count ||
+         is_bug_planted(PlantedBug::kAbsorbLaterRequest));
+    if (is_absorbed) {
+      absorbed_requests.add();
+      send_message(request.slot, LockFrameType::kAbsorption, {.resource = resource});
+    }
+    return is_absorbed;
+  });
   return {};
 }
 
@@ -246,6 +279,7 @@ void ShardTable::process_queue(ResourceId resource) {
       queue_latency.record(get_time() - head->queue_time);
       grant_lock(resource, holders, *head, head + 1 == queue.requests.end(),
                  head->initial_conflict_count != queue.conflict_count);
+      queue.exclusive_grant_count += head->mode == LockMode::kExclusive ? 1 : 0;
     }
     queue.requests.erase(queue.requests.begin(), head);
     revoke_conflicting_holds(resource, holders, queue);
@@ -291,8 +325,8 @@ void ShardTable::revoke_conflicting_holds(ResourceId resource, Holders& holders,
     return;
   }
   // A snapshot waits for an exclusive holder, even if that is the node that asks.
-  const Request head =
-      queue.requests.empty() ? Request{kMaxNodeCount, LockMode::kShared} : queue.requests.front();
+  const Request snapshot_request{kMaxNodeCount, LockMode::kShared};
+  const Request& head = queue.requests.empty() ? snapshot_request : queue.requests.front();
   for (Holder& holder : holders) {
     if (holder.slot == head.slot || are_compatible(holder.mode, head.mode)) {
       continue;

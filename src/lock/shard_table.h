@@ -12,6 +12,7 @@
 // - A holder with an outstanding revocation is granted nothing, so its release crosses no grant.
 // - A stored value block is current: it came from a kShared or kExclusive holder, and no
 //   kExclusive grant has been made since.
+// - A request is absorbed only by a hold that was granted after the request arrived.
 
 #include <bitset>
 #include <boost/container/small_vector.hpp>
@@ -73,7 +74,9 @@ class ShardTable {
     LockMode mode = LockMode::kNone;
     bool accepts_exclusive = false;
     uint32_t initial_conflict_count = 0;
+    uint32_t initial_exclusive_grant_count = 0;
     Instant queue_time;
+    std::string overwrite_key;
   };
   struct Query {
     uint32_t slot = 0;
@@ -85,10 +88,12 @@ class ShardTable {
     std::vector<Query> snapshot_queries;  // Likewise.
     // How often the head was found blocked by a kShared or kExclusive holder.
     uint32_t conflict_count = 0;
+    uint32_t exclusive_grant_count = 0;
   };
 
   Status handle_request(ResourceId resource, Request request);
   Status handle_release(uint32_t slot, ResourceId resource, LockMode mode, ByteSpan value);
+  Status handle_overwrite(uint32_t slot, ResourceId resource, std::string_view key);
   void handle_query(uint32_t slot, const ResourceFrame& frame);
 
   bool is_open() const;

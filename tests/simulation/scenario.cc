@@ -108,6 +108,14 @@ Scenario draw_scenario(uint64_t seed) {
                                                 "listing", "data"}));
   }
   add_faults(scenario, random);
+  if (random.draw_chance(0.15)) {
+    add_workload(scenario, random, "overwrite");
+    std::vector<uint32_t>& nodes = scenario.workloads.back().client_nodes;
+    nodes.resize(kMaxClientsPerWorkload);
+    for (uint32_t index = 0; index < nodes.size(); ++index) {
+      nodes[index] = index % scenario.cluster.node_count;
+    }
+  }
   return scenario;
 }
 

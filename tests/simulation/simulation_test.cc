@@ -19,6 +19,8 @@ constexpr std::array kRarePathCounters = {
     "checker.dropped_changes",
     "checker.repeated_changes",
     "checker.rolled_back_changes",
+    "fs.abandoned_absorption_waits",
+    "fs.absorbed_renames",
     "fs.chunks_emptied",
     "fs.data_epoch_flushes",
     "fs.deferred_truncations",

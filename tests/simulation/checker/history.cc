@@ -87,8 +87,9 @@ std::string describe_result(const History& history, const Operation& operation) 
   }
   std::string text = "ok";
   if (operation.type == OperationType::kRename) {
-    text += fmt::format(" source inode {} target inode {}", operation.renamed.source.number,
-                        operation.renamed.target.value_or(InodeId()).number);
+    text += fmt::format(" source inode {} target inode {}{}", operation.renamed.source.number,
+                        operation.renamed.target.value_or(InodeId()).number,
+                        operation.renamed.is_absorbed ? " absorbed" : "");
   } else if (operation.type == OperationType::kRead || operation.type == OperationType::kWrite ||
              operation.type == OperationType::kGetXattr) {
     text += fmt::format(" {} bytes, end {}, checksum {:x}", operation.byte_count,

@@ -8,14 +8,16 @@
 namespace tandemfs {
 
 enum class Field : uint8_t {
-  kEntry,        // Of a directory and a name: the FileTag.
-  kIsCreated,    // 1 from the creation on, even after the last link is gone.
-  kLinkCount,    // 1 for a directory that has not been removed.
-  kParent,       // Of a directory: the FileTag.
-  kContent,      // A ContentId.
-  kPermissions,  // The low bits of the mode.
-  kXattr,        // The checksum of the one extended attribute.
-  kLostOnNode,   // Of a file and a node: the Timestamp::order of the failure that lost its data.
+  kEntry,         // Of a directory and a name: the FileTag.
+  kIsCreated,     // 1 from the creation on, even after the last link is gone.
+  kLinkCount,     // 1 for a directory that has not been removed.
+  kParent,        // Of a directory: the FileTag.
+  kContent,       // A ContentId.
+  kPermissions,   // The low bits of the mode.
+  kXattr,         // The checksum of the one extended attribute.
+  kReplacedFile,  // Of a file whose rename may have been absorbed: 1 + the FileTag that it
+                  // replaced.
+  kLostOnNode,    // Of a file and a node: the Timestamp::order of the failure that lost its data.
 };
 
 struct ModelKey {

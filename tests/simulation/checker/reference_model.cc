@@ -228,12 +228,32 @@ class OperationCheck {
     return true;
   }
 
-  bool matches_renamed(FileTag source, FileTag target) const {
+  bool is_reported_as_target(FileTag file) const {
+    const std::optional<InodeId>& actual = operation_.renamed.target;
+    return actual ? file != kNoFile && model_.inodes_.may_have_number(file, actual->number)
+                  : file == kNoFile;
+  }
+
+  // An absorbed rename has the effect of any other. Only the report of the replaced file differs:
+  // it comes from the rename that absorbed it. An interrupted rename may have been absorbed too.
+  bool check_rename_result(FileTag source, FileTag target) {
     const RenameResult& actual = operation_.renamed;
+    const bool is_replacing = operation_.rename_mode == RenameMode::kReplace;
+    const bool may_be_absorbed = is_replacing && (!operation_.return_time || actual.is_absorbed);
+    bool is_target_legal = may_be_absorbed || is_reported_as_target(target);
+    // The chain is erased, so that all orders of the absorbed renames lead to one state.
+    for (FileTag file = target; is_replacing && !may_be_absorbed;) {
+      const uint64_t replaced = model_.store_.get({Field::kReplacedFile, file});
+      if (replaced == 0) {
+        break;
+      }
+      set(Field::kReplacedFile, file, 0);
+      file = replaced - 1;
+      is_target_legal |= is_reported_as_target(file);
+    }
+    set(Field::kReplacedFile, source, may_be_absorbed ? target + 1 : 0);
     return !operation_.return_time ||
-           (model_.inodes_.may_have_number(source, actual.source.number) &&
-            actual.target.has_value() == (target != kNoFile) &&
-            (target == kNoFile || model_.inodes_.may_have_number(target, actual.target->number)));
+           (is_target_legal && model_.inodes_.may_have_number(source, actual.source.number));
   }
 
   bool apply_rename() {
@@ -269,7 +289,7 @@ class OperationCheck {
     if (!is_exchange && target != kNoFile) {
       change_link_count(target, -1);
     }
-    return matches_renamed(source, target);
+    return check_rename_result(source, target);
   }
 
   // A write may be short only if the volume is full.

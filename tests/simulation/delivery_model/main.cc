@@ -303,6 +303,8 @@ int run_program(int argc, char** argv) {
       ->check(CLI::Range(0, 100));
   app.add_option("--prefill", options.prefill_count, "Entries that the directory has at the start");
   app.add_option("--duration", options.duration_seconds, "Simulated seconds");
+  app.add_flag("--no-absorption", options.optimizations.disables_rename_absorption,
+               "Make every rename take its turn at the target's bucket");
   app.add_flag("--counters", options.prints_counters, "Print the last second's counts a delivery");
   CLI11_PARSE(app, argc, argv);
   spdlog::set_level(spdlog::level::warn);

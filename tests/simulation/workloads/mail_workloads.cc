@@ -112,6 +112,44 @@ Task<> run_race_step(ClientSession& session) {
   }
 }
 
+// Enough renames onto one name that some are absorbed, and everything that could reveal it. A file
+// that gets another name is looked up at once, so that the checker soon refutes a wrong order.
+Task<> run_overwrite_step(ClientSession& session) {
+  RecordingClient& client = session.client;
+  std::vector<std::string>& names = session.workload.known_names;
+  const Path target{session.directories[kNew], "name"};
+  const Handle& directory =
+      session.directories[session.random.draw_chance(0.8) ? kTemporary : kNew];
+  const Path own{directory, session.workload.make_unique_name()};
+  const uint64_t choice = session.random.draw_below(40);
+  if (choice < 30 || names.empty()) {
+    names.insert(names.begin(), own.name);
+    names.resize(std::min<size_t>(names.size(), 4));
+    if (const Handle file = co_await client.create_file(own)) {
+      session.keep_open(file);
+      const std::array modes{RenameMode::kNoReplace, RenameMode::kExchange, RenameMode::kReplace};
+      co_await client.rename(own, target, modes[std::min<size_t>(choice, 2)], file);
+    }
+  } else if (choice < 36) {
+    const Path other{directory, session.random.draw_element(names)};
+    const Handle file = co_await client.lookup(target);
+    co_await client.lookup(other);
+    if (file && choice == 30 && co_await client.link(file, own)) {
+      co_await client.rename(own, target);
+    }
+  } else if (choice == 36) {
+    co_await client.rename(target, own);
+  } else if (choice == 37) {
+    co_await client.unlink(target);
+  } else if (const Handle file = session.draw_open_inode()) {
+    co_await client.get_attributes(file);
+  }
+  if (choice < 2 || choice == 30 || choice == 36) {
+    co_await client.lookup(own);
+    co_await client.unlink(own);
+  }
+}
+
 Task<> run_polling_step(ClientSession& session) {
   const Handle& directory = session.directories[kNew];
   const Path path{directory, draw_name(session.random, 6)};

@@ -62,6 +62,7 @@ std::span<const WorkloadType> list_workload_types() {
       {"delivery", {"tmp", "new", "cur"}, run_delivery_step, 2},
       {"private_delivery", {"tmp", "new"}, run_private_delivery_step, 2, 0, true},
       {"race", {"tmp", "new"}, run_race_step, 3},
+      {"overwrite", {"tmp", "new"}, run_overwrite_step, 6},
       {"names", {"left", "right"}, run_name_step, 8},
       {"tree", {}, run_tree_step, 3},
       {"polling", {"tmp", "new"}, run_polling_step, 3},

@@ -71,6 +71,7 @@ const WorkloadType& get_workload_type(std::string_view name);
 Task<> run_delivery_step(ClientSession& session);
 Task<> run_private_delivery_step(ClientSession& session);
 Task<> run_race_step(ClientSession& session);
+Task<> run_overwrite_step(ClientSession& session);
 Task<> run_name_step(ClientSession& session);
 Task<> run_tree_step(ClientSession& session);
 Task<> run_polling_step(ClientSession& session);

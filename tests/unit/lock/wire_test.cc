@@ -91,6 +91,9 @@ TEST_F(ServerWireTest, InvalidFrameClosesOnlyItsConnection) {
       {make_frame(kRelease, make_message(kNone), oversized_value)},
       {make_frame(kSoleHolderQuery, make_message(kNone))},
       {make_frame(kGrant, make_message(kShared))},
+      {make_frame(kOverwrite, make_message(kNone), uint64_t{1})},
+      {make_frame(kRequest, make_message(kShared), uint64_t{1})},
+      {make_frame(kRequest, make_message(kExclusive), oversized_value)},
       {request, request},
   };
   Acquisition holder(*cluster_.nodes[0], kResource, kExclusive);
@@ -168,6 +171,7 @@ TEST(ClientWireTest, InvalidFrameClosesTheConnectionAndGrantsNothing) {
       make_frame(kGrant, LockMessage{kResource, epoch, kExclusive}),
       make_frame(kGrant, LockMessage{kResource + 1, epoch, kShared}),
       make_frame(kRequest, LockMessage{kResource, epoch, kShared}),
+      make_frame(kAbsorption, LockMessage{kResource, epoch}),
   };
   for (const RawFrame& frame : frames) {
     mock_server.run(send_frame_until_closed(*listener, frame));

@@ -1,0 +1,100 @@
+#include <fmt/format.h>
+
+#include "file_system_fixture.h"
+
+namespace tandemfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint32_t kNodeCount = 8;
+constexpr int kRoundCount = 40;
+
+class RenameAbsorptionTest : public FileSystemTest {
+ protected:
+  RenameAbsorptionTest()
+      : FileSystemTest({.node_count = kNodeCount, .disk_bytes = kGibibyte, .flush_latency = 1ms}) {}
+
+  // Every node renames kRoundCount files onto target/name. Each file contains its first name.
+  void run_race(bool has_second_links = false) {
+    for (uint32_t node = 0; node < kNodeCount; ++node) {
+      cluster.spawn_client(node, rename_files(node, has_second_links));
+    }
+    ASSERT_TRUE(simulator.run_until([this] { return finished_count == kNodeCount; }));
+  }
+
+  Task<> rename_files(uint32_t node, bool has_second_links) {
+    FileSystem& file_system = get_node(node);
+    for (int round = 0; round < kRoundCount; ++round) {
+      const std::string name = fmt::format("{}.{}", node, round);
+      const InodeId file =
+          (co_await file_system.create(caller, source, name, {S_IFREG | 0644})).value().id;
+      (co_await file_system.write(caller, file, 0, as_byte_span(name))).value();
+      if (has_second_links) {
+        (co_await file_system.link(caller, file, root, name)).value();
+      }
+      const RenameResult result =
+          (co_await file_system.rename(caller, source, name, target, "name", RenameMode::kReplace))
+              .value();
+      if (result.is_absorbed) {
+        ++absorbed_count;
+        EXPECT_EQ((co_await file_system.get_attributes(file)).value().link_count, 0);
+        EXPECT_EQ(as_string_view((co_await file_system.read(file, 0, 100)).value()), name);
+      }
+      file_system.drop_references(file, has_second_links ? 2 : 1);
+    }
+    ++finished_count;
+  }
+
+  void expect_one_last_file() {
+    EXPECT_EQ(list(0, source).size(), source == target ? 3 : 2);
+    EXPECT_EQ(list(1, target).size(), 3);
+    EXPECT_THAT(read_path(2, target, "name"),
+                testing::EndsWith(fmt::format(".{}", kRoundCount - 1)));
+  }
+
+  InodeId source;
+  InodeId target;
+  uint32_t finished_count = 0;
+  uint32_t absorbed_count = 0;
+};
+
+TEST_F(RenameAbsorptionTest, AbsorbedFilesAreFreed) {
+  source = create_directory(0, root, "tmp");
+  target = create_directory(0, root, "new");
+  run_race();
+  EXPECT_GT(absorbed_count, 0);
+  expect_one_last_file();
+  simulator.run_for(10s);
+  const FsckReport report = check_crash_image();
+  EXPECT_EQ(report.file_count, 1);
+  EXPECT_EQ(report.orphan_count, 0);
+}
+
+TEST_F(RenameAbsorptionTest, RenamesWithinOneDirectoryAreAbsorbed) {
+  source = target = create_directory(0, root, "new");
+  run_race();
+  EXPECT_GT(absorbed_count, 0);
+  expect_one_last_file();
+}
+
+// The later rename might not be permitted to replace the absorbed file.
+TEST_F(RenameAbsorptionTest, RenameIntoAStickyDirectoryIsNotAbsorbed) {
+  source = create_directory(0, root, "tmp");
+  target = create_directory(0, root, "new", 01777);
+  run_race();
+  EXPECT_EQ(absorbed_count, 0);
+  expect_one_last_file();
+}
+
+// If the target were another link of the source, the rename would have to keep both names.
+TEST_F(RenameAbsorptionTest, FileWithAnotherLinkIsNotAbsorbed) {
+  source = create_directory(0, root, "tmp");
+  target = create_directory(0, root, "new");
+  run_race(/*has_second_links=*/true);
+  EXPECT_EQ(absorbed_count, 0);
+  expect_one_last_file();
+}
+
+}  // namespace
+}  // namespace tandemfs
