@@ -243,7 +243,9 @@ Task<Status> Directory::set_entry(std::string_view name, std::optional<EntryTarg
     const DirectoryNode root = CO_TRY(co_await read_root(LockMode::kShared));
     const bool is_shared = root.write_window_end_ns != 0;
     if (is_shared || is_written_by_several_nodes(session, root)) {
-      transaction_->return_after_commit(bucket.resource);
+      transaction_->return_after_commit(
+          bucket.resource,
+          /*may_defer=*/is_shared && bucket.contention_count <= kContentionStep);
       if (!is_shared) {
         transaction_->return_after_commit(root.resource);
       }

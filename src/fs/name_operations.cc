@@ -227,6 +227,7 @@ Task<Result<Attributes>> create_inode(Transaction& transaction, const Credential
   if (inode.id.is_directory) {
     co_return co_await Directory(transaction, inode).get_attributes();
   }
+  transaction.get_session().rename_predictor.record_creation(directory.inode.id, name);
   co_return inode.get_attributes();
 }
 

@@ -8,6 +8,7 @@ namespace tandemfs {
 struct OptimizationOptions {
   bool disables_bulk_connection = false;
   bool disables_contention_split = false;
+  bool disables_deferred_return = false;
   bool disables_exclusive_grant = false;
   bool disables_flushless_handoff = false;
   bool disables_node_affinity = false;
@@ -15,6 +16,7 @@ struct OptimizationOptions {
   bool disables_prefetch = false;
   bool disables_prompt_return = false;
   bool disables_read_ahead = false;
+  bool disables_rename_prediction = false;
   bool disables_server_priority = false;
   bool disables_rename_absorption = false;
   bool disables_snapshot_listing = false;

@@ -9,6 +9,7 @@
 #include "fs/local_node.h"
 #include "fs/prefetcher.h"
 #include "fs/read_ahead.h"
+#include "fs/rename_predictor.h"
 #include "runtime/task_scope.h"
 
 namespace tandemfs {
@@ -48,6 +49,7 @@ class Session final : LockOwner {
   DirectoryHints hints;
   ConsumptionPredictor consumption;
   Prefetcher prefetcher{*this};
+  RenamePredictor rename_predictor{*this};
   DiscardQueue discards{*this};
   // For each directory with a merge in progress, further arguments of schedule_bucket_merge.
   std::map<InodeId, std::map<uint64_t, int64_t>> pending_merges;

@@ -318,10 +318,14 @@ bool Transaction::finish(bool succeeded) {
 
 // Returning a lock starts the commit of its changes, which an unlink does not need.
 void Transaction::return_lock(const HeldLock& held) {
-  if (is_durability_required_) {
-    held.guard.return_when_idle();
-  } else {
+  if (!is_durability_required_) {
     session_.scope.spawn(session_.return_lazily(held.resource));
+  } else if (held.may_defer_return &&
+             !session_.node.options.optimizations.disables_deferred_return) {
+    session_.journal->write_home_with_next_record(held.resource);
+    held.guard.return_with_next_request();
+  } else {
+    held.guard.return_when_idle();
   }
 }
 

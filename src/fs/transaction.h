@@ -113,9 +113,11 @@ class Transaction {
   void set_redo(Redo redo) { redo_ = std::move(redo); }
   void add_reference(InodeId inode) { referenced_inode_ = inode; }
   void record_directory_change(InodeId directory) { changed_directory_ = directory; }
-  // Returns the lock to its server after a successful commit, once its pages are home.
-  void return_after_commit(ResourceId resource) {
+  // Returns the lock to its server after a successful commit, once its pages are home. If no
+  // other node is likely to need it soon, `may_defer` lets both steps share later packets.
+  void return_after_commit(ResourceId resource, bool may_defer = false) {
     find_lock(resource)->returns_after_commit = true;
+    find_lock(resource)->may_defer_return = may_defer;
   }
   // Runs `action` after a successful commit, with the locks still held.
   void run_after_commit(std::function<void()> action) {
@@ -133,6 +135,7 @@ class Transaction {
     LockMode mode = LockMode::kNone;
     LockGuard guard;  // Empty if the lock is needed and could not be taken in order.
     bool returns_after_commit = false;
+    bool may_defer_return = false;
   };
   struct BufferedPage {
     ResourceId owner = 0;

@@ -145,6 +145,8 @@ class RingJournal final : public Journal {
     co_await write_back_.write_all(sequence);
   }
 
+  void write_home_with_next_record(uint64_t owner) override { write_back_.expedite_owner(owner); }
+
   Task<> close() override {
     is_close_requested_ = true;
     checkpoint_waiters_.notify_all();
@@ -240,6 +242,7 @@ class RingJournal final : public Journal {
       scope_.spawn(write_record(issued_.sequence + 1, issued_.position));
       issued_ = {issued_.sequence + 1, end_position};
       update_ring_pressure();
+      write_back_.write_expedited_owners();
     }
   }
 

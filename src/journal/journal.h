@@ -82,6 +82,8 @@ class Journal {
   // journal and have been written home. The home writes are volatile: neither call flushes.
   virtual Task<> write_home(uint64_t owner) = 0;
   virtual Task<> write_all_home() = 0;
+  // Sends the owner's updates home in the same packet as the first record after they are durable.
+  virtual void write_home_with_next_record(uint64_t owner) = 0;
 
   // Writes everything home, flushes, and marks the journal as needing no replay.
   virtual Task<> close() = 0;

@@ -75,6 +75,24 @@ Task<> WriteBack::write_owner(uint64_t owner, uint64_t sequence) {
   }
 }
 
+void WriteBack::write_expedited_owners() {
+  Batch batch;
+  std::erase_if(expedited_owners_, [&](uint64_t id) {
+    const auto found = owners_.find(id);
+    if (found == owners_.end() || found->second.is_in_batch()) {
+      return true;
+    }
+    if (found->second.ready_updates.empty()) {
+      return false;
+    }
+    add_to_batch(batch, found->second);
+    return true;
+  });
+  if (!batch.owners.empty()) {
+    scope_.spawn(write_batch(std::move(batch)));
+  }
+}
+
 Task<> WriteBack::write_all(uint64_t sequence) {
   requested_sequence_ = std::max(requested_sequence_, sequence);
   work_waiters_.notify_all();

@@ -43,6 +43,10 @@ class WriteBack {
   Task<> write_owner(uint64_t owner, uint64_t sequence);
   Task<> write_all(uint64_t sequence);
 
+  // Marks an owner for write_expedited_owners, which starts one batch of those that are ready.
+  void expedite_owner(uint64_t owner) { expedited_owners_.push_back(owner); }
+  void write_expedited_owners();
+
   // Selects large bursts, which raise throughput and delay journal writes on the same connection.
   void set_ring_pressure(bool has_ring_pressure) { has_ring_pressure_ = has_ring_pressure; }
 
@@ -96,6 +100,7 @@ class WriteBack {
   IntrusiveList<Owner> ready_owners_;        // Sorted by first_ready_sequence.
   std::multiset<uint64_t> batch_sequences_;  // The first_batch_sequence of each owner in a batch.
   uint64_t requested_sequence_ = 0;          // The background task writes everything up to this.
+  std::vector<uint64_t> expedited_owners_;
   bool has_ring_pressure_ = false;
   WaitQueue work_waiters_;
   WaitQueue completion_waiters_;

@@ -79,6 +79,9 @@ class LockGuard {
   // Returns the lock to its server, after write_back, as soon as it has no local holder or
   // waiter, so that the next node gets it in one round trip.
   void return_when_idle() const;
+  // Returns the lock in the same packet as a later request to its server, once it is not dirty.
+  // Until then it is cached like any other.
+  void return_with_next_request() const;
 
   // Declares that the node has overwritten the item `key` under this kExclusive guard, whatever its
   // content was. See LockClient::acquire_unless_overwritten.

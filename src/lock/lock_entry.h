@@ -53,6 +53,7 @@ class LockEntry : public boost::intrusive::list_base_hook<> {
   bool is_writing_back : 1 = false;
   bool is_evicted : 1 = false;  // To be returned when idle, unless it is used again first.
   bool returns_when_idle : 1 = false;
+  bool is_return_deferred : 1 = false;
   bool has_sole_holder_notice : 1 = false;  // Cleared only by a release to kNone.
   bool is_dereference_requested : 1 = false;
   bool is_sole_holder : 1 = false;  // Implies kExclusive, under which no node can become a holder.

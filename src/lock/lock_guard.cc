@@ -47,6 +47,8 @@ void LockGuard::record_overwrite(std::string key) const {
   entry_->overwritten_key = std::move(key);
 }
 
+void LockGuard::return_with_next_request() const { entry_->table.defer_return(*entry_); }
+
 Task<> LockGuard::wait_until_contended() const { return wait_for_contention(*entry_); }
 
 }  // namespace tandemfs

@@ -12,6 +12,8 @@ namespace {
 
 // The releases of one batch share system calls, and their write-backs share a journal flush.
 constexpr size_t kMaxEvictionBatchSize = 64;
+// Each request examines all of them.
+constexpr size_t kMaxDeferredReturnCount = 64;
 
 Counter sent_requests("lock.client.requests");
 Counter sent_releases("lock.client.releases");
@@ -257,6 +259,7 @@ void NodeLockTable::demote_entry(LockEntry& entry, LockMode retained_mode) {
     }
     entry.is_evicted = false;
     entry.returns_when_idle = false;
+    entry.is_return_deferred = false;
     if (entry.is_linked()) {
       lru_list_.erase(lru_list_.iterator_to(entry));
     }
@@ -271,6 +274,33 @@ void NodeLockTable::request_mode(LockEntry& entry, LockMode mode) {
   sent_requests.add();
   entry.requested_mode = mode;
   send_request(entry);
+  return_deferred_locks(get_shard(entry.resource).stream);
+}
+
+void NodeLockTable::defer_return(LockEntry& entry) {
+  if (deferred_returns_.size() >= kMaxDeferredReturnCount) {
+    entry.returns_when_idle = true;
+  } else if (!entry.is_return_deferred) {
+    entry.is_return_deferred = true;
+    deferred_returns_.push_back(entry.resource);
+  }
+}
+
+// Passes over the entries that are in use, so that no step below can send another request.
+void NodeLockTable::return_deferred_locks(const Stream* stream) {
+  std::erase_if(deferred_returns_, [&](ResourceId resource) {
+    LockEntry* entry = find_entry(resource);
+    if (entry == nullptr || !entry->is_return_deferred) {
+      return true;
+    }
+    if (get_shard(resource).stream != stream || entry->guard_count > 0 || entry->is_contended() ||
+        entry->has_request() || owner_.is_dirty(resource)) {
+      return false;
+    }
+    entry->returns_when_idle = true;
+    advance_entry(*entry);
+    return true;
+  });
 }
 
 // The reason for leaving kExclusive is evaluated again afterwards: a report may have cancelled

@@ -47,6 +47,7 @@ class NodeLockTable {
 
   // Takes every step that the entry's state permits. May destroy the entry.
   void advance_entry(LockEntry& entry);
+  void defer_return(LockEntry& entry);
 
  private:
   // A pending call of wait_until_sole_holder or read_snapshot, or a part of read_value_lengths.
@@ -75,6 +76,7 @@ class NodeLockTable {
   std::optional<LockMode> choose_demotion(const LockEntry& entry);
   void demote_entry(LockEntry& entry, LockMode retained_mode);
   void request_mode(LockEntry& entry, LockMode mode);
+  void return_deferred_locks(const Stream* stream);
   Task<> write_back(LockEntry& entry);
   Task<> request_dereference(ResourceId resource);
 
@@ -101,6 +103,7 @@ class NodeLockTable {
   std::array<Shard, kShardCount> shards_;
   // The entries above kReference that are not evicted, least recently used first.
   boost::intrusive::list<LockEntry> lru_list_;
+  std::vector<ResourceId> deferred_returns_;
   WaitQueue eviction_wakeup_;
   TaskScope tasks_;
 };
