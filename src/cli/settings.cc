@@ -157,6 +157,7 @@ const std::map<std::string_view, bool OptimizationOptions::*> kOptimizations = {
     {"bulk_connection", &OptimizationOptions::disables_bulk_connection},
     {"contention_split", &OptimizationOptions::disables_contention_split},
     {"deferred_return", &OptimizationOptions::disables_deferred_return},
+    {"directory_entries", &OptimizationOptions::disables_directory_entries},
     {"exclusive_grant", &OptimizationOptions::disables_exclusive_grant},
     {"flushless_handoff", &OptimizationOptions::disables_flushless_handoff},
     {"node_affinity", &OptimizationOptions::disables_node_affinity},

@@ -3,6 +3,7 @@
 #include <linux/falloc.h>
 
 #include "fs/directory_listing.h"
+#include "fs/entry_lock.h"
 #include "fs/file_locks.h"
 #include "fs/file_space.h"
 #include "fs/inode_operations.h"
@@ -226,6 +227,7 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   FileLocks& get_file_locks() override { return file_locks_; }
+  EntryLocks& get_entry_locks() override { return entry_locks_; }
 
   std::unique_ptr<PageCache> create_page_cache(InodeId inode, KernelInode& kernel,
                                                uint64_t kernel_inode_id) override {
@@ -283,6 +285,7 @@ class ClusterFileSystem final : public FileSystem {
   SessionSupervisor supervisor_;
   LocalNode& node_;
   FileLocks file_locks_{supervisor_};
+  EntryLocks entry_locks_{supervisor_};
   WriteBehind write_behind_{supervisor_};
 };
 

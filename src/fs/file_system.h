@@ -21,6 +21,7 @@
 
 namespace tandemfs {
 
+class EntryLocks;
 class FileLocks;
 class KernelInode;
 class PageCache;
@@ -130,6 +131,7 @@ class FileSystem {
   virtual Task<Status> sync(InodeId inode, OpenFile file = {}) = 0;
 
   virtual FileLocks& get_file_locks() = 0;
+  virtual EntryLocks& get_entry_locks() = 0;
   // Destroy it before the filesystem.
   virtual std::unique_ptr<PageCache> create_page_cache(InodeId inode, KernelInode& kernel,
                                                        uint64_t kernel_inode_id) = 0;

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "fs/directory.h"
+#include "fs/entry_lock.h"
 #include "fs/file_data.h"
 #include "fs/permissions.h"
 #include "fs/xattr_operations.h"
@@ -73,6 +74,10 @@ Task<Status> apply_attribute_changes(Transaction& transaction, Inode& inode,
   }
   if (!inode.id.is_directory && (changes.size || changes.uid || changes.gid)) {
     CO_TRY(co_await remove_capabilities(transaction, inode));
+  }
+  if (changes.mode && is_world_searchable(*changes.mode, inode.access_acl) !=
+                          is_world_searchable(inode.mode, inode.access_acl)) {
+    CO_TRY(co_await EntryLock::prepare_change(transaction, inode));
   }
   inode.change_time_ns = get_wall_time_ns();
   const auto resolve_time = [&](int64_t time_ns) {

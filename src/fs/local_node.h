@@ -36,6 +36,9 @@ struct LocalNode {
   IncompleteInodes incomplete_inodes;
   uint64_t last_file_handle = 0;  // See OpenFile::handle.
   std::map<InodeId, std::vector<PageCache*>> page_caches;
+  // The EntryLock objects that have held their lock, and may thus cover entries in a kernel.
+  size_t entry_lock_count = 0;
+  WaitQueue entry_locks_destroyed;
   // Whether a referenced inode may have been freed while this node was not a member.
   bool has_rejoined = false;
   // The latest time reported within a write window, by root page, for recently polled directories.

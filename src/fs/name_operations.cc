@@ -7,6 +7,7 @@
 
 #include "base/counter.h"
 #include "fs/directory_structure.h"
+#include "fs/entry_lock.h"
 #include "fs/file_data.h"
 #include "fs/inode_operations.h"
 #include "fs/page_cache.h"
@@ -286,6 +287,7 @@ Task<Status> remove_name(Transaction& transaction, const Credentials& caller, In
   }
   if (is_directory) {
     CO_TRY(co_await require_empty_directory(Directory(transaction, inode)));
+    CO_TRY(co_await EntryLock::prepare_change(transaction, inode));
   }
   remove_link(transaction, inode);
   CO_TRY(co_await directory.set_entry(name, std::nullopt, Directory::ChangeKind::kOther));

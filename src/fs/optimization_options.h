@@ -4,11 +4,13 @@ namespace tandemfs {
 
 // Each flag turns off one optimization, so that its effect can be measured alone. Set one only for
 // a measurement. All give the same results; what each costs is in journal/delivery-cost.md,
-// hot-directories.md, large-files.md, listings.md, one-name.md and whole-workloads.md.
+// directory-entries.md, hot-directories.md, large-files.md, listings.md, one-name.md and
+// whole-workloads.md.
 struct OptimizationOptions {
   bool disables_bulk_connection = false;
   bool disables_contention_split = false;
   bool disables_deferred_return = false;
+  bool disables_directory_entries = false;
   bool disables_exclusive_grant = false;
   bool disables_flushless_handoff = false;
   bool disables_node_affinity = false;

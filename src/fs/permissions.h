@@ -9,6 +9,11 @@ namespace tandemfs {
 bool is_group_member(const Credentials& caller, uint32_t gid);
 bool is_owner_or_root(const Credentials& caller, const InodeFields& inode);
 
+// Whether no user can lack search permission for a directory with this mode and access ACL.
+inline bool is_world_searchable(uint32_t mode, const Acl& access_acl) {
+  return (mode & 0111) == 0111 && access_acl.empty();
+}
+
 // `mask` combines R_OK, W_OK and X_OK. Fails with EACCES.
 Status check_permission(const Credentials& caller, const Inode& inode, int mask);
 Status check_permission(const Credentials& caller, const Attributes& attributes, int mask);

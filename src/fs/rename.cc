@@ -4,6 +4,7 @@
 
 #include "base/planted_bug.h"
 #include "fs/directory_structure.h"
+#include "fs/entry_lock.h"
 #include "fs/name_operations.h"
 #include "fs/page_cache.h"
 #include "fs/permissions.h"
@@ -205,6 +206,12 @@ Task<Result<RenameResult>> rename_entry(Transaction& transaction, const Credenti
   }
   CO_TRY(check_removal_permission(caller, from.inode, source));
   CO_TRY(check_target(caller, to, source, target, request.mode));
+  if (source.id.is_directory) {
+    CO_TRY(co_await EntryLock::prepare_change(transaction, source));
+  }
+  if (target && target->id.is_directory) {
+    CO_TRY(co_await EntryLock::prepare_change(transaction, *target));
+  }
   CO_TRY(co_await PageCache::write_dirty_pages(transaction, source.id));
   CO_TRY(move_inode(caller, source, to));
   if (!is_one_directory) {

@@ -134,6 +134,10 @@ Task<> SessionSupervisor::supervise() {
   for (;;) {
     const Result<Error> reason = co_await run_session();
     end_session();
+    // Abandoning lets the coordinator reassign the locks before the lease ends.
+    while (node_.entry_lock_count > 0) {
+      co_await node_.entry_locks_destroyed.wait();
+    }
     if (node_.membership) {
       node_.membership->abandon((reason ? *reason : reason.error()).to_string());
     }

@@ -28,6 +28,8 @@ class SessionSupervisor {
   Task<> stop();
 
   LocalNode& get_node() { return node_; }
+  // Returns null while operations stall.
+  const Session* find_session() const { return is_ready_ ? session_.get() : nullptr; }
 
   // Runs `work(session)`, from the start in each new session, until it finishes.
   template <typename Work>

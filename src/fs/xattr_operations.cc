@@ -3,6 +3,7 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include "fs/entry_lock.h"
 #include "fs/permissions.h"
 
 namespace tandemfs {
@@ -87,6 +88,11 @@ Result<XattrChange> plan_acl_change(const Credentials& caller, const Inode& inod
 }
 
 Task<Status> apply_xattr_change(Transaction& transaction, Inode& inode, XattrChange change) {
+  if (change.name == kAccessAclName &&
+      is_world_searchable(inode.mode, inode.access_acl) !=
+          (!change.value && is_world_searchable(change.mode.value_or(inode.mode), {}))) {
+    CO_TRY(co_await EntryLock::prepare_change(transaction, inode));
+  }
   Xattrs xattrs = CO_TRY(co_await load_xattrs(transaction, inode));
   if (change.value) {
     xattrs[change.name] = *change.value;
