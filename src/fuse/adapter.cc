@@ -1,13 +1,16 @@
 #include "fuse/adapter.h"
 
+#include <linux/fuse.h>
 #include <unistd.h>
 
 #include <climits>
 #include <cstdio>
+#include <cstring>
 
 #include "base/counter.h"
 #include "fuse/conversions.h"
 #include "fuse/file_handlers.h"
+#include "fuse/kernel_protocol.h"
 #include "fuse/request.h"
 #include "fuse/special_files.h"
 
@@ -17,6 +20,7 @@ namespace {
 constexpr double kNoCaching = 0;
 
 Counter restarted_create_count("fuse.restarted_creates");
+Counter restarted_change_count("fuse.restarted_changes_of_cached_entries");
 
 Task<> reply_on_failure(PendingRequest pending, Task<Status> handler) {
   const Status status = co_await handler;
@@ -52,24 +56,75 @@ FuseAdapter::FuseAdapter(FileSystem& file_system, Notifier& notifier, size_t max
       nodes_(file_system.get_root()),
       invalidator_(nodes_, notifier, max_node_count),
       kernel_pages_(file_system, nodes_, notifier),
-      rename_guard_(file_system, nodes_),
+      stale_walk_guard_(file_system, nodes_),
+      entry_cache_(file_system.get_entry_locks(), nodes_, notifier),
+      rename_guard_(file_system, nodes_, entry_cache_),
       rename_channel_(file_system, nodes_),
-      two_phase_renamer_(file_system, nodes_) {}
+      two_phase_renamer_(file_system, nodes_) {
+  entry_cache_.on_lock_lost =
+      std::bind_front(&StaleWalkGuard::record_lost_entry, &stale_walk_guard_);
+}
+
+void FuseAdapter::use_kernel_features(ByteSpan request) {
+  fuse_init_in init{};
+  std::memcpy(&init, request.data(), std::min(request.size(), sizeof(init)));
+  if (init.minor >= kPruneMinorVersion) {
+    invalidator_.enable_pruning();
+  }
+  // A two-phase rename waits in the lookups of its path walk.
+  if ((init.flags2 & kInitFlag2ExpireOnly) != 0 && !features_.has_two_phase_rename) {
+    entry_cache_.enable_caching();
+  }
+}
 
 void FuseAdapter::start_request(fuse_req_t request, Task<Status> handler) {
   rename_guard_.record_other_request(get_thread_id(request));
   requests_.spawn(reply_on_failure(PendingRequest(request), std::move(handler)));
 }
 
+void FuseAdapter::start_path_request(fuse_req_t request, std::array<NodeId, 2> nodes,
+                                     Task<Status> handler) {
+  const pid_t thread_id = get_thread_id(request);
+  entry_cache_.confirm_reply(thread_id);
+  if (stale_walk_guard_.is_active() && !rename_guard_.is_restarted(thread_id)) {
+    handler = restart_after_stale_walk(thread_id, nodes, std::move(handler));
+  }
+  start_request(request, std::move(handler));
+}
+
+// The request for a file follows its LOOKUP, which has been checked.
+Task<Status> FuseAdapter::restart_after_stale_walk(pid_t thread_id, std::array<NodeId, 2> nodes,
+                                                   Task<Status> handler) {
+  for (const NodeId id : nodes) {
+    const KernelNode* const node = nodes_.find_node(id);
+    if (node != nullptr && node->inode.is_directory &&
+        co_await stale_walk_guard_.must_restart(thread_id, id, /*is_lookup=*/false)) {
+      rename_guard_.record_restart(thread_id, nodes.back());
+      co_return make_error(ESTALE);
+    }
+  }
+  co_return co_await handler;
+}
+
 void FuseAdapter::start_lookup(fuse_req_t request, NodeId parent, std::string name) {
+  entry_cache_.confirm_reply(get_thread_id(request));
   requests_.spawn(serve_lookup(PendingRequest(request), parent, std::move(name)));
+}
+
+void FuseAdapter::start_directory_removal(fuse_req_t request, EntryName entry) {
+  const bool may_restart = !rename_guard_.is_restarted(get_thread_id(request));
+  start_path_request(request, {entry.parent},
+                     remove_directory(request, entry.parent, std::string(entry.name), may_restart));
 }
 
 void FuseAdapter::start_rename(fuse_req_t request, EntryName source, EntryName target,
                                unsigned flags) {
-  const auto lookups = rename_guard_.get_rename_lookups(get_thread_id(request), source, target);
-  start_request(request, rename_entry(request, source.parent, std::string(source.name),
-                                      target.parent, std::string(target.name), flags, lookups));
+  const pid_t thread_id = get_thread_id(request);
+  const auto lookups = rename_guard_.get_rename_lookups(thread_id, source, target);
+  start_path_request(request, {source.parent, target.parent},
+                     rename_entry(request, source.parent, std::string(source.name), target.parent,
+                                  std::string(target.name), flags, lookups,
+                                  !rename_guard_.is_restarted(thread_id)));
 }
 
 Task<> FuseAdapter::serve_lookup(PendingRequest pending, NodeId parent, std::string name) {
@@ -79,7 +134,7 @@ Task<> FuseAdapter::serve_lookup(PendingRequest pending, NodeId parent, std::str
     const auto replayed =
         co_await two_phase_renamer_.replay_lookup(thread_id, {get_inode(parent), name});
     if (replayed && *replayed) {
-      reply_with_entry(pending.release(), {parent, name}, **replayed);
+      reply_with_entry(pending.release(), add_entry({parent, name}, **replayed));
     } else if (replayed) {
       fuse_reply_err(pending.release(), replayed->error().code);
     }
@@ -87,25 +142,40 @@ Task<> FuseAdapter::serve_lookup(PendingRequest pending, NodeId parent, std::str
       co_return;
     }
   }
-  rename_guard_.begin_lookup(thread_id, {parent, name});
-  const Result<Attributes> attributes =
-      co_await file_system_.lookup(caller, get_inode(parent), name);
-  if (!attributes) {
-    const Status status = co_await rename_guard_.check_lookup(thread_id, std::nullopt);
-    fuse_reply_err(pending.release(), (status ? attributes.error() : status.error()).code);
-    co_return;
-  }
-  const Status status =
-      co_await reply_to_lookup(pending.get(), caller, {parent, name}, *attributes);
+  const Status status = co_await look_up_entry(pending.get(), caller, {parent, name});
   fuse_req_t request = pending.release();
   if (!status) {
-    file_system_.drop_references(attributes->id, 1);
+    nodes_.mark_unhashed({parent, name});
     fuse_reply_err(request, status.error().code);
   }
 }
 
+Task<Status> FuseAdapter::look_up_entry(fuse_req_t request, const Credentials& caller,
+                                        EntryName entry) {
+  const pid_t thread_id = get_thread_id(request);
+  CO_TRY(rename_guard_.begin_lookup(thread_id, entry));
+  if (stale_walk_guard_.is_active() && !rename_guard_.is_restarted(thread_id) &&
+      co_await stale_walk_guard_.must_restart(thread_id, entry.parent, /*is_lookup=*/true)) {
+    rename_guard_.record_restart(thread_id, entry.parent);
+    co_return rename_guard_.restart_lookup(thread_id);
+  }
+  const Instant start_time = get_time();
+  const Result<Attributes> attributes =
+      co_await file_system_.lookup(caller, get_inode(entry.parent), entry.name);
+  if (!attributes) {
+    CO_TRY(co_await rename_guard_.check_lookup(thread_id, std::nullopt));
+    co_return tl::unexpected(attributes.error());
+  }
+  const Status status = co_await reply_to_lookup(request, caller, entry, *attributes, start_time);
+  if (!status) {
+    file_system_.drop_references(attributes->id, 1);
+  }
+  co_return status;
+}
+
 Task<Status> FuseAdapter::reply_to_lookup(fuse_req_t request, const Credentials& caller,
-                                          EntryName entry, const Attributes& attributes) {
+                                          EntryName entry, const Attributes& attributes,
+                                          Instant start_time) {
   const pid_t thread_id = get_thread_id(request);
   bool is_isolated = false;
   if (S_ISFIFO(attributes.mode) || S_ISSOCK(attributes.mode)) {
@@ -113,11 +183,16 @@ Task<Status> FuseAdapter::reply_to_lookup(fuse_req_t request, const Credentials&
         thread_id, caller, entry.name, attributes, features_.has_one_way_fifos));
   }
   CO_TRY(co_await rename_guard_.check_lookup(thread_id, attributes.id));
-  const NodeId node = reply_with_entry(request, entry, attributes, is_isolated);
-  if (const KernelNode* replied = nodes_.find_node(node)) {
-    replied->uncovered_thread_id = 0;
+  fuse_entry_param parameters = add_entry(entry, attributes, is_isolated);
+  if (attributes.id.is_directory) {
+    parameters.entry_timeout =
+        std::chrono::duration<double>(
+            entry_cache_.choose_timeout(thread_id, parameters.ino, attributes, start_time))
+            .count();
   }
-  rename_guard_.record_reply(thread_id, node, attributes);
+  nodes_.get_node(parameters.ino).uncovered_thread_id = 0;
+  reply_with_entry(request, parameters);
+  rename_guard_.record_reply(thread_id, parameters.ino, attributes);
   co_return {};
 }
 
@@ -135,19 +210,17 @@ fuse_entry_param FuseAdapter::add_entry(EntryName entry, const Attributes& attri
   return parameters;
 }
 
-NodeId FuseAdapter::reply_with_entry(fuse_req_t request, EntryName entry,
-                                     const Attributes& attributes, bool is_isolated) {
-  const fuse_entry_param parameters = add_entry(entry, attributes, is_isolated);
+void FuseAdapter::reply_with_entry(fuse_req_t request, const fuse_entry_param& parameters) {
   if (fuse_reply_entry(request, &parameters) != 0) {
     forget_lookups(parameters.ino, 1);
   }
-  return parameters.ino;
 }
 
 void FuseAdapter::forget_lookups(NodeId node, uint64_t count) {
   if (node != kRootNodeId && (node & RenameChannel::kControlBit) == 0) {
     file_system_.drop_references(get_inode(node), count);
     nodes_.forget_lookups(node, count);
+    entry_cache_.record_forget(node);
   }
 }
 
@@ -185,7 +258,7 @@ Task<Status> FuseAdapter::create_inode(fuse_req_t request, NodeId parent, std::s
   const Credentials caller = get_credentials(request);
   const Attributes attributes =
       CO_TRY(co_await file_system_.create(caller, get_inode(parent), name, std::move(inode)));
-  reply_with_entry(request, {parent, name}, attributes);
+  reply_with_entry(request, add_entry({parent, name}, attributes));
   co_return {};
 }
 
@@ -218,19 +291,57 @@ Task<Status> FuseAdapter::link_inode(fuse_req_t request, NodeId node, NodeId par
   const Credentials caller = get_credentials(request);
   const Attributes attributes =
       CO_TRY(co_await file_system_.link(caller, get_inode(node), get_inode(parent), name));
-  reply_with_entry(request, {parent, name}, attributes);
+  reply_with_entry(request, add_entry({parent, name}, attributes));
   co_return {};
 }
 
-Task<Status> FuseAdapter::remove_entry(fuse_req_t request, NodeId parent, std::string name,
-                                       bool is_directory) {
+Task<Status> FuseAdapter::unlink_file(fuse_req_t request, NodeId parent, std::string name) {
   const Credentials caller = get_credentials(request);
-  Task<Status> operation = is_directory
-                               ? file_system_.remove_directory(caller, get_inode(parent), name)
-                               : file_system_.unlink(caller, get_inode(parent), name);
-  CO_TRY(co_await operation);
-  nodes_.remove_entry({parent, name});
-  co_return reply_with_success(request);
+  co_return finish_removal(request, {parent, name},
+                           co_await file_system_.unlink(caller, get_inode(parent), name));
+}
+
+Task<Status> FuseAdapter::remove_directory(fuse_req_t request, NodeId parent, std::string name,
+                                           bool may_restart) {
+  const EntryName entry{parent, name};
+  CO_TRY(co_await uncache_entries(get_thread_id(request), {&entry, 1}, may_restart));
+  const Credentials caller = get_credentials(request);
+  co_return finish_removal(request, entry,
+                           co_await file_system_.remove_directory(caller, get_inode(parent), name));
+}
+
+Status FuseAdapter::finish_removal(fuse_req_t request, EntryName entry, Status status) {
+  if (status) {
+    nodes_.remove_entry(entry);
+    return reply_with_success(request);
+  }
+  if (status.error().code == ENOENT) {
+    nodes_.mark_unhashed(entry);
+  }
+  return status;
+}
+
+// Other threads follow a cached entry until the kernel has processed the reply to its removal or
+// rename, and the caller's i_rwsem blocks an invalidation. Instead of waiting for the timeout, the
+// call is restarted, and its lookup of the entry is answered without one. A caller that RenameGuard
+// cannot identify keeps its only restart for that class.
+Task<Status> FuseAdapter::uncache_entries(pid_t thread_id, std::span<const EntryName> entries,
+                                          bool may_restart) {
+  bool was_cached = false;
+  for (const EntryName entry : entries) {
+    was_cached = entry_cache_.stop_caching(entry) || was_cached;
+  }
+  const bool is_rename = entries.size() > 1;
+  if (was_cached && may_restart && thread_id != 0 &&
+      (!is_rename || (co_await inspect_system_call(thread_id)).kind == SystemCall::Kind::kRename)) {
+    restarted_change_count.add();
+    rename_guard_.record_restart(thread_id, entries.back().parent);
+    co_return make_error(ESTALE);
+  }
+  for (const EntryName entry : entries) {
+    co_await entry_cache_.wait_for_release(entry);
+  }
+  co_return {};
 }
 
 // Runs the whole rename, or one phase of a two-phase rename.
@@ -271,17 +382,33 @@ Task<Status> FuseAdapter::run_rename_phase(fuse_req_t request, EntryName source,
 Task<Status> FuseAdapter::rename_entry(fuse_req_t request, NodeId source_parent,
                                        std::string source_name, NodeId target_parent,
                                        std::string target_name, unsigned flags,
-                                       RenameGuard::RenameLookups lookups) {
+                                       RenameGuard::RenameLookups lookups, bool may_restart) {
   const RenameMode mode = CO_TRY(convert_to_rename_mode(flags));
-  CO_TRY(co_await run_rename_phase(request, {source_parent, source_name},
-                                   {target_parent, target_name}, mode, lookups));
+  const std::array entries = {EntryName{source_parent, source_name},
+                              EntryName{target_parent, target_name}};
+  const auto& [source, target] = entries;
+  if (!lookups.has_regular_files) {
+    CO_TRY(co_await uncache_entries(get_thread_id(request), entries, may_restart));
+  }
+  if (Status status = co_await run_rename_phase(request, source, target, mode, lookups); !status) {
+    if (status.error().code == ENOENT) {
+      nodes_.mark_unhashed(source);
+      nodes_.mark_unhashed(target);
+    }
+    co_return status;
+  }
+  if (!lookups.has_regular_files) {
+    // The locks of an outdated dentry may have been requested meanwhile.
+    entry_cache_.stop_caching(source);
+    entry_cache_.stop_caching(target);
+  }
   // The kernel moves the dentries that it looked up, even if the rename found other inodes. The
   // next lookup then returns another node ID, which replaces the dentry.
   if (mode == RenameMode::kExchange) {
-    nodes_.exchange_entries({source_parent, source_name}, {target_parent, target_name});
+    nodes_.exchange_entries(source, target);
     nodes_.set_dentry_parent(lookups.target, source_parent);
   } else {
-    nodes_.move_entry({source_parent, source_name}, {target_parent, target_name});
+    nodes_.move_entry(source, target);
   }
   nodes_.set_dentry_parent(lookups.source, target_parent);
   co_return reply_with_success(request);

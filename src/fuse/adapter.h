@@ -2,9 +2,9 @@
 
 // Serves FUSE requests from a FileSystem, each as a coroutine on the event loop.
 //
-// The kernel caches nothing that decides a result: entries and attributes have timeout 0, and
-// every open uses direct I/O. Permissions are checked by the filesystem. Interrupts are ignored,
-// because an operation that may have committed cannot answer EINTR.
+// Attributes, and all entries but those of entry_cache.h, have timeout 0, and every open uses
+// direct I/O. Permissions are checked by the filesystem. Interrupts are ignored, because an
+// operation that may have committed cannot answer EINTR.
 
 #include <fuse_lowlevel.h>
 
@@ -12,10 +12,12 @@
 
 #include "fuse/cache_invalidator.h"
 #include "fuse/directory_handle.h"
+#include "fuse/entry_cache.h"
 #include "fuse/kernel_pages.h"
 #include "fuse/optional_features.h"
 #include "fuse/rename_channel.h"
 #include "fuse/rename_guard.h"
+#include "fuse/stale_walk_guard.h"
 #include "fuse/two_phase_renamer.h"
 
 namespace tandemfs {
@@ -31,6 +33,8 @@ class FuseAdapter {
   FuseAdapter(FileSystem& file_system, Notifier& notifier, size_t max_node_count);
 
   void set_features(OptionalFeatures features) { features_ = features; }
+  // `request` is the body of INIT, which older kernels shorten.
+  void use_kernel_features(ByteSpan request);
 
   FileSystem& get_file_system() { return file_system_; }
   NodeTable& get_nodes() { return nodes_; }
@@ -41,7 +45,10 @@ class FuseAdapter {
 
   // Runs `handler`, and replies with its error if it fails.
   void start_request(fuse_req_t request, Task<Status> handler);
+  // For a request that can be the first after a path walk to `nodes`.
+  void start_path_request(fuse_req_t request, std::array<NodeId, 2> nodes, Task<Status> handler);
   void start_lookup(fuse_req_t request, NodeId parent, std::string name);
+  void start_directory_removal(fuse_req_t request, EntryName entry);
   void start_rename(fuse_req_t request, EntryName source, EntryName target, unsigned flags);
   Task<> wait_for_requests() { return requests_.join(); }
 
@@ -53,7 +60,7 @@ class FuseAdapter {
   Task<Status> create_and_open(fuse_req_t request, NodeId parent, std::string name, uint32_t mode,
                                int open_flags);
   Task<Status> link_inode(fuse_req_t request, NodeId node, NodeId parent, std::string name);
-  Task<Status> remove_entry(fuse_req_t request, NodeId parent, std::string name, bool is_directory);
+  Task<Status> unlink_file(fuse_req_t request, NodeId parent, std::string name);
   Task<Status> read_link(fuse_req_t request, NodeId node);
   Task<Status> open_directory(fuse_req_t request, NodeId node);
   Task<Status> read_directory(fuse_req_t request, uint64_t handle, uint64_t cookie,
@@ -64,25 +71,35 @@ class FuseAdapter {
   void release_directory(NodeId node, uint64_t handle);
 
  private:
+  Task<Status> restart_after_stale_walk(pid_t thread_id, std::array<NodeId, 2> nodes,
+                                        Task<Status> handler);
+  Task<Status> uncache_entries(pid_t thread_id, std::span<const EntryName> entries,
+                               bool may_restart);
+  Task<Status> remove_directory(fuse_req_t request, NodeId parent, std::string name,
+                                bool may_restart);
+  Status finish_removal(fuse_req_t request, EntryName entry, Status status);
   Task<Status> rename_entry(fuse_req_t request, NodeId source_parent, std::string source_name,
                             NodeId target_parent, std::string target_name, unsigned flags,
-                            RenameGuard::RenameLookups lookups);
+                            RenameGuard::RenameLookups lookups, bool may_restart);
   Task<Status> run_rename_phase(fuse_req_t request, EntryName source, EntryName target,
                                 RenameMode mode, RenameGuard::RenameLookups lookups);
   Task<> serve_lookup(PendingRequest pending, NodeId parent, std::string name);
-  // Replies, and takes over the reference that came with `attributes`, if and only if it succeeds.
+  // These two reply if and only if they succeed, and the second then takes over the reference that
+  // came with `attributes`.
+  Task<Status> look_up_entry(fuse_req_t request, const Credentials& caller, EntryName entry);
   Task<Status> reply_to_lookup(fuse_req_t request, const Credentials& caller, EntryName entry,
-                               const Attributes& attributes);
+                               const Attributes& attributes, Instant start_time);
   // Transfers the filesystem reference that came with `attributes` to a node.
   fuse_entry_param add_entry(EntryName entry, const Attributes& attributes,
                              bool is_isolated = false);
-  NodeId reply_with_entry(fuse_req_t request, EntryName entry, const Attributes& attributes,
-                          bool is_isolated = false);
+  void reply_with_entry(fuse_req_t request, const fuse_entry_param& parameters);
 
   FileSystem& file_system_;
   NodeTable nodes_;
   CacheInvalidator invalidator_;
   KernelPages kernel_pages_;
+  StaleWalkGuard stale_walk_guard_;
+  EntryCache entry_cache_;
   RenameGuard rename_guard_;
   RenameChannel rename_channel_;
   TwoPhaseRenamer two_phase_renamer_;

@@ -9,8 +9,6 @@
 namespace tandemfs {
 namespace {
 
-constexpr size_t kMaxDepth = 4096;
-
 Counter removed_node_count("fuse.removed_nodes");
 
 }  // namespace
@@ -38,7 +36,6 @@ const KernelNode* NodeTable::find_node(EntryName entry, InodeId inode, bool is_i
 
 bool NodeTable::is_ancestor(NodeId ancestor, NodeId descendant) const {
   const KernelNode* node = find_node(descendant);
-  // A cycle is possible if the dentry that a rename moved was unknown.
   for (size_t depth = 0; node != nullptr && depth < kMaxDepth; ++depth) {
     if (node->id == ancestor) {
       return true;
@@ -78,6 +75,7 @@ const KernelNode& NodeTable::add_lookup(EntryName entry, InodeId inode, bool is_
     auto& by_use = nodes_.get<ByUse>();
     by_use.relocate(by_use.end(), by_use.iterator_to(*existing));
     ++existing->lookup_count;
+    existing->is_unhashed = false;
     return *existing;
   }
   adjust_child_count(entry.parent, 1);
@@ -101,6 +99,19 @@ void NodeTable::forget_lookups(NodeId id, uint64_t count) {
     adjust_child_count(node.parent, -1);
     nodes_.erase(nodes_.iterator_to(node));
   }
+}
+
+void NodeTable::mark_unhashed(EntryName entry) {
+  for (const KernelNode& node :
+       boost::make_iterator_range(nodes_.get<ByName>().equal_range(entry))) {
+    node.is_unhashed = true;
+  }
+}
+
+bool NodeTable::has_hashed_dentry(EntryName entry) const {
+  const auto [begin, end] = nodes_.get<ByName>().equal_range(entry);
+  return std::any_of(
+      begin, end, [](const KernelNode& node) { return !node.is_superseded && !node.is_unhashed; });
 }
 
 void NodeTable::remove_entry(EntryName entry) { set_entry_names(find_nodes_of_entry(entry), {}); }

@@ -18,6 +18,7 @@
 #include <vector>
 
 #include "fs/types.h"
+#include "runtime/scheduler.h"
 
 namespace tandemfs {
 
@@ -55,6 +56,12 @@ struct KernelNode {
   mutable bool may_be_working_directory = false;
   mutable bool is_superseded = false;  // The latest lookup of its name returned another node.
   mutable bool is_retired = false;     // No lookup returns it again.
+  mutable bool is_unhashed = false;    // An error has made the kernel drop its name since.
+  // For EntryCache, of a directory's lookups.
+  mutable bool is_world_searchable = true;
+  mutable uint32_t busy_lookup_count = 0;
+  mutable Instant busy_start_time;
+  mutable Instant last_lookup_time;
 
   EntryName get_entry_name() const { return {parent, name}; }
   uint64_t get_inode_number() const { return inode.number; }
@@ -62,6 +69,9 @@ struct KernelNode {
 
 class NodeTable {
  public:
+  // Bounds a walk up the dentries, which can form a cycle if one that a rename moved was unknown.
+  static constexpr size_t kMaxDepth = 4096;
+
   explicit NodeTable(InodeId root);
 
   // Returns null for a node that the kernel has forgotten.
@@ -70,12 +80,18 @@ class NodeTable {
   const KernelNode* find_node(EntryName entry, InodeId inode, bool is_isolated = false) const;
   // Requires a node that the kernel holds, as it does every node named in an unanswered request.
   const KernelNode& get_node(NodeId id) const;
+  std::vector<NodeId> find_nodes_of_entry(EntryName entry) const;
   size_t get_node_count() const { return nodes_.size(); }
 
   // Counts one lookup of `inode` as `entry`, and marks the node as the most recently used.
   const KernelNode& add_lookup(EntryName entry, InodeId inode, bool is_isolated = false);
   // Removes the node, other than the root, when no lookup remains.
   void forget_lookups(NodeId id, uint64_t count);
+
+  // Follows a failed lookup, and ENOENT for a removal or rename.
+  void mark_unhashed(EntryName entry);
+  // Whether a lookup of `entry` is the revalidation of a dentry.
+  bool has_hashed_dentry(EntryName entry) const;
 
   void remove_entry(EntryName entry);
   void move_entry(EntryName source, EntryName target);
@@ -110,7 +126,6 @@ class NodeTable {
                                      HashedIndex<ByInode, &KernelNode::get_inode_number>,
                                      boost::multi_index::sequenced<boost::multi_index::tag<ByUse>>>;
 
-  std::vector<NodeId> find_nodes_of_entry(EntryName entry) const;
   void set_entry_names(const std::vector<NodeId>& ids, EntryName entry);
   void adjust_child_count(NodeId parent, int difference);
 

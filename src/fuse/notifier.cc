@@ -28,6 +28,7 @@ constexpr Duration kFullQueueRetryInterval = std::chrono::milliseconds(5);
 
 Counter pruned_node_count("fuse.pruned_nodes");
 Counter invalidated_entry_count("fuse.invalidated_entries");
+Counter expired_entry_count("fuse.expired_entries");
 Counter page_invalidation_count("fuse.page_invalidations");
 Counter size_extension_count("fuse.size_extensions");
 
@@ -163,15 +164,22 @@ Task<> Notifier::invalidate_entry(NodeId parent, std::string name) {
                              as_byte_span(name));
 }
 
+Task<bool> Notifier::expire_entry(NodeId parent, std::string_view name) {
+  expired_entry_count.add();
+  PageCommand command{.kind = PageCommand::Kind::kExpireEntry, .node = parent};
+  command.length = name.copy(command.name, NAME_MAX);
+  return run_page_command(command);
+}
+
 Task<> Notifier::drop_pages(NodeId node, uint64_t offset, uint64_t length) {
   page_invalidation_count.add();
-  return run_page_command(
+  co_await run_page_command(
       {.kind = PageCommand::Kind::kDropPages, .node = node, .offset = offset, .length = length});
 }
 
 Task<> Notifier::extend_size(NodeId node, uint64_t size) {
   size_extension_count.add();
-  return run_page_command({.kind = PageCommand::Kind::kExtendSize, .node = node, .length = size});
+  co_await run_page_command({.kind = PageCommand::Kind::kExtendSize, .node = node, .length = size});
 }
 
 Task<> Notifier::set_page_expiry(NodeId node, Instant expiry) {
@@ -181,27 +189,31 @@ Task<> Notifier::set_page_expiry(NodeId node, Instant expiry) {
   co_await send_message(page_socket_, get_struct_bytes(command));
 }
 
-Task<> Notifier::run_page_command(PageCommand command) {
+Task<bool> Notifier::run_page_command(PageCommand command) {
   command.id = ++last_command_id_;
-  Event& completion = completions_[command.id];
-  BOOST_SCOPE_EXIT_ALL(&) { completions_.erase(command.id); };
+  PendingCommand& pending = pending_commands_[command.id];
+  BOOST_SCOPE_EXIT_ALL(&) { pending_commands_.erase(command.id); };
   co_await send_message(page_socket_, get_struct_bytes(command));
   if (is_running_) {
-    co_await completion.wait();
+    co_await pending.is_complete.wait();
   }
+  co_return pending.has_expired_entry;
 }
 
 Task<> Notifier::receive_completions(EventLoop& loop) {
   const auto watcher = loop.watch_input(page_socket_.get());
   while (true) {
-    uint64_t id = 0;
-    const ssize_t byte_count = recv(page_socket_.get(), &id, sizeof(id), MSG_DONTWAIT);
+    PageCompletion completion;
+    const ssize_t byte_count =
+        recv(page_socket_.get(), &completion, sizeof(completion), MSG_DONTWAIT);
     if (byte_count < 0 && errno == EAGAIN) {
       co_await watcher->wait_for_event();
     } else if (byte_count <= 0) {
       break;
-    } else if (const auto completion = completions_.find(id); completion != completions_.end()) {
-      completion->second.set();
+    } else if (const auto pending = pending_commands_.find(completion.id);
+               pending != pending_commands_.end()) {
+      pending->second.has_expired_entry = completion.has_expired_entry != 0;
+      pending->second.is_complete.set();
     }
   }
   spdlog::error(
@@ -209,8 +221,8 @@ Task<> Notifier::receive_completions(EventLoop& loop) {
       "and files unlinked on other nodes may keep their space",
       process_id_);
   is_running_ = false;
-  for (auto& [id, completion] : completions_) {
-    completion.set();
+  for (auto& [id, pending] : pending_commands_) {
+    pending.is_complete.set();
   }
 }
 

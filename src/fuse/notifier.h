@@ -37,7 +37,8 @@ class Notifier : boost::noncopyable {
   // Connects the child to the mounted session that owns `session_device`.
   Status attach_to_session(int session_device);
 
-  // Must run for drop_pages and extend_size to return. Returns if the child has exited.
+  // Must run for expire_entry, drop_pages and extend_size to return. Returns if the child has
+  // exited.
   Task<> receive_completions(EventLoop& loop);
   bool is_running() const { return is_running_; }
 
@@ -47,6 +48,9 @@ class Notifier : boost::noncopyable {
   // Unhashes the dentry. FORGET follows when its last user leaves.
   Task<> invalidate_entry(NodeId parent, std::string name);
 
+  // Makes the next use of the dentry send LOOKUP. Returns whether the kernel has found it, once the
+  // kernel has held the parent's i_rwsem.
+  Task<bool> expire_entry(NodeId parent, std::string_view name);
   // Returns when the kernel has written back and dropped the pages.
   Task<> drop_pages(NodeId node, uint64_t offset, uint64_t length);
   // Raises the kernel's file size, at which mappings, sendfile and splice stop without a request.
@@ -55,6 +59,11 @@ class Notifier : boost::noncopyable {
   Task<> set_page_expiry(NodeId node, Instant expiry);
 
  private:
+  struct PendingCommand {
+    Event is_complete;
+    bool has_expired_entry = false;
+  };
+
   Notifier(pid_t process_id, FileDescriptor socket, FileDescriptor page_socket,
            FileDescriptor device)
       : process_id_(process_id),
@@ -63,7 +72,8 @@ class Notifier : boost::noncopyable {
         device_(std::move(device)) {}
 
   Task<> send_notification(int32_t code, ByteSpan arguments, ByteSpan tail);
-  Task<> run_page_command(PageCommand command);
+  // Returns PageCompletion::has_expired_entry.
+  Task<bool> run_page_command(PageCommand command);
   Task<> send_message(const FileDescriptor& socket, ByteSpan message) const;
 
   pid_t process_id_;
@@ -72,7 +82,7 @@ class Notifier : boost::noncopyable {
   FileDescriptor device_;
   bool is_running_ = true;
   uint64_t last_command_id_ = 0;
-  std::map<uint64_t, Event> completions_;  // By command id.
+  std::map<uint64_t, PendingCommand> pending_commands_;  // By id.
 };
 
 }  // namespace tandemfs

@@ -20,15 +20,15 @@ namespace {
 
 constexpr uint64_t kNanosecondsPerSecond = 1'000'000'000;
 
-// Failures, such as a node that the kernel has forgotten, are ignored.
+// Returns false on a failure, such as a node that the kernel has forgotten.
 template <typename Arguments>
-void write_notification(int device, int32_t code, Arguments arguments, iovec data = {}) {
+bool write_notification(int device, int32_t code, Arguments arguments, iovec data = {}) {
   fuse_out_header header{
       .len = static_cast<uint32_t>(sizeof(header) + sizeof(arguments) + data.iov_len),
       .error = code};
   const std::array parts = {iovec{&header, sizeof(header)}, iovec{&arguments, sizeof(arguments)},
                             data};
-  std::ignore = writev(device, parts.data(), parts.size());
+  return writev(device, parts.data(), parts.size()) >= 0;
 }
 
 void drop_pages(int device, NodeId node, uint64_t offset, uint64_t length) {
@@ -48,13 +48,24 @@ void extend_size(int device, NodeId node, uint64_t size) {
                      {nullptr, 1});
 }
 
+// Unlike a full invalidation, this keeps the mounts and working directories below the entry.
+bool expire_entry(int device, NodeId parent, char* name, uint32_t name_bytes) {
+  return write_notification(device, FUSE_NOTIFY_INVAL_ENTRY,
+                            fuse_notify_inval_entry_out{
+                                .parent = parent, .namelen = name_bytes, .flags = FUSE_EXPIRE_ONLY},
+                            {name, name_bytes + size_t{1}});
+}
+
 void run_command(int socket, int device, PageCommand command) {
+  PageCompletion completion{command.id};
   if (command.kind == PageCommand::Kind::kDropPages) {
     drop_pages(device, command.node, command.offset, command.length);
-  } else {
+  } else if (command.kind == PageCommand::Kind::kExtendSize) {
     extend_size(device, command.node, command.length);
+  } else if (expire_entry(device, command.node, command.name, command.length)) {
+    completion.has_expired_entry = 1;
   }
-  send(socket, &command.id, sizeof(command.id), MSG_NOSIGNAL);
+  send(socket, &completion, sizeof(completion), MSG_NOSIGNAL);
 }
 
 // Waits for its threads on destruction. If the process exited instead, a thread that waits for a

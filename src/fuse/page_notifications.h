@@ -1,7 +1,9 @@
 #pragma once
 
-// The part of the notifier process that acts on the kernel's pages. An invalidation can wait for
-// the daemon, so each runs on a thread of its own and delays no other.
+// The part of the notifier process that acts on the kernel's pages and cached entries. An
+// invalidation can wait for the daemon, so each runs on a thread of its own and delays no other.
+
+#include <climits>
 
 #include "fuse/node_table.h"
 
@@ -9,9 +11,10 @@ namespace tandemfs {
 
 struct PageCommand {
   enum class Kind : uint64_t {
-    kDropPages,   // Of `length` bytes from `offset`.
-    kExtendSize,  // To `length`.
-    kSetExpiry,   // At `length` nanoseconds of CLOCK_BOOTTIME, or when the daemon exits.
+    kDropPages,    // Of `length` bytes from `offset`.
+    kExtendSize,   // To `length`.
+    kSetExpiry,    // At `length` nanoseconds of CLOCK_BOOTTIME, or when the daemon exits.
+    kExpireEntry,  // Of `length` bytes of `name`, in the directory `node`.
   };
 
   Kind kind = Kind::kDropPages;
@@ -19,6 +22,12 @@ struct PageCommand {
   NodeId node = 0;
   uint64_t offset = 0;
   uint64_t length = 0;
+  char name[NAME_MAX + 1] = {};
+};
+
+struct PageCompletion {
+  uint64_t id = 0;
+  uint64_t has_expired_entry = 0;
 };
 
 // Returns when `socket` has been closed.

@@ -44,11 +44,6 @@ std::string_view get_name(const char (&name)[NAME_MAX + 1]) {
   return {name, strnlen(name, sizeof(name))};
 }
 
-Task<Status> start_ioctl_rename(FuseAdapter& adapter, fuse_req_t request, NodeId control,
-                                const RenameIoctl& arguments) {
-  return adapter.get_rename_channel().rename_file(request, control, arguments);
-}
-
 }  // namespace
 
 bool RenameChannel::answer_control_request(int device, ByteSpan request) {
@@ -144,7 +139,10 @@ void add_rename_ioctl(fuse_lowlevel_ops& operations) {
       return;
     }
     std::memcpy(&arguments, input, sizeof(arguments));
-    start_handler(start_ioctl_rename, request, node, arguments);
+    FuseAdapter& adapter = get_adapter(request);
+    adapter.start_path_request(
+        request, {node & ~RenameChannel::kControlBit, arguments.target_control_number},
+        adapter.get_rename_channel().rename_file(request, node, arguments));
   };
 }
 

@@ -10,6 +10,7 @@ namespace {
 
 // A thread's history outlives the thread if its last request was a lookup.
 constexpr size_t kMaxHistoryCount = 65536;
+constexpr Duration kDrainTimeout = std::chrono::seconds(1);
 
 Counter renewed_directory_count("fuse.renewed_directories");
 Counter hidden_target_count("fuse.hidden_rename_targets");
@@ -23,7 +24,7 @@ bool has_directory_component(const SystemCall& call, const std::string& name) {
 
 }  // namespace
 
-void RenameGuard::begin_lookup(pid_t thread_id, EntryName entry) {
+Status RenameGuard::begin_lookup(pid_t thread_id, EntryName entry) {
   if (histories_.size() >= kMaxHistoryCount) {
     histories_.clear();
   }
@@ -40,6 +41,8 @@ void RenameGuard::begin_lookup(pid_t thread_id, EntryName entry) {
     history.current.name = entry.name;
   }
   history.current.node = 0;
+  const bool is_restart_pending = std::exchange(history.is_restart_pending, false);
+  return is_restart_pending && history.is_repeated ? make_error(ESTALE) : Status();
 }
 
 void RenameGuard::record_reply(pid_t thread_id, NodeId node, const Attributes& attributes) {
@@ -52,10 +55,26 @@ void RenameGuard::record_reply(pid_t thread_id, NodeId node, const Attributes& a
   }
 }
 
-void RenameGuard::record_restart(pid_t thread_id) {
+void RenameGuard::record_restart(pid_t thread_id, NodeId target_parent) {
   History& history = histories_[thread_id];
   history.is_restarted = true;
   history.may_restart = false;
+  if (target_parent != 0) {
+    history.restarted_parent = target_parent;
+  }
+}
+
+tl::unexpected<Error> RenameGuard::restart_lookup(pid_t thread_id) {
+  restarted_lookup_count.add();
+  record_restart(thread_id);
+  History& history = histories_[thread_id];
+  history.is_restart_pending = nodes_.has_hashed_dentry(history.current.get_entry_name());
+  return make_error(ESTALE);
+}
+
+bool RenameGuard::is_restarted(pid_t thread_id) const {
+  const auto found = histories_.find(thread_id);
+  return found != histories_.end() && found->second.is_restarted;
 }
 
 RenameGuard::RenameLookups RenameGuard::get_rename_lookups(pid_t thread_id, EntryName source,
@@ -74,6 +93,7 @@ RenameGuard::RenameLookups RenameGuard::get_rename_lookups(pid_t thread_id, Entr
           .target = history.current.node,
           .last_walked_directory = history.second_previous_node,
           .directory_rename_count = history.directory_rename_count,
+          .has_regular_files = has_regular_files,
           .allows_two_phases =
               thread_id != 0 && !history.is_restarted && has_path_walk && has_regular_files};
 }
@@ -85,7 +105,16 @@ Task<Status> RenameGuard::check_lookup(pid_t thread_id, std::optional<InodeId> i
   }
   // A fresh lookup that finds nothing is the last lookup of its call.
   const bool is_last = !inode && found->second.is_repeated;
+  const NodeId parent = found->second.current.parent;
   CO_TRY(co_await check_history(thread_id, found->second, inode));
+  if (thread_id != 0) {
+    for (EntryCache::Entry& ancestor : entry_cache_.list_doubtful_ancestors(parent)) {
+      CO_TRY(co_await check_cached_ancestor(thread_id, std::move(ancestor)));
+    }
+    if (inode && !entry_cache_.list_unprotected_entries().empty()) {
+      CO_TRY(co_await check_unprotected_sources(thread_id, histories_[thread_id], *inode));
+    }
+  }
   if (is_last) {
     histories_[thread_id].may_restart = true;
   }
@@ -107,6 +136,56 @@ Task<Status> RenameGuard::check_history(pid_t thread_id, History history,
   }
   if (inode) {
     CO_TRY(co_await check_source_change(thread_id, history, *inode));
+  }
+  co_return {};
+}
+
+// The restarted call looks `ancestor` up, and then knows the other parent.
+Task<Status> RenameGuard::check_cached_ancestor(pid_t thread_id, EntryCache::Entry ancestor) {
+  const History history = histories_[thread_id];
+  const NodeId parent = history.current.parent;
+  const bool is_checked = history.previous.node == ancestor.node ||
+                          (history.is_restarted && history.restarted_parent == parent);
+  if (is_checked || !co_await is_stale_ancestor(ancestor.node, parent)) {
+    co_return {};
+  }
+  const SystemCall call = co_await inspect_system_call(thread_id);
+  const auto are_names = [&](const std::string& source, const std::string& target) {
+    return call.source.path.filename() == source && call.target.path.filename() == target;
+  };
+  const bool is_match =
+      are_names(ancestor.name, history.current.name) ||
+      ((call.flags & RENAME_EXCHANGE) != 0 && are_names(history.current.name, ancestor.name));
+  if (call.kind == SystemCall::Kind::kUnknown) {
+    // mkdir would pass ESTALE on. Only a rename blocks the invalidation of the ancestor's entry.
+    if (!history.may_restart || co_await entry_cache_.drain_entry(ancestor.node, kDrainTimeout)) {
+      co_return {};
+    }
+  } else if (call.kind != SystemCall::Kind::kRename || !is_match) {
+    co_return {};
+  }
+  histories_[thread_id].restarted_parent = parent;
+  co_return restart_lookup(thread_id);
+}
+
+// Repeats the checks of a target's lookup as if the source's lookup had been sent.
+Task<Status> RenameGuard::check_unprotected_sources(pid_t thread_id, History history,
+                                                    InodeId inode) {
+  std::vector<EntryCache::Entry> sources = entry_cache_.list_unprotected_entries();
+  const SystemCall call = co_await inspect_system_call(thread_id);
+  for (EntryCache::Entry& source : sources) {
+    if (source.node == history.current.parent ||
+        (call.kind != SystemCall::Kind::kUnknown && call.source.path.filename() != source.name)) {
+      continue;
+    }
+    history.previous = {source.parent, std::move(source.name), source.node, source.inode,
+                        S_IFDIR,       source.change_time_ns};
+    if (inode.is_directory) {
+      History parent_history = history;
+      parent_history.previous.node = 0;
+      co_await retire_if_stale_ancestor(thread_id, parent_history, inode);
+    }
+    CO_TRY(co_await check_source_change(thread_id, history, inode));
   }
   co_return {};
 }

@@ -10,6 +10,8 @@
 // - EEXIST, EISDIR and ENOTDIR follow from the two lookups together. If the source has changed
 //   since its lookup, the target is reported as absent. If the lookup cannot be identified as a
 //   rename's target, the call is restarted, which is correct for every system call.
+// - A source with a cached entry needs no lookup. The same checks then run for each such directory
+//   that could cause one of these errors; EntryCache lists them.
 //
 // The kernel restarts a call after one ESTALE and passes a second to the caller, so no call is
 // restarted twice. See journal/fuse-adapter.md.
@@ -17,6 +19,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "fs/file_system.h"
+#include "fuse/entry_cache.h"
 #include "fuse/node_table.h"
 #include "fuse/system_call.h"
 
@@ -30,25 +33,30 @@ class RenameGuard {
     NodeId target = 0;
     NodeId last_walked_directory = 0;
     uint64_t directory_rename_count = 0;  // The node table's, before the call's first lookup.
+    bool has_regular_files = false;
     // Both are regular files, the call has not had its ESTALE, and a restart begins with a lookup
     // for which the kernel holds no lock.
     bool allows_two_phases = false;
   };
 
-  RenameGuard(FileSystem& file_system, NodeTable& nodes)
-      : file_system_(file_system), nodes_(nodes) {}
+  RenameGuard(FileSystem& file_system, NodeTable& nodes, EntryCache& entry_cache)
+      : file_system_(file_system), nodes_(nodes), entry_cache_(entry_cache) {}
 
-  // Every lookup calls these in order. `inode` is nullopt if the name is absent. check_lookup
-  // fails with the error that must replace the reply.
-  void begin_lookup(pid_t thread_id, EntryName entry);
+  // Every lookup calls these in order. `inode` is nullopt if the name is absent. The first two fail
+  // with the error that must replace the reply.
+  Status begin_lookup(pid_t thread_id, EntryName entry);
   Task<Status> check_lookup(pid_t thread_id, std::optional<InodeId> inode);
   void record_reply(pid_t thread_id, NodeId node, const Attributes& attributes);
 
   // Call it before record_other_request.
   RenameLookups get_rename_lookups(pid_t thread_id, EntryName source, EntryName target) const;
   void record_other_request(pid_t thread_id) { histories_.erase(thread_id); }
-  // Another request than a lookup has been answered with ESTALE.
-  void record_restart(pid_t thread_id);
+  // Another request than a lookup has been answered with ESTALE. A RENAME names its target's
+  // parent.
+  void record_restart(pid_t thread_id, NodeId target_parent = 0);
+  // Returns the error that restarts the call of the thread's current lookup.
+  tl::unexpected<Error> restart_lookup(pid_t thread_id);
+  bool is_restarted(pid_t thread_id) const;
 
   // Brackets a RENAME between two directories, during which the kernel starts no other.
   void set_move_in_progress(bool is_in_progress) { is_move_in_progress_ = is_in_progress; }
@@ -75,12 +83,16 @@ class RenameGuard {
     bool is_repeated = false;  // `current` has been requested twice in a row.
     bool is_restarted = false;
     bool may_restart = true;
+    // ESTALE has only failed a revalidation, so the fresh lookup that follows needs it again.
+    bool is_restart_pending = false;
     // The source and the target's parent of a rename that was restarted for their ancestry.
     NodeId restarted_source = 0;
     NodeId restarted_parent = 0;
   };
 
   Task<Status> check_history(pid_t thread_id, History history, std::optional<InodeId> inode);
+  Task<Status> check_cached_ancestor(pid_t thread_id, EntryCache::Entry ancestor);
+  Task<Status> check_unprotected_sources(pid_t thread_id, History history, InodeId inode);
   Task<bool> is_stale_ancestor(NodeId ancestor, NodeId descendant);
   Task<> retire_if_stale_ancestor(pid_t thread_id, const History& history, InodeId directory);
   Task<Status> check_source_ancestry(pid_t thread_id, const History& history);
@@ -90,6 +102,7 @@ class RenameGuard {
 
   FileSystem& file_system_;
   NodeTable& nodes_;
+  EntryCache& entry_cache_;
   boost::unordered_flat_map<pid_t, History> histories_;
   bool is_move_in_progress_ = false;
 };

@@ -124,10 +124,7 @@ void FuseSession::process_request(std::span<uint8_t> request) {
   ByteReader reader(request);
   is_answering_init = reader.read_struct<fuse_in_header>()->opcode == FUSE_INIT;
   if (is_answering_init) {
-    const auto version = reader.read_struct<std::array<uint32_t, 2>>();  // Major and minor.
-    if ((*version)[1] >= kPruneMinorVersion) {
-      adapter_->get_cache_invalidator().enable_pruning();
-    }
+    adapter_->use_kernel_features(request.subspan(sizeof(fuse_in_header)));
   }
   const fuse_buf buffer{.size = request.size(), .mem = request.data()};
   fuse_session_process_buf(session_, &buffer);

@@ -81,7 +81,16 @@ SystemCall decode_system_call(pid_t thread_id, int64_t number, const Arguments& 
       return decode_open(arguments[1], 0);
     case SYS_creat:
       return decode_open(O_WRONLY, 0);
+    case SYS_mkdir:
+    case SYS_mknod:
+    case SYS_symlink:
+    case SYS_link:
 #endif
+    case SYS_mkdirat:
+    case SYS_mknodat:
+    case SYS_symlinkat:
+    case SYS_linkat:
+      return {Kind::kCreation};
     case SYS_renameat:
       return decode_rename(0);
     case SYS_renameat2:
@@ -98,6 +107,21 @@ SystemCall decode_system_call(pid_t thread_id, int64_t number, const Arguments& 
     case SYS_sendmsg:
     case SYS_sendmmsg:
       return {Kind::kSocketSend};
+    case SYS_bind:
+    case SYS_fstat:
+    case SYS_fchdir:
+    case SYS_fchmod:
+    case SYS_fchown:
+    case SYS_fgetxattr:
+    case SYS_flistxattr:
+    case SYS_fsetxattr:
+    case SYS_fremovexattr:
+    case SYS_lseek:
+      return {Kind::kNotRestartable};
+    case SYS_newfstatat:
+    case SYS_statx:
+    case SYS_utimensat:
+      return {read_path(thread_id, arguments[1]).empty() ? Kind::kNotRestartable : Kind::kOther};
     default:
       return {Kind::kOther};
   }

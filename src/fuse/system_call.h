@@ -21,6 +21,9 @@ struct SystemCall {
     kRename,
     kOpen,
     kSocketSend,  // connect, or a send to an address.
+    // mkdir, mknod, symlink and link, which pass on ESTALE from the lookup of the new name.
+    kCreation,
+    kNotRestartable,  // bind, and calls that name an inode by its descriptor.
   };
 
   struct Name {

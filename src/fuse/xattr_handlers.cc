@@ -55,17 +55,17 @@ void add_xattr_operations(fuse_lowlevel_ops& operations) {
   operations.getxattr = [](fuse_req_t request, fuse_ino_t node, const char* name,
                            size_t buffer_bytes) {
     read_count.add();
-    start_handler(get_xattr, request, node, name, buffer_bytes);
+    start_path_handler(get_xattr, request, node, name, buffer_bytes);
   };
   operations.listxattr = [](fuse_req_t request, fuse_ino_t node, size_t buffer_bytes) {
-    start_handler(list_xattrs, request, node, buffer_bytes);
+    start_path_handler(list_xattrs, request, node, buffer_bytes);
   };
   operations.setxattr = [](fuse_req_t request, fuse_ino_t node, const char* name, const char* value,
                            size_t value_bytes, int flags) {
-    start_handler(set_xattr, request, node, name, std::string(value, value_bytes), flags);
+    start_path_handler(set_xattr, request, node, name, std::string(value, value_bytes), flags);
   };
   operations.removexattr = [](fuse_req_t request, fuse_ino_t node, const char* name) {
-    start_handler(set_xattr, request, node, name, std::nullopt, 0);
+    start_path_handler(set_xattr, request, node, name, std::nullopt, 0);
   };
 }
 

@@ -1,0 +1,380 @@
+// Directory entries that the kernel follows without a request.
+
+#include <linux/openat2.h>
+#include <sched.h>
+#include <sys/mount.h>
+#include <sys/syscall.h>
+
+#include <csignal>
+#include <future>
+#include <thread>
+
+#include "cluster/hidden_callers.h"
+
+namespace tandemfs {
+namespace {
+
+using namespace std::chrono_literals;
+using std::filesystem::create_directories;
+using testing::AnyOf;
+
+const User kUser{1000, 1000};
+
+int try_stat(const Path& path) {
+  struct stat status{};
+  return get_errno(stat(path.c_str(), &status));
+}
+
+int try_stat_as_user(const Path& path) {
+  int result = 0;
+  run_as_user(kUser, [&] { result = try_stat(path); });
+  return result;
+}
+
+// Whether the kernel resolves `path` without a request.
+bool is_cached(const Path& path) {
+  const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_CACHED};
+  return static_cast<bool>(FileDescriptor(
+      static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof(how)))));
+}
+
+// Calls stat for `duration`, and returns whether `path` was cached after any call.
+bool use_path(const Path& path, std::chrono::milliseconds duration) {
+  bool was_cached = false;
+  const auto deadline = std::chrono::steady_clock::now() + duration;
+  for (int count = 0; count < 20 || std::chrono::steady_clock::now() < deadline; ++count) {
+    EXPECT_EQ(try_stat(path), 0) << path;
+    was_cached = was_cached || is_cached(path);
+  }
+  return was_cached;
+}
+
+void wait_until_uncached(const Path& path) {
+  while (is_cached(path)) {
+    std::this_thread::sleep_for(1ms);
+  }
+}
+
+// On return, a timeout of about `duration`, or of 100 ms if that is less, has just begun.
+void cache_path(const Path& path, std::chrono::milliseconds duration = 20ms) {
+  ASSERT_TRUE(wait_until([&] {
+    use_path(path, duration);
+    wait_until_uncached(path);
+    return try_stat(path) == 0 && is_cached(path);
+  })) << path;
+}
+
+// Keeps paths busy, so that their entries are cached whenever that is possible.
+std::jthread start_walker(std::vector<Path> paths) {
+  return std::jthread([paths = std::move(paths)](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      for (const Path& path : paths) {
+        EXPECT_THAT(try_stat(path), AnyOf(0, ENOENT)) << path;
+      }
+    }
+  });
+}
+
+class EntryCacheTest : public ClusterTest {
+ protected:
+  void SetUp() override {
+    start_cluster({.node_count = 3, .mounts_per_node = 2});
+    local = get_mount(0);
+    remote = get_mount(1);
+    changing_mounts = {remote, local.string() + ".1", local};
+    // A lock server that joins later would wait for a paused node's report, and stall every node.
+    ASSERT_TRUE(wait_until([&] {
+      return std::ranges::all_of(query_status()["lock_servers"], [](const nlohmann::json& server) {
+        return server.value("shards", 0) > 0 && server.value("rebuilding_shards", 1) == 0;
+      });
+    }));
+  }
+
+  // Creates a directory with these subdirectories, and returns its path relative to a mount.
+  Path create_tree(const std::vector<Path>& directories) {
+    const Path base = std::to_string(next_tree_number_++);
+    for (const Path& directory : directories) {
+      create_directories(local / base / directory);
+    }
+    return base;
+  }
+
+  Path local;
+  Path remote;
+  std::vector<Path> changing_mounts;
+
+ private:
+  int next_tree_number_ = 0;
+};
+
+TEST_F(EntryCacheTest, OnlyBusyDirectoriesThatEveryoneMayReachAreCached) {
+  run_checked_command(
+      {"sh", "-c", R"(cd "$0" && mkdir -p a/b && touch a/b/file && mv a c && rm -r c)", local});
+  EXPECT_EQ(query_counter("node-0", "fs.entry_lock_requests"), 0);
+
+  const Path base = local / create_tree({"public/inner", "private/inner", "acl/inner"});
+  write_file(base / "public/file", "");
+  ASSERT_EQ(chmod((base / "private").c_str(), 0750), 0);
+  run_checked_command({"setfacl", "-m", "u:1000:r", base / "acl"});
+  cache_path(base / "public/inner");
+  cache_path(base / "private");
+  for (const char* name : {"public/file", "private/inner", "acl/inner"}) {
+    EXPECT_FALSE(use_path(base / name, 50ms)) << name;
+  }
+  ASSERT_EQ(chmod((remote / base.filename() / "private").c_str(), 0711), 0);
+  cache_path(base / "private/inner");
+}
+
+TEST_F(EntryCacheTest, NextLookupSeesEveryChangeOfACachedName) {
+  for (const Path& mount : changing_mounts) {
+    SCOPED_TRACE(mount);
+    const Path base = create_tree({"moved/inner", "removed", "replaced", "source", "a/in_a", "b"});
+    const Path here = local / base;
+    const Path there = mount / base;
+
+    cache_path(here / "moved/inner");
+    ASSERT_EQ(try_rename(there / "moved", there / "b/moved"), 0);
+    EXPECT_EQ(try_stat(here / "moved/inner"), ENOENT);
+
+    cache_path(here / "removed");
+    ASSERT_EQ(get_errno(rmdir((there / "removed").c_str())), 0);
+    EXPECT_EQ(try_open(here / "removed", O_PATH), ENOENT);
+
+    const ino_t source_number = get_status(there / "source").st_ino;
+    cache_path(here / "replaced");
+    ASSERT_EQ(try_rename(there / "source", there / "replaced"), 0);
+    EXPECT_EQ(get_status(here / "replaced").st_ino, source_number);
+
+    cache_path(here / "a/in_a");
+    ASSERT_EQ(try_rename(there / "b", there / "a", RENAME_EXCHANGE), 0);
+    EXPECT_EQ(try_stat(here / "a/in_a"), ENOENT);
+    EXPECT_EQ(try_stat(here / "b/in_a"), 0);
+  }
+  EXPECT_GT(query_counter("node-0", "fuse.expired_entries"), 0);
+  EXPECT_GT(query_counter("node-0", "fuse.restarted_changes_of_cached_entries"), 0);
+}
+
+TEST_F(EntryCacheTest, NextLookupNeedsTheParentsCurrentSearchPermission) {
+  for (const Path& mount : changing_mounts) {
+    SCOPED_TRACE(mount);
+    const Path base = create_tree({"mode/inner", "acl/inner", "moved", "private"});
+    const auto expect_denial = [&](const Path& cached, const Path& denied, auto change) {
+      ASSERT_EQ(try_stat_as_user(local / base / cached), 0);
+      cache_path(local / base / cached, 100ms);
+      change();
+      EXPECT_EQ(try_stat_as_user(local / base / denied), EACCES) << denied;
+    };
+    expect_denial("mode/inner", "mode/inner",
+                  [&] { chmod((mount / base / "mode").c_str(), 0750); });
+    expect_denial("acl/inner", "acl/inner", [&] {
+      run_checked_command({"setfacl", "-m", "u:1000:r", mount / base / "acl"});
+    });
+    ASSERT_EQ(chmod((mount / base / "private").c_str(), 0700), 0);
+    expect_denial("moved", "private/moved", [&] {
+      EXPECT_EQ(try_rename(mount / base / "moved", mount / base / "private/moved"), 0);
+    });
+    expect_denial("", "", [&] { chmod(mount.c_str(), 0700); });
+    ASSERT_EQ(chmod(mount.c_str(), 0755), 0);
+  }
+}
+
+TEST_F(EntryCacheTest, NoMountSeesAnOldNameAfterAnotherHasSeenTheNewOne) {
+  for (uint64_t round = 0; round < select_size(30, 600); ++round) {
+    const Path base = create_tree({"old"});
+    const Path& mount = changing_mounts[round % changing_mounts.size()];
+    cache_path(local / base / "old", 5ms);
+    const std::jthread walker = start_walker({local / base / "old"});
+    run_in_parallel(2, [&](size_t index) {
+      if (index == 0) {
+        EXPECT_EQ(try_rename(mount / base / "old", mount / base / "new"), 0);
+        return;
+      }
+      while (try_stat(get_mount(2) / base / "new") != 0) {
+      }
+      EXPECT_EQ(try_open(local / base / "old", O_PATH), ENOENT) << "round " << round;
+    });
+  }
+}
+
+// Each rename holds the i_rwsem that the other's invalidation needs.
+TEST_F(EntryCacheTest, CrossedRenamesOfCachedDirectoriesFinish) {
+  for (uint64_t round = 0; round < select_size(15, 300); ++round) {
+    const Path base = create_tree({"a/inner", "b/inner", "target"});
+    const std::array mounts = {local / base, remote / base};
+    const std::vector<Path> paths = {mounts[0] / "a/inner", mounts[0] / "b/inner",
+                                     mounts[1] / "a/inner", mounts[1] / "b/inner"};
+    const std::array walkers = {start_walker(paths), start_walker(paths)};
+    ASSERT_TRUE(wait_until([&] { return std::ranges::all_of(paths, is_cached); }));
+    run_in_parallel(2, [&](size_t index) {
+      const char* const name = index == 0 ? "a" : "b";
+      EXPECT_EQ(try_rename(mounts[index] / name, mounts[index] / "target" / name), 0);
+      EXPECT_EQ(try_stat(mounts[1 - index] / name), ENOENT);
+    });
+  }
+}
+
+TEST_F(EntryCacheTest, ChangeFinishesAlthoughTheLastCallerSendsNoFurtherRequest) {
+  for (const bool is_spinning : {false, true}) {
+    const Path base = create_tree({"old"});
+    std::atomic<bool> is_renamed = false;
+    cache_path(local / base / "old");
+    wait_until_uncached(local / base / "old");
+    ASSERT_EQ(try_open(local / base / "old", O_PATH), 0);
+    const std::jthread renamer([&] {
+      EXPECT_EQ(try_rename(remote / base / "old", remote / base / "new"), 0);
+      is_renamed = true;
+      is_renamed.notify_all();
+    });
+    while (is_spinning && !is_renamed) {
+    }
+    is_renamed.wait(false);
+    EXPECT_EQ(try_stat(local / base / "old"), ENOENT);
+  }
+  EXPECT_EQ(query_counter("node-0", "fuse.replies_confirmed_by_procfs"), 2);
+}
+
+// The caller has idle priority on a busy CPU, so it starts the timeout long after the reply.
+TEST_F(EntryCacheTest, TimeoutThatStartsLateDoesNotOutlastARename) {
+  cpu_set_t one_cpu{};
+  CPU_SET(sched_getcpu(), &one_cpu);
+  for (uint64_t round = 0; round < select_size(8, 100); ++round) {
+    const Path base = create_tree({"old"});
+    cache_path(local / base / "old", 50ms);
+    wait_until_uncached(local / base / "old");
+    const FileDescriptor parent = open_file(local / base, O_PATH);
+    pause_process("node-0");
+    std::jthread caller([&] {
+      const sched_param priority{};
+      EXPECT_EQ(sched_setaffinity(0, sizeof(one_cpu), &one_cpu), 0);
+      EXPECT_EQ(sched_setscheduler(0, SCHED_IDLE, &priority), 0);
+      const FileDescriptor directory(openat(parent.get(), "old", O_PATH | O_CLOEXEC));
+    });
+    std::this_thread::sleep_for(10ms);
+    const auto occupy_cpu = [&] {
+      EXPECT_EQ(sched_setaffinity(0, sizeof(one_cpu), &one_cpu), 0);
+      for (const auto end = std::chrono::steady_clock::now() + 100ms;
+           std::chrono::steady_clock::now() < end;) {
+      }
+    };
+    const std::array competitors = {std::jthread(occupy_cpu), std::jthread(occupy_cpu)};
+    std::this_thread::sleep_for(2ms);
+    signal_process("node-0", SIGCONT);
+    std::this_thread::sleep_for(2ms);
+    ASSERT_EQ(try_rename(remote / base / "old", remote / base / "new"), 0);
+    caller.join();
+    ASSERT_EQ(try_open(local / base / "old", O_PATH), ENOENT) << "round " << round;
+  }
+}
+
+TEST_F(EntryCacheTest, PausedNodeFollowsNoEntryPastItsLease) {
+  const Path base = create_tree({"old/inner"});
+  write_file(local / base / "old/file", "");
+  const FileDescriptor inner = open_file(local / base / "old/inner", O_DIRECTORY);
+  cache_path(local / base / "old/inner", 100ms);
+  pause_process("node-0");
+  const auto start_call = [](auto call) { return std::async(std::launch::async, call); };
+  // The node cannot tell these walks from walks after its lease, with jiffies that were late.
+  const Path old_path = local / base / "old";
+  auto file_result = start_call([&] { return try_stat(old_path / "file"); });
+  auto creation_result = start_call([&] { return try_open(old_path / "created", O_CREAT); });
+  auto mkdir_result =
+      start_call([&] { return get_errno(mkdir((old_path / "made").c_str(), 0755)); });
+  auto directory_result = start_call([&] { return try_stat(old_path / "inner"); });
+  auto descriptor_result = start_call([&] { return get_status(inner).st_nlink; });
+  auto relative_result = start_call([&] { return get_errno(mkdirat(inner.get(), "made", 0755)); });
+
+  ASSERT_EQ(try_rename(remote / base / "old", remote / base / "new"), 0);
+  EXPECT_FALSE(is_cached(old_path));
+  auto later_result = start_call([&] { return try_open(old_path, O_PATH); });
+  signal_process("node-0", SIGCONT);
+  EXPECT_EQ(file_result.get(), ENOENT);
+  EXPECT_EQ(creation_result.get(), ENOENT);
+  EXPECT_EQ(mkdir_result.get(), ENOENT);
+  EXPECT_EQ(directory_result.get(), ENOENT);
+  EXPECT_EQ(later_result.get(), ENOENT);
+  EXPECT_GT(descriptor_result.get(), 0);
+  EXPECT_EQ(relative_result.get(), 0);
+  EXPECT_GT(query_counter("node-0", "fuse.restarted_stale_walks"), 0);
+  cache_path(local / base / "new/inner");
+}
+
+TEST_F(EntryCacheTest, InvalidationKeepsMountsAndWorkingDirectories) {
+  const Path base = create_tree({"outer/mounted", "outer/working"});
+  const Path outer = local / base / "outer";
+  run_in_parallel(1, [&](size_t) {
+    ASSERT_EQ(unshare(CLONE_NEWNS | CLONE_FS), 0);
+    ASSERT_EQ(mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr), 0);
+    ASSERT_EQ(mount("none", (outer / "mounted").c_str(), "tmpfs", 0, nullptr), 0);
+    write_file(outer / "mounted/file", "data");
+    ASSERT_EQ(chdir((outer / "working").c_str()), 0);
+    cache_path(outer / "mounted");
+    cache_path(outer / "working");
+    ASSERT_EQ(chmod((remote / base / "outer").c_str(), 0700), 0);
+    EXPECT_EQ(std::filesystem::current_path(), outer / "working");
+    EXPECT_EQ(read_file(outer / "mounted/file"), "data");
+    EXPECT_EQ(umount((outer / "mounted").c_str()), 0);
+  });
+}
+
+// The kernel looks up neither the cached directory nor the way to the descriptor.
+TEST_F(EntryCacheTest, CachedDirectoryMovesIntoAFormerDescendant) {
+  enum Variant { kAbsentTarget, kKnownTarget, kExchange, kReverseExchange, kIoUring };
+  for (const Variant variant :
+       {kAbsentTarget, kKnownTarget, kExchange, kReverseExchange, kIoUring}) {
+    SCOPED_TRACE(variant);
+    if (variant == kIoUring && !is_io_uring_permitted()) {
+      continue;
+    }
+    const Path base = create_tree({"outer/inner/known"});
+    const Path outer = local / base / "outer";
+    const FileDescriptor inner = open_file(outer / "inner", O_PATH);
+    const auto move_outer = [&] {
+      const char* const name = variant == kAbsentTarget || variant == kIoUring ? "absent" : "known";
+      if (variant == kIoUring) {
+        return -run_with_io_uring([&](io_uring_sqe* entry) {
+          io_uring_prep_renameat(entry, AT_FDCWD, outer.c_str(), inner.get(), name, 0);
+        });
+      }
+      return get_errno(variant == kReverseExchange
+                           ? renameat2(inner.get(), name, AT_FDCWD, outer.c_str(), RENAME_EXCHANGE)
+                           : renameat2(AT_FDCWD, outer.c_str(), inner.get(), name,
+                                       variant == kExchange ? RENAME_EXCHANGE : 0));
+    };
+    cache_path(outer);
+    EXPECT_EQ(std::async(std::launch::async, move_outer).get(), EINVAL);
+    ASSERT_EQ(try_rename(remote / base / "outer/inner", remote / base / "inner"), 0);
+    if (variant == kIoUring) {
+      cache_path(outer, 100ms);
+      EXPECT_EQ(run_with_io_uring([&](io_uring_sqe* entry) {
+                  io_uring_prep_mkdirat(entry, inner.get(), "made", 0755);
+                }),
+                0);
+    }
+    cache_path(outer, 100ms);
+    EXPECT_EQ(std::async(std::launch::async, move_outer).get(), 0);
+  }
+}
+
+// The source is found in the cache, and removed while the target's lookup waits for node 2.
+TEST_F(EntryCacheTest, RenameNeverFailsOnATargetThatAppearedAfterItsCachedSourceVanished) {
+  const Path base = create_tree({"from/source", "to"});
+  write_file(get_mount(2) / base / "to/other", "");
+  const FileDescriptor to = open_file(local / base / "to", O_PATH);
+  cache_path(local / base / "from/source", 100ms);
+  pause_process("node-2");
+  auto result = std::async(std::launch::async, [&] {
+    return get_errno(
+        renameat(AT_FDCWD, (local / base / "from/source").c_str(), to.get(), "target"));
+  });
+  EXPECT_EQ(result.wait_for(200ms), std::future_status::timeout);
+  EXPECT_EQ(get_errno(rmdir((remote / base / "from/source").c_str())), 0);
+  pause_process("node-0");
+  signal_process("node-2", SIGCONT);
+  EXPECT_TRUE(wait_until_node_is_absent(0));
+  write_file(remote / base / "to/target", "");
+  signal_process("node-0", SIGCONT);
+  EXPECT_EQ(result.get(), ENOENT);
+}
+
+}  // namespace
+}  // namespace tandemfs
