@@ -169,6 +169,7 @@ const std::map<std::string_view, bool OptimizationOptions::*> kOptimizations = {
     {"server_priority", &OptimizationOptions::disables_server_priority},
     {"rename_absorption", &OptimizationOptions::disables_rename_absorption},
     {"snapshot_listing", &OptimizationOptions::disables_snapshot_listing},
+    {"spare_cpu_polling", &OptimizationOptions::disables_spare_cpu_polling},
     {"streamed_writes", &OptimizationOptions::disables_streamed_writes},
     {"value_block", &OptimizationOptions::disables_value_block},
     {"write_behind", &OptimizationOptions::disables_write_behind}};

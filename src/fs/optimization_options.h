@@ -22,6 +22,7 @@ struct OptimizationOptions {
   bool disables_server_priority = false;
   bool disables_rename_absorption = false;
   bool disables_snapshot_listing = false;
+  bool disables_spare_cpu_polling = false;
   bool disables_streamed_writes = false;
   bool disables_value_block = false;
   bool disables_write_behind = false;

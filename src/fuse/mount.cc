@@ -13,6 +13,9 @@
 namespace tandemfs {
 namespace {
 
+// Covers a caller's wakeup and next request, or a round trip to a lock server on a fast network.
+constexpr Duration kSpareCpuPollingDuration = std::chrono::microseconds(150);
+
 using Notifiers = std::vector<std::unique_ptr<Notifier>>;
 
 // Whether `path` is a FUSE mount whose daemon has exited, or exits during this call.
@@ -166,7 +169,11 @@ Status run_mount(const ClusterKey& key, MountOptions mount_options,
     notifiers.push_back(TRY(Notifier::start_process(notifiers)));
   }
   EventLoop loop(key);
-  loop.set_polling_duration(fuse_options.polling_duration);
+  if (fuse_options.polling_duration > Duration::zero()) {
+    loop.set_polling_duration(fuse_options.polling_duration);
+  } else if (!mount_options.optimizations.disables_spare_cpu_polling) {
+    loop.set_spare_cpu_polling_duration(kSpareCpuPollingDuration);
+  }
   NodeProcess process(loop, notifiers, fuse_options);
   return loop.run(process.run_until_stopped(std::move(mount_options)));
 }

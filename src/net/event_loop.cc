@@ -18,6 +18,7 @@
 
 #include "base/check.h"
 #include "base/counter.h"
+#include "net/cpu_load.h"
 #include "net/socket_stream.h"
 #include "net/tcp.h"
 
@@ -180,6 +181,7 @@ struct EventLoop::State {
   DeadlineTimer timer{poller};
   PostQueue post_queue{poller};
   Duration polling_duration{};
+  std::optional<CpuLoad> cpu_load;  // Set if polling needs spare CPUs.
   std::array<uint64_t, 128> random_values{};
   size_t unused_random_count = 0;
   std::optional<TerminationSignals> termination_signals;
@@ -209,7 +211,8 @@ void EventLoop::wait_for_events() {
     state_->poller.dispatch_events(/*should_block=*/false);
     return;
   }
-  for (const Instant polling_end = now + state_->polling_duration; now < polling_end;) {
+  const bool may_poll = !state_->cpu_load || state_->cpu_load->has_spare_cpus(now);
+  for (const Instant end = now + state_->polling_duration; may_poll && now < end;) {
     if (!state_->post_queue.empty() || state_->poller.dispatch_events(/*should_block=*/false)) {
       return;
     }
@@ -246,6 +249,11 @@ std::unique_ptr<Stream> EventLoop::adopt_socket(int fd) {
 }
 
 void EventLoop::set_polling_duration(Duration duration) { state_->polling_duration = duration; }
+
+void EventLoop::set_spare_cpu_polling_duration(Duration duration) {
+  set_polling_duration(duration);
+  state_->cpu_load.emplace();
+}
 
 Task<Result<std::unique_ptr<Stream>>> EventLoop::connect(Endpoint endpoint) {
   std::vector addresses{endpoint};

@@ -47,6 +47,8 @@ class EventLoop final : public Scheduler, public Network {
   // After an event, polls without blocking for up to `duration` before the thread sleeps. That
   // saves a wakeup when the next event follows closely. The thread yields between polls.
   void set_polling_duration(Duration duration);
+  // The same, but only while at least half of the CPUs have no runnable thread.
+  void set_spare_cpu_polling_duration(Duration duration);
 
   Task<Result<std::unique_ptr<Stream>>> connect(Endpoint endpoint) override;
   Result<std::unique_ptr<Listener>> listen(const Endpoint& endpoint) override;
