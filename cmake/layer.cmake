@@ -7,3 +7,12 @@ function(add_layer name)
   set_target_properties(tandemfs_${name} PROPERTIES LINKER_LANGUAGE CXX)
   target_link_libraries(tandemfs_${name} PUBLIC ${ARGN})
 endfunction()
+
+# tcmalloc reuses the most recently freed block, which is still in the CPU cache; see
+# journal/delivery-cost.md. The sanitizers replace the allocator themselves.
+function(link_allocator target)
+  if(NOT TANDEMFS_SANITIZERS)
+    pkg_check_modules(tcmalloc REQUIRED IMPORTED_TARGET libtcmalloc_minimal)
+    target_link_libraries(${target} PRIVATE PkgConfig::tcmalloc)
+  endif()
+endfunction()

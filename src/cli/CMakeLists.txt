@@ -9,8 +9,4 @@ add_layer(cli tandemfs_fuse tandemfs_fsck tandemfs_bench CLI11::CLI11 nlohmann_j
 add_executable(tandemfs main.cc)
 target_compile_definitions(tandemfs PRIVATE TANDEMFS_VERSION="${PROJECT_VERSION}")
 target_link_libraries(tandemfs PRIVATE tandemfs_cli)
-# The sanitizers replace the allocator themselves.
-if(NOT TANDEMFS_SANITIZERS)
-  find_package(mimalloc REQUIRED)
-  target_link_libraries(tandemfs PRIVATE mimalloc)
-endif()
+link_allocator(tandemfs)

@@ -97,9 +97,13 @@ struct Page : FieldsType {
         body.size() / sizeof(Item) > kCapacity) {
       return std::nullopt;
     }
-    Page page{*fields, std::vector<Item>(body.size() / sizeof(Item))};
-    std::ranges::copy(body, reinterpret_cast<uint8_t*>(page.items.data()));
-    return page;
+    if constexpr (std::is_same_v<Item, uint8_t>) {
+      return Page{*fields, {body.begin(), body.end()}};
+    } else {
+      Page page{*fields, std::vector<Item>(body.size() / sizeof(Item))};
+      std::ranges::copy(body, reinterpret_cast<uint8_t*>(page.items.data()));
+      return page;
+    }
   }
 };
 

@@ -88,27 +88,32 @@ void Transaction::expect_update(ResourceId resource) const {
   }
 }
 
-Task<Status> Transaction::lock(ResourceId resource, LockMode mode) {
+ReadyOrTask<Status> Transaction::lock(ResourceId resource, LockMode mode) {
   if (HeldLock* held = find_lock(resource)) {
     if (held->mode == mode || held->mode == LockMode::kExclusive) {
-      co_return {};
+      return Status();
     }
     CHECK(mode == LockMode::kExclusive);
     held->mode = mode;
-    co_return held->guard.try_upgrade() ? Status() : make_error(kRestart);
+    return held->guard.try_upgrade() ? Status() : make_error(kRestart);
   }
-  const bool is_in_order =
-      std::ranges::all_of(locks_, [&](const HeldLock& held) { return held.resource < resource; });
   LockGuard guard = session_.locks->try_acquire(resource, mode);
   if (!guard && absorbable_name != nullptr &&
       get_resource_class(resource) == ResourceClass::kBucket) {
-    co_return co_await lock_unless_absorbed(resource);
+    return lock_unless_absorbed(resource);
   }
-  if (!guard && is_in_order) {
-    guard = co_await session_.locks->acquire(resource, mode);
+  if (!guard &&
+      std::ranges::all_of(locks_, [&](const HeldLock& held) { return held.resource < resource; })) {
+    return wait_for_lock(resource, mode);
   }
   locks_.push_back({resource, mode, std::move(guard)});
-  co_return locks_.back().guard ? Status() : make_error(kRestart);
+  return locks_.back().guard ? Status() : make_error(kRestart);
+}
+
+Task<Status> Transaction::wait_for_lock(ResourceId resource, LockMode mode) {
+  LockGuard guard = co_await session_.locks->acquire(resource, mode);
+  locks_.push_back({resource, mode, std::move(guard)});
+  co_return {};
 }
 
 void Transaction::cache_image(ResourceId owner, uint64_t address, SharedBytes image) {
@@ -127,11 +132,11 @@ void Transaction::cache_image(ResourceId owner, uint64_t address, SharedBytes im
   cache.pages[address] = std::move(image);
 }
 
-Task<Result<SharedBytes>> Transaction::read_image(ResourceId owner, uint64_t address,
-                                                  uint64_t page_bytes) {
+ReadyOrTask<Result<SharedBytes>> Transaction::read_image(ResourceId owner, uint64_t address,
+                                                         uint64_t page_bytes) {
   if (const auto buffered = std::ranges::find(pages_, address, &BufferedPage::address);
       buffered != pages_.end()) {
-    co_return share_bytes(buffered->image);
+    return Result<SharedBytes>(share_bytes(buffered->image));
   }
   const LockCache& cache = get_guard(owner).get_cache();
   depend_on_record(cache.visible_sequence);
@@ -145,20 +150,30 @@ Task<Result<SharedBytes>> Transaction::read_image(ResourceId owner, uint64_t add
     image = session_.journal->find_dirty(owner, address);
   }
   if (!image) {
-    if (address % kSectorBytes != 0 || address > session_.device->get_size() - page_bytes) {
-      co_return nullptr;
-    }
-    page_read_count.add();
-    const Bytes page = CO_TRY(co_await read_blocks(session_, address, page_bytes));
-    const auto extracted = extract_image(page, address, session_.superblock.volume_id);
-    if (!extracted) {
-      co_return nullptr;
-    }
-    image = share_bytes({extracted->begin(), extracted->end()});
-    cache_image(owner, address, image);
+    return read_image_from_disk(owner, address, page_bytes);
   }
+  return Result<SharedBytes>(record_version(std::move(image)));
+}
+
+Task<Result<SharedBytes>> Transaction::read_image_from_disk(ResourceId owner, uint64_t address,
+                                                            uint64_t page_bytes) {
+  if (address % kSectorBytes != 0 || address > session_.device->get_size() - page_bytes) {
+    co_return nullptr;
+  }
+  page_read_count.add();
+  const Bytes page = CO_TRY(co_await read_blocks(session_, address, page_bytes));
+  const auto extracted = extract_image(page, address, session_.superblock.volume_id);
+  if (!extracted) {
+    co_return nullptr;
+  }
+  SharedBytes image = share_bytes({extracted->begin(), extracted->end()});
+  cache_image(owner, address, image);
+  co_return record_version(std::move(image));
+}
+
+SharedBytes Transaction::record_version(SharedBytes image) {
   session_.highest_version = std::max(session_.highest_version, get_page_header(*image).version);
-  co_return image;
+  return image;
 }
 
 void Transaction::write_image(ResourceId owner, uint64_t address, Bytes image) {

@@ -10,6 +10,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "fs/session.h"
+#include "runtime/ready_or_task.h"
 
 namespace tandemfs {
 
@@ -64,14 +65,15 @@ class Transaction {
   // Releases all locks and claims, runs `precondition` and, if it succeeds, runs the body again.
   tl::unexpected<Error> restart_after(std::function<Task<Status>()> precondition);
 
-  Task<Status> lock(ResourceId resource, LockMode mode);
+  ReadyOrTask<Status> lock(ResourceId resource, LockMode mode);
   // The transaction or its caller's next one may change `resource`. If the node has to ask for
   // the lock anyway, it accepts kExclusive. Call it before lock(resource, kShared).
   void expect_update(ResourceId resource) const;
   const LockGuard& get_guard(ResourceId resource);
 
   // Returns the image of a page under the held lock `owner`, or null if the page is invalid.
-  Task<Result<SharedBytes>> read_image(ResourceId owner, uint64_t address, uint64_t page_bytes);
+  ReadyOrTask<Result<SharedBytes>> read_image(ResourceId owner, uint64_t address,
+                                              uint64_t page_bytes);
 
   // Fails with EIO unless the page is valid and has the expected type.
   template <typename PageT>
@@ -145,6 +147,10 @@ class Transaction {
 
   HeldLock* find_lock(ResourceId resource);
   Task<Status> lock_unless_absorbed(ResourceId resource);
+  Task<Status> wait_for_lock(ResourceId resource, LockMode mode);
+  Task<Result<SharedBytes>> read_image_from_disk(ResourceId owner, uint64_t address,
+                                                 uint64_t page_bytes);
+  SharedBytes record_version(SharedBytes image);
   void cache_image(ResourceId owner, uint64_t address, SharedBytes image);
   uint64_t count_unused_units(ChunkKind kind) const;
   Task<Status> wait_for_claim(ChunkKind kind, uint64_t unit_count);
