@@ -5,14 +5,14 @@
 #include <map>
 #include <string>
 
+#include "base/named_metric.h"
+
 namespace tandemfs {
 
-// A process-wide level, for metrics. Define each at namespace scope; `name` is unique and static.
-class Gauge {
+// A process-wide level, for metrics. Its name is unique.
+class Gauge : public NamedMetric<Gauge> {
  public:
-  explicit Gauge(const char* name) noexcept;
-  Gauge(const Gauge&) = delete;
-  Gauge& operator=(const Gauge&) = delete;
+  explicit Gauge(const char* name) noexcept : NamedMetric(name) {}
 
   void set(uint64_t value) { value_.store(value, std::memory_order_relaxed); }
 
@@ -22,8 +22,6 @@ class Gauge {
  private:
   static constexpr uint64_t kUnset = UINT64_MAX;
 
-  const char* name_;
-  Gauge* next_;
   std::atomic<uint64_t> value_ = kUnset;
 };
 

@@ -5,14 +5,15 @@
 #include <bit>
 #include <vector>
 
+#include "base/named_metric.h"
 #include "runtime/scheduler.h"
 #include "runtime/task.h"
 
 namespace tandemfs {
 
-// A process-wide distribution of durations. Define each at namespace scope, with static strings.
+// A process-wide distribution of durations.
 // Histograms that share `name` differ in `operation`. Any thread may record or read.
-class LatencyHistogram {
+class LatencyHistogram : public NamedMetric<LatencyHistogram> {
  public:
   // The bounds double from 8 us to 16.8 s. One further bucket has no bound.
   static constexpr Duration kFirstBound = std::chrono::microseconds(8);
@@ -25,9 +26,8 @@ class LatencyHistogram {
     Duration sum{};
   };
 
-  explicit LatencyHistogram(const char* name, const char* operation = nullptr) noexcept;
-  LatencyHistogram(const LatencyHistogram&) = delete;
-  LatencyHistogram& operator=(const LatencyHistogram&) = delete;
+  explicit LatencyHistogram(const char* name, const char* operation = nullptr) noexcept
+      : NamedMetric(name), operation_(operation) {}
 
   // The longest duration that bucket `index` counts.
   static constexpr Duration get_bound(size_t index) { return kFirstBound * (int64_t{1} << index); }
@@ -51,9 +51,7 @@ class LatencyHistogram {
   static std::vector<Snapshot> take_all_snapshots();
 
  private:
-  const char* name_;
   const char* operation_;
-  LatencyHistogram* next_;
   std::array<std::atomic<uint64_t>, kBoundCount + 1> bucket_counts_{};
   std::atomic<int64_t> sum_ns_ = 0;
 };
