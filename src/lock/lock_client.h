@@ -75,6 +75,9 @@ class LockGuard {
 
   // Whether another node is waiting for the lock now.
   bool is_revoked() const;
+  // How many other nodes, up to 127, were queued for kExclusive or by prefetch_for_update when this
+  // node was granted kExclusive.
+  uint32_t get_waiting_writer_count() const;
 
   // Returns the lock to its server, after write_back, as soon as it has no local holder or
   // waiter, so that the next node gets it in one round trip.

@@ -49,6 +49,7 @@ class LockEntry : public boost::intrusive::list_base_hook<> {
   LockMode mode;                              // What the node holds.
   LockMode requested_mode = LockMode::kNone;  // Of the outstanding request.
   LockMode revoking_mode = LockMode::kNone;   // What another node waits for.
+  uint8_t waiting_writer_count = 0;           // Of the last grant.
 
   bool is_writing_back : 1 = false;
   bool is_evicted : 1 = false;  // To be returned when idle, unless it is used again first.

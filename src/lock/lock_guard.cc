@@ -40,6 +40,8 @@ bool LockGuard::consume_contention_flag() const {
 
 bool LockGuard::is_revoked() const { return entry_->is_revoked(); }
 
+uint32_t LockGuard::get_waiting_writer_count() const { return entry_->waiting_writer_count; }
+
 void LockGuard::return_when_idle() const { entry_->returns_when_idle = true; }
 
 void LockGuard::record_overwrite(std::string key) const {

@@ -86,14 +86,17 @@ struct ReportedHold {
   std::array<uint8_t, 7> padding{};
 };
 
+inline constexpr uint8_t kMaxWaitingWriterCount = 127;
+
 struct LockMessage {
   ResourceId resource = 0;
   uint32_t shard_epoch = 0;
   LockMode mode = LockMode::kNone;
-  uint8_t was_contended : 1 = 0;      // kGrant: waited for another node's kShared or kExclusive.
-  uint8_t accepts_exclusive : 7 = 0;  // kRequest for kShared: see prefetch_for_update.
-  uint8_t is_sole_holder = 0;         // kGrant: no other node holds the resource in any mode.
-  uint8_t server_has_value = 0;       // kRevoke: the release need not carry the value block.
+  uint8_t was_contended : 1 = 0;         // kGrant: waited for another node's kShared or kExclusive.
+  uint8_t accepts_exclusive : 7 = 0;     // kRequest for kShared: see prefetch_for_update.
+  uint8_t is_sole_holder : 1 = 0;        // kGrant: no other node holds the resource in any mode.
+  uint8_t waiting_writer_count : 7 = 0;  // kGrant: see LockGuard::get_waiting_writer_count.
+  uint8_t server_has_value = 0;          // kRevoke: the release need not carry the value block.
 };
 
 // A validated frame that is about one resource. `value` points into the frame.

@@ -176,6 +176,7 @@ Status NodeLockTable::handle_grant(const ResourceFrame& frame) {
   entry->server_has_value = !is_exclusive && !frame.value.empty();
   entry->is_sole_holder = is_exclusive && message.is_sole_holder != 0;
   entry->was_contended = message.was_contended != 0;
+  entry->waiting_writer_count = message.waiting_writer_count;
   assign_turns(*entry);
   mark_recently_used(*entry);
   advance_entry(*entry);

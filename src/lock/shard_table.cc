@@ -138,7 +138,7 @@ Status ShardTable::handle_request(ResourceId resource, Request request) {
     return make_state_error("request is not stronger than the hold", resource, mode);
   }
   if (queued == queues_.end() && is_open() && is_grantable(holders, slot, mode)) {
-    grant_lock(resource, holders, request, /*is_last_request=*/true, /*was_contended=*/false);
+    grant_lock(resource, holders, request, /*later_requests=*/{}, /*was_contended=*/false);
     return {};
   }
   Queue& queue = queues_[resource];
@@ -277,7 +277,8 @@ void ShardTable::process_queue(ResourceId resource) {
     auto head = queue.requests.begin();
     for (; head != queue.requests.end() && is_grantable(holders, head->slot, head->mode); ++head) {
       queue_latency.record(get_time() - head->queue_time);
-      grant_lock(resource, holders, *head, head + 1 == queue.requests.end(),
+      grant_lock(resource, holders, *head,
+                 std::span<const Request>(&*head, queue.requests.end() - head).subspan(1),
                  head->initial_conflict_count != queue.conflict_count);
       queue.exclusive_grant_count += head->mode == LockMode::kExclusive ? 1 : 0;
     }
@@ -294,9 +295,9 @@ void ShardTable::process_queue(ResourceId resource) {
 }
 
 void ShardTable::grant_lock(ResourceId resource, Holders& holders, const Request& request,
-                            bool is_last_request, bool was_contended) {
+                            std::span<const Request> later_requests, bool was_contended) {
   const uint32_t slot = request.slot;
-  const bool is_upgraded = request.accepts_exclusive && is_last_request &&
+  const bool is_upgraded = request.accepts_exclusive && later_requests.empty() &&
                            is_grantable(holders, slot, LockMode::kExclusive);
   const LockMode mode = is_upgraded ? LockMode::kExclusive : request.mode;
   Holder& holder = find_or_add_holder(holders, slot);
@@ -309,11 +310,18 @@ void ShardTable::grant_lock(ResourceId resource, Holders& holders, const Request
   }
   holder.mode = mode;
   ++context_.grant_count;
+  const auto may_write = [](const Request& later) {
+    return later.mode == LockMode::kExclusive || later.accepts_exclusive;
+  };
+  const auto writer_count = static_cast<uint8_t>(std::min<ptrdiff_t>(
+      mode == LockMode::kExclusive ? std::ranges::count_if(later_requests, may_write) : 0,
+      kMaxWaitingWriterCount));
   send_message(slot, LockFrameType::kGrant,
                {.resource = resource,
                 .mode = mode,
                 .was_contended = was_contended,
-                .is_sole_holder = holders.size() == 1},
+                .is_sole_holder = holders.size() == 1,
+                .waiting_writer_count = writer_count},
                value);
   if (mode == LockMode::kExclusive) {
     context_.values.erase_value(resource);

@@ -106,7 +106,7 @@ class ShardTable {
   void process_all_queues();
   void process_queue(ResourceId resource);
   void grant_lock(ResourceId resource, Holders& holders, const Request& request,
-                  bool is_last_request, bool was_contended);
+                  std::span<const Request> later_requests, bool was_contended);
   void revoke_conflicting_holds(ResourceId resource, Holders& holders, Queue& queue);
   void answer_queries(ResourceId resource, const Holders& holders, Queue& queue);
   void send_lengths(uint32_t slot, const ResourceFrame& query);
