@@ -15,6 +15,9 @@ inline constexpr size_t kMaxNameBytes = 255;
 inline constexpr uint64_t kMaxNameHash = (uint64_t{1} << 62) - 1;
 inline constexpr size_t kMaxDirectoryDepth = 16;
 
+// A subdirectory_count that is no longer maintained. The directory then reports one link.
+inline constexpr uint64_t kUnknownSubdirectoryCount = UINT64_MAX;
+
 enum class DirectoryRole : uint8_t { kRoot, kIndex, kBucket };
 
 struct DirectoryFields {

@@ -12,8 +12,6 @@ Counter index_lookup_count("fs.locked_index_lookups");
 
 constexpr int64_t kRecentChangeNs = 100'000'000;
 constexpr int64_t kContentionResetNs = 1'000'000'000;
-// Reached when more than about 6% of a bucket's changes wait for another writer.
-constexpr uint16_t kSplitContentionLevel = 4 * kContentionStep;
 
 // Searches and scans rely on these properties to stay within bounds and to end.
 bool has_valid_shape(const DirectoryFields& page) {
@@ -231,15 +229,7 @@ Task<Status> Directory::set_entry(std::string_view name, std::optional<EntryTarg
   }
 
   bucket.rename_count += kind == ChangeKind::kRenameWithinDirectory ? 1 : 0;
-  if (update_contention(*transaction_, bucket) >= kSplitContentionLevel &&
-      can_split_for_contention(bucket) &&
-      !session.node.options.optimizations.disables_contention_split) {
-    bucket.contention_count = 0;
-    transaction_->run_after_commit(
-        [&session, id, hash, width = bucket.last_hash - bucket.first_hash] {
-          session.scope.spawn(split_contended_bucket(session, id, hash, width));
-        });
-  } else if (kind != ChangeKind::kCreation) {
+  if (!schedule_contention_split(*this, bucket, hash) && kind != ChangeKind::kCreation) {
     const DirectoryNode root = CO_TRY(co_await read_root(LockMode::kShared));
     const bool is_shared = root.write_window_end_ns != 0;
     if (is_shared || is_written_by_several_nodes(session, root)) {

@@ -52,6 +52,12 @@ class Directory {
   ResourceId get_root_resource() const {
     return make_resource(ResourceClass::kRoot, inode.directory_root_address);
   }
+  // Each exclusive request for a shared root stalls all writers, and many nodes see the same reason
+  // for one at once. They queue for this lock instead, and then check their reason again.
+  ResourceId get_root_upgrade_resource() const {
+    return make_resource(ResourceClass::kListing, inode.directory_root_address);
+  }
+  Task<Status> upgrade_shared_root() const;
 
   Task<Result<DirectoryNode>> read_root(LockMode mode) const;
   Task<Result<DirectoryNode>> read_child(const DirectoryChild& child, LockMode mode) const;
@@ -92,12 +98,17 @@ class Directory {
   bool owns_page(const DirectoryFields& fields) const;
 
   Transaction* transaction_;
+  // What prepare_change saw in the root page, for record_change.
+  mutable bool is_window_ending_ = false;
+  mutable bool has_subdirectory_count_ = true;
 };
 
 // Counts a change of `node`, which the transaction holds exclusively, and returns the resulting
 // contention level. The level rises by kContentionStep for a wait behind another node's recent
 // change, and falls by one otherwise.
 inline constexpr uint16_t kContentionStep = 16;
+// Reached when more than about 6% of a bucket's changes wait for another writer.
+inline constexpr uint16_t kSplitContentionLevel = 4 * kContentionStep;
 uint16_t update_contention(Transaction& transaction, DirectoryNode& node);
 
 // Whether another node is likely to make the directory's next change.

@@ -8,12 +8,28 @@ namespace {
 Counter split_count("fs.directory_splits");
 Counter index_split_count("fs.directory_index_splits");
 Counter contention_split_count("fs.directory_contention_splits");
+Counter added_level_count("fs.directory_levels_added_below_root");
+Counter two_level_split_count("fs.directory_two_level_splits");
 Counter merge_count("fs.directory_merges");
 
-// One transaction can claim at most 32 scattered pages (kMaxRunCounts in ledger.cc).
 constexpr uint64_t kContentionSplitWays = 16;
+static_assert(kContentionSplitWays <= Ledger::kMaxPageRunCount);
+// Once the root is split, a further split waits for every writer in its bucket's queue. A root with
+// this many writers in its queue therefore gets two levels at once, with an index for each of them.
+constexpr uint32_t kTwoLevelSplitWriterCount = 8;
+constexpr uint64_t kMaxSplitIndexCount = 32;
+constexpr uint64_t kAddedLevelWays = 4;
+// Enough for 10^9 buckets. Merges can leave a deep and narrow tree, which must not grow deeper.
+constexpr size_t kMaxSharedIndexDepth = 6;
+// An upper bound of the journal space for a page without entries, or with kContentionSplitWays
+// children.
+constexpr uint64_t kNewPageRecordBytes = 512;
+// A split keeps the root's lock while it waits for pages, which is against the lock order. This
+// timeout ends a deadlock.
+constexpr Duration kRootHoldTimeout = std::chrono::milliseconds(200);
 // Each listing reads every bucket, so contention alone creates no more than this many.
 constexpr uint64_t kMaxContentionBucketCount = 4096;
+constexpr uint64_t kMinContentionBucketWidth = kMaxNameHash / kMaxContentionBucketCount;
 
 using Path = std::vector<DirectoryNode>;
 using Children = std::vector<DirectoryChild>;
@@ -58,97 +74,144 @@ Result<std::vector<DirectoryNode>> divide_node(const DirectoryNode& node, uint64
   return parts;
 }
 
-// Splits path[level], whose parent has room. The root instead moves its content one level down.
-Task<Status> split_node(Transaction& transaction, Path& path, size_t level, uint64_t part_count) {
-  DirectoryNode& node = path[level];
-  DirectoryNode& parent = path[level == 0 ? 0 : level - 1];
+enum class SplitCause : uint8_t { kCapacity, kContention };
+
+// Gives an address to each of `parts` that has none, and requests its lock.
+Result<Children> allocate_parts(Transaction& transaction, std::span<DirectoryNode> parts) {
+  Children children;
+  for (DirectoryNode& part : parts) {
+    const uint64_t address =
+        part.resource != 0 ? part.get_address() : TRY(transaction.allocate_unit(ChunkKind::kPages));
+    children.push_back({part.first_hash, address, part.has_children});
+    part.resource = get_child_resource(children.back());
+    transaction.get_session().locks->prefetch(part.resource, LockMode::kExclusive);
+  }
+  return children;
+}
+
+Task<Status> store_parts(Transaction& transaction, std::span<const DirectoryNode> parts,
+                         SplitCause cause) {
+  for (const DirectoryNode& part : parts) {
+    CO_TRY(co_await transaction.lock(part.resource, LockMode::kExclusive));
+    part.store(transaction);
+    if (cause == SplitCause::kContention) {  // Other nodes are waiting for these pages.
+      transaction.return_after_commit(part.resource);
+    }
+  }
+  co_return {};
+}
+
+// Divides `node` among new pages and its own, and adds those to `parent`, which has room. If `node`
+// is `parent`, its content moves one level down instead.
+Task<Status> split_node(Transaction& transaction, DirectoryNode& parent, DirectoryNode& node,
+                        uint64_t part_count, SplitCause cause) {
+  CHECK(part_count <= Ledger::kMaxPageRunCount);
+  const bool adds_level = &node == &parent;
   CO_TRY(co_await transaction.lock(parent.resource, LockMode::kExclusive));
   CO_TRY(co_await transaction.lock(node.resource, LockMode::kExclusive));
   auto parts = CO_TRY(divide_node(node, part_count));
-  CO_TRY(transaction.claim_units(ChunkKind::kPages, level == 0 ? part_count : part_count - 1));
-
-  Children new_children;
-  for (const DirectoryNode& part : parts) {
-    uint64_t address = node.get_address();
-    if (level == 0 || !new_children.empty()) {
-      address = CO_TRY(transaction.allocate_unit(ChunkKind::kPages));
-    }
-    new_children.push_back({part.first_hash, address, part.has_children});
-  }
-  for (const DirectoryChild& child : new_children) {
-    transaction.get_session().locks->prefetch(get_child_resource(child), LockMode::kExclusive);
-  }
-  for (size_t index = 0; index < part_count; ++index) {
-    parts[index].resource = get_child_resource(new_children[index]);
-    CO_TRY(co_await transaction.lock(parts[index].resource, LockMode::kExclusive));
-    parts[index].store(transaction);
-  }
-
-  if (level == 0) {
+  CO_TRY(transaction.claim_units(ChunkKind::kPages, adds_level ? part_count : part_count - 1));
+  parts.front().resource = adds_level ? 0 : node.resource;
+  Children children = CO_TRY(allocate_parts(transaction, parts));
+  CO_TRY(co_await store_parts(transaction, parts, cause));
+  transaction.run_after_commit(
+      [is_index = node.has_children != 0] { (is_index ? index_split_count : split_count).add(); });
+  if (adds_level) {
     parent.has_children = 1;
     parent.rename_count = 0;
-    parent.items = encode_children(new_children);
   } else {
-    Children children = CO_TRY(parent.get_children());
-    const auto index = static_cast<ptrdiff_t>(find_child_index(children, node.first_hash));
-    children.insert(children.begin() + index + 1, new_children.begin() + 1, new_children.end());
-    parent.items = encode_children(children);
+    Children siblings = CO_TRY(parent.get_children());
+    const auto index = static_cast<ptrdiff_t>(find_child_index(siblings, node.first_hash));
+    siblings.insert(siblings.begin() + index + 1, children.begin() + 1, children.end());
+    children = std::move(siblings);
   }
+  parent.items = encode_children(children);
   parent.store(transaction);
-  if (part_count > 2) {  // Other nodes are waiting for these pages.
-    for (const DirectoryNode& part : parts) {
-      transaction.return_after_commit(part.resource);
-    }
+  if (cause == SplitCause::kContention) {
     transaction.return_after_commit(parent.resource);
   }
   co_return {};
 }
 
-// Every writer of a shared directory holds the root's lock, so splitting a bucket directly below
-// the root stalls them all. Index pages are only hints, and can change without that.
-bool should_move_buckets_from_root(const DirectoryNode& root) {
-  const auto children = decode_children(root);
-  return root.write_window_end_ns != 0 && children && children->size() >= 4 &&
-         std::ranges::none_of(*children,
-                              [](const DirectoryChild& child) { return child.is_index; });
+// Moves the entries of `root` into kContentionSplitWays buckets under each of `index_count` index
+// pages. The transaction has claimed all of those pages.
+Task<Status> split_root_into_two_levels(Transaction& transaction, DirectoryNode& root,
+                                        uint64_t index_count) {
+  auto indexes = CO_TRY(divide_node(root, index_count));
+  std::vector<DirectoryNode> buckets;
+  for (DirectoryNode& index : indexes) {
+    auto parts = CO_TRY(divide_node(index, kContentionSplitWays));
+    index.items = encode_children(CO_TRY(allocate_parts(transaction, parts)));
+    index.role = DirectoryRole::kIndex;
+    index.has_children = 1;
+    index.rename_count = 0;
+    std::ranges::move(parts, std::back_inserter(buckets));
+  }
+  root.items = encode_children(CO_TRY(allocate_parts(transaction, indexes)));
+  root.has_children = 1;
+  root.rename_count = 0;
+  root.store(transaction);
+  transaction.return_after_commit(root.resource);
+  transaction.run_after_commit([] { two_level_split_count.add(); });
+  CO_TRY(co_await store_parts(transaction, indexes, SplitCause::kContention));
+  co_return co_await store_parts(transaction, buckets, SplitCause::kContention);
 }
 
-// Splits the bucket at the end of `path` and returns true, or first makes room in an index.
-Task<Result<bool>> split_next_node(Transaction& transaction, Path& path, uint64_t bucket_ways) {
-  size_t level = path.size() - 1;
-  uint64_t part_count = bucket_ways;
-  while (level > 0 && path[level - 1].items.size() / sizeof(DirectoryChild) + part_count - 1 >
-                          kMaxDirectoryChildCount) {
-    --level;
-    part_count = 2;
-  }
-  if (level == 1 && should_move_buckets_from_root(path.front())) {
-    level = 0;
-    part_count =
-        std::min(path.front().items.size() / sizeof(DirectoryChild), kContentionSplitWays) / 2;
-  }
-  CO_TRY(co_await split_node(transaction, path, level, part_count));
-  const bool is_bucket = level + 1 == path.size();
-  transaction.run_after_commit(
-      [is_bucket] { (is_bucket ? split_count : index_split_count).add(); });
-  co_return is_bucket;
+size_t count_children(const DirectoryNode& node) {
+  return node.items.size() / sizeof(DirectoryChild);
 }
 
-// Runs transactions on the path to the bucket of `hash` until `step` returns true. A directory
-// that has been removed ends them too. Each restart queues again for a contended lock, which
-// claiming `page_count` pages first and locking the root in `root_mode` at once can avoid.
+// Returns true if the last of `indexes`, which start at the root, can take `child_count` more
+// children. Otherwise it splits one of them.
+//
+// Every writer of a shared directory holds the root's lock, so a change of the root stalls them
+// all. The pages directly below it therefore become indexes, which add a level when they are full.
+Task<Result<bool>> ensure_index_capacity(const Directory& directory,
+                                         std::span<DirectoryNode> indexes, size_t child_count,
+                                         SplitCause cause) {
+  size_t end = indexes.size();
+  while (end > 0 && count_children(indexes[end - 1]) + child_count > kMaxDirectoryChildCount) {
+    --end;
+    child_count = 1;
+  }
+  DirectoryNode& root = indexes.front();
+  const bool is_shared = root.write_window_end_ns != 0;
+  Transaction& transaction = directory.get_transaction();
+  if (is_shared && end == 1 && indexes.size() > 1 && indexes.size() < kMaxSharedIndexDepth) {
+    CO_TRY(co_await split_node(transaction, indexes[1], indexes[1], kAddedLevelWays, cause));
+    transaction.run_after_commit([] { added_level_count.add(); });
+    co_return false;
+  }
+  if (is_shared && end <= 1) {
+    CO_TRY(co_await directory.upgrade_shared_root());
+  }
+  if (end < indexes.size()) {
+    CO_TRY(co_await split_node(transaction, indexes[std::max<size_t>(end, 1) - 1], indexes[end], 2,
+                               cause));
+    co_return false;
+  }
+  const Children children = CO_TRY(root.get_children());
+  if (is_shared && children.size() >= 4 &&
+      std::ranges::none_of(children, [](const DirectoryChild& child) { return child.is_index; })) {
+    CO_TRY(co_await split_node(transaction, root, root,
+                               std::min(children.size(), kContentionSplitWays) / 2, cause));
+    co_return false;
+  }
+  co_return true;
+}
+
+// Runs transactions on the directory until `step` returns true, or the directory has been removed.
+// Each first claims `page_count` pages, because a wait for them would release its locks.
 template <typename Step>
-Task<Status> restructure_path(Session& session, InodeId id, uint64_t hash, Step step,
-                              uint64_t page_count = 0, LockMode root_mode = LockMode::kShared) {
+Task<Status> restructure_directory(Session& session, InodeId id, Step step,
+                                   uint64_t page_count = 0) {
   const auto body = [&](Transaction& transaction) -> Task<Result<bool>> {
     CO_TRY(transaction.claim_units(ChunkKind::kPages, page_count));
     const Directory directory = CO_TRY(co_await Directory::open(transaction, id));
     if (directory.inode.link_count == 0) {
       co_return true;
     }
-    CO_TRY(co_await transaction.lock(directory.get_root_resource(), root_mode));
-    Path path = CO_TRY(co_await directory.read_path(hash, LockMode::kShared));
-    co_return co_await step(directory, path);
+    co_return co_await step(directory);
   };
   Result<bool> is_done = false;
   while (is_done && !*is_done) {
@@ -158,6 +221,91 @@ Task<Status> restructure_path(Session& session, InodeId id, uint64_t hash, Step 
     co_return tl::unexpected(is_done.error());
   }
   co_return {};
+}
+
+// Splits the bucket of `hash` several ways, if last_hash - first_hash is still `width` or more. The
+// indexes show that, so only the split itself waits in the bucket's queue.
+Task<> split_contended_bucket(Session& session, InodeId id, uint64_t hash, uint64_t width) {
+  const uint64_t ways = std::min(kContentionSplitWays, width / kMinContentionBucketWidth);
+  const auto step = [=](const Directory& directory) -> Task<Result<bool>> {
+    Path indexes;
+    indexes.push_back(CO_TRY(co_await directory.read_root(LockMode::kShared)));
+    if (indexes.front().has_children == 0) {
+      co_return true;
+    }
+    DirectoryChild child;
+    for (;;) {
+      const Children children = CO_TRY(indexes.back().get_children());
+      const size_t index = find_child_index(children, hash);
+      child = children[index];
+      const uint64_t last_hash = index + 1 < children.size() ? children[index + 1].first_hash - 1
+                                                             : indexes.back().last_hash;
+      if (last_hash - child.first_hash < width) {
+        co_return true;
+      }
+      if (!child.is_index) {
+        break;
+      }
+      indexes.push_back(CO_TRY(co_await directory.read_child(child, LockMode::kShared)));
+      if (!indexes.back().covers_hash(hash) || indexes.size() == kMaxDirectoryDepth) {
+        co_return report_corrupt_page(child.address);
+      }
+    }
+    const bool has_capacity = CO_TRY(
+        co_await ensure_index_capacity(directory, indexes, ways - 1, SplitCause::kContention));
+    if (!has_capacity) {
+      co_return false;
+    }
+    Transaction& transaction = directory.get_transaction();
+    CO_TRY(co_await transaction.lock(indexes.back().resource, LockMode::kExclusive));
+    DirectoryNode bucket = CO_TRY(co_await directory.read_child(child, LockMode::kExclusive));
+    CO_TRY(co_await split_node(transaction, indexes.back(), bucket, ways, SplitCause::kContention));
+    transaction.run_after_commit([] { contention_split_count.add(); });
+    co_return true;
+  };
+  // Without space for the new pages, the bucket stays as it is.
+  std::ignore = co_await restructure_directory(session, id, step, ways);
+}
+
+Task<> release_after_timeout(LockGuard& guard) {
+  co_await sleep_for(kRootHoldTimeout);
+  guard = {};
+}
+
+// Splits a directory of one page. With `root_guard`, that precedes the `writer_count` nodes in the
+// root's queue, each of which would take a flush and two round trips.
+Task<> split_contended_root(Session& session, InodeId id, LockGuard root_guard,
+                            uint32_t writer_count) {
+  constexpr uint64_t kPagesPerIndex = 1 + kContentionSplitWays;
+  const uint64_t max_index_count = std::min(
+      {uint64_t{writer_count < kTwoLevelSplitWriterCount ? 0 : writer_count}, kMaxSplitIndexCount,
+       session.superblock.get_max_write_bytes() / kNewPageRecordBytes / kPagesPerIndex});
+  const auto body = [&](Transaction& transaction) -> Task<Status> {
+    // Scattered free pages give a smaller claim.
+    const uint64_t page_count = CO_TRY(transaction.claim_units(
+        ChunkKind::kPages, std::max(max_index_count * kPagesPerIndex, kContentionSplitWays)));
+    const Directory directory = CO_TRY(co_await Directory::open(transaction, id));
+    if (directory.inode.link_count == 0) {
+      co_return {};
+    }
+    if (root_guard) {
+      transaction.adopt_guard(directory.get_root_resource(), std::move(root_guard));
+    }
+    DirectoryNode root = CO_TRY(co_await directory.read_root(LockMode::kExclusive));
+    if (root.has_children != 0) {
+      co_return {};
+    }
+    transaction.run_after_commit([] { contention_split_count.add(); });
+    if (const uint64_t index_count = page_count / kPagesPerIndex; index_count >= 2) {
+      co_return co_await split_root_into_two_levels(transaction, root, index_count);
+    }
+    co_return co_await split_node(transaction, root, root, kContentionSplitWays,
+                                  SplitCause::kContention);
+  };
+  TaskScope timer;
+  timer.spawn(release_after_timeout(root_guard));
+  // Without space for the new pages, the root stays as it is.
+  std::ignore = co_await run_transaction(session, body);
 }
 
 // Extends the subtree `child` over the adjacent range of the empty bucket `removed`.
@@ -243,15 +391,14 @@ Task<Result<bool>> merge_bucket(const Directory& directory, Path& path) {
 
 Task<Status> merge_empty_buckets(Session& session, InodeId id, uint64_t hash,
                                  int64_t max_change_time_ns = INT64_MAX) {
-  return restructure_path(
-      session, id, hash,
-      [max_change_time_ns](const Directory& directory, Path& path) -> Task<Result<bool>> {
-        if (path.back().contention_time_ns > max_change_time_ns) {
-          co_return true;
-        }
-        const bool has_merged = CO_TRY(co_await merge_bucket(directory, path));
-        co_return !has_merged;
-      });
+  return restructure_directory(session, id, [=](const Directory& directory) -> Task<Result<bool>> {
+    Path path = CO_TRY(co_await directory.read_path(hash, LockMode::kShared));
+    if (path.back().contention_time_ns > max_change_time_ns) {
+      co_return true;
+    }
+    const bool has_merged = CO_TRY(co_await merge_bucket(directory, path));
+    co_return !has_merged;
+  });
 }
 
 // One at a time: concurrent merges of one run of empty buckets all need the same next neighbor,
@@ -270,33 +417,47 @@ Task<> run_pending_merges(Session& session, InodeId id) {
 
 Task<Status> split_full_bucket(Session& session, InodeId id, uint64_t hash, size_t name_bytes) {
   const size_t entry_bytes = DirectoryEntry().get_encoded_bytes() + name_bytes;
-  return restructure_path(
-      session, id, hash,
-      [entry_bytes](const Directory& directory, Path& path) -> Task<Result<bool>> {
-        if (path.back().items.size() + entry_bytes <= DirectoryPage::kCapacity) {
-          co_return true;
-        }
-        co_return co_await split_next_node(directory.get_transaction(), path, 2);
-      });
-}
-
-bool can_split_for_contention(const DirectoryNode& bucket) {
-  return bucket.last_hash - bucket.first_hash >= 2 * (kMaxNameHash / kMaxContentionBucketCount);
-}
-
-Task<> split_contended_bucket(Session& session, InodeId id, uint64_t hash, uint64_t width) {
-  const uint64_t ways =
-      std::min(kContentionSplitWays, width / (kMaxNameHash / kMaxContentionBucketCount));
-  const auto step = [width, ways](const Directory& directory, Path& path) -> Task<Result<bool>> {
-    if (path.back().last_hash - path.back().first_hash < width) {
+  return restructure_directory(session, id, [=](const Directory& directory) -> Task<Result<bool>> {
+    Path path = CO_TRY(co_await directory.read_path(hash, LockMode::kShared));
+    if (path.back().items.size() + entry_bytes <= DirectoryPage::kCapacity) {
       co_return true;
     }
-    contention_split_count.add();
-    co_return co_await split_next_node(directory.get_transaction(), path, ways);
-  };
-  const LockMode root_mode = width == kMaxNameHash ? LockMode::kExclusive : LockMode::kShared;
-  // Without space for the new pages, the bucket stays as it is.
-  std::ignore = co_await restructure_path(session, id, hash, step, ways, root_mode);
+    const auto indexes = std::span(path).first(path.size() - 1);
+    if (!indexes.empty()) {
+      const bool has_capacity =
+          CO_TRY(co_await ensure_index_capacity(directory, indexes, 1, SplitCause::kCapacity));
+      if (!has_capacity) {
+        co_return false;
+      }
+    }
+    CO_TRY(co_await split_node(directory.get_transaction(),
+                               indexes.empty() ? path.back() : indexes.back(), path.back(), 2,
+                               SplitCause::kCapacity));
+    co_return true;
+  });
+}
+
+bool schedule_contention_split(const Directory& directory, DirectoryNode& bucket, uint64_t hash) {
+  Transaction& transaction = directory.get_transaction();
+  Session& session = transaction.get_session();
+  const bool is_root = bucket.role == DirectoryRole::kRoot;
+  const uint64_t width = bucket.last_hash - bucket.first_hash;
+  const uint32_t writer_count = transaction.get_guard(bucket.resource).get_waiting_writer_count();
+  const bool has_long_queue = is_root && writer_count >= kTwoLevelSplitWriterCount;
+  const bool is_contended = update_contention(transaction, bucket) >=
+                            (has_long_queue ? 2 * kContentionStep : kSplitContentionLevel);
+  if (!is_contended || width < 2 * kMinContentionBucketWidth ||
+      session.node.options.optimizations.disables_contention_split) {
+    return false;
+  }
+  bucket.contention_count = 0;
+  transaction.run_after_commit([=, &transaction, &session, id = directory.inode.id,
+                                resource = bucket.resource] {
+    session.scope.spawn(
+        is_root ? split_contended_root(session, id, transaction.take_guard(resource), writer_count)
+                : split_contended_bucket(session, id, hash, width));
+  });
+  return true;
 }
 
 void schedule_bucket_merge(Session& session, InodeId id, uint64_t hash,

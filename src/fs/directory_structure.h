@@ -10,10 +10,9 @@ namespace tandemfs {
 // Splits pages until the bucket of `hash` has room for a name of `name_bytes`.
 Task<Status> split_full_bucket(Session& session, InodeId id, uint64_t hash, size_t name_bytes);
 
-bool can_split_for_contention(const DirectoryNode& bucket);
-
-// Splits the bucket of `hash` several ways, if last_hash - first_hash is still `width` or more.
-Task<> split_contended_bucket(Session& session, InodeId id, uint64_t hash, uint64_t width);
+// Counts the contention for `bucket`, of `hash`, which the caller is changing. Returns true if the
+// bucket will be split several ways after the commit.
+bool schedule_contention_split(const Directory& directory, DirectoryNode& bucket, uint64_t hash);
 
 // Gives the range of the bucket of `hash`, if that is empty, to a neighbor, in the background.
 // Continues with that neighbor. Spares a bucket that has changed after `max_change_time_ns`.

@@ -8,13 +8,23 @@ namespace {
 
 Counter window_open_count("fs.write_windows_opened");
 Counter window_close_count("fs.write_windows_closed");
+Counter window_renewal_count("fs.write_window_renewals");
+Counter yielded_root_count("fs.exclusive_roots_yielded");
 
 constexpr int64_t kWindowNs = 1'000'000'000;
 // A writer this soon after the end of a window extends it, and a later one closes it.
 constexpr int64_t kWindowExtensionNs = kWindowNs / 10;
+// A change renews a window of this age, plus an offset for each node of up to kRenewalSpreadNs.
+constexpr int64_t kMinRenewalAgeNs = kWindowNs * 7 / 10;
+constexpr int64_t kRenewalSpreadNs = kWindowNs / 5;
 // Forgetting a reported time matters only if the wall clock is then set back.
 constexpr size_t kMaxPolledDirectoryCount = 4096;
 constexpr uint16_t kWindowContentionLevel = 3 * kContentionStep;
+// With this many other writers queued for the root, a window opens without further evidence.
+constexpr uint32_t kWindowWriterCount = 3;
+// Counting a subdirectory needs the root exclusively, so several nodes together make a few hundred
+// a second. They stop counting above this many, as ext4 does above 65,000.
+constexpr uint64_t kMaxSharedSubdirectoryCount = 256;
 // After this many consecutive changes, a node keeps the directory's locks.
 constexpr uint32_t kSoleWriterChangeCount = 8;
 
@@ -24,15 +34,20 @@ constexpr int64_t kMaxClockLagNs = kWindowNs / 4;
 
 // The time since the window was opened by this node's clock, or past its end if implausible.
 // The reported times run from change_time_ns, which may be ahead of every clock, at this rate.
-int64_t get_window_age_ns(const DirectoryNode& root) {
-  const int64_t age_ns = get_wall_time_ns() - (root.write_window_end_ns - kWindowNs);
+int64_t get_window_age_ns(const DirectoryNode& root, int64_t time_ns = get_wall_time_ns()) {
+  const int64_t age_ns = time_ns - (root.write_window_end_ns - kWindowNs);
   return age_ns < -kMaxClockLagNs ? 2 * kWindowNs : std::max<int64_t>(age_ns, 0);
 }
 
-// Nodes renew a window at different times, so that usually only one asks for the exclusive lock.
-bool is_window_current(const Session& session, const DirectoryNode& root) {
-  const int64_t margin_ns = kWindowNs / 4 - session.node.options.node_id % 64 * (kWindowNs / 256);
-  return get_window_age_ns(root) < kWindowNs - margin_ns;
+// Whether a change may leave the root page as it is.
+bool is_in_window(const DirectoryNode& root) {
+  return get_window_age_ns(root) < kWindowNs + kWindowExtensionNs;
+}
+
+// Nodes renew a window at different times, so that usually only one starts a renewal.
+bool is_window_ending(const Session& session, const DirectoryNode& root) {
+  return get_window_age_ns(root) >=
+         kMinRenewalAgeNs + session.node.options.node_id % 64 * (kRenewalSpreadNs / 64);
 }
 
 bool has_other_last_writer(const Session& session, const DirectoryNode& root) {
@@ -48,8 +63,8 @@ void record_writer(const Session& session, DirectoryNode& root) {
   root.last_writer = session.node.options.node_id + 1;
 }
 
-void advance_times(DirectoryNode& root) {
-  root.change_time_ns = std::max(get_wall_time_ns(), root.change_time_ns + 1);
+void advance_times(DirectoryNode& root, int64_t time_ns = get_wall_time_ns()) {
+  root.change_time_ns = std::max(time_ns, root.change_time_ns + 1);
   root.modification_time_ns = root.change_time_ns;
 }
 
@@ -59,18 +74,69 @@ void close_write_window(DirectoryNode& root) {
     window_close_count.add();
     root.change_time_ns += kWindowNs;
     root.modification_time_ns = root.change_time_ns;
+    root.contention_count = kContentionStep;  // The writers may only have been delayed.
   }
 }
 
-// Starts or extends the window. Only a change of an entry does so, because it advances the times.
-void open_write_window(DirectoryNode& root) {
+// Starts or extends the window as of `change_time_ns`, when an entry changed.
+void open_write_window(DirectoryNode& root, int64_t change_time_ns = get_wall_time_ns()) {
   window_open_count.add();
   if (root.write_window_end_ns != 0) {
-    root.change_time_ns += std::min(get_window_age_ns(root), kWindowNs);
+    root.change_time_ns += std::min(get_window_age_ns(root, change_time_ns), kWindowNs);
   }
-  advance_times(root);
-  root.write_window_end_ns = get_wall_time_ns() + kWindowNs;
+  advance_times(root, change_time_ns);
+  root.write_window_end_ns = change_time_ns + kWindowNs;
 }
+
+bool should_open_window(const Directory& directory, DirectoryNode& root) {
+  Transaction& transaction = directory.get_transaction();
+  const auto has_queue = [&](ResourceId resource) {
+    const LockGuard* guard = transaction.find_guard(resource);
+    return guard != nullptr && guard->get_waiting_writer_count() >= kWindowWriterCount;
+  };
+  const bool is_contended = update_contention(transaction, root) >= kWindowContentionLevel ||
+                            has_queue(root.resource) ||
+                            has_queue(directory.get_root_upgrade_resource());
+  return is_contended && is_written_by_several_nodes(transaction.get_session(), root);
+}
+
+Task<Status> renew_write_window(Transaction& transaction, InodeId id) {
+  Session& session = transaction.get_session();
+  const Directory directory = CO_TRY(co_await Directory::open(transaction, id));
+  if (directory.inode.link_count == 0) {
+    co_return {};
+  }
+  DirectoryNode root = CO_TRY(co_await directory.read_root(LockMode::kShared));
+  const int64_t change_time_ns = session.pending_window_renewals.at(id);
+  // A stat that has closed the window has also accounted for the change.
+  if (root.write_window_end_ns == 0 ||
+      change_time_ns < root.write_window_end_ns - kWindowNs + kMinRenewalAgeNs) {
+    co_return {};
+  }
+  CO_TRY(co_await directory.upgrade_shared_root());
+  open_write_window(root, change_time_ns);
+  record_writer(session, root);
+  root.store(transaction);
+  // No stat may report a time beyond the old end before the new one is durable.
+  transaction.require_durability();
+  co_return {};
+}
+
+Task<> run_window_renewal(Session& session, InodeId id) {
+  window_renewal_count.add();
+  // Without the renewal, the next change or stat closes the window.
+  std::ignore = co_await run_transaction(
+      session, [=](Transaction& transaction) { return renew_write_window(transaction, id); });
+  session.pending_window_renewals.erase(id);
+}
+
+void schedule_window_renewal(Session& session, InodeId id) {
+  if (session.pending_window_renewals.insert_or_assign(id, get_wall_time_ns()).second) {
+    session.scope.spawn(run_window_renewal(session, id));
+  }
+}
+
+Task<Status> return_success() { co_return {}; }
 
 }  // namespace
 
@@ -78,40 +144,77 @@ bool is_written_by_several_nodes(const Session& session, const DirectoryNode& ro
   return root.migration_count > 0 || has_other_last_writer(session, root);
 }
 
-Task<Status> Directory::prepare_change() const {
-  const Session& session = transaction_->get_session();
-  if (session.hints.is_shared(inode.directory_root_address) ||
-      session.locks->get_cached_mode(get_root_resource()) == LockMode::kShared) {
-    const DirectoryNode root = CO_TRY(co_await read_root(LockMode::kShared));
-    if (is_window_current(session, root)) {
-      co_return {};
-    }
+Task<Status> Directory::upgrade_shared_root() const {
+  if (transaction_->get_guard(get_root_resource()).get_mode() != LockMode::kExclusive) {
+    CO_TRY(co_await transaction_->lock(get_root_upgrade_resource(), LockMode::kExclusive));
+    transaction_->return_after_commit(get_root_upgrade_resource());
   }
   co_return co_await transaction_->lock(get_root_resource(), LockMode::kExclusive);
 }
 
+Task<Status> Directory::prepare_change() const {
+  Session& session = transaction_->get_session();
+  const ResourceId resource = get_root_resource();
+  if (!session.hints.is_shared(inode.directory_root_address) &&
+      session.locks->get_cached_mode(resource) != LockMode::kShared) {
+    CO_TRY(co_await transaction_->lock(resource, LockMode::kExclusive));
+  }
+  const DirectoryNode root = CO_TRY(co_await read_root(LockMode::kShared));
+  if (!is_in_window(root)) {
+    if (root.has_children != 0 &&
+        (root.write_window_end_ns != 0 || root.contention_count >= kContentionStep)) {
+      co_return co_await upgrade_shared_root();
+    }
+    co_return co_await transaction_->lock(resource, LockMode::kExclusive);
+  }
+  // The window has opened while this node was queued, and others still are.
+  const auto blocks_queue = [&](ResourceId held_resource) {
+    const LockGuard* guard = transaction_->find_guard(held_resource);
+    return guard != nullptr && guard->get_mode() == LockMode::kExclusive && guard->is_revoked();
+  };
+  if ((blocks_queue(resource) || blocks_queue(get_root_upgrade_resource())) &&
+      !transaction_->counts_subdirectories) {
+    yielded_root_count.add();
+    co_return transaction_->restart_after(return_success);
+  }
+  is_window_ending_ = is_window_ending(session, root);
+  has_subdirectory_count_ = root.subdirectory_count != kUnknownSubdirectoryCount;
+  co_return {};
+}
+
 Task<Status> Directory::record_change(int subdirectory_count_change) const {
+  Session& session = transaction_->get_session();
+  const bool changes_count = subdirectory_count_change != 0 && has_subdirectory_count_;
   // A window stays valid until it is closed, even after its end, so the shared lock suffices.
-  if (subdirectory_count_change == 0 &&
+  if (!changes_count &&
       transaction_->get_guard(get_root_resource()).get_mode() == LockMode::kShared) {
+    if (is_window_ending_) {
+      transaction_->run_after_commit(
+          [&session, id = inode.id] { schedule_window_renewal(session, id); });
+    }
     co_return {};
   }
+  transaction_->counts_subdirectories |= changes_count;
   DirectoryNode root = CO_TRY(co_await read_root(LockMode::kExclusive));
-  root.subdirectory_count += subdirectory_count_change;
-  const bool is_in_window = get_window_age_ns(root) < kWindowNs + kWindowExtensionNs;
-  if (is_window_current(transaction_->get_session(), root)) {
-    if (subdirectory_count_change == 0) {
+  const bool was_in_window = is_in_window(root);
+  if (was_in_window && !is_window_ending(session, root)) {
+    if (!changes_count) {
       co_return {};
     }
-  } else if (root.has_children != 0 &&
-             (is_in_window || (update_contention(*transaction_, root) >= kWindowContentionLevel &&
-                               is_written_by_several_nodes(transaction_->get_session(), root)))) {
+  } else if (root.has_children != 0 && (was_in_window || should_open_window(*this, root))) {
     open_write_window(root);
   } else {
     close_write_window(root);
     advance_times(root);
   }
-  record_writer(transaction_->get_session(), root);
+  if (root.subdirectory_count != kUnknownSubdirectoryCount) {
+    root.subdirectory_count += subdirectory_count_change;
+    if (changes_count && root.subdirectory_count > kMaxSharedSubdirectoryCount &&
+        root.write_window_end_ns != 0 && has_other_last_writer(session, root)) {
+      root.subdirectory_count = kUnknownSubdirectoryCount;
+    }
+  }
+  record_writer(session, root);
   root.store(*transaction_);
   co_return {};
 }
@@ -141,16 +244,16 @@ Task<Result<Attributes>> Directory::get_attributes() const {
       root.modification_time_ns = root.change_time_ns = last_time_ns = time_ns;
     } else {
       // From now on, every change must update the times.
-      CO_TRY(co_await transaction_->lock(root.resource, LockMode::kExclusive));
+      CO_TRY(co_await upgrade_shared_root());
       close_write_window(root);
       root.store(*transaction_);
     }
   }
   Attributes attributes = inode.get_attributes();
-  attributes.link_count =
-      inode.link_count == 0
-          ? 0
-          : static_cast<uint32_t>(std::min<uint64_t>(2 + root.subdirectory_count, UINT32_MAX));
+  if (inode.link_count != 0 && root.subdirectory_count != kUnknownSubdirectoryCount) {
+    attributes.link_count =
+        static_cast<uint32_t>(std::min<uint64_t>(2 + root.subdirectory_count, UINT32_MAX));
+  }
   attributes.size = attributes.allocated_bytes = kBlockBytes;
   attributes.modification_time_ns = root.modification_time_ns;
   attributes.change_time_ns = std::max(attributes.change_time_ns, root.change_time_ns);

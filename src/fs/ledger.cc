@@ -7,7 +7,7 @@ namespace tandemfs {
 namespace {
 
 // The shares of the reservation page. The remainder absorbs the runs that claims divide.
-constexpr PerKind<size_t> kMaxRunCounts = {{48, 32, 128}};
+constexpr PerKind<size_t> kMaxRunCounts = {{48, Ledger::kMaxPageRunCount, 128}};
 
 // The blocks that an atomic write can touch. They fit in the share even as one run each.
 constexpr uint64_t kAtomicWriteUnitCount = kMaxAtomicWriteBytes / kBlockBytes + 1;

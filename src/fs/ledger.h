@@ -60,6 +60,9 @@ class Ledger {
  public:
   // The most runs that one transaction may free.
   static constexpr size_t kMaxFreedRunCount = 64;
+  // The most runs of pages in the reservation. A transaction that insists on more pages than this
+  // waits forever if they are scattered, because its own claims occupy the reservation.
+  static constexpr size_t kMaxPageRunCount = 32;
 
   using PageWriter = std::function<void(uint64_t address, Bytes image)>;
 

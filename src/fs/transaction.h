@@ -70,6 +70,16 @@ class Transaction {
   // the lock anyway, it accepts kExclusive. Call it before lock(resource, kShared).
   void expect_update(ResourceId resource) const;
   const LockGuard& get_guard(ResourceId resource);
+  const LockGuard* find_guard(ResourceId resource) {
+    const HeldLock* held = find_lock(resource);
+    return held != nullptr ? &held->guard : nullptr;
+  }
+  // Pass a lock from a commit action to the next transaction, so that it does not leave the node in
+  // between. `resource` must be above all locks that the receiver holds.
+  LockGuard take_guard(ResourceId resource) { return std::move(find_lock(resource)->guard); }
+  void adopt_guard(ResourceId resource, LockGuard guard) {
+    locks_.push_back({resource, guard.get_mode(), std::move(guard)});
+  }
 
   // Returns the image of a page under the held lock `owner`, or null if the page is invalid.
   ReadyOrTask<Result<SharedBytes>> read_image(ResourceId owner, uint64_t address,
@@ -130,6 +140,7 @@ class Transaction {
   uint64_t file_handle = 0;           // The OpenFile::handle through which the caller acts, if any.
   DataChange* data_change = nullptr;  // Set if a caller changes file data.
   const OverwrittenName* absorbable_name = nullptr;  // Set while its bucket is being locked.
+  bool counts_subdirectories = false;  // Set by Directory::record_change, and kept by restarts.
 
  private:
   struct HeldLock {

@@ -289,7 +289,8 @@ class NameRepairer {
     for (size_t index = 0; index < directories_.size(); ++index) {
       const DirectoryTree& tree = directories_[index];
       auto root = CO_TRY(co_await context_.read_valid_page<DirectoryPage>(tree.root_address));
-      if (tree.has_changed || root.subdirectory_count != subdirectory_counts[index]) {
+      if (tree.has_changed || (root.subdirectory_count != subdirectory_counts[index] &&
+                               root.subdirectory_count != kUnknownSubdirectoryCount)) {
         root.subdirectory_count = subdirectory_counts[index];
         root.modification_time_ns = root.change_time_ns = get_wall_time_ns();
         context_.write_image(tree.root_address, root.encode());

@@ -1,0 +1,47 @@
+// Shared directories under concurrent renames on a slow network, where one page takes fewer than
+// 100 deliveries a second. The rates are in simulated time.
+
+#include "simulation/delivery_model/delivery_model.h"
+
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+namespace tandemfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+class DeliveryModelTest : public testing::Test {
+ protected:
+  void SetUp() override { spdlog::set_level(spdlog::level::warn); }
+  void TearDown() override { spdlog::set_level(initial_level_); }
+
+ private:
+  const spdlog::level::level_enum initial_level_ = spdlog::get_level();
+};
+
+TEST_F(DeliveryModelTest, NewDirectoriesBecomeParallelWithinASecond) {
+  DeliveryModel model({.node_count = 32, .mounts_per_node = 8, .threads_per_mount = 1});
+  model.run_deliveries(1s);
+  EXPECT_GT(model.run_deliveries(500ms).size(), 1000);
+  model.stop_and_verify();
+}
+
+// The first suspension spans the time in which a window is renewed, and the second outlasts it.
+TEST_F(DeliveryModelTest, LateRenewalOfAWriteWindowDelaysNoWriterForLong) {
+  DeliveryModel model(
+      {.node_count = 32, .mounts_per_node = 8, .threads_per_mount = 1, .round_trip_us = 6000});
+  model.run_deliveries(3s);
+  const size_t steady_count = model.run_deliveries(1s).size();
+  ASSERT_GT(steady_count, 1000);
+  for (const Duration suspension : {Duration(700ms), Duration(1500ms)}) {
+    model.suspend_deliveries(suspension);
+    const std::vector<Duration> latencies = model.run_deliveries(2s);
+    ASSERT_GT(latencies.size(), steady_count);
+    EXPECT_LT(latencies.back(), 1s);
+  }
+  model.stop_and_verify();
+}
+
+}  // namespace
+}  // namespace tandemfs
