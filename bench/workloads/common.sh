@@ -1,7 +1,8 @@
 # shellcheck shell=bash
 # Sourced by the scripts of this directory: a temporary cluster, timing and counters.
 #
-# TANDEMFS is the program (default: build/tandemfs), and TMPDIR where the image goes.
+# TANDEMFS is the program (default: build/tandemfs), and TMPDIR where the image goes. BENCH_TIMEOUT
+# limits each run of the benchmark, with its preparation and verification (default: 300 s).
 
 set -euo pipefail
 
@@ -17,12 +18,36 @@ stop_cluster() {
 }
 trap 'stop_cluster; rm -rf --one-file-system "$work_directory"' EXIT
 
-# start_cluster NODE_COUNT [OPTION...] formats a new volume and sets `mounts`.
+# restart_cluster NODE_COUNT [OPTION...] keeps the volume, if there is one, and sets `mounts`.
+restart_cluster() {
+  if [[ -d $cluster ]]; then
+    "$tandemfs" cluster down "$cluster" >/dev/null
+    rm -rf --one-file-system "${cluster:?}/mnt"
+  fi
+  "$tandemfs" cluster up "$cluster" --nodes "$@" >/dev/null
+  mounts=$(printf '%s\n' "$cluster"/mnt/* | sort -V | paste -sd,)
+}
+
+# start_cluster NODE_COUNT [OPTION...] formats a new volume.
 start_cluster() {
   stop_cluster
-  "$tandemfs" cluster up "$cluster" --nodes "$@" >/dev/null
-  # shellcheck disable=SC2034 # Used by the scripts.
-  mounts=$(seq -s, -f "$cluster/mnt/%g" 0 $(($1 - 1)))
+  restart_cluster "$@"
+}
+
+# select_rename_method METHOD MOUNT_COUNT sets `method_options` for `cluster up`, `mount_count` for
+# each node, and `preload_library` for run_bench.
+# shellcheck disable=SC2034 # Used by the scripts.
+select_rename_method() {
+  local features=''
+  mount_count=1 preload_library=''
+  case $1 in
+    plain) ;;
+    mounts) mount_count=$2 ;;
+    ioctl) preload_library=$(realpath "$(dirname "$tandemfs")/libtandemfs-preload.so") ;;
+    two-phase) features=two_phase_rename ;;
+    *) echo "unknown method $1" >&2 && exit 2 ;;
+  esac
+  method_options=(--mounts-per-node "$mount_count" --enable "$features")
 }
 
 # Prints the sum of each counter over the nodes, and their CPU time, as lines of NAME=VALUE.
@@ -66,7 +91,8 @@ measure_seconds() {
 
 # run_bench OPTION... prints the JSON result of the delivery benchmark.
 run_bench() {
-  "$tandemfs" bench --mounts "$mounts" --quiet --json "$@"
+  LD_PRELOAD=${preload_library:-} timeout --verbose --signal=KILL "${BENCH_TIMEOUT:-300}" \
+    "$tandemfs" bench --mounts "$mounts" --quiet --json "$@"
 }
 
 # report_deliveries LABEL OPTION... prints the rate, the latency and the work for each delivery. The

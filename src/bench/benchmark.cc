@@ -20,6 +20,12 @@ Status validate_options(const BenchOptions& options) {
       std::ranges::count(options.mounts, "") > 0) {
     return make_error(EINVAL, fmt::format("--mounts needs 1 to {} paths", kMaxMountCount));
   }
+  for (const std::string& mount : options.unmeasured_mounts) {
+    if (std::ranges::count(options.mounts, mount) == 0) {
+      return make_error(EINVAL,
+                        fmt::format("--unmeasured-mounts has {:?}, and --mounts does not", mount));
+    }
+  }
   if (workload.directory.find('/') != std::string::npos || workload.directory == "..") {
     return make_error(EINVAL, "--directory must be one name, which is created in the mount");
   }

@@ -81,6 +81,13 @@ void add_load_options(CLI::App& command, BenchOptions& options) {
       ->excludes(duration);
   command.add_option("--warmup", options.warmup_seconds, "Seconds that are verified, not measured")
       ->check(CLI::Range(0.0, 1e7));
+  command
+      .add_option("--interval", options.interval_seconds, "Seconds of each element of the timeline")
+      ->check(CLI::Range(0.05, 3600.0));
+  command
+      .add_option("--unmeasured-mounts", options.unmeasured_mounts,
+                  "Those of --mounts whose deliveries are verified, not measured")
+      ->delimiter(',');
   command.add_flag("--no-fsync", options.skip_fsync, "Do not fsync a message before its rename");
   command.add_flag("--fsync-directory", options.fsync_directory, "Fsync new/ after each rename");
 }

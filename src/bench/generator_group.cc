@@ -17,7 +17,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sample, delivery_count, p99_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadReport, seconds, delivery_count, megabytes_per_second,
                                    small_p99_ms, max_ms, longest_stall_ms, mean_step_ms,
                                    unsent_count, consumer_backlog, generator_cpu_cores,
-                                   generator_cpu_us_per_delivery, timeline)
+                                   generator_cpu_us_per_delivery, timeline_start_unix_seconds,
+                                   timeline)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, acknowledged_count, unknown_count, consumed_count,
                                    verified_count, errors, mismatches)
 
@@ -96,11 +97,13 @@ void add_load(const LoadReport& load, LoadReport& total) {
   for (size_t step = 0; step < kStepNames.size(); ++step) {
     total.mean_step_ms[step] += load.mean_step_ms[step] * weight;
   }
+  total.timeline_start_unix_seconds =
+      std::max(total.timeline_start_unix_seconds, load.timeline_start_unix_seconds);
   total.timeline.resize(std::max(total.timeline.size(), load.timeline.size()));
-  for (size_t second = 0; second < load.timeline.size(); ++second) {
-    Sample& sample = total.timeline[second];
-    sample.delivery_count += load.timeline[second].delivery_count;
-    sample.p99_ms = std::max(sample.p99_ms, load.timeline[second].p99_ms);
+  for (size_t index = 0; index < load.timeline.size(); ++index) {
+    Sample& sample = total.timeline[index];
+    sample.delivery_count += load.timeline[index].delivery_count;
+    sample.p99_ms = std::max(sample.p99_ms, load.timeline[index].p99_ms);
   }
 }
 

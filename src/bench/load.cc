@@ -50,9 +50,13 @@ class LoadMonitor {
         counters_(state.get_counters()),
         schedule_(schedule),
         mounts_(state.mounts.first(state.options.mounts.size())),
-        next_sample_time_(
-            schedule.warmup_end + 1s -
-            std::chrono::floor<std::chrono::seconds>(schedule.warmup_end - schedule.start)) {
+        interval_(std::chrono::round<Clock::duration>(Seconds(state.options.interval_seconds))),
+        next_sample_time_(schedule.start + (schedule.warmup_end - schedule.start) % interval_ +
+                          interval_) {
+    report_.timeline_start_unix_seconds =
+        Seconds(std::chrono::system_clock::now().time_since_epoch() +
+                (schedule.warmup_end - Clock::now()))
+            .count();
     ::sigemptyset(&stop_signals_);
     ::sigaddset(&stop_signals_, SIGINT);
     ::sigaddset(&stop_signals_, SIGTERM);
@@ -69,7 +73,7 @@ class LoadMonitor {
     }
     if (Clock::now() >= next_sample_time_) {
       take_sample();
-      next_sample_time_ += 1s;
+      next_sample_time_ += interval_;
     }
     if (!is_draining_ && state_.are_producers_finished()) {
       is_draining_ = true;
@@ -88,7 +92,7 @@ class LoadMonitor {
           std::max(last_completion, Clock::time_point(Clock::duration(mount.last_completion_ns)));
       megabytes += static_cast<double>(mount.delivered_bytes) / 1e6;
       report_.max_ms = std::max(report_.max_ms, convert_ns_to_ms(mount.max_latency_ns.load()));
-      if (!mount.has_failed) {
+      if (!mount.has_failed && state_.options.is_measured(&mount - mounts_.data())) {
         report_.longest_stall_ms =
             std::max(report_.longest_stall_ms, convert_ns_to_ms(mount.longest_stall_ns.load()));
         report_.unsent_count += count_unsent_deliveries(mount);
@@ -145,9 +149,11 @@ class LoadMonitor {
     sampled_latency_us_.add_counts(interval);
     const Sample sample{interval.get_count(), get_percentile_ms(interval, 99)};
     const uint64_t acknowledged_count = counters_.acknowledged_count;
+    const uint64_t new_count =
+        acknowledged_count - std::exchange(sampled_count_, acknowledged_count);
     std::string line =
-        fmt::format("{:4.0f} s {:7}/s", Seconds(next_sample_time_ - schedule_.start).count(),
-                    acknowledged_count - std::exchange(sampled_count_, acknowledged_count));
+        fmt::format("{:4g} s {:7.0f}/s", Seconds(next_sample_time_ - schedule_.start).count(),
+                    static_cast<double>(new_count) / Seconds(interval_).count());
     if (next_sample_time_ <= schedule_.warmup_end) {
       line += "  warm-up";
     } else if (!is_draining_) {
@@ -170,6 +176,7 @@ class LoadMonitor {
   const std::span<MountState> mounts_;
   sigset_t stop_signals_{};
   sigset_t original_mask_{};
+  const Clock::duration interval_;
   Clock::time_point next_sample_time_;
   Histogram sampled_latency_us_;
   uint64_t sampled_count_ = 0;

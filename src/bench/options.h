@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -37,9 +38,15 @@ struct GroupOptions {
 };
 
 struct BenchOptions {
+  bool is_measured(size_t mount_index) const {
+    return std::ranges::count(unmeasured_mounts, mounts[mount_index]) == 0;
+  }
+
   WorkloadOptions workload;
   GroupOptions group;
   std::vector<std::string> mounts;
+  // Some of `mounts`, whose deliveries are verified but not measured.
+  std::vector<std::string> unmeasured_mounts;
   uint32_t threads_per_mount = 4;
   uint32_t consumers_per_mount = 0;
   uint32_t readers_per_mount = 1;
@@ -48,6 +55,7 @@ struct BenchOptions {
   double rate = 0;
   double duration_seconds = 10;
   double warmup_seconds = 0;
+  double interval_seconds = 1;  // Of the timeline.
   // If not 0, replaces duration_seconds.
   uint64_t delivery_count = 0;
   bool skip_fsync = false;

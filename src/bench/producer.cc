@@ -20,7 +20,8 @@ class Producer {
         options_(state.options),
         mount_index_(mount_index),
         mount_(state.mounts[mount_index]),
-        schedule_(schedule) {}
+        schedule_(schedule),
+        is_measured_(state.options.is_measured(mount_index)) {}
 
   void run_deliveries() {
     Counters& counters = state_.get_counters();
@@ -114,6 +115,9 @@ class Producer {
 
   void record_completion(Clock::time_point scheduled_time, Clock::time_point start_time,
                          size_t size_bytes) {
+    if (!is_measured_) {
+      return;
+    }
     const int64_t now_ns = step_end_time_.time_since_epoch().count();
     const int64_t previous_ns = mount_.last_completion_ns.exchange(now_ns);
     if (step_end_time_ < schedule_.warmup_end) {
@@ -138,6 +142,7 @@ class Producer {
   const size_t mount_index_;
   MountState& mount_;
   const Schedule schedule_;
+  const bool is_measured_;
   Bytes buffer_;
   Clock::time_point step_end_time_;
   std::array<std::chrono::nanoseconds, kStepNames.size()> step_durations_{};

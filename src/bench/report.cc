@@ -121,6 +121,7 @@ std::string format_as_json(const Report& report) {
     for (size_t step = 0; step < kStepNames.size(); ++step) {
       json["mean_step_ms"][kStepNames[step]] = load->mean_step_ms[step];
     }
+    json["timeline_start_unix_seconds"] = load->timeline_start_unix_seconds;
     json["timeline"] = nlohmann::json::array();
     for (const Sample& sample : load->timeline) {
       json["timeline"].push_back(

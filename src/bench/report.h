@@ -10,7 +10,7 @@
 
 namespace tandemfs::bench {
 
-// One second of the measured interval.
+// One BenchOptions::interval_seconds of the measured time.
 struct Sample {
   uint64_t delivery_count = 0;
   double p99_ms = 0;
@@ -35,6 +35,7 @@ struct LoadReport {
   uint64_t consumer_backlog = 0;
   double generator_cpu_cores = 0;
   double generator_cpu_us_per_delivery = 0;
+  double timeline_start_unix_seconds = 0;
   std::vector<Sample> timeline;
 };
 

@@ -66,6 +66,28 @@ class Benchmark : public testing::Test {
   std::unique_ptr<RunState> recorded;
 };
 
+TEST_F(Benchmark, TimelineHasOneElementForEachInterval) {
+  options.delivery_count = 0;
+  options.rate = 200;
+  options.duration_seconds = 1;
+  options.interval_seconds = 0.1;
+  const auto start_unix_seconds = static_cast<double>(std::time(nullptr));
+  const LoadReport load = run_successfully().load.value();
+  // More than intervals of a second would give. A loaded machine can lose some, or add some.
+  EXPECT_GE(load.timeline.size(), 3);
+  EXPECT_GE(load.timeline_start_unix_seconds, start_unix_seconds);
+  EXPECT_LE(load.timeline_start_unix_seconds, static_cast<double>(std::time(nullptr)) + 1);
+}
+
+TEST_F(Benchmark, UnmeasuredMountsAreVerifiedButNotMeasured) {
+  options.unmeasured_mounts = {root};
+  const Report report = run_successfully();
+  EXPECT_EQ(report.verified_count, options.delivery_count);
+  EXPECT_EQ(report.load.value().delivery_count, 0);
+  options.unmeasured_mounts = {root / "other"};
+  EXPECT_EQ(run_benchmark(options).error().code, EINVAL);
+}
+
 TEST_F(Benchmark, SmallPercentileCountsOnlyBodiesUpTo64KiB) {
   options.workload.fixed_size_bytes = 65536;
   const LoadReport small = run_successfully().load.value();
