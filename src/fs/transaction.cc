@@ -56,6 +56,7 @@ Transaction::Transaction(Session& session, Completion& completion, Ledger* ledge
       ledger_(ledger != nullptr ? ledger : session.ledger.get()) {}
 
 Transaction::~Transaction() {
+  release_free_queue_room();
   if (!claims_.empty()) {
     discard_changes();
     ledger_->release_claims(claims_);
@@ -279,7 +280,23 @@ Task<> Transaction::wait_until_ready_to_finish() {
   }
 }
 
+bool Transaction::claim_free_queue_room(size_t run_count) {
+  if (!ledger_->has_free_queue_capacity(run_count)) {
+    return false;
+  }
+  ledger_->claimed_free_queue_room += run_count;
+  free_queue_room_ += run_count;
+  return true;
+}
+
+void Transaction::release_free_queue_room() {
+  if (free_queue_room_ > 0) {
+    ledger_->claimed_free_queue_room -= std::exchange(free_queue_room_, 0);
+  }
+}
+
 bool Transaction::check_ledger_capacity() {
+  release_free_queue_room();
   // Claims may have divided runs since the body read the capacity. Its next run reserves less.
   if (!ledger_->has_reservation_capacity(ledger_changes.reserved.size())) {
     return false;
@@ -385,6 +402,7 @@ void Transaction::append_to_journal() {
 }
 
 void Transaction::discard_changes() {
+  release_free_queue_room();
   pages_.clear();
   data_.clear();
   ledger_changes = {};

@@ -112,6 +112,8 @@ class Transaction {
   void prefer_inode(uint64_t address);
 
   void free_run(Run run) { ledger_changes.freed.push_back(run); }
+  // Ensures that freeing `run_count` runs needs no restart, if the free queue has that room now.
+  bool claim_free_queue_room(size_t run_count);
   // Frees some of the ledger's available units of `kind`, and all of them if it can.
   void free_available_units(ChunkKind kind);
   // Replaces a page that has been read with a tombstone, and frees it.
@@ -165,6 +167,7 @@ class Transaction {
   void cache_image(ResourceId owner, uint64_t address, SharedBytes image);
   uint64_t count_unused_units(ChunkKind kind) const;
   Task<Status> wait_for_claim(ChunkKind kind, uint64_t unit_count);
+  void release_free_queue_room();
   bool check_ledger_capacity();
 
   bool is_ready_to_finish();
@@ -185,6 +188,7 @@ class Transaction {
   // Claims survive restarts, so that waiting for space makes progress.
   std::vector<Claim> claims_;
   PerKind<bool> has_short_claim_;
+  size_t free_queue_room_ = 0;
   std::function<Task<Status>()> precondition_;
   std::vector<std::function<void()>> commit_actions_;
   std::optional<Redo> redo_;
