@@ -30,8 +30,8 @@ class Stream {
   virtual ~Stream() = default;
 
   // Copies `bytes` to the send buffer, which is transmitted once the scheduler has no ready
-  // coroutine, so that the messages of one loop iteration share a system call. Does nothing on
-  // a closed stream.
+  // coroutine, so that the messages of one loop iteration share a system call. A long message may
+  // start at once. Does nothing on a closed stream.
   virtual void send(ByteSpan bytes) = 0;
 
   // Waits until the send buffer holds at most `byte_count` bytes or the stream is closed.

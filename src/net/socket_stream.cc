@@ -11,7 +11,7 @@ namespace {
 // Encrypting this much for each send keeps the ciphertext in the CPU cache.
 constexpr size_t kEncryptionBatchBytes = 256 * kKibibyte;
 // A receiver whose socket is never empty lets the loop poll after this many bytes.
-constexpr size_t kMaxBytesWithoutSuspension = 512 * kKibibyte;
+constexpr size_t kMaxBytesWithoutSuspension = 128 * kKibibyte;
 
 class SocketStream final : public Stream {
  public:
@@ -23,6 +23,11 @@ class SocketStream final : public Stream {
         socket_(poller, std::move(descriptor), [this] { flush(); }) {}
 
   void send(ByteSpan bytes) override {
+    // Such a message needs several system calls anyway, so it is spared the copy.
+    if (bytes.size() >= kEncryptionBatchBytes) {
+      flush();
+      bytes = output_.empty() ? encrypt_and_send(bytes) : bytes;
+    }
     if (socket_.is_open()) {
       output_.append(bytes);
       socket_.schedule_flush();
@@ -116,21 +121,28 @@ class SocketStream final : public Stream {
     return *byte_count > 0;
   }
 
+  // Encrypts and sends until the socket would block, and returns the rest of `bytes`.
+  ByteSpan encrypt_and_send(ByteSpan bytes) {
+    while (is_authenticated_ && socket_.is_writable() && !bytes.empty()) {
+      const size_t byte_count = std::min(bytes.size(), kEncryptionBatchBytes);
+      if (const Status status = tls_->write(bytes.first(byte_count)); !status) {
+        fail(status.error());
+        close();
+        return {};
+      }
+      bytes = bytes.subspan(byte_count);
+      socket_.write();
+    }
+    return bytes;
+  }
+
   void flush() {
     if (!tls_) {
       output_.consume(socket_.write(output_.get_bytes()));
     } else {
       socket_.write();
-    }
-    while (is_authenticated_ && socket_.is_writable() && !output_.empty()) {
-      const size_t byte_count = std::min(output_.size(), kEncryptionBatchBytes);
-      if (const Status status = tls_->write(output_.get_bytes().first(byte_count)); !status) {
-        fail(status.error());
-        close();
-        return;
-      }
-      output_.consume(byte_count);
-      socket_.write();
+      const size_t unsent_bytes = encrypt_and_send(output_.get_bytes()).size();
+      output_.consume(output_.size() - unsent_bytes);
     }
     output_.trim_capacity();
     senders_.notify_all();

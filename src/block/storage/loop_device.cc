@@ -1,6 +1,7 @@
 #include "block/storage/loop_device.h"
 
 #include <boost/asio/post.hpp>
+#include <future>
 
 #include "base/counter.h"
 
@@ -46,11 +47,17 @@ Task<Result<Bytes>> LoopDevice::read(uint64_t offset, uint64_t length) {
 }
 
 Task<Status> LoopDevice::write_streamed(uint64_t offset, ByteSpan data) {
-  // The job has a copy of the data, because this coroutine may be cancelled.
-  CO_TRY(co_await run_on_pool(stream_workers_,
-                              [&store = store_, offset, copy = Bytes(data.begin(), data.end())] {
-                                return store.write_streamed(offset, copy);
-                              }));
+  // The job reads the caller's data. Only the server's stop cancels this coroutine, and then waits.
+  const auto completion = std::make_shared<std::promise<void>>();
+  const struct JobGuard {
+    std::future<void> completion;
+    ~JobGuard() { completion.wait(); }
+  } guard{completion->get_future()};
+  CO_TRY(co_await run_on_pool(stream_workers_, [&store = store_, offset, data, completion] {
+    Status status = store.write_streamed(offset, data);
+    completion->set_value();
+    return status;
+  }));
   while (!store_.try_revoke_records(offset, data.size())) {
     CO_TRY(co_await flush());
   }
