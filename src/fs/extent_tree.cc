@@ -163,6 +163,17 @@ Task<Status> edit_tree(Transaction& transaction, Inode& inode, LeafEdit edit) {
   co_return {};
 }
 
+// An extent that a transaction frees in ascending parts takes one run of the free queue.
+void free_blocks(Transaction& transaction, const Extent& part) {
+  std::vector<Run>& runs = transaction.ledger_changes.freed;
+  if (const auto previous = std::ranges::find(runs, part.address, &Run::get_end);
+      previous != runs.end()) {
+    previous->unit_count += part.block_count;
+  } else {
+    transaction.free_run({part.address, part.block_count, ChunkKind::kData});
+  }
+}
+
 Task<Result<bool>> free_subtree(Transaction& transaction, Inode& inode, Entries& entries,
                                 uint64_t depth, uint64_t first_block) {
   while (!entries.empty()) {
@@ -246,7 +257,7 @@ Task<Result<uint64_t>> free_extent_range(Transaction& transaction, Inode& inode,
     const Extent part = clip_extent(extents.front(), first_block, end_block);
     const auto remove = [&](Entries& leaf) { remove_from_leaf(leaf, part); };
     CO_TRY(co_await edit_tree(transaction, inode, {part.file_block, remove}));
-    transaction.free_run({part.address, part.block_count, ChunkKind::kData});
+    free_blocks(transaction, part);
     inode.block_count -= part.block_count;
     first_block = part.get_end_block();
   }

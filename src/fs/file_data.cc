@@ -111,6 +111,27 @@ Task<Result<BlockAddresses>> allocate_holes(Transaction& transaction, Inode& ino
   co_return new_addresses;
 }
 
+// Completes the first and last block of a write with their content at `old_addresses`.
+Task<Result<StagedWrite>> pad_to_blocks(Session& session, const Inode& inode,
+                                        const BlockAddresses& old_addresses, uint64_t head_bytes,
+                                        ByteSpan data) {
+  StagedWrite write{.byte_count = data.size(), .blocks = data};
+  if (data.size() != old_addresses.size() * kBlockBytes) {
+    BlockAddresses partial_blocks(old_addresses.size());
+    if (head_bytes != 0) {
+      partial_blocks.front() = old_addresses.front();
+    }
+    if ((head_bytes + data.size()) % kBlockBytes != 0) {
+      partial_blocks.back() = old_addresses.back();
+    }
+    write.padded_data =
+        CO_TRY(co_await read_file_blocks(session, inode.get_resource(), std::move(partial_blocks)));
+    std::ranges::copy(data, &write.padded_data[head_bytes]);
+    write.blocks = write.padded_data;
+  }
+  co_return write;
+}
+
 }  // namespace
 
 Task<> end_data_epoch(Session& session, Inode& inode) {
@@ -206,21 +227,8 @@ Task<Result<StagedWrite>> stage_file_data(Transaction& transaction, Inode& inode
   }
   data = data.first(std::min(data.size(), block_count * kBlockBytes - head_bytes));
 
-  // Completes the first and last block with their old content.
-  StagedWrite write{.byte_count = data.size(), .blocks = data};
-  if (data.size() != block_count * kBlockBytes) {
-    BlockAddresses partial_blocks(block_count);
-    if (head_bytes != 0) {
-      partial_blocks.front() = old_addresses.front();
-    }
-    if ((head_bytes + data.size()) % kBlockBytes != 0) {
-      partial_blocks.back() = old_addresses.back();
-    }
-    write.padded_data =
-        CO_TRY(co_await read_file_blocks(session, inode.get_resource(), std::move(partial_blocks)));
-    std::ranges::copy(data, &write.padded_data[head_bytes]);
-    write.blocks = write.padded_data;
-  }
+  StagedWrite write =
+      CO_TRY(co_await pad_to_blocks(session, inode, old_addresses, head_bytes, data));
 
   const uint64_t hole_bytes = std::ranges::count(old_addresses, 0) * kBlockBytes;
   const bool is_direct =
@@ -236,6 +244,23 @@ Task<Result<StagedWrite>> stage_file_data(Transaction& transaction, Inode& inode
   if (is_direct) {
     write.addresses = std::move(new_addresses);
   }
+  co_return write;
+}
+
+Task<Result<StagedWrite>> stage_relocated_data(Transaction& transaction, Inode& inode,
+                                               uint64_t offset, ByteSpan data) {
+  const uint64_t first_block = offset / kBlockBytes;
+  const uint64_t end_block = divide_rounding_up(offset + data.size(), kBlockBytes);
+  const BlockAddresses old_addresses =
+      CO_TRY(co_await map_blocks(transaction, inode, first_block, end_block));
+  StagedWrite write = CO_TRY(co_await pad_to_blocks(transaction.get_session(), inode, old_addresses,
+                                                    offset % kBlockBytes, data));
+  const uint64_t freed_end_block =
+      CO_TRY(co_await free_extent_range(transaction, inode, first_block, end_block));
+  BlockAddresses holes(old_addresses.size());
+  write.addresses = CO_TRY(co_await allocate_holes(transaction, inode, first_block, holes, 0));
+  CHECK(freed_end_block == end_block && holes.size() == old_addresses.size());
+  inode.size = std::max(inode.size, offset + data.size());
   co_return write;
 }
 

@@ -1,8 +1,9 @@
 #pragma once
 
-// File contents. Overwrites and small writes go through the journal. A large write to a hole goes
-// directly to new blocks, durably, before the transaction that maps them. The bytes of the last
-// block beyond the file's size are always zero. journal/format.md explains the data epoch.
+// File contents. Small writes and overwrites go through the journal. A large write to a hole, or a
+// long sequential overwrite, goes directly to new blocks, durably, before the transaction that maps
+// them. The bytes of the last block beyond the file's size are always zero. journal/format.md
+// explains the data epoch.
 
 #include "fs/block_io.h"
 #include "fs/inode.h"
@@ -44,6 +45,12 @@ struct StagedWrite {
 // The part of write_file_data that changes the extents, the size and the journal.
 Task<Result<StagedWrite>> stage_file_data(Transaction& transaction, Inode& inode, uint64_t offset,
                                           ByteSpan data, bool may_journal_holes);
+
+// As stage_file_data, but moves every block that `data` touches to a new address and journals none.
+// The caller has ended the data epoch, has claimed the blocks, and knows that the transaction may
+// free the old ones.
+Task<Result<StagedWrite>> stage_relocated_data(Transaction& transaction, Inode& inode,
+                                               uint64_t offset, ByteSpan data);
 
 // Makes the journaled data of the current epoch durable at home, so that replay may ignore it. A
 // transaction that frees blocks of a file calls it before it writes data.

@@ -14,6 +14,7 @@ namespace {
 
 Counter batch_count("fs.write_batches");
 Counter batched_byte_count("fs.write_batch_bytes");
+Counter relocation_count("fs.relocating_write_batches");
 
 // A node keeps a batch's data until the batch is durable. Further files write synchronously.
 constexpr size_t kMaxBatchCount = 4;
@@ -21,6 +22,13 @@ constexpr uint64_t kMaxBatchBytes = 16 * kMebibyte;
 constexpr uint64_t kMaxBytesInFlight = 8 * kMebibyte;
 // Each claim takes one of the reservation page's runs, so a long batch claims ahead.
 constexpr uint64_t kMaxClaimAheadBytes = kMebibyte;
+// The most runs of the free queue that a relocating batch takes, for extents and tree nodes.
+constexpr size_t kMaxRelocatedRunCount = 32;
+static_assert(kMaxBatchCount * kMaxRelocatedRunCount + Ledger::kMaxFreedRunCount <=
+              FreeQueuePage::kCapacity);
+// Finding a volume full involves every node, so overwrites then stay in place for this long.
+constexpr auto kRelocationRetryDelay = std::chrono::seconds(10);
+constexpr size_t kMaxSeriesCount = 64;
 // Redo::sequence until the batch is committed: greater than that of any record.
 constexpr uint64_t kUncommittedSequence = UINT64_MAX;
 
@@ -36,6 +44,7 @@ struct WriteRequest : ListHook {
   std::optional<uint64_t> offset;
   ByteSpan data;
   OpenFile file;
+  bool may_relocate = false;
   std::optional<WriteResult> result;
   bool is_declined = false;
   bool must_announce_growth = false;
@@ -76,6 +85,7 @@ class WriteBatch {
   }
 
   bool has_accepted_writes() const { return end_offset_ > start_offset_; }
+  bool is_relocating() const { return is_relocating_; }
 
   // For a batch that has failed after it acknowledged writes.
   void mark_incomplete(const Error& cause) {
@@ -114,7 +124,12 @@ class WriteBatch {
       co_return make_error(EAGAIN);
     }
     start_offset_ = end_offset_ = segment_offset_ = offset;
+    const bool may_relocate = requests_.front().may_relocate;
     CO_TRY(co_await find_writable_range());
+    is_relocating_ = may_relocate && end_offset > limit_offset_;
+    if (is_relocating_) {
+      CO_TRY(co_await find_relocatable_range());
+    }
     if (end_offset > limit_offset_) {
       co_return make_error(EAGAIN);
     }
@@ -127,7 +142,13 @@ class WriteBatch {
         mapped_end_block_;
     const uint64_t block_count = CO_TRY(transaction.claim_units(ChunkKind::kData, missing_count));
     if (page_count < get_spare_page_count(inode_) || block_count < missing_count) {
-      co_return make_error(EAGAIN);
+      co_return make_error(ENOSPC);
+    }
+    if (is_relocating_) {
+      if (!transaction.claim_free_queue_room(kMaxRelocatedRunCount)) {
+        co_return make_error(EAGAIN);
+      }
+      co_await end_data_epoch(session, inode_);
     }
     claimed_end_block_ = mapped_end_block_ + block_count;
     data_change_count_ = inode_.data_change_count;
@@ -153,6 +174,20 @@ class WriteBatch {
       if (extent.file_block <= mapped_end_block_) {
         mapped_end_block_ = extent.get_end_block();
       }
+    }
+    co_return {};
+  }
+
+  // Each extent may be the last of its leaf, and that of its ancestors.
+  Task<Status> find_relocatable_range() {
+    const size_t max_extent_count = kMaxRelocatedRunCount / (1 + inode_.extent_depth);
+    mapped_end_block_ = start_offset_ / kBlockBytes;
+    limit_offset_ = mapped_end_block_ * kBlockBytes + kMaxBatchBytes;
+    const auto extents =
+        CO_TRY(co_await find_extents(*transaction_, inode_, mapped_end_block_,
+                                     limit_offset_ / kBlockBytes, max_extent_count + 1));
+    if (extents.size() > max_extent_count) {
+      limit_offset_ = extents.back().file_block * kBlockBytes;
     }
     co_return {};
   }
@@ -244,8 +279,9 @@ class WriteBatch {
         std::exchange(segment_, std::make_shared<Bytes>(rest.begin(), rest.end()));
     segment_write_bytes_ = 0;
     if (!data.empty()) {
-      StagedWrite write =
-          CO_TRY(co_await stage_file_data(*transaction_, inode_, offset, data, is_last));
+      auto staging = is_relocating_ ? stage_relocated_data(*transaction_, inode_, offset, data)
+                                    : stage_file_data(*transaction_, inode_, offset, data, is_last);
+      StagedWrite write = CO_TRY(co_await staging);
       CHECK(write.byte_count == data.size());
       bytes_in_flight_ += write.byte_count;
       transfers.spawn(transfer_segment(std::move(write), std::move(segment)));
@@ -274,6 +310,7 @@ class WriteBatch {
   Inode inode_;
   DataChange change_;
   bool is_contended_ = false;
+  bool is_relocating_ = false;
 
   // The accepted writes cover [start_offset_, end_offset_), which may grow to limit_offset_.
   uint64_t start_offset_ = 0;
@@ -299,10 +336,25 @@ bool WriteBehind::is_candidate(std::optional<uint64_t> offset, uint64_t length) 
          !node.options.optimizations.disables_write_behind;
 }
 
+uint64_t WriteBehind::extend_series(InodeId inode, uint64_t offset, uint64_t length) {
+  if (series_.size() == kMaxSeriesCount && !series_.contains(inode)) {
+    series_.clear();
+  }
+  WriteSeries& series = series_[inode];
+  const uint64_t preceding_bytes = series.end_offset == offset ? series.byte_count : 0;
+  series = {offset + length, preceding_bytes + length};
+  return preceding_bytes;
+}
+
 Task<std::optional<WriteResult>> WriteBehind::try_write(InodeId inode,
                                                         std::optional<uint64_t> offset,
                                                         ByteSpan data, DataChange& change) {
   WriteRequest request{.offset = offset, .data = data, .file = change.file};
+  // Relocating scattered overwrites would fragment the file, and make each wait for a flush.
+  request.may_relocate = offset &&
+                         extend_series(inode, *offset, data.size()) >=
+                             2 * get_segment_bytes(supervisor_.get_node().superblock) &&
+                         get_time() >= relocation_retry_time_;
   const auto attempt = [&](Session& session) -> Task<Status> {
     const InodeId id = session.node.references.resolve_alias(inode);
     while (!request.result && !request.is_declined &&
@@ -335,11 +387,15 @@ Task<> WriteBehind::run_batch(Session& session, InodeId inode, std::shared_ptr<W
   if (!status && batch->has_accepted_writes()) {
     batch->mark_incomplete(status.error());
   }
+  if (!status && status.error().code == ENOSPC && batch->is_relocating()) {
+    relocation_retry_time_ = get_time() + kRelocationRetryDelay;
+  }
   batches_.erase(inode);
   batch->release_requests();
   batch_finished_.notify_all();
   if (status) {
     batch_count.add();
+    relocation_count.add(batch->is_relocating() ? 1 : 0);
     // The batch has used up the commit delay already.
     co_await session.journal->wait_until_durable(session.journal->get_appended_sequence());
   }

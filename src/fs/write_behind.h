@@ -4,7 +4,8 @@
 //
 // A record may map new blocks only once they are durable. Making the journal wait for them would
 // delay every other commit of the node. Consecutive writes to holes of one file instead join a
-// *batch*: one transaction that stays open, with the inode's lock, until its data is durable.
+// *batch*: one transaction that stays open, with the inode's lock, until its data is durable. A
+// long sequential overwrite does too, by *relocation*: it takes new blocks and frees the old ones.
 //
 // Invariants:
 // - Whatever else uses the file, on any node, waits for that lock, and so ends the batch and
@@ -36,12 +37,22 @@ class WriteBehind {
   Task<> wait_for_batches();
 
  private:
+  // The end and the length of a file's latest series of consecutive writes.
+  struct WriteSeries {
+    uint64_t end_offset = 0;
+    uint64_t byte_count = 0;
+  };
+
+  // Returns the length of the series that precedes this write.
+  uint64_t extend_series(InodeId inode, uint64_t offset, uint64_t length);
   Task<> run_batch(Session& session, InodeId inode, std::shared_ptr<WriteBatch> batch);
 
   SessionSupervisor& supervisor_;
   // A batch belongs to a task of its session, so the end of the session leaves expired entries.
   std::map<InodeId, std::weak_ptr<WriteBatch>> batches_;
   WaitQueue batch_finished_;
+  std::map<InodeId, WriteSeries> series_;
+  Instant relocation_retry_time_ = Instant::min();
 };
 
 }  // namespace tandemfs

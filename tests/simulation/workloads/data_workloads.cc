@@ -41,6 +41,16 @@ Task<> write_fragments(ClientSession& session, Handle file) {
   }
 }
 
+// Over existing data, a long enough series of writes moves to new blocks.
+Task<> write_sequentially(ClientSession& session, Handle file) {
+  const uint64_t length = session.random.draw_between(50'000, 70'000);
+  for (uint64_t offset = 0; offset < kDenseRangeBytes + kMaxWriteBytes - length; offset += length) {
+    if (!co_await session.client.write(file, offset, length)) {
+      co_return;
+    }
+  }
+}
+
 // The pauses let other clients change what has been read ahead.
 Task<> read_sequentially(ClientSession& session, Handle file) {
   const uint64_t length = session.random.draw_between(1, 20'000);
@@ -55,7 +65,9 @@ Task<> access_file(ClientSession& session, Handle file) {
   const uint64_t offset = draw_offset(session.random);
   const uint64_t length = draw_length(session.random);
   const uint64_t choice = session.random.draw_below(120);
-  if (choice < 25) {
+  if (choice < 3) {
+    co_await write_sequentially(session, file);
+  } else if (choice < 25) {
     co_await client.write(file, offset, length);
   } else if (choice < 40) {
     co_await client.write(file, std::nullopt, length);

@@ -36,6 +36,16 @@ class LargeFileTest : public FaultInjectionTest {
     return file;
   }
 
+  // Replaces `content` and the file from `offset` to the end.
+  void overwrite_file(InodeId file, std::string& content, uint64_t offset, uint64_t write_bytes) {
+    const std::string replacement = generate_content(++overwrite_count_, content.size() - offset);
+    for (uint64_t done = 0; done < replacement.size(); done += write_bytes) {
+      const std::string_view part = std::string_view(replacement).substr(done, write_bytes);
+      ASSERT_EQ(write(0, file, offset + done, part).value().byte_count, part.size());
+    }
+    content.replace(offset, replacement.size(), replacement);
+  }
+
   std::string read_sequentially(uint32_t node, InodeId file, uint64_t read_bytes) {
     std::string content;
     for (std::string part; !(part = read(node, file, content.size(), read_bytes)).empty();) {
@@ -43,6 +53,13 @@ class LargeFileTest : public FaultInjectionTest {
     }
     return content;
   }
+
+  std::string read_remotely() {
+    return read_sequentially(1, lookup(1, root, "file").value().id, kMebibyte);
+  }
+
+ private:
+  uint32_t overwrite_count_ = 0;
 };
 
 TEST_F(LargeFileTest, WritesOfAnySizeAreBatchedAndAnotherNodeSeesThemAtOnce) {
@@ -113,6 +130,91 @@ TEST_F(LargeFileTest, PowerLossKeepsAPrefixOfWholeWrites) {
   }
   EXPECT_LT(*kept_counts.begin(), 40U);
   EXPECT_EQ(*kept_counts.rbegin(), 40U);
+}
+
+TEST_F(LargeFileTest, SequentialOverwriteBypassesTheJournalAndScatteredOnesDoNot) {
+  std::string content;
+  const InodeId file = create_large_file(content);
+  const uint64_t allocated_bytes = get_attributes(0, file).allocated_bytes;
+  for (const uint64_t write_bytes : {1000, 4096, 70'000, 256 * 1024}) {
+    const uint64_t journaled_bytes = get_counter("journal.record_bytes");
+    overwrite_file(file, content, kMebibyte + write_bytes, write_bytes);
+    ASSERT_TRUE(sync(0, file));
+    if (write_bytes >= kBlockBytes) {
+      EXPECT_LT(get_counter("journal.record_bytes") - journaled_bytes, kMebibyte) << write_bytes;
+    }
+    EXPECT_TRUE(read_remotely() == content) << write_bytes;
+    EXPECT_LE(get_attributes(1, file).allocated_bytes, allocated_bytes + 8 * kBlockBytes);
+  }
+  const uint64_t relocation_count = get_counter("fs.relocating_write_batches");
+  for (uint64_t offset = kMebibyte; offset < 4 * kMebibyte; offset += 300'000) {
+    ASSERT_TRUE(write(0, file, offset, generate_content(1, 200'000)));
+  }
+  ASSERT_TRUE(sync(0, file));
+  EXPECT_EQ(get_counter("fs.relocating_write_batches"), relocation_count);
+}
+
+TEST_F(LargeFileTest, OverwriteRelocatesAFileOfManyExtentsAndHoles) {
+  constexpr uint64_t kStrideBytes = 3 * kBlockBytes;
+  const InodeId file = create_file(0, root, "file");
+  std::string content(500 * kStrideBytes + 1, '\0');
+  for (uint64_t index = 0; index <= 500; ++index) {
+    ASSERT_TRUE(write(0, file, index * kStrideBytes, "x"));
+    content[index * kStrideBytes] = 'x';
+  }
+  const uint64_t relocation_count = get_counter("fs.relocating_write_batches");
+  overwrite_file(file, content, 100, 20'000);
+  ASSERT_TRUE(sync(0, file));
+  EXPECT_GT(get_counter("fs.relocating_write_batches"), relocation_count + 10);
+  restart_after_power_loss();
+  EXPECT_TRUE(read_remotely() == content);
+}
+
+TEST_F(LargeFileTest, PowerLossKeepsAPrefixOfWholeOverwrites) {
+  constexpr uint64_t kWriteBytes = 100'001;
+  std::set<uint64_t> kept_counts;
+  for (int delay_ms = 0; delay_ms <= 40; delay_ms += 8) {
+    const std::string name = std::to_string(delay_ms);
+    const InodeId file = create_file(0, root, name);
+    std::string content;
+    extend_file(file, content, 40 * kWriteBytes, kWriteBytes);
+    ASSERT_TRUE(sync(0, file));
+    const std::string old_content = content;
+    overwrite_file(file, content, 0, kWriteBytes);
+    simulator.run_for(std::chrono::milliseconds(delay_ms));
+    restart_after_power_loss(PowerLossMode::kRandom);
+    const std::string kept = read_path(1, root, name);
+    const uint64_t kept_bytes =
+        round_down(std::ranges::mismatch(kept, content).in1 - kept.begin(), kWriteBytes);
+    EXPECT_TRUE(kept == content.substr(0, kept_bytes) + old_content.substr(kept_bytes));
+    kept_counts.insert(kept_bytes / kWriteBytes);
+  }
+  EXPECT_LT(*kept_counts.begin(), 40U);
+  EXPECT_EQ(*kept_counts.rbegin(), 40U);
+}
+
+TEST_F(LargeFileTest, OpenOverwriteIsAppliedAgainAfterAFence) {
+  std::string content;
+  const InodeId file = create_large_file(content);
+  const std::string old_content = content;
+  overwrite_file(file, content, 3 * kMebibyte, 30'000);
+  isolate_first_node();
+  EXPECT_TRUE(read_remotely().ends_with(old_content.substr(4 * kMebibyte)));
+  end_isolation();
+  ASSERT_TRUE(sync(0, file));
+  EXPECT_TRUE(read_remotely() == content);
+}
+
+TEST_F(LargeFileTest, OverwriteNeedsNoFreeSpace) {
+  std::string content;
+  const InodeId file = create_large_file(content);
+  const InodeId filler = create_file(0, root, "filler");
+  EXPECT_EQ(get_error(run(0, get_node(0).allocate_range(caller, filler, 0, 0, kGibibyte))), ENOSPC);
+  const uint64_t wait_count = get_counter("fs.waits_for_reservation");
+  overwrite_file(file, content, 0, 100'000);
+  ASSERT_TRUE(sync(0, file));
+  EXPECT_LE(get_counter("fs.waits_for_reservation"), wait_count + 2);
+  EXPECT_TRUE(read_remotely() == content);
 }
 
 TEST_F(LargeFileTest, UnmountCommitsAnOpenBatch) {
