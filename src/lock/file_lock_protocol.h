@@ -20,7 +20,7 @@ struct FileLockKey {
   FileLockKind kind = FileLockKind::kByteRange;
 
   auto operator<=>(const FileLockKey&) const = default;
-  uint32_t get_shard_index() const { return tandemfs::get_shard_index(inode_number); }
+  uint32_t get_shard_index() const { return hash_resource(inode_number) % kShardCount; }
 };
 
 struct ByteRange {

@@ -39,8 +39,11 @@ constexpr uint64_t hash_resource(ResourceId resource) {
   return resource ^ (resource >> 31);
 }
 
+// Consecutive resources share a shard, so that one packet requests a batch of new inodes' locks.
+inline constexpr ResourceId kShardGroupSize = 32;
+
 constexpr uint32_t get_shard_index(ResourceId resource) {
-  return static_cast<uint32_t>(hash_resource(resource) % kShardCount);
+  return static_cast<uint32_t>(hash_resource(resource / kShardGroupSize) % kShardCount);
 }
 
 enum class LockFrameType : uint16_t {

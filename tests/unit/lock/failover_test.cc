@@ -23,16 +23,16 @@ void restart_server(TestCluster& cluster) {
 TEST_F(FailoverTest, RecoveringNodeKeepsHoldsAndLosesRequests) {
   TestCluster cluster;
   cluster.write_version(0, kResource, 4);
-  Acquisition other_holder(*cluster.nodes[2], kResource + 1, kExclusive);
+  Acquisition other_holder(*cluster.nodes[2], kResource + kShardGroupSize, kExclusive);
   cluster.run_until_quiescent();
-  cluster.nodes[0]->client->prefetch(kResource + 1, kExclusive);
+  cluster.nodes[0]->client->prefetch(kResource + kShardGroupSize, kExclusive);
   cluster.run_until_quiescent();
   cluster.kill_node(0, KillMode::kHost);
   cluster.publish_view();
   const Acquisition waiter(*cluster.nodes[1], kResource, kShared);
   cluster.run_until_quiescent();
   other_holder.release();
-  cluster.write_version(1, kResource + 1, 1);
+  cluster.write_version(1, kResource + kShardGroupSize, 1);
   EXPECT_FALSE(waiter.is_granted());
 
   cluster.recover_node(0);
@@ -76,8 +76,9 @@ TEST_F(FailoverTest, NewOwnerWaitsForRecoveryOfUnreportedNode) {
   restart_server(cluster);
   cluster.publish_view();
   const Acquisition waiter(*cluster.nodes[1], kResource, kShared);
-  const BackgroundTask wait(cluster.nodes[2]->process,
-                            cluster.nodes[2]->client->wait_until_sole_holder(kResource + 1));
+  const BackgroundTask wait(
+      cluster.nodes[2]->process,
+      cluster.nodes[2]->client->wait_until_sole_holder(kResource + kShardGroupSize));
   cluster.simulator.run_for(1s);
   EXPECT_FALSE(waiter.is_granted() || wait.is_finished());
   cluster.recover_node(0);

@@ -86,7 +86,7 @@ class RandomSchedule {
     TestNode& node = *cluster_.nodes[slot];
     while (true) {
       co_await sleep_for(random_.draw_duration(0ms, 5ms));
-      const ResourceId resource = random_.draw_below(resource_count_);
+      const ResourceId resource = draw_resource();
       if (node.owner.references.erase(resource) != 0) {
         reference_ids_.erase({resource, slot});
         node.client->notify_dereferenced(resource);
@@ -94,18 +94,24 @@ class RandomSchedule {
     }
   }
 
+  ResourceId draw_resource(uint64_t first_index = 0) {
+    return random_.draw_between(first_index, resource_count_ - 1) * kShardGroupSize;
+  }
+
   LockMode draw_mode() {
     return random_.draw_element(std::array{kShared, kShared, kSharedWrite, kExclusive, kExclusive});
   }
 
   Task<> run_operation(uint32_t slot) {
-    const ResourceId resource = random_.draw_below(resource_count_);
+    const ResourceId resource = draw_resource();
     if (random_.draw_chance(0.03)) {
       co_await check_sole_holder(slot, resource);
     } else if (random_.draw_chance(0.1)) {
       co_await check_snapshot(slot, resource);
     } else if (random_.draw_chance(0.1)) {
       cluster_.nodes[slot]->client->prefetch(resource, draw_mode());
+    } else if (random_.draw_chance(0.2)) {
+      co_await check_absorption(slot, resource);
     } else {
       co_await use_locks(slot, resource);
     }
@@ -128,6 +134,26 @@ class RandomSchedule {
     const uint64_t version =
         value ? *ByteReader(*value).read_struct<uint64_t>() : cluster_.disk[resource];
     expect_true(version >= earlier_version, "stale snapshot", resource);
+  }
+
+  // An absorbed call needs an overwrite of its key that was made during the call and is on the
+  // disk.
+  Task<> check_absorption(uint32_t slot, ResourceId resource) {
+    TestNode& node = *cluster_.nodes[slot];
+    const std::string key = random_.draw_chance(0.8) ? "a" : "b";
+    const uint64_t earlier_version = latest_versions_[resource];
+    const LockGuard guard = co_await node.client->acquire_unless_overwritten(resource, key);
+    std::set<uint64_t>& versions = overwrite_versions_[{resource, key}];
+    if (guard) {
+      check_exclusion(slot, resource, kExclusive);
+      node.owner.write_version(resource, guard, ++latest_versions_[resource]);
+      guard.record_overwrite(key);
+      versions.insert(latest_versions_[resource]);
+    } else {
+      const auto overwrite = versions.upper_bound(earlier_version);
+      expect_true(overwrite != versions.end() && *overwrite <= cluster_.disk[resource],
+                  "absorbed without an overwrite", resource);
+    }
   }
 
   // Holds `resource` while it sometimes takes higher resources.
@@ -156,8 +182,9 @@ class RandomSchedule {
     if (random_.draw_chance(0.2)) {
       guard.return_when_idle();
     }
-    if (resource + 1 < resource_count_ && random_.draw_chance(0.3)) {
-      co_await use_locks(slot, random_.draw_between(resource + 1, resource_count_ - 1));
+    const uint64_t next_index = resource / kShardGroupSize + 1;
+    if (next_index < resource_count_ && random_.draw_chance(0.3)) {
+      co_await use_locks(slot, draw_resource(next_index));
     } else if (random_.draw_chance(0.7)) {
       co_await sleep_for(random_.draw_duration(0us, 500us));
     }
@@ -258,6 +285,7 @@ class RandomSchedule {
   std::array<int, kNodeCount> worker_counts_{};
   IntrusiveList<GuardRecord> guards_;
   VersionMap latest_versions_;
+  std::map<std::pair<ResourceId, std::string>, std::set<uint64_t>> overwrite_versions_;
   std::map<std::pair<ResourceId, uint32_t>, uint64_t> reference_ids_;  // By resource and slot.
   uint64_t last_reference_id_ = 0;
   std::vector<std::string> violations_;
@@ -282,10 +310,11 @@ void run_schedules(Duration lease, std::initializer_list<const char*> counter_na
 }
 
 TEST_F(RandomScheduleTest, KeepsExclusionFreshnessAndProgress) {
-  run_schedules(ClusterConfig().lease, {"lock.client.crossed_revocations", "lock.client.evictions",
-                                        "lock.client.ignored_frames", "lock.server.evicted_values",
-                                        "lock.server.granted_values", "lock.server.ignored_frames",
-                                        "lock.server.replaced_connections"});
+  run_schedules(
+      ClusterConfig().lease,
+      {"lock.client.crossed_revocations", "lock.client.evictions", "lock.client.ignored_frames",
+       "lock.server.absorbed_requests", "lock.server.evicted_values", "lock.server.granted_values",
+       "lock.server.ignored_frames", "lock.server.replaced_connections"});
 }
 
 // The partitions and pauses of a schedule outlast the ping timeout only with a short lease.
@@ -306,7 +335,8 @@ TEST_F(RandomScheduleTest, IsDeterministic) {
 TEST(PlantedLockBugTest, IsDetectedByRandomSchedules) {
   for (const PlantedBug bug :
        {PlantedBug::kRegrantBeforeReplay, PlantedBug::kKeepPageAfterRevocation,
-        PlantedBug::kReleaseBeforeWriteHome, PlantedBug::kGrantBeforeAllReports}) {
+        PlantedBug::kReleaseBeforeWriteHome, PlantedBug::kGrantBeforeAllReports,
+        PlantedBug::kAbsorbLaterRequest}) {
     planted_bug = bug;
     bool is_detected = false;
     for (uint64_t seed = 1; seed <= 200 && !is_detected; ++seed) {

@@ -23,7 +23,8 @@ TEST_F(SnapshotTest, ReturnsTheWritersValueAndLeavesNoHold) {
 }
 
 TEST_F(SnapshotTest, LengthIsKnownOnlyForAValueThatNoWriterHolds) {
-  const std::vector<ResourceId> resources = {kResource, kResource + 1, kResource + 2};
+  const std::vector<ResourceId> resources = {kResource, kResource + kShardGroupSize,
+                                             kResource + 2 * kShardGroupSize};
   cluster_.write_version(0, resources[0], 1);
   cluster_.write_version(0, resources[1], 1);
   cluster_.read_version(2, resources[0]);

@@ -29,7 +29,7 @@ class SoleHolderTest : public LockFixture {
 };
 
 TEST_F(SoleHolderTest, ShortcutLastsOnlyWhileExclusiveIsHeld) {
-  constexpr ResourceId kUnsharedResource = kResource + 1;
+  constexpr ResourceId kUnsharedResource = kResource + kShardGroupSize;
   const CounterDelta queries("lock.client.sole_holder_queries");
   cluster_.write_version(0, kUnsharedResource, 1);
   const BackgroundTask first_wait = start_wait(0, kUnsharedResource);

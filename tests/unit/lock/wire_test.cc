@@ -71,7 +71,7 @@ TEST_F(ServerWireTest, InvalidFrameClosesOnlyItsConnection) {
   const RawFrame request = make_frame(kRequest, make_message(kShared));
   const RawFrame reference =
       make_frame(kReport, make_header(), ReportedHold{kResource, kReference});
-  ASSERT_NE(get_shard_index(kResource), get_shard_index(kResource + 1));
+  ASSERT_NE(get_shard_index(kResource), get_shard_index(kResource + kShardGroupSize));
   const std::vector<std::vector<RawFrame>> cases = {
       {make_frame(static_cast<LockFrameType>(999), make_message(kShared))},
       {make_frame(kView, invalid_view)},
@@ -79,12 +79,12 @@ TEST_F(ServerWireTest, InvalidFrameClosesOnlyItsConnection) {
       {make_admission(1000)},
       {make_frame(kReport, ReportHeader{kShardCount, get_epoch(), 1})},
       {make_frame(kReport, make_header(), ReportedHold{kResource, kNone})},
-      {make_frame(kReport, make_header(), ReportedHold{kResource + 1, kShared})},
+      {make_frame(kReport, make_header(), ReportedHold{kResource + kShardGroupSize, kShared})},
       {make_frame(kReport, make_header(), uint32_t{0})},
       {make_frame(kRequest, kResource)},
       {make_frame(kRequest, make_message(kReference))},
       {make_frame(kRequest, make_message(static_cast<LockMode>(9)))},
-      {make_frame(kRequest, make_message(kShared, kResource + 1))},
+      {make_frame(kRequest, make_message(kShared, kResource + kShardGroupSize))},
       {make_frame(kRelease, make_message(kNone), uint64_t{666})},
       {reference, make_frame(kRelease, make_message(kNone), uint64_t{666})},
       {reference, make_frame(kRelease, make_message(kShared))},
@@ -120,7 +120,7 @@ TEST_F(ServerWireTest, NonMemberAndOtherEpochAreIgnored) {
 }
 
 TEST_F(ServerWireTest, DelayedOlderConnectionCannotReplaceTheReport) {
-  constexpr ResourceId kOtherResource = kResource + 1;
+  constexpr ResourceId kOtherResource = kResource + kShardGroupSize;
   const ReportHeader header = make_header(kOtherResource);
   const auto newer = connect_and_send(
       {make_admission(2), make_frame(kReport, header, ReportedHold{kOtherResource, kExclusive})});
@@ -142,12 +142,12 @@ TEST_F(ServerWireTest, IdleConnectionIsClosed) {
 TEST_F(ServerWireTest, StatusNamesTheMostContendedResource) {
   for (uint32_t round = 1; round <= 6; ++round) {
     cluster_.write_version(round % 2, kResource, round);
-    cluster_.write_version(round / 4, kResource + 1, round);
+    cluster_.write_version(round / 4, kResource + kShardGroupSize, round);
   }
   const LockServerStatus status = cluster_.servers[0]->service->get_status();
   EXPECT_THAT(status.contended_resources,
               testing::ElementsAre(testing::FieldsAre(kResource, 6, 0),
-                                   testing::FieldsAre(kResource + 1, 1, 0)));
+                                   testing::FieldsAre(kResource + kShardGroupSize, 1, 0)));
   EXPECT_EQ(status.counts.lock_count, 2);
 }
 
@@ -169,7 +169,7 @@ TEST(ClientWireTest, InvalidFrameClosesTheConnectionAndGrantsNothing) {
   const std::vector frames = {
       make_frame(kGrant, kResource),
       make_frame(kGrant, LockMessage{kResource, epoch, kExclusive}),
-      make_frame(kGrant, LockMessage{kResource + 1, epoch, kShared}),
+      make_frame(kGrant, LockMessage{kResource + kShardGroupSize, epoch, kShared}),
       make_frame(kRequest, LockMessage{kResource, epoch, kShared}),
       make_frame(kAbsorption, LockMessage{kResource, epoch}),
   };
