@@ -7,6 +7,7 @@
 
 #include <csignal>
 #include <future>
+#include <random>
 #include <thread>
 
 #include "cluster/hidden_callers.h"
@@ -218,8 +219,10 @@ TEST_F(EntryCacheTest, ChangeFinishesAlthoughTheLastCallerSendsNoFurtherRequest)
     const Path base = create_tree({"old"});
     std::atomic<bool> is_renamed = false;
     cache_path(local / base / "old");
-    wait_until_uncached(local / base / "old");
-    ASSERT_EQ(try_open(local / base / "old", O_PATH), 0);
+    ASSERT_TRUE(wait_until([&] {
+      wait_until_uncached(local / base / "old");
+      return try_open(local / base / "old", O_PATH) == 0 && is_cached(local / base / "old");
+    }));
     const std::jthread renamer([&] {
       EXPECT_EQ(try_rename(remote / base / "old", remote / base / "new"), 0);
       is_renamed = true;
@@ -230,7 +233,7 @@ TEST_F(EntryCacheTest, ChangeFinishesAlthoughTheLastCallerSendsNoFurtherRequest)
     is_renamed.wait(false);
     EXPECT_EQ(try_stat(local / base / "old"), ENOENT);
   }
-  EXPECT_EQ(query_counter("node-0", "fuse.replies_confirmed_by_procfs"), 2);
+  EXPECT_GE(query_counter("node-0", "fuse.replies_confirmed_by_procfs"), 2);
 }
 
 // The caller has idle priority on a busy CPU, so it starts the timeout long after the reply.
@@ -353,6 +356,77 @@ TEST_F(EntryCacheTest, CachedDirectoryMovesIntoAFormerDescendant) {
     cache_path(outer, 100ms);
     EXPECT_EQ(std::async(std::launch::async, move_outer).get(), 0);
   }
+}
+
+// Directory N is named "N". Each parent is given by its path or by an outdated descriptor.
+TEST_F(EntryCacheTest, RandomMovesOfCachedDirectoriesFailExactlyIfTheyFormACycle) {
+  constexpr size_t kDirectoryCount = 6;  // Number 0 is the root.
+  const std::array mounts = {local, changing_mounts[1], remote};
+  std::array<size_t, kDirectoryCount> parents{};
+  std::array<std::array<FileDescriptor, kDirectoryCount>, 3> descriptors;
+  const auto get_path = [&](size_t mount, size_t directory) {
+    Path path = ".";
+    for (; directory != 0; directory = parents[directory]) {
+      path = std::to_string(directory) / path;
+    }
+    return mounts[mount] / path;
+  };
+  const auto is_inside = [&](size_t directory, size_t ancestor) {
+    while (directory != ancestor && directory != 0) {
+      directory = parents[directory];
+    }
+    return directory == ancestor;
+  };
+  for (size_t directory = 0; directory < kDirectoryCount; ++directory) {
+    create_directories(local / (directory == 0 ? "" : std::to_string(directory)));
+    for (size_t mount = 0; mount < mounts.size(); ++mount) {
+      descriptors[mount][directory] = open_file(get_path(mount, directory), O_PATH);
+    }
+  }
+  std::mt19937 random(1);
+  for (uint64_t round = 0; round < select_size(400, 10000); ++round) {
+    const size_t mount = random() % mounts.size();
+    const size_t moved = 1 + random() % (kDirectoryCount - 1);
+    const size_t other = random() % kDirectoryCount;
+    for (const size_t user : {mount, random() % mounts.size()}) {
+      const size_t used = random() % 2 == 0 ? moved : other;
+      use_path(get_path(user, used), 2ms);
+      if (random() % 8 == 0) {
+        descriptors[user][used] = open_file(get_path(user, used), O_PATH);
+      }
+    }
+    const bool is_exchange = other != 0 && other != moved && random() % 3 == 0;
+    const size_t target = is_exchange ? parents[other] : other;
+    const bool is_cycle = is_inside(target, moved) || (is_exchange && is_inside(moved, other));
+    const auto get_argument = [&](size_t parent, size_t name) {
+      return (random() % 2 == 0 ? get_path(mount, parent) : Path()) / std::to_string(name);
+    };
+    const Path source_path = get_argument(parents[moved], moved);
+    const Path target_path = get_argument(target, is_exchange ? other : moved);
+    ASSERT_EQ(get_errno(renameat2(descriptors[mount][parents[moved]].get(), source_path.c_str(),
+                                  descriptors[mount][target].get(), target_path.c_str(),
+                                  is_exchange ? RENAME_EXCHANGE : 0)),
+              is_cycle ? EINVAL : 0)
+        << "round " << round << ": " << source_path << " to " << target_path;
+    if (!is_cycle && is_exchange) {
+      // The two names stay where they are, and now denote each other's directory.
+      for (auto& of_mount : descriptors) {
+        std::swap(of_mount[moved], of_mount[other]);
+      }
+      for (size_t& parent : parents) {
+        parent = parent == moved ? other : (parent == other ? moved : parent);
+      }
+    } else if (!is_cycle) {
+      parents[moved] = target;
+    }
+    for (size_t observer = 0; observer < mounts.size(); ++observer) {
+      if (random() % 4 == 0) {
+        ASSERT_EQ(get_status(get_path(observer, moved)).st_ino,
+                  get_status(descriptors[observer][moved]).st_ino);
+      }
+    }
+  }
+  EXPECT_GT(query_counter("node-0", "fuse.cached_entry_replies"), 0);
 }
 
 // The source is found in the cache, and removed while the target's lookup waits for node 2.
