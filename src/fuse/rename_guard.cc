@@ -213,9 +213,10 @@ Task<> RenameGuard::retire_if_stale_ancestor(pid_t thread_id, const History& his
   // `previous` may be the source, whose parent matters, or the target's parent itself.
   const Lookup& previous = history.previous;
   const bool is_directory = previous.node != 0 && previous.inode.is_directory;
+  const bool is_alias = is_directory && previous.inode == directory && previous.node != ancestor;
   for (const NodeId id :
        {is_directory ? previous.node : previous.parent, history.restarted_parent}) {
-    const bool is_stale = co_await is_stale_ancestor(ancestor, id);
+    const bool is_stale = is_alias || co_await is_stale_ancestor(ancestor, id);
     if (!is_stale) {
       continue;
     }

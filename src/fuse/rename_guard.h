@@ -7,6 +7,8 @@
 // - EINVAL and ENOTEMPTY follow if a looked-up dentry is an ancestor of the other parent's. If the
 //   volume disagrees, the directory's node is retired, so that it gets a dentry without
 //   descendants. If only the target's lookup reveals the other parent, the call is restarted.
+// - A rename of a directory onto another dentry of itself changes nothing, but the kernel then
+//   treats the target as removed. The target's node is retired too, so that nobody is using it.
 // - EEXIST, EISDIR and ENOTDIR follow from the two lookups together. If the source has changed
 //   since its lookup, the target is reported as absent. If the lookup cannot be identified as a
 //   rename's target, the call is restarted, which is correct for every system call.

@@ -174,6 +174,16 @@ TEST_F(RenameDecisionTest, DirectoryMovesIntoADescendantOfItsRemovedChild) {
   EXPECT_EQ(get_errno(renameat(AT_FDCWD, (local / "a").c_str(), moved.get(), "a")), 0);
 }
 
+TEST_F(RenameDecisionTest, DirectoryStaysUsableAfterARenameOntoItselfThroughAMovedParent) {
+  create_directories(local / "old/name");
+  const FileDescriptor parent = open_file(local / "old", O_PATH);
+  ASSERT_EQ(try_rename(remote / "old", remote / "new"), 0);
+  const FileDescriptor directory = open_file(local / "new/name", O_PATH);
+  ASSERT_EQ(get_errno(renameat(parent.get(), "name", AT_FDCWD, (local / "new/name").c_str())), 0);
+  EXPECT_EQ(get_errno(mkdirat(directory.get(), "child", 0755)), 0);
+  EXPECT_THAT(list_names(local / "new/name"), ElementsAre("child"));
+}
+
 // Each mount keeps descriptors of all directories, under ancestors that have long been outdated.
 TEST_F(RenameDecisionTest, RandomMovesByDescriptorFailExactlyIfTheyFormACycle) {
   constexpr size_t kDirectoryCount = 7;  // Number 0 is the root.
