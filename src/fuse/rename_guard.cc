@@ -142,26 +142,26 @@ Task<Status> RenameGuard::check_history(pid_t thread_id, History history,
 
 // The restarted call looks `ancestor` up, and then knows the other parent.
 Task<Status> RenameGuard::check_cached_ancestor(pid_t thread_id, EntryCache::Entry ancestor) {
-  const History history = histories_[thread_id];
+  History history = histories_[thread_id];
   const NodeId parent = history.current.parent;
   const bool is_checked = history.previous.node == ancestor.node ||
                           (history.is_restarted && history.restarted_parent == parent);
   if (is_checked || !co_await is_stale_ancestor(ancestor.node, parent)) {
     co_return {};
   }
+  history.previous = Lookup::from_cached_entry(ancestor);
   const SystemCall call = co_await inspect_system_call(thread_id);
-  const auto are_names = [&](const std::string& source, const std::string& target) {
-    return call.source.path.filename() == source && call.target.path.filename() == target;
-  };
+  // An exchange does not look up a cached target either.
+  const SystemCall reversed_call{call.kind, call.flags, call.target, call.source};
   const bool is_match =
-      are_names(ancestor.name, history.current.name) ||
-      ((call.flags & RENAME_EXCHANGE) != 0 && are_names(history.current.name, ancestor.name));
+      matches_last_lookups(call, history) ||
+      ((call.flags & RENAME_EXCHANGE) != 0 && matches_last_lookups(reversed_call, history));
   if (call.kind == SystemCall::Kind::kUnknown) {
     // mkdir would pass ESTALE on. Only a rename blocks the invalidation of the ancestor's entry.
     if (!history.may_restart || co_await entry_cache_.drain_entry(ancestor.node, kDrainTimeout)) {
       co_return {};
     }
-  } else if (call.kind != SystemCall::Kind::kRename || !is_match) {
+  } else if (!is_match) {
     co_return {};
   }
   histories_[thread_id].restarted_parent = parent;
@@ -171,15 +171,14 @@ Task<Status> RenameGuard::check_cached_ancestor(pid_t thread_id, EntryCache::Ent
 // Repeats the checks of a target's lookup as if the source's lookup had been sent.
 Task<Status> RenameGuard::check_unprotected_sources(pid_t thread_id, History history,
                                                     InodeId inode) {
-  std::vector<EntryCache::Entry> sources = entry_cache_.list_unprotected_entries();
+  const std::vector<EntryCache::Entry> sources = entry_cache_.list_unprotected_entries();
   const SystemCall call = co_await inspect_system_call(thread_id);
-  for (EntryCache::Entry& source : sources) {
+  for (const EntryCache::Entry& source : sources) {
     if (source.node == history.current.parent ||
         (call.kind != SystemCall::Kind::kUnknown && call.source.path.filename() != source.name)) {
       continue;
     }
-    history.previous = {source.parent, std::move(source.name), source.node, source.inode,
-                        S_IFDIR,       source.change_time_ns};
+    history.previous = Lookup::from_cached_entry(source);
     if (inode.is_directory) {
       History parent_history = history;
       parent_history.previous.node = 0;

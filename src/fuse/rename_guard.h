@@ -72,6 +72,9 @@ class RenameGuard {
     uint32_t mode = 0;
     int64_t change_time_ns = 0;
 
+    static Lookup from_cached_entry(const EntryCache::Entry& entry) {
+      return {entry.parent, entry.name, entry.node, entry.inode, S_IFDIR, entry.change_time_ns};
+    }
     EntryName get_entry_name() const { return {parent, name}; }
   };
 
