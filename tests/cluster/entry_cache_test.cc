@@ -33,10 +33,10 @@ int try_stat_as_user(const Path& path) {
 }
 
 // Whether the kernel resolves `path` without a request.
-bool is_cached(const Path& path) {
+bool is_cached(const Path& path, int directory = AT_FDCWD) {
   const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_CACHED};
   return static_cast<bool>(FileDescriptor(
-      static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof(how)))));
+      static_cast<int>(syscall(SYS_openat2, directory, path.c_str(), &how, sizeof(how)))));
 }
 
 // Calls stat for `duration`, and returns whether `path` was cached after any call.
@@ -91,6 +91,11 @@ class EntryCacheTest : public ClusterTest {
     }));
   }
 
+  void TearDown() override {
+    source_parent = FileDescriptor();
+    ClusterTest::TearDown();
+  }
+
   // Creates a directory with these subdirectories, and returns its path relative to a mount.
   Path create_tree(const std::vector<Path>& directories) {
     const Path base = std::to_string(next_tree_number_++);
@@ -100,6 +105,24 @@ class EntryCacheTest : public ClusterTest {
     return base;
   }
 
+  // Pauses node 2, caches `cached`, and starts to rename "from/source" to "to/target". The target's
+  // lookup waits for node 2, while the kernel holds the i_rwsem of both parents.
+  std::future<int> start_stalled_rename(const Path& base, const Path& cached) {
+    write_file(get_mount(2) / base / "to/other", "");
+    source_parent = open_file(local / base / "from", O_PATH);
+    FileDescriptor target_parent = open_file(local / base / "to", O_PATH);
+    use_path(local / base / cached, 100ms);
+    pause_process("node-2");
+    std::this_thread::sleep_for(120ms);  // Every entry expires, so all get a new timeout together.
+    use_path(local / base / cached, 0ms);
+    auto result = std::async(std::launch::async, [this, to = std::move(target_parent)] {
+      return get_errno(renameat(source_parent.get(), "source", to.get(), "target"));
+    });
+    EXPECT_EQ(result.wait_for(30ms), std::future_status::timeout);
+    return result;
+  }
+
+  FileDescriptor source_parent;
   Path local;
   Path remote;
   std::vector<Path> changing_mounts;
@@ -205,7 +228,9 @@ TEST_F(EntryCacheTest, CrossedRenamesOfCachedDirectoriesFinish) {
     const std::vector<Path> paths = {mounts[0] / "a/inner", mounts[0] / "b/inner",
                                      mounts[1] / "a/inner", mounts[1] / "b/inner"};
     const std::array walkers = {start_walker(paths), start_walker(paths)};
-    ASSERT_TRUE(wait_until([&] { return std::ranges::all_of(paths, is_cached); }));
+    ASSERT_TRUE(wait_until([&] {
+      return std::ranges::all_of(paths, [](const Path& path) { return is_cached(path); });
+    }));
     run_in_parallel(2, [&](size_t index) {
       const char* const name = index == 0 ? "a" : "b";
       EXPECT_EQ(try_rename(mounts[index] / name, mounts[index] / "target" / name), 0);
@@ -429,18 +454,18 @@ TEST_F(EntryCacheTest, RandomMovesOfCachedDirectoriesFailExactlyIfTheyFormACycle
   EXPECT_GT(query_counter("node-0", "fuse.cached_entry_replies"), 0);
 }
 
-// The source is found in the cache, and removed while the target's lookup waits for node 2.
+TEST_F(EntryCacheTest, ChangeWaitsForTheTimeoutIfTheInvalidationIsBlocked) {
+  const Path base = create_tree({"from/source", "from/child", "to"});
+  std::future<int> result = start_stalled_rename(base, "from/child");
+  ASSERT_EQ(chmod((remote / base / "from").c_str(), 0700), 0);
+  EXPECT_FALSE(is_cached("child", source_parent.get()));
+  signal_process("node-2", SIGCONT);
+  EXPECT_EQ(result.get(), 0);
+}
+
 TEST_F(EntryCacheTest, RenameNeverFailsOnATargetThatAppearedAfterItsCachedSourceVanished) {
   const Path base = create_tree({"from/source", "to"});
-  write_file(get_mount(2) / base / "to/other", "");
-  const FileDescriptor to = open_file(local / base / "to", O_PATH);
-  cache_path(local / base / "from/source", 100ms);
-  pause_process("node-2");
-  auto result = std::async(std::launch::async, [&] {
-    return get_errno(
-        renameat(AT_FDCWD, (local / base / "from/source").c_str(), to.get(), "target"));
-  });
-  EXPECT_EQ(result.wait_for(200ms), std::future_status::timeout);
+  std::future<int> result = start_stalled_rename(base, "from/source");
   EXPECT_EQ(get_errno(rmdir((remote / base / "from/source").c_str())), 0);
   pause_process("node-0");
   signal_process("node-2", SIGCONT);
