@@ -50,11 +50,11 @@ select_rename_method() {
   method_options=(--mounts-per-node "$mount_count" --enable "$features")
 }
 
-# read_counters [ROLE] prints the sum of each counter over the nodes, or the daemons of ROLE, and
+# Prints the sum of each counter over the nodes, or over the daemons of COUNTER_ROLE, and
 # their CPU time, as lines of NAME=VALUE.
 read_counters() {
   local pid_file log line_count
-  for pid_file in "$cluster/run/${1:-node}"-*.pid; do
+  for pid_file in "$cluster/run/${COUNTER_ROLE:-node}"-*.pid; do
     log=$cluster/log/$(basename "$pid_file" .pid).log
     line_count=$(grep -c counters: "$log" || true)
     kill -USR1 "$(<"$pid_file")"
