@@ -50,6 +50,11 @@ class NbdClient final : public BlockClient {
     co_return Status();
   }
 
+  Task<Status> write_lazily(uint64_t offset, ByteSpan data) override {
+    CO_TRY(co_await execute(nbd::kWrite, nbd::kRequestLazyReply, offset, data.size(), data));
+    co_return Status();
+  }
+
   Task<Status> flush() override {
     CO_TRY(co_await execute(nbd::kFlush, 0, 0, 0));
     co_return Status();

@@ -30,6 +30,11 @@ class BlockDevice {
   virtual uint64_t get_size() const = 0;
   virtual Task<Result<Bytes>> read(uint64_t offset, uint64_t length) = 0;
   virtual Task<Status> write(uint64_t offset, ByteSpan data, Durability durability) = 0;
+  // A kVolatile write that may return only with a durable write of this caller that is in progress,
+  // which saves a reply and a wakeup.
+  virtual Task<Status> write_lazily(uint64_t offset, ByteSpan data) {
+    return write(offset, data, Durability::kVolatile);
+  }
   // A kDurable write whose result is not needed before `due_time`. It may return as late as that,
   // which saves a wakeup.
   virtual Task<Status> write_durably_by(uint64_t offset, ByteSpan data, Instant /*due_time*/) {

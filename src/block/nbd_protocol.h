@@ -18,7 +18,7 @@ inline constexpr uint64_t kOptionMagic = 0x49484156454f5054;    // "IHAVEOPT"
 inline constexpr uint64_t kOptionReplyMagic = 0x0003e889045565a9;
 inline constexpr uint32_t kRequestMagic = 0x25609513;
 inline constexpr uint32_t kReplyMagic = 0x67446698;
-inline constexpr uint32_t kExtensionVersion = 1;
+inline constexpr uint32_t kExtensionVersion = 2;
 
 inline constexpr uint32_t kMaxOptionBytes = 8 * kKibibyte;  // An export name has at most 4 KiB.
 // The server stops reading a connection at these limits. BlockClient stays within them, so that
@@ -37,7 +37,8 @@ inline constexpr uint16_t kExportSendTrim = 1 << 5;
 inline constexpr uint16_t kExportMultiConnection = 1 << 8;
 
 inline constexpr uint16_t kRequestFua = 1 << 0;
-inline constexpr uint16_t kRequestStreamed = 1 << 15;  // An extension: Durability::kStreamed.
+inline constexpr uint16_t kRequestStreamed = 1 << 15;   // An extension: Durability::kStreamed.
+inline constexpr uint16_t kRequestLazyReply = 1 << 14;  // An extension: BlockDevice::write_lazily.
 
 // The enumerations are unscoped because peers may send any value.
 enum Option : uint32_t {

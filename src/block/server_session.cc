@@ -13,6 +13,7 @@ namespace {
 Counter read_counter("block.server.reads");
 Counter durable_write_counter("block.server.durable_writes");
 Counter volatile_write_counter("block.server.volatile_writes");
+Counter lazy_reply_counter("block.server.lazy_replies");
 Counter written_byte_counter("block.server.written_bytes");
 Counter flush_counter("block.server.flushes");
 Counter fence_counter("block.server.fences");
@@ -111,6 +112,7 @@ Task<Status> ServerSession::receive_requests() {
       registration_.reset();
     }
     ++requests_in_flight_;
+    durable_requests_in_flight_ += needs_durability(request) ? 1 : 0;
     bytes_in_flight_ += transfer_bytes;
     operations_.spawn(
         run_operation({request, std::move(payload), registration_, stream_.get_arrival_time()}));
@@ -123,8 +125,16 @@ Task<> ServerSession::run_operation(Operation operation) {
       result && needs_durability(operation.request) && get_time() < reply_time) {
     co_await sleep_until(reply_time);
   }
-  send_reply(operation.request, get_error_code(result), result ? *result : ByteSpan());
   record_latency(operation.request, get_time() - operation.arrival_time);
+  if (needs_durability(operation.request)) {
+    --durable_requests_in_flight_;
+    lazy_reply_waiters_.notify_all();
+  } else if ((operation.request.flags & nbd::kRequestLazyReply) != 0 &&
+             durable_requests_in_flight_ > 0) {
+    lazy_reply_counter.add();
+    co_await lazy_reply_waiters_.wait();
+  }
+  send_reply(operation.request, get_error_code(result), result ? *result : ByteSpan());
   --requests_in_flight_;
   bytes_in_flight_ -= operation.request.get_transfer_bytes();
   capacity_waiters_.notify_all();
@@ -132,7 +142,7 @@ Task<> ServerSession::run_operation(Operation operation) {
 
 Task<Result<Bytes>> ServerSession::execute(const Operation& operation) {
   const nbd::Request& request = operation.request;
-  if ((request.flags & ~(nbd::kRequestFua | nbd::kRequestStreamed)) != 0) {
+  if ((request.flags & ~(nbd::kRequestFua | nbd::kRequestStreamed | nbd::kRequestLazyReply)) != 0) {
     co_return make_error(nbd::kErrorInvalid);
   }
   switch (request.command) {

@@ -50,7 +50,9 @@ class ServerSession {
   const Duration flush_latency_;
   std::optional<Registration> registration_;
   uint32_t requests_in_flight_ = 0;
+  uint32_t durable_requests_in_flight_ = 0;
   uint64_t bytes_in_flight_ = 0;
+  WaitQueue lazy_reply_waiters_;  // For the next reply to a durable request.
   WaitQueue capacity_waiters_;
   TaskScope operations_;
 };

@@ -138,6 +138,21 @@ TEST_F(BlockServerTest, PlainWriteCannotSplitACompareAndWrite) {
   EXPECT_EQ(disk.read_immediately(0, kSectorBytes), twos);
 }
 
+TEST_F(BlockServerTest, LazyWriteIsAnsweredWithADurableOneOrElseAtOnce) {
+  restart_server({.flush_latency = 100ms});
+  const auto client = connect_writer(0);
+  const auto alone = start(client->write_lazily(0, ones));
+  simulator.run_for(50ms);
+  EXPECT_TRUE(alone->has_value());
+  const std::array shared = {start(client->write_lazily(0, twos)),
+                             start(client->write(kBlockBytes, ones, Durability::kDurable))};
+  simulator.run_for(99ms);
+  EXPECT_EQ(disk.read_immediately(0, kSectorBytes), twos);
+  EXPECT_FALSE(shared[0]->has_value());
+  simulator.run_for(50ms);
+  EXPECT_TRUE(shared[0]->value() && shared[1]->value());
+}
+
 TEST_F(BlockServerTest, FlushLatencyHoldsDurableRequestsConcurrently) {
   restart_server({.flush_latency = 100ms});
   const auto client = connect_writer(0);
