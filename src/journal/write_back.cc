@@ -76,7 +76,7 @@ Task<> WriteBack::write_owner(uint64_t owner, uint64_t sequence) {
 }
 
 void WriteBack::write_expedited_owners() {
-  Batch batch;
+  Batch batch{.is_lazy = true};
   std::erase_if(expedited_owners_, [&](uint64_t id) {
     const auto found = owners_.find(id);
     if (found == owners_.end() || found->second.is_in_batch()) {
@@ -160,7 +160,8 @@ Task<> WriteBack::write_batch(Batch batch) {
       continue;
     }
     (is_data ? home_block_count : home_page_count).add(writes.size());
-    const Status status = co_await write_ranges(device_, std::move(writes), get_burst_bytes());
+    const Status status =
+        co_await write_ranges(device_, std::move(writes), get_burst_bytes(), batch.is_lazy);
     if (!status) {
       spdlog::debug("home write failed: {}", status.error().to_string());
       co_return;

@@ -77,6 +77,7 @@ class WriteBack {
     // Each owner, with the latest record that the batch holds an update from.
     std::vector<std::pair<Owner*, uint64_t>> owners;
     uint64_t cost = 0;
+    bool is_lazy = false;  // It may complete only with the record that is being written.
   };
 
   struct DirtyContent {
