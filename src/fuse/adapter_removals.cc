@@ -1,0 +1,165 @@
+// The part of FuseAdapter that serves UNLINK, RMDIR and RENAME, which take a name from its dentry.
+
+#include <cstdio>
+
+#include "base/counter.h"
+#include "fuse/adapter.h"
+#include "fuse/conversions.h"
+#include "fuse/request.h"
+
+namespace tandemfs {
+namespace {
+
+Counter restarted_change_count("fuse.restarted_changes_of_cached_entries");
+
+Result<RenameMode> convert_to_rename_mode(unsigned flags) {
+  switch (flags) {
+    case 0:
+      return RenameMode::kReplace;
+    case RENAME_NOREPLACE:
+      return RenameMode::kNoReplace;
+    case RENAME_EXCHANGE:
+      return RenameMode::kExchange;
+    default:
+      return make_error(EINVAL);
+  }
+}
+
+}  // namespace
+
+void FuseAdapter::start_directory_removal(fuse_req_t request, EntryName entry) {
+  const bool may_restart = !rename_guard_.is_restarted(get_thread_id(request));
+  start_path_request(request, {entry.parent},
+                     remove_directory(request, entry.parent, std::string(entry.name), may_restart));
+}
+
+void FuseAdapter::start_rename(fuse_req_t request, EntryName source, EntryName target,
+                               unsigned flags) {
+  const pid_t thread_id = get_thread_id(request);
+  const auto lookups = rename_guard_.get_rename_lookups(thread_id, source, target);
+  start_path_request(request, {source.parent, target.parent},
+                     rename_entry(request, source.parent, std::string(source.name), target.parent,
+                                  std::string(target.name), flags, lookups,
+                                  !rename_guard_.is_restarted(thread_id)));
+}
+
+Task<Status> FuseAdapter::unlink_file(fuse_req_t request, NodeId parent, std::string name) {
+  const Credentials caller = get_credentials(request);
+  co_return finish_removal(request, {parent, name},
+                           co_await file_system_.unlink(caller, get_inode(parent), name));
+}
+
+Task<Status> FuseAdapter::remove_directory(fuse_req_t request, NodeId parent, std::string name,
+                                           bool may_restart) {
+  const EntryName entry{parent, name};
+  CO_TRY(co_await uncache_entries(get_thread_id(request), {&entry, 1}, may_restart));
+  const Credentials caller = get_credentials(request);
+  co_return finish_removal(request, entry,
+                           co_await file_system_.remove_directory(caller, get_inode(parent), name));
+}
+
+Status FuseAdapter::finish_removal(fuse_req_t request, EntryName entry, Status status) {
+  if (status) {
+    nodes_.remove_entry(entry);
+    return reply_with_success(request);
+  }
+  if (status.error().code == ENOENT) {
+    nodes_.mark_unhashed(entry);
+  }
+  return status;
+}
+
+// Other threads follow a cached entry until the kernel has processed the reply to its removal or
+// rename, and the caller's i_rwsem blocks an invalidation. Instead of waiting for the timeout, the
+// call is restarted, and its lookup of the entry is answered without one. A caller that RenameGuard
+// cannot identify keeps its only restart for that class.
+Task<Status> FuseAdapter::uncache_entries(pid_t thread_id, std::span<const EntryName> entries,
+                                          bool may_restart) {
+  bool was_cached = false;
+  for (const EntryName entry : entries) {
+    was_cached = entry_cache_.stop_caching(entry) || was_cached;
+  }
+  const bool is_rename = entries.size() > 1;
+  if (was_cached && may_restart && thread_id != 0 &&
+      (!is_rename || (co_await inspect_system_call(thread_id)).kind == SystemCall::Kind::kRename)) {
+    restarted_change_count.add();
+    rename_guard_.record_restart(thread_id, entries.back().parent);
+    co_return make_error(ESTALE);
+  }
+  for (const EntryName entry : entries) {
+    co_await entry_cache_.wait_for_release(entry);
+  }
+  co_return {};
+}
+
+// Runs the whole rename, or one phase of a two-phase rename.
+Task<Status> FuseAdapter::run_rename_phase(fuse_req_t request, EntryName source, EntryName target,
+                                           RenameMode mode, RenameGuard::RenameLookups lookups) {
+  const pid_t thread_id = get_thread_id(request);
+  const Credentials caller = get_credentials(request);
+  const InodeId source_directory = get_inode(source.parent);
+  const InodeId target_directory = get_inode(target.parent);
+  if (features_.has_two_phase_rename) {
+    const TwoPhaseRenamer::Request arguments{caller.uid,
+                                             {source_directory, std::string(source.name)},
+                                             {target_directory, std::string(target.name)},
+                                             mode};
+    if (two_phase_renamer_.is_pending(thread_id, caller.uid)) {
+      if (const auto status = co_await two_phase_renamer_.finish_rename(thread_id, arguments)) {
+        co_return *status;
+      }
+    } else if (two_phase_renamer_.try_begin_rename(thread_id, caller, arguments, lookups,
+                                                   target.parent)) {
+      rename_guard_.record_restart(thread_id);
+      co_return make_error(ESTALE);
+    }
+  }
+  const bool is_move = source.parent != target.parent;
+  if (is_move) {
+    rename_guard_.set_move_in_progress(true);
+  }
+  const auto result = co_await file_system_.rename(caller, source_directory, source.name,
+                                                   target_directory, target.name, mode);
+  if (is_move) {
+    rename_guard_.set_move_in_progress(false);
+  }
+  CO_TRY(result);
+  co_return {};
+}
+
+Task<Status> FuseAdapter::rename_entry(fuse_req_t request, NodeId source_parent,
+                                       std::string source_name, NodeId target_parent,
+                                       std::string target_name, unsigned flags,
+                                       RenameGuard::RenameLookups lookups, bool may_restart) {
+  const RenameMode mode = CO_TRY(convert_to_rename_mode(flags));
+  const std::array entries = {EntryName{source_parent, source_name},
+                              EntryName{target_parent, target_name}};
+  const auto& [source, target] = entries;
+  if (!lookups.has_regular_files) {
+    CO_TRY(co_await uncache_entries(get_thread_id(request), entries, may_restart));
+  }
+  if (Status status = co_await run_rename_phase(request, source, target, mode, lookups); !status) {
+    if (status.error().code == ENOENT) {
+      nodes_.mark_unhashed(source);
+      nodes_.mark_unhashed(target);
+    }
+    co_return status;
+  }
+  if (!lookups.has_regular_files) {
+    // The locks of an outdated dentry may have been requested meanwhile.
+    entry_cache_.stop_caching(source);
+    entry_cache_.stop_caching(target);
+  }
+  // The kernel moves the dentries that it looked up, even if the rename found other inodes. The
+  // next lookup then returns another node ID, which replaces the dentry.
+  if (mode == RenameMode::kExchange) {
+    nodes_.exchange_entries(source, target);
+    nodes_.set_dentry_parent(lookups.target, source_parent);
+  } else {
+    nodes_.move_entry(source, target);
+  }
+  nodes_.set_dentry_parent(lookups.source, target_parent);
+  co_return reply_with_success(request);
+}
+
+}  // namespace tandemfs
