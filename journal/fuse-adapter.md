@@ -9,7 +9,8 @@ can invalidate nothing. Each result must still be one that a local disk could gi
 ## Decisions
 
 **No kernel caching.** Timeouts are 0, opens use direct I/O, and the filesystem checks permissions.
-A delivery from `tmp/` to `new/` costs 11 requests (measured: 55,006 for 5,000 deliveries).
+A delivery from `tmp/` to `new/` cost 11 requests (measured: 55,006 for 5,000 deliveries). Busy
+directories have since become the exception: [directory-entries.md](directory-entries.md).
 
 **A node ID for each name.** The table mirrors the kernel's dentries. The first design moved only
 the node whose inode matched the rename's result. But the kernel moves the dentry that it looked up,
