@@ -46,7 +46,8 @@ directory move locks the moved directory exclusively and the destination's ances
 moves that could form a cycle each need a directory that the other holds. Unrelated moves share
 only shared locks.
 
-**No cached names outside the buckets.** The kernel caches nothing, and the node's only name cache
+**No cached names outside the buckets.** The kernel caches only the entries of busy directories,
+under a lock of their own (`directory-entries.md`), and the node's only name cache
 is the bucket image under its lock. One revocation invalidates the range. A crashed node's buckets
 stay locked until its journal is replayed, so nobody acts on a name that it was changing, and the
 other buckets of the directory stay usable.
