@@ -122,10 +122,31 @@ class Scan {
       co_return std::vector(first, first + count);
     }
     CO_TRY(*outcome_);
-    co_return spool_.read_entries(cookie, max_count);
+    const bool is_read_ahead =
+        next_batch_ && next_batch_->cookie == cookie && next_batch_->entries.size() <= max_count;
+    auto entries = is_read_ahead ? std::move(next_batch_->entries)
+                                 : CO_TRY(spool_.read_entries(cookie, max_count));
+    next_batch_.reset();
+    if (!entries.empty() && entries.back().cookie < spool_.get_last_cookie()) {
+      scope_.spawn(read_next_batch(entries.back().cookie, max_count));
+    }
+    co_return entries;
   }
 
  private:
+  struct Batch {
+    uint64_t cookie = 0;
+    std::vector<ListedEntry> entries;
+  };
+
+  // Runs after the reply, while the reader is busy with it. A failure is repeated on demand.
+  Task<> read_next_batch(uint64_t cookie, size_t max_count) {
+    if (auto entries = spool_.read_entries(cookie, max_count)) {
+      next_batch_ = {cookie, std::move(*entries)};
+    }
+    co_return;
+  }
+
   uint64_t get_prefix_cookie() const { return prefix_.empty() ? 0 : prefix_.back().cookie; }
 
   Task<> run(SessionSupervisor& supervisor) {
@@ -138,6 +159,7 @@ class Scan {
     spool_ = {};
     file_numbers_.clear();
     next_hash_ = 0;
+    is_fetching_first_batch_ = false;
     filter_.reset();
     if (!prefix_.empty()) {
       resumed_scan_count.add();
@@ -190,6 +212,10 @@ class Scan {
       }
       CO_TRY(append_bucket(bucket));
       prefix_demand_.notify_all();
+      // Each of the first batch's round trips would otherwise queue behind a full window.
+      while (is_fetching_first_batch_) {
+        co_await progress_.wait();
+      }
     }
     // The snapshots and the listing lock were valid if the node still has its lease.
     while (!session.node.membership->has_lease()) {
@@ -246,7 +272,10 @@ class Scan {
           readers.spawn(read_link_count(session, directory_, (*batch)[index], link_counts[index]));
         }
       }
+      is_fetching_first_batch_ = cookie == 0;
       co_await readers.join();
+      is_fetching_first_batch_ = false;
+      progress_.notify_all();
       for (size_t index = 0; index < batch->size(); ++index) {
         if (!link_counts[index] || *link_counts[index] > 1) {
           co_return;
@@ -254,7 +283,6 @@ class Scan {
         if (*link_counts[index] == 1) {
           prefix_.push_back((*batch)[index]);
           is_reader_at_prefix_end_ = false;
-          progress_.notify_all();
         }
       }
       cookie = batch->back().cookie;
@@ -266,9 +294,11 @@ class Scan {
   std::vector<ListedEntry> prefix_;
   std::optional<PrefixFilter> filter_;  // Set if the prefix is from an earlier scan.
   EntrySpool spool_;
+  std::optional<Batch> next_batch_;
   std::vector<uint64_t> file_numbers_;  // For the prefetcher.
   uint64_t next_hash_ = 0;
   bool is_reader_at_prefix_end_ = false;
+  bool is_fetching_first_batch_ = false;
   std::optional<Status> outcome_;
   WaitQueue prefix_demand_;
   WaitQueue progress_;

@@ -254,6 +254,10 @@ Task<Result<Attributes>> Directory::get_attributes() const {
     attributes.link_count =
         static_cast<uint32_t>(std::min<uint64_t>(2 + root.subdirectory_count, UINT32_MAX));
   }
+  if (root.has_children != 0) {
+    attributes.is_large_directory = std::ranges::any_of(
+        CO_TRY(root.get_children()), [](const DirectoryChild& child) { return child.is_index; });
+  }
   attributes.size = attributes.allocated_bytes = kBlockBytes;
   attributes.modification_time_ns = root.modification_time_ns;
   attributes.change_time_ns = std::max(attributes.change_time_ns, root.change_time_ns);

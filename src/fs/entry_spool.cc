@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <thread>
 
 namespace tandemfs {
 namespace {
@@ -26,6 +27,11 @@ tl::unexpected<Error> report_file_error() {
 }
 
 }  // namespace
+
+// Freeing the file's pages would stop the event loop for about 15 ms for each million entries.
+void EntrySpool::FileCloser::operator()(std::FILE* file) const {
+  std::thread(&std::fclose, file).detach();
+}
 
 Status EntrySpool::write_last_segment() {
   if (!file_) {

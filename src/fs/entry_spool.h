@@ -32,10 +32,14 @@ class EntrySpool {
     size_t byte_count = 0;
   };
 
+  struct FileCloser {
+    void operator()(std::FILE* file) const;
+  };
+
   Status write_last_segment();
 
   std::vector<Segment> segments_;
-  std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_{nullptr, &std::fclose};
+  std::unique_ptr<std::FILE, FileCloser> file_;
   uint64_t file_bytes_ = 0;
   uint64_t entry_count_ = 0;
 };

@@ -52,7 +52,8 @@ struct Attributes {
   int64_t access_time_ns = 0;
   int64_t modification_time_ns = 0;
   int64_t change_time_ns = 0;
-  Acl access_acl;  // Empty if `mode` alone decides permission.
+  Acl access_acl;                   // Empty if `mode` alone decides permission.
+  bool is_large_directory = false;  // It has index pages.
 };
 
 struct AttributeChanges {

@@ -69,6 +69,9 @@ struct stat convert_to_stat(const Attributes& attributes) {
   result.st_size = static_cast<off_t>(attributes.size);
   // Programs size their buffers by st_blksize, and each read or write is a request.
   result.st_blksize = S_ISREG(attributes.mode) ? 64 * kKibibyte : kBlockBytes;
+  if (attributes.is_large_directory) {
+    result.st_blksize = 256 * kKibibyte;  // glibc's readdir otherwise asks for 32 KiB.
+  }
   result.st_blocks = static_cast<blkcnt_t>(attributes.allocated_bytes / S_BLKSIZE);
   result.st_atim = convert_to_timespec(attributes.access_time_ns);
   result.st_mtim = convert_to_timespec(attributes.modification_time_ns);

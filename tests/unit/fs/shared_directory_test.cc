@@ -98,6 +98,8 @@ TEST_F(SharedDirectoryTest, GrowsAndShrinksThroughSeveralLevels) {
   const uint64_t initial_count = get_count("fs.directory_levels_added_below_root");
   create_entries(kCount, S_IFREG | 0644, kNameBytes);
   EXPECT_GT(get_count("fs.directory_levels_added_below_root"), initial_count);
+  EXPECT_TRUE(get_attributes(0, directory).is_large_directory);
+  EXPECT_FALSE(get_attributes(0, root).is_large_directory);
   EXPECT_EQ(list(1, directory).size(), 2 + kCount * kNodeCount);
   EXPECT_THAT(check_crash_image().errors, testing::IsEmpty());
   remove_entries(kCount, /*are_directories=*/false, kNameBytes);
