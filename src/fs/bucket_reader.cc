@@ -2,6 +2,7 @@
 
 #include "base/counter.h"
 #include "fs/block_io.h"
+#include "fs/directory_structure.h"
 
 namespace tandemfs {
 namespace {
@@ -11,7 +12,7 @@ Counter skipped_bucket_count("fs.empty_buckets_skipped");
 constexpr uint64_t kMinSparseBucketCount = 8;
 constexpr uint64_t kMaxSparseBucketCount = 32768;
 constexpr size_t kMaxSparseDirectoryCount = 4096;
-// A scan of every bucket then finds those that can be merged.
+// If the node may merge, a scan of every bucket then finds those that can be merged.
 constexpr Duration kSparseStateLifetime = std::chrono::seconds(10);
 constexpr size_t kEmptyBucketBytes = sizeof(PageHeader) + sizeof(DirectoryFields);
 
@@ -92,8 +93,8 @@ BucketReader::BucketReader(Session& session, const Inode& directory, const Direc
       (root.write_window_end_ns != 0 ||
        std::ranges::any_of(*children, [](const DirectoryChild& child) { return child.is_index; }));
   const auto sparse = session.sparse_directories.find(directory_.number);
-  is_sparse_ =
-      uses_snapshots_ && sparse != session.sparse_directories.end() && get_time() < sparse->second;
+  is_sparse_ = uses_snapshots_ && sparse != session.sparse_directories.end() &&
+      (get_time() < sparse->second || !get_mergeable_change_time_ns(session, root));
 }
 
 // While the index is locked no bucket changes its range, so its length shows whether it is empty.
@@ -130,7 +131,11 @@ Task<Status> BucketReader::skip_empty_buckets() {
     }
     next_index_hash_ = kMaxNameHash + 1;
   }
-  skipped_bucket_count.add(std::ranges::count(lengths, kEmptyBucketBytes));
+  const size_t empty_count = std::ranges::count(lengths, kEmptyBucketBytes);
+  skipped_bucket_count.add(empty_count);
+  if (4 * empty_count <= lengths.size()) {
+    session_.sparse_directories.erase(directory_.number);
+  }
   max_window_size_ = kMaxWindowSize;
   co_return {};
 }

@@ -31,7 +31,6 @@ constexpr uint64_t kFirstNameCookie = 3;  // "." and ".." have 1 and 2.
 constexpr size_t kMaxPrefixEntryCount = 4096;
 constexpr size_t kMinPrefixBatchSize = 16;
 constexpr size_t kMaxPrefixBatchSize = 256;
-constexpr int64_t kQuietBucketAgeNs = 10'000'000'000;
 constexpr size_t kMaxMergesPerScan = 1024;
 
 // Sets `link_count` to that of the inode of `entry`, or to 0 if its name no longer refers to it.
@@ -203,7 +202,7 @@ class Scan {
       prefix_scope.spawn(extend_prefix(session));
     }
     std::vector<uint64_t> quiet_hashes;
-    const int64_t quiet_time_ns = get_wall_time_ns() - kQuietBucketAgeNs;
+    const int64_t quiet_time_ns = get_mergeable_change_time_ns(session, root).value_or(INT64_MIN);
     while (next_hash_ <= kMaxNameHash) {
       const DirectoryNode bucket = CO_TRY(co_await reader.read_bucket(next_hash_));
       if (bucket.items.empty() && bucket.contention_time_ns < quiet_time_ns &&

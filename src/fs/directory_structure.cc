@@ -30,6 +30,9 @@ constexpr Duration kRootHoldTimeout = std::chrono::milliseconds(200);
 // Each listing reads every bucket, so contention alone creates no more than this many.
 constexpr uint64_t kMaxContentionBucketCount = 4096;
 constexpr uint64_t kMinContentionBucketWidth = kMaxNameHash / kMaxContentionBucketCount;
+constexpr int64_t kQuietBucketAgeNs = 10'000'000'000;
+// Of 4,096 buckets that take 400 changes a second, a third are quiet for 10 s by chance.
+constexpr int64_t kQuietSharedBucketAgeNs = 60'000'000'000;
 
 using Path = std::vector<DirectoryNode>;
 using Children = std::vector<DirectoryChild>;
@@ -467,6 +470,17 @@ void schedule_bucket_merge(Session& session, InodeId id, uint64_t hash,
   if (is_new) {
     session.scope.spawn(run_pending_merges(session, id));
   }
+}
+
+// Nodes that merge at once queue for the same indexes with the root held, which stalls its writers.
+// While there are any, only the last one merges.
+std::optional<int64_t> get_mergeable_change_time_ns(const Session& session, const DirectoryNode& root) {
+  const int64_t now_ns = get_wall_time_ns();
+  if (root.last_writer != session.node.options.node_id + 1 &&
+      std::abs(now_ns - root.change_time_ns) < kQuietBucketAgeNs) {
+    return std::nullopt;
+  }
+  return now_ns - (root.write_window_end_ns > now_ns ? kQuietSharedBucketAgeNs : kQuietBucketAgeNs);
 }
 
 Task<Status> require_empty_directory(const Directory& directory) {

@@ -19,6 +19,10 @@ bool schedule_contention_split(const Directory& directory, DirectoryNode& bucket
 void schedule_bucket_merge(Session& session, InodeId id, uint64_t hash,
                            int64_t max_change_time_ns = INT64_MAX);
 
+// Returns the latest change time of an empty bucket that a listing by this node should merge, or
+// nullopt if it should merge none.
+std::optional<int64_t> get_mergeable_change_time_ns(const Session& session, const DirectoryNode& root);
+
 // Fails with ENOTEMPTY unless the directory, whose inode is locked exclusively, has no entry. On
 // success it consists of its root page alone.
 Task<Status> require_empty_directory(const Directory& directory);
