@@ -21,6 +21,7 @@ enum class PlantedBug {
   kSkipListingLock,
   kReexecuteCommittedOperation,
   kAbsorbLaterRequest,
+  kShowUndurableName,
 };
 
 #ifdef TANDEMFS_PLANTED_BUGS

@@ -160,6 +160,7 @@ const std::map<std::string_view, bool OptimizationOptions::*> kOptimizations = {
     {"directory_entries", &OptimizationOptions::disables_directory_entries},
     {"exclusive_grant", &OptimizationOptions::disables_exclusive_grant},
     {"flushless_handoff", &OptimizationOptions::disables_flushless_handoff},
+    {"name_visibility", &OptimizationOptions::disables_name_visibility},
     {"node_affinity", &OptimizationOptions::disables_node_affinity},
     {"orphan_batching", &OptimizationOptions::disables_orphan_batching},
     {"prefetch", &OptimizationOptions::disables_prefetch},

@@ -194,6 +194,11 @@ Task<Result<DirectoryNode>> Directory::find_bucket(uint64_t hash, LockMode mode,
   co_return std::move(path.back());
 }
 
+void Directory::depend_on_name_only(std::string_view name) const {
+  transaction_->depend_on_name_only(
+      {inode.id.number, hash_name(transaction_->get_session().superblock, name)});
+}
+
 Task<Result<std::optional<EntryTarget>>> Directory::find_entry(std::string_view name,
                                                                LockMode mode) const {
   const uint64_t hash = hash_name(transaction_->get_session().superblock, name);
@@ -245,7 +250,7 @@ Task<Status> Directory::set_entry(std::string_view name, std::optional<EntryTarg
     }
   }
   bucket.store(*transaction_);
-  transaction_->record_directory_change(id);
+  transaction_->record_name_change({id.number, hash});
   co_return {};
 }
 

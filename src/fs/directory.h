@@ -70,6 +70,9 @@ class Directory {
   // Locks the root in the mode that record_change will need. Call it before find_entry.
   Task<Status> prepare_change() const;
 
+  // See Transaction::depend_on_name_only. Call it before any page is read.
+  void depend_on_name_only(std::string_view name) const;
+
   // Pass kExclusive for a name that will be changed.
   Task<Result<std::optional<EntryTarget>>> find_entry(std::string_view name, LockMode mode) const;
 

@@ -203,7 +203,7 @@ Task<Status> sync_inode(Transaction& transaction, InodeId id, OpenFile file) {
   if (inode.id.is_directory) {
     const ResourceId root = Directory(transaction, inode).get_root_resource();
     CO_TRY(co_await transaction.lock(root, LockMode::kShared));
-    transaction.depend_on_record(session.get_directory_change_sequence(inode.id));
+    transaction.depend_on_record(session.directory_changes.get_sequence(inode.id.number));
   }
   co_return {};
 }

@@ -192,6 +192,7 @@ Task<Result<Inode>> load_entry_target(Transaction& transaction, EntryTarget targ
 Task<Result<Attributes>> look_up_name(Transaction& transaction, const Credentials& caller,
                                       InodeId directory_id, std::string_view name) {
   const Directory directory = CO_TRY(co_await open_parent(transaction, caller, directory_id, name));
+  directory.depend_on_name_only(name);
   const auto target = CO_TRY(co_await directory.find_entry(name, LockMode::kShared));
   if (!target) {
     co_return make_error(ENOENT);
@@ -210,6 +211,7 @@ Task<Result<Attributes>> create_inode(Transaction& transaction, const Credential
                                       InodeId directory_id, std::string_view name,
                                       const NewInode& request, std::optional<int> open_flags) {
   const Directory directory = CO_TRY(co_await open_parent(transaction, caller, directory_id, name));
+  directory.depend_on_name_only(name);
   CO_TRY(co_await directory.prepare_change());
   const auto existing = CO_TRY(co_await directory.find_entry(name, LockMode::kExclusive));
   if (existing && open_flags) {

@@ -36,21 +36,6 @@ void Session::close() {
   scope.close();
 }
 
-void Session::record_directory_change(InodeId directory, uint64_t sequence) {
-  const uint64_t durable_sequence = journal->get_durable_sequence();
-  if (directory_change_sequences_.try_emplace(directory.number).second &&
-      directory_change_sequences_.size() % 1024 == 0) {
-    erase_if(directory_change_sequences_,
-             [&](const auto& entry) { return entry.second <= durable_sequence; });
-  }
-  directory_change_sequences_[directory.number] = sequence;
-}
-
-uint64_t Session::get_directory_change_sequence(InodeId directory) const {
-  const auto found = directory_change_sequences_.find(directory.number);
-  return found == directory_change_sequences_.end() ? 0 : found->second;
-}
-
 // A root page is often changed again at once, as by rm -r, so it waits for the commit delay. Other
 // nodes soon need a bucket, so it waits only for the records that are already in flight.
 Task<> Session::return_lazily(ResourceId resource) {

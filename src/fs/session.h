@@ -2,6 +2,7 @@
 
 #include "block/block_client.h"
 #include "fs/bulk_connection.h"
+#include "fs/change_sequences.h"
 #include "fs/consumption_predictor.h"
 #include "fs/directory_hints.h"
 #include "fs/discard_queue.h"
@@ -13,6 +14,9 @@
 #include "runtime/task_scope.h"
 
 namespace tandemfs {
+
+// A directory's inode number and the hash of a name in it.
+using NameKey = std::pair<uint64_t, uint64_t>;
 
 // Everything that is valid for one admission only: the array connection, the journal, the locks
 // and the work that uses them. Destroying a session cancels that work and writes nothing.
@@ -26,10 +30,6 @@ class Session final : LockOwner {
 
   // Stops all communication and cancels the tasks of `scope`.
   void close();
-
-  // Records that record `sequence` changes the entries of a directory and nobody waits for it.
-  void record_directory_change(InodeId directory, uint64_t sequence);
-  uint64_t get_directory_change_sequence(InodeId directory) const;
 
   // Returns the lock of a directory page whose changes nobody waits for, such that they can share
   // a journal record with others.
@@ -46,6 +46,10 @@ class Session final : LockOwner {
   const std::unique_ptr<LockClient> locks;
   LockGuard ledger_guard;
   std::unique_ptr<Ledger> ledger;
+  // By inode number, the changes of a directory's entries that nobody waits for.
+  ChangeSequences<uint64_t> directory_changes;
+  // The changes of names that no caller may see before they are durable.
+  ChangeSequences<NameKey> hidden_name_changes;
   DirectoryHints hints;
   ConsumptionPredictor consumption;
   Prefetcher prefetcher{*this};
@@ -68,8 +72,6 @@ class Session final : LockOwner {
   bool is_dirty(ResourceId resource) override;
   Task<> write_back(ResourceId resource) override;
   bool is_referenced(ResourceId resource) override;
-
-  boost::unordered_flat_map<uint64_t, uint64_t> directory_change_sequences_;
 };
 
 }  // namespace tandemfs

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/counter.h"
+#include "base/planted_bug.h"
 #include "fs/block_io.h"
 
 namespace tandemfs {
@@ -19,6 +20,12 @@ Counter orphan_table_wait_count("fs.waits_for_orphan_table");
 
 // Limit on the pages cached under one lock besides its value block.
 constexpr size_t kMaxCachedPageCount = 32;
+
+bool is_directory_page(ResourceId resource) {
+  const ResourceClass resource_class = get_resource_class(resource);
+  return resource_class == ResourceClass::kRoot || resource_class == ResourceClass::kIndex ||
+         resource_class == ResourceClass::kBucket;
+}
 
 Task<Status> wait_for_free_queue(Ledger& ledger, size_t run_count) {
   free_queue_wait_count.add();
@@ -117,6 +124,12 @@ Task<Status> Transaction::wait_for_lock(ResourceId resource, LockMode mode) {
   co_return {};
 }
 
+void Transaction::depend_on_name_only(NameKey name) {
+  if (!session_.node.options.optimizations.disables_name_visibility) {
+    sole_name_ = name;
+  }
+}
+
 void Transaction::cache_image(ResourceId owner, uint64_t address, SharedBytes image) {
   const HeldLock* held = find_lock(owner);
   if (held == nullptr) {
@@ -140,7 +153,11 @@ ReadyOrTask<Result<SharedBytes>> Transaction::read_image(ResourceId owner, uint6
     return Result<SharedBytes>(share_bytes(buffered->image));
   }
   const LockCache& cache = get_guard(owner).get_cache();
-  depend_on_record(cache.visible_sequence);
+  if (!sole_name_ || !is_directory_page(owner)) {
+    depend_on_record(cache.visible_sequence);
+  } else if (!is_bug_planted(PlantedBug::kShowUndurableName)) {
+    depend_on_record(session_.hidden_name_changes.get_sequence(*sole_name_));
+  }
   SharedBytes image;
   if (address == get_resource_address(owner)) {
     image = cache.value;
@@ -386,10 +403,13 @@ void Transaction::append_to_journal() {
         held->guard.get_cache().visible_sequence = sequence;
       }
     }
+    for (const NameKey& name : changed_names_) {
+      session_.hidden_name_changes.record_change(name, sequence, durable_sequence);
+    }
     return;
   }
-  if (changed_directory_) {
-    session_.record_directory_change(*changed_directory_, sequence);
+  for (const auto& [directory_number, hash] : changed_names_) {
+    session_.directory_changes.record_change(directory_number, sequence, durable_sequence);
   }
   std::deque<Redo>& redo_log = session_.node.redo_log;
   while (!redo_log.empty() && redo_log.front().sequence <= durable_sequence) {
@@ -412,7 +432,7 @@ void Transaction::discard_changes() {
   commit_actions_.clear();
   redo_.reset();
   referenced_inode_.reset();
-  changed_directory_.reset();
+  changed_names_.clear();
   is_durability_required_ = false;
   has_journal_capacity_ = false;
 }

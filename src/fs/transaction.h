@@ -126,7 +126,10 @@ class Transaction {
   // How to apply the transaction again if it is acknowledged and then lost.
   void set_redo(Redo redo) { redo_ = std::move(redo); }
   void add_reference(InodeId inode) { referenced_inode_ = inode; }
-  void record_directory_change(InodeId directory) { changed_directory_ = directory; }
+  void record_name_change(NameKey name) { changed_names_.push_back(name); }
+  // The result depends on `name` and on nothing else in any directory's pages. It then does not
+  // wait for the flush of a rename that has changed other names in those pages.
+  void depend_on_name_only(NameKey name);
   // Returns the lock to its server after a successful commit, once its pages are home. If no
   // other node is likely to need it soon, `may_defer` lets both steps share later packets.
   void return_after_commit(ResourceId resource, bool may_defer = false) {
@@ -193,7 +196,8 @@ class Transaction {
   std::vector<std::function<void()>> commit_actions_;
   std::optional<Redo> redo_;
   std::optional<InodeId> referenced_inode_;
-  std::optional<InodeId> changed_directory_;
+  boost::container::small_vector<NameKey, 2> changed_names_;
+  std::optional<NameKey> sole_name_;
   uint64_t dependency_ = 0;
   bool is_durability_required_ = false;
   bool has_journal_capacity_ = false;
