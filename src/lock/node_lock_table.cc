@@ -289,12 +289,15 @@ void NodeLockTable::defer_return(LockEntry& entry) {
 // Passes over the entries that are in use, so that no step below can send another request.
 void NodeLockTable::return_deferred_locks(const Stream* stream) {
   std::erase_if(deferred_returns_, [&](ResourceId resource) {
+    if (get_shard(resource).stream != stream) {
+      return false;
+    }
     LockEntry* entry = find_entry(resource);
     if (entry == nullptr || !entry->is_return_deferred) {
       return true;
     }
-    if (get_shard(resource).stream != stream || entry->guard_count > 0 || entry->is_contended() ||
-        entry->has_request() || owner_.is_dirty(resource)) {
+    if (entry->guard_count > 0 || entry->is_contended() || entry->has_request() ||
+        owner_.is_dirty(resource)) {
       return false;
     }
     entry->returns_when_idle = true;

@@ -4,11 +4,27 @@
 #include <sched.h>
 
 #include <array>
-#include <sstream>
+#include <charconv>
+#include <climits>
 
 namespace tandemfs {
 namespace {
+
 constexpr Duration kSampleInterval = std::chrono::milliseconds(10);
+
+// /proc/loadavg reads like "0.20 0.18 0.12 3/80 11206", where 3 is the count. Returns INT_MAX if it
+// cannot be read.
+int read_runnable_count(int load_file) {
+  std::array<char, 128> buffer;
+  const ssize_t byte_count = pread(load_file, buffer.data(), buffer.size(), 0);
+  std::string_view text(buffer.data(), std::max<ssize_t>(byte_count, 0));
+  text = text.substr(0, text.find('/'));
+  text.remove_prefix(text.rfind(' ') + 1);
+  int count = INT_MAX;
+  std::from_chars(text.begin(), text.end(), count);
+  return count;
+}
+
 }  // namespace
 
 CpuLoad::CpuLoad() : load_file_(open("/proc/loadavg", O_RDONLY | O_CLOEXEC)) {}
@@ -18,14 +34,10 @@ bool CpuLoad::has_spare_cpus(Instant now) {
     return has_spare_cpus_;
   }
   next_sample_time_ = now + kSampleInterval;
-  std::array<char, 128> text{};
   cpu_set_t cpus;
-  std::string average;
-  int runnable_count = 0;
-  has_spare_cpus_ =
-      pread(load_file_.get(), text.data(), text.size() - 1, 0) > 0 &&
-      std::istringstream(text.data()) >> average >> average >> average >> runnable_count &&
-      sched_getaffinity(0, sizeof(cpus), &cpus) == 0 && runnable_count <= CPU_COUNT(&cpus) / 2;
+  const int max_count = sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) / 2 : 0;
+  // The caller itself is runnable.
+  has_spare_cpus_ = max_count > 0 && read_runnable_count(load_file_.get()) <= max_count;
   return has_spare_cpus_;
 }
 
