@@ -43,7 +43,9 @@ Result<std::unique_ptr<ImageStore>> ImageStore::create(File& image, File* log,
   TRY(image.sync());  // A commit covers only the writes of this process.
   std::unique_ptr<LogWriter> writer;
   if (options.mode == DurabilityMode::kIntentLog) {
-    writer = TRY(LogWriter::create(*log, image));
+    // Where replies are held, only the slowest commits show in them.
+    const bool pads_first_lap = options.min_commit_interval == Duration::zero();
+    writer = TRY(LogWriter::create(*log, image, pads_first_lap));
   }
   return std::unique_ptr<ImageStore>(new ImageStore(image, std::move(writer), options));
 }

@@ -11,13 +11,20 @@ namespace {
 Counter logged_byte_counter("block.storage.logged_bytes");
 Counter full_log_counter("block.storage.full_log_waits");
 
+// The first write to a reserved block also needs two writes of the filesystem's metadata, which
+// nearly double the time of a short commit. One padded write serves many such commits. For longer
+// groups the zeros cost more than they save.
+constexpr uint64_t kPaddedWriteBytes = 512 * kKibibyte;
+constexpr uint64_t kMaxPaddedGroupBytes = 64 * kKibibyte;
+static_assert(kPaddedWriteBytes <= kMaxLogGroupBytes);
+
 uint8_t* copy_bytes(ByteSpan bytes, uint8_t* output) {
   return std::ranges::copy(bytes, output).out;
 }
 
 }  // namespace
 
-Result<std::unique_ptr<LogWriter>> LogWriter::create(File& log, File& image) {
+Result<std::unique_ptr<LogWriter>> LogWriter::create(File& log, File& image, bool pads_first_lap) {
   CHECK(log.get_size() >= kMinLogBytes && log.get_size() % kBlockBytes == 0);
   const uint64_t checksum = TRY(read_first_sector_checksum(image));
   std::array<uint8_t, kStampedImageSignature.size()> signature;
@@ -32,7 +39,7 @@ Result<std::unique_ptr<LogWriter>> LogWriter::create(File& log, File& image) {
                          .image_file_id = image.get_id(),
                          .image_bytes = image.get_size(),
                          .first_sector_checksums = {checksum, checksum}};
-  std::unique_ptr<LogWriter> writer(new LogWriter(log, image, header));
+  std::unique_ptr<LogWriter> writer(new LogWriter(log, image, header, pads_first_lap));
   TRY(writer->write_stamp(0));
   TRY(writer->write_header());
   return writer;
@@ -83,12 +90,24 @@ Status LogWriter::commit() {
       space_changed_.wait(lock);
     }
   }
-  TRY(transfer_ring_range(ring_, header.position, group, [this](uint64_t offset, ByteSpan part) {
-    return log_.write(offset, part, Durability::kDurable);
-  }));
+  const ByteSpan padded_group(group.data(), pad_in_first_lap(header.position, group.size()));
+  TRY(transfer_ring_range(ring_, header.position, padded_group,
+                          [this](uint64_t offset, ByteSpan part) {
+                            return log_.write(offset, part, Durability::kDurable);
+                          }));
   logged_byte_counter.add(group.size());
   head_position_ = end_position;
   return {};
+}
+
+uint64_t LogWriter::pad_in_first_lap(uint64_t position, uint64_t group_bytes) {
+  if (!pads_first_lap_ || position + group_bytes <= padded_end_position_ ||
+      group_bytes > kMaxPaddedGroupBytes || position + kPaddedWriteBytes > ring_.ring_bytes) {
+    return group_bytes;
+  }
+  std::fill_n(committing_buffer_->data() + group_bytes, kPaddedWriteBytes - group_bytes, 0);
+  padded_end_position_ = position + kPaddedWriteBytes;
+  return kPaddedWriteBytes;
 }
 
 Status LogWriter::write_stamp(uint64_t position) {

@@ -20,8 +20,9 @@ class LogWriter {
     uint64_t revoked_bytes = 0;  // Instead of data.
   };
 
-  // Durably starts an empty log in `log`, which has at least kMinLogBytes.
-  static Result<std::unique_ptr<LogWriter>> create(File& log, File& image);
+  // Durably starts an empty log in `log`, which has at least kMinLogBytes. With
+  // `pads_first_lap`, most commits in the ring's first lap are quicker, and a few are slower.
+  static Result<std::unique_ptr<LogWriter>> create(File& log, File& image, bool pads_first_lap);
 
   // Buffers all of `records` and returns the size of the next group, or buffers none and returns
   // nullopt if that group is full.
@@ -46,16 +47,20 @@ class LogWriter {
  private:
   struct alignas(kBlockBytes) GroupBuffer : std::array<uint8_t, kMaxLogGroupBytes> {};
 
-  LogWriter(File& log, File& image, const LogHeader& header)
-      : log_(log), image_(image), ring_(header), header_(header) {}
+  LogWriter(File& log, File& image, const LogHeader& header, bool pads_first_lap)
+      : log_(log), image_(image), ring_(header), pads_first_lap_(pads_first_lap), header_(header) {}
 
+  // Returns the length to write for the group in committing_buffer_, which it may pad with zeros.
+  uint64_t pad_in_first_lap(uint64_t position, uint64_t group_bytes);
   Status write_header();
   Status write_stamp(uint64_t position);
 
   File& log_;
   File& image_;
   const LogHeader ring_;  // For the fields that never change.
+  const bool pads_first_lap_;
   std::atomic<uint64_t> head_position_ = 0;
+  uint64_t padded_end_position_ = 0;
   std::unique_ptr<GroupBuffer> committing_buffer_ = std::make_unique<GroupBuffer>();
 
   AdaptiveMutex buffer_mutex_;  // Guards the next two members.

@@ -217,6 +217,18 @@ TEST_F(ImageStoreTest, StreamedWriteRevokesOnlyEarlierRecordsOfItsRange) {
   EXPECT_LT(get_counter_value("block.storage.logged_bytes") - logged_bytes, 8 * kBlockBytes);
 }
 
+TEST_F(ImageStoreTest, PaddingOfTheFirstLapErasesNoGroup) {
+  open_store();
+  constexpr uint64_t kWriteBytes = 48 * kKibibyte;
+  for (uint64_t index = 0; index * kWriteBytes < kMinLogBytes + 2 * kMebibyte; ++index) {
+    require_value(write((1 + index % 160) * kWriteBytes, Bytes(kWriteBytes, 1 + index % 251)));
+    require_value(commit());
+    if (index % 20 == 0) {
+      ASSERT_TRUE(recover_without_unsynced_writes() == image.get_visible_content()) << index;
+    }
+  }
+}
+
 TEST_F(ImageStoreTest, ZerosWrittenAfterADiscardAreDurable) {
   open_store();
   ASSERT_TRUE(write(kBlockBytes, Bytes(kBlockBytes, 1)));
