@@ -107,8 +107,8 @@ used 10 cores, for a reason that was not found.
   `fdatasync`. `sync_file_range` alone promises nothing. The first pacer planned once and fell back
   to 4 MiB syncs when late. Planning again after each slice took p99 from 15.4 to 5.4 ms
   (40,000 FUA writes a second, log of 128 MiB).
-- **The log is reserved but not zeroed.** Its first lap costs about 0.1 ms more for each commit
-  (fio, 256 KiB: 0.34 against 0.21 ms). Zeroing 2 GiB would delay every start.
+- **The log is reserved but not zeroed,** because zeroing 2 GiB would delay every start. See
+  [the first lap](#the-logs-first-lap).
 - **The first sector bypasses the log**, because its checksum identifies the image.
 - **Replay runs after a killed process too.** An unchanged kernel boot id would not prove that the
   page cache reached the disk, which may have lost power alone.
@@ -122,6 +122,70 @@ used 10 cores, for a reason that was not found.
 `ImageStoreTest` and `CrashTest` run the real threads on files that lose and reorder unsynced
 sectors. They failed as they should when the checkpoint's sync, the extent lock or the invalidation
 on discard was removed.
+
+## A durable write under 64 nodes
+
+With `--flush-latency 1ms`, a node measured 2.5 ms for a journal write, of which the server saw 1.6.
+The rows are single runs of 2 to 3 s of the `hot` layout on an otherwise idle machine whose host was
+not. The times are means from the `journal.write` and `block.server.request` histograms.
+
+| | At the node, ms | Above 2 ms | Commit, ms | Deliveries/s |
+| --- | --- | --- | --- | --- |
+| At first | 2.55 | 53% | | 9,763 |
+| Real-time servers and bound nodes (`delivery-cost.md`) | 2.09 | 37% | 0.80 | 11,842 |
+| The changes below, and GnuTLS, directly afterwards | 1.66 | 16% | 0.62 | 13,988 |
+| The same on tmpfs | 1.31 | 5% | | 15,387 |
+| With cheaper nodes, in the log's first lap | 1.38 | 6% | 0.53 | 19,456 |
+| The same after it, with checkpoints (`--log-size 512M`) | 1.28 | 3% | 0.33 | 20,139 |
+
+In the last row the server answers 1.09 ms after the arrival, and 9% of the commits that a write
+needs end too late. The other 0.19 ms are the node's send and its wakeup. The changes were measured
+only together:
+
+- **The hold starts at the kernel's receive timestamp,** so the loop's wakeup is a part of it.
+- **A write sleeps until its reply time, and only then looks at its commit.** A commit that is on
+  time wakes nobody, where it used to wake up to eight loops before the next could start.
+- **The checkpointer's map is updated on its own thread,** from a list. Its cache misses were 4% of
+  the loops' time.
+- **A loop remembers which partly written blocks are cached.** A journal record starts where the last
+  one ended, which saves one of its two probes.
+
+A trace of the disk's queue shows a commit as 0.14 ms for its write, 0.07 ms for the flush and 0.10 ms
+for three wakeups (medians). Its p99 of 1.7 ms comes from the disk and from the kernel worker that
+issues flushes, which has no real-time priority.
+
+| Tried | Node's time, ms | Verdict |
+| --- | --- | --- |
+| 4 loops in place of 8 | 1.56 against 1.33 | 17% less CPU time, and 13% fewer deliveries |
+| 6 loops | 1.49 against 1.38 | 8% less CPU time, and no more deliveries |
+| 6 loops, and commits 0.5 in place of 0.33 ms apart | 1.36 against 1.33 | Within the noise |
+| At most 1 MiB of checkpoint and streamed writes in the disk's queue (`experiments/write_back_limiter`) | 1.33 against 1.36 | No gain, also with mail sizes (`large-files.md`) |
+
+Two commits in flight were not built. They would need a log format in which a torn group may have a
+successor, and the disk completed only 13% more durable writes with two in flight.
+
+**The server's CPU time did not halve.** With 64 nodes its loops take 240 µs for each delivery, as
+they did at half the rate: at real-time priority they run at once, and so batch less. Sending is 23%
+of that, mostly the interrupt that wakes the node; `pwrite` 23%, nearly half of it spinning on the
+inode lock; `epoll_wait` 12%; `pread` 9%; `recvmsg` 7%; TLS 6%. The inode lock is held for about 60% of
+the time at 20,000 deliveries a second, so one image file cannot carry 40,000.
+
+## The log's first lap
+
+The first write to a reserved block makes ext4 write the extent and the inode before the flush. With
+fio, 64 KiB then take 0.31 against 0.14 ms. At 8 nodes the lap lasts about half a minute. Padding a
+group with zeros lets one commit pay that for many:
+
+| Padding | 8 nodes, no added latency: commit, journal write, rate | 64 nodes, 1 ms: journal write, rate |
+| --- | --- | --- |
+| None | 0.42 ms, 0.94 ms, 5,808 and 5,883/s | 1.38 ms, 19,456/s |
+| 512 KiB | 0.26 ms, 0.68 ms, 6,480/s | |
+| 1 MiB | 0.27 ms, 0.77 ms, 6,515/s | 1.78 ms, 16,109/s |
+| 2 MiB | 0.27 ms, 0.82 ms, 6,288/s | |
+
+We expected a gain under every load. But a hold hides the mean and shows the slowest commits, and
+large groups amortize too few. So only groups up to 64 KiB are padded, to 512 KiB, and only without
+`--flush-latency`.
 
 ## The second limit: the inode lock
 

@@ -82,9 +82,54 @@ inode lock.
 | Drop the pages after the sync (chosen) | Page allocation left the profile. No gain in throughput beyond the noise; a read of a new large file now goes to the disk |
 | 4, 8 and 16 threads with 256 KiB requests, four writers | 388, 476 and 484 MiB/s, where fio had 1,150 |
 | 4 threads with 1 MiB requests (chosen) | 628 to 828 MiB/s, against 351 to 704 with 256 KiB. fio with the same synchronous pattern reaches 1,090 and 660. A log commit can find 4 MiB ahead of it |
-| `O_DIRECT` | Not built: synchronous direct writes into holes reached 250 MiB/s with fio |
+| `O_DIRECT` | Not built: durable direct writes of 256 KiB into holes reached 200 to 410 MiB/s with fio, at depths 1 to 4. And if another process reads the image meanwhile, the kernel may fail to invalidate a large page, and reports that as a failed sync |
+
+## Mail sizes on 64 nodes
+
+Bytes for each delivery of `targets mail-sizes`, whose bodies had a mean of 54 KB:
+
+| Data | KB | Sent | Written to the disk |
+| --- | --- | --- | --- |
+| Runs above 128 KiB | 40 | Once | Once |
+| Other direct writes | 4 | Once | Twice: intent log, checkpoint |
+| Bodies up to 64 KiB | 10 | Twice: journal, home | Four times: each through the log and a checkpoint |
+| Metadata, unchanged sectors omitted | 8 | | Twice |
+
+The disk gets 108 KB, twice the bodies, so at 473 MB/s of bodies it writes 950 MB/s, and a trace
+showed it busy for 77% of the time. **80% of the disk is out of reach while small bodies are
+journaled:** 50% is the limit. The image's inode lock is as full: the loops spin on it for 30 to 40%
+of their time. At 5,000 a second, the p99 of messages up to 64 KiB was 15 ms.
+
+| Tried, with a log of 512 MiB | MB/s | p99, ms | Up to 64 KiB |
+| --- | --- | --- | --- |
+| 4 threads for streamed writes (kept), two runs | 525, 420 | 211, 266 | 46, 40 |
+| 16 threads and at most 1 MiB in the disk's queue (`experiments/write_back_limiter`) | 459, 455, 452 | 91, 114, 79 | 74, 67, 68 |
+| The same with 512 KiB, in two requests or in one | 426, 480 | 94, 158 | 78, 66 |
+| No streamed writes, with the default log | 388 | 89 | 85 |
+
+Journaling only up to 16 KiB would save about a tenth of the bytes, by the size distribution, but
+make every longer `write` wait for a flush. It was not built.
+
+Two copies of each large write were removed: into the stream's send buffer, and into the job of a
+streamed write. With GnuTLS, one writer then went from 579 to 734 MiB/s; a later run gave 547.
+
+## Overwrites
+
+Through the journal, an overwritten byte is encrypted twice and reaches the disk four times.
+
+| Option | Verdict |
+| --- | --- |
+| Write in place, directly | A crash could tear a write, which is promised to be atomic |
+| New blocks for every large overwrite | Each scattered write would wait for a flush, and fragment the file |
+| New blocks once 512 KiB have been written consecutively (chosen) | The writes join a batch. 237 to 640 MiB/s in calls of 1 MiB, and 312 to 395 in calls of 64 KiB |
+
+A batch cannot restart, so it claims room for 32 runs in the free queue beforehand, and ends before
+it would free more. If there is no space for new blocks, overwrites stay in place for the next 10 s,
+so they never fail with ENOSPC.
 
 ## What remains
 
-Overwrites still go through the journal. Writes of 4 KiB are bound by the FUSE round trip. One node
+A write of 4 KiB is one FUSE request, and 45% of its CPU time was the two wakeups. Polling on spare
+CPUs (`delivery-cost.md`) took it from 42 to 93 MiB/s. Only the kernel's write-back cache would
+remove the request, and other nodes would then not see a write that has returned. One node
 would need encryption on a second thread, or in the kernel, to reach the disk's rate.
