@@ -167,8 +167,8 @@ successor, and the disk completed only 13% more durable writes with two in fligh
 **The server's CPU time did not halve.** With 64 nodes its loops take 240 µs for each delivery, as
 they did at half the rate: at real-time priority they run at once, and so batch less. Sending is 23%
 of that, mostly the interrupt that wakes the node; `pwrite` 23%, nearly half of it spinning on the
-inode lock; `epoll_wait` 12%; `pread` 9%; `recvmsg` 7%; TLS 6%. The inode lock is held for about 60% of
-the time at 20,000 deliveries a second, so one image file cannot carry 40,000.
+inode lock; `epoll_wait` 12%; `pread` 9%; `recvmsg` 7%; TLS 6%. By that profile the inode lock is held
+for over half of the time at 20,000 deliveries a second, so it would be the limit before 40,000.
 
 ## The log's first lap
 

@@ -74,8 +74,8 @@ buffer. It also replaces its keys by itself after 2^24 records, which OpenSSL ne
 
 ## System calls for each delivery
 
-64 nodes, `hot`, from the `net.*` counters. None fails with EAGAIN, so the only way to fewer calls
-is fewer packets.
+64 nodes, `hot`, from the `net.*` counters. None is speculative, so the way to fewer calls is fewer
+packets.
 
 | | `send` | `recv` | `epoll_wait` | `timerfd_settime` |
 | --- | --- | --- | --- | --- |
@@ -107,7 +107,7 @@ node waits. One pair of runs showed no change in the rate (20,643 and 20,139 a s
 
 - **Polling before blocking** (`EventLoop::set_polling_duration`). With 50 us on the overloaded
   machine, a round trip rose from 30 us to between 90 and 131 us, probably because the poller held
-  the core that its peer needed. It is off by default, and has not been measured with idle cores.
+  the core that its peer needed. `delivery-cost.md` has the later results with idle cores.
 - **Reno in place of the machine's BBR,** in case pacing delayed messages: a journal write took
   1.37 against 1.33 ms.
 - `std::ranges::copy` into a span's iterator is an inline loop in libstdc++ 12, not `memmove`.

@@ -21,7 +21,9 @@ class ImageStampTest : public testing::Test {
     require_value(image.write(0, sector, Durability::kDurable));
   }
 
-  void start_log() { writer = require_value(LogWriter::create(log, image)); }
+  void start_log() {
+    writer = require_value(LogWriter::create(log, image, /*pads_first_lap=*/true));
+  }
 
   // Logs a write that does not reach the image.
   void log_value(uint8_t value) {
