@@ -57,6 +57,10 @@ size_t find_child_index(const std::vector<DirectoryChild>& children, uint64_t ha
          children.begin() - 1;
 }
 
+uint16_t advance_contention_count(uint16_t count, bool is_contended) {
+  return std::clamp(count + (is_contended ? kContentionStep : -1), 0, 2 * kSplitContentionLevel);
+}
+
 uint16_t update_contention(Transaction& transaction, DirectoryNode& node) {
   const int64_t now_ns = get_wall_time_ns();
   const int64_t interval_ns = std::abs(now_ns - std::exchange(node.contention_time_ns, now_ns));
@@ -64,14 +68,9 @@ uint16_t update_contention(Transaction& transaction, DirectoryNode& node) {
   // In a long queue for the lock, changes are far apart, but the next node is always waiting.
   const bool is_contended =
       guard.consume_contention_flag() && (interval_ns < kRecentChangeNs || guard.is_revoked());
-  if (interval_ns > kContentionResetNs) {
-    node.contention_count = 0;
-  } else if (is_contended) {
-    node.contention_count =
-        std::min<uint16_t>(node.contention_count + kContentionStep, 2 * kSplitContentionLevel);
-  } else if (node.contention_count > 0) {
-    --node.contention_count;
-  }
+  node.contention_count = interval_ns > kContentionResetNs
+                              ? 0
+                              : advance_contention_count(node.contention_count, is_contended);
   return node.contention_count;
 }
 

@@ -113,6 +113,7 @@ inline constexpr uint16_t kContentionStep = 16;
 // Reached when more than about 6% of a bucket's changes wait for another writer.
 inline constexpr uint16_t kSplitContentionLevel = 4 * kContentionStep;
 uint16_t update_contention(Transaction& transaction, DirectoryNode& node);
+uint16_t advance_contention_count(uint16_t count, bool is_contended);
 
 // Whether another node is likely to make the directory's next change.
 bool is_written_by_several_nodes(const Session& session, const DirectoryNode& root);

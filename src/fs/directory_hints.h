@@ -1,7 +1,6 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <list>
 
 #include "format/directory_page.h"
@@ -43,9 +42,15 @@ class DirectoryHints {
   void set_shared(uint64_t address, bool is_shared) {
     if (!is_shared) {
       shared_roots_.erase(address);
-    } else if (shared_roots_.insert(address).second && shared_roots_.size() > kMaxHintCount) {
-      shared_roots_ = {address};
+    } else if (shared_roots_.try_emplace(address).second && shared_roots_.size() > kMaxHintCount) {
+      shared_roots_ = {{address, 0}};
     }
+  }
+  // The contention count of this node's changes in all buckets below the root page at `address`.
+  // Returns null unless is_shared(address).
+  uint16_t* find_contention_count(uint64_t address) {
+    const auto found = shared_roots_.find(address);
+    return found == shared_roots_.end() ? nullptr : &found->second;
   }
 
  private:
@@ -56,7 +61,7 @@ class DirectoryHints {
 
   IndexList lru_list_;  // Least recently used first.
   boost::unordered_flat_map<uint64_t, IndexList::iterator> indexes_;
-  boost::unordered_flat_set<uint64_t> shared_roots_;
+  boost::unordered_flat_map<uint64_t, uint16_t> shared_roots_;  // The values are contention counts.
 };
 
 }  // namespace tandemfs

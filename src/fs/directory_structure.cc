@@ -447,8 +447,17 @@ bool schedule_contention_split(const Directory& directory, DirectoryNode& bucket
   const uint64_t width = bucket.last_hash - bucket.first_hash;
   const uint32_t writer_count = transaction.get_guard(bucket.resource).get_waiting_writer_count();
   const bool has_long_queue = is_root && writer_count >= kTwoLevelSplitWriterCount;
-  const bool is_contended = update_contention(transaction, bucket) >=
-                            (has_long_queue ? 2 * kContentionStep : kSplitContentionLevel);
+  const uint16_t previous_count = bucket.contention_count;
+  const uint16_t count = update_contention(transaction, bucket);
+  bool is_contended = count >= (has_long_queue ? 2 * kContentionStep : kSplitContentionLevel);
+  // Names spread evenly, so waits at the other buckets are evidence for this one. With hundreds of
+  // buckets, its own count takes tens of seconds to rise. See journal/separate-machines.md.
+  if (uint16_t* const directory_count =
+          session.hints.find_contention_count(directory.inode.directory_root_address)) {
+    const bool has_waited = count > previous_count;
+    *directory_count = advance_contention_count(*directory_count, has_waited);
+    is_contended = is_contended || (has_waited && *directory_count >= kSplitContentionLevel);
+  }
   if (!is_contended || width < 2 * kMinContentionBucketWidth ||
       session.node.options.optimizations.disables_contention_split) {
     return false;
