@@ -10,7 +10,9 @@ add_dependencies(tandemfs-history tandemfs)
 add_test_program(history_checker tandemfs_history)
 
 # Eleven faults are one of each type.
-add_test(NAME history.EachFaultType COMMAND tandemfs-history run --faults 11 --nodes 4 --rate 250)
+add_test(NAME history.EachFaultType
+         COMMAND tandemfs-history run --faults 11 --nodes 4 --rate 250 --require-counters
+                 fs.absorbed_renames,fs.contended_entry_locks,fs.rename_target_fetches)
 set_tests_properties(history.EachFaultType PROPERTIES LABELS history TIMEOUT 900
                                                       SKIP_RETURN_CODE 77)
 

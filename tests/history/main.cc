@@ -83,6 +83,10 @@ void add_driver_options(CLI::App& command, DriverOptions& options) {
   command.add_option("--fault-types", options.fault_types, "Comma-separated (default: all)")
       ->delimiter(',')
       ->check(CLI::IsMember(get_fault_type_names()));
+  command
+      .add_option("--require-counters", options.required_counters,
+                  "Comma-separated counters of the nodes that must rise")
+      ->delimiter(',');
   command.add_option("--recovery-timeout", options.recovery_timeout_seconds,
                      "Seconds after a fault within which every node must deliver again");
   add_workload_options(command, options.recorder);

@@ -66,7 +66,7 @@ enum class Kind : uint8_t {
   kRenameToken,      // Rename token `key` from version `value` to the next.
   kStatDirectory,    // Stat the directory of polled group `key` and find mtime `value`.
   kListTree,         // List tree path `key`.
-  kSeeDirectory,     // That listing showed the last component of tree path `key`.
+  kSeeDirectory,     // That listing showed, or walked through, the end of tree path `key`.
   kMoveDirectory,    // Rename tree path `key` into tree path `value`.
   kSeeTemporary,     // The audit found file `value` in tmp/. EBADMSG: not whole.
   kAudit,            // The audit ended, having reached the tree directories in bit mask `value`.

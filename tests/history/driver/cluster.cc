@@ -164,6 +164,29 @@ void Cluster::log_status() const {
   std::ignore = run_tool({"status", "--config", get_config_path()}, 10 * kSecond);
 }
 
+void Cluster::log_node_counters() {
+  for (uint32_t id = 0; id < options_.node_count; ++id) {
+    signal_daemon({Role::kNode, id}, SIGUSR1);
+  }
+}
+
+uint64_t Cluster::read_node_counter(const std::string& name) const {
+  const std::string field = fmt::format(" {}=", name);
+  uint64_t sum = 0;
+  for (uint32_t id = 0; id < options_.node_count; ++id) {
+    std::ifstream log(get_log_path(format_target({Role::kNode, id})));
+    uint64_t previous_value = 0;
+    for (std::string line; std::getline(log, line);) {
+      if (const size_t offset = line.find(field); offset != std::string::npos) {
+        const uint64_t value = std::stoull(line.substr(offset + field.size()));
+        sum += value >= previous_value ? value - previous_value : value;  // Else a new process.
+        previous_value = value;
+      }
+    }
+  }
+  return sum;
+}
+
 std::vector<Fault> Cluster::read_fences() const {
   std::vector<Fault> fences;
   for (uint32_t id = 0; id < options_.lock_server_count; ++id) {

@@ -45,6 +45,10 @@ class Cluster {
   void log_status() const;
   // Returns the fences that the lock servers have logged.
   std::vector<Fault> read_fences() const;
+  // Makes each node log its counters. Requires that all have started.
+  void log_node_counters();
+  // Returns a lower bound of the counter's sum over all processes that have been nodes.
+  uint64_t read_node_counter(const std::string& name) const;
 
  private:
   std::vector<Target> expand_target(Target target) const;

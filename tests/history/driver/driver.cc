@@ -17,7 +17,7 @@ namespace {
 using Role = Target::Role;
 
 constexpr Target kAllHosts{Role::kAll};
-constexpr size_t kTailRecordCount = 512;
+constexpr size_t kTailRecordCount = 4096;
 
 class FaultDriver {
  public:
@@ -217,13 +217,16 @@ class FaultDriver {
   Status inject_faults() {
     TRY(wait_for_deliveries());
     // Only a period without faults shows whether a quiet directory's mtime is stable.
-    wait_for_duration(options_.check.mtime_settle_time + 2 * kSecond);
+    wait_for_duration(options_.check.mtime_settle_time + kSecond);
+    cluster_.log_node_counters();
+    wait_for_duration(kSecond);
     for (const Round& round : plan_faults(options_)) {
       if (is_stop_requested) {
         break;
       }
       TRY(run_round(round));
       TRY(wait_for_deliveries());
+      cluster_.log_node_counters();
       wait_for_duration(kSecond / 2);
     }
     return {};
@@ -270,6 +273,13 @@ class FaultDriver {
     check_options.fence_delay = convert_from_seconds(options_.lease_seconds);
     Verdict verdict = check_history(TRY(load_history(log_paths, get_fault_path(), check_options)));
     verdict.violations.insert(verdict.violations.end(), violations_.begin(), violations_.end());
+    for (const std::string& name : options_.required_counters) {
+      const uint64_t value = cluster_.read_node_counter(name);
+      verdict.counts[name] = value;
+      if (value == 0) {
+        verdict.add_violation("coverage", fmt::format("no node has counted {}", name));
+      }
+    }
     return verdict;
   }
 

@@ -27,6 +27,8 @@ struct DriverOptions {
   uint32_t max_concurrent_faults = 3;
   // Names from get_fault_type_names(); empty selects all.
   std::vector<std::string> fault_types;
+  // Names of the nodes' counters that must have risen.
+  std::vector<std::string> required_counters;
   double recovery_timeout_seconds = 60;
   // Its seed also determines the faults.
   RecorderOptions recorder;

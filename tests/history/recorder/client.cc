@@ -36,6 +36,10 @@ Record make_observation(const Record& listing, Record observation) {
 
 }  // namespace
 
+void sleep_until_tick(Time tick) {
+  std::this_thread::sleep_for(std::chrono::nanoseconds(tick - get_wall_time() % tick));
+}
+
 Record Client::record_call(Record record, const Call& call) {
   return record_call(log_.reserve_index(), record, call);
 }
@@ -99,6 +103,9 @@ void Client::deliver_file(const DeliveryOptions& options) {
     const uint64_t key = options.group_key == options.kOwnGroup ? file_id : options.group_key;
     const bool use_link = options.method == Method::kLink;
     const auto publish_file = use_link ? bench::link_file : bench::rename_file;
+    if (options.publication_tick != 0) {
+      sleep_until_tick(options.publication_tick);
+    }
     is_successful =
         record_call({.kind = use_link ? Kind::kLink : Kind::kDeliver,
                      .target = options.name,
@@ -201,7 +208,7 @@ void Client::rename_token(uint64_t token, uint64_t version) {
   });
 }
 
-std::vector<uint64_t> Client::list_tree(uint64_t tree_path) {
+std::optional<std::vector<uint64_t>> Client::list_tree_directory(uint64_t tree_path) {
   std::vector<uint64_t> child_paths;
   const Record listing = record_call({.kind = Kind::kListTree, .key = tree_path}, [&](Record&) {
     return bench::list_directory(format_tree_path(tree_path), [&](std::string_view name) -> Status {
@@ -213,9 +220,22 @@ std::vector<uint64_t> Client::list_tree(uint64_t tree_path) {
       return {};
     });
   });
-  std::vector<uint64_t> paths = {tree_path};
   for (const uint64_t child_path : child_paths) {
     log_.append_record(make_observation(listing, {.kind = Kind::kSeeDirectory, .key = child_path}));
+  }
+  if (listing.error != 0) {
+    return std::nullopt;
+  }
+  for (uint64_t path = tree_path; path != 0; path = get_parent_path(path)) {
+    log_.append_record(make_observation(listing, {.kind = Kind::kSeeDirectory, .key = path}));
+  }
+  return child_paths;
+}
+
+std::vector<uint64_t> Client::list_tree(uint64_t tree_path) {
+  std::vector<uint64_t> paths = {tree_path};
+  for (const uint64_t child_path :
+       list_tree_directory(tree_path).value_or(std::vector<uint64_t>())) {
     // Only concurrent moves can lead a walk deeper than there are directories.
     if (child_path >> (4 * kTreeDirectoryCount) == 0) {
       std::ranges::copy(list_tree(child_path), std::back_inserter(paths));

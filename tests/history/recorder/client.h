@@ -18,11 +18,16 @@ struct DeliveryOptions {
   bool keep_open = false;
   // The delay between the file's two writes.
   std::chrono::microseconds write_gap{};
+  // If not zero, the rename or link starts at a multiple of this wall time.
+  Time publication_tick = 0;
   // The file's own id is used if this is kOwnGroup.
   static constexpr uint64_t kOwnGroup = UINT64_MAX;
   uint64_t group_key = kOwnGroup;
   uint8_t name = 0;
 };
+
+// Sleeps until the wall time is a multiple of `tick`, so that the next calls of all nodes race.
+void sleep_until_tick(Time tick);
 
 // Makes POSIX calls under the working directory and logs each one. It judges no result.
 // One instance serves one thread.
@@ -46,6 +51,9 @@ class Client {
   std::vector<uint64_t> list_tokens(const std::vector<uint64_t>& sampled_tokens);
   void rename_token(uint64_t token, uint64_t version);
 
+  // Logs each entry that the path walk passed and the listing showed. Returns the children's paths,
+  // or nullopt if the listing failed.
+  std::optional<std::vector<uint64_t>> list_tree_directory(uint64_t tree_path);
   // Returns the tree paths below `tree_path`, and that path itself.
   std::vector<uint64_t> list_tree(uint64_t tree_path = 0);
   // With `descriptor_age`, opens both parents, waits that long, and passes bare names to renameat.

@@ -22,6 +22,10 @@ std::optional<uint64_t> parse_field(std::string_view name, std::string_view mark
   return value;
 }
 
+std::string get_file_name(uint64_t file_id) {
+  return fmt::format("file-{:x}.mx.mail.example", file_id);
+}
+
 Status create_durable_file(const std::string& path) {
   return TRY(bench::File::open(path, O_WRONLY | O_CREAT)).sync();
 }
@@ -34,7 +38,7 @@ Status create_durable_directory(const std::string& path) {
 }  // namespace
 
 std::string get_temporary_path(uint64_t file_id) {
-  return fmt::format("{}/file-{:x}.mx.mail.example", kTemporaryDirectory, file_id);
+  return fmt::format("{}/{}", kTemporaryDirectory, get_file_name(file_id));
 }
 
 std::string get_polled_directory(uint64_t group_key) {
@@ -44,6 +48,10 @@ std::string get_polled_directory(uint64_t group_key) {
 std::string get_name_path(uint64_t group_key, uint8_t name) {
   if (is_polled_key(group_key)) {
     return get_polled_directory(group_key) + "/message";
+  }
+  // Keeping the temporary name, as mail software does, lets a node predict the target.
+  if (is_file_id(group_key)) {
+    return fmt::format("{}/new/{}", kRootDirectory, get_file_name(group_key));
   }
   return fmt::format("{}/{}/group-{:x}-{}.mx.mail.example", kRootDirectory,
                      name < kNamesPerGroup / 2 ? "new" : "cur", group_key, name);

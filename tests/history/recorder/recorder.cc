@@ -61,6 +61,9 @@ void run_session(LogWriter& log, const RecorderOptions& options, Clock::time_poi
   constexpr auto& kPollRates = NameWatcher::kPollsPerSecond;
   std::atomic<bool> has_mount_failed = false;
   std::vector<NameWatcher> watchers(options.watcher_count);
+  TreeWatcher tree_watcher;
+  const uint32_t tree_thread_index = options.thread_count + watchers.size() * kPollRates.size();
+  const uint32_t racing_thread_count = options.id < kMaxRacingRecorderCount ? 1 : 0;
   const uint64_t session_index = log.reserve_index();
   const auto is_running = [&] {
     return !has_mount_failed && !is_stop_requested && Clock::now() < end_time;
@@ -72,6 +75,11 @@ void run_session(LogWriter& log, const RecorderOptions& options, Clock::time_poi
       double rate = options.steps_per_second / options.thread_count;
       if (thread_index < options.thread_count) {
         run_random_step(client, random, options.group_count);
+      } else if (thread_index == tree_thread_index) {
+        tree_watcher.poll_path(client, random);
+        rate = TreeWatcher::kPollsPerSecond;
+      } else if (thread_index > tree_thread_index) {
+        run_racing_rename(client, random);
       } else {
         const uint32_t index = thread_index - options.thread_count;
         watchers[index / kPollRates.size()].poll_name(client, random, options.group_count);
@@ -84,8 +92,7 @@ void run_session(LogWriter& log, const RecorderOptions& options, Clock::time_poi
       }
     }
   };
-  run_clients(log, options.thread_count + watchers.size() * kPollRates.size(), has_mount_failed,
-              run_thread);
+  run_clients(log, tree_thread_index + 1 + racing_thread_count, has_mount_failed, run_thread);
 }
 
 Error make_mount_timeout_error(const RecorderOptions& options) {

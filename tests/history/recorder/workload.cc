@@ -10,6 +10,9 @@ namespace {
 using Method = DeliveryOptions::Method;
 using std::chrono::microseconds;
 
+// All nodes start their directory moves and racing renames at multiples of this time.
+constexpr Time kTick = 50 * kMillisecond;
+
 // Each pair of directories is half as likely as the one before, so that some become quiet.
 uint64_t draw_polled_key(std::mt19937_64& random) {
   const uint64_t pair_index = std::countr_zero(random());
@@ -108,8 +111,6 @@ class RandomStep {
       const uint64_t source = paths[1 + draw_below(paths.size() - 1)];
       const uint64_t target = paths[draw_below(paths.size())];
       if (get_last_component(target) != get_last_component(get_parent_path(source))) {
-        // All nodes start their moves on the same clock tick, so that opposite moves race.
-        constexpr Time kTick = 50 * kMillisecond;
         const std::chrono::nanoseconds delay(kTick - get_wall_time() % kTick);
         if (draw_percent(30)) {
           client_.move_directory(source, target, delay);
@@ -145,6 +146,28 @@ class RandomStep {
 
 void run_random_step(Client& client, std::mt19937_64& random, uint64_t group_count) {
   RandomStep(client, random, group_count).run_step();
+}
+
+void run_racing_rename(Client& client, std::mt19937_64& random) {
+  if (random() % 3 != 0) {
+    client.deliver_file(
+        {.use_fsync = random() % 2 == 0, .publication_tick = kTick, .group_key = 0});
+    return;
+  }
+  // Other nodes can observe this source, unlike a temporary name.
+  const auto source = static_cast<uint8_t>(1 + random() % (kNamesPerGroup - 1));
+  client.deliver_file({.group_key = 0, .name = source});
+  sleep_until_tick(kTick);
+  client.move_name(0, source, 0);
+}
+
+void TreeWatcher::poll_path(Client& client, std::mt19937_64& random) {
+  const auto children = client.list_tree_directory(watched_path_);
+  if (!children || watched_path_ >> (4 * kTreeDirectoryCount) != 0) {
+    watched_path_ = 0;
+  } else if (!children->empty() && (watched_path_ == 0 || random() % 4 == 0)) {
+    watched_path_ = (*children)[random() % children->size()];
+  }
 }
 
 void NameWatcher::poll_name(Client& client, std::mt19937_64& random, uint64_t group_count) {

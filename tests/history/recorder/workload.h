@@ -15,6 +15,24 @@ inline constexpr uint64_t kHotGroupCount = 6;
 // Runs one randomly chosen step, such as a delivery or a listing followed by renames.
 void run_random_step(Client& client, std::mt19937_64& random, uint64_t group_count);
 
+// The search for a serial order is exponential in the number of renames that overlap.
+inline constexpr uint32_t kMaxRacingRecorderCount = 8;
+
+// Renames a file onto one name at the same time as other recorders, so that some are absorbed.
+void run_racing_rename(Client& client, std::mt19937_64& random);
+
+// Lists one path of the tree until a move ends it, often enough for the kernel to cache its
+// entries.
+class TreeWatcher {
+ public:
+  static constexpr double kPollsPerSecond = 500;
+
+  void poll_path(Client& client, std::mt19937_64& random);
+
+ private:
+  uint64_t watched_path_ = 0;
+};
+
 // Polls one rarely changed name at a time. A fault soon blocks every thread that runs random steps,
 // on any node, so only a watcher goes on reading from its node's cache during the recovery.
 // Threads share a watcher: a fast one keeps the name cached, and a slow one may start its call late
