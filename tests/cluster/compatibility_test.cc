@@ -9,7 +9,7 @@ namespace {
 
 constexpr int kDeliveryCount = 20;
 
-class CompatibilityTest : public ClusterTest {
+class CompatibilityTest : public ClusterTest, public testing::WithParamInterface<const char*> {
  protected:
   void extract_volume(const std::string& archive) {
     run_checked_command({"tar", "--extract", "--no-overwrite-dir", "--file",
@@ -29,11 +29,11 @@ class CompatibilityTest : public ClusterTest {
   }
 };
 
-TEST_F(CompatibilityTest, CrashedVolumeOfVersion1OpensWholeAndStaysWritable) {
+TEST_P(CompatibilityTest, CrashedVolumeOfVersion1OpensWholeAndStaysWritable) {
   if (geteuid() != 0) {
     GTEST_SKIP() << "the volume's files belong to root";
   }
-  extract_volume("version-1.tar.xz");
+  extract_volume(GetParam());
   const ProcessResult fsck = run_fsck();
   ASSERT_EQ(fsck.exit_code, 0) << fsck.output << fsck.error_output;
 
@@ -48,6 +48,9 @@ TEST_F(CompatibilityTest, CrashedVolumeOfVersion1OpensWholeAndStaysWritable) {
   EXPECT_TRUE(read_file(get_mount(0) / "added") == content);
   EXPECT_GT(std::filesystem::remove_all(get_mount(0) / "tree"), 500U);
 }
+
+INSTANTIATE_TEST_SUITE_P(Releases, CompatibilityTest,
+                         testing::Values("version-1.tar.xz", "version-1-features-0x7.tar.xz"));
 
 }  // namespace
 }  // namespace tandemfs
