@@ -29,8 +29,10 @@ inline constexpr uint64_t kFeatureXattrs = 1;
 inline constexpr uint64_t kFeatureUnwrittenExtents = 2;
 // A region page may omit its last chunks, which are then free.
 inline constexpr uint64_t kFeatureGrown = 4;
+// A directory may have kUnknownSubdirectoryCount.
+inline constexpr uint64_t kFeatureUncountedSubdirectories = 8;
 inline constexpr uint64_t kKnownFeatures =
-    kFeatureGrown | kFeatureXattrs | kFeatureUnwrittenExtents;
+    kFeatureUncountedSubdirectories | kFeatureGrown | kFeatureXattrs | kFeatureUnwrittenExtents;
 // Set while the volume is inconsistent because of a repair in progress.
 inline constexpr uint64_t kFeatureRepairPending = uint64_t{1} << 63;
 

@@ -2,6 +2,7 @@
 
 #include "base/counter.h"
 #include "fs/directory.h"
+#include "fs/features.h"
 
 namespace tandemfs {
 namespace {
@@ -167,13 +168,14 @@ Task<Status> Directory::prepare_change() const {
     }
     co_return co_await transaction_->lock(resource, LockMode::kExclusive);
   }
-  // The window has opened while this node was queued, and others still are.
+  // The window has opened while this node was queued, and others still are. A root without children
+  // holds the names, so the transaction would only ask for it again.
   const auto blocks_queue = [&](ResourceId held_resource) {
     const LockGuard* guard = transaction_->find_guard(held_resource);
     return guard != nullptr && guard->get_mode() == LockMode::kExclusive && guard->is_revoked();
   };
   if ((blocks_queue(resource) || blocks_queue(get_root_upgrade_resource())) &&
-      !transaction_->counts_subdirectories) {
+      !transaction_->counts_subdirectories && root.has_children != 0) {
     yielded_root_count.add();
     co_return transaction_->restart_after(return_success);
   }
@@ -211,6 +213,7 @@ Task<Status> Directory::record_change(int subdirectory_count_change) const {
     root.subdirectory_count += subdirectory_count_change;
     if (changes_count && root.subdirectory_count > kMaxSharedSubdirectoryCount &&
         root.write_window_end_ns != 0 && has_other_last_writer(session, root)) {
+      CO_TRY(co_await require_feature(session, kFeatureUncountedSubdirectories));
       root.subdirectory_count = kUnknownSubdirectoryCount;
     }
   }

@@ -289,6 +289,9 @@ class NameRepairer {
     for (size_t index = 0; index < directories_.size(); ++index) {
       const DirectoryTree& tree = directories_[index];
       auto root = CO_TRY(co_await context_.read_valid_page<DirectoryPage>(tree.root_address));
+      if (root.subdirectory_count == kUnknownSubdirectoryCount) {
+        context_.superblock.required_features |= kFeatureUncountedSubdirectories;
+      }
       if (tree.has_changed || (root.subdirectory_count != subdirectory_counts[index] &&
                                root.subdirectory_count != kUnknownSubdirectoryCount)) {
         root.subdirectory_count = subdirectory_counts[index];

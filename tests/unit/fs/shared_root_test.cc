@@ -1,0 +1,105 @@
+// Rare states of the root page of a directory that many nodes write.
+
+#include <fmt/format.h>
+
+#include "format/directory_page.h"
+#include "fsck/repair/repair.h"
+#include "recovery_fixture.h"
+
+namespace tandemfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+class SharedRootTest : public FaultInjectionTest {
+ protected:
+  static constexpr uint32_t kNodeCount = 8;
+
+  SharedRootTest()
+      : FaultInjectionTest({.node_count = kNodeCount, .disk_bytes = 4 * kGibibyte, .format = {}}) {}
+
+  void SetUp() override {
+    FaultInjectionTest::SetUp();
+    directory = create_directory(0, root, "directory");
+  }
+
+  // All nodes create `count` entries at once, and remove each again if it is a file. Returns the
+  // longest time that one entry took.
+  Duration create_entries(size_t count, uint32_t mode) {
+    uint32_t finished_count = 0;
+    Duration longest_time{};
+    const auto run_node = [&](uint32_t node) -> Task<> {
+      FileSystem& file_system = get_node(node);
+      for (size_t index = 0; index < count; ++index) {
+        const std::string name = std::to_string(next_name_++);
+        const Instant start_time = get_time();
+        const auto created = co_await file_system.create(caller, directory, name, {.mode = mode});
+        file_system.drop_references(created.value().id, 1);
+        EXPECT_TRUE(co_await file_system.sync(directory));
+        if (S_ISREG(mode)) {
+          EXPECT_TRUE(co_await file_system.unlink(caller, directory, name));
+        }
+        longest_time = std::max(longest_time, get_time() - start_time);
+      }
+      ++finished_count;
+    };
+    for (uint32_t node = 0; node < kNodeCount; ++node) {
+      cluster.spawn_client(node, run_node(node));
+    }
+    EXPECT_TRUE(simulator.run_until([&] { return finished_count == kNodeCount; }));
+    return longest_time;
+  }
+
+  Superblock read_superblock() {
+    const Bytes sector = cluster.get_disk().read_immediately(0, kSectorBytes);
+    return decode_superblock(sector, kMaxVolumeBytes).value();
+  }
+
+  InodeId directory;
+
+ private:
+  uint64_t next_name_ = 0;
+};
+
+// An older program would add to the unknown count, and report too few links.
+TEST_F(SharedRootTest, UnknownSubdirectoryCountNeedsItsFeature) {
+  create_entries(20, S_IFDIR | 0755);
+  EXPECT_EQ(read_required_features(), 0U);
+  create_entries(30, S_IFDIR | 0755);
+  restart_after_power_loss();
+  ASSERT_EQ(get_attributes(0, directory).link_count, 1);
+  EXPECT_EQ(read_required_features(), kFeatureUncountedSubdirectories);
+
+  for (const HostId host : cluster.list_hosts()) {
+    cluster.kill_process(host, KillMode::kHost);
+  }
+  Superblock superblock = read_superblock();
+  superblock.required_features = 0;
+  cluster.get_disk().write_immediately(0, encode_superblock(superblock));
+  EXPECT_THAT(check_crash_image().errors,
+              testing::ElementsAre(testing::HasSubstr("subdirectory_count")));
+  EXPECT_TRUE(simulator.run(repair_volume(cluster.get_disk(), {})).value().is_repaired);
+  EXPECT_EQ(read_required_features(), kFeatureUncountedSubdirectories);
+}
+
+// Every writer of one page needs the root exclusively, whether or not a write window is open.
+TEST_F(SharedRootTest, WritersProceedAfterTheDirectoryShrinksToOnePageInAWindow) {
+  // A failing rmdir merges the empty buckets before the first entry, so that is in the last one.
+  std::string last_name = "0";
+  const Superblock superblock = read_superblock();
+  for (uint64_t index = 0;
+       hash_name(superblock, last_name) < kMaxNameHash - (kMaxNameHash >> 14);) {
+    last_name = fmt::format("last-{}", ++index);
+  }
+  create_file(0, directory, last_name);
+  const uint64_t window_count = get_counter("fs.write_windows_opened");
+  create_entries(10, S_IFREG | 0644);
+  ASSERT_GT(get_counter("fs.write_windows_opened"), window_count);
+  const uint64_t merge_count = get_counter("fs.directory_merges");
+  EXPECT_EQ(get_error(remove_directory(0, root, "directory")), ENOTEMPTY);
+  ASSERT_GT(get_counter("fs.directory_merges"), merge_count);
+  EXPECT_LT(create_entries(10, S_IFREG | 0644), 200ms);
+}
+
+}  // namespace
+}  // namespace tandemfs
