@@ -201,8 +201,9 @@ void Directory::depend_on_name_only(std::string_view name) const {
 Task<Result<std::optional<EntryTarget>>> Directory::find_entry(std::string_view name,
                                                                LockMode mode) const {
   const uint64_t hash = hash_name(transaction_->get_session().superblock, name);
-  const DirectoryNode bucket =
-      CO_TRY(co_await find_bucket(hash, mode, /*may_update=*/mode == LockMode::kShared));
+  const bool may_update =
+      mode == LockMode::kShared && !transaction_->get_session().prefetcher.is_path_step(hash);
+  const DirectoryNode bucket = CO_TRY(co_await find_bucket(hash, mode, may_update));
   const auto entries = CO_TRY(bucket.get_entries());
   for (const DirectoryEntry& entry : entries) {
     if (entry.hash == hash && entry.name == name) {

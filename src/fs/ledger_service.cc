@@ -199,10 +199,15 @@ Task<> LedgerService::sweep_orphans() {
       co_await is_urgent_.wait(get_time() + kSweepQuietTime);
     }
     has_unreferenced_orphans_.reset();
-    size_t started_count = 0;
-    for (auto& [address, waiter] : std::exchange(unreferenced_orphans_, {})) {
-      waiter.notify_all();
-      if (++started_count % kOrphansPerSweepStep == 0) {
+    // Nodes sweep at about the same time. From the same start, they would queue for each region.
+    auto orphans = std::exchange(unreferenced_orphans_, {});
+    auto next =
+        std::next(orphans.begin(),
+                  static_cast<ptrdiff_t>(generate_random() % std::max<size_t>(orphans.size(), 1)));
+    for (size_t started_count = 1; started_count <= orphans.size(); ++started_count) {
+      next->second.notify_all();
+      next = std::next(next) == orphans.end() ? orphans.begin() : std::next(next);
+      if (started_count % kOrphansPerSweepStep == 0) {
         co_await sleep_for(Duration::zero());
         while (!ledger_.free_queue_waiters.empty()) {
           co_await ledger_.free_queue_changed.wait();

@@ -203,6 +203,9 @@ Task<Result<Attributes>> look_up_name(Transaction& transaction, const Credential
     transaction.expect_update(make_resource(ResourceClass::kFile, target->inode_address));
   }
   const Inode inode = CO_TRY(co_await load_entry_target(transaction, *target, LockMode::kShared));
+  if (inode.id.is_directory) {
+    transaction.get_session().prefetcher.record_path_step(name, inode.directory_root_address);
+  }
   transaction.add_reference(inode.id);
   co_return inode.get_attributes();
 }

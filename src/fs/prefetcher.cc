@@ -9,6 +9,7 @@ namespace {
 
 Counter prefetched_inode_count("fs.prefetched_inodes");
 Counter prefetched_file_count("fs.prefetched_files");
+Counter prefetched_root_count("fs.prefetched_roots");
 Counter content_hit_count("fs.reads_of_prefetched_files");
 
 constexpr size_t kMaxListedDirectoryCount = 4096;
@@ -96,6 +97,21 @@ void Prefetcher::record_access(Access access, InodeId directory, std::string_vie
   recent_lookups_.push_front({directory, hash_name(session_.superblock, name), inode});
   if (is_miss) {
     session_.scope.spawn(handle_miss(access, recent_lookups_.front()));
+  }
+}
+
+void Prefetcher::record_path_step(std::string_view name, uint64_t root_address) {
+  if (session_.node.options.optimizations.disables_prefetch) {
+    return;
+  }
+  const uint64_t hash = hash_name(session_.superblock, name);
+  const ResourceId root = make_resource(ResourceClass::kRoot, root_address);
+  if (!is_path_step(hash)) {
+    directory_name_hashes_[hash % directory_name_hashes_.size()] = hash;
+  } else if (session_.locks->get_cached_mode(root) == LockMode::kNone &&
+             !session_.hints.is_shared(root_address)) {
+    prefetched_root_count.add();
+    session_.locks->prefetch_for_update(root);
   }
 }
 

@@ -38,6 +38,13 @@ class Prefetcher {
   void record_listed_files(InodeId directory, std::vector<uint64_t> inode_numbers);
   // Call it before locking the inode that `name` refers to.
   void record_access(Access access, InodeId directory, std::string_view name, EntryTarget target);
+  // Mailboxes repeat the names of their subdirectories, such as "new". The lookup of such a name is
+  // a step of a path: it does not precede a change of the parent, and probably precedes one of the
+  // subdirectory, whose root page is therefore requested before the kernel takes its mutex.
+  void record_path_step(std::string_view name, uint64_t root_address);
+  bool is_path_step(uint64_t name_hash) const {
+    return directory_name_hashes_[name_hash % directory_name_hashes_.size()] == name_hash;
+  }
   // Returns the whole content of a file that is locked, if it was prefetched and is still current.
   // Otherwise returns null, and counts a read of offset 0 as a miss.
   SharedBytes find_content(const Inode& inode, uint64_t offset);
@@ -101,6 +108,7 @@ class Prefetcher {
   boost::unordered_flat_map<uint64_t, Content> contents_;  // By inode number.
   std::deque<uint64_t> content_order_;
   InodeOrder order_;
+  std::array<uint64_t, 256> directory_name_hashes_{};  // Of recent lookups, direct-mapped.
   uint64_t content_bytes_ = 0;
 };
 

@@ -71,6 +71,15 @@ bool Session::is_referenced(ResourceId resource) {
   return node.references.find_referenced_inode(resource).has_value();
 }
 
+// The lock servers can hold the small pages of a million directories, and a node those of a few
+// thousand. Each saves the next node a disk read in a path.
+bool Session::is_evicted_value_useful(ResourceId resource, const LockCache& cache) {
+  const ResourceClass resource_class = get_resource_class(resource);
+  return (resource_class == ResourceClass::kDirectory || resource_class == ResourceClass::kRoot) &&
+         cache.value && cache.value->size() <= kSectorBytes &&
+         !node.options.optimizations.disables_prefetch;
+}
+
 void Session::request_dereference(ResourceId resource) {
   const auto inode = node.references.find_referenced_inode(resource);
   if (inode && node.options.on_inode_unlinked) {

@@ -72,6 +72,8 @@ class Session final : LockOwner {
   bool is_dirty(ResourceId resource) override;
   Task<> write_back(ResourceId resource) override;
   bool is_referenced(ResourceId resource) override;
+  bool is_evicted_value_useful(ResourceId resource, const LockCache& cache) override;
+
 };
 
 }  // namespace tandemfs

@@ -39,6 +39,10 @@ class LockOwner {
   virtual bool is_referenced(ResourceId resource) = 0;
   // Another node waits in wait_until_sole_holder, and is_referenced is true.
   virtual void request_dereference(ResourceId resource) = 0;
+  // Whether the server should keep the value of a lock that this node evicts.
+  virtual bool is_evicted_value_useful(ResourceId /*resource*/, const LockCache& /*cache*/) {
+    return false;
+  }
 };
 
 class LockEntry;

@@ -233,10 +233,12 @@ std::optional<LockMode> NodeLockTable::choose_demotion(const LockEntry& entry) {
 }
 
 void NodeLockTable::demote_entry(LockEntry& entry, LockMode retained_mode) {
-  // The value of an evicted lock is cold, and one under a notice is about to be freed. Either
-  // would only displace a hot value from the server.
+  // The value of an evicted lock is usually cold, and one under a notice is about to be freed.
+  // Either would only displace a hot value from the server.
   const bool is_value_useful =
-      options_.sends_values && (entry.is_revoked() || entry.returns_when_idle);
+      options_.sends_values &&
+      (entry.is_revoked() || entry.returns_when_idle ||
+       (entry.is_evicted && owner_.is_evicted_value_useful(entry.resource, entry.cache)));
   ByteSpan value;
   if (is_value_useful && covers_value(entry.mode) && entry.cache.value && !entry.server_has_value) {
     value = *entry.cache.value;
