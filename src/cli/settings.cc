@@ -161,6 +161,7 @@ const std::map<std::string_view, bool OptimizationOptions::*> kOptimizations = {
     {"exclusive_grant", &OptimizationOptions::disables_exclusive_grant},
     {"flushless_handoff", &OptimizationOptions::disables_flushless_handoff},
     {"name_visibility", &OptimizationOptions::disables_name_visibility},
+    {"listing_pacing", &OptimizationOptions::disables_listing_pacing},
     {"node_affinity", &OptimizationOptions::disables_node_affinity},
     {"orphan_batching", &OptimizationOptions::disables_orphan_batching},
     {"prefetch", &OptimizationOptions::disables_prefetch},

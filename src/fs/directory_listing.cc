@@ -155,6 +155,7 @@ class Scan {
   }
 
   Task<Status> scan(Session& session) {
+    const Instant start_time = get_time();
     spool_ = {};
     file_numbers_.clear();
     next_hash_ = 0;
@@ -183,6 +184,11 @@ class Scan {
       CO_TRY(append_bucket(root));
     } else {
       CO_TRY(co_await scan_buckets(session, inode, root));
+      // A large directory is not listed in a tight loop, and its first entry must not wait.
+      if (root.write_window_end_ns > get_wall_time_ns() && !is_directory_large() &&
+          !session.node.options.optimizations.disables_listing_pacing) {
+        session.node.listing_pacer.record_scan(directory_, start_time);
+      }
     }
     if (filter_) {
       for (const ListedEntry& entry : filter_->list_displaced_entries()) {

@@ -238,6 +238,10 @@ class ClusterFileSystem final : public FileSystem {
     return create_directory_listing(supervisor_, directory);
   }
 
+  Instant get_next_listing_time(InodeId directory) const override {
+    return node_.listing_pacer.get_next_start_time(directory);
+  }
+
   Task<Result<VolumeStatistics>> get_statistics() override {
     return supervisor_.run_in_session(compute_volume_statistics);
   }

@@ -137,6 +137,9 @@ class FileSystem {
                                                        uint64_t kernel_inode_id) = 0;
 
   virtual std::unique_ptr<DirectoryListing> open_listing(InodeId directory) = 0;
+  // When the next listing of `directory` should start, so that repeated ones leave time for
+  // writers.
+  virtual Instant get_next_listing_time(InodeId directory) const = 0;
   virtual Task<Result<VolumeStatistics>> get_statistics() = 0;
 };
 

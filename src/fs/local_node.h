@@ -6,6 +6,7 @@
 
 #include "fs/file_system.h"
 #include "fs/incomplete_inodes.h"
+#include "fs/listing_pacer.h"
 #include "fs/reference_table.h"
 #include "membership/membership_client.h"
 
@@ -34,6 +35,7 @@ struct LocalNode {
   // Of the current journal, in commit order.
   std::deque<Redo> redo_log;
   IncompleteInodes incomplete_inodes;
+  ListingPacer listing_pacer;
   uint64_t last_file_handle = 0;  // See OpenFile::handle.
   std::map<InodeId, std::vector<PageCache*>> page_caches;
   // The EntryLock objects that have held their lock, and may thus cover entries in a kernel.

@@ -14,6 +14,7 @@ struct OptimizationOptions {
   bool disables_exclusive_grant = false;
   bool disables_flushless_handoff = false;
   bool disables_name_visibility = false;
+  bool disables_listing_pacing = false;
   bool disables_node_affinity = false;
   bool disables_orphan_batching = false;
   bool disables_prefetch = false;

@@ -73,7 +73,6 @@ class Session final : LockOwner {
   Task<> write_back(ResourceId resource) override;
   bool is_referenced(ResourceId resource) override;
   bool is_evicted_value_useful(ResourceId resource, const LockCache& cache) override;
-
 };
 
 }  // namespace tandemfs

@@ -270,10 +270,15 @@ Task<Status> FuseAdapter::read_link(fuse_req_t request, NodeId node) {
   co_return {};
 }
 
-Task<Status> FuseAdapter::open_directory(fuse_req_t request, NodeId node) {
+Task<Status> FuseAdapter::open_directory(fuse_req_t request, NodeId node, int flags) {
   const Credentials caller = get_credentials(request);
   const InodeId inode = get_inode(node);
   CO_TRY(co_await file_system_.check_access(caller, inode, R_OK));
+  // opendir(3) sets O_NONBLOCK, and an open for fsync or openat normally does not.
+  if (const Instant start_time = file_system_.get_next_listing_time(inode);
+      (flags & O_NONBLOCK) != 0 && start_time > get_time()) {
+    co_await sleep_until(start_time);
+  }
   fuse_file_info file{};
   file.fh = next_directory_handle_++;
   if (fuse_reply_open(request, &file) == 0) {

@@ -62,7 +62,7 @@ class FuseAdapter {
   Task<Status> link_inode(fuse_req_t request, NodeId node, NodeId parent, std::string name);
   Task<Status> unlink_file(fuse_req_t request, NodeId parent, std::string name);
   Task<Status> read_link(fuse_req_t request, NodeId node);
-  Task<Status> open_directory(fuse_req_t request, NodeId node);
+  Task<Status> open_directory(fuse_req_t request, NodeId node, int flags);
   Task<Status> read_directory(fuse_req_t request, uint64_t handle, uint64_t cookie,
                               size_t max_bytes);
   Task<Status> get_statistics(fuse_req_t request);

@@ -95,8 +95,8 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
 }
 
 void add_directory_operations(fuse_lowlevel_ops& operations) {
-  operations.opendir = [](fuse_req_t request, fuse_ino_t node, fuse_file_info*) {
-    start_path_handler(&FuseAdapter::open_directory, request, node);
+  operations.opendir = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
+    start_path_handler(&FuseAdapter::open_directory, request, node, file->flags);
   };
   operations.readdir = [](fuse_req_t request, fuse_ino_t, size_t max_bytes, off_t cookie,
                           fuse_file_info* file) {

@@ -106,6 +106,20 @@ TEST_F(SharedDirectoryTest, GrowsAndShrinksThroughSeveralLevels) {
   EXPECT_TRUE(remove_directory(0, root, "directory"));
 }
 
+TEST_F(SharedDirectoryTest, OnlyListingsDuringWritesDelayTheNext) {
+  const auto list_and_get_delay = [&] {
+    EXPECT_EQ(list(0, directory).size(), 2 + 50 * kNodeCount);
+    const Scheduler::Activation activation(get_process(0));
+    return std::max(get_node(0).get_next_listing_time(directory), get_time()) - get_time();
+  };
+  create_entries(50, S_IFREG | 0644);
+  const Duration delay = list_and_get_delay();
+  EXPECT_GT(delay, 0ms);
+  EXPECT_LE(delay, 400ms);
+  simulator.run_for(1s);
+  EXPECT_EQ(list_and_get_delay(), 0ms);
+}
+
 TEST_F(SharedDirectoryTest, ModificationTimeSettlesASecondAfterARenewedWindow) {
   const uint64_t initial_count = get_count("fs.write_window_renewals");
   int64_t last_change_time_ns = 0;
