@@ -170,6 +170,9 @@ of that, mostly the interrupt that wakes the node; `pwrite` 23%, nearly half of 
 inode lock; `epoll_wait` 12%; `pread` 9%; `recvmsg` 7%; TLS 6%. By that profile the inode lock is held
 for over half of the time at 20,000 deliveries a second, so it would be the limit before 40,000.
 
+With four nodes and everything on one CPU, on tmpfs, the server took 205 µs before and 206 µs after
+(one run each), although its loops woke 4.3 in place of 6.4 times for each delivery.
+
 ## The log's first lap
 
 The first write to a reserved block makes ext4 write the extent and the inode before the flush. With
