@@ -98,6 +98,8 @@ ancestor's invalidation is still blocked after a second, as it is by a rename.
 `RandomMovesOfCachedDirectoriesFailExactlyIfTheyFormACycle` found two bugs. At round 7,083, a source with the
 name of a cached ancestor used up the restart; names are now matched with their parents. At round 90, also
 without caching, a directory was renamed onto another dentry of itself, and the kernel marked it dead.
+`RandomMovesByDescriptorFailExactlyIfTheyFormACycle` found a third: the guard skipped an ancestor that the
+thread had just looked up, although that lookup was an earlier `open(O_PATH)`.
 
 The two-phase rename waits in the lookups of its walk, so it turns caching off. So does a caller outside the
 daemon's PID namespace, which can neither confirm a reply nor be restarted.

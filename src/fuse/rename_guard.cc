@@ -140,13 +140,13 @@ Task<Status> RenameGuard::check_history(pid_t thread_id, History history,
   co_return {};
 }
 
-// The restarted call looks `ancestor` up, and then knows the other parent.
+// The thread's latest lookup of `ancestor` proves nothing, because it may be of an earlier call.
 Task<Status> RenameGuard::check_cached_ancestor(pid_t thread_id, EntryCache::Entry ancestor) {
   History history = histories_[thread_id];
   const NodeId parent = history.current.parent;
-  const bool is_checked = history.previous.node == ancestor.node ||
-                          (history.is_restarted && history.restarted_parent == parent);
-  if (is_checked || !co_await is_stale_ancestor(ancestor.node, parent)) {
+  // A call that has been restarted for this ancestor has retired it.
+  const KernelNode* const node = nodes_.find_node(ancestor.node);
+  if (node == nullptr || node->is_retired || !co_await is_stale_ancestor(ancestor.node, parent)) {
     co_return {};
   }
   history.previous = Lookup::from_cached_entry(ancestor);
@@ -164,6 +164,8 @@ Task<Status> RenameGuard::check_cached_ancestor(pid_t thread_id, EntryCache::Ent
   } else if (!is_match) {
     co_return {};
   }
+  renewed_directory_count.add();
+  nodes_.retire_node(ancestor.node);
   histories_[thread_id].restarted_parent = parent;
   co_return restart_lookup(thread_id);
 }

@@ -50,8 +50,8 @@ bool use_path(const Path& path, std::chrono::milliseconds duration) {
   return was_cached;
 }
 
-void wait_until_uncached(const Path& path) {
-  while (is_cached(path)) {
+void wait_until_uncached(const Path& path, int directory = AT_FDCWD) {
+  while (is_cached(path, directory)) {
     std::this_thread::sleep_for(1ms);
   }
 }
@@ -243,10 +243,12 @@ TEST_F(EntryCacheTest, ChangeFinishesAlthoughTheLastCallerSendsNoFurtherRequest)
   for (const bool is_spinning : {false, true}) {
     const Path base = create_tree({"old"});
     std::atomic<bool> is_renamed = false;
-    cache_path(local / base / "old");
+    const FileDescriptor parent = open_file(local / base, O_PATH);
     ASSERT_TRUE(wait_until([&] {
-      wait_until_uncached(local / base / "old");
-      return try_open(local / base / "old", O_PATH) == 0 && is_cached(local / base / "old");
+      cache_path(local / base / "old");
+      wait_until_uncached("old", parent.get());
+      const FileDescriptor directory(openat(parent.get(), "old", O_PATH | O_CLOEXEC));
+      return is_cached("old", parent.get());
     }));
     const std::jthread renamer([&] {
       EXPECT_EQ(try_rename(remote / base / "old", remote / base / "new"), 0);
@@ -268,8 +270,8 @@ TEST_F(EntryCacheTest, TimeoutThatStartsLateDoesNotOutlastARename) {
   for (uint64_t round = 0; round < select_size(8, 100); ++round) {
     const Path base = create_tree({"old"});
     cache_path(local / base / "old", 50ms);
-    wait_until_uncached(local / base / "old");
     const FileDescriptor parent = open_file(local / base, O_PATH);
+    wait_until_uncached("old", parent.get());
     pause_process("node-0");
     std::jthread caller([&] {
       const sched_param priority{};
@@ -379,7 +381,14 @@ TEST_F(EntryCacheTest, CachedDirectoryMovesIntoAFormerDescendant) {
                 0);
     }
     cache_path(outer, 100ms);
-    EXPECT_EQ(std::async(std::launch::async, move_outer).get(), 0);
+    // With kReverseExchange, this thread's latest lookup looks like that of a source.
+    if (variant == kReverseExchange) {
+      wait_until_uncached(outer);
+      ASSERT_EQ(try_open(outer, O_PATH), 0);
+      EXPECT_EQ(move_outer(), 0);
+    } else {
+      EXPECT_EQ(std::async(std::launch::async, move_outer).get(), 0);
+    }
   }
 }
 
