@@ -9,7 +9,7 @@ namespace tandemfs {
 template <typename Metric>
 class NamedMetric {
  public:
-  NamedMetric(const NamedMetric&) = delete;
+  NamedMetric(const NamedMetric&) = delete;  // NOLINT(bugprone-crtp-constructor-accessibility)
   NamedMetric& operator=(const NamedMetric&) = delete;
 
   const char* get_name() const { return name_; }

@@ -9,13 +9,13 @@ namespace tandemfs {
 struct OptimizationOptions {
   bool disables_bulk_connection = false;
   bool disables_contention_split = false;
+  bool disables_cpu_placement = false;
   bool disables_deferred_return = false;
   bool disables_directory_entries = false;
   bool disables_exclusive_grant = false;
   bool disables_flushless_handoff = false;
   bool disables_name_visibility = false;
   bool disables_listing_pacing = false;
-  bool disables_node_affinity = false;
   bool disables_orphan_batching = false;
   bool disables_prefetch = false;
   bool disables_prompt_return = false;

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sched.h>
 #include <spawn.h>
 #include <sys/file.h>
 #include <sys/wait.h>
@@ -108,21 +107,6 @@ Result<pid_t> spawn_daemon(std::vector<std::string> arguments,
     return make_system_error(error_code, "cannot write " + pid_path.string());
   }
   return pid;
-}
-
-void bind_to_cpu_if_oversubscribed(pid_t pid, uint32_t index, uint32_t process_count) {
-  cpu_set_t cpus;
-  if (sched_getaffinity(0, sizeof(cpus), &cpus) != 0 ||
-      std::cmp_less(process_count, CPU_COUNT(&cpus))) {
-    return;
-  }
-  const uint32_t selected_rank = index % CPU_COUNT(&cpus);
-  for (uint32_t cpu = 0, rank = 0; cpu < CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET(cpu, &cpus) && rank++ != selected_rank) {
-      CPU_CLR(cpu, &cpus);
-    }
-  }
-  sched_setaffinity(pid, sizeof(cpus), &cpus);  // Fails only if the process has exited.
 }
 
 std::string reap_child(pid_t pid) {

@@ -34,11 +34,6 @@ Result<pid_t> spawn_daemon(std::vector<std::string> arguments,
                            const std::filesystem::path& log_path,
                            const std::filesystem::path& pid_path);
 
-// Binds the new process `pid` to one CPU, by round-robin on `index`, if `process_count` such
-// processes occupy every CPU that the caller may use. They then gain nothing from migration, and
-// the kernel tends to wake them on busy CPUs. See journal/delivery-cost.md.
-void bind_to_cpu_if_oversubscribed(pid_t pid, uint32_t index, uint32_t process_count);
-
 // Waits for the child `pid`, and returns text such as "exited with status 1".
 std::string reap_child(pid_t pid);
 

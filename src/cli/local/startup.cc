@@ -5,6 +5,7 @@
 
 #include "block/block_client.h"
 #include "cli/daemon.h"
+#include "cli/local/cpu_placement.h"
 #include "cli/local/mounts.h"
 #include "cli/local/preparation.h"
 #include "cli/local/process.h"
@@ -122,12 +123,13 @@ class ClusterStarter {
       const std::filesystem::path log_path = directory_.get_log_path(process);
       const std::streamoff log_offset =
           std::ofstream(log_path, std::ios::app | std::ios::ate).tellp();
+      std::optional<ScopedCpuPlacement> placement;
+      if (!settings_.optimizations.disables_cpu_placement) {
+        placement.emplace(process, settings_.node_count);
+      }
       const pid_t pid =
           TRY(spawn_daemon(get_arguments(process), log_path, directory_.get_pid_path(process)));
       children_[process] = {pid, log_offset};
-      if (role == Role::kNode && !settings_.optimizations.disables_node_affinity) {
-        bind_to_cpu_if_oversubscribed(pid, process.index, count);
-      }
     }
     return {};
   }
