@@ -15,6 +15,7 @@ namespace tandemfs {
 namespace {
 
 Counter request_counter("block.client.requests");
+Counter omitted_byte_counter("block.client.omitted_zero_bytes");
 Counter ping_counter("block.client.pings");
 Counter timeout_counter("block.client.timeouts");
 
@@ -26,6 +27,16 @@ constexpr uint64_t kPingCookie = nbd::kMaxRequestsInFlight;
 uint16_t get_request_flags(Durability durability) {
   return (durability != Durability::kVolatile ? nbd::kRequestFua : 0) |
          (durability == Durability::kStreamed ? nbd::kRequestStreamed : 0);
+}
+
+// Returns `data` without its trailing sectors of zeros, which are most of a typical directory page.
+ByteSpan remove_zero_sectors(ByteSpan data) {
+  static constexpr std::array<uint8_t, kSectorBytes> kZeros{};
+  while (data.size() >= kSectorBytes &&
+         std::memcmp(data.last(kSectorBytes).data(), kZeros.data(), kSectorBytes) == 0) {
+    data = data.first(data.size() - kSectorBytes);
+  }
+  return data;
 }
 
 class NbdClient final : public BlockClient {
@@ -175,10 +186,21 @@ class NbdClient final : public BlockClient {
       SentRequest& sent = sent_requests_[call.request.cookie];
       sent = {call.request, &call};
       call.owner_pointer = &sent.call;
-      stream_->send(get_struct_bytes(call.request));
-      stream_->send(call.payload);
-      request_counter.add();
+      send_request(call.request, call.payload);
     }
+  }
+
+  void send_request(nbd::Request request, ByteSpan payload) {
+    request_counter.add();
+    const ByteSpan prefix = request.command == nbd::kWrite ? remove_zero_sectors(payload) : payload;
+    const bool is_padded = prefix.size() < payload.size();
+    request.flags = request.flags | (is_padded ? nbd::kRequestPadded : 0);
+    stream_->send(get_struct_bytes(request));
+    if (is_padded) {
+      omitted_byte_counter.add(payload.size() - prefix.size());
+      stream_->send(get_struct_bytes(nbd::Big32(prefix.size())));
+    }
+    stream_->send(prefix);
   }
 
   Task<> receive_replies() {

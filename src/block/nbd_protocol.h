@@ -39,6 +39,8 @@ inline constexpr uint16_t kExportMultiConnection = 1 << 8;
 inline constexpr uint16_t kRequestFua = 1 << 0;
 inline constexpr uint16_t kRequestStreamed = 1 << 15;   // An extension: Durability::kStreamed.
 inline constexpr uint16_t kRequestLazyReply = 1 << 14;  // An extension: BlockDevice::write_lazily.
+// An extension of writes: the payload is a Big32 count and that many bytes. The rest is zeros.
+inline constexpr uint16_t kRequestPadded = 1 << 13;
 
 // The enumerations are unscoped because peers may send any value.
 enum Option : uint32_t {

@@ -38,6 +38,21 @@ bool needs_durability(const nbd::Request& request) {
   return request.command == nbd::kFlush;
 }
 
+bool is_padded_write(const nbd::Request& request) {
+  return request.command == nbd::kWrite && (request.flags & nbd::kRequestPadded) != 0;
+}
+
+Task<Result<Bytes>> receive_padded_payload(Stream& stream, uint32_t length) {
+  const uint32_t sent_bytes = CO_TRY(co_await nbd::receive_struct<nbd::Big32>(stream));
+  if (sent_bytes > length) {
+    co_return make_error(
+        EPROTO, fmt::format("padded write of length {} has a payload of {}", length, sent_bytes));
+  }
+  Bytes payload = CO_TRY(co_await nbd::receive_payload(stream, sent_bytes));
+  payload.resize(length);
+  co_return payload;
+}
+
 void record_latency(const nbd::Request& request, Duration latency) {
   if (needs_durability(request)) {
     durable_latency.record(latency);
@@ -100,7 +115,9 @@ Task<Status> ServerSession::receive_requests() {
       co_await capacity_waiters_.wait();
     }
     Bytes payload;
-    if (request.has_payload()) {
+    if (is_padded_write(request)) {
+      payload = CO_TRY(co_await receive_padded_payload(stream_, request.length));
+    } else if (request.has_payload()) {
       payload = CO_TRY(co_await nbd::receive_payload(stream_, request.length));
     }
     if (request.command == nbd::kRegister) {
@@ -142,7 +159,9 @@ Task<> ServerSession::run_operation(Operation operation) {
 
 Task<Result<Bytes>> ServerSession::execute(const Operation& operation) {
   const nbd::Request& request = operation.request;
-  if ((request.flags & ~(nbd::kRequestFua | nbd::kRequestStreamed | nbd::kRequestLazyReply)) != 0) {
+  const uint16_t known_flags = nbd::kRequestFua | nbd::kRequestStreamed | nbd::kRequestLazyReply |
+                               (request.command == nbd::kWrite ? nbd::kRequestPadded : 0);
+  if ((request.flags & ~known_flags) != 0) {
     co_return make_error(nbd::kErrorInvalid);
   }
   switch (request.command) {

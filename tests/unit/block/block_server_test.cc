@@ -203,6 +203,28 @@ TEST_F(BlockServerTest, MalformedRequestClosesOnlyItsConnection) {
   EXPECT_TRUE(run(client->write(0, ones, Durability::kDurable)));
 }
 
+TEST_F(BlockServerTest, TrailingZeroSectorsAreWrittenButNotSent) {
+  const auto client = connect_writer(0);
+  for (const size_t nonzero_bytes : {0, 1, 512, 513, 3584, 3585, 4096}) {
+    ASSERT_TRUE(run(client->write(0, Bytes(kBlockBytes, 1), Durability::kVolatile)));
+    Bytes page(nonzero_bytes, 2);
+    page.resize(kBlockBytes);
+    const uint64_t count = get_counter_value("block.client.omitted_zero_bytes");
+    ASSERT_TRUE(run(client->write(0, page, Durability::kVolatile)));
+    EXPECT_EQ(disk.read_immediately(0, kBlockBytes), page);
+    EXPECT_EQ(get_counter_value("block.client.omitted_zero_bytes") - count,
+              (kBlockBytes - nonzero_bytes) / kSectorBytes * kSectorBytes);
+  }
+}
+
+TEST_F(BlockServerTest, PaddedWriteWithAnExcessivePayloadClosesItsConnection) {
+  const auto stream = connect_for_requests();
+  stream->send(get_struct_bytes(
+      nbd::Request{.flags = nbd::kRequestPadded, .command = nbd::kWrite, .length = kSectorBytes}));
+  stream->send(get_struct_bytes(nbd::Big32(kSectorBytes + 1)));
+  EXPECT_TRUE(is_closed_by_server(*stream));
+}
+
 TEST_F(BlockServerTest, OptionsRequireTls) {
   const auto stream = connect_for_options();
   for (const uint32_t option :
