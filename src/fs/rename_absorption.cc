@@ -15,6 +15,24 @@ std::string encode_key(const OverwrittenName& target) {
   return fmt::format("{:x}/{}", target.directory.number, target.name);
 }
 
+// After the kernel's lookup of the target, the node often has the bucket shared. It then knows the
+// inode that it will replace, and can request both upgrades at once.
+void prefetch_replaced_file(LockClient& locks, ResourceId bucket, std::string_view name) {
+  const LockGuard guard = locks.try_acquire(bucket, LockMode::kShared);
+  if (!guard || !guard.get_cache().value) {
+    return;
+  }
+  const auto page = DirectoryPage::decode(*guard.get_cache().value);
+  const auto entries = page && page->has_children == 0 ? decode_entries(*page) : std::nullopt;
+  if (!entries) {
+    return;
+  }
+  const auto entry = std::ranges::find(*entries, name, &DirectoryEntry::name);
+  if (entry != entries->end() && !EntryTarget{.type = entry->type}.is_directory()) {
+    locks.prefetch(make_resource(ResourceClass::kFile, entry->inode_address), LockMode::kExclusive);
+  }
+}
+
 Task<> close_when_contended(const LockGuard& guard, TaskScope& scope) {
   co_await guard.wait_until_contended();
   scope.close();
@@ -24,6 +42,7 @@ Task<> close_when_contended(const LockGuard& guard, TaskScope& scope) {
 
 Task<Status> Transaction::lock_unless_absorbed(ResourceId resource) {
   const std::string key = encode_key(*absorbable_name);
+  prefetch_replaced_file(*session_.locks, resource, absorbable_name->name);
   TaskScope wait_scope;
   TaskScope watchers;
   for (const HeldLock& held : locks_) {

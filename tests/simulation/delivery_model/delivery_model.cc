@@ -10,6 +10,7 @@ using namespace std::chrono_literals;
 
 constexpr size_t kPrefillTaskCount = 64;
 constexpr size_t kMaxVerifiedBodyCount = 256;
+constexpr Duration kReadInterval = 500us;
 
 ClusterSettings make_cluster_settings(const DeliveryModel::Options& options) {
   const Duration one_way = std::chrono::microseconds(options.round_trip_us) / 2;
@@ -83,6 +84,11 @@ DeliveryModel::DeliveryModel(const Options& options)
     ++running_task_count_;
     cluster_.spawn_client(node,
                           deliver_messages(cluster_.get_file_system(node), mounts_[mount_index]));
+  }
+  for (uint32_t index = 0; index < options_.node_count * options_.readers_per_node; ++index) {
+    const uint32_t node = index % options_.node_count;
+    ++running_task_count_;
+    cluster_.spawn_client(node, read_raced_names(cluster_.get_file_system(node)));
   }
 }
 
@@ -178,6 +184,21 @@ Task<> DeliveryModel::deliver_messages(FileSystem& file_system, Mount& mount) {
     }
     previous_file = file;
     latencies_.push_back(get_time() - start_time);
+  }
+  --running_task_count_;
+}
+
+Task<> DeliveryModel::read_raced_names(FileSystem& file_system) {
+  const InodeId delivered = co_await open_directory(file_system, "new");
+  while (!is_stopping_) {
+    // Cached locks answer in no simulated time.
+    co_await sleep_for(kReadInterval);
+    const std::string name = choose_target_name(0);
+    if (const Result<Attributes> file = co_await file_system.lookup({}, delivered, name)) {
+      const Bytes body = (co_await file_system.read(file->id, 0, kMebibyte)).value();
+      CHECK(body.size() == file->size);
+      file_system.drop_references(file->id, 1);
+    }
   }
   --running_task_count_;
 }

@@ -21,6 +21,7 @@ class DeliveryModel {
     uint32_t request_us = 0;
     uint32_t name_count = 0;
     uint32_t race_percent = 100;
+    uint32_t readers_per_node = 0;
     uint32_t prefill_count = 0;
     OptimizationOptions optimizations;
   };
@@ -62,6 +63,7 @@ class DeliveryModel {
   Task<> wait_for_kernel() const;
   std::string choose_target_name(uint64_t id);
   Task<> deliver_messages(FileSystem& file_system, Mount& mount);
+  Task<> read_raced_names(FileSystem& file_system);
   void record_rename(const std::string& name, uint64_t id, uint64_t first_concurrent_index);
   Task<> verify_deliveries(FileSystem& file_system);
 

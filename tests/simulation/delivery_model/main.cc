@@ -47,6 +47,7 @@ int run_program(int argc, char** argv) {
   app.add_option("--names", options.name_count, "Rename onto this many names; 0 for unique names");
   app.add_option("--race-percent", options.race_percent, "The share of renames that use --names")
       ->check(CLI::Range(0, 100));
+  app.add_option("--readers", options.readers_per_node, "Threads of each node that read --names");
   app.add_option("--prefill", options.prefill_count, "Entries that the directory has at the start");
   app.add_option("--duration", duration_seconds, "Simulated seconds");
   app.add_flag("--no-absorption", options.optimizations.disables_rename_absorption,
