@@ -1,0 +1,92 @@
+# Renames onto one name
+
+## Problem
+
+64 nodes that rename onto one name made 384 renames a second with a 1 ms flush. The target is 800.
+
+## The chain
+
+`simulate-deliveries --names 1 --threads 1 --request 50` sends the kernel's lookups too. It gave 637,
+472 and 278 a second at round trips of 0.1, 0.2 and 0.4 ms: one flush and about six round trips for
+each rename. One turn at 0.2 ms, as the lock servers saw it (`TRACE_LOCKS` in
+`experiments/lock_granularity`):
+
+| µs | Event |
+| --- | --- |
+| 0 | The bucket is granted, and revoked for the next node |
+| 191 | The node requests the inode that it will replace |
+| 251 | The previous node's release of that inode arrives, and it is granted |
+| 1,892 | The bucket's release arrives, after the journal write, its flush and the home write |
+
+That is four round trips. The lookups and the waits for a source's bucket add the rest.
+
+**The wrong guess** was that a lookup moves the locks between any two renames. The queue forms
+convoys instead: the lookups are granted together, and a long run of renames follows.
+
+The chain cannot reach the target. Even with no inode, no home write and no lookup, a turn needs one
+round trip to the array and one through the lock server. That leaves 125 µs for each, and on the
+local cluster a whole turn took 2.6 ms. So more than one rename has to share a flush time.
+
+## Options
+
+Renames a second in simulated time, on 64 nodes. Each row changes the first, except where noted.
+
+| Option | Round trip 0.2 ms | 2 ms | Kept |
+| --- | --- | --- | --- |
+| Each rename takes its turn | 470 | 54 | |
+| Return the new file's lock with the bucket, if other nodes knew the replaced one | 490 | 87 | Yes, and in all rows below |
+| Hold an exclusive bucket for 200 µs, or until it changes | 488 | 84 | No |
+| Look up exclusively, and hold the bucket until the rename | 447 | 49 | No: the lookups no longer share a turn |
+| A lock for the name alone | 390 | 52 | No |
+| Forward the renames to the bucket's holder | 12,068 | 176 | No: not crash-safe; see `name-locks-and-forwarding.md` |
+| **Absorb the waiting renames** | 5,217 | 1,119 | Yes |
+
+Three more were rejected without building them:
+
+- *Pass the bucket on before its record is durable.* The next record would depend on one in another
+  journal, which a power loss can lose alone. Replay would need dependencies between journals.
+- *Release before the home write returns.* A late write could overwrite the next holder's, so the
+  array would have to compare versions. It saves one round trip of six.
+- *A snapshot for the lookup.* The kernel keeps what a lookup returns, so the node needs a reference
+  to the inode, taken while the name still refers to it.
+
+## Absorption
+
+Of two renames that follow each other onto one name, the first leaves no trace there. Its whole
+effect is to remove its source. A rename that waits for the bucket therefore holds its source locked,
+and if another overwrites the name during that wait, it is ordered just before that one and commits
+an unlink. `docs/lock-protocol.md` has the protocol, and `src/fs/rename_absorption.h` the invariants.
+
+It needs no recovery, which is why it won. No node writes anything on behalf of another, and the
+on-disk format is unchanged. An absorbed rename that never commits has simply not happened.
+
+The subtle rule is that the overwrite must have been *granted* after the request arrived. Otherwise a
+reader could see the new file and then, before the waiter had locked it, the absorbed source. The
+planted bug `kAbsorbLaterRequest` drops the rule, and the simulator finds it within 30 seeds.
+
+| `bench/targets one-name`, 64 real nodes | Renames/s | Longest stall of a node |
+| --- | --- | --- |
+| `--disable rename_absorption` (one run) | 400 | 306 ms |
+| Default (three runs) | 2,108 (2,060 to 2,432) | 70 to 80 ms |
+
+In one run, 94% of the renames were absorbed. A name still changes only about 170 times a second, so
+a reader that polls it sees fewer of the files than before, as any serial order permits.
+
+**The checker** needed one change. `RenameResult::target`, which only the tests use, now comes from
+the absorbing rename for the whole chain. The model still applies every rename in full. The first
+version kept those chains in the model's state for good, so that orders which had become equivalent
+never merged; with a workload that also left displaced files unobserved, 21 of 902 seeds hit the
+search's limit.
+
+## What it does not help
+
+**The `race` layout** (8 nodes, 16 names, readers) has short queues, and 3% of its renames are
+absorbed. Its cost is each mount's own chain. Readers leave the bucket and the inode shared, and the
+rename upgraded them one after the other. Requesting both at once took the simulated rate from 3,530
+to 3,900 a second, and from 9,430 to 9,180 on 64 nodes, where the guessed inode is often stale. We
+kept it. Real runs of that layout varied by a third, so they could not confirm it.
+
+**Several mounts on each node** gain less: 16 nodes with 8 mounts went from 690 to about 2,600. Neither
+of two changes explained it. Requesting only the shared mode for a lookup that is ahead of local
+renames changed little (2,790). Offering a rename again after it had to give up its source's bucket
+gave 3,220, and was not kept, because it needs a retry limit to rule out starvation.
