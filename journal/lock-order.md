@@ -29,6 +29,8 @@ A transaction waits only for a lock above all that it holds. It takes a lower on
 it available at once. Otherwise it releases the locks above that one, takes the rest of the set known
 so far in order, and runs again; it has changed nothing before its commit. It also releases everything before it waits
 for space. No transaction therefore waits against the order, and no deadlock detector is needed.
+The one exception is a rename that may be [absorbed](one-name.md). It waits for its target's bucket
+with higher locks held, and releases them as soon as anyone asks for one.
 
 **Claims were a second kind of lock.** A transaction keeps the units that it has claimed while it
 waits for another kind, and each claim is one of the 253 runs of the reservation page. With that

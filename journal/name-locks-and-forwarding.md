@@ -91,10 +91,10 @@ The same simulation, 64 × 1, `new/` empty.
 
 None was kept. The minimum hold changes nothing, because the gap after a lookup is short: a `tmp/`
 bucket is revoked while its file is written and synced. Holding through that only moves the wait to
-the other node. The lower threshold reaches the same number of buckets sooner, and every listing of a
-mildly shared directory would pay for it.
+the other node. The lower threshold helps only while the buckets are still splitting, and every
+listing of a mildly shared directory would pay for it.
 
-Two changes made at the same time did close the gap: fetching the target's bucket during fsync
+Later changes closed the gap, mainly fetching the target's bucket during fsync
 (`delivery-cost.md`), and splitting by the length of the queue (`hot-directories.md`). With them,
 bucket locks give 25,788; 33,870 and 4,515; 8,623 in that table, above the name locks without them.
 

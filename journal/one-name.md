@@ -89,4 +89,4 @@ kept it. Real runs of that layout varied by a third, so they could not confirm i
 **Several mounts on each node** gain less: 16 nodes with 8 mounts went from 690 to about 2,600. Neither
 of two changes explained it. Requesting only the shared mode for a lookup that is ahead of local
 renames changed little (2,790). Offering a rename again after it had to give up its source's bucket
-gave 3,220, and was not kept, because it needs a retry limit to rule out starvation.
+gave 3,150, and was not kept, because it needs a retry limit to rule out starvation.

@@ -5,7 +5,8 @@
 // error kRestart like any other.
 //
 // Deadlock is excluded because a transaction waits only for a lock above all that it holds, and
-// waits for space with no lock at all. See journal/lock-order.md.
+// waits for space with no lock at all. See journal/lock-order.md, and rename_absorption.h for the
+// one exception.
 
 #include <boost/container/small_vector.hpp>
 
