@@ -90,3 +90,9 @@ kept it. Real runs of that layout varied by a third, so they could not confirm i
 of two changes explained it. Requesting only the shared mode for a lookup that is ahead of local
 renames changed little (2,790). Offering a rename again after it had to give up its source's bucket
 gave 3,150, and was not kept, because it needs a retry limit to rule out starvation.
+
+## Checks
+
+24,000 simulator seeds passed, with 103,000 absorbed renames. On 16 real nodes with readers, a run on
+one name was verified through a node kill, a lock-server kill and a pause past the lease, and fsck
+found the volume clean.
