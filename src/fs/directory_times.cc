@@ -250,6 +250,8 @@ Task<Result<Attributes>> Directory::get_attributes() const {
       CO_TRY(co_await upgrade_shared_root());
       close_write_window(root);
       root.store(*transaction_);
+      // If a crash reopened the window, a change in it would leave the reported time as it is.
+      transaction_->require_durability();
     }
   }
   Attributes attributes = inode.get_attributes();

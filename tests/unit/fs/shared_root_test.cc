@@ -82,6 +82,28 @@ TEST_F(SharedRootTest, UnknownSubdirectoryCountNeedsItsFeature) {
   EXPECT_EQ(read_required_features(), kFeatureUncountedSubdirectories);
 }
 
+// Just after the end of a window, a change leaves the root alone unless a stat has closed it.
+TEST_F(SharedRootTest, ChangeAdvancesATimeThatAFencedNodeHasReported) {
+  const uint64_t window_count = get_counter("fs.write_windows_opened");
+  create_entries(10, S_IFREG | 0644);
+  ASSERT_GT(get_counter("fs.write_windows_opened"), window_count);
+  const uint64_t closed_count = get_counter("fs.write_windows_closed");
+  int64_t reported_time_ns = 0;
+  while (get_counter("fs.write_windows_closed") == closed_count) {
+    simulator.run_for(1ms);
+    reported_time_ns = get_attributes(0, directory).modification_time_ns;
+  }
+  expect_faults();
+  simulator.get_network().reset_connections("node0", "block");
+  // This stat would close a reopened window before the creation could renew it.
+  const auto read_times = [&]() -> Task<> {
+    EXPECT_TRUE(co_await get_node(2).get_attributes(directory));
+  };
+  cluster.spawn_client(2, read_times());
+  create_file(1, directory, "message");
+  EXPECT_GT(get_attributes(1, directory).modification_time_ns, reported_time_ns);
+}
+
 // Every writer of one page needs the root exclusively, whether or not a write window is open.
 TEST_F(SharedRootTest, WritersProceedAfterTheDirectoryShrinksToOnePageInAWindow) {
   // A failing rmdir merges the empty buckets before the first entry, so that is in the last one.
