@@ -10,7 +10,6 @@ Counter index_split_count("fs.directory_index_splits");
 Counter contention_split_count("fs.directory_contention_splits");
 Counter added_level_count("fs.directory_levels_added_below_root");
 Counter two_level_split_count("fs.directory_two_level_splits");
-Counter merge_count("fs.directory_merges");
 
 constexpr uint64_t kContentionSplitWays = 16;
 static_assert(kContentionSplitWays <= Ledger::kMaxPageRunCount);
@@ -30,9 +29,6 @@ constexpr Duration kRootHoldTimeout = std::chrono::milliseconds(200);
 // Each listing reads every bucket, so contention alone creates no more than this many.
 constexpr uint64_t kMaxContentionBucketCount = 4096;
 constexpr uint64_t kMinContentionBucketWidth = kMaxNameHash / kMaxContentionBucketCount;
-constexpr int64_t kQuietBucketAgeNs = 10'000'000'000;
-// Of 4,096 buckets that take 400 changes a second, a third are quiet for 10 s by chance.
-constexpr int64_t kQuietSharedBucketAgeNs = 60'000'000'000;
 
 using Path = std::vector<DirectoryNode>;
 using Children = std::vector<DirectoryChild>;
@@ -203,29 +199,6 @@ Task<Result<bool>> ensure_index_capacity(const Directory& directory,
   co_return true;
 }
 
-// Runs transactions on the directory until `step` returns true, or the directory has been removed.
-// Each first claims `page_count` pages, because a wait for them would release its locks.
-template <typename Step>
-Task<Status> restructure_directory(Session& session, InodeId id, Step step,
-                                   uint64_t page_count = 0) {
-  const auto body = [&](Transaction& transaction) -> Task<Result<bool>> {
-    CO_TRY(transaction.claim_units(ChunkKind::kPages, page_count));
-    const Directory directory = CO_TRY(co_await Directory::open(transaction, id));
-    if (directory.inode.link_count == 0) {
-      co_return true;
-    }
-    co_return co_await step(directory);
-  };
-  Result<bool> is_done = false;
-  while (is_done && !*is_done) {
-    is_done = co_await run_transaction(session, body);
-  }
-  if (!is_done && is_done.error().code != ESTALE) {
-    co_return tl::unexpected(is_done.error());
-  }
-  co_return {};
-}
-
 // Splits the bucket of `hash` several ways, if last_hash - first_hash is still `width` or more. The
 // indexes show that, so only the split itself waits in the bucket's queue.
 Task<> split_contended_bucket(Session& session, InodeId id, uint64_t hash, uint64_t width) {
@@ -311,112 +284,27 @@ Task<> split_contended_root(Session& session, InodeId id, LockGuard root_guard,
   std::ignore = co_await run_transaction(session, body);
 }
 
-// Extends the subtree `child` over the adjacent range of the empty bucket `removed`.
-Task<Status> absorb_range(const Directory& directory, DirectoryChild child,
-                          const DirectoryNode& removed) {
-  for (size_t depth = 0; depth < kMaxDirectoryDepth; ++depth) {
-    DirectoryNode node = CO_TRY(co_await directory.read_child(child, LockMode::kExclusive));
-    const bool is_after_removed = node.first_hash > removed.last_hash;
-    if (node.has_children != 0) {
-      Children children = CO_TRY(node.get_children());
-      child = is_after_removed ? children.front() : children.back();
-      children.front().first_hash = std::min(node.first_hash, removed.first_hash);
-      node.items = encode_children(children);
-    } else {
-      node.rename_count += removed.rename_count;
-    }
-    node.first_hash = std::min(node.first_hash, removed.first_hash);
-    node.last_hash = std::max(node.last_hash, removed.last_hash);
-    node.store(directory.get_transaction());
-    if (node.has_children == 0) {
-      co_return {};
-    }
-  }
-  co_return report_corrupt_page(child.address);
-}
+}  // namespace
 
-// Removes the level of path[level], which has only `child` left.
-Task<Status> collapse_index(const Directory& directory, Path& path, size_t level,
-                            DirectoryChild child) {
-  Transaction& transaction = directory.get_transaction();
-  DirectoryNode& index = path[level];
-  if (level > 0) {
-    DirectoryNode& parent = path[level - 1];
-    CO_TRY(co_await transaction.lock(parent.resource, LockMode::kExclusive));
-    Children siblings = CO_TRY(parent.get_children());
-    siblings[find_child_index(siblings, index.first_hash)] = child;
-    parent.items = encode_children(siblings);
-    parent.store(transaction);
-    transaction.free_page(index.resource, index.get_address(), ChunkKind::kPages);
-    co_return {};
-  }
-  // Renames in a directory of one page do not take the listing lock, so no scan may span this.
-  CO_TRY(
-      co_await transaction.lock(get_listing_resource(directory.inode.id), LockMode::kSharedWrite));
-  DirectoryNode node = CO_TRY(co_await directory.read_child(child, LockMode::kExclusive));
-  index.has_children = node.has_children;
-  index.rename_count = node.rename_count;
-  index.items = std::move(node.items);
-  index.store(transaction);
-  transaction.free_page(node.resource, node.get_address(), ChunkKind::kPages);
-  co_return {};
-}
-
-// Returns false if the bucket at the end of `path` is the root or is not empty.
-Task<Result<bool>> merge_bucket(const Directory& directory, Path& path) {
-  const DirectoryNode& bucket = path.back();
-  if (path.size() == 1 || !bucket.items.empty()) {
-    co_return false;
-  }
-  Transaction& transaction = directory.get_transaction();
-  const size_t parent_level = path.size() - 2;
-  DirectoryNode& parent = path[parent_level];
-  CO_TRY(co_await transaction.lock(parent.resource, LockMode::kExclusive));
-  CO_TRY(co_await transaction.lock(bucket.resource, LockMode::kExclusive));
-  Children children = CO_TRY(parent.get_children());
-  if (children.size() < 2) {
-    co_return report_corrupt_page(parent.get_address());
-  }
-  const size_t index = find_child_index(children, bucket.first_hash);
-  children.erase(children.begin() + static_cast<ptrdiff_t>(index));
-  children.front().first_hash = parent.first_hash;
-  CO_TRY(co_await absorb_range(directory, children[index == 0 ? 0 : index - 1], bucket));
-  transaction.free_page(bucket.resource, bucket.get_address(), ChunkKind::kPages);
-  if (children.size() == 1) {
-    CO_TRY(co_await collapse_index(directory, path, parent_level, children.front()));
-  } else {
-    parent.items = encode_children(children);
-    parent.store(transaction);
-  }
-  transaction.run_after_commit([] { merge_count.add(); });
-  co_return true;
-}
-
-Task<Status> merge_empty_buckets(Session& session, InodeId id, uint64_t hash,
-                                 int64_t max_change_time_ns = INT64_MAX) {
-  return restructure_directory(session, id, [=](const Directory& directory) -> Task<Result<bool>> {
-    Path path = CO_TRY(co_await directory.read_path(hash, LockMode::kShared));
-    if (path.back().contention_time_ns > max_change_time_ns) {
+Task<Status> restructure_directory(Session& session, InodeId id, RestructuringStep step,
+                                   uint64_t page_count) {
+  const auto body = [&](Transaction& transaction) -> Task<Result<bool>> {
+    CO_TRY(transaction.claim_units(ChunkKind::kPages, page_count));
+    const Directory directory = CO_TRY(co_await Directory::open(transaction, id));
+    if (directory.inode.link_count == 0) {
       co_return true;
     }
-    const bool has_merged = CO_TRY(co_await merge_bucket(directory, path));
-    co_return !has_merged;
-  });
-}
-
-// One at a time: concurrent merges of one run of empty buckets all need the same next neighbor,
-// so each step would restart all of them.
-Task<> run_pending_merges(Session& session, InodeId id) {
-  std::map<uint64_t, int64_t>& hashes = session.pending_merges.at(id);
-  while (!hashes.empty()) {
-    const auto merge = hashes.extract(hashes.begin());
-    // The only failure is corruption, which has been logged.
-    std::ignore = co_await merge_empty_buckets(session, id, merge.key(), merge.mapped());
+    co_return co_await step(directory);
+  };
+  Result<bool> is_done = false;
+  while (is_done && !*is_done) {
+    is_done = co_await run_transaction(session, body);
   }
-  session.pending_merges.erase(id);
+  if (!is_done && is_done.error().code != ESTALE) {
+    co_return tl::unexpected(is_done.error());
+  }
+  co_return {};
 }
-
-}  // namespace
 
 Task<Status> split_full_bucket(Session& session, InodeId id, uint64_t hash, size_t name_bytes) {
   const size_t entry_bytes = DirectoryEntry().get_encoded_bytes() + name_bytes;
@@ -470,41 +358,6 @@ bool schedule_contention_split(const Directory& directory, DirectoryNode& bucket
                 : split_contended_bucket(session, id, hash, width));
   });
   return true;
-}
-
-void schedule_bucket_merge(Session& session, InodeId id, uint64_t hash,
-                           int64_t max_change_time_ns) {
-  const auto [entry, is_new] = session.pending_merges.try_emplace(id);
-  entry->second[hash] = max_change_time_ns;
-  if (is_new) {
-    session.scope.spawn(run_pending_merges(session, id));
-  }
-}
-
-// Nodes that merge at once queue for the same indexes with the root held, which stalls its writers.
-// While there are any, only the last one merges.
-std::optional<int64_t> get_mergeable_change_time_ns(const Session& session, const DirectoryNode& root) {
-  const int64_t now_ns = get_wall_time_ns();
-  if (root.last_writer != session.node.options.node_id + 1 &&
-      std::abs(now_ns - root.change_time_ns) < kQuietBucketAgeNs) {
-    return std::nullopt;
-  }
-  return now_ns - (root.write_window_end_ns > now_ns ? kQuietSharedBucketAgeNs : kQuietBucketAgeNs);
-}
-
-Task<Status> require_empty_directory(const Directory& directory) {
-  const Path path = CO_TRY(co_await directory.read_path(0, LockMode::kShared));
-  if (!path.back().items.empty()) {
-    co_return make_error(ENOTEMPTY);
-  }
-  if (path.size() == 1) {
-    co_return {};
-  }
-  Transaction& transaction = directory.get_transaction();
-  co_return transaction.restart_after(
-      [&session = transaction.get_session(), id = directory.inode.id] {
-        return merge_empty_buckets(session, id, 0);
-      });
 }
 
 }  // namespace tandemfs

@@ -7,6 +7,13 @@
 
 namespace tandemfs {
 
+using RestructuringStep = std::function<Task<Result<bool>>(const Directory&)>;
+
+// Runs transactions on the directory until `step` returns true, or the directory has been removed.
+// Each first claims `page_count` pages, because a wait for them would release its locks.
+Task<Status> restructure_directory(Session& session, InodeId id, RestructuringStep step,
+                                   uint64_t page_count = 0);
+
 // Splits pages until the bucket of `hash` has room for a name of `name_bytes`.
 Task<Status> split_full_bucket(Session& session, InodeId id, uint64_t hash, size_t name_bytes);
 
@@ -21,7 +28,8 @@ void schedule_bucket_merge(Session& session, InodeId id, uint64_t hash,
 
 // Returns the latest change time of an empty bucket that a listing by this node should merge, or
 // nullopt if it should merge none.
-std::optional<int64_t> get_mergeable_change_time_ns(const Session& session, const DirectoryNode& root);
+std::optional<int64_t> get_mergeable_change_time_ns(const Session& session,
+                                                    const DirectoryNode& root);
 
 // Fails with ENOTEMPTY unless the directory, whose inode is locked exclusively, has no entry. On
 // success it consists of its root page alone.

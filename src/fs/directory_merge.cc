@@ -1,0 +1,161 @@
+// The merges of directory_structure.h.
+
+#include "base/counter.h"
+#include "fs/directory_structure.h"
+
+namespace tandemfs {
+namespace {
+
+Counter merge_count("fs.directory_merges");
+
+constexpr int64_t kQuietBucketAgeNs = 10'000'000'000;
+// Of 4,096 buckets that take 400 changes a second, a third are quiet for 10 s by chance.
+constexpr int64_t kQuietSharedBucketAgeNs = 60'000'000'000;
+
+using Path = std::vector<DirectoryNode>;
+using Children = std::vector<DirectoryChild>;
+
+// Extends the subtree `child` over the adjacent range of the empty bucket `removed`.
+Task<Status> absorb_range(const Directory& directory, DirectoryChild child,
+                          const DirectoryNode& removed) {
+  for (size_t depth = 0; depth < kMaxDirectoryDepth; ++depth) {
+    DirectoryNode node = CO_TRY(co_await directory.read_child(child, LockMode::kExclusive));
+    const bool is_after_removed = node.first_hash > removed.last_hash;
+    if (node.has_children != 0) {
+      Children children = CO_TRY(node.get_children());
+      child = is_after_removed ? children.front() : children.back();
+      children.front().first_hash = std::min(node.first_hash, removed.first_hash);
+      node.items = encode_children(children);
+    } else {
+      node.rename_count += removed.rename_count;
+    }
+    node.first_hash = std::min(node.first_hash, removed.first_hash);
+    node.last_hash = std::max(node.last_hash, removed.last_hash);
+    node.store(directory.get_transaction());
+    if (node.has_children == 0) {
+      co_return {};
+    }
+  }
+  co_return report_corrupt_page(child.address);
+}
+
+// Removes the level of path[level], which has only `child` left.
+Task<Status> collapse_index(const Directory& directory, Path& path, size_t level,
+                            DirectoryChild child) {
+  Transaction& transaction = directory.get_transaction();
+  DirectoryNode& index = path[level];
+  if (level > 0) {
+    DirectoryNode& parent = path[level - 1];
+    CO_TRY(co_await transaction.lock(parent.resource, LockMode::kExclusive));
+    Children siblings = CO_TRY(parent.get_children());
+    siblings[find_child_index(siblings, index.first_hash)] = child;
+    parent.items = encode_children(siblings);
+    parent.store(transaction);
+    transaction.free_page(index.resource, index.get_address(), ChunkKind::kPages);
+    co_return {};
+  }
+  // Renames in a directory of one page do not take the listing lock, so no scan may span this.
+  CO_TRY(
+      co_await transaction.lock(get_listing_resource(directory.inode.id), LockMode::kSharedWrite));
+  DirectoryNode node = CO_TRY(co_await directory.read_child(child, LockMode::kExclusive));
+  index.has_children = node.has_children;
+  index.rename_count = node.rename_count;
+  index.items = std::move(node.items);
+  index.store(transaction);
+  transaction.free_page(node.resource, node.get_address(), ChunkKind::kPages);
+  co_return {};
+}
+
+// Returns false if the bucket at the end of `path` is the root or is not empty.
+Task<Result<bool>> merge_bucket(const Directory& directory, Path& path) {
+  const DirectoryNode& bucket = path.back();
+  if (path.size() == 1 || !bucket.items.empty()) {
+    co_return false;
+  }
+  Transaction& transaction = directory.get_transaction();
+  const size_t parent_level = path.size() - 2;
+  DirectoryNode& parent = path[parent_level];
+  CO_TRY(co_await transaction.lock(parent.resource, LockMode::kExclusive));
+  CO_TRY(co_await transaction.lock(bucket.resource, LockMode::kExclusive));
+  Children children = CO_TRY(parent.get_children());
+  if (children.size() < 2) {
+    co_return report_corrupt_page(parent.get_address());
+  }
+  const size_t index = find_child_index(children, bucket.first_hash);
+  children.erase(children.begin() + static_cast<ptrdiff_t>(index));
+  children.front().first_hash = parent.first_hash;
+  CO_TRY(co_await absorb_range(directory, children[index == 0 ? 0 : index - 1], bucket));
+  transaction.free_page(bucket.resource, bucket.get_address(), ChunkKind::kPages);
+  if (children.size() == 1) {
+    CO_TRY(co_await collapse_index(directory, path, parent_level, children.front()));
+  } else {
+    parent.items = encode_children(children);
+    parent.store(transaction);
+  }
+  transaction.run_after_commit([] { merge_count.add(); });
+  co_return true;
+}
+
+Task<Status> merge_empty_buckets(Session& session, InodeId id, uint64_t hash,
+                                 int64_t max_change_time_ns = INT64_MAX) {
+  return restructure_directory(session, id, [=](const Directory& directory) -> Task<Result<bool>> {
+    Path path = CO_TRY(co_await directory.read_path(hash, LockMode::kShared));
+    if (path.back().contention_time_ns > max_change_time_ns) {
+      co_return true;
+    }
+    const bool has_merged = CO_TRY(co_await merge_bucket(directory, path));
+    co_return !has_merged;
+  });
+}
+
+// One at a time: concurrent merges of one run of empty buckets all need the same next neighbor,
+// so each step would restart all of them.
+Task<> run_pending_merges(Session& session, InodeId id) {
+  std::map<uint64_t, int64_t>& hashes = session.pending_merges.at(id);
+  while (!hashes.empty()) {
+    const auto merge = hashes.extract(hashes.begin());
+    // The only failure is corruption, which has been logged.
+    std::ignore = co_await merge_empty_buckets(session, id, merge.key(), merge.mapped());
+  }
+  session.pending_merges.erase(id);
+}
+
+}  // namespace
+
+void schedule_bucket_merge(Session& session, InodeId id, uint64_t hash,
+                           int64_t max_change_time_ns) {
+  const auto [entry, is_new] = session.pending_merges.try_emplace(id);
+  entry->second[hash] = max_change_time_ns;
+  if (is_new) {
+    session.scope.spawn(run_pending_merges(session, id));
+  }
+}
+
+// Nodes that merge at once queue for the same indexes with the root held, which stalls its writers.
+// While there are any, only the last one merges.
+std::optional<int64_t> get_mergeable_change_time_ns(const Session& session,
+                                                    const DirectoryNode& root) {
+  const int64_t now_ns = get_wall_time_ns();
+  if (root.last_writer != session.node.options.node_id + 1 &&
+      std::abs(now_ns - root.change_time_ns) < kQuietBucketAgeNs) {
+    return std::nullopt;
+  }
+  return now_ns - (root.write_window_end_ns > now_ns ? kQuietSharedBucketAgeNs : kQuietBucketAgeNs);
+}
+
+Task<Status> require_empty_directory(const Directory& directory) {
+  const Path path = CO_TRY(co_await directory.read_path(0, LockMode::kShared));
+  if (!path.back().items.empty()) {
+    co_return make_error(ENOTEMPTY);
+  }
+  if (path.size() == 1) {
+    co_return {};
+  }
+  Transaction& transaction = directory.get_transaction();
+  co_return transaction.restart_after(
+      [&session = transaction.get_session(), id = directory.inode.id] {
+        return merge_empty_buckets(session, id, 0);
+      });
+}
+
+}  // namespace tandemfs
