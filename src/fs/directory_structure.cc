@@ -308,12 +308,23 @@ Task<Status> restructure_directory(Session& session, InodeId id, RestructuringSt
 
 Task<Status> split_full_bucket(Session& session, InodeId id, uint64_t hash, size_t name_bytes) {
   const size_t entry_bytes = DirectoryEntry().get_encoded_bytes() + name_bytes;
-  return restructure_directory(session, id, [=](const Directory& directory) -> Task<Result<bool>> {
+  bool was_root_full = false;
+  const auto step = [&](const Directory& directory) -> Task<Result<bool>> {
+    Transaction& transaction = directory.get_transaction();
+    // If another split came first, leave the root's queue without waiting for any other page.
+    if (std::exchange(was_root_full, false)) {
+      const DirectoryNode root = CO_TRY(co_await directory.read_root(LockMode::kShared));
+      if (root.has_children != 0) {
+        co_return false;
+      }
+    }
     Path path = CO_TRY(co_await directory.read_path(hash, LockMode::kShared));
-    if (path.back().items.size() + entry_bytes <= DirectoryPage::kCapacity) {
+    DirectoryNode& bucket = path.back();
+    if (bucket.items.size() + entry_bytes <= DirectoryPage::kCapacity) {
       co_return true;
     }
     const auto indexes = std::span(path).first(path.size() - 1);
+    was_root_full = indexes.empty();
     if (!indexes.empty()) {
       const bool has_capacity =
           CO_TRY(co_await ensure_index_capacity(directory, indexes, 1, SplitCause::kCapacity));
@@ -321,11 +332,11 @@ Task<Status> split_full_bucket(Session& session, InodeId id, uint64_t hash, size
         co_return false;
       }
     }
-    CO_TRY(co_await split_node(directory.get_transaction(),
-                               indexes.empty() ? path.back() : indexes.back(), path.back(), 2,
+    CO_TRY(co_await split_node(transaction, indexes.empty() ? bucket : indexes.back(), bucket, 2,
                                SplitCause::kCapacity));
     co_return true;
-  });
+  };
+  co_return co_await restructure_directory(session, id, step);
 }
 
 bool schedule_contention_split(const Directory& directory, DirectoryNode& bucket, uint64_t hash) {
@@ -337,7 +348,11 @@ bool schedule_contention_split(const Directory& directory, DirectoryNode& bucket
   const bool has_long_queue = is_root && writer_count >= kTwoLevelSplitWriterCount;
   const uint16_t previous_count = bucket.contention_count;
   const uint16_t count = update_contention(transaction, bucket);
-  bool is_contended = count >= (has_long_queue ? 2 * kContentionStep : kSplitContentionLevel);
+  // Behind a long queue, a second wait suffices. So does the first if the page is filling up,
+  // because each node then makes so many changes in its turn that the count returns to 0.
+  const bool is_filling = bucket.items.size() > DirectoryPage::kCapacity / 4;
+  bool is_contended = count >= kSplitContentionLevel || (has_long_queue && count > previous_count &&
+                                                         (previous_count > 0 || is_filling));
   // Names spread evenly, so waits at the other buckets are evidence for this one. With hundreds of
   // buckets, its own count takes tens of seconds to rise. See journal/separate-machines.md.
   if (uint16_t* const directory_count =

@@ -145,12 +145,20 @@ bool is_written_by_several_nodes(const Session& session, const DirectoryNode& ro
   return root.migration_count > 0 || has_other_last_writer(session, root);
 }
 
+// The transaction waits in at most one such queue, and afterwards holds no other lock. An ordinary
+// restart would take its earlier locks again, such as another root exclusively, before it could see
+// that it needs none of them.
 Task<Status> Directory::upgrade_shared_root() const {
-  if (transaction_->get_guard(get_root_resource()).get_mode() != LockMode::kExclusive) {
-    CO_TRY(co_await transaction_->lock(get_root_upgrade_resource(), LockMode::kExclusive));
-    transaction_->return_after_commit(get_root_upgrade_resource());
+  Transaction& transaction = *transaction_;
+  if (transaction.find_guard(transaction.root_upgrade_resource) != nullptr) {
+    transaction.return_after_commit(transaction.root_upgrade_resource);
+  } else if (transaction.get_guard(get_root_resource()).get_mode() != LockMode::kExclusive) {
+    transaction.root_upgrade_resource = get_root_upgrade_resource();
+    co_return transaction.restart_after([&transaction]() -> Task<Status> {
+      co_return co_await transaction.lock(transaction.root_upgrade_resource, LockMode::kExclusive);
+    });
   }
-  co_return co_await transaction_->lock(get_root_resource(), LockMode::kExclusive);
+  co_return co_await transaction.lock(get_root_resource(), LockMode::kExclusive);
 }
 
 Task<Status> Directory::prepare_change() const {

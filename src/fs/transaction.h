@@ -146,6 +146,7 @@ class Transaction {
   uint64_t file_handle = 0;           // The OpenFile::handle through which the caller acts, if any.
   DataChange* data_change = nullptr;  // Set if a caller changes file data.
   const OverwrittenName* absorbable_name = nullptr;  // Set while its bucket is being locked.
+  ResourceId root_upgrade_resource = 0;              // The last one that Directory has asked for.
   bool counts_subdirectories = false;  // Set by Directory::record_change, and kept by restarts.
 
  private:

@@ -36,6 +36,12 @@ TEST_F(DeliveryModelTest, WaitsSpreadOverManyBucketsSplitThem) {
   model.stop_and_verify();
 }
 
+TEST_F(DeliveryModelTest, RootThatFillsInItsFirstTurnsBecomesParallelToo) {
+  DeliveryModel model({.node_count = 64, .mounts_per_node = 16});
+  model.run_deliveries(2s);
+  EXPECT_GT(model.run_deliveries(250ms).size(), 500);
+}
+
 // The first suspension spans the time in which a window is renewed, and the second outlasts it.
 TEST_F(DeliveryModelTest, LateRenewalOfAWriteWindowDelaysNoWriterForLong) {
   DeliveryModel model(
