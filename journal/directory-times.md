@@ -25,8 +25,8 @@ That covers every directory of one page, and any directory with one writer.
 
 When writers of a directory with several buckets keep waiting for the root, one stores the end of a
 window, a second ahead, in the root. While a window is open, writers hold the root shared and do not
-change it, and stat reports the current time, strictly increasing on each node. Writers renew the
-window before its end, each node at a different offset so that usually one asks for the lock.
+change it, and stat reports the current time, strictly increasing on each node. A change in the last
+300 ms starts a renewal; see below.
 
 The end is on the opener's wall clock. The reported time is the stored time plus the window's age,
 with the node id in its low bits, and a node whose clock is more than a quarter of a second behind
@@ -40,6 +40,23 @@ node with a fast clock would then report the end, a node with a slow clock would
 the window, and the poller would miss those changes.
 
 The window is journaled like any page, so a crash needs no recovery step.
+
+## Renewal
+
+At first a writer that found the window ending asked for the root exclusively. If the cluster had
+stalled for 250 ms, all writers did, and their queue outlasted the next window
+(`hot-directories.md`). A window is valid until it is closed, so writers now carry on under the shared
+lock until 100 ms after its end, and renew it in the background. A renewal takes the root's upgrade
+lock, reads the root again, and dates the new window from the change that caused it, so a late one
+does not prolong the time until the mtime is stable. It is durable before any stat sees it.
+
+A renewal still revokes every writer, for 30 to 100 ms on a saturated machine with 64 nodes. Two ways
+to avoid that were rejected on paper:
+
+| Option | Problem |
+| --- | --- |
+| Writers never renew; a stat closes the window | A stat during a burst stalls all writers anyway, and after an hour's burst without a stat the mtime is an hour early |
+| The end is the value block of a lock that writers do not hold | A lock server's failure loses it, and then no time is known to be later than all reported ones |
 
 ## What remains inexact
 

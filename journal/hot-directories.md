@@ -51,8 +51,54 @@ for its upgrade of the root. Each row below adds to the one above; the patches a
 32 ways ramps faster, but every mildly contended mailbox would get 32 pages, and it is at the limit
 of 32 runs of pages that one transaction can claim. We found that limit by exceeding it: with 64
 ways and a claim for each page, the split waited for room that its own claims occupied, and the
-cluster stopped. With 8 mounts on each node and a 3 ms round trip, every variant tried stays below
-100 a second for the first eight seconds; the split still waits a whole turn at each level.
+cluster stopped. The split still waited a whole turn at each level.
+
+## Concurrent renames on a slow network
+
+With 8 mounts on each of 64 nodes and a 3 ms round trip, all of those stayed below 100 a second for
+eight seconds, and 16 mounts never recovered. Every cause was one pattern: many nodes see the same
+reason to change a page that all writers hold, and each waits for something else while it has its
+turn. `simulate-deliveries --mounts-per-node 8`, seed 1; each row adds to the one above.
+
+| Variant | Deliveries in seconds 1 to 6 |
+| --- | --- |
+| Before | 25 0 7 0 0 1 |
+| Renew windows in the background; leave the root's queue once a window is open; split the root before its queue, into as many buckets as the queue suggests | 459 25 83 184 3375 65 |
+| One node at a time asks for a shared root exclusively, for any reason | 459 505 4395 5641 6769 1944 |
+| A full index below a shared root adds a level; a split reads no bucket before it needs it | 447 600 5617 13738 23273 26658 |
+| Waiting lookups count as writers | 1218 8439 18166 24966 26183 26372 |
+| Now, with the fixes below and the rename predictor | 520 8902 25217 26879 28313 |
+
+| Now, against before | Seconds 1 to 5 | Before |
+| --- | --- | --- |
+| 16 mounts, 3 ms | 19 1021 10729 37918 33645 | 33 0 0 31 0, and 109 in second 25 |
+| 1 mount, 3 ms | 871 2115 3294 4251 5128 | 6 2 87 1343 858 |
+| 1 mount, 0.2 ms, second 1 | 31,547 | 12,110 |
+
+The new splits with the old window code gave 25 0 0 0 0 38, so neither half suffices.
+
+- **The grant states the length of the queue.** Counting waits cannot tell two nodes that alternate
+  from 64. Eight or more waiting nodes get an index page each, up to 32, with 16 buckets below. The
+  claim of those pages may come back short, and the tree is then smaller, so the limit of 32 runs
+  cannot stop it. The 16-way split asserts that limit.
+- **The split inherits the root's lock** from the change that asked for it. It then waits for pages
+  against the lock order, so it drops the lock after 200 ms.
+- **The upgrade lock** covers nothing. Its holder reads the root shared and usually finds its work
+  done. The first version restarted as any transaction does, and so took the other directory's root
+  exclusively again before it could leave: 20 turns a second, and renames that waited for 5 s.
+- **16 changes in one turn cancelled one wait**, so the root filled up and split in two instead.
+  A root that is a quarter full now splits at its first wait behind a long queue.
+
+**Open.** A directory that one node has already split in two gets no wide split. With 40 mounts on
+each of 32 nodes that happens, and it makes 82, 110, 1,115 and 4,037 in its first seconds.
+
+## Many subdirectories
+
+Each mkdir needed the parent's root exclusively for `subdirectory_count`, and every path through the
+parent needs it shared. 5,000 mailboxes took 32 s from 8 nodes, and 100,000 never finished. A count
+in each bucket would be exact, but stat would read every bucket. Instead, a directory with more than
+256 subdirectories stops counting when several nodes add them, and reports one link, which `find`
+and `fts` take as unknown. 5,000 mailboxes now take 2 s, and 100,000 take 8 s from 64 nodes.
 
 ## What went wrong on the way
 
@@ -66,17 +112,10 @@ while another node is waiting.
 
 **One name, 19 renames a second.** The replaced inode is out of lock order half of the time. The
 restart released the bucket too, so the rename queued again behind 63 nodes and then found another
-inode there. Keeping the locks below the missing one gave 352 a second. The rest of the gap to one
-rename for each flush time is probably the kernel's lookup of the target, which moves the bucket and
-the inode once more between any two renames; that was not profiled.
-
-**Open: the renewal of a write window.** If no node renews a window in its last 250 ms, every
-writer asks for the root exclusively, inside a rename that also waits for the other directory. On a
-slow network with concurrent renames, 64 such requests take longer than the next window. Renewing
-in a short transaction of its own, one at a time on each node, should end that.
+inode there. Keeping the locks below the missing one gave 352 a second. `one-name.md` has the rest.
 
 **Open: one node's concurrent renames.** A lone node's `tmp/` never splits, and a lookup waits for
 the flush of the latest rename in its page. Renames of cold files out of one directory also get one
 journal record each, probably because the root is held exclusively while they read.
 
-Locks on single names and forwarding an operation to the lock's holder were not built.
+`name-locks-and-forwarding.md` covers locks on single names and forwarding.

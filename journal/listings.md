@@ -76,3 +76,40 @@ cluster made fewer than 160 a second. Merging busy neighbors too undid the split
 needed. A length query asks each shard, in one message, how long the value blocks of the buckets
 are. With the index locked, the length of an empty bucket proves that its range is empty. One
 listing in 10 s still reads every bucket, to find those that can merge.
+
+**One merger.** With 64 nodes, every lister merged the same quiet buckets, and queued for their index
+with the root held: 4,945 merges in one run, and 1,770 s of long waits for index pages. Now only the
+directory's last writer merges, or anyone after 10 s without a change, and under a write window only
+buckets that have been quiet for a minute. The next run had 484 merges and 113 s.
+
+## Consumers that list without pause
+
+The kernel holds the directory's mutex through `getdents`, so a scan blocks its mount's renames. With
+4 consumers on each of 64 mounts, one directory was listed up to 0.8 times for each message, and half
+of the CPU time was idle. Scanning at `opendir`, where the kernel holds nothing, would miss changes
+made before the first `readdir`. The node instead *waits* there, for 8 times its last scan.
+
+| Longest delay (single runs, closed loop, mixed sizes) | Deliveries/s, all consumed | Length queries for each |
+| --- | --- | --- |
+| None (`--disable listing_pacing`) | 2,863 | 47 |
+| 100 ms | 4,724 | 17 |
+| 400 ms (chosen) | 5,896 | 4.6 |
+
+The price is that a message can wait that much longer for a consumer. Each is still read about 110
+times as a snapshot, because every consumer lists the whole backlog. Sharing one scan among a node's
+concurrent listings was not tried.
+
+## Two million entries
+
+Half of the time is the scan and half the reading, one after the other. The node's profile is flat.
+Times are of a bare `readdir` loop on 64 nodes; `ls -f` adds about 0.7 s of its own.
+
+| Each row adds to the one above | FUSE requests | Idle, s | `ls -f`, idle | At 6,000 deliveries/s |
+| --- | --- | --- | --- | --- |
+| Before (4 nodes) | 5,874 | 1.1 to 1.4 | 2.07 | |
+| Read the next batch from the spool during the reply; pause the scan for the first 16 entries | 5,874 | 1.2 to 1.4 | 2.05 | 2.1 to 2.5 |
+| `st_blksize` of 256 KiB, by which glibc sizes its buffer; close the spool on another thread | 1,031 | 0.8 to 1.0 | 1.62 | 1.9 to 2.3 |
+
+The second row gained nothing measurable by itself. The first entry takes 3 to 8 ms. It took 35 ms
+just after another node's listing. We blamed the scan's own traffic, but it went away with the last
+row: that node's event loop had been freeing its 128 MB spool instead of answering a revocation.

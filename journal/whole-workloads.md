@@ -91,6 +91,33 @@ the delivery, and 18 of them look up directories of a path. Its `getdents`, its 
 unlink each hold the kernel's mutex of `new/`, which a rename holds through its flush. In a closed loop
 one consumer therefore falls behind four producers of the same mount.
 
+## 100,000 mailboxes
+
+64 nodes, mixed sizes, closed loop, 4 consumers on each mount, which keep up. Counts are for each
+message, sampled during the load. `hot-directories.md` says why the preparation never finished.
+
+| | Page reads | Block requests | Waits for a root in file lookups | Upgrades at unlink | Receives | Deliveries/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 3.03 | 15.3 | 1.67 | 0.58 | 25.2 | 6,574 |
+| Now | 0.49 | 13.0 | 0.81 | below 0.05 | 22.1 | 6,147 and 6,491 |
+
+- **Lock servers keep the small pages of evicted directories**, so a grant brings the page. Reading
+  in parallel with the request would be unsafe: a holder may write the page in between.
+- **The lookup of `new` requests its root page**, before the kernel takes the rename mutex. The node
+  learns such names because they recur. A lookup of one no longer takes the parent exclusively.
+- **Orphan sweeps start at a random address.** All nodes swept upwards at once, and long waits for a
+  region averaged 340 ms. No gain in the rate was measurable.
+
+Without consumers the rate rose from about 10,200 to 11,023. With them it did not, and that was the
+wrong guess: round trips are not the limit here. A message costs 3.7 ms of CPU time (2.1 in nodes, 0.8
+in the generator, 0.5 in the block server, 0.4 in lock servers), which allows 8,600 a second. The three
+lock servers are nearly saturated, and at real-time priority they keep the nodes that are bound to
+their CPUs in the run queue for up to 550 ms. Every revocation that such a node owes waits as long.
+With 8 lock servers those waits were rare and p99 fell from 369 to 188 ms, at 5,613 a second.
+
+A larger `max_cached_locks` was not tried. It needs a limit in bytes, because a bucket holds 4 KiB,
+and a node takes 15 s at this rate to fill the present cache.
+
 ## Other styles of delivery
 
 `delivery-styles 8 5000 --rate 600 --duration 5`, for each delivery, with the verifier's work:
