@@ -24,8 +24,8 @@ The receives of `rm -rf` include those of the two other nodes, which must drop t
 
 We expected `cp -a` to wait for the cluster. It does not: it is bound by FUSE requests, and so is
 everything else once the round trips are gone. `diff -r` sends twice as many as `grep -r` because it
-opens by path, and the kernel looks up every component again. That is the price of zero timeouts;
-`delivery-cost.md` says why directory entries are not cached.
+opens by path, and the kernel looks up every component again. That was the price of zero timeouts;
+these counts predate the cached entries of `directory-entries.md`.
 
 **Prefetch** (`fs/prefetcher.h`). Programs visit entries in the order of the listing, of names or of
 inode numbers, so a window that follows the listing fails two of three. The unit is therefore the
@@ -87,7 +87,7 @@ upgrade at its unlink. Several consumers list one mailbox, so lock requests rose
 for each message and revocations from 3.6 to 7.6.
 
 What remains is the consumer's own calls. It sends about 28 FUSE requests for each message, more than
-the delivery, and 18 of them look up directories of a path. Its `getdents`, its first lookup and its
+the delivery, and 18 of them looked up directories of a path before those were cached. Its `getdents`, its first lookup and its
 unlink each hold the kernel's mutex of `new/`, which a rename holds through its flush. In a closed loop
 one consumer therefore falls behind four producers of the same mount.
 
