@@ -267,11 +267,7 @@ class ClusterFileSystem final : public FileSystem {
                                        OpenFile file) {
     // Whether a write under a file lock may be repeated after a fence depends on that lock.
     if (write_behind_.is_candidate(offset, data.size()) && !file_locks_.has_lock_state(inode)) {
-      DataChange change{file};
-      if (const auto accepted = co_await write_behind_.try_write(inode, offset, data, change)) {
-        if (change.must_announce_growth) {
-          CO_TRY(co_await announce_growth(inode, file));
-        }
+      if (const auto accepted = co_await write_behind_.try_write(inode, offset, data, file)) {
         co_return *accepted;
       }
     }

@@ -321,7 +321,15 @@ Task<Status> PageCache::prepare_change(Transaction& transaction, const Inode& in
   PageCache* const cache = found == caches.end() ? nullptr : *found;
   const bool is_known_elsewhere = !transaction.get_guard(inode.get_resource()).is_sole_holder() ||
                                   caches.size() > (cache == nullptr ? 0 : 1);
-  change.must_announce_growth = is_known_elsewhere && end_offset > inode.size;
+  // Whoever takes the size lock from now on reads the size after this transaction.
+  change.must_announce_growth =
+      is_known_elsewhere && end_offset > inode.size &&
+      (cache == nullptr || cache->size_mode_ != LockMode::kExclusive) &&
+      !session.locks->try_acquire(get_size_resource(session, inode.id), LockMode::kSharedWrite);
+  // A fence during the announcement could otherwise lose a change whose call has yet to return.
+  if (change.must_announce_growth && transaction.data_change != nullptr && !change.is_batched) {
+    transaction.require_durability();
+  }
   // A write-back must not wait for the lock whose release waits for it, in whichever mode.
   const bool has_page_lock =
       cache != nullptr &&

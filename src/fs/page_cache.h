@@ -11,6 +11,7 @@
 //   the data takes it in kSharedWrite, unless it comes through the exclusive holder's kernel inode.
 // - The size lock is held while the kernel's size is current. A change that has extended the file
 //   takes it before it returns, and the holders raise their kernels' sizes before they release it.
+//   If that needs a wait, the change is durable first.
 //
 // A change needs neither lock while no other node, and no other kernel inode, knows the file.
 
@@ -43,6 +44,7 @@ class KernelInode {
 // The state of a change of file data, which outlives its transaction.
 struct DataChange {
   OpenFile file;
+  bool is_batched = false;  // A batch declines the writes that would need an announcement.
   bool must_announce_growth = false;
 };
 

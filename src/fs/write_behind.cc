@@ -47,7 +47,6 @@ struct WriteRequest : ListHook {
   bool may_relocate = false;
   std::optional<WriteResult> result;
   bool is_declined = false;
-  bool must_announce_growth = false;
   WaitQueue completion;
 
   void complete() {
@@ -247,8 +246,8 @@ class WriteBatch {
     const uint64_t end_offset = end_offset_ + request.data.size();
     if (request.offset.value_or(std::max(inode_.size, end_offset_)) != end_offset_ ||
         request.file.kernel_inode_id != change_.file.kernel_inode_id ||
-        end_offset > limit_offset_ || !node_->membership->has_lease() ||
-        !claim_blocks(end_offset)) {
+        (change_.must_announce_growth && end_offset > inode_.size) || end_offset > limit_offset_ ||
+        !node_->membership->has_lease() || !claim_blocks(end_offset)) {
       return false;
     }
     if (segment_write_bytes_ == 0) {
@@ -263,7 +262,6 @@ class WriteBatch {
     end_offset_ = end_offset;
     last_write_time_ns_ = get_wall_time_ns();
     request.result = {request.data.size(), end_offset};
-    request.must_announce_growth = change_.must_announce_growth && end_offset > inode_.size;
     request.complete();
     return true;
   }
@@ -308,7 +306,7 @@ class WriteBatch {
   Transaction* transaction_ = nullptr;
   LocalNode* node_ = nullptr;
   Inode inode_;
-  DataChange change_;
+  DataChange change_{.is_batched = true};
   bool is_contended_ = false;
   bool is_relocating_ = false;
 
@@ -348,8 +346,8 @@ uint64_t WriteBehind::extend_series(InodeId inode, uint64_t offset, uint64_t len
 
 Task<std::optional<WriteResult>> WriteBehind::try_write(InodeId inode,
                                                         std::optional<uint64_t> offset,
-                                                        ByteSpan data, DataChange& change) {
-  WriteRequest request{.offset = offset, .data = data, .file = change.file};
+                                                        ByteSpan data, OpenFile file) {
+  WriteRequest request{.offset = offset, .data = data, .file = file};
   // Relocating scattered overwrites would fragment the file, and make each wait for a flush.
   request.may_relocate = offset &&
                          extend_series(inode, *offset, data.size()) >=
@@ -358,7 +356,7 @@ Task<std::optional<WriteResult>> WriteBehind::try_write(InodeId inode,
   const auto attempt = [&](Session& session) -> Task<Status> {
     const InodeId id = session.node.references.resolve_alias(inode);
     while (!request.result && !request.is_declined &&
-           session.node.incomplete_inodes.permits_change(id, change.file.handle)) {
+           session.node.incomplete_inodes.permits_change(id, file.handle)) {
       std::erase_if(batches_, [](const auto& entry) { return entry.second.expired(); });
       if (!batches_.contains(id)) {
         // A batch that declined would pass a contended lock on unused.
@@ -377,7 +375,6 @@ Task<std::optional<WriteResult>> WriteBehind::try_write(InodeId inode,
   };
   // After a refusal, the caller's own transaction reports the error.
   std::ignore = co_await supervisor_.run_in_session(attempt);
-  change.must_announce_growth = request.must_announce_growth;
   co_return request.result;
 }
 

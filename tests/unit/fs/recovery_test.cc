@@ -78,8 +78,9 @@ TEST_F(RecoveryTest, FileWrittenAcrossFenceIsDeliveredWhole) {
 }
 
 TEST_F(RecoveryTest, FileWithConflictingWriteIsNeverPublished) {
-  const InodeId file = create_file(0, root, "temporary", "first ");
+  const InodeId file = create_file(0, root, "temporary", "first");
   ASSERT_TRUE(lookup(1, root, "temporary"));
+  ASSERT_TRUE(write(0, file, std::nullopt, " "));  // Waits for the size lock, and so is durable.
   ASSERT_TRUE(write(0, file, std::nullopt, "lost "));
   isolate_first_node();
   ASSERT_TRUE(write(1, file, std::nullopt, "other"));
@@ -93,12 +94,13 @@ TEST_F(RecoveryTest, FileWithConflictingWriteIsNeverPublished) {
 
 TEST_F(RecoveryTest, FileWithConflictingWriteIsUsableThroughLaterOpens) {
   FileSystem& node = get_node(0);
-  const InodeId file = create_file(0, root, "log", "first ");
+  const InodeId file = create_file(0, root, "log", "first");
   const auto append = [&](OpenFile open_file, std::string_view text) {
     return get_error(run(0, node.write(caller, file, std::nullopt, as_byte_span(text), open_file)));
   };
   const OpenFile old_file{node.get_file_locks().create_handle()};
   ASSERT_TRUE(lookup(1, root, "log"));
+  ASSERT_EQ(append(old_file, " "), 0);  // Waits for the size lock, and so is durable.
   ASSERT_EQ(append(old_file, "lost "), 0);
   ASSERT_TRUE(set_attributes(0, file, {.mode = 0600}));
   isolate_first_node();
