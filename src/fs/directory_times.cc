@@ -154,9 +154,7 @@ Task<Status> Directory::upgrade_shared_root() const {
     transaction.return_after_commit(transaction.root_upgrade_resource);
   } else if (transaction.get_guard(get_root_resource()).get_mode() != LockMode::kExclusive) {
     transaction.root_upgrade_resource = get_root_upgrade_resource();
-    co_return transaction.restart_after([&transaction]() -> Task<Status> {
-      co_return co_await transaction.lock(transaction.root_upgrade_resource, LockMode::kExclusive);
-    });
+    co_return transaction.restart_with_lock(transaction.root_upgrade_resource);
   }
   co_return co_await transaction.lock(get_root_resource(), LockMode::kExclusive);
 }

@@ -79,6 +79,11 @@ tl::unexpected<Error> Transaction::restart_after(std::function<Task<Status>()> p
   return make_error(kRestart);
 }
 
+tl::unexpected<Error> Transaction::restart_with_lock(ResourceId resource) {
+  precondition_ = [=, this] { return wait_for_lock(resource, LockMode::kExclusive); };
+  return make_error(kRestart);
+}
+
 Transaction::HeldLock* Transaction::find_lock(ResourceId resource) {
   const auto found = std::ranges::find(locks_, resource, &HeldLock::resource);
   return found == locks_.end() ? nullptr : &*found;

@@ -65,6 +65,9 @@ class Transaction {
 
   // Releases all locks and claims, runs `precondition` and, if it succeeds, runs the body again.
   tl::unexpected<Error> restart_after(std::function<Task<Status>()> precondition);
+  // Releases all locks, takes `resource` exclusively and runs the body again. It keeps the claims:
+  // a wait for space releases the lock, so the two waits could otherwise alternate forever.
+  tl::unexpected<Error> restart_with_lock(ResourceId resource);
 
   ReadyOrTask<Status> lock(ResourceId resource, LockMode mode);
   // The transaction or its caller's next one may change `resource`. If the node has to ask for

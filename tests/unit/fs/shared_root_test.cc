@@ -123,5 +123,60 @@ TEST_F(SharedRootTest, WritersProceedAfterTheDirectoryShrinksToOnePageInAWindow)
   EXPECT_LT(create_entries(10, S_IFREG | 0644), 200ms);
 }
 
+class SharedRootOnFullVolumeTest : public FileSystemTest {
+ protected:
+  static constexpr uint32_t kNodeCount = 4;
+
+  SharedRootOnFullVolumeTest()
+      : FileSystemTest({.node_count = kNodeCount,
+                        .disk_bytes = 32 * kMebibyte,
+                        .optimizations = {.disables_contention_split = true}}) {}
+};
+
+// The split of a shared root waits in turn for its pages and for the lock that upgrades the root.
+TEST_F(SharedRootOnFullVolumeTest, SplitFailsIfItGetsOnlySomeOfItsPages) {
+  const InodeId directory = create_directory(0, root, "directory");
+  uint64_t name_count = 0;
+  const auto make_name = [&] { return fmt::format("{:0250}", ++name_count); };
+  while (name_count < 100) {
+    create_file(0, directory, make_name());
+  }
+  // The files keep free inodes available, and each directory takes a page.
+  const InodeId filler = create_directory(0, root, "filler");
+  const InodeId large_file = create_file(0, filler, "large");
+  ASSERT_TRUE(run(0, get_node(0).allocate_range(caller, large_file, 0, 0, 16 * kMebibyte)));
+  uint64_t directory_count = 0;
+  while (const auto created = create(0, filler, std::to_string(directory_count), S_IFDIR | 0755)) {
+    drop_reference(0, created->id);
+    ++directory_count;
+  }
+  for (const char* name : {"0", "1"}) {
+    ASSERT_TRUE(remove_directory(0, filler, name));
+  }
+  simulator.run_for(10s);
+
+  uint32_t finished_count = 0;
+  const auto create_until_full = [&](uint32_t node) -> Task<> {
+    Result<Attributes> created;
+    for (uint32_t index = 0; created; ++index) {
+      const std::string name = index < 20 ? fmt::format("{}-{}", node, index) : make_name();
+      created = co_await get_node(node).create(caller, directory, name, {.mode = S_IFREG | 0644});
+      if (created && index < 20) {
+        get_node(node).drop_references(created->id, 1);
+        EXPECT_TRUE(co_await get_node(node).unlink(caller, directory, name));
+      }
+    }
+    EXPECT_EQ(get_error(created), ENOSPC);
+    ++finished_count;
+  };
+  const uint64_t window_count = get_counter("fs.write_windows_opened");
+  for (uint32_t node = 0; node < kNodeCount; ++node) {
+    cluster.spawn_client(node, create_until_full(node));
+  }
+  simulator.run_for(30s);
+  EXPECT_GT(get_counter("fs.write_windows_opened"), window_count);
+  EXPECT_EQ(finished_count, kNodeCount);
+}
+
 }  // namespace
 }  // namespace tandemfs
