@@ -15,7 +15,9 @@
 namespace tandemfs::history {
 namespace {
 
-constexpr size_t kMaxPendingCount = 256;
+// On separate machines, all steps within twice the clock error overlap, and each component of a
+// cached path is a step.
+constexpr size_t kMaxPendingCount = 1024;
 constexpr size_t kMaxConfigurationCount = 4'000'000;
 constexpr size_t kMaxViolationCount = 50;
 constexpr size_t kEvidenceStepCount = 24;
