@@ -43,6 +43,11 @@ The simulator and the history checker ran on the main branch repeatedly while fe
 | Seed 223842 on ab2baf5, one of about 120,000 | A node returned an adopted ledger to its rejoining owner before it had written the freed inodes home. The owner reused one for a directory, which has another lock, and the late write destroyed it. The first release has this bug, which its 100,000 seeds missed. | 4b12d8c |
 | Rule `crash`, in three of six runs | An exclusive unlock waited for the sequence number of an open write batch, which has none, and the node aborted. Each feature had passed alone; the recorder mixes them. | b532099 |
 | Seeds 201530 and 230379 | The checker's state limit. Two clients that write the same 200 fragments leave exponentially many contents. Merging equal states decided the first; the second stayed undecided, and its read had the expected extents. | The workload reads fragments back |
+| Seed 6945 on e1a077a | A large orphan has size 0 between the transactions that free it, so a node that rejoined after its grace period read an open file as empty. The first release has this bug. | 20a49f6 |
+| Seeds 53907 and 95080 on e1a077a | The faster contention split had stopped resetting the level after a quiet second. One writer then opened a write window, and mtime went back by the clocks' skew. | 114427f |
+| Five more seeds on e1a077a | Three were an error of the model: a repeated removal of an absent attribute succeeds. Two were slow ENOSPC results; see above. | e4f6453 |
+
+The reviewer wrote the last two fixes of the filesystem, and another reviewed them.
 
 ## Changed tests
 
@@ -62,13 +67,8 @@ The simulator and the history checker ran on the main branch repeatedly while fe
 | The simulator reads fragments back, and a retried search merges states with equal content | Yes. An order is accepted only if every result fits it, and a search that gives up still fails the seed. The reviewer wrote this change. |
 | A simulated client stops writing fragments at its first error | Slightly weaker, and reviewed by another. It no longer makes 200 writes in a row to a full volume. Each ENOSPC took 0.3 to 0.9 s there, which is unchanged. |
 | The lease model's takeover waits one lease, and grants are shortened | Yes. Each half has a mutation that must fail. |
-| Seed 6945 on e1a077a | A large orphan has size 0 between the transactions that free it, so a node that rejoined after its grace period read an open file as empty. The first release has this bug. | 20a49f6 |
-| Seeds 53907 and 95080 on e1a077a | The faster contention split had stopped resetting the level after a quiet second. One writer then opened a write window, and mtime went back by the clocks' skew. | 114427f |
-| Five more seeds on e1a077a | Three were an error of the model: a repeated removal of an absent attribute succeeds. Two were slow ENOSPC results; see above. | e4f6453 |
 
-The reviewer wrote the last two fixes of the filesystem, and another reviewed them.
-
-## After the last fix
+## Checks of the second release
 
 On the code of e4f6453, each run on a virtual machine of 8 vCPUs. None found a violation.
 
@@ -85,3 +85,69 @@ On the code of e4f6453, each run on a virtual machine of 8 vCPUs. None found a v
 
 The history runs have 870 faults and 6.2 million calls. `separate-machines.md` has the run with real
 power loss.
+
+## The speed work after 3839ece
+
+A second reviewer, who had written none of it, read every change of `src/` against the promises above.
+Each test below failed before its fix, except the first, which came with the feature. The reviewer
+wrote all five fixes.
+
+| Found by | Bug | Fix and test |
+| --- | --- | --- |
+| Reading | The unknown subdirectory count had no feature bit. 3839ece would mount the volume, add to the count and report too few links. | Feature 0x8; `SharedRootTest.UnknownSubdirectoryCountNeedsItsFeature` |
+| Reading | A directory that shrank to one page in an open write window stalled its writers until the window ended (0.6 s in the test). Each yielded the root that it needed. | 146c252; `SharedRootTest.WritersProceed*` |
+| Seed 201422 on 146c252, one of 12,000 | A stat closed an ended window without a flush, and its node was fenced. A change in the window's 100 ms extension then left the reported mtime as it was. | bb5d306; `SharedRootTest.ChangeAdvances*` |
+| Seed 538 on bb5d306 | A write that extended a file waited for the size lock across a fence, and returned success after its redo had failed. Later calls gave EIO. 3839ece has the same code. The first such write of a node to a file that another knows now costs a flush. | eec2de5; `GrowthAnnouncementTest.*` |
+| Reading | On a nearly full volume, a create that had to split a shared root never returned. The wait for the upgrade released its few pages, and the wait for pages released the upgrade. | e552203; `SharedRootOnFullVolumeTest.*` |
+
+Reading found nothing wrong in absorption, visibility for each name, deferred returns, the early fetch,
+the block server's commits, padding and lazy replies, or TLS. Relocated overwrites looked likely to
+outrun their claims on fragmented space, and did not (`FragmentedOverwriteTest`).
+
+Cached directory entries leave two weaknesses, both by design. After a whole machine has been paused past
+its lease, a few calls can follow an outdated name for 100 ms; `docs/guarantees.md` lists them. And a
+directory move waits for every thread that has been sent a cached entry to run once, so a starved thread on
+another node delays it. That was read, not measured.
+
+### Changed tests
+
+| Change | As strict as before? |
+| --- | --- |
+| The simulator's model accepts absorbed renames | Yes for everything that POSIX shows: an absorbed rename has the full effect of any other, and needs a position in the serial order. Weaker for the internal `RenameResult::target`: an absorbed rename reports none, and the next may report any file of the chain of absorbed or interrupted renames before it. |
+| 15% of the scenarios gain the workload `overwrite` | Stricter. It is drawn last, so a seed keeps its cluster, its other workloads and its faults. |
+| 3 of 25 random writes of the workload `data` became sequential series | Yes. |
+| Lock tests use `kResource + kShardGroupSize` for `kResource + 1` | Yes. They need another shard, and `ServerWireTest` still asserts that. |
+| A fifth of the lock schedules' acquisitions may be absorbed | Yes. They check exclusion and the absorption's durability, and every earlier planted bug must still be found. |
+| `ImageStoreTest` waits with `call_after_commit`; `ImageStampTest` pads the log | Yes. No assertion changed. |
+| Three `EntryCacheTest` cases wait on a path relative to its parent, or add a lookup | Yes. No assertion was removed, and the third covers one more bug. |
+| `simulate-deliveries` was split up, and verifies its results | Stricter. |
+| Two `RecoveryTest` cases first append one byte | The reviewer's own change, not yet checked by another. They need an append that returns before it is durable, which the first no longer does. No assertion changed. |
+
+All other changes under `tests/` add cases or select the allocator. No limit, timeout, seed or expected value
+changed.
+
+### Release rules
+
+- The archive of `CompatibilityTest` had none of the features of 3839ece. A second one, written by that
+  release, has growth, attributes, ACLs, preallocation and streamed writes, and was crashed with two unreplayed
+  journals and an intent log.
+- A four-node cluster of 3839ece was killed after `bench`, and started with the new program and the same
+  `cluster.toml`. After further deliveries and a relocated overwrite, the old `fsck` found it clean and the old
+  program read it. With feature 0x8, the old `fsck` refuses it.
+- Every command's `--help` still has each option, and each released name for `disable` is accepted.
+
+### The history checker on the new paths
+
+It could not have seen an outdated cached entry, because it did not check the path of a listing that
+succeeded. Its deliveries never kept their temporary name, so `fs.rename_target_fetches` was 0. It now checks each
+component of a listed path, polls one path at 500 Hz, and races up to eight renames onto one name every 50 ms.
+`--require-counters` fails a run that has not reached a path.
+
+| Control | Result |
+| --- | --- |
+| A directory move takes no entry lock | 50 violations, the most that it reports, in a run of four faults |
+| The server absorbs a request that arrived after the grant | Not detected in 842 absorptions. Probably the kernel's lookup of the target takes the bucket first. The lock schedules detect it. |
+| The server ignores the key | Not detected in 861 absorptions. Probably contention splits leave no two raced names in one bucket. |
+
+The real mounts therefore show that absorption works through the kernel and through faults, and the simulator
+tests its conditions.
