@@ -88,6 +88,9 @@ The new splits with the old window code gave 25 0 0 0 0 38, so neither half suff
   exclusively again before it could leave: 20 turns a second, and renames that waited for 5 s.
 - **16 changes in one turn cancelled one wait**, so the root filled up and split in two instead.
   A root that is a quarter full now splits at its first wait behind a long queue.
+- **Faster splitting reached the limit of 4,096 buckets on 8 nodes**, which left 16 MiB in an empty
+  `tmp/` and failed the test that space returns. The limit is now 384 for each node, up to 4,096;
+  256 cost 8 nodes throughput on a 2 ms network.
 
 **Open.** A directory that one node has already split in two gets no wide split. With 40 mounts on
 each of 32 nodes that happens, and it makes 82, 110, 1,115 and 4,037 in its first seconds.

@@ -26,9 +26,10 @@ constexpr uint64_t kNewPageRecordBytes = 512;
 // A split keeps the root's lock while it waits for pages, which is against the lock order. This
 // timeout ends a deadlock.
 constexpr Duration kRootHoldTimeout = std::chrono::milliseconds(200);
-// Each listing reads every bucket, so contention alone creates no more than this many.
+// Each bucket costs a page, and work in each listing, so contention alone creates no more than this
+// many. The chance of a wait follows the number of nodes for each bucket.
+constexpr uint64_t kMaxContentionBucketsPerNode = 384;
 constexpr uint64_t kMaxContentionBucketCount = 4096;
-constexpr uint64_t kMinContentionBucketWidth = kMaxNameHash / kMaxContentionBucketCount;
 
 using Path = std::vector<DirectoryNode>;
 using Children = std::vector<DirectoryChild>;
@@ -199,10 +200,18 @@ Task<Result<bool>> ensure_index_capacity(const Directory& directory,
   co_return true;
 }
 
+uint64_t get_min_contention_bucket_width(const Session& session) {
+  const View& view = session.node.membership->get_view_tracker().get_view();
+  const uint64_t node_count = std::ranges::count(view.nodes, NodeState::kActive, &NodeEntry::state);
+  return kMaxNameHash / std::clamp(node_count * kMaxContentionBucketsPerNode,
+                                   kMaxContentionBucketsPerNode, kMaxContentionBucketCount);
+}
+
 // Splits the bucket of `hash` several ways, if last_hash - first_hash is still `width` or more. The
 // indexes show that, so only the split itself waits in the bucket's queue.
 Task<> split_contended_bucket(Session& session, InodeId id, uint64_t hash, uint64_t width) {
-  const uint64_t ways = std::min(kContentionSplitWays, width / kMinContentionBucketWidth);
+  const uint64_t ways = std::clamp<uint64_t>(width / get_min_contention_bucket_width(session), 2,
+                                             kContentionSplitWays);
   const auto step = [=](const Directory& directory) -> Task<Result<bool>> {
     Path indexes;
     indexes.push_back(CO_TRY(co_await directory.read_root(LockMode::kShared)));
@@ -361,7 +370,7 @@ bool schedule_contention_split(const Directory& directory, DirectoryNode& bucket
     *directory_count = advance_contention_count(*directory_count, has_waited);
     is_contended = is_contended || (has_waited && *directory_count >= kSplitContentionLevel);
   }
-  if (!is_contended || width < 2 * kMinContentionBucketWidth ||
+  if (!is_contended || width < 2 * get_min_contention_bucket_width(session) ||
       session.node.options.optimizations.disables_contention_split) {
     return false;
   }
