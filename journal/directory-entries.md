@@ -10,7 +10,7 @@ Kernel behavior was read in `fs/fuse/dir.c` and `fs/namei.c` of Linux 6.12, and 
 
 ## Gain
 
-`--disable directory_entries` gives the left columns. FUSE requests, which do not depend on load:
+`--enable directory_entries` gives the right columns. FUSE requests, which do not depend on load:
 
 | For each delivery or entry | Not cached | Cached |
 | --- | --- | --- |
@@ -103,6 +103,15 @@ thread had just looked up, although that lookup was an earlier `open(O_PATH)`.
 
 The two-phase rename waits in the lookups of its walk, so it turns caching off. So does a caller outside the
 daemon's PID namespace, which can neither confirm a reply nor be restarted.
+
+## Why it is off by default
+
+It was the default at first. One hazard stayed open: when a whole machine is paused past its lease, jiffies
+stop with it, so its kernel can follow a stale entry for up to 100 ms after it resumes. The node restarts
+most such calls, but not those that lookups alone decide, `bind`, or io_uring and 32-bit calls. That breaks
+the promise of freshness, however rarely, and virtual machines are paused in practice. The price of closing
+it is small. On 64 nodes the cache gave 12,208, 13,856 and 14,805 deliveries a second against 11,140, 13,247
+and 14,285, and a Maildir of mode 0700 keeps half of its lookups anyway.
 
 ## What remains
 

@@ -158,7 +158,6 @@ const std::map<std::string_view, bool OptimizationOptions::*> kOptimizations = {
     {"contention_split", &OptimizationOptions::disables_contention_split},
     {"cpu_placement", &OptimizationOptions::disables_cpu_placement},
     {"deferred_return", &OptimizationOptions::disables_deferred_return},
-    {"directory_entries", &OptimizationOptions::disables_directory_entries},
     {"exclusive_grant", &OptimizationOptions::disables_exclusive_grant},
     {"flushless_handoff", &OptimizationOptions::disables_flushless_handoff},
     {"name_visibility", &OptimizationOptions::disables_name_visibility},
@@ -177,6 +176,7 @@ const std::map<std::string_view, bool OptimizationOptions::*> kOptimizations = {
     {"write_behind", &OptimizationOptions::disables_write_behind}};
 
 const std::map<std::string_view, bool OptionalFeatures::*> kFeatures = {
+    {"directory_entries", &OptionalFeatures::has_directory_entries},
     {"one_way_fifos", &OptionalFeatures::has_one_way_fifos},
     {"two_phase_rename", &OptionalFeatures::has_two_phase_rename}};
 
@@ -243,7 +243,8 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
      parse_metrics_address},
     {"disable", "NAME,...", "Optimizations to turn off for a measurement",
      parse_disabled_optimizations},
-    {"enable", "NAME,...", "Optional features of a mount: one_way_fifos, two_phase_rename",
+    {"enable", "NAME,...",
+     "Optional features of a mount: directory_entries, one_way_fifos, two_phase_rename",
      parse_enabled_features},
     {"nodes", "COUNT", "Number of nodes, each with a mount (default: 3)", parse_node_count},
     {"mounts_per_node", "COUNT", "Number of mounts of each node (default: 1)",

@@ -97,8 +97,8 @@ std::unique_ptr<EntryLock> EntryLocks::request_lock(InodeId directory,
 Duration EntryLocks::get_max_timeout() const {
   const LocalNode& node = supervisor_.get_node();
   const Duration lease = node.options.cluster.lease;
-  const bool is_permitted = !node.options.optimizations.disables_directory_entries && has_lease() &&
-                            node.membership->get_lease_end() - get_time() > lease / 4;
+  const bool is_permitted =
+      has_lease() && node.membership->get_lease_end() - get_time() > lease / 4;
   return is_permitted ? std::min(kMaxEntryTimeout, lease / 20) : Duration::zero();
 }
 

@@ -66,8 +66,8 @@ class EntryLocks {
   // Destroy it before the filesystem.
   std::unique_ptr<EntryLock> request_lock(InodeId directory, std::function<void()> on_end);
 
-  // The longest timeout of an entry. It is zero if the optimization is disabled, or the lease would
-  // not outlast the entry by a wide margin.
+  // The longest timeout of an entry. It is zero if the lease would not outlast the entry by a wide
+  // margin.
   Duration get_max_timeout() const;
   bool has_lease() const;
   // Waits until the node serves operations and has a lease. Fails if it has been refused for good.

@@ -57,7 +57,8 @@ void FuseAdapter::use_kernel_features(ByteSpan request) {
     invalidator_.enable_pruning();
   }
   // A two-phase rename waits in the lookups of its path walk.
-  if ((init.flags2 & kInitFlag2ExpireOnly) != 0 && !features_.has_two_phase_rename) {
+  if (features_.has_directory_entries && (init.flags2 & kInitFlag2ExpireOnly) != 0 &&
+      !features_.has_two_phase_rename) {
     entry_cache_.enable_caching();
   }
 }

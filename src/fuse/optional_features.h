@@ -4,6 +4,11 @@ namespace tandemfs {
 
 // The `enable` setting.
 struct OptionalFeatures {
+  // Lets the kernel cache the names of busy directories, so that a delivery takes 8 requests and
+  // not 14. Off because a few calls can follow a stale name for 100 ms after a whole machine has
+  // been paused past its lease. Turn it on if machines are never paused or suspended. See
+  // journal/directory-entries.md.
+  bool has_directory_entries = false;
   // Lets the renames of unmodified programs on one mount wait for their flushes concurrently. Off
   // because a rename that took effect can report an error if its paths change during the call.
   // Turn it on if the cases in docs/concurrent-renames.md cannot occur. See

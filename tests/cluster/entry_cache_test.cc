@@ -79,7 +79,7 @@ std::jthread start_walker(std::vector<Path> paths) {
 class EntryCacheTest : public ClusterTest {
  protected:
   void SetUp() override {
-    start_cluster({.node_count = 3, .mounts_per_node = 2});
+    start_cluster({.node_count = 3, .mounts_per_node = 2, .enabled_features = "directory_entries"});
     local = get_mount(0);
     remote = get_mount(1);
     changing_mounts = {remote, local.string() + ".1", local};
