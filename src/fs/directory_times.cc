@@ -95,10 +95,18 @@ bool should_open_window(const Directory& directory, DirectoryNode& root) {
     const LockGuard* guard = transaction.find_guard(resource);
     return guard != nullptr && guard->get_waiting_writer_count() >= kWindowWriterCount;
   };
+  // Readers cause waits too, so the previous change must be another node's, and recent. Changes in
+  // a window leave no time, but the first stat after its end would have closed it.
+  const Session& session = transaction.get_session();
+  const bool follows_other_writer =
+      root.write_window_end_ns != 0
+          ? is_written_by_several_nodes(session, root)
+          : has_other_last_writer(session, root) &&
+                std::abs(get_wall_time_ns() - root.contention_time_ns) <= kWindowNs;
   const bool is_contended = update_contention(transaction, root) >= kWindowContentionLevel ||
                             has_queue(root.resource) ||
                             has_queue(directory.get_root_upgrade_resource());
-  return is_contended && is_written_by_several_nodes(transaction.get_session(), root);
+  return is_contended && follows_other_writer;
 }
 
 Task<Status> renew_write_window(Transaction& transaction, InodeId id) {

@@ -104,6 +104,32 @@ TEST_F(SharedRootTest, ChangeAdvancesATimeThatAFencedNodeHasReported) {
   EXPECT_GT(get_attributes(1, directory).modification_time_ns, reported_time_ns);
 }
 
+// In a window, nodes report their own clocks, so a time could go back with only one writer.
+TEST_F(SharedRootTest, OneWriterAndManyReadersOpenNoWindow) {
+  create_entries(10, S_IFREG | 0644);
+  simulator.run_for(3s);
+  create_file(1, directory, "earlier");
+  simulator.run_for(3s);
+  const uint64_t window_count = get_counter("fs.write_windows_opened");
+  uint32_t reader_count = kNodeCount - 1;
+  const auto poll_directory = [&](uint32_t node) -> Task<> {
+    for (int index = 0; index < 200; ++index) {
+      EXPECT_TRUE(co_await get_node(node).get_attributes(directory));
+      co_await sleep_for(100us);
+    }
+    --reader_count;
+  };
+  for (uint32_t node = 1; node < kNodeCount; ++node) {
+    cluster.spawn_client(node, poll_directory(node));
+  }
+  for (int index = 0; index < 8; ++index) {
+    create_file(0, directory, fmt::format("message-{}", index));
+    simulator.run_for(2ms);
+  }
+  ASSERT_TRUE(simulator.run_until([&] { return reader_count == 0; }));
+  EXPECT_EQ(get_counter("fs.write_windows_opened"), window_count);
+}
+
 // Every writer of one page needs the root exclusively, whether or not a write window is open.
 TEST_F(SharedRootTest, WritersProceedAfterTheDirectoryShrinksToOnePageInAWindow) {
   // A failing rmdir merges the empty buckets before the first entry, so that is in the last one.
