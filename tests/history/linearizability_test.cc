@@ -36,7 +36,7 @@ bool has_serial_order(const History& history, std::span<const Step> steps, const
 
 std::vector<Operation> draw_operations(std::mt19937_64& random) {
   constexpr std::array kKinds = {Kind::kDeliver, Kind::kDeliver, Kind::kLink, Kind::kMove,
-                                 Kind::kUnlink,  Kind::kRead,    Kind::kRead};
+                                 Kind::kUnlink,  Kind::kRead,    Kind::kRead, Kind::kStat};
   std::vector<Operation> operations(kOperationCount);
   Time start = 0;
   for (Operation& operation : operations) {
@@ -44,6 +44,9 @@ std::vector<Operation> draw_operations(std::mt19937_64& random) {
     operation.target = random() % 2;
     operation.source = 1 - operation.target;
     operation.value = 1 + random() % 2;
+    if (operation.kind == Kind::kStat) {
+      operation.value = get_file_size(operation.value);
+    }
     if (operation.kind != Kind::kDeliver && random() % 3 == 0) {
       operation.error = operation.kind == Kind::kLink ? EEXIST : ENOENT;
     }

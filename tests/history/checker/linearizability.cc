@@ -11,6 +11,7 @@
 #include <bitset>
 #include <boost/container_hash/hash.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <deque>
 
 namespace tandemfs::history {
 namespace {
@@ -21,6 +22,8 @@ constexpr size_t kMaxPendingCount = 1024;
 constexpr size_t kMaxConfigurationCount = 4'000'000;
 constexpr size_t kMaxViolationCount = 50;
 constexpr size_t kEvidenceStepCount = 24;
+// A file is expected to be gone after this many later mutations of its group.
+constexpr size_t kMaxLifetimeMutationCount = 200;
 
 using SlotSet = std::bitset<kMaxPendingCount>;
 
@@ -245,9 +248,54 @@ class Search {
   bool is_bound_exceeded_ = false;
 };
 
+// Whether a stat near the publication `steps[index]` has found the size of its file.
+bool has_matching_stat(const History& history, std::span<const Step> steps, size_t index) {
+  const Operation& publication = *steps[index].operation;
+  const size_t size = get_file_size(publication.value);
+  size_t mutation_count = 0;
+  for (const Step& step : steps.subspan(index - std::min(index, kMaxPendingCount))) {
+    const Operation& operation = *step.operation;
+    if (operation.kind == Kind::kStat && operation.is_successful() && operation.value == size &&
+        !history.is_before(operation, publication)) {
+      return true;
+    }
+    if (!is_observation(step) && history.is_before(publication, operation) &&
+        ++mutation_count == kMaxLifetimeMutationCount) {
+      break;
+    }
+  }
+  return false;
+}
+
+// Racing renames publish many files that nobody observes, and the orders of those multiply the
+// states. This search gives them all one id that no observation matches, so an order that it finds
+// is also one of `steps`. It may miss an order.
+bool has_order_without_unobserved_ids(const History& history, std::span<const Step> steps) {
+  boost::unordered_flat_set<uint64_t> read_ids;
+  for (const Step& step : steps) {
+    if (step.operation->kind == Kind::kRead) {
+      read_ids.insert(step.operation->value);
+    }
+  }
+  std::deque<Operation> copies;
+  std::vector<Step> reduced_steps(steps.begin(), steps.end());
+  for (size_t index = 0; index < steps.size(); ++index) {
+    const Operation& operation = *steps[index].operation;
+    if ((operation.kind == Kind::kDeliver || operation.kind == Kind::kLink) &&
+        !read_ids.contains(operation.value) && !has_matching_stat(history, steps, index)) {
+      reduced_steps[index].operation = &copies.emplace_back(operation);
+      copies.back().value = kUnobservedFileId;
+    }
+  }
+  return Search(history, reduced_steps).find_violations().empty();
+}
+
 }  // namespace
 
 std::vector<Violation> check_linearizability(const History& history, std::span<const Step> steps) {
+  if (has_order_without_unobserved_ids(history, steps)) {
+    return {};
+  }
   return Search(history, steps).find_violations();
 }
 

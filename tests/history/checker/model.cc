@@ -53,14 +53,17 @@ bool apply_name_step(const Step& step, State& state) {
     case Kind::kUnlink:
       state.slots[operation.target] = 0;
       if (step.disturbance) {
-        state.volatile_unlinks.push_back({&step, file_id});
+        // A late unlink must tell this file from other unobserved ones.
+        state.volatile_unlinks.push_back(
+            {&step, file_id == kUnobservedFileId ? file_id + 1 + operation.start : file_id});
         std::ranges::sort(state.volatile_unlinks);
       }
       return file_id != 0;
     case Kind::kRead:
       return file_id != 0 && file_id == operation.value;
     default:
-      return file_id != 0 && get_file_size(file_id) == operation.value;
+      return file_id != 0 && file_id < kUnobservedFileId &&
+             get_file_size(file_id) == operation.value;
   }
 }
 

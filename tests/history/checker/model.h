@@ -44,6 +44,9 @@ struct State {
   std::vector<VolatileUnlink> volatile_unlinks;
 };
 
+// File ids from this one on match no read and no stat.
+inline constexpr uint64_t kUnobservedFileId = uint64_t{1} << 63;
+
 // Whether the step leaves State::slots unchanged.
 bool is_observation(const Step& step);
 
