@@ -94,7 +94,7 @@ BucketReader::BucketReader(Session& session, const Inode& directory, const Direc
        std::ranges::any_of(*children, [](const DirectoryChild& child) { return child.is_index; }));
   const auto sparse = session.sparse_directories.find(directory_.number);
   is_sparse_ = uses_snapshots_ && sparse != session.sparse_directories.end() &&
-      (get_time() < sparse->second || !get_mergeable_change_time_ns(session, root));
+               (get_time() < sparse->second || !get_mergeable_change_time_ns(session, root));
 }
 
 // While the index is locked no bucket changes its range, so its length shows whether it is empty.
