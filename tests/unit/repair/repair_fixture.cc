@@ -41,6 +41,10 @@ void RepairTest::SetUp() {
     const std::string name = fmt::format("{:0200}", index);
     create_file(index % 2, large, name, name);
   }
+  // Contention has spread those over many buckets. One node's names fill them instead.
+  for (int index = 0; index < 200; ++index) {
+    create_file(0, large, std::to_string(index));
+  }
   const InodeId outer = create_directory(0, root, "a");
   create_file(1, create_directory(0, create_directory(1, outer, "b"), "c"), "deep", "deep");
   create_directory(0, root, "empty");
