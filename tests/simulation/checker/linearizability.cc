@@ -138,6 +138,9 @@ class Search {
   // Tries the loss of more changes first.
   void prefer_rollback() { prefers_rollback_ = true; }
 
+  // Does so at `failure` alone.
+  void prefer_rollback_at(const NodeFailure& failure) { lossy_failure_ = &failure; }
+
   // Visits only one order of the volatile changes that lead to a state, and so may miss the valid
   // one.
   void ignore_order() { ignores_order_ = true; }
@@ -226,7 +229,7 @@ class Search {
         for (size_t change = changes.size(); change-- > first_lossy;) {
           steps.push_back({Step::Type::kRollBack, index, change});
         }
-        if (prefers_rollback_) {
+        if (prefers_rollback_ || event.failure == lossy_failure_) {
           std::ranges::reverse(steps);
         }
       } else if (!event.operation->return_time && index == frontier.pending.front()) {
@@ -324,6 +327,7 @@ class Search {
   CrashModel model_;
   std::optional<std::set<FileTag>> lossy_files_;
   bool prefers_rollback_ = false;
+  const NodeFailure* lossy_failure_ = nullptr;
   bool ignores_order_ = false;
   std::vector<SearchFrame> stack_;
   boost::unordered_flat_set<uint64_t> visited_;
@@ -332,7 +336,7 @@ class Search {
   CrashModel::TransientState furthest_state_;
 };
 
-Status search_for_order(const std::function<Search()>& make_search) {
+Status search_for_order(const std::function<Search()>& make_search, const FaultLog& faults) {
   Status status = make_search().run(kMaxAttemptStateCount);
   if (status || status.error().code != E2BIG) {
     return status;
@@ -353,6 +357,15 @@ Status search_for_order(const std::function<Search()>& make_search) {
         return {};
       }
       lossy_files.merge(search.get_blocking_files());
+    }
+  }
+  // A loss that shows only many failures later is too far back for the attempts above.
+  for (const NodeFailure& failure : faults.failures) {
+    Search search = make_search();
+    search.ignore_order();
+    search.prefer_rollback_at(failure);
+    if (search.run(kMaxAttemptStateCount, lossy_files)) {
+      return {};
     }
   }
   return make_search().run(kMaxStateCount);
@@ -376,7 +389,7 @@ Status check_linearizability(const History& history, const FaultLog& faults) {
       }
       return Search(history, operations, faults, std::move(model));
     };
-    TRY(search_for_order(make_search));
+    TRY(search_for_order(make_search, faults));
   }
   return {};
 }
