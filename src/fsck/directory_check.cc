@@ -52,7 +52,7 @@ class DirectoryChecker {
     for (size_t index = 0; index < directories_.size(); ++index) {
       const Tally& tally = tallies_[index];
       if (tally.stated_subdirectory_count != tally.subdirectory_count &&
-          !(may_be_unknown && tally.stated_subdirectory_count == kUnknownSubdirectoryCount)) {
+          (!may_be_unknown || tally.stated_subdirectory_count != kUnknownSubdirectoryCount)) {
         context_.add_error("directory {:#x} has subdirectory_count {}, but {} subdirectories",
                            directories_[index].address, tally.stated_subdirectory_count,
                            tally.subdirectory_count);
