@@ -31,7 +31,18 @@ allow 800/s:
 We expected the two rows to agree. But a rename is invisible until it is durable, page by page, and
 the `tmp/` of a lone node is one page, because only other nodes' contention splits it. Every lookup
 in it waits for the latest rename's flush. The two-phase rename does that under the mutex, and gains
-nothing. Splitting on such waits, or tracking visibility for each name, has not been tried.
+nothing.
+
+A lookup or creation now waits only if a rename of its own name is in flight. The node keeps those names by
+directory and hash, not by page, so that a split cannot lose them. Splitting on such waits was the other idea;
+it would have cost 16 pages for each busy mailbox. One node, 16 threads, 1 ms flush, single runs:
+
+| | Mounts | Ioctl | Two-phase |
+| --- | --- | --- | --- |
+| `--disable name_visibility` | 1,456/s | 765/s | 618/s |
+| Default | 4,029/s | 3,682/s | 1,566/s |
+
+Without the wait for the name itself (the planted bug `kShowUndurableName`), 3 of 722 simulator seeds fail.
 
 ## Decision
 

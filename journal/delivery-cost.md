@@ -1,4 +1,6 @@
-# What a delivery costs, and why 64 mounts reach 10,000 a second
+# What a delivery costs, and why 64 mounts reach 15,000 a second
+
+The sections up to [the second round](#second-round-from-10000-to-15000) describe the system at 10,000.
 
 ## Roofline
 
@@ -90,10 +92,110 @@ programs. Pinning and shared addresses help only nodes that share a machine, and
 Concurrent renames (`concurrent-renames.md`) remove the latency limit and meet the CPU limit at about
 14,000 a second.
 
-## Not tried
+## Second round: from 10,000 to 15,000
 
-- Fewer messages: sending the home writes with the journal write, and releases with the next request.
-- Requesting the target's bucket before the rename, where the name repeats the temporary one.
-- Synchronous paths for cached locks and pages, which would remove most coroutine frames, and a TLS
-  library with less work for each record; OpenSSL is 7 to 11% of all samples.
-- A sibling pointer in each bucket, so that a stale hint costs one round trip and not three.
+### The servers were waiting for a CPU
+
+We had read the idle third of the CPUs as slow wakeups. `perf sched latency` showed something else: a block
+loop waited 0.35 ms in a run queue for each wakeup, and other threads 0.11 ms, while 43% of the CPU time was
+idle. This kernel packs wakeups onto busy CPUs, and a server's delay is in the serial section of every node.
+
+| 64 nodes, single runs of 2 or 3 s on a running cluster | Deliveries/s |
+| --- | --- |
+| Default | 8,112 to 8,626 |
+| A slice of 100 µs (`sched_runtime`) for the servers; for the nodes too | 7,647; 7,998 |
+| The servers' scheduling groups at nice -20 | 10,788 |
+| `SCHED_RR` for the block server alone; for the lock servers alone | 7,900; 10,669 |
+| **`SCHED_RR` for both** | 12,011; 11,885 |
+| For the nodes too | 7,591 |
+| For both, with the nodes in `SCHED_BATCH`; at nice 19 | 10,807; 8,013 |
+| **For both, with each node bound to a CPU** | 14,956 |
+| The same, with the generator bound too | 17,556; in a later trial 14,413 against 16,105 |
+
+Binding gained nothing on 1, 4 and 16 nodes, and sets of 2 or 4 CPUs were worse than one. Eight lock servers
+were slower than three, 13,512 against 14,923, because fewer messages share a packet.
+
+Binding the nodes to all CPUs was a mistake. A real-time server stays on its CPU, and the nodes there waited
+up to 0.5 s. `cluster up` now gives the servers a third of the CPUs to themselves. Medians of three:
+
+| CPUs for the servers | Deliveries/s | p99, ms | Longest delivery, ms |
+| --- | --- | --- | --- |
+| Any of the 32 | 15,007 | 55 | 459 |
+| 6 | 12,747 | 37 | 65 |
+| 8 | 14,312 | 33 | 49 |
+| **10** | 15,508 | 31 | 57 |
+
+Both changes matter only where servers and nodes share a machine, as in the reference set-up.
+
+### What each change gains alone
+
+Six clusters were up at once, so all rates suffer from first writes to memory. Three rounds, with cached
+directory entries and with the nodes bound to all CPUs.
+
+| Turned off | Deliveries/s | Verdict |
+| --- | --- | --- |
+| Nothing | 12,208; 13,856; 14,805 | |
+| `server_priority` | 7,346; 5,727; 7,679 | Half the rate, once the nodes are bound |
+| Binding | 9,818; 10,014; 10,033 | A quarter |
+| `rename_prediction` | 11,228; 11,856; 13,788 | 7 to 14%; 12% in the simulator, which has no CPU limit |
+| `directory_entries` | 11,140; 13,247; 14,285 | 4 to 9%; 12% once the CPUs were divided. Now off: `directory-entries.md` |
+| `deferred_return` | 12,659; 11,360; 15,369 | Nothing measurable here. It saves packets: `separate-machines.md` |
+| The disk, by tmpfs | 17,854; 16,678; 17,943 | |
+
+**Prediction** fetches the target's bucket when the temporary file is created, where recent renames kept
+the name. The maildir convention and the benchmark do. Programs that give the delivered file another name,
+as Postfix and Dovecot do, gain nothing. The fetch is a read-only transaction, so it also repairs stale index
+hints, whose lookups fell from 0.15 to under 0.01 for each delivery.
+
+**Deferred returns** need no timer. The lock simply stays cached until the node next sends a request to that
+server, so a revocation treats it like any other. A timer would have cost the wakeup that the batching saves.
+
+**Visibility for each name** is in `concurrent-renames.md`, and the block server's share in
+`block-server-durability.md`.
+
+### Polling, made safe
+
+Polling had collapsed under load, so a node now polls for 150 µs only while `/proc/loadavg` shows at most half
+as many runnable threads as it has CPUs. A rule based on how often a poll succeeds was rejected on paper: a
+saturated node always succeeds. Single runs on a machine with other work:
+
+| Polling, µs | `diff -r` of 1,178 entries, s | 1 node | 8 nodes, no added latency | 16 nodes |
+| --- | --- | --- | --- | --- |
+| 0 | 1.51 | 528 | 3,711 | 5,558 |
+| 60 | 0.59 | 539 | 3,050 | 6,089 |
+| **150** | 0.62 | 620 | 4,165 | 5,692 |
+| 400 | 0.66 | 598 | 4,292 | 5,213 |
+
+### The node's CPU time
+
+The generator's CPU time for each delivery follows the host's noise, so the node's is given as a multiple of it.
+Medians of three on 64 nodes.
+
+| Variant | Node / generator | Kept |
+| --- | --- | --- |
+| mimalloc | 3.06 | |
+| No coroutine for a cached lock or page, and ThinLTO | 2.91 | The first |
+| The same with huge pages for the heap | 2.81 | No |
+| The same with jemalloc and huge pages | 2.64 | No |
+| **The same with tcmalloc** | 2.62 | Yes: it reuses the block that was freed last |
+| A later commit | 2.88 | |
+| With ThinLTO | 2.80 | No: within the noise |
+| With ThinLTO and a profile of the same load | 2.61 | No: 0 to 8% more deliveries, for a build that must run a cluster |
+| With `-Os` | 2.97 | No |
+| Without address randomization | 2.75 | No |
+
+Keeping every vCPU out of its halt state with idle-priority loops changed nothing: 18,355 against 18,161.
+
+### What remains
+
+At 17,000 to 18,000 a second, 81% of the CPU time was busy, or 1.45 ms for each delivery: 0.8 in the node, 0.3 in
+the generator, 0.25 in the block server and 0.1 in the lock servers. The target leaves 0.8 ms at full use.
+About 60% is in the kernel, for 14 FUSE requests and 13 sends, each of which wakes a thread on another vCPU.
+A send costs 24 µs. The rest is flat, at 0.6 ns or more for each instruction, as with cold caches.
+
+Not built:
+
+- FUSE over io_uring, whose queue for each CPU avoids the remote wakeup. This kernel has it turned off.
+- Answering the create's lookup with ESTALE, so that its lock round trip leaves the directory's mutex. It would
+  use up the one retry that the rename guard needs.
+- A sibling pointer in each bucket, since prediction has removed the stale hints from the serial section.
