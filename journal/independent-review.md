@@ -90,7 +90,7 @@ power loss.
 
 A second reviewer, who had written none of it, read every change of `src/` against the promises above.
 Each test below failed before its fix, except the first, which came with the feature. The reviewer
-wrote all five fixes.
+wrote all six fixes, and nobody else has reviewed them.
 
 | Found by | Bug | Fix and test |
 | --- | --- | --- |
@@ -99,12 +99,13 @@ wrote all five fixes.
 | Seed 201422 on 146c252, one of 12,000 | A stat closed an ended window without a flush, and its node was fenced. A change in the window's 100 ms extension then left the reported mtime as it was. | bb5d306; `SharedRootTest.ChangeAdvances*` |
 | Seed 538 on bb5d306 | A write that extended a file waited for the size lock across a fence, and returned success after its redo had failed. Later calls gave EIO. 3839ece has the same code. The first such write of a node to a file that another knows now costs a flush. | eec2de5; `GrowthAnnouncementTest.*` |
 | Reading | On a nearly full volume, a create that had to split a shared root never returned. The wait for the upgrade released its few pages, and the wait for pages released the upgrade. | e552203; `SharedRootOnFullVolumeTest.*` |
+| Seed 407281 on e552203, one of 20,000 | One writer and polling readers opened a write window, on the evidence of another writer seconds earlier. A node with a slow clock then reported an earlier mtime. 3839ece has the same rule. The old rule still applies to a root with an ended window that no stat has closed, because requiring a second writer there failed `DeliveryModelTest.LateRenewal*`. | 47483f7; `SharedRootTest.OneWriterAndManyReadersOpenNoWindow` |
 
 Reading found nothing wrong in absorption, visibility for each name, deferred returns, the early fetch,
 the block server's commits, padding and lazy replies, or TLS. Relocated overwrites looked likely to
 outrun their claims on fragmented space, and did not (`FragmentedOverwriteTest`).
 
-Cached directory entries leave two weaknesses, both by design. After a whole machine has been paused past
+Cached directory entries, which are off by default, leave two weaknesses, both by design. After a whole machine has been paused past
 its lease, a few calls can follow an outdated name for 100 ms; `docs/guarantees.md` lists them. And a
 directory move waits for every thread that has been sent a cached entry to run once, so a starved thread on
 another node delays it. That was read, not measured.
@@ -121,10 +122,15 @@ another node delays it. That was read, not measured.
 | `ImageStoreTest` waits with `call_after_commit`; `ImageStampTest` pads the log | Yes. No assertion changed. |
 | Three `EntryCacheTest` cases wait on a path relative to its parent, or add a lookup | Yes. No assertion was removed, and the third covers one more bug. |
 | `simulate-deliveries` was split up, and verifies its results | Stricter. |
+| `ChangeFinishesAlthoughTheLastCallerSendsNoFurtherRequest` expects at least 2 confirmations by procfs, not exactly 2 | Slightly weaker: the setup, which may repeat, can supply them. The rename must still finish and be seen. |
+| The history test requires `fs.contended_entry_locks` in a second run, with `directory_entries` | Stricter. The default keeps its eleven faults, and the feature gets as many. |
+| The history checker allows 1,024 overlapping steps, not 256, and first searches with one id for unobserved files | Yes. That id matches no observation, so an order that it finds is a real one. The exact search decides the rest, and an exceeded bound still fails. |
+| The repair tests' large directory gains 200 names | The reviewer's own change, not yet checked by another. Wider contention splits had left the fullest bucket three names, and one test asserts four. No assertion changed, but the random damage now meets another layout. |
+| The simulator's search also guesses a loss at each failure in turn | The reviewer's own change, not yet checked by another. The model is unchanged, so an order that it finds is valid. |
 | Two `RecoveryTest` cases first append one byte | The reviewer's own change, not yet checked by another. They need an append that returns before it is durable, which the first no longer does. No assertion changed. |
 
-All other changes under `tests/` add cases or select the allocator. No limit, timeout, seed or expected value
-changed.
+All other changes under `tests/` add cases or select the allocator. No other limit, timeout, seed or expected
+value changed.
 
 ### Release rules
 
@@ -151,3 +157,27 @@ component of a listed path, polls one path at 500 Hz, and races up to eight rena
 
 The real mounts therefore show that absorption works through the kernel and through faults, and the simulator
 tests its conditions.
+
+### After the last fix
+
+On 47483f7, on one shared machine of 32 cores with a load average of up to 100. Later commits change
+`src/` only by formatting and one equivalent condition in `fsck`.
+
+| Run | Faults | Result | Longest isolated stall |
+| --- | --- | --- | --- |
+| Simulator, seeds 1 to 100,000 | | No violation; two seeds exceeded the checker's state limit | |
+| Simulator, 256 nodes, seeds 1 to 100 | | No violation | |
+| `tandemfs-history run --nodes 6`, default settings, three runs | 210 | No violation | 2.36 s |
+| With the preload library | 70 | No violation | 2.18 s |
+| With `two_phase_rename` | 70 | No violation | 2.50 s |
+| With `directory_entries` | 70 | No violation; 89,312 cached replies | 2.52 s |
+| `--nodes 8 --fault-types node-kill,lock-kill --concurrent-faults 1 --max-stall 3` | 30 | No violation | 2.07 s |
+
+The history runs have 450 faults, 9.2 million logged steps and at least 20,502 absorbed renames.
+
+- Seed 41205 passes since 4d921e5, whose search finds its order.
+- **Seed 69501 still fails as undecided**, and is not in `failed_seeds.txt`. The search orders an absorbed rename
+  after its absorber, because it returned later, and a stall of 2 s with many overlapping calls hides the
+  contradiction. Read from the log, the calls on the raced name fit the order `.73`, `.78` (absorbed), `.70`, the
+  two lookups, the unlink, `.83`, `.79`, `.82`, `.77`. No program has checked that. A search that tries an absorbed
+  rename before a rename that overlaps it would probably decide the seed.
