@@ -31,7 +31,8 @@ constexpr uint64_t kFirstNameCookie = 3;  // "." and ".." have 1 and 2.
 constexpr size_t kMaxPrefixEntryCount = 4096;
 constexpr size_t kMinPrefixBatchSize = 16;
 constexpr size_t kMaxPrefixBatchSize = 256;
-constexpr size_t kMaxMergesPerScan = 1024;
+// Covers all buckets that contention creates, so that they merge evenly.
+constexpr size_t kMaxMergesPerScan = 8192;
 
 // Sets `link_count` to that of the inode of `entry`, or to 0 if its name no longer refers to it.
 Task<> read_link_count(Session& session, InodeId id, const ListedEntry& entry,

@@ -97,25 +97,38 @@ Task<Result<bool>> merge_bucket(const Directory& directory, Path& path) {
 }
 
 Task<Status> merge_empty_buckets(Session& session, InodeId id, uint64_t hash,
-                                 int64_t max_change_time_ns = INT64_MAX) {
+                                 int64_t max_change_time_ns = INT64_MAX, bool merges_run = true) {
   return restructure_directory(session, id, [=](const Directory& directory) -> Task<Result<bool>> {
+    // A listing's merges take seconds. They end if other nodes have begun to write meanwhile.
+    if (max_change_time_ns != INT64_MAX) {
+      const DirectoryNode root = CO_TRY(co_await directory.read_root(LockMode::kShared));
+      const auto limit_ns =
+          get_mergeable_change_time_ns(directory.get_transaction().get_session(), root);
+      if (!limit_ns || *limit_ns < max_change_time_ns) {
+        co_return true;
+      }
+    }
     Path path = CO_TRY(co_await directory.read_path(hash, LockMode::kShared));
     if (path.back().contention_time_ns > max_change_time_ns) {
       co_return true;
     }
     const bool has_merged = CO_TRY(co_await merge_bucket(directory, path));
-    co_return !has_merged;
+    co_return !has_merged || !merges_run;
   });
 }
 
 // One at a time: concurrent merges of one run of empty buckets all need the same next neighbor,
-// so each step would restart all of them.
+// so each step would restart all of them. A listing's are in random order, because a sweep leaves
+// one bucket with much of the hash range, at which all writers queue if they return before its end.
 Task<> run_pending_merges(Session& session, InodeId id) {
   std::map<uint64_t, int64_t>& hashes = session.pending_merges.at(id);
   while (!hashes.empty()) {
-    const auto merge = hashes.extract(hashes.begin());
+    const auto next = hashes.lower_bound(generate_random() & kMaxNameHash);
+    const auto merge = hashes.extract(next != hashes.end() ? next : hashes.begin());
+    const bool merges_run = merge.mapped() == INT64_MAX || hashes.empty();
     // The only failure is corruption, which has been logged.
-    std::ignore = co_await merge_empty_buckets(session, id, merge.key(), merge.mapped());
+    std::ignore =
+        co_await merge_empty_buckets(session, id, merge.key(), merge.mapped(), merges_run);
   }
   session.pending_merges.erase(id);
 }
