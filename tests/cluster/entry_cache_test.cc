@@ -108,10 +108,12 @@ class EntryCacheTest : public ClusterTest {
   // Pauses node 2, caches `cached`, and starts to rename "from/source" to "to/target". The target's
   // lookup waits for node 2, while the kernel holds the i_rwsem of both parents.
   std::future<int> start_stalled_rename(const Path& base, const Path& cached) {
-    write_file(get_mount(2) / base / "to/other", "");
     source_parent = open_file(local / base / "from", O_PATH);
     FileDescriptor target_parent = open_file(local / base / "to", O_PATH);
+    const FileDescriptor remote_target_parent = open_file(get_mount(2) / base / "to", O_PATH);
     use_path(local / base / cached, 100ms);
+    // Last and without a path walk, so that node 2 holds this directory's root page and no other.
+    EXPECT_EQ(get_errno(mknodat(remote_target_parent.get(), "other", S_IFREG | 0644, 0)), 0);
     pause_process("node-2");
     std::this_thread::sleep_for(120ms);  // Every entry expires, so all get a new timeout together.
     use_path(local / base / cached, 0ms);
