@@ -117,8 +117,7 @@ while another node is waiting.
 restart released the bucket too, so the rename queued again behind 63 nodes and then found another
 inode there. Keeping the locks below the missing one gave 352 a second. `one-name.md` has the rest.
 
-**Open: one node's concurrent renames.** A lone node's `tmp/` never splits, and a lookup waits for
-the flush of the latest rename in its page. Renames of cold files out of one directory also get one
+**Open: renames of cold files.** One node's concurrent renames of them out of one directory get one
 journal record each, probably because the root is held exclusively while they read.
 
 `name-locks-and-forwarding.md` covers locks on single names and forwarding.
