@@ -8,16 +8,16 @@ $nodes << END
 64 15567 15462 16175
 END
 $p50 << END
-4000 3.6 3.6 3.6
-8000 8.0 4.4 8.4
-10000 10.6 8.2 68.6
-12000 786.4 53.8 1097.7
+4000 4.4 4.2 4.9
+8000 4.8 4.5 5.4
+10000 5.1 4.9 5.6
+12000 5.8 5.4 6.2
 END
 $p99 << END
-4000 7.4 7.3 7.7
-8000 81.9 9.1 85.0
-10000 64.0 25.6 487.4
-12000 1130.5 462.8 2031.6
+4000 8.1 7.3 13.6
+8000 9.1 7.8 14.6
+10000 10.0 9.0 15.0
+12000 20.7 13.7 30.5
 END
 
 set terminal svg size 960,380 font "sans,13" background "white"
@@ -31,11 +31,10 @@ set ylabel "Deliveries/s"
 plot [0:66] [0:20000] $nodes with yerrorlines linewidth 2 title "Measured", \
   651 * x dashtype 2 linecolor "gray40" title "Linear"
 
-set title "Latency against load (64 nodes, busy host)"
+set title "Latency against load (64 nodes)"
 set xlabel "Offered deliveries/s"
 set ylabel "Latency, ms"
 set xtics 2000
-set logscale y
-plot [2000:13000] [1:3000] $p50 with yerrorlines linewidth 2 title "p50", \
+plot [0:13000] [0:40] $p50 with yerrorlines linewidth 2 title "p50", \
   $p99 with yerrorlines linewidth 2 title "p99", 25 dashtype 2 linecolor "gray40" title "p99 target"
 unset multiplot
