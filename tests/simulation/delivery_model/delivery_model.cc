@@ -165,11 +165,16 @@ Task<> DeliveryModel::deliver_messages(FileSystem& file_system, Mount& mount) {
     co_await wait_for_kernel();
     const Status sync_status = co_await file_system.sync(file);
     CHECK(sync_status.has_value());
-    co_await mount.lock();
+    if (!options_.uses_rename_ioctl) {
+      co_await mount.lock();
+    }
     co_await wait_for_kernel();
     file_system.drop_references((co_await file_system.lookup({}, temporary, name)).value().id, 1);
     co_await wait_for_kernel();
-    const Result<Attributes> target = co_await file_system.lookup({}, delivered, target_name);
+    Result<Attributes> target = make_error(ENOENT);
+    if (!options_.uses_rename_ioctl) {
+      target = co_await file_system.lookup({}, delivered, target_name);
+    }
     if (previous_file) {
       file_system.drop_references(*previous_file, 1);
     }
@@ -178,7 +183,9 @@ Task<> DeliveryModel::deliver_messages(FileSystem& file_system, Mount& mount) {
     (co_await file_system.rename({}, temporary, name, delivered, target_name, RenameMode::kReplace))
         .value();
     record_rename(target_name, id, first_concurrent_index);
-    mount.unlock();
+    if (!options_.uses_rename_ioctl) {
+      mount.unlock();
+    }
     if (target) {
       file_system.drop_references(target->id, 1);
     }

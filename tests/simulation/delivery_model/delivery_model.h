@@ -23,6 +23,8 @@ class DeliveryModel {
     uint32_t race_percent = 100;
     uint32_t readers_per_node = 0;
     uint32_t prefill_count = 0;
+    // Renames as the preload library does: without the mount's lock and the target's lookup.
+    bool uses_rename_ioctl = false;
     OptimizationOptions optimizations;
   };
 

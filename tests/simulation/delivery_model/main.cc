@@ -32,6 +32,7 @@ void print_counters_per_delivery(const std::map<std::string, uint64_t>& initial_
 int run_program(int argc, char** argv) {
   DeliveryModel::Options options;
   uint32_t duration_seconds = 15;
+  uint32_t idle_seconds = 0;
   bool prints_counters = false;
   CLI::App app("Delivers into one directory in simulated time, with free CPU and bandwidth.");
   app.option_defaults()->always_capture_default();
@@ -50,6 +51,8 @@ int run_program(int argc, char** argv) {
   app.add_option("--readers", options.readers_per_node, "Threads of each node that read --names");
   app.add_option("--prefill", options.prefill_count, "Entries that the directory has at the start");
   app.add_option("--duration", duration_seconds, "Simulated seconds");
+  app.add_option("--idle", idle_seconds, "Then pause for this many seconds, and run again");
+  app.add_flag("--preload", options.uses_rename_ioctl, "Rename outside the serial section");
   app.add_flag("--no-absorption", options.optimizations.disables_rename_absorption,
                "Make every rename take its turn at the target's bucket");
   app.add_flag("--counters", prints_counters, "Print the last second's counts a delivery");
@@ -57,13 +60,17 @@ int run_program(int argc, char** argv) {
   spdlog::set_level(spdlog::level::warn);
   DeliveryModel model(options);
   fmt::print("second  deliveries  p50 ms  p99 ms  max ms\n");
-  for (uint32_t second = 1; second <= duration_seconds; ++second) {
+  const uint32_t last_second = idle_seconds > 0 ? 2 * duration_seconds : duration_seconds;
+  for (uint32_t second = 1; second <= last_second; ++second) {
+    if (second == duration_seconds + 1) {
+      model.suspend_deliveries(std::chrono::seconds(idle_seconds));
+    }
     const auto counters = Counter::get_all_values();
     const std::vector<Duration> latencies = model.run_deliveries(std::chrono::seconds(1));
     fmt::print("{:6}  {:10}  {:6.1f}  {:6.1f}  {:6.1f}\n", second, latencies.size(),
                get_percentile_ms(latencies, 50), get_percentile_ms(latencies, 99),
                get_percentile_ms(latencies, 100));
-    if (prints_counters && second == duration_seconds) {
+    if (prints_counters && second == last_second) {
       print_counters_per_delivery(counters, latencies.size());
     }
   }
