@@ -3,6 +3,7 @@
 #include "base/counter.h"
 #include "fs/directory.h"
 #include "fs/features.h"
+#include "fs/window_time.h"
 
 namespace tandemfs {
 namespace {
@@ -10,6 +11,7 @@ namespace {
 Counter window_open_count("fs.write_windows_opened");
 Counter window_close_count("fs.write_windows_closed");
 Counter window_renewal_count("fs.write_window_renewals");
+Counter stored_limit_count("fs.window_time_limits_stored");
 Counter yielded_root_count("fs.exclusive_roots_yielded");
 
 constexpr int64_t kWindowNs = 1'000'000'000;
@@ -18,8 +20,6 @@ constexpr int64_t kWindowExtensionNs = kWindowNs / 10;
 // A change renews a window of this age, plus an offset for each node of up to kRenewalSpreadNs.
 constexpr int64_t kMinRenewalAgeNs = kWindowNs * 7 / 10;
 constexpr int64_t kRenewalSpreadNs = kWindowNs / 5;
-// Forgetting a reported time matters only if the wall clock is then set back.
-constexpr size_t kMaxPolledDirectoryCount = 4096;
 constexpr uint16_t kWindowContentionLevel = 3 * kContentionStep;
 // With this many other writers queued for the root, a window opens without further evidence.
 constexpr uint32_t kWindowWriterCount = 3;
@@ -34,9 +34,8 @@ constexpr uint32_t kSoleWriterChangeCount = 8;
 constexpr int64_t kMaxClockLagNs = kWindowNs / 4;
 
 // The time since the window was opened by this node's clock, or past its end if implausible.
-// The reported times run from change_time_ns, which may be ahead of every clock, at this rate.
-int64_t get_window_age_ns(const DirectoryNode& root, int64_t time_ns = get_wall_time_ns()) {
-  const int64_t age_ns = time_ns - (root.write_window_end_ns - kWindowNs);
+int64_t get_window_age_ns(const DirectoryNode& root) {
+  const int64_t age_ns = get_wall_time_ns() - (root.write_window_end_ns - kWindowNs);
   return age_ns < -kMaxClockLagNs ? 2 * kWindowNs : std::max<int64_t>(age_ns, 0);
 }
 
@@ -71,10 +70,10 @@ void advance_times(DirectoryNode& root, int64_t time_ns = get_wall_time_ns()) {
 
 // Sets the times to the end of the window, which is later than any time reported within it.
 void close_write_window(DirectoryNode& root) {
-  if (std::exchange(root.write_window_end_ns, 0) != 0) {
+  if (root.write_window_end_ns != 0) {
     window_close_count.add();
-    root.change_time_ns += kWindowNs;
-    root.modification_time_ns = root.change_time_ns;
+    root.modification_time_ns = root.change_time_ns = get_window_time_limit_ns(root);
+    root.write_window_end_ns = 0;
     root.contention_count = kContentionStep;  // The writers may only have been delayed.
   }
 }
@@ -82,8 +81,8 @@ void close_write_window(DirectoryNode& root) {
 // Starts or extends the window as of `change_time_ns`, when an entry changed.
 void open_write_window(DirectoryNode& root, int64_t change_time_ns = get_wall_time_ns()) {
   window_open_count.add();
-  if (root.write_window_end_ns != 0) {
-    root.change_time_ns += std::min(get_window_age_ns(root, change_time_ns), kWindowNs);
+  if (change_time_ns + kWindowNs < root.write_window_end_ns) {  // The opener's clock is ahead.
+    root.change_time_ns = get_window_time_limit_ns(root);
   }
   advance_times(root, change_time_ns);
   root.write_window_end_ns = change_time_ns + kWindowNs;
@@ -143,6 +142,29 @@ void schedule_window_renewal(Session& session, InodeId id) {
   if (session.pending_window_renewals.insert_or_assign(id, get_wall_time_ns()).second) {
     session.scope.spawn(run_window_renewal(session, id));
   }
+}
+
+// Sets the times of `root`, which has a window, to those that a stat reports.
+Task<Status> resolve_window_time(const Directory& directory, DirectoryNode& root) {
+  Transaction& transaction = directory.get_transaction();
+  if (get_window_age_ns(root) < kWindowNs) {
+    const int64_t limit_ns = get_window_time_limit_ns(root);
+    const int64_t time_ns = co_await advance_window_time(*transaction.get_session().locks, root);
+    root.modification_time_ns = root.change_time_ns = time_ns;
+    if (time_ns < limit_ns) {
+      co_return {};
+    }
+    CO_TRY(co_await directory.upgrade_shared_root());
+    stored_limit_count.add();
+  } else {
+    // From now on, every change must update the times.
+    CO_TRY(co_await directory.upgrade_shared_root());
+    close_write_window(root);
+  }
+  root.store(transaction);
+  // If a crash restored the old window, a change in it would leave the reported time as it is.
+  transaction.require_durability();
+  co_return {};
 }
 
 Task<Status> return_success() { co_return {}; }
@@ -247,26 +269,7 @@ Task<Status> Directory::set_modification_time(int64_t time_ns) const {
 Task<Result<Attributes>> Directory::get_attributes() const {
   DirectoryNode root = CO_TRY(co_await read_root(LockMode::kShared));
   if (root.write_window_end_ns != 0) {
-    LocalNode& node = transaction_->get_session().node;
-    if (node.last_window_times_ns.size() > kMaxPolledDirectoryCount) {
-      node.last_window_times_ns.clear();
-    }
-    int64_t& last_time_ns = node.last_window_times_ns[root.get_address()];
-    // The low bits are the node id, so that two nodes never report the same time.
-    const int64_t earliest_ns =
-        std::max(root.change_time_ns + get_window_age_ns(root), last_time_ns);
-    const int64_t time_ns =
-        (earliest_ns / kMaxNodeCount + 1) * kMaxNodeCount + node.options.node_id;
-    if (time_ns < root.change_time_ns + kWindowNs) {
-      root.modification_time_ns = root.change_time_ns = last_time_ns = time_ns;
-    } else {
-      // From now on, every change must update the times.
-      CO_TRY(co_await upgrade_shared_root());
-      close_write_window(root);
-      root.store(*transaction_);
-      // If a crash reopened the window, a change in it would leave the reported time as it is.
-      transaction_->require_durability();
-    }
+    CO_TRY(co_await resolve_window_time(*this, root));
   }
   Attributes attributes = inode.get_attributes();
   if (inode.link_count != 0 && root.subdirectory_count != kUnknownSubdirectoryCount) {

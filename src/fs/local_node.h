@@ -43,8 +43,6 @@ struct LocalNode {
   WaitQueue entry_locks_destroyed;
   // Whether a referenced inode may have been freed while this node was not a member.
   bool has_rejoined = false;
-  // The latest time reported within a write window, by root page, for recently polled directories.
-  std::map<uint64_t, int64_t> last_window_times_ns;
 };
 
 }  // namespace tandemfs

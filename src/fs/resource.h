@@ -20,6 +20,7 @@ enum class ResourceClass : uint8_t {
   kBucket,
   kFile,
   kRegion,
+  kWindowTime,
 };
 
 inline constexpr int kResourceClassShift = 56;

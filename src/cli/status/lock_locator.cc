@@ -22,7 +22,8 @@ std::string_view get_lock_kind(ResourceId resource) {
       {ResourceClass::kListing, "listing"}, {ResourceClass::kDirectory, "directory"},
       {ResourceClass::kRoot, "root"},       {ResourceClass::kIndex, "index"},
       {ResourceClass::kBucket, "bucket"},   {ResourceClass::kFile, "file"},
-      {ResourceClass::kRegion, "region"},   {ResourceClass::kPageCache, "page_cache"}};
+      {ResourceClass::kRegion, "region"},   {ResourceClass::kPageCache, "page_cache"},
+      {ResourceClass::kWindowTime, "time"}};
   const auto kind = kinds.find(get_class(resource));
   return kind == kinds.end() ? "other" : kind->second;
 }
@@ -47,7 +48,8 @@ Task<Status> LockLocator::locate_lock(ResourceId resource, LockLocation& locatio
   using enum ResourceClass;
   const ResourceClass resource_class = get_class(resource);
   uint64_t address = get_resource_address(resource);
-  if (resource_class == kRoot || resource_class == kIndex || resource_class == kBucket) {
+  if (resource_class == kRoot || resource_class == kIndex || resource_class == kBucket ||
+      resource_class == kWindowTime) {
     const DirectoryPage page = CO_TRY(co_await read_page<DirectoryPage>(address));
     address = page.inode_address;
   } else if (resource_class != kListing && resource_class != kDirectory &&
