@@ -3,17 +3,11 @@
 #include <sodium/crypto_shorthash_siphash24.h>
 
 namespace tandemfs {
+namespace {
 
-uint64_t hash_name(const Superblock& superblock, std::string_view name) {
-  uint64_t hash = 0;
-  crypto_shorthash_siphash24(reinterpret_cast<uint8_t*>(&hash), as_byte_span(name).data(),
-                             name.size(), superblock.name_hash_key.data());
-  return hash & kMaxNameHash;
-}
-
-std::optional<std::vector<DirectoryEntry>> decode_entries(const DirectoryPage& page) {
-  std::vector<DirectoryEntry> entries;
-  entries.reserve(page.items.size() / 24 + 1);
+// Returns false at the first malformed entry.
+template <typename Visitor>
+bool visit_entries(const DirectoryPage& page, Visitor visit_entry) {
   uint64_t previous_hash = page.first_hash;
   for (ByteReader reader(page.items); !reader.empty();) {
     const auto hash = reader.read_struct<uint64_t>();
@@ -23,10 +17,43 @@ std::optional<std::vector<DirectoryEntry>> decode_entries(const DirectoryPage& p
     const auto name = reader.read_bytes(name_bytes.value_or(0));
     if (!hash || !inode_address || !type || !name || name->empty() || *hash < previous_hash ||
         *hash > page.last_hash) {
-      return std::nullopt;
+      return false;
     }
     previous_hash = *hash;
-    entries.push_back({*hash, *inode_address, *type, as_string_view(*name)});
+    visit_entry(DirectoryEntry{*hash, *inode_address, *type, as_string_view(*name)});
+  }
+  return true;
+}
+
+}  // namespace
+
+uint64_t hash_name(const Superblock& superblock, std::string_view name) {
+  uint64_t hash = 0;
+  crypto_shorthash_siphash24(reinterpret_cast<uint8_t*>(&hash), as_byte_span(name).data(),
+                             name.size(), superblock.name_hash_key.data());
+  return hash & kMaxNameHash;
+}
+
+std::optional<EntryPosition> locate_entry(const DirectoryPage& page, HashedName name) {
+  EntryPosition position;
+  const bool is_valid = visit_entries(page, [&](const DirectoryEntry& entry) {
+    if (position.entry || entry.hash > name.hash) {
+      return;
+    }
+    if (entry.hash == name.hash && entry.name == name.text) {
+      position.entry = entry;
+    } else {
+      position.offset += entry.get_encoded_bytes();
+    }
+  });
+  return is_valid ? std::optional(position) : std::nullopt;
+}
+
+std::optional<std::vector<DirectoryEntry>> decode_entries(const DirectoryPage& page) {
+  std::vector<DirectoryEntry> entries;
+  entries.reserve(page.items.size() / 24 + 1);
+  if (!visit_entries(page, [&](const DirectoryEntry& entry) { entries.push_back(entry); })) {
+    return std::nullopt;
   }
   return entries;
 }

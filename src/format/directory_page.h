@@ -68,7 +68,23 @@ inline constexpr size_t kMaxDirectoryChildCount = DirectoryPage::kCapacity / siz
 
 uint64_t hash_name(const Superblock& superblock, std::string_view name);
 
+// A name with its hash, so that an operation computes that once.
+struct HashedName {
+  HashedName(const Superblock& superblock, std::string_view name)
+      : text(name), hash(hash_name(superblock, name)) {}
+
+  std::string_view text;
+  uint64_t hash;
+};
+
+// The offset of an entry in the `items` of a bucket, or that at which to insert it.
+struct EntryPosition {
+  size_t offset = 0;
+  std::optional<DirectoryEntry> entry;
+};
+
 // Return nullopt for a malformed page. The names point into `page`.
+std::optional<EntryPosition> locate_entry(const DirectoryPage& page, HashedName name);
 std::optional<std::vector<DirectoryEntry>> decode_entries(const DirectoryPage& page);
 std::optional<std::vector<DirectoryChild>> decode_children(const DirectoryPage& page);
 

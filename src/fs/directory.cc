@@ -31,6 +31,14 @@ void DirectoryNode::store(Transaction& transaction) const {
   }
 }
 
+Result<EntryPosition> DirectoryNode::find_position(HashedName name) const {
+  const auto position = locate_entry(*this, name);
+  if (!position) {
+    return report_corrupt_page(get_address());
+  }
+  return *position;
+}
+
 Result<std::vector<DirectoryEntry>> DirectoryNode::get_entries() const {
   auto entries = decode_entries(*this);
   if (!entries) {
@@ -193,42 +201,41 @@ Task<Result<DirectoryNode>> Directory::find_bucket(uint64_t hash, LockMode mode,
   co_return std::move(path.back());
 }
 
-void Directory::depend_on_name_only(std::string_view name) const {
-  transaction_->depend_on_name_only(
-      {inode.id.number, hash_name(transaction_->get_session().superblock, name)});
+void Directory::depend_on_name_only(HashedName name) const {
+  transaction_->depend_on_name_only({inode.id.number, name.hash});
 }
 
-Task<Result<std::optional<EntryTarget>>> Directory::find_entry(std::string_view name,
+Task<Result<std::optional<EntryTarget>>> Directory::find_entry(HashedName name,
                                                                LockMode mode) const {
-  const uint64_t hash = hash_name(transaction_->get_session().superblock, name);
   const bool may_update =
-      mode == LockMode::kShared && !transaction_->get_session().prefetcher.is_path_step(hash);
-  const DirectoryNode bucket = CO_TRY(co_await find_bucket(hash, mode, may_update));
-  const auto entries = CO_TRY(bucket.get_entries());
-  for (const DirectoryEntry& entry : entries) {
-    if (entry.hash == hash && entry.name == name) {
-      co_return EntryTarget{entry.inode_address, entry.type};
-    }
+      mode == LockMode::kShared && !transaction_->get_session().prefetcher.is_path_step(name.hash);
+  const DirectoryNode bucket = CO_TRY(co_await find_bucket(name.hash, mode, may_update));
+  const EntryPosition position = CO_TRY(bucket.find_position(name));
+  if (!position.entry) {
+    co_return std::nullopt;
   }
-  co_return std::nullopt;
+  co_return EntryTarget{position.entry->inode_address, position.entry->type};
 }
 
-Task<Status> Directory::set_entry(std::string_view name, std::optional<EntryTarget> target,
+Task<Status> Directory::set_entry(HashedName name, std::optional<EntryTarget> target,
                                   ChangeKind kind) const {
   Session& session = transaction_->get_session();
-  const uint64_t hash = hash_name(session.superblock, name);
+  const uint64_t hash = name.hash;
   DirectoryNode bucket = CO_TRY(co_await find_bucket(hash, LockMode::kExclusive));
-  auto entries = CO_TRY(bucket.get_entries());
-  std::erase_if(entries,
-                [&](const auto& entry) { return entry.hash == hash && entry.name == name; });
-  if (target) {
-    entries.insert(std::ranges::upper_bound(entries, hash, {}, &DirectoryEntry::hash),
-                   {hash, target->inode_address, target->type, name});
+  const EntryPosition position = CO_TRY(bucket.find_position(name));
+  auto next = bucket.items.begin() + static_cast<ptrdiff_t>(position.offset);
+  if (position.entry) {
+    next = bucket.items.erase(next,
+                              next + static_cast<ptrdiff_t>(position.entry->get_encoded_bytes()));
   }
-  bucket.items = encode_entries(entries);
+  if (target) {
+    const DirectoryEntry entry{hash, target->inode_address, target->type, name.text};
+    const Bytes encoded = encode_entries({&entry, 1});
+    bucket.items.insert(next, encoded.begin(), encoded.end());
+  }
   const InodeId id = inode.id;
   if (bucket.items.size() > DirectoryPage::kCapacity) {
-    co_return transaction_->restart_after([&session, id, hash, name_bytes = name.size()] {
+    co_return transaction_->restart_after([&session, id, hash, name_bytes = name.text.size()] {
       return split_full_bucket(session, id, hash, name_bytes);
     });
   }

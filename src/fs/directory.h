@@ -23,6 +23,7 @@ struct DirectoryNode : DirectoryPage {
 
   uint64_t get_address() const { return get_resource_address(resource); }
   void store(Transaction& transaction) const;
+  Result<EntryPosition> find_position(HashedName name) const;
   Result<std::vector<DirectoryEntry>> get_entries() const;
   Result<std::vector<DirectoryChild>> get_children() const;
 };
@@ -49,6 +50,9 @@ class Directory {
       : inode(std::move(locked_inode)), transaction_(&transaction) {}
 
   Transaction& get_transaction() const { return *transaction_; }
+  HashedName make_hashed_name(std::string_view name) const {
+    return {transaction_->get_session().superblock, name};
+  }
   ResourceId get_root_resource() const {
     return make_resource(ResourceClass::kRoot, inode.directory_root_address);
   }
@@ -71,10 +75,10 @@ class Directory {
   Task<Status> prepare_change() const;
 
   // See Transaction::depend_on_name_only. Call it before any page is read.
-  void depend_on_name_only(std::string_view name) const;
+  void depend_on_name_only(HashedName name) const;
 
   // Pass kExclusive for a name that will be changed.
-  Task<Result<std::optional<EntryTarget>>> find_entry(std::string_view name, LockMode mode) const;
+  Task<Result<std::optional<EntryTarget>>> find_entry(HashedName name, LockMode mode) const;
 
   enum class ChangeKind : uint8_t {
     kCreation,  // The node is likely to rename the entry next, so it keeps the bucket's lock.
@@ -82,8 +86,7 @@ class Directory {
     kOther,
   };
   // Adds or replaces the entry, or removes it if `target` is nullopt.
-  Task<Status> set_entry(std::string_view name, std::optional<EntryTarget> target,
-                         ChangeKind kind) const;
+  Task<Status> set_entry(HashedName name, std::optional<EntryTarget> target, ChangeKind kind) const;
 
   // Updates the times after set_entry.
   Task<Status> record_change(int subdirectory_count_change = 0) const;

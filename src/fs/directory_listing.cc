@@ -40,7 +40,8 @@ Task<> read_link_count(Session& session, InodeId id, const ListedEntry& entry,
   link_count =
       co_await run_transaction(session, [&](Transaction& transaction) -> Task<Result<uint32_t>> {
         const Directory directory = CO_TRY(co_await Directory::open(transaction, id));
-        const auto target = CO_TRY(co_await directory.find_entry(entry.name, LockMode::kShared));
+        const auto target = CO_TRY(co_await directory.find_entry(
+            directory.make_hashed_name(entry.name), LockMode::kShared));
         if (!target || target->inode_address / kSectorBytes != entry.inode_number) {
           co_return 0;
         }

@@ -145,7 +145,6 @@ class ClusterFileSystem final : public FileSystem {
     const RenameRequest request{source_directory, source_name, target_directory, target_name, mode};
     return rename_latency.measure(
         supervisor_.run_operation([request, &caller](Transaction& transaction) {
-          transaction.get_session().rename_predictor.record_rename(request);
           return rename_entry(transaction, caller, request);
         }));
   }

@@ -122,7 +122,8 @@ Task<Result<Inode>> insert_new_inode(const Directory& directory, Creation creati
     CO_TRY(co_await store_xattrs(transaction, inode, creation.xattrs));
   }
   inode.store(transaction);
-  CO_TRY(co_await directory.set_entry(creation.name, EntryTarget::from_inode(inode),
+  CO_TRY(co_await directory.set_entry(directory.make_hashed_name(creation.name),
+                                      EntryTarget::from_inode(inode),
                                       Directory::ChangeKind::kCreation));
   CO_TRY(co_await directory.record_change(inode.id.is_directory ? 1 : 0));
 
@@ -145,7 +146,8 @@ Task<Status> repeat_creation(Transaction& transaction, const Creation& creation)
   const Directory directory = CO_TRY(
       co_await open_parent(transaction, kRootCredentials, creation.directory, creation.name));
   CO_TRY(co_await directory.prepare_change());
-  const auto existing = CO_TRY(co_await directory.find_entry(creation.name, LockMode::kExclusive));
+  const auto existing = CO_TRY(co_await directory.find_entry(
+      directory.make_hashed_name(creation.name), LockMode::kExclusive));
   if (existing) {
     co_return make_error(EEXIST);
   }
@@ -192,19 +194,21 @@ Task<Result<Inode>> load_entry_target(Transaction& transaction, EntryTarget targ
 Task<Result<Attributes>> look_up_name(Transaction& transaction, const Credentials& caller,
                                       InodeId directory_id, std::string_view name) {
   const Directory directory = CO_TRY(co_await open_parent(transaction, caller, directory_id, name));
-  directory.depend_on_name_only(name);
-  const auto target = CO_TRY(co_await directory.find_entry(name, LockMode::kShared));
+  const HashedName hashed_name = directory.make_hashed_name(name);
+  directory.depend_on_name_only(hashed_name);
+  const auto target = CO_TRY(co_await directory.find_entry(hashed_name, LockMode::kShared));
   if (!target) {
     co_return make_error(ENOENT);
   }
   transaction.get_session().prefetcher.record_access(Prefetcher::Access::kLookup,
-                                                     directory.inode.id, name, *target);
+                                                     directory.inode.id, hashed_name.hash, *target);
   if (!target->is_directory()) {
     transaction.expect_update(make_resource(ResourceClass::kFile, target->inode_address));
   }
   const Inode inode = CO_TRY(co_await load_entry_target(transaction, *target, LockMode::kShared));
   if (inode.id.is_directory) {
-    transaction.get_session().prefetcher.record_path_step(name, inode.directory_root_address);
+    transaction.get_session().prefetcher.record_path_step(hashed_name.hash,
+                                                          inode.directory_root_address);
   }
   transaction.add_reference(inode.id);
   co_return inode.get_attributes();
@@ -214,9 +218,10 @@ Task<Result<Attributes>> create_inode(Transaction& transaction, const Credential
                                       InodeId directory_id, std::string_view name,
                                       const NewInode& request, std::optional<int> open_flags) {
   const Directory directory = CO_TRY(co_await open_parent(transaction, caller, directory_id, name));
-  directory.depend_on_name_only(name);
+  const HashedName hashed_name = directory.make_hashed_name(name);
+  directory.depend_on_name_only(hashed_name);
   CO_TRY(co_await directory.prepare_change());
-  const auto existing = CO_TRY(co_await directory.find_entry(name, LockMode::kExclusive));
+  const auto existing = CO_TRY(co_await directory.find_entry(hashed_name, LockMode::kExclusive));
   if (existing && open_flags) {
     co_return co_await open_existing_file(transaction, caller, *existing, *open_flags);
   }
@@ -233,15 +238,16 @@ Task<Result<Attributes>> create_inode(Transaction& transaction, const Credential
   if (inode.id.is_directory) {
     co_return co_await Directory(transaction, inode).get_attributes();
   }
-  transaction.get_session().rename_predictor.record_creation(directory.inode.id, name);
+  transaction.get_session().rename_predictor.record_creation(directory.inode.id, hashed_name.hash);
   co_return inode.get_attributes();
 }
 
 Task<Result<Attributes>> link_inode(Transaction& transaction, const Credentials& caller,
                                     InodeId inode_id, InodeId directory_id, std::string_view name) {
   const Directory directory = CO_TRY(co_await open_parent(transaction, caller, directory_id, name));
+  const HashedName hashed_name = directory.make_hashed_name(name);
   CO_TRY(co_await directory.prepare_change());
-  const auto existing = CO_TRY(co_await directory.find_entry(name, LockMode::kExclusive));
+  const auto existing = CO_TRY(co_await directory.find_entry(hashed_name, LockMode::kExclusive));
   if (existing) {
     co_return make_error(EEXIST);
   }
@@ -262,7 +268,7 @@ Task<Result<Attributes>> link_inode(Transaction& transaction, const Credentials&
   ++inode.link_count;
   inode.change_time_ns = get_wall_time_ns();
   inode.store(transaction);
-  CO_TRY(co_await directory.set_entry(name, EntryTarget::from_inode(inode),
+  CO_TRY(co_await directory.set_entry(hashed_name, EntryTarget::from_inode(inode),
                                       Directory::ChangeKind::kOther));
   CO_TRY(co_await directory.record_change());
   transaction.require_durability();
@@ -274,13 +280,14 @@ Task<Status> remove_name(Transaction& transaction, const Credentials& caller, In
                          std::string_view name, bool is_directory,
                          std::optional<InodeId> expected_inode) {
   const Directory directory = CO_TRY(co_await open_parent(transaction, caller, directory_id, name));
+  const HashedName hashed_name = directory.make_hashed_name(name);
   CO_TRY(co_await directory.prepare_change());
-  const auto target = CO_TRY(co_await directory.find_entry(name, LockMode::kExclusive));
+  const auto target = CO_TRY(co_await directory.find_entry(hashed_name, LockMode::kExclusive));
   if (!target) {
     co_return make_error(ENOENT);
   }
   transaction.get_session().prefetcher.record_access(Prefetcher::Access::kRemoval,
-                                                     directory.inode.id, name, *target);
+                                                     directory.inode.id, hashed_name.hash, *target);
   Inode inode = CO_TRY(co_await load_entry_target(transaction, *target, LockMode::kExclusive));
   const ReferenceTable& references = transaction.get_session().node.references;
   if (expected_inode && references.resolve_alias(*expected_inode) != inode.id) {
@@ -295,7 +302,7 @@ Task<Status> remove_name(Transaction& transaction, const Credentials& caller, In
     CO_TRY(co_await EntryLock::prepare_change(transaction, inode));
   }
   remove_link(transaction, inode);
-  CO_TRY(co_await directory.set_entry(name, std::nullopt, Directory::ChangeKind::kOther));
+  CO_TRY(co_await directory.set_entry(hashed_name, std::nullopt, Directory::ChangeKind::kOther));
   CO_TRY(co_await directory.record_change(is_directory ? -1 : 0));
   transaction.set_redo({[directory_id, name = std::string(name),
                          id = inode.id](Transaction& redo_transaction) {

@@ -79,7 +79,7 @@ void Prefetcher::record_listed_files(InodeId directory, std::vector<uint64_t> in
   }
 }
 
-void Prefetcher::record_access(Access access, InodeId directory, std::string_view name,
+void Prefetcher::record_access(Access access, InodeId directory, uint64_t name_hash,
                                EntryTarget target) {
   if (older_listed_directories_.erase(directory.number) != 0) {
     listed_directories_.insert(directory.number);
@@ -94,20 +94,19 @@ void Prefetcher::record_access(Access access, InodeId directory, std::string_vie
     return;  // Most lookups are steps of a path.
   }
   add_credit(access, is_miss);
-  recent_lookups_.push_front({directory, hash_name(session_.superblock, name), inode});
+  recent_lookups_.push_front({directory, name_hash, inode});
   if (is_miss) {
     session_.scope.spawn(handle_miss(access, recent_lookups_.front()));
   }
 }
 
-void Prefetcher::record_path_step(std::string_view name, uint64_t root_address) {
+void Prefetcher::record_path_step(uint64_t name_hash, uint64_t root_address) {
   if (session_.node.options.optimizations.disables_prefetch) {
     return;
   }
-  const uint64_t hash = hash_name(session_.superblock, name);
   const ResourceId root = make_resource(ResourceClass::kRoot, root_address);
-  if (!is_path_step(hash)) {
-    directory_name_hashes_[hash % directory_name_hashes_.size()] = hash;
+  if (!is_path_step(name_hash)) {
+    directory_name_hashes_[name_hash % directory_name_hashes_.size()] = name_hash;
   } else if (session_.locks->get_cached_mode(root) == LockMode::kNone &&
              !session_.hints.is_shared(root_address)) {
     prefetched_root_count.add();

@@ -36,12 +36,12 @@ class Prefetcher {
   void record_listing(InodeId directory);
   // The files that a scan has found, in any order, or some more than kMaxOrderedFileCount of them.
   void record_listed_files(InodeId directory, std::vector<uint64_t> inode_numbers);
-  // Call it before locking the inode that `name` refers to.
-  void record_access(Access access, InodeId directory, std::string_view name, EntryTarget target);
+  // Call it before locking `target`.
+  void record_access(Access access, InodeId directory, uint64_t name_hash, EntryTarget target);
   // Mailboxes repeat the names of their subdirectories, such as "new". The lookup of such a name is
   // a step of a path: it does not precede a change of the parent, and probably precedes one of the
   // subdirectory, whose root page is therefore requested before the kernel takes its mutex.
-  void record_path_step(std::string_view name, uint64_t root_address);
+  void record_path_step(uint64_t name_hash, uint64_t root_address);
   bool is_path_step(uint64_t name_hash) const {
     return directory_name_hashes_[name_hash % directory_name_hashes_.size()] == name_hash;
   }

@@ -120,7 +120,7 @@ Task<Result<std::optional<Inode>>> load_source_early(EntryTarget entry,
 
 // The target name has had `source` and lost it again, so only the removal is left to do.
 Task<Result<RenameResult>> finish_absorbed_rename(const Credentials& caller, const Directory& from,
-                                                  std::string_view source_name, const Directory& to,
+                                                  HashedName source_name, const Directory& to,
                                                   Inode& source) {
   Transaction& transaction = from.get_transaction();
   const bool is_one_directory = from.inode.id == to.inode.id;
@@ -160,24 +160,24 @@ Task<Result<RenameResult>> rename_entry(Transaction& transaction, const Credenti
   const Directory to = CO_TRY(
       co_await open_parent(transaction, caller, request.target_directory, request.target_name));
   const bool is_one_directory = from.inode.id == to.inode.id;
+  const HashedName source_name = from.make_hashed_name(request.source_name);
+  const HashedName target_name = to.make_hashed_name(request.target_name);
   const bool is_exchange = request.mode == RenameMode::kExchange;
   CO_TRY(co_await from.prepare_change());
   CO_TRY(co_await (is_one_directory ? exclude_listings(from) : to.prepare_change()));
 
-  const auto source_entry =
-      CO_TRY(co_await from.find_entry(request.source_name, LockMode::kExclusive));
+  const auto source_entry = CO_TRY(co_await from.find_entry(source_name, LockMode::kExclusive));
   if (!source_entry) {
     co_return make_error(ENOENT);
   }
   auto locked_source = CO_TRY(co_await load_source_early(*source_entry, to, request.mode));
-  const OverwrittenName target_name{to.inode.id, request.target_name};
+  const OverwrittenName overwritten_name{to.inode.id, target_name};
   transaction.absorbable_name =
-      locked_source && locked_source->link_count == 1 ? &target_name : nullptr;
-  auto found_target = co_await to.find_entry(request.target_name, LockMode::kExclusive);
+      locked_source && locked_source->link_count == 1 ? &overwritten_name : nullptr;
+  auto found_target = co_await to.find_entry(target_name, LockMode::kExclusive);
   transaction.absorbable_name = nullptr;
   if (!found_target && found_target.error().code == kAbsorbed) {
-    co_return co_await finish_absorbed_rename(caller, from, request.source_name, to,
-                                              *locked_source);
+    co_return co_await finish_absorbed_rename(caller, from, source_name, to, *locked_source);
   }
   const auto target_entry = CO_TRY(std::move(found_target));
   if (target_entry && request.mode == RenameMode::kNoReplace) {
@@ -224,7 +224,7 @@ Task<Result<RenameResult>> rename_entry(Transaction& transaction, const Credenti
     if (target->id.is_directory) {
       CO_TRY(co_await require_empty_directory(Directory(transaction, *target)));
     } else {
-      CO_TRY(co_await announce_overwrite(to, request.target_name));
+      CO_TRY(co_await announce_overwrite(to, target_name));
       // Other nodes have used the name, so they will probably need its new file too.
       if (!transaction.get_guard(target->get_resource()).is_sole_holder()) {
         transaction.return_after_commit(source.get_resource());
@@ -235,8 +235,8 @@ Task<Result<RenameResult>> rename_entry(Transaction& transaction, const Credenti
 
   const auto kind = get_change_kind(is_one_directory);
   const auto new_source_entry = is_exchange ? target_entry : std::nullopt;
-  CO_TRY(co_await from.set_entry(request.source_name, new_source_entry, kind));
-  CO_TRY(co_await to.set_entry(request.target_name, source_entry, kind));
+  CO_TRY(co_await from.set_entry(source_name, new_source_entry, kind));
+  CO_TRY(co_await to.set_entry(target_name, source_entry, kind));
   const int from_change = count_directories(new_source_entry) - count_directories(source_entry);
   const int to_change = count_directories(source_entry) - count_directories(target_entry);
   if (is_one_directory) {
@@ -245,6 +245,9 @@ Task<Result<RenameResult>> rename_entry(Transaction& transaction, const Credenti
     CO_TRY(co_await from.record_change(from_change));
     CO_TRY(co_await to.record_change(to_change));
   }
+  transaction.run_after_commit([&session = transaction.get_session(), &request] {
+    session.rename_predictor.record_rename(request);
+  });
   co_return result;
 }
 

@@ -12,23 +12,20 @@ Counter abandoned_wait_count("fs.abandoned_absorption_waits");
 
 // The key names the directory too, because a stale hint can lead to another directory's bucket.
 std::string encode_key(const OverwrittenName& target) {
-  return fmt::format("{:x}/{}", target.directory.number, target.name);
+  return fmt::format("{:x}/{}", target.directory.number, target.name.text);
 }
 
 // After the kernel's lookup of the target, the node often has the bucket shared. It then knows the
 // inode that it will replace, and can request both upgrades at once.
-void prefetch_replaced_file(LockClient& locks, ResourceId bucket, std::string_view name) {
+void prefetch_replaced_file(LockClient& locks, ResourceId bucket, HashedName name) {
   const LockGuard guard = locks.try_acquire(bucket, LockMode::kShared);
   if (!guard || !guard.get_cache().value) {
     return;
   }
   const auto page = DirectoryPage::decode(*guard.get_cache().value);
-  const auto entries = page && page->has_children == 0 ? decode_entries(*page) : std::nullopt;
-  if (!entries) {
-    return;
-  }
-  const auto entry = std::ranges::find(*entries, name, &DirectoryEntry::name);
-  if (entry != entries->end() && !EntryTarget{.type = entry->type}.is_directory()) {
+  const auto position = page && page->has_children == 0 ? locate_entry(*page, name) : std::nullopt;
+  const auto entry = position ? position->entry : std::nullopt;
+  if (entry && !EntryTarget{.type = entry->type}.is_directory()) {
     locks.prefetch(make_resource(ResourceClass::kFile, entry->inode_address), LockMode::kExclusive);
   }
 }
@@ -66,10 +63,10 @@ Task<Status> Transaction::lock_unless_absorbed(ResourceId resource) {
   co_return {};
 }
 
-Task<Status> announce_overwrite(const Directory& directory, std::string_view name) {
+Task<Status> announce_overwrite(const Directory& directory, HashedName name) {
   Transaction& transaction = directory.get_transaction();
-  const uint64_t hash = hash_name(transaction.get_session().superblock, name);
-  const DirectoryNode bucket = CO_TRY(co_await directory.find_bucket(hash, LockMode::kExclusive));
+  const DirectoryNode bucket =
+      CO_TRY(co_await directory.find_bucket(name.hash, LockMode::kExclusive));
   transaction.run_after_commit(
       [&transaction, resource = bucket.resource, key = encode_key({directory.inode.id, name})] {
         transaction.get_guard(resource).record_overwrite(key);

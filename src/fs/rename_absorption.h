@@ -21,10 +21,10 @@ namespace tandemfs {
 // While Transaction::absorbable_name points to one, a wait for a bucket can fail with kAbsorbed.
 struct OverwrittenName {
   InodeId directory;
-  std::string_view name;
+  HashedName name;
 };
 
 // Lets the transaction, which replaces the file `name` with another, absorb the waiting renames.
-Task<Status> announce_overwrite(const Directory& directory, std::string_view name);
+Task<Status> announce_overwrite(const Directory& directory, HashedName name);
 
 }  // namespace tandemfs

@@ -44,12 +44,11 @@ void RenamePredictor::record_rename(const RenameRequest& request) {
                 is_repeated ? std::min(prediction.credit + 2, kMaxCredit) : 0};
 }
 
-void RenamePredictor::record_creation(InodeId directory, std::string_view name) {
+void RenamePredictor::record_creation(InodeId directory, uint64_t name_hash) {
   const auto found = predictions_.find(directory.number);
   if (found != predictions_.end() && found->second.credit > 0) {
     --found->second.credit;
-    session_.scope.spawn(fetch_bucket(session_, found->second.target_directory,
-                                      hash_name(session_.superblock, name)));
+    session_.scope.spawn(fetch_bucket(session_, found->second.target_directory, name_hash));
   }
 }
 

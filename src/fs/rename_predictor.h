@@ -19,7 +19,7 @@ class RenamePredictor {
   explicit RenamePredictor(Session& session) : session_(session) {}
 
   void record_rename(const RenameRequest& request);
-  void record_creation(InodeId directory, std::string_view name);
+  void record_creation(InodeId directory, uint64_t name_hash);
 
  private:
   struct Prediction {
