@@ -1,7 +1,8 @@
 // The search of Wing and Gong, with Lowe's cache of visited states.
 //
 // Each event has an interval, and may be next if it starts before every remaining event ends.
-// Events are tried in the order of their ends, which is nearly always a valid order already.
+// Events are tried in the order of their ends, which is nearly always a valid order already. The
+// exception is an absorbed rename, which returns after the rename that follows it.
 //
 // A wrong guess about one file can hide behind all the ways in which writes to other files may
 // have been lost. A search that grows large is therefore repeated with such losses permitted only
@@ -94,6 +95,16 @@ std::vector<HistoryEvent> collect_events(const std::vector<Operation>& operation
   }
   std::ranges::sort(events, {}, &HistoryEvent::start);
   return events;
+}
+
+// Whether `first` is a rename that may have absorbed the rename `second`.
+bool may_absorb(const HistoryEvent& first, const HistoryEvent& second) {
+  const Operation* rename = first.operation;
+  const Operation* absorbed = second.operation;
+  return rename != nullptr && absorbed != nullptr && absorbed->renamed.is_absorbed &&
+         !rename->renamed.is_absorbed && rename->rename_mode == RenameMode::kReplace &&
+         rename->target_directory == absorbed->target_directory &&
+         rename->target_name == absorbed->target_name;
 }
 
 class Search {
@@ -214,6 +225,11 @@ class Search {
       // An event without duration has the earliest end, or else cannot be next.
       if (event.start == event.end && index != frontier.pending.front()) {
         continue;
+      }
+      for (const size_t other_index : frontier.pending) {
+        if (may_absorb(event, events_[other_index])) {
+          steps.push_back({Step::Type::kEvent, other_index});
+        }
       }
       steps.push_back({Step::Type::kEvent, index});
       if (event.type == HistoryEvent::Type::kFailure) {
