@@ -123,6 +123,36 @@ TEST_F(CheckerTest, InterruptedRenameLeavesOneName) {
   EXPECT_FALSE(is_linearizable());
 }
 
+TEST_F(CheckerTest, AbsorbingRenameReportsExactlyTheFileBeforeTheAbsorbedOne) {
+  const FileTag replaced = create(0, "name");
+  const FileTag absorbed = create(1, "a");
+  const FileTag last = create(2, "b");
+  const size_t absorbed_rename = invoke(make_rename(1, "a", "name", absorbed));
+  const size_t last_rename = invoke(make_rename(2, "b", "name", last));
+  complete(last_rename);
+  complete(absorbed_rename);
+  lookup(0, "name", last);
+  history.get_operation(absorbed_rename).renamed.is_absorbed = true;
+  std::optional<InodeId>& target = history.get_operation(last_rename).renamed.target;
+  EXPECT_FALSE(is_linearizable());
+  target = {.number = absorbed};
+  EXPECT_FALSE(is_linearizable());
+  target = {.number = replaced};
+  EXPECT_TRUE(is_linearizable());
+  history.get_operation(absorbed_rename).renamed.target = target;
+  EXPECT_FALSE(is_linearizable());
+}
+
+TEST_F(CheckerTest, AbsorbedFileIsNeverSeenUnderItsTargetName) {
+  create(0, "name");
+  const FileTag absorbed = create(1, "a");
+  Operation rename = make_rename(1, "a", "name", absorbed);
+  rename.renamed.is_absorbed = true;
+  run(rename);
+  lookup(0, "name", absorbed);
+  EXPECT_FALSE(is_linearizable());
+}
+
 TEST_F(CheckerTest, UnobservedCreateMayVanishInCrash) {
   create(0, "a");
   kill_node(0);

@@ -17,6 +17,7 @@ enum class Field : uint8_t {
   kXattr,         // The checksum of the one extended attribute.
   kReplacedFile,  // Of a file whose rename may have been absorbed: 1 + the FileTag that it
                   // replaced.
+  kIsAbsorbed,    // 1 once a rename of the file has reported that it was absorbed.
   kLostOnNode,    // Of a file and a node: the Timestamp::order of the failure that lost its data.
 };
 

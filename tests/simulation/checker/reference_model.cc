@@ -26,7 +26,8 @@ class OperationCheck {
       return operation_.error != 0;
     }
     const bool is_success_legal = apply();
-    return operation_.error == 0 ? is_success_legal && !has_failed_ : has_failed_;
+    return !has_seen_absorbed_file_ &&
+           (operation_.error == 0 ? is_success_legal && !has_failed_ : has_failed_);
   }
 
  private:
@@ -40,7 +41,14 @@ class OperationCheck {
     return value;
   }
   void set(Field field, FileTag file, uint64_t value) { model_.store_.set({field, file}, value); }
-  FileTag get_entry() { return get(Field::kEntry, operation_.directory, operation_.name); }
+  bool is_absorbed(FileTag file) const {
+    return model_.store_.get({Field::kIsAbsorbed, file}) != 0;
+  }
+  FileTag get_entry() {
+    const FileTag file = get(Field::kEntry, operation_.directory, operation_.name);
+    has_seen_absorbed_file_ |= is_absorbed(file);
+    return file;
+  }
   void set_entry(FileTag directory, NameIndex name, FileTag file) {
     model_.store_.set({Field::kEntry, directory, name}, file);
     if (is_directory_tag(file)) {
@@ -234,13 +242,18 @@ class OperationCheck {
                   : file == kNoFile;
   }
 
-  // An absorbed rename has the effect of any other. Only the report of the replaced file differs:
-  // it comes from the rename that absorbed it. An interrupted rename may have been absorbed too.
+  // An absorbed rename has the effect of any other, and the next use of its target name is a rename
+  // that replaces it. That one reports the file which the name had before all that it absorbed. An
+  // interrupted rename may have been absorbed too.
   bool check_rename_result(FileTag source, FileTag target) {
     const RenameResult& actual = operation_.renamed;
     const bool is_replacing = operation_.rename_mode == RenameMode::kReplace;
     const bool may_be_absorbed = is_replacing && (!operation_.return_time || actual.is_absorbed);
-    bool is_target_legal = may_be_absorbed || is_reported_as_target(target);
+    const auto is_reported = [&](FileTag file) {
+      return !is_absorbed(file) && is_reported_as_target(file);
+    };
+    bool is_target_legal = actual.is_absorbed ? is_replacing && !actual.target && target != kNoFile
+                                              : is_reported(target);
     // The chain is erased, so that all orders of the absorbed renames lead to one state.
     for (FileTag file = target; is_replacing && !may_be_absorbed;) {
       const uint64_t replaced = model_.store_.get({Field::kReplacedFile, file});
@@ -249,9 +262,12 @@ class OperationCheck {
       }
       set(Field::kReplacedFile, file, 0);
       file = replaced - 1;
-      is_target_legal |= is_reported_as_target(file);
+      is_target_legal |= is_reported(file);
     }
     set(Field::kReplacedFile, source, may_be_absorbed ? target + 1 : 0);
+    if (actual.is_absorbed) {
+      set(Field::kIsAbsorbed, source, 1);
+    }
     return !operation_.return_time ||
            (is_target_legal && model_.inodes_.may_have_number(source, actual.source.number));
   }
@@ -268,6 +284,8 @@ class OperationCheck {
     }
     const FileTag target = get(Field::kEntry, target_directory, operation_.target_name);
     const bool is_exchange = operation_.rename_mode == RenameMode::kExchange;
+    has_seen_absorbed_file_ |=
+        operation_.rename_mode != RenameMode::kReplace && is_absorbed(target);
     const bool changes_parent = operation_.directory != target_directory;
     fails_with(ENOENT, [&] { return is_exchange && target == kNoFile; });
     fails_with(EEXIST, [&] {
@@ -383,6 +401,7 @@ class OperationCheck {
   bool compares_attributes_;
   size_t undo_log_size_ = model_.store_.get_undo_log().size();
   bool has_failed_ = false;
+  bool has_seen_absorbed_file_ = false;
 };
 
 ReferenceModel::ReferenceModel(const FaultLog& faults, const InodeTable& inodes)
