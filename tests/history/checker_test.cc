@@ -399,6 +399,31 @@ TEST_F(Checker, SyncedAppendIsStoredOnceAndInOrder) {
   EXPECT_EQ(check_content({1}), Rules{"append"});
 }
 
+TEST_F(Checker, InodeNumberChangesOnlyAfterALongAbsenceOfTheCreator) {
+  const uint64_t file_id = add_delivery({0, 15'000, 15'001});
+  records[0].front().start = 10 * kMillisecond;
+  add_record({0, 10, 11}, {.kind = Kind::kStatFile, .key = 7, .value = file_id});
+  add_record({1, 16'000, 16'001}, {.kind = Kind::kStatFile, .key = 7, .value = file_id});
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  records[1].back().key = 8;
+  EXPECT_EQ(find_violated_rules(), Rules{"inode-number"});
+  faults = "0.012 11 partition node-0";
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  faults = "0.012 3 partition node-0";
+  add_delivery({0, 6'000, 6'001}, 1);
+  EXPECT_EQ(find_violated_rules(), Rules{"inode-number"});
+}
+
+TEST_F(Checker, InodeNumberIsReusedOnlyAfterItsFileIsGone) {
+  const uint64_t first = add_delivery({0, 10, 11});
+  add_record({1, 20, 21}, {.kind = Kind::kStatFile, .key = 7, .value = first});
+  const uint64_t second = add_delivery({0, 30, 31});
+  add_record({2, 40, 41}, {.kind = Kind::kStatFile, .key = 7, .value = second});
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  add_record({1, 50, 51}, {.kind = Kind::kStatFile, .key = 7, .value = first});
+  EXPECT_EQ(find_violated_rules(), Rules{"inode-number"});
+}
+
 TEST(History, RefusesMissingLogAndMalformedFault) {
   EXPECT_FALSE(History::merge_logs({{.node = 0, .node_count = 2}}, std::nullopt, {}));
   std::istringstream input("# comment\n1 2 kill node-0\n3 4 melt node-0");

@@ -155,6 +155,11 @@ int run_program(int argument_count, char** arguments) {
   audit.add_option("LOG", recorder_options.audited_log_paths,
                    "Other logs whose deliveries are to be read");
 
+  double reclamation_timeout_seconds = 60;
+  CLI::App& space = *app.add_subcommand("space", "Wait until every inode without a name is free");
+  space.add_option("--mount", recorder_options.mount, "The mount to use")->required();
+  space.add_option("--timeout", reclamation_timeout_seconds, "Seconds to wait");
+
   CheckOptions check_options;
   std::vector<std::string> log_paths;
   std::string fault_path;
@@ -181,6 +186,9 @@ int run_program(int argument_count, char** arguments) {
   }
   if (record || audit) {
     return report_status(record ? run_recorder(recorder_options) : run_audit(recorder_options));
+  }
+  if (space) {
+    return report_status(wait_for_reclamation(recorder_options.mount, reclamation_timeout_seconds));
   }
   if (fences) {
     for (const Fault& fence : parse_fences(std::cin)) {

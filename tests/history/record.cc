@@ -31,7 +31,8 @@ const char* get_kind_name(Kind kind) {
       "move",        "unlink",           "read",           "stat",
       "list-tokens", "see-token",        "rename-token",   "stat-directory",
       "list-tree",   "see-directory",    "move-directory", "see-temporary",
-      "audit",       "increment",        "append",         "see-append"};
+      "audit",       "increment",        "append",         "see-append",
+      "stat-file"};
   static_assert(kNames.size() == static_cast<size_t>(Kind::kCount));
   return kNames[static_cast<size_t>(kind)];
 }

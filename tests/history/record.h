@@ -73,6 +73,7 @@ enum class Kind : uint8_t {
   kIncrement,        // Lock counter `key`, read `value`, write the next value and unlock.
   kAppend,           // Append entry `value` to log `key`, and fsync.
   kSeeAppend,        // The audit found entry `value` at `key`: index * kAppendLogCount + log.
+  kStatFile,         // Stat a descriptor of file `value` and find inode number `key`.
   kCount,
 };
 

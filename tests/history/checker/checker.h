@@ -31,6 +31,7 @@ bool is_expected_result(const Operation& operation);
 void check_errors(const History& history, const FileIndex& index, Verdict& verdict);
 void check_temporary_names(const History& history, const FileIndex& index, Verdict& verdict);
 void check_names(const History& history, const FileIndex& index, Verdict& verdict);
+void check_inode_numbers(const History& history, const FileIndex& index, Verdict& verdict);
 void check_tokens(const History& history, Verdict& verdict);
 void check_shared_files(const History& history, const FileIndex& index, Verdict& verdict);
 void check_mtimes(const History& history, Verdict& verdict);

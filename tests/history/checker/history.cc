@@ -30,6 +30,8 @@ std::string describe_arguments(const Operation& operation) {
       return fmt::format("group-{:x}-{}", key, operation.target);
     case Kind::kStat:
       return fmt::format("group-{:x}-{} size {}", key, operation.target, value);
+    case Kind::kStatFile:
+      return fmt::format("file-{:x} inode {}", value, key);
     case Kind::kSeeToken:
       return fmt::format("token-{:x} version-{:x} in {} names", key, value, operation.source);
     case Kind::kRenameToken:

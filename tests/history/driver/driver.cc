@@ -31,10 +31,7 @@ class FaultDriver {
     fault_file_.open(get_fault_path());
     TRY(start_cluster());
     TRY(prefill_directory());
-    for (uint32_t node = 0; node < options_.node_count; ++node) {
-      recorders_.emplace_back(make_recorder_command("record", node, {"--duration", "1000000"}));
-    }
-    const Status load_status = inject_faults().and_then([&] { return stop_recorders(); });
+    const Status load_status = run_load();
     if (!check_step("progress", load_status)) {
       cluster_.log_status();
     }
@@ -215,7 +212,6 @@ class FaultDriver {
   }
 
   Status inject_faults() {
-    TRY(wait_for_deliveries());
     // Only a period without faults shows whether a quiet directory's mtime is stable.
     wait_for_duration(options_.check.mtime_settle_time + kSecond);
     cluster_.log_node_counters();
@@ -232,6 +228,13 @@ class FaultDriver {
     return {};
   }
 
+  Status start_recorders() {
+    for (uint32_t node = 0; node < options_.node_count; ++node) {
+      recorders_.emplace_back(make_recorder_command("record", node, {"--duration", "1000000"}));
+    }
+    return wait_for_deliveries();
+  }
+
   Status stop_recorders() {
     for (Process& recorder : recorders_) {
       recorder.send_signal(SIGTERM);
@@ -239,7 +242,27 @@ class FaultDriver {
     for (Process& recorder : recorders_) {
       TRY(recorder.wait_for_success(recovery_timeout_));
     }
+    recorders_.clear();
     return {};
+  }
+
+  Status wait_for_space() const {
+    return run_command({{std::filesystem::read_symlink("/proc/self/exe"), "space",
+                         "--mount=" + cluster_.get_mount_point(0),
+                         fmt::format("--timeout={}", options_.recovery_timeout_seconds)},
+                        cluster_.get_log_path("space")},
+                       3 * recovery_timeout_);
+  }
+
+  Status run_load() {
+    TRY(start_recorders());
+    TRY(inject_faults());
+    TRY(stop_recorders());
+    check_step("space", wait_for_space());
+    // The final kill must find recent changes.
+    TRY(start_recorders());
+    wait_for_duration(kSecond / 2);
+    return stop_recorders();
   }
 
   void kill_everything() {

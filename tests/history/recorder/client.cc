@@ -67,6 +67,18 @@ Result<uint64_t> Client::decode_file(const Result<ByteSpan>& content) const {
   return bench::decode_message(kRunId, *content);
 }
 
+void Client::sample_inode_number(const File& file, uint64_t file_id) {
+  if (bench::mix_bits(~file_id) % 4 != 0) {
+    return;
+  }
+  record_call({.kind = Kind::kStatFile, .value = file_id}, [&](Record& record) {
+    struct stat attributes{};
+    const int return_value = ::fstat(file.get_descriptor(), &attributes);
+    record.key = attributes.st_ino;
+    return bench::check_call(return_value, "fstat", "a message");
+  });
+}
+
 void Client::deliver_file(const DeliveryOptions& options) {
   using Method = DeliveryOptions::Method;
   const uint64_t log_index = log_.reserve_index();
@@ -77,6 +89,7 @@ void Client::deliver_file(const DeliveryOptions& options) {
   const auto write_file = [&](Record& record) -> Status {
     file.emplace(TRY(File::open(path, O_WRONLY | O_CREAT | O_EXCL)));
     record.source = kCreated;
+    sample_inode_number(*file, file_id);
     TRY(file->write_all(body.first(body.size() / 2)));
     std::this_thread::sleep_for(options.write_gap);
     TRY(file->write_all(body.subspan(body.size() / 2)));
@@ -152,6 +165,7 @@ void Client::read_name(uint64_t group_key, uint8_t name, std::chrono::microsecon
                 set_response_time(record);
                 std::this_thread::sleep_for(read_delay);
                 record.value = TRY(decode_file(file.read_all(buffer_)));
+                sample_inode_number(file, record.value);
                 return {};
               });
 }

@@ -33,4 +33,8 @@ Status run_recorder(const RecorderOptions& options);
 // Appends the final state of the filesystem to the log. All recorders must have ended.
 Status run_audit(const RecorderOptions& options);
 
+// Waits until statfs counts exactly the inodes that have a name, so that no orphan, reservation or
+// queued free is left. No other client may be running on any node.
+Status wait_for_reclamation(const std::string& mount, double timeout_seconds);
+
 }  // namespace tandemfs::history
