@@ -231,9 +231,11 @@ TEST_F(CheckerTest, DirectoryTimeMustShowChange) {
 }
 
 TEST_F(CheckerTest, DirectoryTimeMustNotGoBack) {
+  faults.max_wall_clock_skew = 1s;
   stat_root(1, 5);
   create(0, "a");
-  stat_root(1, 4);
+  create(2, "b");
+  stat_root(3, 4);
   EXPECT_FALSE(check_directory_times(history, faults));
 }
 

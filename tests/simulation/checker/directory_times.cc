@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ranges>
-#include <set>
 
 namespace tandemfs {
 namespace {
@@ -47,12 +45,10 @@ class DirectoryTimeCheck {
     if (advance == Duration()) {
       return has_change_between(first, second) ? "misses a change" : nullptr;
     }
-    const size_t writer_count = count_burst_writers(first, second);
-    if (writer_count == 0) {
+    if (is_quiet(first, second)) {
       return "changes in a quiet directory";
     }
-    const Duration tolerance = writer_count > 1 ? faults_.max_wall_clock_skew : Duration();
-    return advance < -tolerance ? "goes back" : nullptr;
+    return advance < Duration() ? "goes back" : nullptr;
   }
 
  private:
@@ -83,21 +79,14 @@ class DirectoryTimeCheck {
     return failure == nullptr ? Duration::max() : failure->timestamp.time;
   }
 
-  // Counts the nodes that wrote since the directory was last quiet before `first`.
-  size_t count_burst_writers(const Operation& first, const Operation& second) const {
+  bool is_quiet(const Operation& first, const Operation& second) const {
     // A slow clock measures the delay late.
     const Duration settle_delay = kDirectoryTimeSettleDelay +
                                   std::min(faults_.max_wall_clock_skew, kDirectoryTimeSettleDelay);
-    std::set<uint32_t> nodes;
-    Duration burst_start = first.invoke_time.time;
-    for (const Operation* change : std::views::reverse(accesses_.possible_changes)) {
-      if (change->invoke_time < *second.return_time &&
-          burst_start - settle_delay < get_latest_effect_time(*change)) {
-        nodes.insert(change->node);
-        burst_start = std::min(burst_start, change->invoke_time.time);
-      }
-    }
-    return nodes.size();
+    return std::ranges::none_of(accesses_.possible_changes, [&](const Operation* change) {
+      return change->invoke_time < *second.return_time &&
+             first.invoke_time.time - settle_delay < get_latest_effect_time(*change);
+    });
   }
 
   const DirectoryAccesses& accesses_;

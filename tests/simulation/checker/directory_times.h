@@ -8,8 +8,7 @@ namespace tandemfs {
 // Checks the modification times that stat returned for each directory:
 //
 // - two stats with a change of the directory between them return different times;
-// - a later stat returns no earlier time, except by up to the wall-clock skew during a burst of
-//   changes by several nodes;
+// - a later stat returns no earlier time, whatever the nodes' clocks are;
 // - two stats of a directory that has been quiet for kDirectoryTimeSettleDelay return equal times.
 //
 // A stat that may have seen a change that its node then lost is not compared with later ones.
