@@ -246,9 +246,11 @@ TEST_F(EntryCacheTest, ChangeFinishesAlthoughTheLastCallerSendsNoFurtherRequest)
     const Path base = create_tree({"old"});
     std::atomic<bool> is_renamed = false;
     const FileDescriptor parent = open_file(local / base, O_PATH);
+    uint64_t confirmation_count = 0;
     ASSERT_TRUE(wait_until([&] {
       cache_path(local / base / "old");
       wait_until_uncached("old", parent.get());
+      confirmation_count = query_counter("node-0", "fuse.replies_confirmed_by_procfs");
       const FileDescriptor directory(openat(parent.get(), "old", O_PATH | O_CLOEXEC));
       return is_cached("old", parent.get());
     }));
@@ -261,8 +263,8 @@ TEST_F(EntryCacheTest, ChangeFinishesAlthoughTheLastCallerSendsNoFurtherRequest)
     }
     is_renamed.wait(false);
     EXPECT_EQ(try_stat(local / base / "old"), ENOENT);
+    EXPECT_EQ(query_counter("node-0", "fuse.replies_confirmed_by_procfs"), confirmation_count + 1);
   }
-  EXPECT_GE(query_counter("node-0", "fuse.replies_confirmed_by_procfs"), 2);
 }
 
 // The caller has idle priority on a busy CPU, so it starts the timeout long after the reply.
