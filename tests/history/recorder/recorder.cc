@@ -80,6 +80,7 @@ void run_session(LogWriter& log, const RecorderOptions& options, Clock::time_poi
         rate = TreeWatcher::kPollsPerSecond;
       } else if (thread_index > tree_thread_index) {
         run_racing_rename(client, random);
+        run_polled_burst(client);
       } else {
         const uint32_t index = thread_index - options.thread_count;
         watchers[index / kPollRates.size()].poll_name(client, random, options.group_count);

@@ -161,6 +161,16 @@ void run_racing_rename(Client& client, std::mt19937_64& random) {
   client.move_name(0, source, 0);
 }
 
+void run_polled_burst(Client& client) {
+  // A window closes in each pause.
+  constexpr Time kBurstDuration = 2 * kSecond;
+  if (get_wall_time() / kBurstDuration % 2 == 0) {
+    client.stat_directory(kPolledKeyBase);
+    client.deliver_file({.use_fsync = false, .group_key = kPolledKeyBase});
+    client.stat_directory(kPolledKeyBase);
+  }
+}
+
 void TreeWatcher::poll_path(Client& client, std::mt19937_64& random) {
   const auto children = client.list_tree_directory(watched_path_);
   if (!children || watched_path_ >> (4 * kTreeDirectoryCount) != 0) {

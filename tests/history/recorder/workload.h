@@ -21,6 +21,10 @@ inline constexpr uint32_t kMaxRacingRecorderCount = 8;
 // Renames a file onto one name at the same time as other recorders, so that some are absorbed.
 void run_racing_rename(Client& client, std::mt19937_64& random);
 
+// Changes and polls one directory. Right after a racing rename, all recorders do so at about the
+// same time, which opens a write window.
+void run_polled_burst(Client& client);
+
 // Lists one path of the tree until a move ends it, often enough for the kernel to cache its
 // entries.
 class TreeWatcher {
