@@ -113,3 +113,24 @@ Times are of a bare `readdir` loop on 64 nodes; `ls -f` adds about 0.7 s of its 
 The second row gained nothing measurable by itself. The first entry takes 3 to 8 ms. It took 35 ms
 just after another node's listing. We blamed the scan's own traffic, but it went away with the last
 row: that node's event loop had been freeing its 128 MB spool instead of answering a revocation.
+
+## The listing mount's own deliveries
+
+The writers kept their rate during a listing, so we had called them unaffected. Their p99.9 said otherwise.
+The reader used up its 4,096 early entries, and its next `getdents` then waited for the rest of the scan, with
+the kernel's mutex of `new/` held. 64 nodes at 8,000 deliveries a second, three listings of 2 million entries
+by a bare `getdents` loop in each run:
+
+| Each row adds to the one above (single runs) | Longest `getdents`, ms | p99, ms | Longest delivery, ms | Listing, s |
+| --- | --- | --- | --- | --- |
+| Before | 482 to 516 | 180 | 863 | 1.9 to 2.0 |
+| The early entries are given one each millisecond | 34 to 35 | 236 | 902 | 2.0 to 2.3 |
+| The scan lets the event loop poll after 256 entries | 8 to 17 | 19 | 397 | 1.6 to 2.6 |
+
+The first change alone ended the stall and gained nothing, which was the surprise. The scan decoded over a
+hundred buckets in each iteration of the event loop, and a delivery needs about 18 iterations. The mount
+still makes fewer than its 125 deliveries a second while it lists, because each rename alternates with a
+`getdents`. The rest of the longest delivery is that queue.
+
+Streaming every entry would overlap the scan with the reader, and save up to 0.9 s. Telling a rename from a
+removed hard link after a fence would then need a flag in each entry, which existing volumes lack.

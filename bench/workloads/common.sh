@@ -103,7 +103,8 @@ report_deliveries() {
   before=$(read_counters)
   result=$(run_bench "${@:2}")
   jq -j --arg name "$1" \
-    '"\($name): \(.rate | round)/s, p99 \(.p99_ms * 10 | round / 10) ms, backlog \(.consumer_backlog); "' \
+    '"\($name): \(.rate | round)/s, p99 \(.p99_ms * 10 | round / 10) ms, " +
+     "p99.9 \(.p999_ms | round) ms, backlog \(.consumer_backlog); "' \
     <<<"$result"
   print_counts "$before" "$(jq .acknowledged <<<"$result")"
 }

@@ -31,6 +31,14 @@ constexpr uint64_t kFirstNameCookie = 3;  // "." and ".." have 1 and 2.
 constexpr size_t kMaxPrefixEntryCount = 4096;
 constexpr size_t kMinPrefixBatchSize = 16;
 constexpr size_t kMaxPrefixBatchSize = 256;
+// The kernel blocks the mount's renames during each read of the directory, so no read may wait for
+// the rest of a long scan. After its first entries, the prefix is therefore given one entry at a
+// time, at intervals that grow with the scan's age. It then lasts for several minutes.
+constexpr ptrdiff_t kUnpacedEntryCount = 256;
+constexpr Duration kMinEntryInterval = std::chrono::milliseconds(1);
+constexpr int kScanAgeToEntryIntervalRatio = 512;
+// Each step of the node's other operations waits for this many, which take about 50 us.
+constexpr uint64_t kMaxEntriesBetweenPolls = 256;
 // Covers all buckets that contention creates, so that they merge evenly.
 constexpr size_t kMaxMergesPerScan = 8192;
 
@@ -118,9 +126,7 @@ class Scan {
       co_await progress_.wait();
     }
     if (cookie < get_prefix_cookie()) {
-      const auto first = std::ranges::upper_bound(prefix_, cookie, {}, &ListedEntry::cookie);
-      const auto count = static_cast<ptrdiff_t>(std::min<size_t>(max_count, prefix_.end() - first));
-      co_return std::vector(first, first + count);
+      co_return co_await read_prefix(cookie, max_count);
     }
     CO_TRY(*outcome_);
     const bool is_read_ahead =
@@ -139,6 +145,21 @@ class Scan {
     uint64_t cookie = 0;
     std::vector<ListedEntry> entries;
   };
+
+  Task<std::vector<ListedEntry>> read_prefix(uint64_t cookie, size_t max_count) {
+    const ptrdiff_t index =
+        std::ranges::upper_bound(prefix_, cookie, {}, &ListedEntry::cookie) - prefix_.begin();
+    if (index >= kUnpacedEntryCount && !outcome_) {
+      co_await sleep_until(last_read_time_ +
+                           std::max(kMinEntryInterval, (last_read_time_ - start_time_) /
+                                                           kScanAgeToEntryIntervalRatio));
+      max_count = 1;
+    }
+    last_read_time_ = get_time();
+    const auto entries = std::span(prefix_).subspan(index);
+    co_return std::vector(entries.begin(), entries.begin() + static_cast<ptrdiff_t>(std::min(
+                                                                 max_count, entries.size())));
+  }
 
   // Runs after the reply, while the reader is busy with it. A failure is repeated on demand.
   Task<> read_next_batch(uint64_t cookie, size_t max_count) {
@@ -211,7 +232,11 @@ class Scan {
     }
     std::vector<uint64_t> quiet_hashes;
     const int64_t quiet_time_ns = get_mergeable_change_time_ns(session, root).value_or(INT64_MIN);
-    while (next_hash_ <= kMaxNameHash) {
+    for (uint64_t polled_entry_count = 0; next_hash_ <= kMaxNameHash;) {
+      if (spool_.get_entry_count() >= polled_entry_count + kMaxEntriesBetweenPolls) {
+        polled_entry_count = spool_.get_entry_count();
+        co_await sleep_for(Duration::zero());
+      }
       const DirectoryNode bucket = CO_TRY(co_await reader.read_bucket(next_hash_));
       if (bucket.items.empty() && bucket.contention_time_ns < quiet_time_ns &&
           quiet_hashes.size() < kMaxMergesPerScan) {
@@ -297,6 +322,8 @@ class Scan {
   }
 
   InodeId directory_;
+  const Instant start_time_ = get_time();
+  Instant last_read_time_ = start_time_;  // Of the prefix.
   // What the reader may get before the scan has ended. Empty, or starts with "." and "..".
   std::vector<ListedEntry> prefix_;
   std::optional<PrefixFilter> filter_;  // Set if the prefix is from an earlier scan.
