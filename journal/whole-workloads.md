@@ -81,6 +81,9 @@ whose new files are being revoked now returns eight of nine with the rename
 (`fs/consumption_predictor.h`). With 8 nodes and 400 messages a second into one directory,
 revocations fell from 3.7 to 2.8 for each message, and receives from 24.7 to 23.2. It gains nothing
 once consumers are more than 200 ms behind, as they are in a closed loop, and costs nothing without them.
+That last claim was wrong with racing renames: each race revokes a file, and so 2% of races returned 15% of all
+files early. A revocation now counts only if at most four files have kept their locks since the last. In T1's
+layout, dirty handoffs fell from 1.42 to 1.20 for each delivery, as without races; the rate's change is within the noise.
 
 **Tried and dropped:** asking for the root page exclusively at `opendir`, to save the consumer's
 upgrade at its unlink. Several consumers list one mailbox, so lock requests rose from 12.4 to 16.6

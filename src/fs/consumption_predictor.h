@@ -8,12 +8,15 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <utility>
 
 namespace tandemfs {
 
 class ConsumptionPredictor {
  public:
   bool is_reader_expected() const { return credit_ > 0; }
+
+  void record_kept_lock() { ++kept_lock_count_; }
 
   void record_early_return() {
     credit_ -= credit_ > 0 ? 1 : 0;
@@ -24,7 +27,7 @@ class ConsumptionPredictor {
   void record_dirty_handoff() {
     if (pending_return_count_ > 0) {
       --pending_return_count_;
-    } else {
+    } else if (std::exchange(kept_lock_count_, 0) <= kMaxKeptLocksPerRevocation) {
       credit_ = std::min(credit_ + kReturnsPerRevocation, 4 * kReturnsPerRevocation);
     }
   }
@@ -32,8 +35,11 @@ class ConsumptionPredictor {
  private:
   // The delivery after these keeps its lock, which tests the prediction again.
   static constexpr uint32_t kReturnsPerRevocation = 8;
+  // Rarer revocations, as by racing renames, are no evidence of a consumer.
+  static constexpr uint64_t kMaxKeptLocksPerRevocation = 4;
 
   uint32_t credit_ = 0;
+  uint64_t kept_lock_count_ = 0;  // Since the last revocation.
   uint64_t pending_return_count_ = 0;
 };
 

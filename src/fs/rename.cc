@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "base/counter.h"
 #include "base/planted_bug.h"
 #include "fs/directory_structure.h"
 #include "fs/entry_lock.h"
@@ -12,6 +13,8 @@
 
 namespace tandemfs {
 namespace {
+
+Counter handover_count("fs.files_handed_over");
 
 // Bounds the walk up a corrupt chain of parent links.
 constexpr size_t kMaxAncestorCount = 65536;
@@ -90,10 +93,17 @@ Status move_inode(const Credentials& caller, Inode& inode, const Directory& dest
 // Returns the lock of a file that this node has just written, if another is likely to read it next.
 void hand_over_to_consumer(Transaction& transaction, const Inode& inode) {
   Session& session = transaction.get_session();
-  if (session.consumption.is_reader_expected() && !inode.id.is_directory &&
-      session.journal->get_dirty_sequence(inode.get_resource()) != 0) {
+  if (inode.id.is_directory || session.journal->get_dirty_sequence(inode.get_resource()) == 0) {
+    return;
+  }
+  if (session.consumption.is_reader_expected()) {
     transaction.return_after_commit(inode.get_resource());
-    transaction.run_after_commit([&session] { session.consumption.record_early_return(); });
+    transaction.run_after_commit([&session] {
+      handover_count.add();
+      session.consumption.record_early_return();
+    });
+  } else {
+    transaction.run_after_commit([&session] { session.consumption.record_kept_lock(); });
   }
 }
 

@@ -119,6 +119,23 @@ TEST_F(FileSystemTest, DeliveredFilesAreHandedOverOnlyWhileTheyAreConsumed) {
   EXPECT_LE(get_count("fs.dirty_handoffs") - handoff_count, kMessageCount / 2);
 }
 
+TEST_F(FileSystemTest, RareReadersCauseNoHandovers) {
+  constexpr uint64_t kMessageCount = 200;
+  constexpr uint64_t kMessagesPerRead = 20;
+  const InodeId source = create_directory(0, root, "tmp");
+  const InodeId target = create_directory(0, root, "new");
+  const uint64_t handover_count = get_count("fs.files_handed_over");
+  for (uint64_t index = 1; index <= kMessageCount; ++index) {
+    const std::string name = std::to_string(index);
+    create_file(0, source, name, "content");
+    ASSERT_TRUE(rename(0, source, name, target, name));
+    if (index % kMessagesPerRead == 0) {
+      EXPECT_EQ(read_path(1, target, name), "content");
+    }
+  }
+  EXPECT_EQ(get_count("fs.files_handed_over"), handover_count);
+}
+
 // Two nodes that take turns leave the buckets of a large directory empty and unmerged.
 TEST_F(FileSystemTest, RepeatedListingSkipsEmptyBucketsAndSeesEveryChange) {
   constexpr uint32_t kPeakEntryCount = 6000;
