@@ -242,7 +242,7 @@ class RingJournal final : public Journal {
       scope_.spawn(write_record(issued_.sequence + 1, issued_.position));
       issued_ = {issued_.sequence + 1, end_position};
       update_ring_pressure();
-      write_back_.write_expedited_owners();
+      write_back_.write_expedited_owners(durable_.sequence);
     }
   }
 

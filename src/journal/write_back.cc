@@ -75,14 +75,18 @@ Task<> WriteBack::write_owner(uint64_t owner, uint64_t sequence) {
   }
 }
 
-void WriteBack::write_expedited_owners() {
+void WriteBack::write_expedited_owners(uint64_t ready_sequence) {
   Batch batch{.is_lazy = true};
-  std::erase_if(expedited_owners_, [&](uint64_t id) {
+  std::erase_if(expedited_owners_, [&](const auto& expedited) {
+    const auto [id, sequence] = expedited;
+    if (sequence > ready_sequence) {
+      return false;
+    }
     const auto found = owners_.find(id);
-    if (found == owners_.end() || found->second.is_in_batch()) {
+    if (found == owners_.end() || found->second.first_ready_sequence > sequence) {
       return true;
     }
-    if (found->second.ready_updates.empty()) {
+    if (found->second.is_in_batch()) {
       return false;
     }
     add_to_batch(batch, found->second);

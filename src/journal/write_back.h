@@ -43,9 +43,12 @@ class WriteBack {
   Task<> write_owner(uint64_t owner, uint64_t sequence);
   Task<> write_all(uint64_t sequence);
 
-  // Marks an owner for write_expedited_owners, which starts one batch of those that are ready.
-  void expedite_owner(uint64_t owner) { expedited_owners_.push_back(owner); }
-  void write_expedited_owners();
+  // Marks an owner for write_expedited_owners, which starts one batch of those whose updates, as
+  // of the marking, are all ready. Updates are ready up to `ready_sequence`.
+  void expedite_owner(uint64_t owner) {
+    expedited_owners_.push_back({owner, get_dirty_sequence(owner)});
+  }
+  void write_expedited_owners(uint64_t ready_sequence);
 
   // Selects large bursts, which raise throughput and delay journal writes on the same connection.
   void set_ring_pressure(bool has_ring_pressure) { has_ring_pressure_ = has_ring_pressure; }
@@ -101,7 +104,7 @@ class WriteBack {
   IntrusiveList<Owner> ready_owners_;        // Sorted by first_ready_sequence.
   std::multiset<uint64_t> batch_sequences_;  // The first_batch_sequence of each owner in a batch.
   uint64_t requested_sequence_ = 0;          // The background task writes everything up to this.
-  std::vector<uint64_t> expedited_owners_;
+  std::vector<std::pair<uint64_t, uint64_t>> expedited_owners_;  // Each with its last sequence.
   bool has_ring_pressure_ = false;
   WaitQueue work_waiters_;
   WaitQueue completion_waiters_;

@@ -116,6 +116,19 @@ TEST_F(JournalTest, WriteHomeDoesNotWaitForOtherOwners) {
   EXPECT_TRUE(is_at_home(make_inode(inode, 3, 0)));
 }
 
+// As for the bucket of a temporary file, which its create and then its rename change.
+TEST_F(JournalTest, ExpeditedPageGoesHomeOnceAndInItsLastVersion) {
+  commit(*journal, {make_page(page, 2)});
+  const uint64_t sequence = journal->append({make_page(page, 3)}, {});
+  journal->write_home_with_next_record(page);
+  simulator.run(journal->wait_until_durable(sequence));
+  commit(*journal, {make_inode(inode, 4, 0)});
+  simulator.run_for(10ms);
+  EXPECT_TRUE(is_at_home(make_page(page, 3)));
+  EXPECT_EQ(journal->get_dirty_sequence(page), 0);
+  EXPECT_EQ(std::ranges::count_if(device.take_writes(), is_home_write), 1);
+}
+
 TEST_F(JournalTest, CheckpointWritesTheDurableImageBehindAnUndurableOne) {
   commit(*journal, {make_page(page, 2)});
   device.block_writes([&](const Write& write) {
