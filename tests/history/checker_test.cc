@@ -402,6 +402,7 @@ TEST_F(Checker, SyncedAppendIsStoredOnceAndInOrder) {
 TEST_F(Checker, InodeNumberChangesOnlyAfterALongAbsenceOfTheCreator) {
   const uint64_t file_id = add_delivery({0, 15'000, 15'001});
   records[0].front().start = 10 * kMillisecond;
+  records[0].front().duration_us = 14'000'000;
   add_record({0, 10, 11}, {.kind = Kind::kStatFile, .key = 7, .value = file_id});
   add_record({1, 16'000, 16'001}, {.kind = Kind::kStatFile, .key = 7, .value = file_id});
   EXPECT_EQ(find_violated_rules(), Rules{});
@@ -409,8 +410,7 @@ TEST_F(Checker, InodeNumberChangesOnlyAfterALongAbsenceOfTheCreator) {
   EXPECT_EQ(find_violated_rules(), Rules{"inode-number"});
   faults = "0.012 11 partition node-0";
   EXPECT_EQ(find_violated_rules(), Rules{});
-  faults = "0.012 3 partition node-0";
-  add_delivery({0, 6'000, 6'001}, 1);
+  records[0].front().duration_us = 9'000'000;
   EXPECT_EQ(find_violated_rules(), Rules{"inode-number"});
 }
 

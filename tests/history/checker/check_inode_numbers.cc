@@ -16,11 +16,14 @@ bool may_precede_recreation(const History& history, const FileIndex& index, cons
   if (write == nullptr || stat.node != write->node || stat.start > write->end) {
     return false;
   }
-  const CheckOptions& options = history.get_options();
-  const auto disturbance =
-      history.find_disturbance(stat.node, write->start, stat.end + options.commit_window);
+  const Operation* publication = file->second.publication;
+  const bool is_published = publication != nullptr && publication->is_successful();
+  const Time durable_time = write->source == kSynced ? write->end
+                            : is_published           ? publication->end
+                                                     : kEndOfTime;
+  const auto disturbance = history.find_disturbance(stat.node, write->start, durable_time);
   return disturbance && disturbance->may_rejoin &&
-         disturbance->end - disturbance->start > kGracePeriodLeaseCount * options.fence_delay;
+         durable_time - write->start > kGracePeriodLeaseCount * history.get_options().fence_delay;
 }
 
 }  // namespace

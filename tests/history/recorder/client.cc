@@ -68,7 +68,7 @@ Result<uint64_t> Client::decode_file(const Result<ByteSpan>& content) const {
 }
 
 void Client::sample_inode_number(const File& file, uint64_t file_id) {
-  if (bench::mix_bits(~file_id) % 4 != 0) {
+  if (bench::mix_bits(~file_id) % 2 != 0) {
     return;
   }
   record_call({.kind = Kind::kStatFile, .value = file_id}, [&](Record& record) {
@@ -97,6 +97,7 @@ void Client::deliver_file(const DeliveryOptions& options) {
       TRY(file->sync());
       record.source = kSynced;
     }
+    sample_inode_number(*file, file_id);
     return {};
   };
   const auto close_file = [&] {

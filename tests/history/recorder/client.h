@@ -74,7 +74,7 @@ class Client {
   // Logs the invocation, makes the call, logs the response and returns it.
   Record record_call(Record record, const Call& call);
   Record record_call(uint64_t log_index, Record record, const Call& call);
-  // Logs the inode number of a quarter of the files, so that most deliveries make no further call.
+  // Logs the inode number of half of the files, so that the others are used without a stat.
   void sample_inode_number(const bench::File& file, uint64_t file_id);
   Status audit_append_logs();
   Result<uint64_t> decode_file(const Result<ByteSpan>& content) const;
