@@ -39,6 +39,7 @@ struct HistoryEvent {
   uint64_t end;
   const Operation* operation = nullptr;
   const NodeFailure* failure = nullptr;
+  bool prefers_skip = false;
 };
 
 struct Step {
@@ -64,6 +65,17 @@ struct SearchFrame {
   size_t next_step = 0;
 };
 
+// Whether the first listing of its directory after `order` shows the source of `rename`.
+bool is_source_listed_later(const std::vector<Operation>& operations, const Operation& rename,
+                            uint64_t order) {
+  const auto listing = std::ranges::find_if(operations, [&](const Operation& operation) {
+    return operation.type == OperationType::kList && operation.return_time &&
+           operation.directory == rename.directory && 2 * operation.invoke_time.order > order;
+  });
+  return listing != operations.end() &&
+         std::ranges::count(listing->listed_names, rename.name, &ListedName::name) > 0;
+}
+
 // Orders are doubled, so that an interrupted operation can end just before its node's failure.
 std::vector<HistoryEvent> collect_events(const std::vector<Operation>& operations,
                                          const FaultLog& faults) {
@@ -85,6 +97,8 @@ std::vector<HistoryEvent> collect_events(const std::vector<Operation>& operation
       const NodeFailure* kill = faults.find_interruption(operation);
       const uint64_t end = kill == nullptr ? UINT64_MAX : 2 * kill->timestamp.order - 1;
       events.push_back({Type::kOperation, start, end, &operation});
+      events.back().prefers_skip = operation.type == OperationType::kRename &&
+                                   is_source_listed_later(operations, operation, end);
     }
   }
   for (const NodeFailure& failure : faults.failures) {
@@ -249,7 +263,8 @@ class Search {
           std::ranges::reverse(steps);
         }
       } else if (!event.operation->return_time && index == frontier.pending.front()) {
-        steps.push_back({Step::Type::kSkipEvent, index});
+        steps.insert(event.prefers_skip ? steps.begin() : steps.end(),
+                     {Step::Type::kSkipEvent, index});
       }
       if (frontier.is_in_failure) {
         return steps;
