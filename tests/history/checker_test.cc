@@ -281,6 +281,13 @@ TEST_F(Checker, ListingMustShowExactlyOneFreshName) {
   }
 }
 
+TEST_F(Checker, ListingMustShowEachUnchangedFileOnce) {
+  add_record({0, 10, 20}, {.kind = Kind::kListTokens});
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  records[0].back().value = 1;
+  EXPECT_EQ(find_violated_rules(), Rules{"listing"});
+}
+
 TEST_F(Checker, TokenIsClaimedExactlyOnce) {
   add_record({0, 10, 20, ENOENT}, {.kind = Kind::kRenameToken});
   EXPECT_EQ(find_violated_rules(), Rules{"claim"});

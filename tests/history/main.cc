@@ -35,6 +35,9 @@ void add_workload_options(CLI::App& command, RecorderOptions& options) {
       ->check(CLI::Range(0, 64));
   command.add_option("--groups", options.group_count, "Groups of names that all recorders use")
       ->check(CLI::Range(kHotGroupCount, uint64_t{1'000'000}));
+  command
+      .add_option("--padding", options.padding_count, "Unchanging files in the listed directory")
+      ->check(CLI::Range(0, 10'000'000));
   command.add_option("--rate", options.steps_per_second, "Most steps a second of each recorder")
       ->check(CLI::Range(1.0, 1e9));
   command.add_option("--seed", options.seed, "Seed of the workload and the faults");

@@ -61,7 +61,7 @@ enum class Kind : uint8_t {
   kUnlink,           // Unlink name `target` of group `key`. source kSynced: and fsync its parent.
   kRead,             // Open name `target` and find file `value`. EBADMSG: not one whole file.
   kStat,             // Stat name `target` and find size `value`.
-  kListTokens,       // List tokens/.
+  kListTokens,       // List tokens/. `value` padding files were missing or repeated.
   kSeeToken,         // That listing had `source` names of token `key`, the last of version `value`.
   kRenameToken,      // Rename token `key` from version `value` to the next.
   kStatDirectory,    // Stat the directory of polled group `key` and find mtime `value`.

@@ -106,6 +106,11 @@ void check_tokens(const History& history, Verdict& verdict) {
       checker.check_rename(operation);
     } else if (operation.kind == Kind::kListTokens && operation.is_successful()) {
       ++verdict.counts["listings"];
+      if (operation.value != 0) {
+        verdict.add_violation("listing",
+                              fmt::format("{} unchanged files were missing or repeated: {}",
+                                          operation.value, describe_operation(operation)));
+      }
     }
   }
 }

@@ -71,6 +71,7 @@ class FaultDriver {
                      fmt::format("--threads={}", recorder.thread_count),
                      fmt::format("--watchers={}", recorder.watcher_count),
                      fmt::format("--groups={}", recorder.group_count),
+                     fmt::format("--padding={}", recorder.padding_count),
                      fmt::format("--rate={}", recorder.steps_per_second),
                      fmt::format("--seed={}", recorder.seed)},
                     cluster_.get_log_path(fmt::format("recorder-{}", node))};

@@ -191,8 +191,14 @@ void Client::stat_directory(uint64_t group_key) {
 std::vector<uint64_t> Client::list_tokens(const std::vector<uint64_t>& sampled_tokens) {
   std::vector<uint64_t> versions(kTokenCount);
   std::vector<uint8_t> name_counts(kTokenCount);
-  const Record listing = record_call({.kind = Kind::kListTokens}, [&](Record&) {
-    return bench::list_directory(kTokenDirectory, [&](std::string_view text) -> Status {
+  const Record listing = record_call({.kind = Kind::kListTokens}, [&](Record& record) -> Status {
+    std::vector<uint32_t> padding_counts;
+    TRY(bench::list_directory(kTokenDirectory, [&](std::string_view text) -> Status {
+      if (const auto padding = parse_padding_name(text)) {
+        padding_counts.resize(padding->count);
+        ++padding_counts[padding->index];
+        return {};
+      }
       const auto name = parse_token_name(text);
       if (!name) {
         return make_error(EBADMSG);
@@ -200,7 +206,9 @@ std::vector<uint64_t> Client::list_tokens(const std::vector<uint64_t>& sampled_t
       versions[name->token] = name->version;
       ++name_counts[name->token];
       return {};
-    });
+    }));
+    record.value = padding_counts.size() - std::ranges::count(padding_counts, 1U);
+    return {};
   });
   if (listing.error != 0) {
     return {};

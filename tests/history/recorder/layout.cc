@@ -90,12 +90,19 @@ std::optional<TokenName> parse_token_name(std::string_view name) {
   return TokenName{*token, *version};
 }
 
+std::optional<PaddingName> parse_padding_name(std::string_view name) {
+  const auto index = parse_field(name, "padding-");
+  const auto count = parse_field(name, "-of-");
+  return index && index < count ? std::optional(PaddingName{*index, count.value_or(0)})
+                                : std::nullopt;
+}
+
 std::optional<uint64_t> parse_tree_name(std::string_view name) {
   const auto directory = parse_field(name, "branch-");
   return directory >= 1U && directory <= kTreeDirectoryCount ? directory : std::nullopt;
 }
 
-Status create_layout() {
+Status create_layout(uint64_t padding_count) {
   if (::access(kReadyPath, F_OK) == 0) {
     return make_error(EEXIST, fmt::format("{} exists: remove {}/, which an earlier recording used",
                                           kReadyPath, kRootDirectory));
@@ -108,6 +115,11 @@ Status create_layout() {
   }
   for (uint64_t directory = 1; directory <= kTreeDirectoryCount; ++directory) {
     TRY(create_durable_directory(format_tree_path(directory)));
+  }
+  for (uint64_t index = 0; index < padding_count; ++index) {
+    TRY(bench::File::open(
+        fmt::format("{}/padding-{:x}-of-{:x}", kTokenDirectory, index, padding_count),
+        O_WRONLY | O_CREAT));
   }
   for (uint64_t token = 0; token < kTokenCount; ++token) {
     TRY(create_durable_file(get_token_path({token, 0})));

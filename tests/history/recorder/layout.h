@@ -32,10 +32,16 @@ std::string format_tree_path(uint64_t tree_path);
 
 std::optional<uint64_t> parse_temporary_name(std::string_view name);
 std::optional<TokenName> parse_token_name(std::string_view name);
+// The name of each padding file states how many there are.
+struct PaddingName {
+  uint64_t index;
+  uint64_t count;
+};
+std::optional<PaddingName> parse_padding_name(std::string_view name);
 std::optional<uint64_t> parse_tree_name(std::string_view name);
 
 // Creates the directories and version 0 of each token under the working directory.
 // Fails with EEXIST if an earlier recording has used it.
-Status create_layout();
+Status create_layout(uint64_t padding_count);
 
 }  // namespace tandemfs::history

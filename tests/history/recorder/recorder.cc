@@ -62,7 +62,10 @@ void run_session(LogWriter& log, const RecorderOptions& options, Clock::time_poi
   std::atomic<bool> has_mount_failed = false;
   std::vector<NameWatcher> watchers(options.watcher_count);
   TreeWatcher tree_watcher;
-  const uint32_t tree_thread_index = options.thread_count + watchers.size() * kPollRates.size();
+  // A fault seldom hits a large listing unless a thread does nothing else.
+  constexpr double kListingsPerSecond = 50;
+  const uint32_t listing_thread_index = options.thread_count + watchers.size() * kPollRates.size();
+  const uint32_t tree_thread_index = listing_thread_index + (options.padding_count > 0 ? 1 : 0);
   const uint32_t racing_thread_count = options.id < kMaxRacingRecorderCount ? 1 : 0;
   const uint64_t session_index = log.reserve_index();
   const auto is_running = [&] {
@@ -81,6 +84,9 @@ void run_session(LogWriter& log, const RecorderOptions& options, Clock::time_poi
       } else if (thread_index > tree_thread_index) {
         run_racing_rename(client, random);
         run_polled_burst(client);
+      } else if (thread_index == listing_thread_index) {
+        client.list_tokens({});
+        rate = kListingsPerSecond;
       } else {
         const uint32_t index = thread_index - options.thread_count;
         watchers[index / kPollRates.size()].poll_name(client, random, options.group_count);
@@ -129,7 +135,7 @@ Status run_recorder(const RecorderOptions& options) {
   install_stop_handler();
   if (options.id == 0 && !log->has_operations()) {
     TRY(change_directory(mount));
-    TRY(create_layout());
+    TRY(create_layout(options.padding_count));
   }
   if (!start_session(*log, mount, get_deadline(options.mount_timeout_seconds))) {
     return tl::unexpected(make_mount_timeout_error(options));

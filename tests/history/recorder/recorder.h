@@ -16,6 +16,8 @@ struct RecorderOptions {
   uint32_t thread_count = 3;
   uint32_t watcher_count = 2;
   uint64_t group_count = 128;
+  // Files in the token directory that never change.
+  uint64_t padding_count = 0;
   // An upper bound: each thread sleeps for a random time between steps.
   double steps_per_second = 400;
   double duration_seconds = 60;
