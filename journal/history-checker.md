@@ -53,6 +53,19 @@ The first workload missed two of these.
   watchers whose calls start late in the pause: the resumed node read of its expulsion from its socket
   within 3 ms. It was detected once half of the stopped nodes also resumed behind a partition.
 
+Four later rules each had a control: a node with one line changed.
+
+| Change | Faults | Result |
+| --- | --- | --- |
+| A node does not collect the orphans that its ledger has when it joins | 10 | `space`: 2,164 inodes in use, 1,069 with a name |
+| A stat in a write window reports the stored time | 10 | 1,322 violations of `mtime` |
+| A repeated scan is not reconciled with the entries already returned | 20, with `--padding 30000` | 124 violations of `listing`, in 5 repeated scans |
+| A rejoin creates a lost file at another address | 20 | 5 violations of `inode-number`, in 17 such files |
+
+The last two were missed at first. Listings were too rare for a fault to hit one, so a thread now does nothing
+else. And a changed number was excused whenever overlapping faults added up to five leases; the file itself must now have
+taken that long to become durable.
+
 ## What it found
 
 - A node cut off from only the block server, or from only one lock server, stalled survivors for up to

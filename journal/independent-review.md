@@ -17,9 +17,10 @@ from `docs/`. *History* is the checker on real mounts, and *simulator* the seede
 | A call completes exactly once across a rejoin | Yes | Yes |
 | Any server may fail; survivors stall for at most 3 s | Yes | Progress only |
 | A planned stop of a node or lock server amid other faults | **Added** | **Added** for lock servers |
-| Directory mtime; no cycle of directories | Yes; **added** moves by descriptors | Yes |
-| Open files stay readable, and space returns without fsck | Reads only | Yes |
-| `st_ino` is stable | No | Yes |
+| Directory mtime; no cycle of directories | Yes; **added** moves by descriptors, and a write window | Yes, with any clock skew |
+| A large listing that a fence interrupts | **Added**, with `--padding` | Directed tests only |
+| Open files stay readable, and space returns without fsck | Reads; **added** the count of inodes | Yes |
+| `st_ino` is stable | **Added** | Yes |
 | Appends from several nodes | **Added** | Yes |
 | File locks exclude, and a lost lock cannot write | **Added** | Directed tests only |
 | Extended attributes, preallocation and hole punching through faults | No | **Added** |
@@ -90,7 +91,7 @@ power loss.
 
 A second reviewer, who had written none of it, read every change of `src/` against the promises above.
 Each test below failed before its fix, except the first, which came with the feature. The reviewer
-wrote all six fixes, and nobody else has reviewed them.
+wrote all six fixes, and [a third](#the-work-after-659d050) checked them.
 
 | Found by | Bug | Fix and test |
 | --- | --- | --- |
@@ -99,7 +100,7 @@ wrote all six fixes, and nobody else has reviewed them.
 | Seed 201422 on 146c252, one of 12,000 | A stat closed an ended window without a flush, and its node was fenced. A change in the window's 100 ms extension then left the reported mtime as it was. | bb5d306; `SharedRootTest.ChangeAdvances*` |
 | Seed 538 on bb5d306 | A write that extended a file waited for the size lock across a fence, and returned success after its redo had failed. Later calls gave EIO. 3839ece has the same code. The first such write of a node to a file that another knows now costs a flush. | eec2de5; `GrowthAnnouncementTest.*` |
 | Reading | On a nearly full volume, a create that had to split a shared root never returned. The wait for the upgrade released its few pages, and the wait for pages released the upgrade. | e552203; `SharedRootOnFullVolumeTest.*` |
-| Seed 407281 on e552203, one of 20,000 | One writer and polling readers opened a write window, on the evidence of another writer seconds earlier. A node with a slow clock then reported an earlier mtime. 3839ece has the same rule. The old rule still applies to a root with an ended window that no stat has closed, because requiring a second writer there failed `DeliveryModelTest.LateRenewal*`. | 47483f7; `SharedRootTest.OneWriterAndManyReadersOpenNoWindow` |
+| Seed 407281 on e552203, one of 20,000 | One writer and polling readers opened a write window, on the evidence of another writer seconds earlier. A node with a slow clock then reported an earlier mtime. 3839ece has the same rule. The fix left a second such case, and 4c4c5b1 removed the cause of both. | 47483f7; `SharedRootTest.OneWriterAndManyReadersOpenNoWindow` |
 
 Reading found nothing wrong in absorption, visibility for each name, deferred returns, the early fetch,
 the block server's commits, padding and lazy replies, or TLS. Relocated overwrites looked likely to
@@ -114,7 +115,7 @@ another node delays it. That was read, not measured.
 
 | Change | As strict as before? |
 | --- | --- |
-| The simulator's model accepts absorbed renames | Yes for everything that POSIX shows: an absorbed rename has the full effect of any other, and needs a position in the serial order. Weaker for the internal `RenameResult::target`: an absorbed rename reports none, and the next may report any file of the chain of absorbed or interrupted renames before it. |
+| The simulator's model accepts absorbed renames | Yes, since 2844c4a. Until then the absorbing rename could report any file of the chain as its `RenameResult::target`. It must now report exactly the one before the chain, unless an interrupted rename leaves that open, and no other call may find an absorbed file under its target name. |
 | 15% of the scenarios gain the workload `overwrite` | Stricter. It is drawn last, so a seed keeps its cluster, its other workloads and its faults. |
 | 3 of 25 random writes of the workload `data` became sequential series | Yes. |
 | Lock tests use `kResource + kShardGroupSize` for `kResource + 1` | Yes. They need another shard, and `ServerWireTest` still asserts that. |
@@ -122,12 +123,13 @@ another node delays it. That was read, not measured.
 | `ImageStoreTest` waits with `call_after_commit`; `ImageStampTest` pads the log | Yes. No assertion changed. |
 | Three `EntryCacheTest` cases wait on a path relative to its parent, or add a lookup | Yes. No assertion was removed, and the third covers one more bug. |
 | `simulate-deliveries` was split up, and verifies its results | Stricter. |
-| `ChangeFinishesAlthoughTheLastCallerSendsNoFurtherRequest` expects at least 2 confirmations by procfs, not exactly 2 | Slightly weaker: the setup, which may repeat, can supply them. The rename must still finish and be seen. |
+| `ChangeFinishesAlthoughTheLastCallerSendsNoFurtherRequest` repeats its setup | Yes, since 79210f4: each rename needs exactly one confirmation by procfs. For a while the setup could supply them. |
 | The history test requires `fs.contended_entry_locks` in a second run, with `directory_entries` | Stricter. The default keeps its eleven faults, and the feature gets as many. |
 | The history checker allows 1,024 overlapping steps, not 256, and first searches with one id for unobserved files | Yes. That id matches no observation, so an order that it finds is a real one. The exact search decides the rest, and an exceeded bound still fails. |
-| The repair tests' large directory gains 200 names | The reviewer's own change, not yet checked by another. Wider contention splits had left the fullest bucket three names, and one test asserts four. No assertion changed, but the random damage now meets another layout. |
-| The simulator's search also guesses a loss at each failure in turn | The reviewer's own change, not yet checked by another. The model is unchanged, so an order that it finds is valid. |
-| Two `RecoveryTest` cases first append one byte | The reviewer's own change, not yet checked by another. They need an append that returns before it is durable, which the first no longer does. No assertion changed. |
+| The repair tests' large directory gains 200 names | Yes. Wider contention splits had left the fullest bucket three names, and one test asserts four. No assertion changed. With the old layout, only that assertion fails, and the random damage passes too. |
+| The simulator's search also guesses a loss at each failure in turn | Yes. The model is unchanged, so an order that it finds is valid. |
+| Two `RecoveryTest` cases first append one byte | Yes. They need an append that returns before it is durable, which the first no longer does. No assertion changed, and their EIO shows that the append is still lost. |
+| Two `EntryCacheTest` cases let the paused node take the target's root page last | Yes. The stall is still asserted. A node that does not wait for a child's expiry fails the first in 5 of 5 runs. |
 
 All other changes under `tests/` add cases or select the allocator. No other limit, timeout, seed or expected
 value changed.
@@ -158,26 +160,15 @@ component of a listed path, polls one path at 500 Hz, and races up to eight rena
 The real mounts therefore show that absorption works through the kernel and through faults, and the simulator
 tests its conditions.
 
-### After the last fix
+## The work after 659d050
 
-On 47483f7, on one shared machine of 32 cores with a load average of up to 100. Later commits change
-`src/` only by formatting and one equivalent condition in `fsck`.
+A third reviewer, who had written none of the code, checked the six fixes above, b1b4890, the extension of the
+history checker and the changed tests, and then read each later change of `src/` and of existing tests. Reading
+found no bug. `simulation.md` has the two seeds that the search could not decide, and `history-checker.md`
+the new rules with their controls.
 
-| Run | Faults | Result | Longest isolated stall |
-| --- | --- | --- | --- |
-| Simulator, seeds 1 to 100,000 | | No violation; two seeds exceeded the checker's state limit | |
-| Simulator, 256 nodes, seeds 1 to 100 | | No violation | |
-| `tandemfs-history run --nodes 6`, default settings, three runs | 210 | No violation | 2.36 s |
-| With the preload library | 70 | No violation | 2.18 s |
-| With `two_phase_rename` | 70 | No violation | 2.50 s |
-| With `directory_entries` | 70 | No violation; 89,312 cached replies | 2.52 s |
-| `--nodes 8 --fault-types node-kill,lock-kill --concurrent-faults 1 --max-stall 3` | 30 | No violation | 2.07 s |
-
-The history runs have 450 faults, 9.2 million logged steps and at least 20,502 absorbed renames.
-
-- Seed 41205 passes since 4d921e5, whose search finds its order.
-- **Seed 69501 still fails as undecided**, and is not in `failed_seeds.txt`. The search orders an absorbed rename
-  after its absorber, because it returned later, and a stall of 2 s with many overlapping calls hides the
-  contradiction. Read from the log, the calls on the raced name fit the order `.73`, `.78` (absorbed), `.70`, the
-  two lookups, the unlink, `.83`, `.79`, `.82`, `.77`. No program has checked that. A search that tries an absorbed
-  rename before a rename that overlaps it would probably decide the seed.
+| Change | As strict as before? |
+| --- | --- |
+| The simulator allows no clock skew for a directory's mtime | Stricter. |
+| The simulator's search tries absorbed and interrupted renames in another order | Yes. The same steps are tried, and the model and the limits are unchanged. The reviewer's own change. |
+| The history workload also stats files, polls a busy directory, and pauses once before the final kill | Stricter. No rule or limit changed. The reviewer's own change. |

@@ -39,6 +39,9 @@ and faults start inside a burst.
 | Retry with lost writes permitted only for the blocking files | Solved one of those two |
 | A conflicting write must be dropped, which is also stricter | Both pass, but a fix made with it may have changed their schedules |
 | Retry with the longest rollback first | Solved seed 20741, the next one found |
+| Retry with a loss at each failure in turn | Solved seed 41205 |
+| Try an absorbed rename before each rename that may have absorbed it | Solved seed 69501, the last of 100,000, in 0.4 s; it had given up after 27 s |
+| Skip an interrupted rename first if the next listing shows its source | Solved seed 1011644, one of 20,000 new ones |
 
 What remains expensive is a burst of 200 volatile writes to one file. A search that exceeds its
 limit fails the seed; it is never counted as a pass.
@@ -79,6 +82,10 @@ replay without versions 1, trim before flush 1, ignored lease expiry 204, grant 
 The grant before all reports took 201 seeds until a fault was added that pauses a node while a lock
 server dies. Clients that only poll one name were added for the ignored lease, with little effect
 (248 before).
+
+The absorbed-first order changed no verdict. Each of the 14 bugs ran on 40 or 300 seeds before and after it, and
+the same seeds failed; the ignored lease first failed at seed 501 in both. The exact check of absorbed renames then
+found an absorption of a later request in 44 of 300 seeds, not 33, and none of them was left undecided, not two.
 
 ## Runs
 
