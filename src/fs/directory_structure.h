@@ -21,6 +21,11 @@ Task<Status> split_full_bucket(Session& session, InodeId id, uint64_t hash, size
 // bucket will be split several ways after the commit.
 bool schedule_contention_split(const Directory& directory, DirectoryNode& bucket, uint64_t hash);
 
+// Splits the wide buckets directly below `root`, which the caller holds exclusively, after the
+// commit and before its lock leaves, if `writer_count` nodes are too many for them.
+void schedule_root_split(const Directory& directory, const DirectoryNode& root,
+                         uint32_t writer_count);
+
 // Gives the range of the bucket of `hash`, if that is empty, to a neighbor, in the background.
 // Continues with that neighbor. Spares a bucket that has changed after `max_change_time_ns`.
 void schedule_bucket_merge(Session& session, InodeId id, uint64_t hash,

@@ -1,7 +1,7 @@
 // The members of Directory that keep its times. See journal/directory-times.md.
 
 #include "base/counter.h"
-#include "fs/directory.h"
+#include "fs/directory_structure.h"
 #include "fs/features.h"
 #include "fs/window_time.h"
 
@@ -88,12 +88,36 @@ void open_write_window(DirectoryNode& root, int64_t change_time_ns = get_wall_ti
   root.write_window_end_ns = change_time_ns + kWindowNs;
 }
 
+// The transaction's exclusive guards of the root and of its upgrade lock.
+boost::container::small_vector<const LockGuard*, 2> list_root_guards(const Directory& directory) {
+  boost::container::small_vector<const LockGuard*, 2> guards;
+  for (const ResourceId resource :
+       {directory.get_root_resource(), directory.get_root_upgrade_resource()}) {
+    const LockGuard* guard = directory.get_transaction().find_guard(resource);
+    if (guard != nullptr && guard->get_mode() == LockMode::kExclusive) {
+      guards.push_back(guard);
+    }
+  }
+  return guards;
+}
+
+uint32_t count_waiting_writers(const Directory& directory) {
+  uint32_t count = 0;
+  for (const LockGuard* guard : list_root_guards(directory)) {
+    count = std::max(count, guard->get_waiting_writer_count());
+  }
+  return count;
+}
+
+// Otherwise each queued node would take a turn of a round trip, only to find its work done.
+void request_retries(const Directory& directory) {
+  for (const LockGuard* guard : list_root_guards(directory)) {
+    guard->record_overwrite(std::string(kRetryKey));
+  }
+}
+
 bool should_open_window(const Directory& directory, DirectoryNode& root) {
   Transaction& transaction = directory.get_transaction();
-  const auto has_queue = [&](ResourceId resource) {
-    const LockGuard* guard = transaction.find_guard(resource);
-    return guard != nullptr && guard->get_waiting_writer_count() >= kWindowWriterCount;
-  };
   // Readers cause waits too, so the previous change must be another node's, and recent. Changes in
   // a window leave no time, but the first stat after its end would have closed it.
   const Session& session = transaction.get_session();
@@ -103,8 +127,7 @@ bool should_open_window(const Directory& directory, DirectoryNode& root) {
           : has_other_last_writer(session, root) &&
                 std::abs(get_wall_time_ns() - root.contention_time_ns) <= kWindowNs;
   const bool is_contended = update_contention(transaction, root) >= kWindowContentionLevel ||
-                            has_queue(root.resource) ||
-                            has_queue(directory.get_root_upgrade_resource());
+                            count_waiting_writers(directory) >= kWindowWriterCount;
   return is_contended && follows_other_writer;
 }
 
@@ -123,6 +146,7 @@ Task<Status> renew_write_window(Transaction& transaction, InodeId id) {
   }
   CO_TRY(co_await directory.upgrade_shared_root());
   open_write_window(root, change_time_ns);
+  request_retries(directory);
   record_writer(session, root);
   root.store(transaction);
   // No stat may report a time beyond the old end before the new one is durable.
@@ -162,6 +186,7 @@ Task<Status> resolve_window_time(const Directory& directory, DirectoryNode& root
     close_write_window(root);
   }
   root.store(transaction);
+  request_retries(directory);
   // If a crash restored the old window, a change in it would leave the reported time as it is.
   transaction.require_durability();
   co_return {};
@@ -184,6 +209,7 @@ Task<Status> Directory::upgrade_shared_root() const {
     transaction.return_after_commit(transaction.root_upgrade_resource);
   } else if (transaction.get_guard(get_root_resource()).get_mode() != LockMode::kExclusive) {
     transaction.root_upgrade_resource = get_root_upgrade_resource();
+    transaction.allow_retry(transaction.root_upgrade_resource);
     co_return transaction.restart_with_lock(transaction.root_upgrade_resource);
   }
   co_return co_await transaction.lock(get_root_resource(), LockMode::kExclusive);
@@ -192,9 +218,15 @@ Task<Status> Directory::upgrade_shared_root() const {
 Task<Status> Directory::prepare_change() const {
   Session& session = transaction_->get_session();
   const ResourceId resource = get_root_resource();
+  const auto lock_unless_window_opens = [&] {
+    if (!transaction_->counts_subdirectories) {
+      transaction_->allow_retry(resource);
+    }
+    return transaction_->lock(resource, LockMode::kExclusive);
+  };
   if (!session.hints.is_shared(inode.directory_root_address) &&
       session.locks->get_cached_mode(resource) != LockMode::kShared) {
-    CO_TRY(co_await transaction_->lock(resource, LockMode::kExclusive));
+    CO_TRY(co_await lock_unless_window_opens());
   }
   const DirectoryNode root = CO_TRY(co_await read_root(LockMode::kShared));
   if (!is_in_window(root)) {
@@ -202,17 +234,14 @@ Task<Status> Directory::prepare_change() const {
         (root.write_window_end_ns != 0 || root.contention_count >= kContentionStep)) {
       co_return co_await upgrade_shared_root();
     }
-    co_return co_await transaction_->lock(resource, LockMode::kExclusive);
+    co_return co_await lock_unless_window_opens();
   }
   // The window has opened while this node was queued, and others still are. A root without children
   // holds the names, so the transaction would only ask for it again.
-  const auto blocks_queue = [&](ResourceId held_resource) {
-    const LockGuard* guard = transaction_->find_guard(held_resource);
-    return guard != nullptr && guard->get_mode() == LockMode::kExclusive && guard->is_revoked();
-  };
-  if ((blocks_queue(resource) || blocks_queue(get_root_upgrade_resource())) &&
+  if (std::ranges::any_of(list_root_guards(*this), &LockGuard::is_revoked) &&
       !transaction_->counts_subdirectories && root.has_children != 0) {
     yielded_root_count.add();
+    request_retries(*this);
     co_return transaction_->restart_after(return_success);
   }
   is_window_ending_ = is_window_ending(session, root);
@@ -241,6 +270,10 @@ Task<Status> Directory::record_change(int subdirectory_count_change) const {
     }
   } else if (root.has_children != 0 && (was_in_window || should_open_window(*this, root))) {
     open_write_window(root);
+    request_retries(*this);
+    if (!was_in_window) {
+      schedule_root_split(*this, root, count_waiting_writers(*this));
+    }
   } else {
     close_write_window(root);
     advance_times(root);

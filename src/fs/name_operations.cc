@@ -220,8 +220,13 @@ Task<Result<Attributes>> create_inode(Transaction& transaction, const Credential
   const Directory directory = CO_TRY(co_await open_parent(transaction, caller, directory_id, name));
   const HashedName hashed_name = directory.make_hashed_name(name);
   directory.depend_on_name_only(hashed_name);
-  CO_TRY(co_await directory.prepare_change());
-  const auto existing = CO_TRY(co_await directory.find_entry(hashed_name, LockMode::kExclusive));
+  // A wait for an inode would waste this node's turn in the queues for the exclusive locks.
+  const bool has_inode = transaction.can_claim_unit(ChunkKind::kInodes);
+  if (has_inode) {
+    CO_TRY(co_await directory.prepare_change());
+  }
+  const auto existing = CO_TRY(co_await directory.find_entry(
+      hashed_name, has_inode ? LockMode::kExclusive : LockMode::kShared));
   if (existing && open_flags) {
     co_return co_await open_existing_file(transaction, caller, *existing, *open_flags);
   }
@@ -230,6 +235,10 @@ Task<Result<Attributes>> create_inode(Transaction& transaction, const Credential
   }
   CO_TRY(check_permission(caller, directory.inode, W_OK | X_OK));
   CO_TRY(validate_new_inode(caller, request));
+  if (!has_inode) {
+    CO_TRY(transaction.claim_units(ChunkKind::kInodes, 1));
+    co_return make_error(kRestart);
+  }
   Creation creation{directory.inode.id, std::string(name),
                     make_inode_fields(caller, directory.inode, request), request.symlink_target};
   creation.xattrs = inherit_acls(caller, directory.inode, creation.fields.mode);

@@ -12,6 +12,7 @@ namespace tandemfs {
 namespace {
 
 Counter restart_count("fs.transaction_restarts");
+Counter retry_count("fs.retries_from_lock_queue");
 Counter commit_count("fs.transaction_commits");
 Counter page_read_count("fs.page_reads");
 Counter claim_wait_count("fs.waits_for_reservation");
@@ -123,8 +124,25 @@ ReadyOrTask<Status> Transaction::lock(ResourceId resource, LockMode mode) {
   return locks_.back().guard ? Status() : make_error(kRestart);
 }
 
+// Only a root's holder asks for retries, usually because it has opened a write window.
+tl::unexpected<Error> Transaction::retry_without_lock(ResourceId resource) {
+  retry_count.add();
+  session_.hints.set_shared(get_resource_address(resource), true);
+  locks_.clear();
+  return make_error(kRestart);
+}
+
+Task<LockGuard> Transaction::acquire_lock(ResourceId resource, LockMode mode) {
+  return mode == LockMode::kExclusive && std::ranges::count(retryable_resources_, resource) != 0
+             ? session_.locks->acquire_unless_overwritten(resource, kRetryKey)
+             : session_.locks->acquire(resource, mode);
+}
+
 Task<Status> Transaction::wait_for_lock(ResourceId resource, LockMode mode) {
-  LockGuard guard = co_await session_.locks->acquire(resource, mode);
+  LockGuard guard = co_await acquire_lock(resource, mode);
+  if (!guard) {
+    co_return retry_without_lock(resource);
+  }
   locks_.push_back({resource, mode, std::move(guard)});
   co_return {};
 }
@@ -466,7 +484,10 @@ Task<Status> Transaction::restart() {
     held.guard = {};
   }
   for (HeldLock& held : reacquired_locks) {
-    held.guard = co_await session_.locks->acquire(held.resource, held.mode);
+    held.guard = co_await acquire_lock(held.resource, held.mode);
+    if (!held.guard) {
+      co_return retry_without_lock(held.resource);
+    }
   }
   co_return {};
 }

@@ -55,9 +55,10 @@ class Transaction {
           co_return result;
         }
       }
-      if (Status status = co_await restart(); !status) {
+      if (Status status = co_await restart(); !status && status.error().code != kRestart) {
         co_return tl::unexpected(std::move(status.error()));
       }
+      retryable_resources_.clear();
     }
   }
 
@@ -70,6 +71,9 @@ class Transaction {
   tl::unexpected<Error> restart_with_lock(ResourceId resource);
 
   ReadyOrTask<Status> lock(ResourceId resource, LockMode mode);
+  // If this run of the body has to wait for `resource` in kExclusive, and a holder records
+  // kRetryKey, it leaves the queue, releases all locks and runs again.
+  void allow_retry(ResourceId resource) { retryable_resources_.push_back(resource); }
   // The transaction or its caller's next one may change `resource`. If the node has to ask for
   // the lock anyway, it accepts kExclusive. Call it before lock(resource, kShared).
   void expect_update(ResourceId resource) const;
@@ -108,6 +112,9 @@ class Transaction {
   // Ensures that allocate_run can supply `unit_count` units and returns that count. Returns a
   // smaller, positive count if the volume is nearly full or extremely fragmented.
   Result<uint64_t> claim_units(ChunkKind kind, uint64_t unit_count);
+  bool can_claim_unit(ChunkKind kind) const {
+    return count_unused_units(kind) + ledger_->get_available_unit_count(kind) > 0;
+  }
   // Takes consecutive claimed units, at most `max_unit_count`.
   Run allocate_run(ChunkKind kind, uint64_t max_unit_count);
   // Claims and takes one unit, and returns its address.
@@ -168,6 +175,9 @@ class Transaction {
 
   HeldLock* find_lock(ResourceId resource);
   Task<Status> lock_unless_absorbed(ResourceId resource);
+  tl::unexpected<Error> retry_without_lock(ResourceId resource);
+  // Returns an empty guard for a retry.
+  Task<LockGuard> acquire_lock(ResourceId resource, LockMode mode);
   Task<Status> wait_for_lock(ResourceId resource, LockMode mode);
   Task<Result<SharedBytes>> read_image_from_disk(ResourceId owner, uint64_t address,
                                                  uint64_t page_bytes);
@@ -191,6 +201,7 @@ class Transaction {
   Completion& completion_;
   Ledger* ledger_;
   boost::container::small_vector<HeldLock, 8> locks_;
+  boost::container::small_vector<ResourceId, 2> retryable_resources_;
   std::vector<BufferedPage> pages_;
   std::vector<DataUpdate> data_;
   // Claims survive restarts, so that waiting for space makes progress.

@@ -45,6 +45,10 @@ class LockOwner {
   }
 };
 
+// A key for acquire_unless_overwritten, with which a holder tells a queue that it may no longer
+// need the lock. Such a waiter can also be absorbed by an earlier grant, or without reason.
+inline constexpr std::string_view kRetryKey = "retry";
+
 class LockEntry;
 class NodeFileLocks;
 

@@ -58,10 +58,15 @@ void NodeLockTable::send_message(LockFrameType type, LockMessage message, ByteSp
   }
 }
 
-// Only the first waiter's key is sent, so an absorption never delays that waiter.
+// Only the first waiter's key is sent, so an absorption never delays that waiter. A retry lets the
+// readers before a writer share the lock sooner, so it needs only the first writer's key.
 void NodeLockTable::send_request(LockEntry& entry) {
   const bool has_key = entry.requested_mode == LockMode::kExclusive && !entry.waiters.empty();
-  const std::string_view key = has_key ? entry.waiters.front().overwrite_key : std::string_view();
+  std::string_view key = has_key ? entry.waiters.front().overwrite_key : std::string_view();
+  const auto writer = std::ranges::find(entry.waiters, LockMode::kExclusive, &LocalWaiter::mode);
+  if (has_key && writer != entry.waiters.end() && writer->overwrite_key == kRetryKey) {
+    key = kRetryKey;
+  }
   for (LocalWaiter& waiter : entry.waiters) {
     waiter.is_absorbable = !key.empty() && waiter.overwrite_key == key;
   }
@@ -190,7 +195,9 @@ Status NodeLockTable::handle_absorption(ResourceId resource) {
   }
   entry->requested_mode = LockMode::kNone;
   entry->waiters.remove_and_dispose_if(
-      [](const LocalWaiter& waiter) { return waiter.is_absorbable; },
+      [](const LocalWaiter& waiter) {
+        return waiter.is_absorbable || waiter.overwrite_key == kRetryKey;
+      },
       [](LocalWaiter* waiter) { waiter->wakeup.notify_all(); });
   advance_entry(*entry);
   return {};

@@ -36,6 +36,34 @@ TEST_F(DeliveryModelTest, WaitsSpreadOverManyBucketsSplitThem) {
   model.stop_and_verify();
 }
 
+// One turn of 64 nodes at a lock takes at least 128 ms.
+TEST_F(DeliveryModelTest, NoDeliveryIntoNewDirectoriesWaitsForSeveralTurnsOfAllNodes) {
+  DeliveryModel model({.node_count = 64, .round_trip_us = 2000});
+  const std::vector<Duration> latencies = model.run_deliveries(700ms);
+  ASSERT_GT(latencies.size(), 1000);
+  EXPECT_LT(latencies.back(), 350ms);
+  model.stop_and_verify();
+}
+
+TEST_F(DeliveryModelTest, DirectoryThatOneNodeHasSplitInTwoBecomesParallelAtOnce) {
+  DeliveryModel model({.node_count = 64, .round_trip_us = 2000, .prefill_count = 100});
+  const std::vector<Duration> latencies = model.run_deliveries(700ms);
+  ASSERT_GT(latencies.size(), 1000);
+  EXPECT_LT(latencies.back(), 350ms);
+  model.stop_and_verify();
+}
+
+// The windows have ended, and the nodes have returned their unused inodes.
+TEST_F(DeliveryModelTest, IdleDirectoriesResumeWithoutATurnOfEachNode) {
+  DeliveryModel model({.node_count = 32, .round_trip_us = 2000});
+  model.run_deliveries(1s);
+  model.suspend_deliveries(5s);
+  const std::vector<Duration> latencies = model.run_deliveries(700ms);
+  ASSERT_GT(latencies.size(), 1000);
+  EXPECT_LT(latencies.back(), 250ms);
+  model.stop_and_verify();
+}
+
 TEST_F(DeliveryModelTest, RootThatFillsInItsFirstTurnsBecomesParallelToo) {
   DeliveryModel model({.node_count = 64, .mounts_per_node = 16});
   model.run_deliveries(2s);
