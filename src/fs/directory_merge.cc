@@ -123,8 +123,9 @@ Task<Status> merge_empty_buckets(Session& session, InodeId id, uint64_t hash,
 Task<> run_pending_merges(Session& session, InodeId id) {
   std::map<uint64_t, int64_t>& hashes = session.pending_merges.at(id);
   while (!hashes.empty()) {
-    const auto next = hashes.lower_bound(generate_random() & kMaxNameHash);
-    const auto merge = hashes.extract(next != hashes.end() ? next : hashes.begin());
+    // The successor of a random hash would favor the neighbor of the widest bucket.
+    const auto index = static_cast<ptrdiff_t>(generate_random() % hashes.size());
+    const auto merge = hashes.extract(std::next(hashes.begin(), index));
     const bool merges_run = merge.mapped() == INT64_MAX || hashes.empty();
     // The only failure is corruption, which has been logged.
     std::ignore =
