@@ -55,6 +55,8 @@ int run_program(int argc, char** argv) {
   app.add_flag("--preload", options.uses_rename_ioctl, "Rename outside the serial section");
   app.add_flag("--no-absorption", options.optimizations.disables_rename_absorption,
                "Make every rename take its turn at the target's bucket");
+  app.add_flag("--no-deferred-return", options.optimizations.disables_deferred_return,
+               "Return each bucket at once, in packets of its own");
   app.add_flag("--counters", prints_counters, "Print the last second's counts a delivery");
   CLI11_PARSE(app, argc, argv);
   spdlog::set_level(spdlog::level::warn);
