@@ -128,3 +128,17 @@ switching and waking alone, and no function of the node exceeds 2%. These were r
 | No FLUSH for `O_RDONLY` | 0.9 of 7.3 in `grep -r` | `close` would not release a read lock; see `file-locks.md` |
 | ENOSYS for OPENDIR | 0.2 of 1.1 in `find` | It is the check of read permission, and the kernel would then cache listings |
 | ENOSYS for GETXATTR | 2.1 of 7.7 in `ls -l` | It is for the whole mount, which has ACLs |
+
+The wakeup of the caller is over half of what is left. `grep -r` of 3,389 entries on one node, three runs:
+
+| Placement | Seconds |
+| --- | --- |
+| Default: the node polls on another CPU | 0.98 to 1.10 |
+| Node and caller bound to one CPU | 0.44 to 0.48 |
+| Bound to two CPUs, without polling | 1.94 to 2.02 |
+| The same, with an idle-priority loop on the caller's CPU | 1.40 to 1.54 |
+| Only the node bound, and the caller started on its CPU | 2.13 to 2.28 |
+
+The last row ended the idea of a node that moves to its caller's CPU. The reply wakes the caller while the node
+still runs there, so the scheduler moves the caller to an idle CPU. Only binding the caller would help, and that is
+not the node's to do.
