@@ -194,11 +194,11 @@ TEST_F(BlockServerTest, MalformedRequestClosesOnlyItsConnection) {
   const auto client = connect_writer(0);
   for (const nbd::Request& request :
        {nbd::Request{.magic = 1}, nbd::Request{.command = nbd::kWrite, .length = 1 << 30}}) {
-    const uint64_t count = get_counter_value("block.server.malformed_requests");
+    const uint64_t count = get_counter("block.server.malformed_requests");
     const auto stream = connect_for_requests();
     stream->send(get_struct_bytes(request));
     EXPECT_TRUE(is_closed_by_server(*stream));
-    EXPECT_EQ(get_counter_value("block.server.malformed_requests"), count + 1);
+    EXPECT_EQ(get_counter("block.server.malformed_requests"), count + 1);
   }
   EXPECT_TRUE(run(client->write(0, ones, Durability::kDurable)));
 }
@@ -209,10 +209,10 @@ TEST_F(BlockServerTest, TrailingZeroSectorsAreWrittenButNotSent) {
     ASSERT_TRUE(run(client->write(0, Bytes(kBlockBytes, 1), Durability::kVolatile)));
     Bytes page(nonzero_bytes, 2);
     page.resize(kBlockBytes);
-    const uint64_t count = get_counter_value("block.client.omitted_zero_bytes");
+    const uint64_t count = get_counter("block.client.omitted_zero_bytes");
     ASSERT_TRUE(run(client->write(0, page, Durability::kVolatile)));
     EXPECT_EQ(disk.read_immediately(0, kBlockBytes), page);
-    EXPECT_EQ(get_counter_value("block.client.omitted_zero_bytes") - count,
+    EXPECT_EQ(get_counter("block.client.omitted_zero_bytes") - count,
               (kBlockBytes - nonzero_bytes) / kSectorBytes * kSectorBytes);
   }
 }

@@ -137,8 +137,8 @@ class CrashTest : public ImageStoreTest, public testing::WithParamInterface<Dura
 TEST_P(CrashTest, CommittedSectorsSurvivePowerLossAtAnyRequest) {
   open_store(GetParam());
   const bool has_log = GetParam() == DurabilityMode::kIntentLog;
-  const uint64_t checkpoint_count = get_counter_value("block.storage.checkpoints");
-  const uint64_t omitted_count = get_counter_value("block.storage.unchanged_sectors");
+  const uint64_t checkpoint_count = get_counter("block.storage.checkpoints");
+  const uint64_t omitted_count = get_counter("block.storage.unchanged_sectors");
   set_request_hook([this](const File&, bool is_sync) {
     if (crash_random.draw_chance(is_sync ? 0.15 : 0.005) && !HasFailure()) {
       verify_crash();
@@ -156,8 +156,8 @@ TEST_P(CrashTest, CommittedSectorsSurvivePowerLossAtAnyRequest) {
   }
   store.reset();
   EXPECT_GE(crash_count, 10);
-  EXPECT_EQ(get_counter_value("block.storage.checkpoints") >= checkpoint_count + 4, has_log);
-  EXPECT_EQ(get_counter_value("block.storage.unchanged_sectors") > omitted_count, has_log);
+  EXPECT_EQ(get_counter("block.storage.checkpoints") >= checkpoint_count + 4, has_log);
+  EXPECT_EQ(get_counter("block.storage.unchanged_sectors") > omitted_count, has_log);
 }
 
 TEST_P(CrashTest, FailedCommitIsNeverFollowedBySuccess) {
@@ -207,14 +207,14 @@ TEST_F(ImageStoreTest, ReplayRepeatsTheOrderOfRacingWrites) {
 
 TEST_F(ImageStoreTest, StreamedWriteRevokesOnlyEarlierRecordsOfItsRange) {
   open_store();
-  const uint64_t logged_bytes = get_counter_value("block.storage.logged_bytes");
+  const uint64_t logged_bytes = get_counter("block.storage.logged_bytes");
   require_value(write(kMebibyte, Bytes(3 * kBlockBytes, 1)));
   require_value(write_streamed(kMebibyte + kBlockBytes, Bytes(kBlockBytes, 2)));
   require_value(write(kMebibyte + kBlockBytes, Bytes(kSectorBytes, 3)));
   require_value(write_streamed(2 * kMebibyte, Bytes(kMebibyte, 4)));
   require_value(commit());
   EXPECT_TRUE(recover_without_unsynced_writes() == image.get_visible_content());
-  EXPECT_LT(get_counter_value("block.storage.logged_bytes") - logged_bytes, 8 * kBlockBytes);
+  EXPECT_LT(get_counter("block.storage.logged_bytes") - logged_bytes, 8 * kBlockBytes);
 }
 
 TEST_F(ImageStoreTest, PaddingOfTheFirstLapErasesNoGroup) {

@@ -6,8 +6,8 @@
 #include <filesystem>
 
 #include "base/check.h"
-#include "base/counter.h"
 #include "base/result.h"
+#include "counters.h"
 
 namespace tandemfs {
 
@@ -22,10 +22,6 @@ T require_value(Result<T> result) {
 template <typename T>
 int get_error_code(const Result<T>& result) {
   return result ? 0 : result.error().code;
-}
-
-inline uint64_t get_counter_value(const std::string& name) {
-  return Counter::get_all_values().at(name);
 }
 
 // In /var/tmp, because /tmp may be a tmpfs without O_DIRECT.

@@ -1,14 +1,12 @@
 // What the path to a mailbox costs a node that has none of it cached.
 
-#include "base/counter.h"
+#include "counters.h"
 #include "file_system_fixture.h"
 
 namespace tandemfs {
 namespace {
 
 using namespace std::chrono_literals;
-
-uint64_t get_count(const std::string& name) { return Counter::get_all_values().at(name); }
 
 // Node 0 has created the mailboxes, and evicted the locks of the first ones.
 class ColdMailboxTest : public FileSystemTest {
@@ -40,24 +38,24 @@ class ColdMailboxTest : public FileSystemTest {
 };
 
 TEST_F(ColdMailboxTest, EvictedPagesComeWithTheirLocks) {
-  const uint64_t read_count = get_count("fs.page_reads");
+  const uint64_t read_count = get_counter("fs.page_reads");
   EXPECT_EQ(get_error(lookup(1, open_mailbox(1, "1"), "message")), ENOENT);
-  EXPECT_EQ(get_count("fs.page_reads"), read_count);
+  EXPECT_EQ(get_counter("fs.page_reads"), read_count);
 }
 
 TEST_F(ColdMailboxTest, RootPageIsRequestedWithTheLookupOfItsDirectory) {
   const InodeId directory = open_mailbox(1, "1");
-  const uint64_t request_count = get_count("lock.client.requests");
+  const uint64_t request_count = get_counter("lock.client.requests");
   EXPECT_EQ(get_error(lookup(1, directory, "message")), ENOENT);
-  EXPECT_EQ(get_count("lock.client.requests"), request_count);
+  EXPECT_EQ(get_counter("lock.client.requests"), request_count);
 }
 
 TEST_F(ColdMailboxTest, StepOfAPathLeavesTheParentShared) {
   open_mailbox(1, "1");
-  const uint64_t revocation_count = get_count("lock.client.revocations");
+  const uint64_t revocation_count = get_counter("lock.client.revocations");
   open_mailbox(2, "1");
   // Only for the root page of "new".
-  EXPECT_EQ(get_count("lock.client.revocations"), revocation_count + 1);
+  EXPECT_EQ(get_counter("lock.client.revocations"), revocation_count + 1);
 }
 
 }  // namespace

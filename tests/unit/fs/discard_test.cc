@@ -1,4 +1,4 @@
-#include "base/counter.h"
+#include "counters.h"
 #include "file_system_fixture.h"
 
 namespace tandemfs {
@@ -11,7 +11,7 @@ constexpr Duration kDelay = 2s;
 constexpr Duration kSettlingTime = 10s;
 constexpr uint64_t kLargeFileBytes = 3 * kMebibyte;
 
-uint64_t get_discarded_bytes() { return Counter::get_all_values().at("fs.discarded_bytes"); }
+uint64_t get_discarded_bytes() { return get_counter("fs.discarded_bytes"); }
 
 // The simulated disk fills a discarded range with zeros or a pattern.
 class DiscardTest : public FileSystemTest {

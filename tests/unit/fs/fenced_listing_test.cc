@@ -1,6 +1,6 @@
 #include <ranges>
 
-#include "base/counter.h"
+#include "counters.h"
 #include "file_system_fixture.h"
 #include "simulator/random.h"
 
@@ -9,7 +9,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-uint64_t get_resumed_count() { return Counter::get_all_values().at("fs.listings_resumed"); }
+uint64_t get_resumed_count() { return get_counter("fs.listings_resumed"); }
 
 // Node 0 is fenced after its reader has received the first entries of a large directory.
 class FencedListingTest : public FileSystemTest {

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "base/counter.h"
+#include "counters.h"
 #include "file_system_fixture.h"
 #include "fs/file_locks.h"
 #include "lock/range_set.h"
@@ -243,9 +243,7 @@ TEST_F(FileLockTest, WritesOfAnOpenBatchBeforeAnUnlockSurviveTheNode) {
   const Descriptor holder = open(0, 1);
   const std::string part(64 * kKibibyte, 'x');
   const InodeId large = create_file(0, root, "large");
-  const auto count_batched_bytes = [] {
-    return Counter::get_all_values().at("fs.write_batch_bytes");
-  };
+  const auto count_batched_bytes = [] { return get_counter("fs.write_batch_bytes"); };
   uint64_t size = 0;
   // In the first round the batch's redo is the last of the log, and in the second it is not.
   for (const bool has_later_write : {false, true}) {

@@ -1,4 +1,4 @@
-#include "base/counter.h"
+#include "counters.h"
 #include "file_system_fixture.h"
 #include "fs/volume_growth.h"
 #include "journal/replay.h"
@@ -77,7 +77,7 @@ class GrowthTest : public FileSystemTest {
 };
 
 TEST_F(GrowthTest, FullVolumeTakesFilesAgainWithoutARejoin) {
-  const uint64_t rejoin_count = Counter::get_all_values().at("fs.rejoins");
+  const uint64_t rejoin_count = get_counter("fs.rejoins");
   fill_volume(0);
   EXPECT_LT(file_count * kFileBytes, kInitialBytes);
   ASSERT_TRUE(grow(20 * kMebibyte));
@@ -88,7 +88,7 @@ TEST_F(GrowthTest, FullVolumeTakesFilesAgainWithoutARejoin) {
               superblock.chunk_count * (superblock.chunk_bytes - kBlockBytes));
   }
   expect_grown_capacity();
-  EXPECT_EQ(Counter::get_all_values().at("fs.rejoins"), rejoin_count);
+  EXPECT_EQ(get_counter("fs.rejoins"), rejoin_count);
 }
 
 TEST_F(GrowthTest, RefusesToShrinkOrToExceedTheRegionTable) {

@@ -1,6 +1,6 @@
 #include "fs/page_cache.h"
 
-#include "base/counter.h"
+#include "counters.h"
 #include "file_system_fixture.h"
 
 namespace tandemfs {
@@ -131,7 +131,7 @@ TEST_F(PageCacheTest, StoresAndWritesToOnePageAreAllKeptThroughALockServerFailur
     ASSERT_EQ(run(1, reader.access_page(false))->at(1), static_cast<uint8_t>(value));
   }
   EXPECT_EQ(run(1, reader.access_page(false))->front(), 3 * kIncrementCount);
-  EXPECT_GT(Counter::get_all_values().at("fs.fills_admitted_during_invalidation"), 0U);
+  EXPECT_GT(get_counter("fs.fills_admitted_during_invalidation"), 0U);
 }
 
 TEST_F(PageCacheTest, GrowthIsPublishedBeforeItReturnsUntilTheKernelIsIdle) {

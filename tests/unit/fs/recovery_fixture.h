@@ -1,11 +1,9 @@
 #pragma once
 
-#include "base/counter.h"
+#include "counters.h"
 #include "file_system_fixture.h"
 
 namespace tandemfs {
-
-inline uint64_t get_counter(const std::string& name) { return Counter::get_all_values().at(name); }
 
 // Adds the faults that every mutation must survive.
 class FaultInjectionTest : public FileSystemTest {

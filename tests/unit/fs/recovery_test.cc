@@ -1,4 +1,4 @@
-#include "base/counter.h"
+#include "counters.h"
 #include "file_system_fixture.h"
 #include "format/page.h"
 #include "fs/file_locks.h"
@@ -146,7 +146,7 @@ TEST_F(RecoveryTest, AdopterWritesFreedInodesHomeBeforeItReturnsTheLedger) {
   cluster.kill_process({Role::kNode, 0});
   simulator.run_for(30s);
 
-  const auto get_freed_count = [] { return Counter::get_all_values().at("fs.orphans_freed"); };
+  const auto get_freed_count = [] { return get_counter("fs.orphans_freed"); };
   const uint64_t initial_count = get_freed_count();
   drop_reference(1, freed_file);
   ASSERT_TRUE(simulator.run_until([&] { return get_freed_count() > initial_count; }));

@@ -1,15 +1,13 @@
 // What whole workloads cost, in simulated time and in counts, and that the techniques which reduce
 // it change no result.
 
-#include "base/counter.h"
+#include "counters.h"
 #include "file_system_fixture.h"
 
 namespace tandemfs {
 namespace {
 
 using namespace std::chrono_literals;
-
-uint64_t get_count(const std::string& name) { return Counter::get_all_values().at(name); }
 
 // Node 0 has written a directory of one page, and node 1 has listed it.
 class ListedDirectoryTest : public FileSystemTest {
@@ -42,11 +40,11 @@ class ListedDirectoryTest : public FileSystemTest {
 
 TEST_F(ListedDirectoryTest, ReadingTwoFilesPrefetchesTheRest) {
   read_files(0, 2);
-  const uint64_t request_count = get_count("lock.client.requests");
-  const uint64_t hit_count = get_count("fs.reads_of_prefetched_files");
+  const uint64_t request_count = get_counter("lock.client.requests");
+  const uint64_t hit_count = get_counter("fs.reads_of_prefetched_files");
   read_files(2, kFileCount);
-  EXPECT_EQ(get_count("lock.client.requests"), request_count);
-  EXPECT_EQ(get_count("fs.reads_of_prefetched_files"), hit_count + kFileCount - 2);
+  EXPECT_EQ(get_counter("lock.client.requests"), request_count);
+  EXPECT_EQ(get_counter("fs.reads_of_prefetched_files"), hit_count + kFileCount - 2);
 }
 
 TEST_F(ListedDirectoryTest, PrefetchedContentFollowsLaterChanges) {
@@ -64,15 +62,15 @@ TEST_F(ListedDirectoryTest, PrefetchedContentFollowsLaterChanges) {
 }
 
 TEST_F(ListedDirectoryTest, RemovalsShareJournalRecords) {
-  const uint64_t record_count = get_count("journal.records");
-  const uint64_t freed_count = get_count("fs.orphans_freed");
+  const uint64_t record_count = get_counter("journal.records");
+  const uint64_t freed_count = get_counter("fs.orphans_freed");
   for (uint64_t index = 0; index < kFileCount; ++index) {
     drop_reference(0, files[index]);
     ASSERT_TRUE(unlink(1, directory, std::to_string(index)));
   }
   simulator.run_for(1s);
-  EXPECT_EQ(get_count("fs.orphans_freed"), freed_count + kFileCount);
-  EXPECT_LE(get_count("journal.records"), record_count + 8);
+  EXPECT_EQ(get_counter("fs.orphans_freed"), freed_count + kFileCount);
+  EXPECT_LE(get_counter("journal.records"), record_count + 8);
 }
 
 TEST_F(FileSystemTest, LookupsInInodeOrderFindTheirLocksPrefetched) {
@@ -83,11 +81,11 @@ TEST_F(FileSystemTest, LookupsInInodeOrderFindTheirLocksPrefetched) {
   std::vector<ListedEntry> entries = list(1, root);
   entries.erase(entries.begin(), entries.begin() + 2);
   std::ranges::sort(entries, {}, &ListedEntry::inode_number);
-  const uint64_t initial_count = get_count("fs.prefetched_inodes");
+  const uint64_t initial_count = get_counter("fs.prefetched_inodes");
   for (const ListedEntry& entry : std::span(entries).first(1000)) {
     ASSERT_EQ(lookup(1, root, entry.name).value().id.number, entry.inode_number);
   }
-  EXPECT_THAT(get_count("fs.prefetched_inodes") - initial_count,
+  EXPECT_THAT(get_counter("fs.prefetched_inodes") - initial_count,
               testing::AllOf(testing::Gt(950U), testing::Lt(1200U)));
 }
 
@@ -104,19 +102,19 @@ TEST_F(FileSystemTest, DeliveredFilesAreHandedOverOnlyWhileTheyAreConsumed) {
   for (uint64_t index = 0; index < kMessageCount; ++index) {
     deliver("consumed");
     list(1, target);
-    const uint64_t initial_count = get_count("lock.client.revocations");
+    const uint64_t initial_count = get_counter("lock.client.revocations");
     EXPECT_EQ(read_path(1, target, "consumed"), "content");
-    revocation_count += get_count("lock.client.revocations") - initial_count;
+    revocation_count += get_counter("lock.client.revocations") - initial_count;
     ASSERT_TRUE(unlink(1, target, "consumed"));
   }
   EXPECT_LE(revocation_count, kMessageCount / 8);
 
   target = create_directory(0, root, "unread");
-  const uint64_t handoff_count = get_count("fs.dirty_handoffs");
+  const uint64_t handoff_count = get_counter("fs.dirty_handoffs");
   for (uint64_t index = 0; index < kMessageCount; ++index) {
     deliver(std::to_string(index));
   }
-  EXPECT_LE(get_count("fs.dirty_handoffs") - handoff_count, kMessageCount / 2);
+  EXPECT_LE(get_counter("fs.dirty_handoffs") - handoff_count, kMessageCount / 2);
 }
 
 TEST_F(FileSystemTest, RareReadersCauseNoHandovers) {
@@ -124,7 +122,7 @@ TEST_F(FileSystemTest, RareReadersCauseNoHandovers) {
   constexpr uint64_t kMessagesPerRead = 20;
   const InodeId source = create_directory(0, root, "tmp");
   const InodeId target = create_directory(0, root, "new");
-  const uint64_t handover_count = get_count("fs.files_handed_over");
+  const uint64_t handover_count = get_counter("fs.files_handed_over");
   for (uint64_t index = 1; index <= kMessageCount; ++index) {
     const std::string name = std::to_string(index);
     create_file(0, source, name, "content");
@@ -133,7 +131,7 @@ TEST_F(FileSystemTest, RareReadersCauseNoHandovers) {
       EXPECT_EQ(read_path(1, target, name), "content");
     }
   }
-  EXPECT_EQ(get_count("fs.files_handed_over"), handover_count);
+  EXPECT_EQ(get_counter("fs.files_handed_over"), handover_count);
 }
 
 // Two nodes that take turns leave the buckets of a large directory empty and unmerged.
@@ -150,7 +148,7 @@ TEST_F(FileSystemTest, RepeatedListingSkipsEmptyBucketsAndSeesEveryChange) {
   }
   ASSERT_EQ(list(0, root).size(), 2U);
 
-  const uint64_t skipped_count = get_count("fs.empty_buckets_skipped");
+  const uint64_t skipped_count = get_counter("fs.empty_buckets_skipped");
   std::set<std::string> expected = {".", ".."};
   for (uint32_t index = 0; index < 60; ++index) {
     ASSERT_TRUE(create(index % 2, root, make_name(index)));
@@ -165,7 +163,7 @@ TEST_F(FileSystemTest, RepeatedListingSkipsEmptyBucketsAndSeesEveryChange) {
     }
     ASSERT_TRUE(std::ranges::equal(names, expected)) << "step " << index;
   }
-  EXPECT_GT(get_count("fs.empty_buckets_skipped"), skipped_count + 6000);
+  EXPECT_GT(get_counter("fs.empty_buckets_skipped"), skipped_count + 6000);
 }
 
 }  // namespace

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/counter.h"
+#include "counters.h"
 #include "format/directory_page.h"
 #include "format/inode_pages.h"
 #include "format/space_pages.h"
@@ -15,8 +15,6 @@ namespace tandemfs {
 
 inline constexpr FormatOptions kSmallFormat{
     .slot_count = 3, .journal_bytes = 128 * kKibibyte, .chunk_bytes = 64 * kKibibyte};
-
-inline uint64_t get_counter(const std::string& name) { return Counter::get_all_values().at(name); }
 
 // A formatted volume on a simulated disk, and builders of recognizable pages and blocks.
 struct TestVolume {

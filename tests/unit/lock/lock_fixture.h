@@ -15,9 +15,9 @@ inline constexpr ResourceId kResource = 0x1000;
 class CounterDelta {
  public:
   explicit CounterDelta(std::string name)
-      : name_(std::move(name)), initial_value_(get_counter_value(name_)) {}
+      : name_(std::move(name)), initial_value_(get_counter(name_)) {}
 
-  uint64_t get_value() const { return get_counter_value(name_) - initial_value_; }
+  uint64_t get_value() const { return get_counter(name_) - initial_value_; }
 
  private:
   std::string name_;

@@ -1,6 +1,6 @@
 #include "test_cluster.h"
 
-#include "base/counter.h"
+#include "counters.h"
 
 namespace tandemfs {
 namespace {
@@ -22,8 +22,6 @@ void offer_view_later(Simulator& simulator, const std::weak_ptr<Process>& receiv
 }
 
 }  // namespace
-
-uint64_t get_counter_value(const std::string& name) { return Counter::get_all_values().at(name); }
 
 SharedBytes encode_version(uint64_t version) {
   Bytes page;

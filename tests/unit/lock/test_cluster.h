@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "counters.h"
 #include "lock/lock_client.h"
 #include "lock/lock_service.h"
 #include "simulator/simulator.h"
@@ -13,7 +14,6 @@ namespace tandemfs {
 
 using VersionMap = std::map<ResourceId, uint64_t>;
 
-uint64_t get_counter_value(const std::string& name);
 SharedBytes encode_version(uint64_t version);
 // Passes every connection of `listener` to `service`.
 Task<> serve_lock_connections(Listener& listener, LockService& service);

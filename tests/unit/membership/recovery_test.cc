@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "base/counter.h"
 #include "base/planted_bug.h"
+#include "counters.h"
 #include "test_cluster.h"
 
 namespace tandemfs {
@@ -13,9 +13,7 @@ using namespace std::chrono_literals;
 
 constexpr uint32_t kNodeCount = 4;
 
-uint64_t get_count(const std::string& name) {
-  return Counter::get_all_values().at("membership." + name);
-}
+uint64_t get_count(const std::string& name) { return get_counter("membership." + name); }
 
 class Recovery : public testing::Test {
  protected:

@@ -7,7 +7,7 @@
 #include <csignal>
 #include <thread>
 
-#include "base/counter.h"
+#include "counters.h"
 #include "net/frame.h"
 
 namespace tandemfs {
@@ -82,11 +82,11 @@ TEST_F(EventLoopTest, TimerNeverFiresEarly) {
 
 TEST_F(EventLoopTest, LaterDeadlineDoesNotReprogramTimer) {
   const FileDescriptor event(eventfd(1, EFD_CLOEXEC));
-  const uint64_t initial_count = Counter::get_all_values().at("net.timerfd_settime_calls");
+  const uint64_t initial_count = get_counter("net.timerfd_settime_calls");
   for (int iteration = 0; iteration < 100; ++iteration) {
     EXPECT_TRUE(loop_.run(run_with_timeout(wait_until_readable(loop_, event.get()), 1h)));
   }
-  EXPECT_EQ(Counter::get_all_values().at("net.timerfd_settime_calls") - initial_count, 1);
+  EXPECT_EQ(get_counter("net.timerfd_settime_calls") - initial_count, 1);
 }
 
 TEST_F(EventLoopTest, RunsFunctionsFromOtherThreadsInOrder) {

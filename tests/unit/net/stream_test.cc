@@ -3,7 +3,7 @@
 
 #include <random>
 
-#include "base/counter.h"
+#include "counters.h"
 #include "net/event_loop.h"
 #include "net/frame.h"
 
@@ -18,8 +18,6 @@ Bytes generate_bytes(size_t byte_count) {
   std::ranges::generate(bytes, std::minstd_rand(byte_count));
   return bytes;
 }
-
-uint64_t get_counter(const std::string& name) { return Counter::get_all_values().at(name); }
 
 Task<> store_result(Task<Status> task, Status& result) { result = co_await task; }
 
