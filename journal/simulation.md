@@ -30,6 +30,10 @@ number of a file's names, which is the guarantee.
 would spend nearly all CPU time far from any fault, so clients wake together three times in a lease
 and faults start inside a burst.
 
+**A second scenario has more nodes.** Four nodes never form the queue at which a directory splits two levels
+at once, and the 256-node scenario has one geometry. `--contended` gives 6 to 12 nodes the random settings and
+faults. Its first 200 seeds made 93 such splits, and the ordinary ones none.
+
 ## The size of the search
 
 | Step | Seeds that exceeded the state or time limit |

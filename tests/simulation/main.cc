@@ -22,6 +22,7 @@ struct Options {
   uint32_t large_node_count = 0;
   uint32_t timeout_seconds = 300;
   uint64_t max_failure_count = 20;
+  bool is_contended = false;
   bool is_verbose = false;
   bool prints_counters = false;
 };
@@ -39,7 +40,8 @@ int run_seed(const Options& options, uint64_t seed, std::span<std::atomic<uint64
   alarm(options.timeout_seconds);
   const Scenario scenario = options.large_node_count > 0
                                 ? make_large_cluster_scenario(seed, options.large_node_count)
-                                : draw_scenario(seed);
+                            : options.is_contended ? draw_contended_scenario(seed)
+                                                   : draw_scenario(seed);
   const Result<uint64_t> trace_hash = run_simulation(scenario, options.is_verbose);
   auto total = totals.begin();
   for (const auto& [name, value] : Counter::get_all_values()) {
@@ -101,6 +103,8 @@ int run_program(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   app.add_option("--nodes", options.large_node_count, "Run the large-cluster scenario")
       ->check(CLI::Range(2U, kMaxNodeCount));
+  app.add_flag("--contended", options.is_contended, "Let 6 to 12 nodes write the same directories")
+      ->excludes("--nodes");
   app.add_option("--timeout", options.timeout_seconds, "The limit for one seed, in real seconds");
   app.add_option("--max-failures", options.max_failure_count, "Stop after this many failed seeds");
   app.add_flag("--verbose", options.is_verbose, "Log every fault, operation and protocol event");

@@ -119,6 +119,26 @@ Scenario draw_scenario(uint64_t seed) {
   return scenario;
 }
 
+Scenario draw_contended_scenario(uint64_t seed) {
+  Random random(seed);
+  Scenario scenario = draw_scenario(seed);
+  ClusterSettings& cluster = scenario.cluster;
+  const uint32_t node_count = 2 * random.draw_between(3, 6);
+  cluster.disk_bytes += (node_count - cluster.node_count) * cluster.format.journal_bytes;
+  cluster.node_count = node_count;
+  scenario.workloads.clear();
+  for (uint32_t node = 0; node < node_count; node += 2) {
+    scenario.workloads.push_back({"private_delivery", "spool", {node, node + 1}});
+  }
+  scenario.workloads.push_back({random.draw_element(std::array{"delivery", "listing", "polling"}),
+                                "shared",
+                                {0, 1, 2, 3, 4, 5}});
+  if (scenario.is_disk_small) {
+    add_workload(scenario, random, "fill");
+  }
+  return scenario;
+}
+
 Scenario make_large_cluster_scenario(uint64_t seed, uint32_t node_count) {
   Scenario scenario{.seed = seed, .burst_count = 10};
   scenario.cluster = {.node_count = node_count,

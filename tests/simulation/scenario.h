@@ -35,6 +35,10 @@ struct Scenario {
 
 Scenario draw_scenario(uint64_t seed);
 
+// Has the settings and faults of draw_scenario, but enough writers of each directory for the long
+// queues at which a directory splits two levels at once.
+Scenario draw_contended_scenario(uint64_t seed);
+
 // `node_count` nodes deliver into one directory while nodes and a lock server fail. The seed adds
 // other workloads between any of the nodes, and four faults of any type.
 Scenario make_large_cluster_scenario(uint64_t seed, uint32_t node_count);

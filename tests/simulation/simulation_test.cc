@@ -71,6 +71,17 @@ TEST(SimulationTest, FixedSeedsPassAndReachRarePaths) {
   }
 }
 
+TEST(SimulationTest, ContendedSeedsPassAndSplitTwoLevelsAtOnce) {
+  const auto count_splits = [] {
+    return Counter::get_all_values().at("fs.directory_two_level_splits");
+  };
+  const uint64_t split_count = count_splits();
+  for (uint64_t seed = 1; seed <= 25; ++seed) {
+    expect_simulation_passes(draw_contended_scenario(seed));
+  }
+  EXPECT_GT(count_splits(), split_count);
+}
+
 TEST(SimulationTest, SeedsThatOnceFailedPass) {
   std::ifstream file(TANDEMFS_FAILED_SEEDS_PATH);
   ASSERT_TRUE(file.is_open());
