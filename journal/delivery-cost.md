@@ -186,6 +186,34 @@ Medians of three on 64 nodes.
 
 Keeping every vCPU out of its halt state with idle-priority loops changed nothing: 18,355 against 18,161.
 
+### Counts that did not add up
+
+The profile stayed flat, so we compared each count with a model instead. 256 deliveries in 4,096 buckets should
+collide in 4% of cases, but there were 0.37 revocations for each delivery, and half of the buckets were not
+returned with a later request. Counters by the state of the revoked lock showed that deferred locks stayed for
+50 ms on average, not 20.
+
+The cause was a bug. The home write of a deferred bucket went out with the next record, which was the rename's
+own. For `tmp/`, the create's image was ready by then, so that one was written, and the rename's waited 200 ms for
+the background writer. That is why `deferred_return` had gained nothing above.
+
+| 64 nodes, `hot`, 2% racing; each row adds to the one above | Sends for each delivery | Revocations | Deliveries/s, three alternating runs |
+| --- | --- | --- | --- |
+| Before | 12.0 to 12.2 | 0.42 to 0.55 | 14,543; 14,943; 15,470 |
+| The home write waits for the rename's record | 10.6 | 0.31 to 0.33 | 14,071; 14,311; 16,751 |
+| Defer up to a contention level of 48, not 16 | 9.8 to 10.0 | 0.34 to 0.38 | 15,032; 15,419; 15,664 |
+| Up to 16,384 buckets, not 4,096 | 9.5 | 0.25 | 16,306; 16,378; 16,703 |
+
+The counts are from other runs, beside other work. Always deferring saved no further send, and lost 6% on 16 raced
+names in the simulator. Only creates may split a directory to 16,384 buckets, because a consumer pays for each
+bucket of `new/` in every listing. In that form, and after faster splits had been added, the last two rows together
+cut the sends from 10.5 to 9.6. The rate was 14,889 (12,259 to 16,750) against 14,136 (11,068 to 15,994) in five
+runs on a busy host, so the counts are the better evidence.
+
+A delivery also computed 38 name hashes, and decoded and encoded a whole bucket to change one entry: 29,000 of its
+486,000 instructions under callgrind. It now hashes each name once and edits the bucket in place. That is too
+little to show in the rate.
+
 ### What remains
 
 At 17,000 to 18,000 a second, 81% of the CPU time was busy, or 1.45 ms for each delivery: 0.8 in the node, 0.3 in

@@ -12,6 +12,8 @@ Counter index_lookup_count("fs.locked_index_lookups");
 
 constexpr int64_t kRecentChangeNs = 100'000'000;
 constexpr int64_t kContentionResetNs = 1'000'000'000;
+// Above this level, the next node probably asks for a bucket before a deferred return.
+constexpr uint16_t kMaxDeferredReturnContention = 3 * kContentionStep;
 
 // Searches and scans rely on these properties to stay within bounds and to end.
 bool has_valid_shape(const DirectoryFields& page) {
@@ -241,13 +243,13 @@ Task<Status> Directory::set_entry(HashedName name, std::optional<EntryTarget> ta
   }
 
   bucket.rename_count += kind == ChangeKind::kRenameWithinDirectory ? 1 : 0;
-  if (!schedule_contention_split(*this, bucket, hash) && kind != ChangeKind::kCreation) {
+  if (!schedule_contention_split(*this, bucket, hash, kind) && kind != ChangeKind::kCreation) {
     const DirectoryNode root = CO_TRY(co_await read_root(LockMode::kShared));
     const bool is_shared = root.write_window_end_ns != 0;
     if (is_shared || is_written_by_several_nodes(session, root)) {
       transaction_->return_after_commit(
           bucket.resource,
-          /*may_defer=*/is_shared && bucket.contention_count <= kContentionStep);
+          /*may_defer=*/is_shared && bucket.contention_count <= kMaxDeferredReturnContention);
       if (!is_shared) {
         transaction_->return_after_commit(root.resource);
       }

@@ -30,6 +30,9 @@ constexpr Duration kRootHoldTimeout = std::chrono::milliseconds(200);
 // many. The chance of a wait follows the number of nodes for each bucket.
 constexpr uint64_t kMaxContentionBucketsPerNode = 384;
 constexpr uint64_t kMaxContentionBucketCount = 4096;
+// A creation keeps its bucket until the rename, so each collision costs up to three handoffs. The
+// directories of temporary files are also rarely listed.
+constexpr uint64_t kMaxCreationBucketCount = 16384;
 
 using Children = std::vector<DirectoryChild>;
 
@@ -38,9 +41,11 @@ uint64_t count_active_nodes(const Session& session) {
   return std::ranges::count(view.nodes, NodeState::kActive, &NodeEntry::state);
 }
 
-uint64_t get_min_contention_bucket_width(const Session& session) {
+uint64_t get_min_contention_bucket_width(const Session& session, Directory::ChangeKind kind) {
+  const uint64_t max_count = kind == Directory::ChangeKind::kCreation ? kMaxCreationBucketCount
+                                                                      : kMaxContentionBucketCount;
   return kMaxNameHash / std::clamp(count_active_nodes(session) * kMaxContentionBucketsPerNode,
-                                   kMaxContentionBucketsPerNode, kMaxContentionBucketCount);
+                                   kMaxContentionBucketsPerNode, max_count);
 }
 
 // A small cluster has a long queue when most of its nodes wait.
@@ -103,9 +108,7 @@ Task<Status> split_with_siblings(const Directory& directory, DirectoryNode& pare
 
 // Splits the bucket of `hash` several ways, if last_hash - first_hash is still `width` or more. The
 // indexes show that, so only the split itself waits in the bucket's queue.
-Task<> split_bucket(Session& session, InodeId id, uint64_t hash, uint64_t width) {
-  const uint64_t ways = std::clamp<uint64_t>(width / get_min_contention_bucket_width(session), 2,
-                                             kContentionSplitWays);
+Task<> split_bucket(Session& session, InodeId id, uint64_t hash, uint64_t width, uint64_t ways) {
   const auto step = [=](const Directory& directory) -> Task<Result<bool>> {
     std::vector<DirectoryNode> indexes;
     indexes.push_back(CO_TRY(co_await directory.read_root(LockMode::kShared)));
@@ -224,16 +227,17 @@ void split_root_after_commit(const Directory& directory, uint32_t writer_count) 
 
 // The `writer_count` nodes at one wide bucket imply as many at each of the others.
 Task<> split_contended_bucket(Session& session, InodeId id, uint64_t hash, uint64_t width,
-                              uint32_t writer_count) {
+                              uint64_t ways, uint32_t writer_count) {
   if (width >= kMinWideBucketWidth && writer_count >= kLongBucketQueueLength) {
     co_await split_contended_root(session, id, {}, writer_count * (kMaxNameHash / width));
   }
-  co_await split_bucket(session, id, hash, width);
+  co_await split_bucket(session, id, hash, width, ways);
 }
 
 }  // namespace
 
-bool schedule_contention_split(const Directory& directory, DirectoryNode& bucket, uint64_t hash) {
+bool schedule_contention_split(const Directory& directory, DirectoryNode& bucket, uint64_t hash,
+                               Directory::ChangeKind kind) {
   Transaction& transaction = directory.get_transaction();
   Session& session = transaction.get_session();
   const bool is_root = bucket.role == DirectoryRole::kRoot;
@@ -257,8 +261,12 @@ bool schedule_contention_split(const Directory& directory, DirectoryNode& bucket
     *directory_count = advance_contention_count(*directory_count, has_waited);
     is_contended = is_contended || (has_waited && *directory_count >= kSplitContentionLevel);
   }
-  if (!is_contended || width < 2 * get_min_contention_bucket_width(session) ||
-      session.node.options.optimizations.disables_contention_split) {
+  if (!is_contended || session.node.options.optimizations.disables_contention_split) {
+    return false;
+  }
+  const uint64_t ways =
+      std::min(width / get_min_contention_bucket_width(session, kind), kContentionSplitWays);
+  if (ways < 2) {
     return false;
   }
   bucket.contention_count = 0;
@@ -266,7 +274,7 @@ bool schedule_contention_split(const Directory& directory, DirectoryNode& bucket
     split_root_after_commit(directory, writer_count);
   } else {
     transaction.run_after_commit([=, &session, id = directory.inode.id] {
-      session.scope.spawn(split_contended_bucket(session, id, hash, width, writer_count));
+      session.scope.spawn(split_contended_bucket(session, id, hash, width, ways, writer_count));
     });
   }
   return true;

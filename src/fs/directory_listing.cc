@@ -40,7 +40,7 @@ constexpr int kScanAgeToEntryIntervalRatio = 512;
 // Each step of the node's other operations waits for this many, which take about 50 us.
 constexpr uint64_t kMaxEntriesBetweenPolls = 256;
 // Covers all buckets that contention creates, so that they merge evenly.
-constexpr size_t kMaxMergesPerScan = 8192;
+constexpr size_t kMaxMergesPerScan = 32768;
 
 // Sets `link_count` to that of the inode of `entry`, or to 0 if its name no longer refers to it.
 Task<> read_link_count(Session& session, InodeId id, const ListedEntry& entry,

@@ -19,7 +19,8 @@ Task<Status> split_full_bucket(Session& session, InodeId id, uint64_t hash, size
 
 // Counts the contention for `bucket`, of `hash`, which the caller is changing. Returns true if the
 // bucket will be split several ways after the commit.
-bool schedule_contention_split(const Directory& directory, DirectoryNode& bucket, uint64_t hash);
+bool schedule_contention_split(const Directory& directory, DirectoryNode& bucket, uint64_t hash,
+                               Directory::ChangeKind kind);
 
 // Splits the wide buckets directly below `root`, which the caller holds exclusively, after the
 // commit and before its lock leaves, if `writer_count` nodes are too many for them.
