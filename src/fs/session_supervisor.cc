@@ -250,7 +250,9 @@ Task<> SessionSupervisor::apply_redo_log() {
     const Redo& redo = lost_operations_.front();
     // Nothing here waits for durability, so a commit logs its redo again and returns at once.
     Completion completion;
-    const Status status = co_await Transaction(*session_, completion).run(redo.apply);
+    Transaction transaction(*session_, completion);
+    transaction.is_acknowledged = true;
+    const Status status = co_await transaction.run(redo.apply);
     redo_count.add();
     if (!status) {
       report_lost_operation(node_, redo, status.error());

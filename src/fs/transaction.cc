@@ -429,7 +429,9 @@ void Transaction::append_to_journal() {
     for (const NameKey& name : changed_names_) {
       session_.hidden_name_changes.record_change(name, sequence, durable_sequence);
     }
-    return;
+    if (!is_acknowledged) {
+      return;
+    }
   }
   for (const auto& [directory_number, hash] : changed_names_) {
     session_.directory_changes.record_change(directory_number, sequence, durable_sequence);

@@ -157,6 +157,7 @@ class Transaction {
   DataChange* data_change = nullptr;  // Set if a caller changes file data.
   const OverwrittenName* absorbable_name = nullptr;  // Set while its bucket is being locked.
   ResourceId root_upgrade_resource = 0;              // The last one that Directory has asked for.
+  bool is_acknowledged = false;        // It is a redo, so no caller would execute it again.
   bool counts_subdirectories = false;  // Set by Directory::record_change, and kept by restarts.
 
  private:
