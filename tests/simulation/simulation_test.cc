@@ -71,7 +71,7 @@ TEST(SimulationTest, FixedSeedsPassAndReachRarePaths) {
   }
 }
 
-TEST(SimulationTest, ContendedSeedsPassAndSplitTwoLevelsAtOnce) {
+TEST(SimulationTest, ContendedFixedSeedsPassAndSplitTwoLevelsAtOnce) {
   const auto count_splits = [] {
     return Counter::get_all_values().at("fs.directory_two_level_splits");
   };
