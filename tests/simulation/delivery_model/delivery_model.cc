@@ -60,6 +60,12 @@ Task<std::vector<std::string>> list_names(FileSystem& file_system, InodeId direc
   }
 }
 
+Task<> list_temporary_names(FileSystem& file_system, Duration delay) {
+  co_await sleep_for(delay);
+  const InodeId temporary = co_await open_directory(file_system, "tmp");
+  co_await list_names(file_system, temporary);
+}
+
 }  // namespace
 
 DeliveryModel::DeliveryModel(const Options& options)
@@ -99,8 +105,11 @@ std::vector<Duration> DeliveryModel::run_deliveries(Duration duration) {
   return latencies_;
 }
 
-void DeliveryModel::suspend_deliveries(Duration duration) {
+void DeliveryModel::suspend_deliveries(Duration duration, std::optional<Duration> listing_delay) {
   resume_time_ = simulator_.get_elapsed_time() + duration;
+  for (uint32_t node = 0; listing_delay && node < options_.node_count; ++node) {
+    cluster_.spawn_client(node, list_temporary_names(cluster_.get_file_system(node), *listing_delay));
+  }
   simulator_.run_for(duration);
 }
 

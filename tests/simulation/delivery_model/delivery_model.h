@@ -37,7 +37,8 @@ class DeliveryModel {
   // Returns the sorted latencies of the deliveries that end within `duration`.
   std::vector<Duration> run_deliveries(Duration duration);
   // No delivery starts within `duration`, and then all threads start one.
-  void suspend_deliveries(Duration duration);
+  // Every node lists tmp/ after `listing_delay`, which merges its buckets if they are quiet.
+  void suspend_deliveries(Duration duration, std::optional<Duration> listing_delay = {});
   // Ends the deliveries, and aborts unless the directories hold what they left.
   void stop_and_verify();
 

@@ -33,6 +33,7 @@ int run_program(int argc, char** argv) {
   DeliveryModel::Options options;
   uint32_t duration_seconds = 15;
   uint32_t idle_seconds = 0;
+  std::optional<uint32_t> listing_second;
   bool prints_counters = false;
   CLI::App app("Delivers into one directory in simulated time, with free CPU and bandwidth.");
   app.option_defaults()->always_capture_default();
@@ -52,6 +53,7 @@ int run_program(int argc, char** argv) {
   app.add_option("--prefill", options.prefill_count, "Entries that the directory has at the start");
   app.add_option("--duration", duration_seconds, "Simulated seconds");
   app.add_option("--idle", idle_seconds, "Then pause for this many seconds, and run again");
+  app.add_option("--list-after", listing_second, "List tmp/ after this many seconds of --idle");
   app.add_flag("--preload", options.uses_rename_ioctl, "Rename outside the serial section");
   app.add_flag("--no-absorption", options.optimizations.disables_rename_absorption,
                "Make every rename take its turn at the target's bucket");
@@ -65,7 +67,7 @@ int run_program(int argc, char** argv) {
   const uint32_t last_second = idle_seconds > 0 ? 2 * duration_seconds : duration_seconds;
   for (uint32_t second = 1; second <= last_second; ++second) {
     if (second == duration_seconds + 1) {
-      model.suspend_deliveries(std::chrono::seconds(idle_seconds));
+      model.suspend_deliveries(std::chrono::seconds(idle_seconds), listing_second ? std::optional(std::chrono::seconds(*listing_second)) : std::nullopt);
     }
     const auto counters = Counter::get_all_values();
     const std::vector<Duration> latencies = model.run_deliveries(std::chrono::seconds(1));
