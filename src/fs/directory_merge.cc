@@ -122,10 +122,16 @@ Task<Status> merge_empty_buckets(Session& session, InodeId id, uint64_t hash,
 // one bucket with much of the hash range, at which all writers queue if they return before its end.
 Task<> run_pending_merges(Session& session, InodeId id) {
   std::map<uint64_t, int64_t>& hashes = session.pending_merges.at(id);
+  LockGuard merge_guard;
   while (!hashes.empty()) {
     // The successor of a random hash would favor the neighbor of the widest bucket.
     const auto index = static_cast<ptrdiff_t>(generate_random() % hashes.size());
     const auto merge = hashes.extract(std::next(hashes.begin(), index));
+    // Nodes that merge at once queue for the root, and returning writers would wait for them all.
+    if (merge.mapped() != INT64_MAX && !merge_guard) {
+      merge_guard = co_await session.locks->acquire(
+          make_resource(ResourceClass::kMerge, get_inode_address(id)), LockMode::kExclusive);
+    }
     const bool merges_run = merge.mapped() == INT64_MAX || hashes.empty();
     // The only failure is corruption, which has been logged.
     std::ignore =

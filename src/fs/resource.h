@@ -21,6 +21,7 @@ enum class ResourceClass : uint8_t {
   kFile,
   kRegion,
   kWindowTime,
+  kMerge,  // Outside the order: it is taken before any other lock, and by no transaction.
 };
 
 inline constexpr int kResourceClassShift = 56;

@@ -64,6 +64,17 @@ TEST_F(DeliveryModelTest, IdleDirectoriesResumeWithoutATurnOfEachNode) {
   model.stop_and_verify();
 }
 
+// All nodes list tmp/ when it has been quiet for long enough to merge.
+TEST_F(DeliveryModelTest, WritersThatReturnDuringMergesWaitForOneMergingNode) {
+  DeliveryModel model({.node_count = 32, .round_trip_us = 2000});
+  model.run_deliveries(1500ms);
+  model.suspend_deliveries(17s, /*listing_delay=*/12s);
+  const std::vector<Duration> latencies = model.run_deliveries(700ms);
+  ASSERT_GT(latencies.size(), 1000);
+  EXPECT_LT(latencies.back(), 350ms);
+  model.stop_and_verify();
+}
+
 TEST_F(DeliveryModelTest, RootThatFillsInItsFirstTurnsBecomesParallelToo) {
   DeliveryModel model({.node_count = 64, .mounts_per_node = 16});
   model.run_deliveries(2s);

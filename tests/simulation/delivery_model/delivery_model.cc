@@ -108,7 +108,8 @@ std::vector<Duration> DeliveryModel::run_deliveries(Duration duration) {
 void DeliveryModel::suspend_deliveries(Duration duration, std::optional<Duration> listing_delay) {
   resume_time_ = simulator_.get_elapsed_time() + duration;
   for (uint32_t node = 0; listing_delay && node < options_.node_count; ++node) {
-    cluster_.spawn_client(node, list_temporary_names(cluster_.get_file_system(node), *listing_delay));
+    cluster_.spawn_client(node,
+                          list_temporary_names(cluster_.get_file_system(node), *listing_delay));
   }
   simulator_.run_for(duration);
 }

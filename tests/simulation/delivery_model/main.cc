@@ -67,7 +67,9 @@ int run_program(int argc, char** argv) {
   const uint32_t last_second = idle_seconds > 0 ? 2 * duration_seconds : duration_seconds;
   for (uint32_t second = 1; second <= last_second; ++second) {
     if (second == duration_seconds + 1) {
-      model.suspend_deliveries(std::chrono::seconds(idle_seconds), listing_second ? std::optional(std::chrono::seconds(*listing_second)) : std::nullopt);
+      model.suspend_deliveries(
+          std::chrono::seconds(idle_seconds),
+          listing_second ? std::optional(std::chrono::seconds(*listing_second)) : std::nullopt);
     }
     const auto counters = Counter::get_all_values();
     const std::vector<Duration> latencies = model.run_deliveries(std::chrono::seconds(1));
