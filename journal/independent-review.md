@@ -167,6 +167,10 @@ history checker and the changed tests, and then read each later change of `src/`
 found no bug. `simulation.md` has the two seeds that the search could not decide, and `history-checker.md`
 the new rules with their controls.
 
+| Found by | Bug | Fix and test |
+| --- | --- | --- |
+| `--contended` seed 1003499 on 3f62167, one of 4,000 | A transaction that builds on an undurable record, such as a window's renewal, logs no redo, because its caller waits and executes it again. A redo after a rejoin has no caller. A second fence then lost an acknowledged create on a surviving node, without an error. 659d050 has the same code. | 7ae459e, by the reviewer; `RepeatedRedoTest.*`, of which 4 of 8 cases fail without it |
+
 | Change | As strict as before? |
 | --- | --- |
 | The simulator allows no clock skew for a directory's mtime | Stricter. |
