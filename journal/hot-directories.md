@@ -92,8 +92,45 @@ The new splits with the old window code gave 25 0 0 0 0 38, so neither half suff
   `tmp/` and failed the test that space returns. The limit is now 384 for each node, up to 4,096;
   256 cost 8 nodes throughput on a 2 ms network.
 
-**Open.** A directory that one node has already split in two gets no wide split. With 40 mounts on
-each of 32 nodes that happens, and it makes 82, 110, 1,115 and 4,037 in its first seconds.
+## The longest delivery at a start
+
+With a round trip of 2 ms, one turn of 64 nodes at a lock takes 128 ms even if each returns it at once. A
+trace of the lock server's grants showed that the slowest deliveries waited for three or more such turns,
+in nearly all of which a node did nothing.
+
+| Cause | Change |
+| --- | --- |
+| A node got the root, found that it had reserved no inode, and queued again. An idle node returns its inodes after 3 s | A creation without an inode reads its bucket shared, and waits for the inode first |
+| Once a window had opened, each queued node still took its turn, to find that out | The opener dismisses the queue with the absorption of `one-name.md`, under the key `kRetryKey` |
+| A directory that one node had split in two got no wide split, and each further level cost a turn | The opener of a window, or a writer behind four others at a wide bucket, splits all wide buckets below the root in two levels |
+| Each of 512 buckets split by itself, and every split sent every node to the index again | A bucket splits together with its siblings |
+| A queue of 8 is impossible on 8 nodes | Three quarters of the nodes count as a long queue |
+
+`simulate-deliveries --round-trip 2000 --request 50`, seed 1: deliveries in the first second, and the longest in
+ms. The first row also lacks the fix of the deferred returns in `separate-machines.md`.
+
+| Variant | 64 nodes | 64 nodes, `--prefill 100` | 32 nodes after `--idle 5` |
+| --- | --- | --- | --- |
+| Before | 1,567; 584 | 246; 2,512 in second 3 | 1,821; 573 |
+| Now | 5,408; 200 | 5,147; 213 | 4,210; 144 |
+| Without the early inode | 4,245; 316 | 4,173; 363 | 2,909; 459 |
+| Without the dismissal | 3,684; 357 | 2,896; 475 | 3,844; 259 |
+| Without the wide split | The same as now | 795; 976 | The same as now |
+| Without the siblings | 3,418; 255 | 3,435; 206 | 2,946; 149 |
+
+Tried and not kept:
+
+- Splitting only the siblings that no node was using at that moment: 4,840 against 5,166, and no shorter tail.
+- Two or four index pages for each queued writer: up to a third more in the first second on 8 nodes, nothing on
+  64, and as many more pages in every contended mailbox. Without the siblings, four made the following seconds slower.
+- Splitting a root at the first wait after a recent change: no gain that we could tell from the seed's.
+
+`WaitsSpreadOverManyBucketsSplitThem` passed with 2,471 against 2,460 because its seconds 6 and 7 lay in the ramp:
+8 nodes began with 16 buckets and split one at a time, and the rate rose until second 11. It now levels off in
+second 4, and those two seconds have about 2,900, with the fix of the deferred returns.
+
+**Open.** Eight mounts on each node still have a longest delivery of about 400 ms. A node's turn at a root of
+one page probably lasts until each of its renames has fetched its other bucket.
 
 ## Many subdirectories
 

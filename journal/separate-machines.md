@@ -48,7 +48,7 @@ other machines of the same cluster during the 64-node runs, and a second volume'
 A delivery sends 15 to 19 kB to the array. One mount makes 48%, 52% and 38% of its roofline, and on 64
 nodes 62% of the array's, at its 5.5 packets and 18 kB. Eight mounts make 83% and 77% of the array's on 32 and 64. The two low runs on
 64 nodes are [the merge stall](#merges-stalled-returning-writers), which was fixed afterwards. The preload
-library is slower on 8 and 32 nodes than in the [earlier round](#earlier-figures); that was not examined.
+library is slower on 8 and 32 nodes than in the [earlier round](#earlier-figures); [the cause](#the-preload-library) is fixed.
 
 New directories on 64 nodes with one mount each, one run, made 831, 3,118, 4,374, 5,069, 5,324, 5,036,
 5,068, 4,771, 4,733 and 5,083 deliveries in their first seconds.
@@ -128,7 +128,54 @@ bucket for all writers to queue at. They now run in random order, and end when o
 | 4 s after the listing | 5.9 s, 5.3 s, 4.7 s | 1.7 s, 1.8 s |
 
 The two changes were not measured apart, and merging is now half as fast, which also helps these
-figures. A start in new or idle directories has a longest delivery of 1.2 to 1.6 s too. That is open.
+figures. `DirectoryMergeTest` fails without either.
+
+Two causes remained. The random order took the successor of a random hash, which is most often the neighbor
+of the widest bucket; that reached 42% of the range halfway. And all nodes that had listed merged at once, so
+that near the end they queued for the root. One run on 32 machines had a longest delivery of 2.4 s after a
+verification, and `simulate-deliveries --nodes 32 --round-trip 2000 --request 50 --duration 3 --idle 17
+--list-after 12` had 2.0 s. With a lock that lets one node merge at a time it has 0.14 s, and at most 0.17 s
+after five other idle times. That fix has not run on separate machines.
+
+## The start of a load
+
+`hot-directories.md` has the causes. One cluster with a round trip of 1.7 ms, and no warm-up; single runs that
+alternated the builds. The later build also has the fix of the deferred returns below.
+
+| Directories | Before: deliveries in seconds 1 to 3; longest | After |
+| --- | --- | --- |
+| New, 64 nodes | 873, 1,709, 2,150; 0.71 s | 1,886, 3,655, 3,708; 0.43 s |
+| The same after their verification | 2,262, 3,131, 3,484; 0.66 s | 3,325, 4,231, 4,536; 0.25 s |
+| 100 files from one node, 64 nodes | 105, 865, 1,798; 1.69 s | 1,530, 2,462, 3,149; 0.42 s |
+| New, 32 nodes of 8 mounts | 1,005, 3,289, 5,610; 0.99 s | 4,105, 7,356, 7,065; 0.63 s |
+| The same after their verification | 6,290, 6,218, 6,065; 0.49 s | 4,522, 6,336, 6,085; 0.50 s |
+| 100 files from one node, 32 nodes of 8 mounts | 58, 478, 2,579; 3.78 s | 3,571, 7,458, 5,929; 0.81 s |
+
+## The preload library
+
+**Why it is slower than 8 mounts.** The kernel holds `tmp/`'s lock through a creation's lookup, which fetches
+the bucket. One mount has one such serial section, and eight have eight. On 8 nodes, lookups took 3.2 ms of each
+delivery and the creation 0.4 ms, which allows 2,220 a second; the run made 2,262. The simulation gives 3,500
+against 8,700. The node cannot see the names that wait in the kernel, so only the caller can overlap them:
+
+| Deliveries/s, single runs | Preload | With a `stat` before each creation | 8 mounts |
+| --- | --- | --- | --- |
+| 8 nodes | 2,526; 2,482 | 3,296; 3,129 | 4,413; 4,291 |
+| 32 nodes | 5,959; 5,779 | 7,589; 5,715 with the merge stall above | 7,648 |
+
+That costs three FUSE requests, so it is only in `experiments/early_lookup`.
+
+**Why it had become slower than at 9ced41e.** A deferred return kept a bucket of `tmp/` dirty, and so on its node, for
+200 ms, and another node's lookup then needed a revocation and a home write within that serial section. Commit
+90611c9 fixed that. The earlier round's other files in `tmp/` had been the first suspect.
+
+| 8 nodes, deliveries/s | Machines, alternating single runs | `simulate-deliveries --preload --threads 16`, second 4 |
+| --- | --- | --- |
+| Before the fix | 2,288; 2,000 | 2,702 |
+| With 12,800 other files in `tmp/` | 2,159; 2,741 | |
+| Without `rename_prediction` | 2,146; 2,210 | |
+| Without `deferred_return` | 3,169; 2,816 | 3,581 |
+| After the fix, with and without `deferred_return`; minutes later | 2,646 and 2,542 | 3,588 and 3,581 |
 
 ## Earlier figures
 
