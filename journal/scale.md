@@ -18,7 +18,7 @@ mount, so it starts with empty caches, and its counts include the writes up to t
 **The image was on tmpfs**, with no flush latency except for the deliveries. The processes shared a
 32-core virtual machine with other work. The counts are reliable, and the rates are not. The population is of
 commit 463d058 and the deliveries of ce5f28a. An earlier run to 60 million files, on 1d60c1c, had the same counts
-in the large directory, and up to 1.8 more block requests in a mailbox, whose pages the lock servers did not yet keep.
+in the large directory, and up to 1.8 more block requests in a mailbox, probably because the lock servers did not yet keep its pages.
 
 ## Operations
 
@@ -36,7 +36,7 @@ mailbox.
 
 The counts rise while the 20,000 operations still meet cached pages, and then stop at the number of
 pages that an operation needs: the bucket and the inode, and for a mailbox also its inode and root
-page. From 30 to 100 million files no count rises by more than 13%. What exceeds two locks is the
+page. From 30 to 100 million files no count rises by more than 14%. What exceeds two locks is the
 index of the large directory, which each new mount reads once.
 
 | Files | Population, files/s | Lookups/s in `/hot/new` | Mount | Peak memory: node | Lock server | Block server |
