@@ -1,6 +1,6 @@
 // Directories that many nodes change at once.
 
-#include "base/counter.h"
+#include "counters.h"
 #include "file_system_fixture.h"
 #include "runtime/task_scope.h"
 
@@ -8,8 +8,6 @@ namespace tandemfs {
 namespace {
 
 using namespace std::chrono_literals;
-
-uint64_t get_count(const std::string& name) { return Counter::get_all_values().at(name); }
 
 class SharedDirectoryTest : public FileSystemTest {
  protected:
@@ -79,10 +77,10 @@ TEST_F(SharedDirectoryTest, OneNodeCountsAnyNumberOfSubdirectories) {
 
 TEST_F(SharedDirectoryTest, ManySubdirectoriesAreCreatedWithoutRevokingTheRoot) {
   constexpr size_t kCount = 400;
-  const uint64_t initial_count = get_count("lock.client.revocations");
+  const uint64_t initial_count = get_counter("lock.client.revocations");
   create_entries(kCount, S_IFDIR | 0755);
   // The 256 counted ones revoke most other nodes.
-  EXPECT_LT(get_count("lock.client.revocations") - initial_count, 2 * kCount * kNodeCount);
+  EXPECT_LT(get_counter("lock.client.revocations") - initial_count, 2 * kCount * kNodeCount);
   EXPECT_EQ(get_attributes(0, directory).link_count, 1);
   EXPECT_EQ(list(1, directory).size(), 2 + kCount * kNodeCount);
   EXPECT_THAT(check_crash_image().errors, testing::IsEmpty());
@@ -95,9 +93,9 @@ TEST_F(SharedDirectoryTest, ManySubdirectoriesAreCreatedWithoutRevokingTheRoot) 
 TEST_F(SharedDirectoryTest, GrowsAndShrinksThroughSeveralLevels) {
   constexpr size_t kCount = 3000;
   constexpr size_t kNameBytes = 245;
-  const uint64_t initial_count = get_count("fs.directory_levels_added_below_root");
+  const uint64_t initial_count = get_counter("fs.directory_levels_added_below_root");
   create_entries(kCount, S_IFREG | 0644, kNameBytes);
-  EXPECT_GT(get_count("fs.directory_levels_added_below_root"), initial_count);
+  EXPECT_GT(get_counter("fs.directory_levels_added_below_root"), initial_count);
   EXPECT_TRUE(get_attributes(0, directory).is_large_directory);
   EXPECT_FALSE(get_attributes(0, root).is_large_directory);
   EXPECT_EQ(list(1, directory).size(), 2 + kCount * kNodeCount);
@@ -121,7 +119,7 @@ TEST_F(SharedDirectoryTest, OnlyListingsDuringWritesDelayTheNext) {
 }
 
 TEST_F(SharedDirectoryTest, ModificationTimeSettlesASecondAfterARenewedWindow) {
-  const uint64_t initial_count = get_count("fs.write_window_renewals");
+  const uint64_t initial_count = get_counter("fs.write_window_renewals");
   int64_t last_change_time_ns = 0;
   change_on_all_nodes(300, [&](FileSystem& file_system, uint32_t node, size_t index) -> Task<> {
     const std::string name = get_name(node, index);
@@ -129,7 +127,7 @@ TEST_F(SharedDirectoryTest, ModificationTimeSettlesASecondAfterARenewedWindow) {
     last_change_time_ns = get_wall_time_ns();
     co_await sleep_for(10ms);
   });
-  EXPECT_GT(get_count("fs.write_window_renewals"), initial_count);
+  EXPECT_GT(get_counter("fs.write_window_renewals"), initial_count);
   simulator.run_for(1s);
   const int64_t time_ns = get_attributes(0, directory).modification_time_ns;
   EXPECT_GE(time_ns, last_change_time_ns);
