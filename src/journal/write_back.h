@@ -46,7 +46,7 @@ class WriteBack {
   // Marks an owner for write_expedited_owners, which starts one batch of those whose updates, as
   // of the marking, are all ready. Updates are ready up to `ready_sequence`.
   void expedite_owner(uint64_t owner) {
-    expedited_owners_.push_back({owner, get_dirty_sequence(owner)});
+    expedited_owners_.emplace_back(owner, get_dirty_sequence(owner));
   }
   void write_expedited_owners(uint64_t ready_sequence);
 
