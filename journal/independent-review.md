@@ -169,10 +169,37 @@ the new rules with their controls.
 
 | Found by | Bug | Fix and test |
 | --- | --- | --- |
-| `--contended` seed 1003499 on 3f62167, one of 4,000 | A transaction that builds on an undurable record, such as a window's renewal, logs no redo, because its caller waits and executes it again. A redo after a rejoin has no caller. A second fence then lost an acknowledged create on a surviving node, without an error. 659d050 has the same code. | 7ae459e, by the reviewer; `RepeatedRedoTest.*`, of which 4 of 8 cases fail without it |
+| `--contended` seed 1003499 on 3f62167, one of 4,000 | A transaction that builds on an undurable record, such as a window's renewal, logs no redo, because its caller waits and executes it again. A redo after a rejoin has no caller. A second fence then lost an acknowledged create on a surviving node, without an error. 659d050 has the same code. | 7ae459e, by the reviewer, and read by another; `RepeatedRedoTest.*`, of which 4 of 8 cases fail without it |
 
 | Change | As strict as before? |
 | --- | --- |
 | The simulator allows no clock skew for a directory's mtime | Stricter. |
 | The simulator's search tries absorbed and interrupted renames in another order | Yes. The same steps are tried, and the model and the limits are unchanged. The reviewer's own change. |
 | The history workload also stats files, polls a busy directory, and pauses once before the final kill | Stricter. No rule or limit changed. The reviewer's own change. |
+
+### After the last fix
+
+On c3941dc, each run on a virtual machine of 8 vCPUs. No run found a violation, no search was undecided, and
+none was repeated. The one later change of `src/`, 175f9c3, replaces a `push_back` with `emplace_back`.
+
+| Run | Faults | Longest isolated stall |
+| --- | --- | --- |
+| Simulator, seeds 1 to 100,000 | | |
+| Simulator, 256 nodes, seeds 1 to 100 | | |
+| Simulator, `--contended`, seeds 1 to 5,000 | | |
+| `tandemfs-history run --nodes 6`, default settings, three runs | 210 | 2.46 s |
+| With the preload library | 70 | 2.09 s |
+| With `two_phase_rename` | 70 | 2.41 s |
+| With `directory_entries`; 98,091 cached replies | 70 | 2.60 s |
+| `--nodes 8 --fault-types node-kill,lock-kill --concurrent-faults 1 --max-stall 3` | 50 | 2.05 s |
+| `--nodes 4 --padding 30000`; 11 repeated scans | 40 | 2.12 s |
+
+The history runs have 510 faults, 10.0 million logged steps and at least 27,537 absorbed renames.
+
+On twelve separate machines, the [nineteen faults](separate-machines.md#the-history-checker) with real power loss
+gave no violation in 2,028,437 steps, with `--clock-error 0.006` and `--max-stall 3`. A survivor stalled for
+at most 2.42 s for a node and 1.28 s for a lock server. Each of the 30 fences had a cause, every inode without a name
+became free, 9,223 messages of mail sizes were whole after the last power loss, and fsck was clean.
+
+Real mounts still have no check through faults of extended attributes, preallocation, mappings or `renameat2`
+flags. The rule `space` counts inodes, and leaves blocks to fsck.

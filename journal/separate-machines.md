@@ -218,6 +218,7 @@ ended within 8.2 ms of each other, so the checks used `--clock-error 0.005`, and
 | 40256ef, with cached directory entries | 19 | 1,815,762 | 26 | No violation; fsck clean; 10,311 messages of mail sizes whole |
 | 47483f7 | 19 | 1,574,464 | 27 | No violation; fsck clean; 9,947 messages whole |
 | b1b4890, after the fix of the merges; `--clock-error 0.002` | 8 | 747,805 | 6 | No violation; fsck clean |
+| c3941dc; `--clock-error 0.006`, for clocks within 9.8 ms | 19 | 2,028,437 | 30 | No violation; fsck clean; 9,223 messages whole |
 
 The nineteen faults, in 4.5 minutes: five power losses at the array, two of them 2 s
 apart; two of a node; one each of a lock server, all lock servers, all nodes and everything; six
