@@ -1,4 +1,4 @@
-# What a delivery costs, and why 64 mounts reach 15,000 a second
+# What a delivery costs, and why 64 mounts reach 20,000 a second
 
 The sections up to [the second round](#second-round-from-10000-to-15000) describe the system at 10,000.
 
@@ -214,11 +214,30 @@ A delivery also computed 38 name hashes, and decoded and encoded a whole bucket 
 486,000 instructions under callgrind. It now hashes each name once and edits the bucket in place. That is too
 little to show in the rate.
 
+### Ten minutes
+
+Short runs had hidden how much the host decides. `bench/targets ten-minutes` therefore prints the steal time and the
+disk's write time beside each minute. `docs/performance.md` has the runs of the final code.
+
+| Commit, rate | Steal time | Result |
+| --- | --- | --- |
+| Before 659d050, 9,000/s | 29% | Not held: 5,490/s. Short closed loops made 2,575 to 14,002/s at 8 to 26% |
+| 659d050, 10,000/s | To 1%, then to 7% | Held for 490 s, then 8,000/s |
+| 41d40e2, 10,000/s | 17 to 28% for 4 minutes | 6,900 to 9,700/s then; the queue emptied two minutes later |
+| The same, twice | To 0.1% | Held, with a p99 of 9 and 22 ms. The ninth minute had 418 and 365 ms |
+
+Seven of eight runs on three machines were slow in their ninth minute. We suspected the directory, whose buckets and
+index pages split in waves because the hash fills them evenly. The waves are real: splits go from 0.004 to 0.054 for each
+delivery, and locked index lookups from 0.12 to 0.33. But a directory of 7 million entries made 15,645/s, the waves
+passed one run at a p99 of 11 ms, and the slow minute is the same at 10,000 and 12,000 a second, so it follows the time and not
+the size. No timer in the code has that period. The disk's writes take 0.3 to 0.4 ms instead of 0.2 then, so the
+virtual disk is the remaining suspect. That is not shown.
+
 ### What remains
 
 At 17,000 to 18,000 a second, 81% of the CPU time was busy, or 1.45 ms for each delivery: 0.8 in the node, 0.3 in
 the generator, 0.25 in the block server and 0.1 in the lock servers. The target leaves 0.8 ms at full use.
-About 60% is in the kernel, for 14 FUSE requests and 13 sends, each of which wakes a thread on another vCPU.
+About 60% is in the kernel, for 14 FUSE requests and, before the changes above, 13 sends, each of which wakes a thread on another vCPU.
 A send costs 24 µs. The rest is flat, at 0.6 ns or more for each instruction, as with cold caches.
 
 Not built:

@@ -29,7 +29,18 @@ cluster's array took 360 MB/s in one direction and echoed 320 MB/s.
 
 ## Results
 
-Commit 47483f7, closed loop, 4 KiB with fsync, one `tmp/` and one `new/`, which all runs shared. Medians
+Commit c3941dc, on a cluster with a round trip of 1.9 ms; `docs/performance.md` has the rates. Medians of three runs:
+
+| p99 in ms; packets at the array and at the lock servers | One mount | 8 mounts | Preload | Two-phase |
+| --- | --- | --- | --- | --- |
+| 8 nodes | 58; 5.2, 6.4 | 101; 3.9, 6.3 | 158; 5.7, 6.4 | 114; 4.7, 6.4 |
+| 32 nodes | 81; 4.3, 8.7 | 122; 3.2, 6.4 | 176; 4.4, 9.4 | 340; 5.2, 9.7 |
+| 64 nodes | 172; 4.8, 9.8 | 332; 3.3, 8.5 | 422; 3.6, 8.0 | 320; 4.4, 10.5 |
+
+Against the round below, which had another cluster, one mount on 64 nodes is slower: 5,314, 3,196 and 2,899 in consecutive
+runs. Their packets for each delivery rose by under 10% while the latency doubled, which suggests the network. No old build ran beside them.
+
+The round before was commit 47483f7, closed loop, 4 KiB with fsync, one `tmp/` and one `new/`, which all runs shared. Medians
 and ranges of three runs of 4 s, in deliveries a second, and the median p99 in ms. A fault test ran on
 other machines of the same cluster during the 64-node runs, and a second volume's load during most others.
 
