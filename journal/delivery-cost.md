@@ -231,7 +231,8 @@ index pages split in waves because the hash fills them evenly. The waves are rea
 delivery, and locked index lookups from 0.12 to 0.33. But a directory of 7 million entries made 15,645/s, the waves
 passed one run at a p99 of 11 ms, and the slow minute is the same at 10,000 and 12,000 a second, so it follows the time and not
 the size. No timer in the code has that period. The disk's writes take 0.3 to 0.4 ms instead of 0.2 then, so the
-virtual disk is the remaining suspect. That is not shown.
+virtual disk is the remaining suspect. Two runs of T2 at 4,000/s, whose preparation is shorter, saw the same slower
+writes in their tenth minute. That is not shown.
 
 ### What remains
 
