@@ -158,3 +158,9 @@ inode there. Keeping the locks below the missing one gave 352 a second. `one-nam
 journal record each, probably because the root is held exclusively while they read.
 
 `name-locks-and-forwarding.md` covers locks on single names and forwarding.
+
+## Raced names split no siblings
+
+Splitting a contended bucket with its siblings assumes that the waits spread evenly. Renames that race onto 16 names
+break that, and `RenamesRaceOntoFewNamesAndTheLosersSpaceReturns` failed in one of two runs: every loser was freed, but
+8 nodes left up to 19 MB of directory pages, against 13 MB before. An overwrite now splits only its own bucket.

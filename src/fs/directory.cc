@@ -243,7 +243,9 @@ Task<Status> Directory::set_entry(HashedName name, std::optional<EntryTarget> ta
   }
 
   bucket.rename_count += kind == ChangeKind::kRenameWithinDirectory ? 1 : 0;
-  if (!schedule_contention_split(*this, bucket, hash, kind) && kind != ChangeKind::kCreation) {
+  if (!schedule_contention_split(*this, bucket, hash, kind,
+                                 /*is_overwrite=*/position.entry && target) &&
+      kind != ChangeKind::kCreation) {
     const DirectoryNode root = CO_TRY(co_await read_root(LockMode::kShared));
     const bool is_shared = root.write_window_end_ns != 0;
     if (is_shared || is_written_by_several_nodes(session, root)) {

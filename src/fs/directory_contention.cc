@@ -83,13 +83,13 @@ std::map<size_t, uint64_t> list_bucket_widths(const DirectoryNode& parent, uint6
 // Splits child `index` of `parent`, and its siblings of about the same `width`. Names spread
 // evenly, so those would follow, and each change of an index makes every node read it again.
 Task<Status> split_with_siblings(const Directory& directory, DirectoryNode& parent, size_t index,
-                                 uint64_t width, uint64_t ways) {
+                                 uint64_t width, uint64_t ways, bool splits_siblings) {
   Transaction& transaction = directory.get_transaction();
   const Session& session = transaction.get_session();
   const Children children = CO_TRY(parent.get_children());
   // A root with few buckets may serve few writers, and split_contended_root serves many.
-  auto siblings =
-      list_bucket_widths(parent, parent.role == DirectoryRole::kRoot ? UINT64_MAX : width / 4 * 3);
+  auto siblings = list_bucket_widths(
+      parent, parent.role == DirectoryRole::kRoot || !splits_siblings ? UINT64_MAX : width / 4 * 3);
   siblings.erase(index);
   const uint64_t max_count = std::max<uint64_t>(
       1, std::min({siblings.size() + 1, kContentionSplitWays, get_max_split_count(session, ways),
@@ -108,7 +108,8 @@ Task<Status> split_with_siblings(const Directory& directory, DirectoryNode& pare
 
 // Splits the bucket of `hash` several ways, if last_hash - first_hash is still `width` or more. The
 // indexes show that, so only the split itself waits in the bucket's queue.
-Task<> split_bucket(Session& session, InodeId id, uint64_t hash, uint64_t width, uint64_t ways) {
+Task<> split_bucket(Session& session, InodeId id, uint64_t hash, uint64_t width, uint64_t ways,
+                    bool splits_siblings) {
   const auto step = [=](const Directory& directory) -> Task<Result<bool>> {
     std::vector<DirectoryNode> indexes;
     indexes.push_back(CO_TRY(co_await directory.read_root(LockMode::kShared)));
@@ -136,7 +137,8 @@ Task<> split_bucket(Session& session, InodeId id, uint64_t hash, uint64_t width,
     if (!has_capacity) {
       co_return false;
     }
-    CO_TRY(co_await split_with_siblings(directory, indexes.back(), index, width, ways));
+    CO_TRY(co_await split_with_siblings(directory, indexes.back(), index, width, ways,
+                                        splits_siblings));
     directory.get_transaction().run_after_commit([] { contention_split_count.add(); });
     co_return true;
   };
@@ -227,17 +229,17 @@ void split_root_after_commit(const Directory& directory, uint32_t writer_count) 
 
 // The `writer_count` nodes at one wide bucket imply as many at each of the others.
 Task<> split_contended_bucket(Session& session, InodeId id, uint64_t hash, uint64_t width,
-                              uint64_t ways, uint32_t writer_count) {
+                              uint64_t ways, uint32_t writer_count, bool splits_siblings) {
   if (width >= kMinWideBucketWidth && writer_count >= kLongBucketQueueLength) {
     co_await split_contended_root(session, id, {}, writer_count * (kMaxNameHash / width));
   }
-  co_await split_bucket(session, id, hash, width, ways);
+  co_await split_bucket(session, id, hash, width, ways, splits_siblings);
 }
 
 }  // namespace
 
 bool schedule_contention_split(const Directory& directory, DirectoryNode& bucket, uint64_t hash,
-                               Directory::ChangeKind kind) {
+                               Directory::ChangeKind kind, bool is_overwrite) {
   Transaction& transaction = directory.get_transaction();
   Session& session = transaction.get_session();
   const bool is_root = bucket.role == DirectoryRole::kRoot;
@@ -274,7 +276,8 @@ bool schedule_contention_split(const Directory& directory, DirectoryNode& bucket
     split_root_after_commit(directory, writer_count);
   } else {
     transaction.run_after_commit([=, &session, id = directory.inode.id] {
-      session.scope.spawn(split_contended_bucket(session, id, hash, width, ways, writer_count));
+      session.scope.spawn(split_contended_bucket(session, id, hash, width, ways, writer_count,
+                                                 /*splits_siblings=*/!is_overwrite));
     });
   }
   return true;

@@ -18,9 +18,10 @@ Task<Status> restructure_directory(Session& session, InodeId id, RestructuringSt
 Task<Status> split_full_bucket(Session& session, InodeId id, uint64_t hash, size_t name_bytes);
 
 // Counts the contention for `bucket`, of `hash`, which the caller is changing. Returns true if the
-// bucket will be split several ways after the commit.
+// bucket will be split several ways after the commit. The waits of an overwrite are for one name,
+// and so no evidence for other buckets.
 bool schedule_contention_split(const Directory& directory, DirectoryNode& bucket, uint64_t hash,
-                               Directory::ChangeKind kind);
+                               Directory::ChangeKind kind, bool is_overwrite);
 
 // Splits the wide buckets directly below `root`, which the caller holds exclusively, after the
 // commit and before its lock leaves, if `writer_count` nodes are too many for them.
