@@ -203,3 +203,6 @@ became free, 9,223 messages of mail sizes were whole after the last power loss, 
 
 Real mounts still have no check through faults of extended attributes, preallocation, mappings or `renameat2`
 flags. The rule `space` counts inodes, and leaves blocks to fsck.
+
+One change of behavior followed c3941dc: 48ff9ce, by which an overwrite splits no sibling buckets. It had no second reader. The
+four history tests, 2,000 seeds and 100 contended seeds pass on it.
