@@ -36,21 +36,22 @@ TEST_F(DeliveryModelTest, WaitsSpreadOverManyBucketsSplitThem) {
   model.stop_and_verify();
 }
 
+void expect_start_without_stall(DeliveryModel& model, Duration max_latency) {
+  const std::vector<Duration> latencies = model.run_deliveries(700ms);
+  ASSERT_GT(latencies.size(), 1000);
+  EXPECT_LT(latencies.back(), max_latency);
+  model.stop_and_verify();
+}
+
 // One turn of 64 nodes at a lock takes at least 128 ms.
 TEST_F(DeliveryModelTest, NoDeliveryIntoNewDirectoriesWaitsForSeveralTurnsOfAllNodes) {
   DeliveryModel model({.node_count = 64, .round_trip_us = 2000});
-  const std::vector<Duration> latencies = model.run_deliveries(700ms);
-  ASSERT_GT(latencies.size(), 1000);
-  EXPECT_LT(latencies.back(), 350ms);
-  model.stop_and_verify();
+  expect_start_without_stall(model, /*max_latency=*/350ms);
 }
 
 TEST_F(DeliveryModelTest, DirectoryThatOneNodeHasSplitInTwoBecomesParallelAtOnce) {
   DeliveryModel model({.node_count = 64, .round_trip_us = 2000, .prefill_count = 100});
-  const std::vector<Duration> latencies = model.run_deliveries(700ms);
-  ASSERT_GT(latencies.size(), 1000);
-  EXPECT_LT(latencies.back(), 350ms);
-  model.stop_and_verify();
+  expect_start_without_stall(model, /*max_latency=*/350ms);
 }
 
 // The windows have ended, and the nodes have returned their unused inodes.
@@ -58,10 +59,7 @@ TEST_F(DeliveryModelTest, IdleDirectoriesResumeWithoutATurnOfEachNode) {
   DeliveryModel model({.node_count = 32, .round_trip_us = 2000});
   model.run_deliveries(1s);
   model.suspend_deliveries(5s);
-  const std::vector<Duration> latencies = model.run_deliveries(700ms);
-  ASSERT_GT(latencies.size(), 1000);
-  EXPECT_LT(latencies.back(), 250ms);
-  model.stop_and_verify();
+  expect_start_without_stall(model, /*max_latency=*/250ms);
 }
 
 // All nodes list tmp/ when it has been quiet for long enough to merge.
@@ -69,10 +67,7 @@ TEST_F(DeliveryModelTest, WritersThatReturnDuringMergesWaitForOneMergingNode) {
   DeliveryModel model({.node_count = 32, .round_trip_us = 2000});
   model.run_deliveries(1500ms);
   model.suspend_deliveries(17s, /*listing_delay=*/12s);
-  const std::vector<Duration> latencies = model.run_deliveries(700ms);
-  ASSERT_GT(latencies.size(), 1000);
-  EXPECT_LT(latencies.back(), 350ms);
-  model.stop_and_verify();
+  expect_start_without_stall(model, /*max_latency=*/350ms);
 }
 
 TEST_F(DeliveryModelTest, RootThatFillsInItsFirstTurnsBecomesParallelToo) {
