@@ -211,7 +211,7 @@ cut the sends from 10.5 to 9.6. The rate was 14,889 (12,259 to 16,750) against 1
 runs on a busy host, so the counts are the better evidence.
 
 A delivery also computed 38 name hashes, and decoded and encoded a whole bucket to change one entry: 29,000 of its
-486,000 instructions under callgrind. It now hashes each name once and edits the bucket in place. That is too
+486,000 instructions under callgrind. A lookup or rename now hashes each name once and a create twice, and each edits the bucket in place. That is too
 little to show in the rate.
 
 ### Ten minutes
