@@ -38,16 +38,14 @@ start_cluster() {
 # each node, and `preload_library` for run_bench.
 # shellcheck disable=SC2034 # Used by the scripts.
 select_rename_method() {
-  local features=''
   mount_count=1 preload_library=''
   case $1 in
     plain) ;;
     mounts) mount_count=$2 ;;
     ioctl) preload_library=$(realpath "$(dirname "$tandemfs")/libtandemfs-preload.so") ;;
-    two-phase) features=two_phase_rename ;;
     *) echo "unknown method $1" >&2 && exit 2 ;;
   esac
-  method_options=(--mounts-per-node "$mount_count" --enable "$features")
+  method_options=(--mounts-per-node "$mount_count")
 }
 
 # Prints the sum of each counter over the nodes, or over the daemons of COUNTER_ROLE, and

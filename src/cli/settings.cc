@@ -177,8 +177,7 @@ const std::map<std::string_view, bool OptimizationOptions::*> kOptimizations = {
 
 const std::map<std::string_view, bool OptionalFeatures::*> kFeatures = {
     {"directory_entries", &OptionalFeatures::has_directory_entries},
-    {"one_way_fifos", &OptionalFeatures::has_one_way_fifos},
-    {"two_phase_rename", &OptionalFeatures::has_two_phase_rename}};
+    {"one_way_fifos", &OptionalFeatures::has_one_way_fifos}};
 
 template <typename Options>
 Status parse_switches(std::string_view text,
@@ -243,8 +242,7 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
      parse_metrics_address},
     {"disable", "NAME,...", "Optimizations to turn off for a measurement",
      parse_disabled_optimizations},
-    {"enable", "NAME,...",
-     "Optional features of a mount: directory_entries, one_way_fifos, two_phase_rename",
+    {"enable", "NAME,...", "Optional features of a mount: directory_entries, one_way_fifos",
      parse_enabled_features},
     {"nodes", "COUNT", "Number of nodes, each with a mount (default: 3)", parse_node_count},
     {"mounts_per_node", "COUNT", "Number of mounts of each node (default: 1)",

@@ -44,8 +44,7 @@ FuseAdapter::FuseAdapter(FileSystem& file_system, Notifier& notifier, size_t max
       stale_walk_guard_(file_system, nodes_),
       entry_cache_(file_system.get_entry_locks(), nodes_, notifier),
       rename_guard_(file_system, nodes_, entry_cache_),
-      rename_channel_(file_system, nodes_),
-      two_phase_renamer_(file_system, nodes_) {
+      rename_channel_(file_system, nodes_) {
   entry_cache_.on_lock_lost =
       std::bind_front(&StaleWalkGuard::record_lost_entry, &stale_walk_guard_);
 }
@@ -56,9 +55,7 @@ void FuseAdapter::use_kernel_features(ByteSpan request) {
   if (init.minor >= kPruneMinorVersion) {
     invalidator_.enable_pruning();
   }
-  // A two-phase rename waits in the lookups of its path walk.
-  if (features_.has_directory_entries && (init.flags2 & kInitFlag2ExpireOnly) != 0 &&
-      !features_.has_two_phase_rename) {
+  if (features_.has_directory_entries && (init.flags2 & kInitFlag2ExpireOnly) != 0) {
     entry_cache_.enable_caching();
   }
 }
@@ -98,20 +95,7 @@ void FuseAdapter::start_lookup(fuse_req_t request, NodeId parent, std::string na
 }
 
 Task<> FuseAdapter::serve_lookup(PendingRequest pending, NodeId parent, std::string name) {
-  const pid_t thread_id = get_thread_id(pending.get());
   const Credentials caller = get_credentials(pending.get());
-  if (two_phase_renamer_.is_pending(thread_id, caller.uid)) {
-    const auto replayed =
-        co_await two_phase_renamer_.replay_lookup(thread_id, {get_inode(parent), name});
-    if (replayed && *replayed) {
-      reply_with_entry(pending.release(), add_entry({parent, name}, **replayed));
-    } else if (replayed) {
-      fuse_reply_err(pending.release(), replayed->error().code);
-    }
-    if (replayed) {
-      co_return;
-    }
-  }
   const Status status = co_await look_up_entry(pending.get(), caller, {parent, name});
   fuse_req_t request = pending.release();
   if (!status) {

@@ -18,7 +18,6 @@
 #include "fuse/rename_channel.h"
 #include "fuse/rename_guard.h"
 #include "fuse/stale_walk_guard.h"
-#include "fuse/two_phase_renamer.h"
 
 namespace tandemfs {
 
@@ -81,8 +80,8 @@ class FuseAdapter {
   Task<Status> rename_entry(fuse_req_t request, NodeId source_parent, std::string source_name,
                             NodeId target_parent, std::string target_name, unsigned flags,
                             RenameGuard::RenameLookups lookups, bool may_restart);
-  Task<Status> run_rename_phase(fuse_req_t request, EntryName source, EntryName target,
-                                RenameMode mode, RenameGuard::RenameLookups lookups);
+  Task<Result<RenameResult>> rename_on_volume(fuse_req_t request, EntryName source,
+                                              EntryName target, RenameMode mode);
   Task<> serve_lookup(PendingRequest pending, NodeId parent, std::string name);
   // These two reply if and only if they succeed, and the second then takes over the reference that
   // came with `attributes`.
@@ -102,7 +101,6 @@ class FuseAdapter {
   EntryCache entry_cache_;
   RenameGuard rename_guard_;
   RenameChannel rename_channel_;
-  TwoPhaseRenamer two_phase_renamer_;
   OptionalFeatures features_;
   boost::unordered_flat_map<uint64_t, std::unique_ptr<DirectoryHandle>> directory_handles_;
   uint64_t next_directory_handle_ = 1;

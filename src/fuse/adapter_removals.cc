@@ -92,28 +92,11 @@ Task<Status> FuseAdapter::uncache_entries(pid_t thread_id, std::span<const Entry
   co_return {};
 }
 
-// Runs the whole rename, or one phase of a two-phase rename.
-Task<Status> FuseAdapter::run_rename_phase(fuse_req_t request, EntryName source, EntryName target,
-                                           RenameMode mode, RenameGuard::RenameLookups lookups) {
-  const pid_t thread_id = get_thread_id(request);
+Task<Result<RenameResult>> FuseAdapter::rename_on_volume(fuse_req_t request, EntryName source,
+                                                         EntryName target, RenameMode mode) {
   const Credentials caller = get_credentials(request);
   const InodeId source_directory = get_inode(source.parent);
   const InodeId target_directory = get_inode(target.parent);
-  if (features_.has_two_phase_rename) {
-    const TwoPhaseRenamer::Request arguments{caller.uid,
-                                             {source_directory, std::string(source.name)},
-                                             {target_directory, std::string(target.name)},
-                                             mode};
-    if (two_phase_renamer_.is_pending(thread_id, caller.uid)) {
-      if (const auto status = co_await two_phase_renamer_.finish_rename(thread_id, arguments)) {
-        co_return *status;
-      }
-    } else if (two_phase_renamer_.try_begin_rename(thread_id, caller, arguments, lookups,
-                                                   target.parent)) {
-      rename_guard_.record_restart(thread_id);
-      co_return make_error(ESTALE);
-    }
-  }
   const bool is_move = source.parent != target.parent;
   if (is_move) {
     rename_guard_.set_move_in_progress(true);
@@ -123,8 +106,7 @@ Task<Status> FuseAdapter::run_rename_phase(fuse_req_t request, EntryName source,
   if (is_move) {
     rename_guard_.set_move_in_progress(false);
   }
-  CO_TRY(result);
-  co_return {};
+  co_return result;
 }
 
 Task<Status> FuseAdapter::rename_entry(fuse_req_t request, NodeId source_parent,
@@ -138,12 +120,13 @@ Task<Status> FuseAdapter::rename_entry(fuse_req_t request, NodeId source_parent,
   if (!lookups.has_regular_files) {
     CO_TRY(co_await uncache_entries(get_thread_id(request), entries, may_restart));
   }
-  if (Status status = co_await run_rename_phase(request, source, target, mode, lookups); !status) {
-    if (status.error().code == ENOENT) {
+  const Result<RenameResult> result = co_await rename_on_volume(request, source, target, mode);
+  if (!result) {
+    if (result.error().code == ENOENT) {
       nodes_.mark_unhashed(source);
       nodes_.mark_unhashed(target);
     }
-    co_return status;
+    co_return tl::unexpected(result.error());
   }
   if (!lookups.has_regular_files) {
     // The locks of an outdated dentry may have been requested meanwhile.

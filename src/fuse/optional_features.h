@@ -9,11 +9,6 @@ struct OptionalFeatures {
   // been paused past its lease. Turn it on if machines are never paused or suspended. See
   // journal/directory-entries.md.
   bool has_directory_entries = false;
-  // Lets the renames of unmodified programs on one mount wait for their flushes concurrently. Off
-  // because a rename that took effect can report an error if its paths change during the call.
-  // Turn it on if the cases in docs/concurrent-renames.md cannot occur. See
-  // journal/concurrent-renames.md.
-  bool has_two_phase_rename = false;
   // Lets a user with only read or only write permission open another user's FIFO. Off because
   // that user can then reopen it in the other direction through /proc/self/fd. Turn it on if all
   // local users are trusted. See journal/fuse-adapter.md.

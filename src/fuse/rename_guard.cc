@@ -28,10 +28,7 @@ Status RenameGuard::begin_lookup(pid_t thread_id, EntryName entry) {
   if (histories_.size() >= kMaxHistoryCount) {
     histories_.clear();
   }
-  History& history = histories_
-                         .try_emplace(thread_id, History{.directory_rename_count =
-                                                             nodes_.get_directory_rename_count()})
-                         .first->second;
+  History& history = histories_[thread_id];
   // The kernel repeats a failed revalidation as a fresh lookup within the same call.
   history.is_repeated = entry == history.current.get_entry_name();
   if (!history.is_repeated) {
@@ -85,17 +82,11 @@ RenameGuard::RenameLookups RenameGuard::get_rename_lookups(pid_t thread_id, Entr
     return {};
   }
   const History& history = found->second;
-  const bool has_path_walk = history.second_previous_node == source.parent ||
-                             history.second_previous_node == target.parent;
   const bool has_regular_files = S_ISREG(history.previous.mode) &&
                                  (history.current.node == 0 || S_ISREG(history.current.mode));
   return {.source = history.previous.node,
           .target = history.current.node,
-          .last_walked_directory = history.second_previous_node,
-          .directory_rename_count = history.directory_rename_count,
-          .has_regular_files = has_regular_files,
-          .allows_two_phases =
-              thread_id != 0 && !history.is_restarted && has_path_walk && has_regular_files};
+          .has_regular_files = has_regular_files};
 }
 
 Task<Status> RenameGuard::check_lookup(pid_t thread_id, std::optional<InodeId> inode) {

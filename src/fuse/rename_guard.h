@@ -33,12 +33,7 @@ class RenameGuard {
   struct RenameLookups {
     NodeId source = 0;
     NodeId target = 0;
-    NodeId last_walked_directory = 0;
-    uint64_t directory_rename_count = 0;  // The node table's, before the call's first lookup.
     bool has_regular_files = false;
-    // Both are regular files, the call has not had its ESTALE, and a restart begins with a lookup
-    // for which the kernel holds no lock.
-    bool allows_two_phases = false;
   };
 
   RenameGuard(FileSystem& file_system, NodeTable& nodes, EntryCache& entry_cache)
@@ -81,7 +76,6 @@ class RenameGuard {
   // A thread's latest lookups. A system call that sends only lookups has no visible end, so they
   // may belong to earlier calls.
   struct History {
-    uint64_t directory_rename_count = 0;  // The node table's, before the first lookup.
     Lookup current;
     Lookup previous;
     NodeId second_previous_node = 0;

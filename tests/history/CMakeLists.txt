@@ -22,9 +22,6 @@ set_tests_properties(history.EachFaultType history.DirectoryEntries
 # The renames that bypass the kernel's mutex, across a crash and a rejoin.
 set(rename_faults run --faults 2 --fault-types node-kill,node-stop --nodes 3 --rate 250)
 add_test(NAME history.IoctlRename COMMAND tandemfs-history ${rename_faults})
-add_test(NAME history.TwoPhaseRename COMMAND tandemfs-history ${rename_faults} --setting
-                                             "enable = 'two_phase_rename'")
-set_tests_properties(history.IoctlRename history.TwoPhaseRename
-                     PROPERTIES LABELS history TIMEOUT 900 SKIP_RETURN_CODE 77)
+set_tests_properties(history.IoctlRename PROPERTIES LABELS history TIMEOUT 900 SKIP_RETURN_CODE 77)
 set_tests_properties(history.IoctlRename PROPERTIES ENVIRONMENT
                                                     LD_PRELOAD=$<TARGET_FILE:tandemfs-preload>)
