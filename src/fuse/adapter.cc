@@ -20,6 +20,10 @@ constexpr double kNoCaching = 0;
 
 Counter restarted_create_count("fuse.restarted_creates");
 
+// A file handle of name_to_handle_at is a node ID, so no other mount, earlier or concurrent, may
+// have used the same IDs. The highest bit is RenameChannel::kControlBit.
+NodeId generate_first_node_id() { return kRootNodeId + 1 + (generate_random() >> 2); }
+
 Task<> reply_on_failure(PendingRequest pending, Task<Status> handler) {
   const Status status = co_await handler;
   fuse_req_t request = pending.release();
@@ -38,7 +42,7 @@ Status reply_with_attributes(fuse_req_t request, const Attributes& attributes) {
 
 FuseAdapter::FuseAdapter(FileSystem& file_system, Notifier& notifier, size_t max_node_count)
     : file_system_(file_system),
-      nodes_(file_system.get_root()),
+      nodes_(file_system.get_root(), generate_first_node_id()),
       invalidator_(nodes_, notifier, max_node_count),
       kernel_pages_(file_system, nodes_, notifier),
       stale_walk_guard_(file_system, nodes_),

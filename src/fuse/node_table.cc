@@ -13,7 +13,9 @@ Counter removed_node_count("fuse.removed_nodes");
 
 }  // namespace
 
-NodeTable::NodeTable(InodeId root) { nodes_.insert({.id = kRootNodeId, .inode = root}); }
+NodeTable::NodeTable(InodeId root, NodeId first_id) : next_id_(first_id) {
+  nodes_.insert({.id = kRootNodeId, .inode = root});
+}
 
 const KernelNode* NodeTable::find_node(NodeId id) const {
   const auto node = nodes_.find(id);

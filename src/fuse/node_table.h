@@ -72,7 +72,7 @@ class NodeTable {
   // Bounds a walk up the dentries, which can form a cycle if one that a rename moved was unknown.
   static constexpr size_t kMaxDepth = 4096;
 
-  explicit NodeTable(InodeId root);
+  explicit NodeTable(InodeId root, NodeId first_id = kRootNodeId + 1);
 
   // Returns null for a node that the kernel has forgotten.
   const KernelNode* find_node(NodeId id) const;
@@ -130,7 +130,7 @@ class NodeTable {
   void adjust_child_count(NodeId parent, int difference);
 
   boost::multi_index_container<KernelNode, Indexes> nodes_;
-  NodeId next_id_ = kRootNodeId + 1;
+  NodeId next_id_;
   uint64_t directory_rename_count_ = 0;
 };
 

@@ -11,12 +11,12 @@
 #include <bit>
 #include <climits>
 #include <fstream>
-#include <future>
+#include <functional>
 #include <sstream>
 #include <thread>
 
 #include "base/counter.h"
-#include "runtime/wait.h"
+#include "fuse/blocking_call.h"
 
 namespace tandemfs {
 namespace {
@@ -28,6 +28,9 @@ constexpr Duration kPollInterval = std::chrono::microseconds(100);
 constexpr Duration kInspectionTimeout = std::chrono::seconds(1);
 // A thread that has queued a request runs until it is next scheduled, at the latest.
 constexpr int kMaxAttemptCount = 1000;
+constexpr ptrdiff_t kMaxInspectionThreadCount = 16;
+
+std::counting_semaphore<> inspection_thread_slots(kMaxInspectionThreadCount);
 
 Counter inspection_count("fuse.inspected_system_calls");
 
@@ -157,17 +160,14 @@ SystemCall read_system_call(pid_t thread_id) {
 
 // The event loop must not read a caller's memory: a fault in a mapped file would wait for it.
 Task<SystemCall> inspect_system_call(pid_t thread_id) {
-  inspection_count.add();
-  std::packaged_task<SystemCall(pid_t)> task(read_system_call);
-  std::future<SystemCall> result = task.get_future();
-  std::thread(std::move(task), thread_id).detach();
-  for (const Instant deadline = get_time() + kInspectionTimeout; get_time() < deadline;) {
-    co_await sleep_for(kPollInterval);
-    if (result.wait_for(Duration::zero()) == std::future_status::ready) {
-      co_return result.get();
-    }
+  if (thread_id == 0) {
+    co_return {};
   }
-  co_return {};
+  inspection_count.add();
+  const std::optional<SystemCall> call =
+      co_await run_blocking_call(inspection_thread_slots, get_time() + kInspectionTimeout,
+                                 std::bind_front(read_system_call, thread_id));
+  co_return call.value_or(SystemCall());
 }
 
 }  // namespace tandemfs
