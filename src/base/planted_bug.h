@@ -22,6 +22,8 @@ enum class PlantedBug {
   kReexecuteCommittedOperation,
   kAbsorbLaterRequest,
   kShowUndurableName,
+  kReturnBeforeReceipt,
+  kSkipRecordRestoration,
 };
 
 #ifdef TANDEMFS_PLANTED_BUGS

@@ -5,13 +5,14 @@
 
 namespace tandemfs {
 
-// For each key, the journal record of its latest change, at least until that record is durable.
+// For each key, the journal record of its latest change.
 template <typename Key>
 class ChangeSequences {
  public:
-  void record_change(const Key& key, uint64_t sequence, uint64_t durable_sequence) {
+  // Changes up to `completed_sequence` may be forgotten.
+  void record_change(const Key& key, uint64_t sequence, uint64_t completed_sequence) {
     if (sequences_.size() >= cleanup_size_) {
-      erase_if(sequences_, [&](const auto& entry) { return entry.second <= durable_sequence; });
+      erase_if(sequences_, [&](const auto& entry) { return entry.second <= completed_sequence; });
       cleanup_size_ = 2 * sequences_.size() + kMinCleanupSize;
     }
     sequences_[key] = sequence;

@@ -17,9 +17,8 @@ constexpr Duration kMaxEntryTimeout = std::chrono::milliseconds(100);
 Counter request_count("fs.entry_lock_requests");
 Counter contention_count("fs.contended_entry_locks");
 
-ResourceId get_entry_resource(const Session& session, InodeId directory) {
-  return make_resource(ResourceClass::kPageCache,
-                       get_inode_address(session.node.references.resolve_alias(directory)));
+ResourceId get_entry_resource(InodeId directory) {
+  return make_resource(ResourceClass::kPageCache, get_inode_address(directory));
 }
 
 }  // namespace
@@ -55,7 +54,7 @@ Task<Status> EntryLock::hold_lock(Session& session) {
     }
   };
   const LockGuard guard =
-      co_await session.locks->acquire(get_entry_resource(session, directory_), LockMode::kShared);
+      co_await session.locks->acquire(get_entry_resource(directory_), LockMode::kShared);
   // A cached lock would cost this node's own changes of the directory a round trip.
   guard.return_when_idle();
   const Result<Inode> inode = co_await run_transaction(session, [this](Transaction& transaction) {
@@ -80,7 +79,7 @@ Task<Status> EntryLock::prepare_change(Transaction& transaction, const Inode& in
     co_return {};
   }
   const Session& session = transaction.get_session();
-  const ResourceId resource = get_entry_resource(session, inode.id);
+  const ResourceId resource = get_entry_resource(inode.id);
   const bool is_root = inode.parent_address == inode.get_address();  // It has no references.
   if (!is_root && transaction.get_guard(inode.get_resource()).is_sole_holder() &&
       session.locks->get_cached_mode(resource) == LockMode::kNone) {

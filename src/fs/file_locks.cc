@@ -17,15 +17,14 @@ constexpr Duration kClosingRetryInterval = std::chrono::milliseconds(1);
 
 Counter lost_holder_count("fs.lost_file_lock_holders");
 Counter refused_write_count("fs.writes_refused_after_lock_loss");
-Counter discarded_redo_count("fs.writes_discarded_after_lock_loss");
+Counter discarded_write_count("fs.writes_discarded_after_lock_loss");
 
-FileLockKey make_key(const Session& session, const FileLockRequest& request) {
-  const InodeId inode = session.node.references.resolve_alias(request.inode);
-  return {inode.number, inode.generation, request.kind};
+FileLockKey make_key(const FileLockRequest& request) {
+  return {request.inode.number, request.inode.generation, request.kind};
 }
 
 const RangeSet& get_held_ranges(const Session& session, const FileLockRequest& request) {
-  return session.locks->get_file_locks().get_ranges(make_key(session, request), request.lock.owner);
+  return session.locks->get_file_locks().get_ranges(make_key(request), request.lock.owner);
 }
 
 FileLockRequest make_unlock_request(InodeId inode, std::pair<FileLockKind, uint64_t> owner) {
@@ -35,27 +34,20 @@ FileLockRequest make_unlock_request(InodeId inode, std::pair<FileLockKind, uint6
 // Ends the open write batches, and returns the last record that holds an acknowledged change.
 Task<uint64_t> commit_acknowledged_changes(Session& session) {
   std::set<InodeId> batched_inodes;
-  for (const Redo& redo : session.node.redo_log) {
-    if (redo.sequence > session.journal->get_appended_sequence()) {
-      batched_inodes.insert(*redo.affected_inode);
+  for (const BufferedWrite& write : session.node.buffered_writes) {
+    if (write.sequence == BufferedWrite::kUncommittedSequence) {
+      batched_inodes.insert(write.inode);
     }
   }
   for (const InodeId inode : batched_inodes) {
     co_await session.locks->acquire(get_inode_resource(inode), LockMode::kShared);
   }
-  uint64_t sequence = 0;
-  for (const Redo& redo : session.node.redo_log) {
-    // The others belong to batches that have started since.
-    if (redo.sequence <= session.journal->get_appended_sequence()) {
-      sequence = std::max(sequence, redo.sequence);
-    }
-  }
-  co_return sequence;
+  co_return session.last_call_sequence;
 }
 
 // An exclusive lock may protect other files, so it waits for the changes to all of them.
 Task<> make_changes_durable(Session& session, const FileLockRequest& request) {
-  const InodeId inode = session.node.references.resolve_alias(request.inode);
+  const InodeId inode = request.inode;
   uint64_t sequence = 0;
   if (get_held_ranges(session, request)
           .find_segment(request.lock.range, FileLockType::kExclusive)) {
@@ -78,6 +70,11 @@ Status convert_to_status(const FileLockMessage& reply) {
 }
 
 }  // namespace
+
+FileLocks::FileLocks(SessionSupervisor& supervisor) : supervisor_(supervisor) {
+  supervisor.get_node().check_repeated_write =
+      std::bind_front(&FileLocks::check_repeated_write, this);
+}
 
 template <typename Work>
 std::invoke_result_t<Work&, Session&> FileLocks::run_in_session(Work work) {
@@ -111,9 +108,8 @@ bool FileLocks::is_lost(InodeId inode, OpenFile file) const {
           state->second.former_holders.contains({FileLockKind::kByteRange, file.lock_owner}));
 }
 
-Status FileLocks::check_writes_kept(const Session& session, InodeId inode, uint64_t handle) const {
-  if (is_lost(inode, {handle}) &&
-      inodes_with_lost_writes_.contains(session.node.references.resolve_alias(inode))) {
+Status FileLocks::check_writes_kept(InodeId inode, uint64_t handle) const {
+  if (is_lost(inode, {handle}) && inodes_with_lost_writes_.contains(inode)) {
     return make_error(EIO);
   }
   return {};
@@ -130,24 +126,16 @@ Status FileLocks::check_writer(Transaction& transaction, InodeId inode, OpenFile
   return {};
 }
 
-void FileLocks::replace_redo(Transaction& transaction, InodeId inode, OpenFile file) {
-  const auto is_writer = [&](const HandlesByOwner::value_type& holder) {
-    return holder.first.second == file.lock_owner || holder.second.contains(file.handle);
-  };
-  const auto state = files_.find(inode);
-  if (state == files_.end() || std::ranges::none_of(state->second.holders, is_writer)) {
-    return;
+Status FileLocks::check_repeated_write(Transaction& transaction, const BufferedWrite& write) {
+  follow_session(transaction.get_session());
+  if (!is_lost(write.inode, write.file)) {
+    return {};
   }
-  transaction.set_redo({[this, inode](Transaction& redo) -> Task<Status> {
-                          const LocalNode& node = redo.get_session().node;
-                          const InodeId current = node.references.resolve_alias(inode);
-                          if (!node.incomplete_inodes.contains(current)) {
-                            inodes_with_lost_writes_.insert(current);
-                          }
-                          discarded_redo_count.add();
-                          co_return make_error(EIO, "its file lock was lost");
-                        },
-                        inode});
+  if (!supervisor_.get_node().incomplete_inodes.contains(write.inode)) {
+    inodes_with_lost_writes_.insert(write.inode);
+  }
+  discarded_write_count.add();
+  return make_error(EIO, "its file lock was lost");
 }
 
 Task<Result<FileLockMessage>> FileLocks::send_request(Session& session, FileLockOperation operation,
@@ -159,7 +147,7 @@ Task<Result<FileLockMessage>> FileLocks::send_request(Session& session, FileLock
   const Instant retry_deadline = get_time() + kCloseGracePeriod;
   while (true) {
     {
-      NodeFileLocks::Request pending(table, operation, make_key(session, request), request.lock);
+      NodeFileLocks::Request pending(table, operation, make_key(request), request.lock);
       while (!pending.get_reply() || !session.node.membership->has_lease()) {
         co_await pending.wait_for_reply();
         co_await session.node.membership->wait_for_lease();
@@ -183,7 +171,7 @@ void FileLocks::record_grant(Session& session, const FileLockRequest& request) {
   const OwnerId owner{request.kind, request.lock.owner};
   file.holders[owner].insert(request.handle);
   file.former_holders.erase(owner);
-  const InodeId inode = session.node.references.resolve_alias(request.inode);
+  const InodeId inode = request.inode;
   if (inodes_with_lost_writes_.erase(inode) != 0) {
     session.node.incomplete_inodes.erase(inode);
   }
@@ -216,7 +204,7 @@ Task<Status> FileLocks::set_lock(FileLockRequest request, TaskScope* interruptio
       CO_TRY(co_await raise_lock(session, request, interruption));
     }
     co_await lower_lock(session, request);
-    co_return check_writes_kept(session, request.inode, request.handle);
+    co_return check_writes_kept(request.inode, request.handle);
   };
   co_return co_await run_in_session([&](Session& session) { return apply_request(session); });
 }
@@ -264,7 +252,7 @@ Task<> FileLocks::lower_lock(Session& session, FileLockRequest request) {
     co_return;
   }
   co_await make_changes_durable(session, request);
-  session.locks->get_file_locks().lower_lock(make_key(session, request), request.lock);
+  session.locks->get_file_locks().lower_lock(make_key(request), request.lock);
   if (get_held_ranges(session, request).empty()) {
     files_[request.inode].holders.erase({request.kind, request.lock.owner});
     erase_file_if_idle(request.inode);
@@ -289,7 +277,7 @@ Task<Status> FileLocks::close_descriptor(InodeId inode, OpenFile file) {
         CO_TRY(co_await send_request(session, FileLockOperation::kAnnounceClose, request));
       }
     }
-    co_return check_writes_kept(session, inode, file.handle);
+    co_return check_writes_kept(inode, file.handle);
   };
   co_return co_await run_in_session([&](Session& session) { return apply_close(session); });
 }

@@ -23,6 +23,7 @@ namespace tandemfs {
 class Session;
 class SessionSupervisor;
 class Transaction;
+struct BufferedWrite;
 
 struct FileLockRequest {
   InodeId inode;
@@ -33,7 +34,7 @@ struct FileLockRequest {
 
 class FileLocks {
  public:
-  explicit FileLocks(SessionSupervisor& supervisor) : supervisor_(supervisor) {}
+  explicit FileLocks(SessionSupervisor& supervisor);
 
   // Returns a new value for OpenFile::handle.
   uint64_t create_handle();
@@ -83,19 +84,17 @@ class FileLocks {
   Task<Result<T>> run_guarded_change(Transaction& transaction, InodeId inode, OpenFile file,
                                      Task<Result<T>> change) {
     CO_TRY(check_writer(transaction, inode, file));
-    Result<T> result = co_await change;
-    replace_redo(transaction, inode, file);
-    co_return result;
+    co_return co_await change;
   }
 
-  void replace_redo(Transaction& transaction, InodeId inode, OpenFile file);
+  Status check_repeated_write(Transaction& transaction, const BufferedWrite& write);
 
   // Runs `work` in the current session, after marking the holders of earlier ones as lost.
   template <typename Work>
   std::invoke_result_t<Work&, Session&> run_in_session(Work work);
   void follow_session(const Session& session);
   bool is_lost(InodeId inode, OpenFile file) const;
-  Status check_writes_kept(const Session& session, InodeId inode, uint64_t handle) const;
+  Status check_writes_kept(InodeId inode, uint64_t handle) const;
 
   Task<Result<FileLockMessage>> send_request(Session& session, FileLockOperation operation,
                                              FileLockRequest request);

@@ -16,7 +16,7 @@ constexpr size_t kExtentsPerSearch = 256;
 
 Task<Result<Inode>> load_file_for_change(Transaction& transaction, const Credentials& caller,
                                          InodeId id, uint64_t min_size) {
-  Inode inode = CO_TRY(co_await load_unchanged_inode(transaction, id, std::nullopt));
+  Inode inode = CO_TRY(co_await load_complete_inode(transaction, id));
   CO_TRY(require_regular_file(inode));
   CO_TRY(require_finished_truncation(transaction, inode));
   CO_TRY(co_await PageCache::prepare_change(transaction, inode, min_size));

@@ -3,8 +3,7 @@
 // The transaction bodies of fallocate and of the search for data and holes. FileSystem documents
 // their behavior. A preallocated extent is *unwritten*: it reads as zeros and counts as a hole.
 //
-// A long range takes several transactions. Each is durable before the next starts, so none needs
-// a redo.
+// A long range takes several transactions. Each is durable before the next starts.
 
 #include "fs/inode.h"
 

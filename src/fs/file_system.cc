@@ -51,7 +51,7 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   void add_reference(InodeId inode) override {
-    ReferenceTable::Hold(node_.references, node_.references.resolve_alias(inode)).pass_to_caller();
+    ReferenceTable::Hold(node_.references, inode).pass_to_caller();
   }
 
   Task<Result<Attributes>> lookup(const Credentials& caller, InodeId directory,
@@ -212,17 +212,22 @@ class ClusterFileSystem final : public FileSystem {
     });
   }
 
+  Task<Status> flush(InodeId inode, OpenFile file) override {
+    if (supervisor_.has_buffered_writes(inode, file.handle)) {
+      CO_TRY(co_await supervisor_.run_operation(
+          [=](Transaction& transaction) { return flush_inode(transaction, inode); }));
+    }
+    co_return node_.incomplete_inodes.has_lost_write(inode, file.handle) ? make_error(EIO)
+                                                                         : Status();
+  }
+
   Task<Status> sync(InodeId inode, OpenFile file) override {
-    Status status = co_await sync_latency.measure(
+    return sync_latency.measure(
         supervisor_.run_operation([=, this](Transaction& transaction) -> Task<Status> {
           CO_TRY(file_locks_.check_writer(transaction, inode, file));
           CO_TRY(co_await PageCache::write_dirty_pages(transaction, inode, file.kernel_inode_id));
           co_return co_await sync_inode(transaction, inode, file);
         }));
-    if (!status) {
-      node_.incomplete_inodes.record_failed_sync(node_.references.resolve_alias(inode));
-    }
-    co_return status;
   }
 
   FileLocks& get_file_locks() override { return file_locks_; }
@@ -271,7 +276,7 @@ class ClusterFileSystem final : public FileSystem {
       }
     }
     co_return co_await change_data(inode, file, [&](Transaction& transaction) {
-      return write_inode(transaction, caller, inode, offset, data);
+      return write_inode(transaction, caller, inode, offset, data, file);
     });
   }
 

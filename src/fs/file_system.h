@@ -5,6 +5,9 @@
 // fails with the errno of a local filesystem. While the node is fenced, operations stall; the
 // node rejoins and completes each exactly once.
 //
+// A change that has returned survives this node's fence or crash, because the array has received
+// its record. For write, that holds only after flush or sync.
+//
 // rename, link, sync and allocate_range are durable on return. Other changes are durable within the
 // journal's commit delay, plus the transfer time of a batch (write_behind.h), and before another
 // node sees them.
@@ -49,9 +52,11 @@ struct MountOptions {
   // Freed space that stays unused for this long is discarded. nullopt: never.
   std::optional<Duration> discard_delay = kDefaultDiscardDelay;
   // Called when an inode that this node references has lost its last link. Its space returns
-  // once the references are dropped. Must not call the filesystem. An inode that a rejoin has
-  // recreated is reported under each of its identifiers.
+  // once the references are dropped. Must not call the filesystem.
   std::function<void(InodeId)> on_inode_unlinked;
+  // Called if a change that has returned may be lost. The node then answers nothing more, and its
+  // process must end as in a crash.
+  std::function<void(const Error&)> on_fatal_error;
 };
 
 class FileSystem {
@@ -127,6 +132,9 @@ class FileSystem {
                                       uint64_t offset, uint64_t length, OpenFile file = {}) = 0;
   // lseek(2) with SEEK_DATA or SEEK_HOLE.
   virtual Task<Result<uint64_t>> seek(InodeId inode, uint64_t offset, SeekTarget target) = 0;
+  // close: waits until the array has received the writes through file.handle, or all writes to the
+  // inode if that is 0. Fails with EIO if one has been lost.
+  virtual Task<Status> flush(InodeId inode, OpenFile file = {}) = 0;
   // fsync of a file or directory.
   virtual Task<Status> sync(InodeId inode, OpenFile file = {}) = 0;
 

@@ -1,12 +1,13 @@
 #pragma once
 
-// The inodes that lost an acknowledged change while this node was fenced.
+// The inodes that have lost buffered writes on this node.
 //
 // Whoever wrote such a file must learn of the loss, and it must not be published partial. Files
 // opened before the loss therefore fail for good, and so do rename and link until the content has
 // been discarded. A file that is opened later sees what every other node sees, and may be changed.
 
 #include <map>
+#include <set>
 
 #include "fs/types.h"
 
@@ -14,21 +15,20 @@ namespace tandemfs {
 
 class IncompleteInodes {
  public:
-  // `last_handle` is the newest OpenFile::handle. Returns false if the loss was known.
-  bool record_loss(InodeId inode, uint64_t last_handle) {
+  // `last_handle` is the newest OpenFile::handle, and `writer_handle` that of the lost write, or 0
+  // if it is unknown. Returns false if the loss was known.
+  bool record_loss(InodeId inode, uint64_t last_handle, uint64_t writer_handle) {
     const bool was_known = contains(inode);
-    losses_[inode] = {last_handle};
+    Loss& loss = losses_[inode];
+    loss.last_handle = last_handle;
+    loss.is_discarded = false;
+    loss.writer_handles.insert(writer_handle);
     return !was_known;
   }
   // The file has been truncated to size 0 through `handle`.
   void record_truncation(InodeId inode, uint64_t handle) {
     if (const auto loss = losses_.find(inode); loss != losses_.end() && handle != 0) {
       loss->second.is_discarded = true;
-    }
-  }
-  void record_failed_sync(InodeId inode) {
-    if (const auto loss = losses_.find(inode); loss != losses_.end()) {
-      loss->second.is_reported = true;
     }
   }
   void erase(InodeId inode) { losses_.erase(inode); }
@@ -42,17 +42,19 @@ class IncompleteInodes {
            (handle == 0 ? loss->second.is_discarded : handle > loss->second.last_handle);
   }
 
-  // As for a write-back error on Linux, the first fsync fails even through a later open.
-  bool permits_sync(InodeId inode, uint64_t handle) const {
-    const auto loss = losses_.find(inode);
-    return loss == losses_.end() || (permits_change(inode, handle) &&
-                                     (loss->second.is_reported || loss->second.is_discarded));
+  // Whether a write through `handle`, or through any if it is 0, may be among the lost ones.
+  bool has_lost_write(InodeId inode, uint64_t handle) const {
+    if (permits_change(inode, handle)) {
+      return false;
+    }
+    const std::set<uint64_t>& writer_handles = losses_.at(inode).writer_handles;
+    return handle == 0 || writer_handles.contains(0) || writer_handles.contains(handle);
   }
 
  private:
   struct Loss {
     uint64_t last_handle = 0;
-    bool is_reported = false;
+    std::set<uint64_t> writer_handles;
     bool is_discarded = false;
   };
 

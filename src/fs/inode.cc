@@ -66,7 +66,6 @@ Attributes Inode::get_attributes() const {
 
 Task<Result<Inode>> load_inode(Transaction& transaction, InodeId id, LockMode mode) {
   const LocalNode& node = transaction.get_session().node;
-  id = node.references.resolve_alias(id);
   const SharedBytes image = CO_TRY(co_await read_inode_image(transaction, id, mode));
   auto inode = decode_inode(image, id);
   if (inode && inode->id == id) {
@@ -117,21 +116,15 @@ void remove_link(Transaction& transaction, Inode& inode) {
 
 Status check_complete(const Transaction& transaction, InodeId id) {
   const LocalNode& node = transaction.get_session().node;
-  if (!node.incomplete_inodes.permits_change(node.references.resolve_alias(id),
-                                             transaction.file_handle)) {
+  if (!node.incomplete_inodes.permits_change(id, transaction.file_handle)) {
     return make_error(EIO);
   }
   return {};
 }
 
-Task<Result<Inode>> load_unchanged_inode(Transaction& transaction, InodeId id,
-                                         std::optional<uint64_t> data_change_count) {
+Task<Result<Inode>> load_complete_inode(Transaction& transaction, InodeId id) {
   CO_TRY(check_complete(transaction, id));
-  Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kExclusive));
-  if (data_change_count.value_or(inode.data_change_count) != inode.data_change_count) {
-    co_return make_error(EIO, "another node has written the file");
-  }
-  co_return inode;
+  co_return co_await load_inode(transaction, id, LockMode::kExclusive);
 }
 
 Status require_regular_file(const Inode& inode) {

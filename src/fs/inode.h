@@ -13,6 +13,7 @@ struct Inode : InodePage {
 
   uint64_t get_address() const { return get_inode_address(id); }
   ResourceId get_resource() const { return get_inode_resource(id); }
+  InodeVersion get_version() const { return {data_change_count, change_time_ns}; }
 
   void set_flag(uint16_t flag, bool is_set) { flags = is_set ? flags | flag : flags & ~flag; }
 
@@ -29,7 +30,7 @@ bool are_valid_extents(const Superblock& superblock, std::span<const Extent> ent
                        uint64_t depth);
 bool is_valid_inode(const Superblock& superblock, const InodePage& inode);
 
-// Follows aliases. Fails with ESTALE if the inode has been freed.
+// Fails with ESTALE if the inode has been freed.
 Task<Result<Inode>> load_inode(Transaction& transaction, InodeId id, LockMode mode);
 
 // Loads the inode that a directory entry or parent link, held under its lock, points to.
@@ -39,14 +40,12 @@ Task<Result<Inode>> load_linked_inode(Transaction& transaction, uint64_t address
 // Removes one link and stores the inode. An inode with no link becomes an orphan.
 void remove_link(Transaction& transaction, Inode& inode);
 
-// Fails with EIO if the inode lost an acknowledged change while this node was fenced, and the
+// Fails with EIO if the inode has lost a buffered write on this node, and the
 // transaction's file handle may not change it; see IncompleteInodes.
 Status check_complete(const Transaction& transaction, InodeId id);
 
-// Locks a complete inode exclusively. A redo that depends on the content passes the
-// `data_change_count` that it saw, and fails if another node has changed the content since.
-Task<Result<Inode>> load_unchanged_inode(Transaction& transaction, InodeId id,
-                                         std::optional<uint64_t> data_change_count);
+// Locks an inode exclusively, after check_complete.
+Task<Result<Inode>> load_complete_inode(Transaction& transaction, InodeId id);
 
 // Fails with EISDIR or EINVAL.
 Status require_regular_file(const Inode& inode);

@@ -51,7 +51,7 @@ Status check_attribute_permissions(const Credentials& caller, const Inode& inode
   return {};
 }
 
-// Adds the mode change that `changes` implies, so that a redo needs no credentials.
+// Adds the mode change that `changes` implies.
 void add_implied_mode(const Credentials& caller, const Inode& inode, AttributeChanges& changes) {
   if (changes.mode) {
     changes.mode = restrict_setgid_bit(caller, changes.gid.value_or(inode.gid), *changes.mode);
@@ -67,8 +67,6 @@ void add_implied_mode(const Credentials& caller, const Inode& inode, AttributeCh
 
 Task<Status> apply_attribute_changes(Transaction& transaction, Inode& inode,
                                      const AttributeChanges& changes) {
-  const auto data_change_count =
-      changes.size ? std::optional(inode.data_change_count) : std::nullopt;
   if (changes.size) {
     CO_TRY(co_await resize_file(transaction, inode, *changes.size));
   }
@@ -97,45 +95,18 @@ Task<Status> apply_attribute_changes(Transaction& transaction, Inode& inode,
     }
   }
   inode.store(transaction);
-  transaction.set_redo(
-      {[id = inode.id, data_change_count, changes](Transaction& redo) -> Task<Status> {
-         Task<Result<Inode>> loader = changes.size
-                                          ? load_unchanged_inode(redo, id, data_change_count)
-                                          : load_inode(redo, id, LockMode::kExclusive);
-         Inode current = CO_TRY(co_await loader);
-         co_return co_await apply_attribute_changes(redo, current, changes);
-       },
-       inode.id});
   co_return {};
 }
 
 Task<Result<uint64_t>> apply_write(Transaction& transaction, Inode& inode, uint64_t offset,
-                                   ByteSpan data, uint32_t cleared_bits) {
-  const uint64_t data_change_count = inode.data_change_count;
-  inode.mode &= ~cleared_bits;
+                                   ByteSpan data) {
   if (inode.xattr_address != 0) {
     CO_TRY(co_await remove_capabilities(transaction, inode));
   }
-  const uint64_t byte_count = CO_TRY(co_await write_file_data(transaction, inode, offset, data));
-  transaction.set_redo(make_write_redo(inode.id, data_change_count, offset,
-                                       {share_bytes({data.data(), data.data() + byte_count})},
-                                       cleared_bits));
-  co_return byte_count;
+  co_return co_await write_file_data(transaction, inode, offset, data);
 }
 
 }  // namespace
-
-Redo make_write_redo(InodeId id, uint64_t data_change_count, uint64_t offset, BufferSuffix data,
-                     uint32_t cleared_bits) {
-  return {[=, data = std::move(data)](Transaction& redo) -> Task<Status> {
-            Inode current = CO_TRY(co_await load_unchanged_inode(redo, id, data_change_count));
-            const ByteSpan written = ByteSpan(*data.buffer).subspan(data.start_index);
-            const uint64_t count =
-                CO_TRY(co_await apply_write(redo, current, offset, written, cleared_bits));
-            co_return count == written.size() ? Status() : make_error(ENOSPC);
-          },
-          id};
-}
 
 Task<Result<Attributes>> get_inode_attributes(Transaction& transaction, InodeId id) {
   Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
@@ -182,18 +153,54 @@ Task<Result<Bytes>> read_inode(Transaction& transaction, InodeId id, uint64_t of
 }
 
 Task<Result<WriteResult>> write_inode(Transaction& transaction, const Credentials& caller,
-                                      InodeId id, std::optional<uint64_t> offset, ByteSpan data) {
-  Inode inode = CO_TRY(co_await load_unchanged_inode(transaction, id, std::nullopt));
+                                      InodeId id, std::optional<uint64_t> offset, ByteSpan data,
+                                      OpenFile file) {
+  Inode inode = CO_TRY(co_await load_complete_inode(transaction, id));
   CO_TRY(require_regular_file(inode));
-  const uint64_t first_offset = offset.value_or(inode.size);
-  const uint64_t byte_count = CO_TRY(co_await apply_write(
-      transaction, inode, first_offset, data, get_bits_cleared_by_write(caller, inode)));
-  co_return WriteResult{byte_count, first_offset + byte_count};
+  BufferedWrite write{.inode = id,
+                      .file = file,
+                      .base_version = inode.get_version(),
+                      .offset = offset.value_or(inode.size)};
+  const uint32_t cleared_bits = get_bits_cleared_by_write(caller, inode);
+  inode.mode &= ~cleared_bits;
+  const uint64_t byte_count = CO_TRY(co_await apply_write(transaction, inode, write.offset, data));
+  // No close follows the write-back of a mapping's pages.
+  if (cleared_bits == 0 && !file.is_write_back) {
+    write.time_ns = inode.change_time_ns;
+    write.buffer = share_bytes({data.data(), data.data() + byte_count});
+    transaction.buffer_write(write);
+  }
+  co_return WriteResult{byte_count, write.offset + byte_count};
+}
+
+Task<Status> repeat_write(Transaction& transaction, const BufferedWrite& write) {
+  CO_TRY(transaction.get_session().node.check_repeated_write(transaction, write));
+  transaction.file_handle = write.file.handle;
+  Inode inode = CO_TRY(co_await load_complete_inode(transaction, write.inode));
+  if (inode.get_version() != write.base_version) {
+    co_return make_error(EIO, "another node has changed the file");
+  }
+  const ByteSpan data = ByteSpan(*write.buffer).subspan(write.start_index);
+  const uint64_t byte_count = CO_TRY(co_await apply_write(transaction, inode, write.offset, data));
+  if (byte_count < data.size()) {
+    co_return make_error(ENOSPC);
+  }
+  inode.modification_time_ns = inode.change_time_ns = write.time_ns;
+  inode.store(transaction);
+  transaction.buffer_write(write);
+  co_return {};
+}
+
+Task<Status> flush_inode(Transaction& transaction, InodeId id) {
+  // The lock ends an open batch.
+  const ResourceId resource = get_inode_resource(id);
+  CO_TRY(co_await transaction.lock(resource, LockMode::kShared));
+  transaction.depend_on_receipt(transaction.get_session().journal->get_dirty_sequence(resource));
+  co_return {};
 }
 
 Task<Status> sync_inode(Transaction& transaction, InodeId id, OpenFile file) {
-  const LocalNode& node = transaction.get_session().node;
-  if (!node.incomplete_inodes.permits_sync(node.references.resolve_alias(id), file.handle)) {
+  if (!transaction.get_session().node.incomplete_inodes.permits_change(id, file.handle)) {
     co_return make_error(EIO);
   }
   // Taking a lock makes the changes of its previous holder durable.

@@ -19,16 +19,13 @@ Task<Result<Bytes>> read_inode(Transaction& transaction, InodeId id, uint64_t of
 
 // `data` has from 1 to Superblock::get_max_write_bytes bytes.
 Task<Result<WriteResult>> write_inode(Transaction& transaction, const Credentials& caller,
-                                      InodeId id, std::optional<uint64_t> offset, ByteSpan data);
+                                      InodeId id, std::optional<uint64_t> offset, ByteSpan data,
+                                      OpenFile file);
 
-struct BufferSuffix {
-  SharedBytes buffer;
-  size_t start_index = 0;
-};
+// Fails with EIO if the inode no longer has write.base_version.
+Task<Status> repeat_write(Transaction& transaction, const BufferedWrite& write);
 
-// Repeats a write that found `data_change_count` and removed `cleared_bits` from the mode.
-Redo make_write_redo(InodeId id, uint64_t data_change_count, uint64_t offset, BufferSuffix data,
-                     uint32_t cleared_bits);
+Task<Status> flush_inode(Transaction& transaction, InodeId id);
 
 Task<Status> sync_inode(Transaction& transaction, InodeId id, OpenFile file);
 

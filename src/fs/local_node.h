@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "fs/buffered_write.h"
 #include "fs/file_system.h"
 #include "fs/incomplete_inodes.h"
 #include "fs/listing_pacer.h"
@@ -15,15 +16,6 @@ namespace tandemfs {
 class PageCache;
 class Transaction;
 
-// An operation that returned before it was durable, in a form that can be applied again.
-struct Redo {
-  // Fails if another node's change conflicts with the operation.
-  std::function<Task<Status>(Transaction&)> apply;
-  // The inode that is incomplete if the operation is lost.
-  std::optional<InodeId> affected_inode;
-  uint64_t sequence = 0;
-};
-
 // The state of a node that survives the loss of its admission.
 struct LocalNode {
   MountOptions options;
@@ -32,8 +24,10 @@ struct LocalNode {
   uint64_t allocatable_chunk_count = 0;
   std::unique_ptr<MembershipClient> membership;
   ReferenceTable references;
-  // Of the current journal, in commit order.
-  std::deque<Redo> redo_log;
+  // Of the current journal, in commit order. It may still hold some that have been received.
+  std::deque<BufferedWrite> buffered_writes;
+  // Fails if a buffered write that a fence has lost must not be repeated.
+  std::function<Status(Transaction&, const BufferedWrite&)> check_repeated_write;
   IncompleteInodes incomplete_inodes;
   ListingPacer listing_pacer;
   uint64_t last_file_handle = 0;  // See OpenFile::handle.

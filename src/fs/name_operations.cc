@@ -5,7 +5,6 @@
 
 #include <climits>
 
-#include "base/counter.h"
 #include "fs/directory_structure.h"
 #include "fs/entry_lock.h"
 #include "fs/file_data.h"
@@ -16,10 +15,6 @@
 
 namespace tandemfs {
 namespace {
-
-Counter alias_count("fs.inodes_recreated_elsewhere");
-
-const Credentials kRootCredentials;
 
 Status validate_name(std::string_view name) {
   if (name.size() > kMaxNameBytes) {
@@ -88,24 +83,14 @@ Task<Status> create_root_page(Transaction& transaction, Inode& inode) {
   co_return {};
 }
 
-// What is needed to repeat a creation.
-struct Creation {
-  InodeId directory;
-  std::string name;
-  InodeFields fields;
-  std::string symlink_target;
-  Xattrs xattrs;
-  std::optional<InodeId> earlier_id;
-};
-
-Task<Status> repeat_creation(Transaction& transaction, const Creation& creation);
-
-// Requires that the name is absent and locked.
-Task<Result<Inode>> insert_new_inode(const Directory& directory, Creation creation) {
+// Requires that `name` is absent and locked.
+Task<Result<Inode>> insert_new_inode(const Credentials& caller, const Directory& directory,
+                                     HashedName name, const NewInode& request) {
   Transaction& transaction = directory.get_transaction();
+  InodeFields fields = make_inode_fields(caller, directory.inode, request);
+  Xattrs xattrs = inherit_acls(caller, directory.inode, fields.mode);
   const uint64_t address = CO_TRY(transaction.allocate_unit(ChunkKind::kInodes));
-  Inode inode{{creation.fields},
-              {address / kSectorBytes, creation.fields.generation, S_ISDIR(creation.fields.mode)}};
+  Inode inode{{fields}, {address / kSectorBytes, fields.generation, S_ISDIR(fields.mode)}};
   if (inode.id.is_directory) {
     inode.parent_address = directory.inode.get_address();
     inode.directory_root_address = CO_TRY(transaction.allocate_unit(ChunkKind::kPages));
@@ -116,44 +101,16 @@ Task<Result<Inode>> insert_new_inode(const Directory& directory, Creation creati
   if (inode.id.is_directory) {
     CO_TRY(co_await create_root_page(transaction, inode));
   } else if (S_ISLNK(inode.mode)) {
-    CO_TRY(co_await write_file_data(transaction, inode, 0, as_byte_span(creation.symlink_target)));
+    CO_TRY(co_await write_file_data(transaction, inode, 0, as_byte_span(request.symlink_target)));
   }
-  if (!creation.xattrs.empty()) {
-    CO_TRY(co_await store_xattrs(transaction, inode, creation.xattrs));
+  if (!xattrs.empty()) {
+    CO_TRY(co_await store_xattrs(transaction, inode, std::move(xattrs)));
   }
   inode.store(transaction);
-  CO_TRY(co_await directory.set_entry(directory.make_hashed_name(creation.name),
-                                      EntryTarget::from_inode(inode),
+  CO_TRY(co_await directory.set_entry(name, EntryTarget::from_inode(inode),
                                       Directory::ChangeKind::kCreation));
   CO_TRY(co_await directory.record_change(inode.id.is_directory ? 1 : 0));
-
-  if (creation.earlier_id && *creation.earlier_id != inode.id) {
-    transaction.run_after_commit(
-        [&node = transaction.get_session().node, from = *creation.earlier_id, to = inode.id] {
-          alias_count.add();
-          node.references.add_alias(from, to);
-        });
-  }
-  creation.earlier_id = inode.id;
-  transaction.set_redo({[creation = std::move(creation)](Transaction& redo_transaction) {
-                          return repeat_creation(redo_transaction, creation);
-                        },
-                        inode.id});
   co_return inode;
-}
-
-Task<Status> repeat_creation(Transaction& transaction, const Creation& creation) {
-  const Directory directory = CO_TRY(
-      co_await open_parent(transaction, kRootCredentials, creation.directory, creation.name));
-  CO_TRY(co_await directory.prepare_change());
-  const auto existing = CO_TRY(co_await directory.find_entry(
-      directory.make_hashed_name(creation.name), LockMode::kExclusive));
-  if (existing) {
-    co_return make_error(EEXIST);
-  }
-  transaction.prefer_inode(get_inode_address(*creation.earlier_id));
-  CO_TRY(co_await insert_new_inode(directory, creation));
-  co_return {};
 }
 
 Task<Result<Attributes>> open_existing_file(Transaction& transaction, const Credentials& caller,
@@ -239,10 +196,7 @@ Task<Result<Attributes>> create_inode(Transaction& transaction, const Credential
     CO_TRY(transaction.claim_units(ChunkKind::kInodes, 1));
     co_return make_error(kRestart);
   }
-  Creation creation{directory.inode.id, std::string(name),
-                    make_inode_fields(caller, directory.inode, request), request.symlink_target};
-  creation.xattrs = inherit_acls(caller, directory.inode, creation.fields.mode);
-  const Inode inode = CO_TRY(co_await insert_new_inode(directory, std::move(creation)));
+  const Inode inode = CO_TRY(co_await insert_new_inode(caller, directory, hashed_name, request));
   transaction.add_reference(inode.id);
   if (inode.id.is_directory) {
     co_return co_await Directory(transaction, inode).get_attributes();
@@ -286,8 +240,7 @@ Task<Result<Attributes>> link_inode(Transaction& transaction, const Credentials&
 }
 
 Task<Status> remove_name(Transaction& transaction, const Credentials& caller, InodeId directory_id,
-                         std::string_view name, bool is_directory,
-                         std::optional<InodeId> expected_inode) {
+                         std::string_view name, bool is_directory) {
   const Directory directory = CO_TRY(co_await open_parent(transaction, caller, directory_id, name));
   const HashedName hashed_name = directory.make_hashed_name(name);
   CO_TRY(co_await directory.prepare_change());
@@ -298,10 +251,6 @@ Task<Status> remove_name(Transaction& transaction, const Credentials& caller, In
   transaction.get_session().prefetcher.record_access(Prefetcher::Access::kRemoval,
                                                      directory.inode.id, hashed_name.hash, *target);
   Inode inode = CO_TRY(co_await load_entry_target(transaction, *target, LockMode::kExclusive));
-  const ReferenceTable& references = transaction.get_session().node.references;
-  if (expected_inode && references.resolve_alias(*expected_inode) != inode.id) {
-    co_return make_error(ENOENT);
-  }
   CO_TRY(check_removal_permission(caller, directory.inode, inode));
   if (inode.id.is_directory != is_directory) {
     co_return make_error(is_directory ? ENOTDIR : EISDIR);
@@ -313,10 +262,6 @@ Task<Status> remove_name(Transaction& transaction, const Credentials& caller, In
   remove_link(transaction, inode);
   CO_TRY(co_await directory.set_entry(hashed_name, std::nullopt, Directory::ChangeKind::kOther));
   CO_TRY(co_await directory.record_change(is_directory ? -1 : 0));
-  transaction.set_redo({[directory_id, name = std::string(name),
-                         id = inode.id](Transaction& redo_transaction) {
-    return remove_name(redo_transaction, kRootCredentials, directory_id, name, id.is_directory, id);
-  }});
   co_return {};
 }
 

@@ -23,9 +23,8 @@ Task<Result<Attributes>> create_inode(Transaction& transaction, const Credential
 Task<Result<Attributes>> link_inode(Transaction& transaction, const Credentials& caller,
                                     InodeId inode_id, InodeId directory_id, std::string_view name);
 
-// unlink, or rmdir if `is_directory`. Fails with ENOENT if the name is not `expected_inode`.
+// unlink, or rmdir if `is_directory`.
 Task<Status> remove_name(Transaction& transaction, const Credentials& caller, InodeId directory_id,
-                         std::string_view name, bool is_directory,
-                         std::optional<InodeId> expected_inode = std::nullopt);
+                         std::string_view name, bool is_directory);
 
 }  // namespace tandemfs

@@ -31,14 +31,13 @@ Counter unblocking_fill_count("fs.fills_admitted_during_invalidation");
 Counter conflicting_page_count("fs.dirty_pages_refused");
 Counter growth_announcement_count("fs.growth_announcements");
 
-ResourceId get_page_resource(const Session& session, InodeId inode) {
-  return make_resource(ResourceClass::kPageCache,
-                       get_inode_address(session.node.references.resolve_alias(inode)));
+ResourceId get_page_resource(InodeId inode) {
+  return make_resource(ResourceClass::kPageCache, get_inode_address(inode));
 }
 
 // No inode has an address that large.
-ResourceId get_size_resource(const Session& session, InodeId inode) {
-  return get_page_resource(session, inode) | uint64_t{1} << (kResourceClassShift - 1);
+ResourceId get_size_resource(InodeId inode) {
+  return get_page_resource(inode) | uint64_t{1} << (kResourceClassShift - 1);
 }
 
 Task<Result<Inode>> read_current_inode(Session& session, InodeId id) {
@@ -79,17 +78,8 @@ PageCache::~PageCache() {
 }
 
 std::vector<PageCache*> PageCache::find_caches(const Session& session, InodeId inode) {
-  const LocalNode& node = session.node;
-  std::vector<PageCache*> caches;
-  if (!node.page_caches.empty()) {
-    for (const InodeId id :
-         node.references.list_identifiers(node.references.resolve_alias(inode))) {
-      if (const auto found = node.page_caches.find(id); found != node.page_caches.end()) {
-        caches.insert(caches.end(), found->second.begin(), found->second.end());
-      }
-    }
-  }
-  return caches;
+  const auto found = session.node.page_caches.find(inode);
+  return found == session.node.page_caches.end() ? std::vector<PageCache*>() : found->second;
 }
 
 Task<> PageCache::run_until_refused(Task<Status> (PageCache::*work)(Session&)) {
@@ -150,8 +140,7 @@ Task<Status> PageCache::hold_page_lock(Session& session) {
     }
     const LockMode mode = may_be_dirtied_ ? LockMode::kExclusive : LockMode::kShared;
     is_acquiring_ = true;
-    const LockGuard guard =
-        co_await session.locks->acquire(get_page_resource(session, inode_), mode);
+    const LockGuard guard = co_await session.locks->acquire(get_page_resource(inode_), mode);
     // A failure to read the inode also fails each fill.
     if (const Result<Inode> inode = co_await read_current_inode(session, inode_)) {
       expected_change_count_ = inode->data_change_count;
@@ -285,8 +274,7 @@ Task<Status> PageCache::hold_size_lock(Session& session) {
       // The kernel that extends the file knows the size, and under kExclusive it tells nobody.
       const LockMode mode =
           std::exchange(has_extended_file_, false) ? LockMode::kExclusive : LockMode::kShared;
-      const LockGuard guard =
-          co_await session.locks->acquire(get_size_resource(session, inode_), mode);
+      const LockGuard guard = co_await session.locks->acquire(get_size_resource(inode_), mode);
       co_await publish_size(session);
       size_mode_ = mode;
       state_changed_.notify_all();
@@ -325,7 +313,7 @@ Task<Status> PageCache::prepare_change(Transaction& transaction, const Inode& in
   change.must_announce_growth =
       is_known_elsewhere && end_offset > inode.size &&
       (cache == nullptr || cache->size_mode_ != LockMode::kExclusive) &&
-      !session.locks->try_acquire(get_size_resource(session, inode.id), LockMode::kSharedWrite);
+      !session.locks->try_acquire(get_size_resource(inode.id), LockMode::kSharedWrite);
   // A fence during the announcement could otherwise lose a change whose call has yet to return.
   if (change.must_announce_growth && transaction.data_change != nullptr && !change.is_batched) {
     transaction.require_durability();
@@ -339,7 +327,7 @@ Task<Status> PageCache::prepare_change(Transaction& transaction, const Inode& in
     if (cache != nullptr && cache->is_acquiring_) {
       co_return transaction.restart_after(wait_before_retry);
     }
-    CO_TRY(co_await transaction.lock(get_page_resource(session, inode.id), LockMode::kSharedWrite));
+    CO_TRY(co_await transaction.lock(get_page_resource(inode.id), LockMode::kSharedWrite));
   }
   if (cache == nullptr) {
     co_return {};
@@ -374,7 +362,7 @@ Task<Status> PageCache::announce_growth(Session& session, InodeId inode, uint64_
     }
   }
   growth_announcement_count.add();
-  co_await session.locks->acquire(get_size_resource(session, inode), mode);
+  co_await session.locks->acquire(get_size_resource(inode), mode);
   co_return {};
 }
 
@@ -388,7 +376,7 @@ Task<Status> PageCache::write_dirty_pages(Transaction& transaction, InodeId inod
     }
     if (cache->page_mode_ == LockMode::kExclusive &&
         cache->kernel_inode_id_ != clean_kernel_inode_id) {
-      co_return co_await transaction.lock(get_page_resource(session, inode), LockMode::kShared);
+      co_return co_await transaction.lock(get_page_resource(inode), LockMode::kShared);
     }
   }
   co_return {};

@@ -3,7 +3,6 @@
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
-#include <map>
 #include <memory>
 
 #include "fs/resource.h"
@@ -41,12 +40,6 @@ class ReferenceTable {
   // Returns false if `resource` is still referenced at `deadline`.
   Task<bool> wait_until_dereferenced(ResourceId resource, Instant deadline);
 
-  // Redirects `original`, whose creation was lost and has been repeated at another address.
-  void add_alias(InodeId original, InodeId replacement);
-  InodeId resolve_alias(InodeId inode) const;
-  // Returns `inode` and every identifier that is redirected to it.
-  std::vector<InodeId> list_identifiers(InodeId inode) const;
-
  private:
   struct Reference {
     InodeId inode;
@@ -54,17 +47,14 @@ class ReferenceTable {
   };
   struct Entry {
     // Never empty; the newest is last. After a rejoin, an address can have references to an inode
-    // that was lost or freed and to the one that replaced it.
+    // that was freed and to the one that replaced it.
     boost::container::small_vector<Reference, 1> references;
     std::unique_ptr<WaitQueue> waiters;
   };
 
-  void add_references(InodeId inode, uint64_t count);
-  // Returns how many references it removed, at most `max_count`. Does not follow aliases.
-  uint64_t remove_references(InodeId inode, uint64_t max_count);
+  void add_reference(InodeId inode);
 
   boost::unordered_flat_map<ResourceId, Entry> entries_;
-  std::map<InodeId, InodeId> aliases_;
 };
 
 }  // namespace tandemfs

@@ -37,11 +37,12 @@ void Session::close() {
 }
 
 // A root page is often changed again at once, as by rm -r, so it waits for the commit delay. Other
-// nodes soon need a bucket, so it waits only for the records that are already in flight.
+// nodes soon need a bucket, so it waits only for the flushes that are already in flight.
 Task<> Session::return_lazily(ResourceId resource) {
   const uint64_t sequence = journal->get_dirty_sequence(resource);
   const bool is_root = get_resource_class(resource) == ResourceClass::kRoot;
-  co_await journal->wait_without_commit(is_root || sequence == 0 ? sequence : sequence - 1);
+  co_await journal->wait_without_commit(
+      is_root ? sequence : std::min(sequence, journal->get_committing_sequence()));
   if (journal->get_dirty_sequence(resource) <= sequence) {
     if (const LockGuard guard = locks->try_acquire(resource, LockMode::kShared)) {
       guard.return_when_idle();
@@ -83,9 +84,7 @@ bool Session::is_evicted_value_useful(ResourceId resource, const LockCache& cach
 void Session::request_dereference(ResourceId resource) {
   const auto inode = node.references.find_referenced_inode(resource);
   if (inode && node.options.on_inode_unlinked) {
-    for (const InodeId identifier : node.references.list_identifiers(*inode)) {
-      node.options.on_inode_unlinked(identifier);
-    }
+    node.options.on_inode_unlinked(*inode);
   }
 }
 

@@ -46,10 +46,13 @@ class Session final : LockOwner {
   const std::unique_ptr<LockClient> locks;
   LockGuard ledger_guard;
   std::unique_ptr<Ledger> ledger;
-  // By inode number, the changes of a directory's entries that nobody waits for.
+  // By inode number, the changes of a directory's entries that return before they are durable.
   ChangeSequences<uint64_t> directory_changes;
   // The changes of names that no caller may see before they are durable.
   ChangeSequences<NameKey> hidden_name_changes;
+  // The changes that no caller may see before they are received: all but buffered writes.
+  ChangeSequences<NameKey> unreceived_name_changes;
+  ChangeSequences<ResourceId> unreceived_page_changes;
   DirectoryHints hints;
   ConsumptionPredictor consumption;
   Prefetcher prefetcher{*this};
@@ -64,6 +67,8 @@ class Session final : LockOwner {
   ReadAhead read_ahead;
   // At least the version of every page that this session has read or written.
   uint64_t highest_version = 0;
+  // The last record with a change by a caller, as opposed to background work.
+  uint64_t last_call_sequence = 0;
   // Set before the journal is closed. A transaction that finishes later stalls.
   bool is_unmounting = false;
   TaskScope scope;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/counter.h"
+#include "fs/inode_operations.h"
 #include "fs/volume_growth.h"
 #include "journal/replay.h"
 
@@ -10,8 +11,9 @@ namespace tandemfs {
 namespace {
 
 Counter rejoin_count("fs.rejoins");
-Counter redo_count("fs.operations_redone");
-Counter redo_conflict_count("fs.redo_conflicts");
+Counter repeated_write_count("fs.operations_redone");
+Counter lost_write_count("fs.redo_conflicts");
+Counter fatal_error_count("fs.fatal_errors");
 Counter resolved_operation_count("fs.operations_found_committed");
 
 constexpr size_t kRestoredReferencesPerBatch = 256;
@@ -65,14 +67,12 @@ Task<> restore_references(Session& session) {
   co_await scope.join();
 }
 
-void report_lost_operation(LocalNode& node, const Redo& redo, const Error& cause) {
-  redo_conflict_count.add();
-  if (!redo.affected_inode) {
-    spdlog::warn("a removal that was not yet durable has no effect: {}", cause.to_string());
-  } else if (const InodeId inode = node.references.resolve_alias(*redo.affected_inode);
-             node.incomplete_inodes.record_loss(inode, node.last_file_handle)) {
-    spdlog::error("inode {} lost a change that was not yet durable; its writers get EIO: {}",
-                  inode.number, cause.to_string());
+void report_lost_write(LocalNode& node, const BufferedWrite& write, const Error& cause) {
+  lost_write_count.add();
+  if (node.incomplete_inodes.record_loss(write.inode, node.last_file_handle, write.file.handle)) {
+    spdlog::error(
+        "inode {} lost a write that was not yet synced or closed; its writers get EIO: {}",
+        write.inode.number, cause.to_string());
   }
 }
 
@@ -121,13 +121,23 @@ Task<Status> SessionSupervisor::wait_for_state_change() {
   co_return {};
 }
 
-Result<bool> SessionSupervisor::is_record_committed(uint64_t journal_id, uint64_t sequence) const {
-  const auto outcome = journal_outcomes_.find(journal_id);
-  if (outcome == journal_outcomes_.end()) {
-    return make_error(EIO, "another process has used this node id meanwhile");
-  }
-  resolved_operation_count.add(sequence <= outcome->second ? 1 : 0);
-  return sequence <= outcome->second;
+bool SessionSupervisor::is_record_committed(uint64_t journal_id, uint64_t sequence) const {
+  const bool is_committed = sequence <= journal_outcomes_.at(journal_id);
+  resolved_operation_count.add(is_committed ? 1 : 0);
+  return is_committed;
+}
+
+bool SessionSupervisor::has_buffered_writes(InodeId inode, uint64_t handle) const {
+  const auto is_match = [&](const BufferedWrite& write) {
+    return write.inode == inode && (handle == 0 || write.file.handle == handle);
+  };
+  const uint64_t received_sequence = session_ && session_->journal
+                                         ? session_->journal->get_received_sequence()
+                                         : previous_tail_->received_sequence;
+  return std::ranges::any_of(lost_writes_, is_match) ||
+         std::ranges::any_of(node_.buffered_writes, [&](const BufferedWrite& write) {
+           return write.sequence > received_sequence && is_match(write);
+         });
 }
 
 Task<> SessionSupervisor::supervise() {
@@ -161,10 +171,38 @@ void SessionSupervisor::end_session() {
   is_ready_ = false;
   if (session_) {
     session_->close();
-    node_.has_rejoined = node_.has_rejoined || session_->journal != nullptr;
+    if (session_->journal) {
+      node_.has_rejoined = true;
+      previous_tail_ = session_->journal->copy_tail();
+    }
   }
   space_manager_.reset();
   session_.reset();
+  session_ended_.notify_all();
+}
+
+Task<Status> SessionSupervisor::restore_journal(BlockDevice& device) {
+  // Until its session has ended, the node can still learn that a record had been received.
+  while (session_) {
+    co_await session_ended_.wait();
+  }
+  const JournalArea area(device, node_.superblock, node_.options.node_id);
+  if (const std::optional<JournalTail> tail = previous_tail_) {
+    CO_TRY(co_await restore_journal_tail(area, *tail));
+  }
+  co_return co_await trim_journal(device, area.get_slot());
+}
+
+Task<Result<Superblock>> SessionSupervisor::read_verified_superblock(BlockDevice& device) {
+  const Superblock superblock = CO_TRY(co_await read_superblock(device));
+  if (node_.membership && superblock.volume_id != node_.superblock.volume_id) {
+    co_return make_error(ENXIO, "it serves another volume");
+  }
+  if (previous_tail_) {
+    const JournalArea area(device, superblock, node_.options.node_id);
+    CO_TRY(co_await verify_journal_tail(area, *previous_tail_));
+  }
+  co_return superblock;
 }
 
 Task<Result<std::unique_ptr<BlockClient>>> SessionSupervisor::connect_to_array() {
@@ -174,12 +212,12 @@ Task<Result<std::unique_ptr<BlockClient>>> SessionSupervisor::connect_to_array()
     auto device =
         co_await BlockClient::connect(network_, cluster.block_server, cluster.lease * 3 / 4);
     const Result<Superblock> superblock =
-        device ? co_await read_superblock(**device) : tl::unexpected(device.error());
-    if (superblock && (is_first_contact || superblock->volume_id == node_.superblock.volume_id)) {
+        device ? co_await read_verified_superblock(**device) : tl::unexpected(device.error());
+    if (superblock) {
       node_.superblock = *superblock;
       co_return device;
     }
-    const Error error = superblock ? Error{ENXIO, "it serves another volume"} : superblock.error();
+    const Error& error = superblock.error();
     const bool is_refusal =
         device ? error.code != ENOTCONN : error.code == EACCES || error.code == EPROTO;
     if (is_first_contact && is_refusal) {
@@ -205,8 +243,9 @@ Task<Result<Error>> SessionSupervisor::run_session() {
                                              options.node_id, node_.superblock.slot_count));
   }
   if (!node_.membership) {
-    node_.membership = MembershipClient::create(network_, options.cluster, options.node_id,
-                                                replay_journals, trim_journal);
+    node_.membership =
+        MembershipClient::create(network_, options.cluster, options.node_id, replay_journals,
+                                 std::bind_front(&SessionSupervisor::restore_journal, this));
   }
   const Registration admission = CO_TRY(co_await node_.membership->join());
   session_ = std::make_unique<Session>(node_, network_, std::move(device), admission);
@@ -229,33 +268,52 @@ Task<Result<Error>> SessionSupervisor::run_session() {
 Task<Status> SessionSupervisor::read_previous_outcome() {
   const JournalOutcome outcome = CO_TRY(
       co_await Journal::read_outcome(*session_->device, node_.superblock, node_.options.node_id));
-  const uint64_t journal_id = *std::exchange(unresolved_journal_id_, std::nullopt);
-  if (outcome.journal_id == journal_id) {
-    journal_outcomes_[journal_id] = outcome.last_sequence;
+  const JournalTail& tail = *previous_tail_;
+  const bool is_known = outcome.journal_id == tail.journal_id;
+  const uint64_t last_sequence = is_known ? outcome.last_sequence : tail.durable_sequence;
+  if (!is_known && !tail.undurable_records.empty()) {
+    co_await fail_as_crashed({EIO,
+                              "another process has used its node id meanwhile, so the result of "
+                              "its last calls is unknown"});
   }
-  // The entries of the log precede those that an interrupted apply_redo_log left.
-  for (; !node_.redo_log.empty(); node_.redo_log.pop_back()) {
-    Redo& redo = node_.redo_log.back();
-    if (outcome.journal_id == journal_id && redo.sequence > outcome.last_sequence) {
-      lost_operations_.push_front(std::move(redo));
-    } else if (outcome.journal_id != journal_id) {
-      report_lost_operation(node_, redo, is_record_committed(journal_id, redo.sequence).error());
+  if (last_sequence < tail.received_sequence) {
+    co_await fail_as_crashed(
+        {EIO, fmt::format("the block server lost its journal records {} to {} in a restart, and "
+                          "the node was absent when they had to be written again",
+                          last_sequence + 1, tail.received_sequence)});
+  }
+  journal_outcomes_[tail.journal_id] = last_sequence;
+  // These precede the writes that an interrupted repeat_lost_writes left.
+  for (auto& writes = node_.buffered_writes; !writes.empty(); writes.pop_back()) {
+    if (writes.back().sequence > last_sequence) {
+      lost_writes_.push_front(std::move(writes.back()));
     }
   }
   co_return {};
 }
 
-Task<> SessionSupervisor::apply_redo_log() {
-  for (; !lost_operations_.empty(); lost_operations_.pop_front()) {
-    const Redo& redo = lost_operations_.front();
-    // Nothing here waits for durability, so a commit logs its redo again and returns at once.
+// Never returns.
+Task<> SessionSupervisor::fail_as_crashed(Error error) {
+  fatal_error_count.add();
+  spdlog::critical("node {} fails as if it had crashed: {}", node_.options.node_id, error.message);
+  if (node_.options.on_fatal_error) {
+    node_.options.on_fatal_error(error);
+  }
+  co_await sleep_until(Instant::max());
+}
+
+Task<> SessionSupervisor::repeat_lost_writes() {
+  for (; !lost_writes_.empty(); lost_writes_.pop_front()) {
+    const BufferedWrite& write = lost_writes_.front();
+    const auto body = [&](Transaction& transaction) { return repeat_write(transaction, write); };
+    // A commit buffers the write again, and returns at once.
     Completion completion;
     Transaction transaction(*session_, completion);
     transaction.is_acknowledged = true;
-    const Status status = co_await transaction.run(redo.apply);
-    redo_count.add();
+    const Status status = co_await transaction.run(body);
+    repeated_write_count.add();
     if (!status) {
-      report_lost_operation(node_, redo, status.error());
+      report_lost_write(node_, write, status.error());
     }
   }
 }
@@ -267,18 +325,17 @@ Task<Status> SessionSupervisor::open_session(Registration admission) {
   CO_TRY(co_await refresh_geometry(session));
   session.scope.spawn(follow_geometry(session));
   session.scope.spawn(session.discards.discard_continuously());
-  if (unresolved_journal_id_) {
+  if (previous_tail_ && !journal_outcomes_.contains(previous_tail_->journal_id)) {
     CO_TRY(co_await read_previous_outcome());
   }
   session.journal = CO_TRY(
       co_await Journal::open(*session.device, node_.superblock, slot, node_.options.journal));
-  unresolved_journal_id_ = session.journal->get_id();
   session.scope.spawn(restore_references(session));
   session.ledger_guard = co_await session.locks->acquire(
       Ledger::get_resource(node_.superblock, slot), LockMode::kExclusive);
   session.ledger = CO_TRY(co_await load_ledger(session, slot));
   space_manager_ = std::make_unique<SpaceManager>(session);
-  co_await apply_redo_log();
+  co_await repeat_lost_writes();
   spdlog::info("node {} is serving with generation {}", slot, admission.generation);
   is_ready_ = true;
   state_changed_.notify_all();

@@ -4,8 +4,8 @@
 //
 // When a session ends, all its work is cancelled and the node joins again. The replayed journal
 // tells which records took effect. An operation that waited for such a record returns its result,
-// and any other runs again. Operations that had returned without being durable are applied again
-// first. See "Rejoin" in journal/recovery.md.
+// and any other runs again. Buffered writes are repeated first; any other change that has returned
+// is in a record that took effect, or else the node fails. See journal/returned-calls.md.
 
 #include <map>
 
@@ -30,6 +30,8 @@ class SessionSupervisor {
   LocalNode& get_node() { return node_; }
   // Returns null while operations stall.
   const Session* find_session() const { return is_ready_ ? session_.get() : nullptr; }
+  // Whether the array may lack a write to `inode` through `handle`, or through any if that is 0.
+  bool has_buffered_writes(InodeId inode, uint64_t handle) const;
 
   // Runs `work(session)`, from the start in each new session, until it finishes.
   template <typename Work>
@@ -54,17 +56,21 @@ class SessionSupervisor {
     uint64_t journal_id = 0;
     const auto attempt = [&](Session& session) -> Task<Status> {
       if (result) {
-        const bool has_taken_effect = CO_TRY(is_record_committed(journal_id, completion->sequence));
-        if (has_taken_effect && !is_bug_planted(PlantedBug::kReexecuteCommittedOperation)) {
+        if (is_record_committed(journal_id, completion->get_last_sequence()) &&
+            !is_bug_planted(PlantedBug::kReexecuteCommittedOperation)) {
           co_return {};
         }
         result.reset();
       }
       journal_id = session.journal->get_id();
       completion.emplace();
-      result = co_await Transaction(session, *completion).run(body);
-      if (completion->sequence != 0) {
-        co_await session.journal->wait_until_durable(completion->sequence);
+      {
+        Transaction transaction(session, *completion);
+        transaction.has_caller = true;
+        result = co_await transaction.run(body);
+      }
+      if (completion->get_last_sequence() != 0) {
+        co_await completion->wait_for_records(*session.journal);
       }
       co_return {};
     };
@@ -78,31 +84,36 @@ class SessionSupervisor {
  private:
   // Fails with EIO once the node has been refused for good.
   Task<Status> wait_for_state_change();
-  // Fails with EIO if the outcome of the journal is unknown.
-  Result<bool> is_record_committed(uint64_t journal_id, uint64_t sequence) const;
+  bool is_record_committed(uint64_t journal_id, uint64_t sequence) const;
 
   Task<> supervise();
+  // Fails unless `device` holds the volume of the earlier sessions, with their durable records.
+  Task<Result<Superblock>> read_verified_superblock(BlockDevice& device);
   Task<Result<std::unique_ptr<BlockClient>>> connect_to_array();
   // Returns why the session ended. Fails only for a permanent refusal.
   Task<Result<Error>> run_session();
   Task<Status> open_session(Registration admission);
   Task<Status> read_previous_outcome();
-  Task<> apply_redo_log();
+  Task<> fail_as_crashed(Error error);
+  Task<> repeat_lost_writes();
+  // This node's part of the recovery from a block-server restart.
+  Task<Status> restore_journal(BlockDevice& device);
   void end_session();
 
   Network& network_;
   LocalNode node_;
-  // The journal of the last session, until its outcome has been read.
-  std::optional<uint64_t> unresolved_journal_id_;
+  // Of the last journal that this process has had, other than that of session_.
+  std::optional<JournalTail> previous_tail_;
   // The last sequence that took effect, for each earlier journal of this process.
   std::map<uint64_t, uint64_t> journal_outcomes_;
-  // Acknowledged operations that no journal holds.
-  std::deque<Redo> lost_operations_;
+  // Buffered writes that no journal holds.
+  std::deque<BufferedWrite> lost_writes_;
   std::unique_ptr<Session> session_;
   std::unique_ptr<SpaceManager> space_manager_;
   bool is_ready_ = false;
   std::optional<Error> refusal_;
   WaitQueue state_changed_;
+  WaitQueue session_ended_;
   TaskScope scope_;
 };
 

@@ -58,6 +58,15 @@ tl::unexpected<Error> report_corrupt_page(uint64_t address) {
   return make_error(EIO, std::move(message));
 }
 
+Task<> Completion::wait_for_records(Journal& journal) const {
+  if (durable_sequence != 0) {
+    co_await journal.wait_until_durable(durable_sequence);
+  }
+  if (received_sequence > durable_sequence) {
+    co_await journal.wait_until_received(received_sequence);
+  }
+}
+
 Transaction::Transaction(Session& session, Completion& completion, Ledger* ledger)
     : session_(session),
       completion_(completion),
@@ -178,8 +187,10 @@ ReadyOrTask<Result<SharedBytes>> Transaction::read_image(ResourceId owner, uint6
   const LockCache& cache = get_guard(owner).get_cache();
   if (!sole_name_ || !is_directory_page(owner)) {
     depend_on_record(cache.visible_sequence);
+    depend_on_receipt(session_.unreceived_page_changes.get_sequence(owner));
   } else if (!is_bug_planted(PlantedBug::kShowUndurableName)) {
     depend_on_record(session_.hidden_name_changes.get_sequence(*sole_name_));
+    depend_on_receipt(session_.unreceived_name_changes.get_sequence(*sole_name_));
   }
   SharedBytes image;
   if (address == get_resource_address(owner)) {
@@ -298,12 +309,6 @@ Result<uint64_t> Transaction::allocate_unit(ChunkKind kind) {
   return allocate_run(kind, 1).address;
 }
 
-void Transaction::prefer_inode(uint64_t address) {
-  if (count_unused_units(ChunkKind::kInodes) == 0) {
-    ledger_->claim_inode_at(address, claims_);
-  }
-}
-
 bool Transaction::is_ready_to_finish() {
   return (pages_.empty() || has_journal_capacity_) && !session_.is_unmounting &&
          session_.node.membership->has_lease();
@@ -383,7 +388,10 @@ bool Transaction::finish(bool succeeded) {
       action();
     }
   }
-  completion_.sequence = dependency_ > session_.journal->get_durable_sequence() ? dependency_ : 0;
+  const Journal& journal = *session_.journal;
+  completion_.durable_sequence = dependency_ > journal.get_durable_sequence() ? dependency_ : 0;
+  completion_.received_sequence =
+      receipt_dependency_ > journal.get_received_sequence() ? receipt_dependency_ : 0;
   locks_.clear();
   return true;
 }
@@ -416,33 +424,59 @@ void Transaction::append_to_journal() {
     }
   }
   const uint64_t sequence = journal.append(std::move(updates), std::move(data_));
+  if (has_caller || is_acknowledged) {
+    session_.last_call_sequence = sequence;
+  }
 
   // A change that builds on one that may yet be executed again cannot be acknowledged early either.
-  const uint64_t durable_sequence = journal.get_durable_sequence();
-  if (is_durability_required_ || dependency_ > durable_sequence) {
-    dependency_ = sequence;
-    for (const BufferedPage& page : pages_) {
-      if (const HeldLock* held = find_lock(page.owner)) {
-        held->guard.get_cache().visible_sequence = sequence;
-      }
-    }
-    for (const NameKey& name : changed_names_) {
-      session_.hidden_name_changes.record_change(name, sequence, durable_sequence);
-    }
-    if (!is_acknowledged) {
-      return;
+  const bool needs_flush = is_durability_required_ || dependency_ > journal.get_durable_sequence();
+  const bool needs_receipt =
+      !buffered_write_ || receipt_dependency_ > journal.get_received_sequence();
+  if (is_acknowledged || (!needs_flush && !needs_receipt)) {
+    keep_buffered_write(sequence);
+  } else if (needs_flush) {
+    hide_until_durable(sequence);
+  } else {
+    hide_until_received(sequence);
+  }
+}
+
+void Transaction::hide_until_durable(uint64_t sequence) {
+  dependency_ = sequence;
+  for (const BufferedPage& page : pages_) {
+    if (const HeldLock* held = find_lock(page.owner)) {
+      held->guard.get_cache().visible_sequence = sequence;
     }
   }
-  for (const auto& [directory_number, hash] : changed_names_) {
-    session_.directory_changes.record_change(directory_number, sequence, durable_sequence);
+  for (const NameKey& name : changed_names_) {
+    session_.hidden_name_changes.record_change(name, sequence,
+                                               session_.journal->get_durable_sequence());
   }
-  std::deque<Redo>& redo_log = session_.node.redo_log;
-  while (!redo_log.empty() && redo_log.front().sequence <= durable_sequence) {
-    redo_log.pop_front();
+}
+
+void Transaction::hide_until_received(uint64_t sequence) {
+  if (has_caller && !is_bug_planted(PlantedBug::kReturnBeforeReceipt)) {
+    depend_on_receipt(sequence);
   }
-  if (redo_) {
-    redo_->sequence = sequence;
-    redo_log.push_back(std::move(*redo_));
+  const uint64_t received_sequence = session_.journal->get_received_sequence();
+  for (const BufferedPage& page : pages_) {
+    session_.unreceived_page_changes.record_change(page.owner, sequence, received_sequence);
+  }
+  for (const NameKey& name : changed_names_) {
+    session_.unreceived_name_changes.record_change(name, sequence, received_sequence);
+    session_.directory_changes.record_change(name.first, sequence,
+                                             session_.journal->get_durable_sequence());
+  }
+}
+
+void Transaction::keep_buffered_write(uint64_t sequence) {
+  std::deque<BufferedWrite>& writes = session_.node.buffered_writes;
+  while (!writes.empty() && writes.front().sequence <= session_.journal->get_received_sequence()) {
+    writes.pop_front();
+  }
+  if (buffered_write_) {
+    buffered_write_->sequence = sequence;
+    writes.push_back(std::move(*buffered_write_));
   }
 }
 
@@ -455,7 +489,7 @@ void Transaction::discard_changes() {
     claim.used_unit_count = 0;
   }
   commit_actions_.clear();
-  redo_.reset();
+  buffered_write_.reset();
   referenced_inode_.reset();
   changed_names_.clear();
   is_durability_required_ = false;

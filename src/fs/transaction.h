@@ -28,9 +28,14 @@ tl::unexpected<Error> report_corrupt_page(uint64_t address);
 
 // What must still happen after a transaction before its result may be given to a caller.
 struct Completion {
-  // The journal record that must be durable.
-  uint64_t sequence = 0;
+  // The journal records that must yet be durable and be received, or 0.
+  uint64_t durable_sequence = 0;
+  uint64_t received_sequence = 0;
   std::optional<ReferenceTable::Hold> reference;
+
+  // The result is valid only if this record takes effect.
+  uint64_t get_last_sequence() const { return std::max(durable_sequence, received_sequence); }
+  Task<> wait_for_records(Journal& journal) const;
 };
 
 class Transaction {
@@ -119,8 +124,6 @@ class Transaction {
   Run allocate_run(ChunkKind kind, uint64_t max_unit_count);
   // Claims and takes one unit, and returns its address.
   Result<uint64_t> allocate_unit(ChunkKind kind);
-  // Makes the next inode allocation return `address`, if the ledger has it available.
-  void prefer_inode(uint64_t address);
 
   void free_run(Run run) { ledger_changes.freed.push_back(run); }
   // Ensures that freeing `run_count` runs needs no restart, if the free queue has that room now.
@@ -134,12 +137,16 @@ class Transaction {
   void require_durability() { is_durability_required_ = true; }
   // The caller is answered only once record `sequence` is durable.
   void depend_on_record(uint64_t sequence) { dependency_ = std::max(dependency_, sequence); }
-  // How to apply the transaction again if it is acknowledged and then lost.
-  void set_redo(Redo redo) { redo_ = std::move(redo); }
+  // The caller is answered only once record `sequence` has been received.
+  void depend_on_receipt(uint64_t sequence) {
+    receipt_dependency_ = std::max(receipt_dependency_, sequence);
+  }
+  // The transaction is just `write`, so its caller may be answered before the record is received.
+  void buffer_write(BufferedWrite write) { buffered_write_ = std::move(write); }
   void add_reference(InodeId inode) { referenced_inode_ = inode; }
   void record_name_change(NameKey name) { changed_names_.push_back(name); }
   // The result depends on `name` and on nothing else in any directory's pages. It then does not
-  // wait for the flush of a rename that has changed other names in those pages.
+  // wait for the records that have changed other names in those pages.
   void depend_on_name_only(NameKey name);
   // Returns the lock to its server after a successful commit, once its pages are home. If no
   // other node is likely to need it soon, `may_defer` lets both steps share later packets.
@@ -157,7 +164,8 @@ class Transaction {
   DataChange* data_change = nullptr;  // Set if a caller changes file data.
   const OverwrittenName* absorbable_name = nullptr;  // Set while its bucket is being locked.
   ResourceId root_upgrade_resource = 0;              // The last one that Directory has asked for.
-  bool is_acknowledged = false;        // It is a redo, so no caller would execute it again.
+  bool has_caller = false;                           // A call of the filesystem returns its result.
+  bool is_acknowledged = false;        // It consists of buffered writes that have already returned.
   bool counts_subdirectories = false;  // Set by Directory::record_change, and kept by restarts.
 
  private:
@@ -195,6 +203,9 @@ class Transaction {
   bool finish(bool succeeded);
   void return_lock(const HeldLock& held);
   void append_to_journal();
+  void hide_until_durable(uint64_t sequence);
+  void hide_until_received(uint64_t sequence);
+  void keep_buffered_write(uint64_t sequence);
   void discard_changes();
   Task<Status> restart();
 
@@ -211,11 +222,12 @@ class Transaction {
   size_t free_queue_room_ = 0;
   std::function<Task<Status>()> precondition_;
   std::vector<std::function<void()>> commit_actions_;
-  std::optional<Redo> redo_;
+  std::optional<BufferedWrite> buffered_write_;
   std::optional<InodeId> referenced_inode_;
   boost::container::small_vector<NameKey, 2> changed_names_;
   std::optional<NameKey> sole_name_;
   uint64_t dependency_ = 0;
+  uint64_t receipt_dependency_ = 0;
   bool is_durability_required_ = false;
   bool has_journal_capacity_ = false;
 };
@@ -227,8 +239,8 @@ std::invoke_result_t<Body&, Transaction&> run_transaction(Session& session, Body
                                                           Ledger* ledger = nullptr) {
   Completion completion;
   auto result = co_await Transaction(session, completion, ledger).run(body);
-  if (completion.sequence != 0) {
-    co_await session.journal->wait_until_durable(completion.sequence);
+  if (completion.get_last_sequence() != 0) {
+    co_await completion.wait_for_records(*session.journal);
   }
   co_return result;
 }

@@ -38,6 +38,8 @@ struct OpenFile {
   uint64_t lock_owner = 0;       // The calling process; 0 if unknown.
   uint64_t kernel_inode_id = 0;  // See PageCache; 0 for none.
   bool is_write_back = false;    // Of pages that a mapping has dirtied.
+
+  bool operator==(const OpenFile&) const = default;
 };
 
 struct Attributes {

@@ -29,8 +29,6 @@ static_assert(kMaxBatchCount * kMaxRelocatedRunCount + Ledger::kMaxFreedRunCount
 // Finding a volume full involves every node, so overwrites then stay in place for this long.
 constexpr auto kRelocationRetryDelay = std::chrono::seconds(10);
 constexpr size_t kMaxSeriesCount = 64;
-// Redo::sequence until the batch is committed: greater than that of any record.
-constexpr uint64_t kUncommittedSequence = UINT64_MAX;
 
 // Shorter writes are collected up to this size, and shorter files do not use batches.
 uint64_t get_segment_bytes(const Superblock& superblock) {
@@ -75,11 +73,12 @@ class WriteBatch {
     // Also after a failure, because the blocks then return to the reservation.
     co_await transfers.join();
     CO_TRY(status);
-    inode_.data_change_count = data_change_count_;
-    inode_.modification_time_ns = inode_.change_time_ns = last_write_time_ns_;
+    inode_.data_change_count = version_.data_change_count;
+    inode_.modification_time_ns = inode_.change_time_ns = version_.change_time_ns;
     inode_.store(transaction);
+    transaction.is_acknowledged = true;
     transaction.run_after_commit(
-        [this, &session] { set_redo_sequence(session.journal->get_appended_sequence()); });
+        [this, &session] { set_write_sequence(session.journal->get_appended_sequence()); });
     co_return {};
   }
 
@@ -90,8 +89,8 @@ class WriteBatch {
   void mark_incomplete(const Error& cause) {
     spdlog::error("inode {} lost writes that were not yet durable, and now fails with EIO: {}",
                   inode_.id.number, cause.to_string());
-    node_->incomplete_inodes.record_loss(inode_.id, node_->last_file_handle);
-    set_redo_sequence(0);
+    node_->incomplete_inodes.record_loss(inode_.id, node_->last_file_handle, change_.file.handle);
+    set_write_sequence(0);
   }
 
   // The remaining requests start another batch, unless this one could not serve any.
@@ -108,7 +107,7 @@ class WriteBatch {
     Session& session = transaction.get_session();
     node_ = &session.node;
     segment_bytes_ = get_segment_bytes(session.superblock);
-    inode_ = CO_TRY(co_await load_unchanged_inode(transaction, id, std::nullopt));
+    inode_ = CO_TRY(co_await load_complete_inode(transaction, id));
     CO_TRY(require_regular_file(inode_));
     CO_TRY(require_finished_truncation(transaction, inode_));
     const Xattrs xattrs = CO_TRY(co_await load_xattrs(transaction, inode_));
@@ -150,10 +149,12 @@ class WriteBatch {
       co_await end_data_epoch(session, inode_);
     }
     claimed_end_block_ = mapped_end_block_ + block_count;
-    data_change_count_ = inode_.data_change_count;
+    version_ = inode_.get_version();
     // A change that builds on one that may yet be executed again cannot be acknowledged early.
     co_await session.journal->wait_until_durable(
         transaction.get_guard(inode_.get_resource()).get_cache().visible_sequence);
+    co_await session.journal->wait_until_received(
+        session.unreceived_page_changes.get_sequence(inode_.get_resource()));
     co_return {};
   }
 
@@ -245,22 +246,27 @@ class WriteBatch {
   bool accept_write(WriteRequest& request) {
     const uint64_t end_offset = end_offset_ + request.data.size();
     if (request.offset.value_or(std::max(inode_.size, end_offset_)) != end_offset_ ||
-        request.file.kernel_inode_id != change_.file.kernel_inode_id ||
+        request.file != change_.file ||
         (change_.must_announce_growth && end_offset > inode_.size) || end_offset > limit_offset_ ||
         !node_->membership->has_lease() || !claim_blocks(end_offset)) {
       return false;
     }
     if (segment_write_bytes_ == 0) {
-      node_->redo_log.push_back(make_write_redo(inode_.id, data_change_count_++, end_offset_,
-                                                {segment_, segment_->size()}, 0));
-      node_->redo_log.back().sequence = kUncommittedSequence;
+      segment_write_ =
+          &node_->buffered_writes.emplace_back(BufferedWrite{.inode = inode_.id,
+                                                             .file = request.file,
+                                                             .base_version = version_,
+                                                             .offset = end_offset_,
+                                                             .buffer = segment_,
+                                                             .start_index = segment_->size()});
+      ++version_.data_change_count;
       segment_->reserve(segment_->size() + std::max(segment_bytes_, request.data.size()));
     }
     append_bytes(*segment_, request.data);
     segment_write_bytes_ += request.data.size();
     batched_byte_count.add(request.data.size());
     end_offset_ = end_offset;
-    last_write_time_ns_ = get_wall_time_ns();
+    segment_write_->time_ns = version_.change_time_ns = get_wall_time_ns();
     request.result = {request.data.size(), end_offset};
     request.complete();
     return true;
@@ -293,10 +299,10 @@ class WriteBatch {
     changed_.notify_all();
   }
 
-  void set_redo_sequence(uint64_t sequence) {
-    for (Redo& redo : node_->redo_log) {
-      if (redo.sequence == kUncommittedSequence && redo.affected_inode == inode_.id) {
-        redo.sequence = sequence;
+  void set_write_sequence(uint64_t sequence) {
+    for (BufferedWrite& write : node_->buffered_writes) {
+      if (write.sequence == BufferedWrite::kUncommittedSequence && write.inode == inode_.id) {
+        write.sequence = sequence;
       }
     }
   }
@@ -316,11 +322,11 @@ class WriteBatch {
   uint64_t limit_offset_ = 0;
   uint64_t mapped_end_block_ = 0;   // The blocks before it need no claim.
   uint64_t claimed_end_block_ = 0;  // The blocks before it are mapped or claimed.
-  uint64_t data_change_count_ = 0;  // Counts each segment, as its redo would.
-  int64_t last_write_time_ns_ = 0;
+  InodeVersion version_;            // Each segment advances it, as its repetition would.
 
   // The bytes from segment_offset_, which have not been sent. The last segment_write_bytes_ of
-  // them are whole writes that share one redo.
+  // them are whole writes that share segment_write_.
+  BufferedWrite* segment_write_ = nullptr;
   std::shared_ptr<Bytes> segment_ = std::make_shared<Bytes>();
   uint64_t segment_offset_ = 0;
   uint64_t segment_write_bytes_ = 0;
@@ -354,21 +360,20 @@ Task<std::optional<WriteResult>> WriteBehind::try_write(InodeId inode,
                              2 * get_segment_bytes(supervisor_.get_node().superblock) &&
                          get_time() >= relocation_retry_time_;
   const auto attempt = [&](Session& session) -> Task<Status> {
-    const InodeId id = session.node.references.resolve_alias(inode);
     while (!request.result && !request.is_declined &&
-           session.node.incomplete_inodes.permits_change(id, file.handle)) {
+           session.node.incomplete_inodes.permits_change(inode, file.handle)) {
       std::erase_if(batches_, [](const auto& entry) { return entry.second.expired(); });
-      if (!batches_.contains(id)) {
+      if (!batches_.contains(inode)) {
         // A batch that declined would pass a contended lock on unused.
         if (batches_.size() == kMaxBatchCount ||
-            session.locks->get_cached_mode(get_inode_resource(id)) != LockMode::kExclusive) {
+            session.locks->get_cached_mode(get_inode_resource(inode)) != LockMode::kExclusive) {
           break;
         }
         auto batch = std::make_shared<WriteBatch>();
-        batches_[id] = batch;
-        session.scope.spawn(run_batch(session, id, std::move(batch)));
+        batches_[inode] = batch;
+        session.scope.spawn(run_batch(session, inode, std::move(batch)));
       }
-      batches_.at(id).lock()->add_request(request);
+      batches_.at(inode).lock()->add_request(request);
       co_await request.completion.wait();
     }
     co_return {};

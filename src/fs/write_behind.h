@@ -10,7 +10,7 @@
 // Invariants:
 // - Whatever else uses the file, on any node, waits for that lock, and so ends the batch and
 //   then finds all its writes.
-// - A write is acknowledged only with a lease, with its space claimed, and with its redo logged.
+// - A write is acknowledged only with a lease, with its space claimed, and as a BufferedWrite.
 //   After that the transaction never restarts, which would release the lock.
 // - A crash loses a batch whole. Changes to other files that were made later may survive it.
 //

@@ -14,7 +14,7 @@ constexpr std::string_view kTrustedPrefix = "trusted.";
 constexpr std::string_view kSecurityPrefix = "security.";
 constexpr std::string_view kSystemPrefix = "system.";
 
-// A checked change, which needs no credentials to be applied.
+// A change that has passed its permission check.
 struct XattrChange {
   std::string name;
   std::optional<std::string> value;
@@ -87,7 +87,7 @@ Result<XattrChange> plan_acl_change(const Credentials& caller, const Inode& inod
   return change;
 }
 
-Task<Status> apply_xattr_change(Transaction& transaction, Inode& inode, XattrChange change) {
+Task<Status> apply_xattr_change(Transaction& transaction, Inode& inode, const XattrChange& change) {
   if (change.name == kAccessAclName &&
       is_world_searchable(inode.mode, inode.access_acl) !=
           (!change.value && is_world_searchable(change.mode.value_or(inode.mode), {}))) {
@@ -103,12 +103,6 @@ Task<Status> apply_xattr_change(Transaction& transaction, Inode& inode, XattrCha
   inode.mode = change.mode.value_or(inode.mode);
   inode.change_time_ns = get_wall_time_ns();
   inode.store(transaction);
-  transaction.set_redo(
-      {[id = inode.id, change = std::move(change)](Transaction& redo) -> Task<Status> {
-         Inode current = CO_TRY(co_await load_inode(redo, id, LockMode::kExclusive));
-         co_return co_await apply_xattr_change(redo, current, change);
-       },
-       inode.id});
   co_return {};
 }
 
@@ -152,7 +146,7 @@ Task<Status> set_inode_xattr(Transaction& transaction, const Credentials& caller
                              int flags) {
   Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kExclusive));
   if (is_acl_name(name)) {
-    XattrChange change = CO_TRY(plan_acl_change(caller, inode, name, value.value_or("")));
+    const XattrChange change = CO_TRY(plan_acl_change(caller, inode, name, value.value_or("")));
     co_return co_await apply_xattr_change(transaction, inode, std::move(change));
   }
   // The kernel sends this before a truncation or chown has passed its permission check, and

@@ -141,10 +141,7 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
 
 bool reply_with_created_file(FuseAdapter& adapter, fuse_req_t request,
                              const fuse_entry_param& entry, int open_flags) {
-  fuse_file_info file = make_direct_io_file(adapter);
-  // Only FLUSH reports the close that ends a process's fcntl locks. A delivery's temporary file
-  // goes without that request, and any lock on it ends at RELEASE. See journal/file-locks.md.
-  file.noflush = (open_flags & (O_ACCMODE | O_EXCL | O_APPEND)) == (O_WRONLY | O_EXCL) ? 1 : 0;
+  const fuse_file_info file = make_direct_io_file(adapter);
   if (fuse_reply_create(request, &entry, &file) != 0) {
     return false;
   }

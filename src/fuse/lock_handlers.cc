@@ -62,9 +62,11 @@ Task<Status> set_lock(FuseAdapter& adapter, fuse_req_t request, FileLockRequest 
 Task<Status> close_descriptor(FuseAdapter& adapter, fuse_req_t request, InodeId inode,
                               OpenFile file) {
   FileLocks& locks = adapter.get_file_system().get_file_locks();
+  const Status flush_status = co_await adapter.get_file_system().flush(inode, file);
   if (locks.has_lock_state(inode)) {
     CO_TRY(co_await locks.close_descriptor(inode, file));
   }
+  CO_TRY(flush_status);
   co_return reply_with_success(request);
 }
 

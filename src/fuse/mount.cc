@@ -41,6 +41,7 @@ class NodeProcess {
         session.get_adapter().get_cache_invalidator().evict_unlinked_inode(inode);
       }
     };
+    mount_options.on_fatal_error = [](const Error& /*error*/) { std::_Exit(EXIT_FAILURE); };
     const uint32_t node_id = mount_options.node_id;
     auto joined = co_await stoppable_.run(FileSystem::mount(loop_, std::move(mount_options)));
     if (!joined) {

@@ -1,9 +1,12 @@
-// The ring holds three consecutive ranges of records, and a record moves only from each to the
-// previous one:
+// The ring holds four consecutive ranges of records, and a record moves only towards the first:
 //
 //   checkpoint_ .. durable_   durable, and needed by replay
-//   durable_ .. issued_       being written; these complete in any order
+//   durable_ .. flushing_     in durable writes, which complete in any order
+//   flushing_ .. issued_      sent in volatile writes only; the next durable write repeats them
 //   after issued_             in memory; all are sealed except possibly the last
+//
+// The array accepts a connection's writes in order, so the completion of any write shows that all
+// earlier records have been received. See journal/returned-calls.md.
 //
 // Ring space is reused only after the header that releases it is durable, and that header is
 // written only after the released records' updates have been written home and flushed.
@@ -27,7 +30,7 @@ namespace tandemfs {
 namespace {
 
 // Beyond this many, transactions accumulate in the open record.
-constexpr uint64_t kMaxRecordsInFlight = 16;
+constexpr uint64_t kMaxWritesInFlight = 16;
 // A record is sealed at this size, so that a small commit is not held up by a large transfer.
 constexpr uint64_t kMaxSharedRecordBytes = 256 * kKibibyte;
 constexpr uint64_t kMaxUndurableBytes = 8 * kMebibyte;
@@ -35,6 +38,7 @@ constexpr uint64_t kMaxUndurableBytes = 8 * kMebibyte;
 Counter transaction_count("journal.transactions");
 Counter record_count("journal.records");
 Counter record_byte_count("journal.record_bytes");
+Counter volatile_write_count("journal.volatile_writes");
 Counter checkpoint_count("journal.checkpoints");
 Counter ring_full_count("journal.ring_full");
 Counter capacity_wait_count("journal.capacity_waits");
@@ -60,8 +64,20 @@ struct RecordEntry {
 struct Record {
   std::vector<RecordEntry> entries;
   uint64_t body_bytes = 0;
-  bool is_written = false;
+  Instant commit_deadline;
+  SharedBytes encoded;  // Set once the record is issued.
+  uint32_t pending_write_count = 0;
+  WaitQueue receipt_waiters;
   WaitQueue durability_waiters;
+};
+
+// One request to the array, which holds a part of the records first_sequence to last_sequence.
+struct RingWrite {
+  uint64_t first_sequence = 0;
+  uint64_t last_sequence = 0;
+  SharedBytes buffer;
+  JournalArea::RingPart part;
+  Durability durability = Durability::kVolatile;
 };
 
 class RingJournal final : public Journal {
@@ -74,6 +90,8 @@ class RingJournal final : public Journal {
 
   uint64_t get_id() const override { return id_; }
   uint64_t get_appended_sequence() const override { return durable_.sequence + records_.size(); }
+  uint64_t get_received_sequence() const override { return received_sequence_; }
+  uint64_t get_committing_sequence() const override { return durability_target_; }
   uint64_t get_durable_sequence() const override { return durable_.sequence; }
   uint64_t get_dirty_sequence(uint64_t owner) const override {
     return write_back_.get_dirty_sequence(owner);
@@ -98,6 +116,7 @@ class RingJournal final : public Journal {
     transaction_count.add();
     if (has_open_record_ && records_.back().body_bytes + transaction_bytes > get_seal_bytes()) {
       seal_record();
+      request_durability(get_appended_sequence());
     }
     if (!has_open_record_) {
       open_record();
@@ -114,16 +133,24 @@ class RingJournal final : public Journal {
     }
     if (records_.back().body_bytes >= get_seal_bytes()) {
       seal_record();
+      request_durability(get_appended_sequence());
     }
     return sequence;
   }
 
-  Task<> wait_until_durable(uint64_t sequence) override {
+  Task<> wait_until_received(uint64_t sequence) override {
     CHECK(sequence <= get_appended_sequence());
-    if (has_open_record_ && sequence == get_appended_sequence()) {
-      commit_deadline_ = Instant::min();
+    if (sequence > std::max(receipt_target_, received_sequence_)) {
+      receipt_target_ = sequence;
       commit_waiters_.notify_all();
     }
+    while (received_sequence_ < sequence) {
+      co_await get_record(sequence).receipt_waiters.wait();
+    }
+  }
+
+  Task<> wait_until_durable(uint64_t sequence) override {
+    request_durability(sequence);
     co_await wait_without_commit(sequence);
   }
 
@@ -131,6 +158,15 @@ class RingJournal final : public Journal {
     while (durable_.sequence < sequence) {
       co_await get_record(sequence).durability_waiters.wait();
     }
+  }
+
+  JournalTail copy_tail() const override {
+    return {.journal_id = id_,
+            .durable_sequence = durable_.sequence,
+            .received_sequence = received_sequence_,
+            .last_durable_position = last_durable_position_,
+            .durable_end_position = durable_.position,
+            .undurable_records = copy_issued_records(durable_)};
   }
 
   Task<> write_home(uint64_t owner) override {
@@ -183,8 +219,16 @@ class RingJournal final : public Journal {
   void open_record() {
     records_.emplace_back().entries.reserve(8);
     has_open_record_ = true;
-    commit_deadline_ = get_time() + options_.commit_delay;
+    records_.back().commit_deadline = get_time() + options_.commit_delay;
     commit_waiters_.notify_all();
+  }
+
+  void request_durability(uint64_t sequence) {
+    CHECK(sequence <= get_appended_sequence());
+    if (sequence > durability_target_) {
+      durability_target_ = sequence;
+      commit_waiters_.notify_all();
+    }
   }
 
   void add_entry(RecordEntry entry) {
@@ -209,40 +253,105 @@ class RingJournal final : public Journal {
       open_entry_indexes_.erase(entry.update.address);
     }
     has_open_record_ = false;
-    commit_waiters_.notify_all();
   }
 
   // Runs from the ready queue, so all transactions of one event-loop iteration share a record.
   Task<> run_commits() {
     while (true) {
-      const bool is_open_record_due = has_open_record_ && get_time() >= commit_deadline_;
-      issue_records(is_open_record_due);
-      co_await commit_waiters_.wait_until(has_open_record_ && !is_open_record_due ? commit_deadline_
-                                                                                  : Instant::max());
+      if (get_time() >= get_commit_deadline()) {
+        durability_target_ = get_appended_sequence();
+      }
+      issue_records();
+      co_await commit_waiters_.wait_until(get_commit_deadline());
+    }
+  }
+
+  Instant get_commit_deadline() {
+    return durability_target_ < get_appended_sequence()
+               ? get_record(durability_target_ + 1).commit_deadline
+               : Instant::max();
+  }
+
+  void issue_records() {
+    while (issued_.sequence < std::max(durability_target_, receipt_target_) &&
+           issue_next_record()) {
+      // Only durable records can be checkpointed, and a large repetition would delay a commit.
+      if (issued_.sequence <= durability_target_ ||
+          issued_.position - flushing_.position >= get_seal_bytes()) {
+        start_durable_write();
+      } else {
+        start_volatile_write(get_record(issued_.sequence).encoded);
+      }
+    }
+    if (flushing_.sequence < std::min(durability_target_, issued_.sequence)) {
+      start_durable_write();
+    }
+    // The reply to a durable write takes a flush time. That to a copy of its last sector does not.
+    if (std::max(received_sequence_, last_volatile_sequence_) <
+        std::min(receipt_target_, issued_.sequence)) {
+      const ByteSpan sector = ByteSpan(*get_record(issued_.sequence).encoded).last(kSectorBytes);
+      start_volatile_write(share_bytes({sector.begin(), sector.end()}));
     }
   }
 
   // The open record is sealed only when it can be written, and accepts transactions until then.
-  void issue_records(bool is_open_record_due) {
-    while (issued_.sequence < get_appended_sequence() &&
-           issued_.sequence - durable_.sequence < kMaxRecordsInFlight) {
-      const bool is_open = has_open_record_ && issued_.sequence + 1 == get_appended_sequence();
-      if (is_open && !is_open_record_due) {
-        return;
+  bool issue_next_record() {
+    if (write_count_ >= kMaxWritesInFlight) {
+      return false;
+    }
+    const uint64_t sequence = issued_.sequence + 1;
+    Record& record = get_record(sequence);
+    const uint64_t end_position = issued_.position + get_record_bytes(record.body_bytes);
+    if (end_position - checkpoint_.position > area_.get_ring_bytes()) {
+      ring_full_count.add();
+      return false;
+    }
+    if (has_open_record_ && sequence == get_appended_sequence()) {
+      seal_record();
+    }
+    record.encoded = share_bytes(encode_entries(sequence));
+    record_count.add();
+    record_byte_count.add(record.encoded->size());
+    issued_ = {sequence, end_position};
+    update_ring_pressure();
+    return true;
+  }
+
+  Bytes copy_issued_records(Boundary start) const {
+    Bytes bytes;
+    bytes.reserve(issued_.position - start.position);
+    for (uint64_t sequence = start.sequence; sequence < issued_.sequence; ++sequence) {
+      append_bytes(bytes, *records_[sequence - durable_.sequence].encoded);
+    }
+    return bytes;
+  }
+
+  void start_durable_write() {
+    const Boundary start = std::exchange(flushing_, issued_);
+    durability_target_ = std::max(durability_target_, issued_.sequence);
+    start_write(start.sequence + 1,
+                start.sequence + 1 == issued_.sequence ? get_record(issued_.sequence).encoded
+                                                       : share_bytes(copy_issued_records(start)),
+                is_bug_planted(PlantedBug::kAcknowledgeBeforeFlush) ? Durability::kVolatile
+                                                                    : Durability::kDurable);
+    write_back_.write_expedited_owners(durable_.sequence);
+  }
+
+  void start_volatile_write(const SharedBytes& buffer) {
+    volatile_write_count.add();
+    last_volatile_sequence_ = issued_.sequence;
+    start_write(issued_.sequence, buffer, Durability::kVolatile);
+  }
+
+  // `buffer` ends at issued_. Each request is a task of its own, so all are sent in ring order.
+  void start_write(uint64_t first_sequence, const SharedBytes& buffer, Durability durability) {
+    for (const auto& part :
+         area_.split_transfer(issued_.position - buffer->size(), buffer->size())) {
+      for (uint64_t sequence = first_sequence; sequence <= issued_.sequence; ++sequence) {
+        ++get_record(sequence).pending_write_count;
       }
-      const uint64_t end_position =
-          issued_.position + get_record_bytes(get_record(issued_.sequence + 1).body_bytes);
-      if (end_position - checkpoint_.position > area_.get_ring_bytes()) {
-        ring_full_count.add();
-        return;
-      }
-      if (is_open) {
-        seal_record();
-      }
-      scope_.spawn(write_record(issued_.sequence + 1, issued_.position));
-      issued_ = {issued_.sequence + 1, end_position};
-      update_ring_pressure();
-      write_back_.write_expedited_owners(durable_.sequence);
+      ++write_count_;
+      scope_.spawn(run_write({first_sequence, issued_.sequence, buffer, part, durability}));
     }
   }
 
@@ -265,21 +374,27 @@ class RingJournal final : public Journal {
     return encode_record(id_, sequence, durable_.sequence, body);
   }
 
-  Task<> write_record(uint64_t sequence, uint64_t position) {
-    const Bytes bytes = encode_entries(sequence);
-    record_count.add();
-    record_byte_count.add(bytes.size());
-    const Durability durability = is_bug_planted(PlantedBug::kAcknowledgeBeforeFlush)
-                                      ? Durability::kVolatile
-                                      : Durability::kDurable;
+  Task<> run_write(RingWrite write) {
     const Instant start_time = get_time();
-    if (const Status status = co_await area_.write_ring(position, bytes, durability); !status) {
-      spdlog::debug("write of journal record {} failed: {}", sequence, status.error().to_string());
+    const auto [address, offset, length] = write.part;
+    const ByteSpan bytes = ByteSpan(*write.buffer).subspan(offset, length);
+    if (const Status status = co_await device_.write(address, bytes, write.durability); !status) {
+      spdlog::debug("write of journal record {} failed: {}", write.last_sequence,
+                    status.error().to_string());
       co_return;
     }
-    write_latency.record(get_time() - start_time);
-    get_record(sequence).is_written = true;
-    while (!records_.empty() && records_.front().is_written) {
+    if (write.durability == Durability::kDurable) {
+      write_latency.record(get_time() - start_time);
+    }
+    --write_count_;
+    for (uint64_t sequence = write.first_sequence; sequence <= write.last_sequence; ++sequence) {
+      --get_record(sequence).pending_write_count;
+    }
+    while (offset + length == write.buffer->size() && received_sequence_ < write.last_sequence) {
+      get_record(++received_sequence_).receipt_waiters.notify_all();
+    }
+    // A volatile write counts too: it must not arrive after its ring space has been reused.
+    while (durable_.sequence < flushing_.sequence && records_.front().pending_write_count == 0) {
       retire_record();
     }
     if (issued_.sequence < get_appended_sequence()) {
@@ -294,7 +409,8 @@ class RingJournal final : public Journal {
       write_back_.add_ready(std::move(entry.update));
     }
     undurable_bytes_ -= record.body_bytes;
-    durable_ = {durable_.sequence + 1, durable_.position + get_record_bytes(record.body_bytes)};
+    last_durable_position_ = durable_.position;
+    durable_ = {durable_.sequence + 1, durable_.position + record.encoded->size()};
     records_.pop_front();
     if (checkpoint_deadline_ == Instant::max()) {
       checkpoint_deadline_ = get_time() + options_.checkpoint_interval;
@@ -355,13 +471,20 @@ class RingJournal final : public Journal {
 
   Boundary checkpoint_;
   Boundary durable_;
+  Boundary flushing_;
   Boundary issued_;
+  uint64_t last_durable_position_ = 0;  // The start of the last durable record.
+  uint64_t received_sequence_ = 0;
+  uint64_t last_volatile_sequence_ = 0;
+  // The last records that are to be received and to be durable as soon as possible.
+  uint64_t receipt_target_ = 0;
+  uint64_t durability_target_ = 0;
+  uint64_t write_count_ = 0;    // In flight.
   std::deque<Record> records_;  // Those after durable_.
   uint64_t undurable_bytes_ = 0;
 
   bool has_open_record_ = false;
   boost::unordered_flat_map<uint64_t, size_t> open_entry_indexes_;  // By address.
-  Instant commit_deadline_;
   WaitQueue commit_waiters_;
 
   Instant checkpoint_deadline_ = Instant::max();
@@ -390,9 +513,9 @@ Task<Result<std::unique_ptr<Journal>>> Journal::open(BlockDevice& device,
                                                      const Superblock& superblock, uint32_t slot,
                                                      Options options) {
   // Overwriting the header of an open journal would discard acknowledged records.
-  CO_TRY(co_await read_outcome(device, superblock, slot));
+  const JournalOutcome previous = CO_TRY(co_await read_outcome(device, superblock, slot));
   const JournalArea area(device, superblock, slot);
-  const JournalHeader header{.journal_id = generate_random() % UINT64_MAX + 1,
+  const JournalHeader header{.journal_id = generate_journal_id(previous.journal_id),
                              .state = JournalState::kOpen};
   CO_TRY(co_await area.write_header(header));
   co_return std::make_unique<RingJournal>(device, area, header.journal_id, options);

@@ -3,16 +3,17 @@
 // One node's write-ahead journal, and the write-back of what it holds.
 //
 // Transactions join the open record, which keeps the last image of each address and is atomic.
-// Records become durable in sequence order, several in flight at once. An image goes to its home
-// address only after its record is durable, and an owner's file data goes home before its pages.
+// A record is first *received* by the array, and then survives this node's fence or crash. Once it
+// is *durable* it also survives the array's. Both happen in sequence order, with several writes in
+// flight at once. An image goes to its home address only after its record is durable, and an
+// owner's file data goes home before its pages.
 // Nothing here takes a lock. After a write or flush fails, the waits below never return: the
 // caller learns of the failure from its block client and destroys the journal.
 
 #include <chrono>
 #include <memory>
 
-#include "block/block_device.h"
-#include "format/superblock.h"
+#include "journal/journal_tail.h"
 #include "runtime/scheduler.h"
 
 namespace tandemfs {
@@ -41,7 +42,7 @@ struct JournalOutcome {
 class Journal {
  public:
   struct Options {
-    // Longest time that a record stays open if nobody waits for it.
+    // Longest time before the durable write of a record starts, if nobody waits for that.
     Duration commit_delay = std::chrono::milliseconds(20);
     // Longest time between a commit and its checkpoint, unless the ring fills sooner.
     Duration checkpoint_interval = std::chrono::seconds(5);
@@ -51,7 +52,7 @@ class Journal {
   static Task<Result<JournalOutcome>> read_outcome(BlockDevice& device,
                                                    const Superblock& superblock, uint32_t slot);
 
-  // Durably starts an empty journal with a new random, nonzero id. Sequences start at 1.
+  // Durably starts an empty journal with a new, nonzero id. Sequences start at 1.
   static Task<Result<std::unique_ptr<Journal>>> open(BlockDevice& device,
                                                      const Superblock& superblock, uint32_t slot,
                                                      Options options);
@@ -67,11 +68,18 @@ class Journal {
 
   // The sequence of the latest append, or 0.
   virtual uint64_t get_appended_sequence() const = 0;
+  virtual uint64_t get_received_sequence() const = 0;
+  // The last record that is durable, or will become so without further delay.
+  virtual uint64_t get_committing_sequence() const = 0;
   virtual uint64_t get_durable_sequence() const = 0;
-  // Starts the write of record `sequence` if it is open, whatever else is in flight.
+  // Each starts the write that record `sequence` needs, whatever else is in flight. A receipt takes
+  // one round trip and waits for no flush.
+  virtual Task<> wait_until_received(uint64_t sequence) = 0;
   virtual Task<> wait_until_durable(uint64_t sequence) = 0;
-  // The same wait, except that an open record stays open.
+  // As wait_until_durable, except that it starts no write.
   virtual Task<> wait_without_commit(uint64_t sequence) = 0;
+
+  virtual JournalTail copy_tail() const = 0;
 
   // The sequence of the owner's latest update, or 0 if all its updates are home.
   virtual uint64_t get_dirty_sequence(uint64_t owner) const = 0;

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <boost/container/small_vector.hpp>
 
 #include "journal/batch_io.h"
 
@@ -13,26 +12,18 @@ namespace {
 // Small enough that the server reads one part while it sends another.
 constexpr uint64_t kMaxReadBytes = 512 * kKibibyte;
 
-// One request: `length` bytes at `offset` of the caller's buffer.
-struct RingPart {
-  uint64_t address = 0;
-  uint64_t offset = 0;
-  uint64_t length = 0;
-};
+}  // namespace
 
-auto split_transfer(const JournalArea& area, uint64_t position, uint64_t length,
-                    uint64_t max_part_bytes) {
-  boost::container::small_vector<RingPart, 2> parts;
+JournalArea::RingParts JournalArea::split_transfer(uint64_t position, uint64_t length,
+                                                   uint64_t max_part_bytes) const {
+  RingParts parts;
   for (uint64_t offset = 0; offset < length; offset += parts.back().length) {
-    const uint64_t bytes_to_wrap =
-        area.get_ring_bytes() - (position + offset) % area.get_ring_bytes();
-    parts.push_back({area.get_ring_address(position + offset), offset,
+    const uint64_t bytes_to_wrap = get_ring_bytes() - (position + offset) % get_ring_bytes();
+    parts.push_back({get_ring_address(position + offset), offset,
                      std::min({length - offset, bytes_to_wrap, max_part_bytes})});
   }
   return parts;
 }
-
-}  // namespace
 
 Task<Result<JournalHeader>> JournalArea::read_header() const {
   if (slot_ >= superblock_.slot_count) {
@@ -51,7 +42,7 @@ Task<Status> JournalArea::write_header(JournalHeader header) const {
 }
 
 Task<Status> JournalArea::read_ring(uint64_t position, std::span<uint8_t> output) const {
-  const auto parts = split_transfer(*this, position, output.size(), kMaxReadBytes);
+  const auto parts = split_transfer(position, output.size(), kMaxReadBytes);
   const auto read_part = [&](size_t index) -> Task<Status> {
     const RingPart& part = parts[index];
     const Bytes bytes = CO_TRY(co_await device_.read(part.address, part.length));
@@ -63,7 +54,7 @@ Task<Status> JournalArea::read_ring(uint64_t position, std::span<uint8_t> output
 
 Task<Status> JournalArea::write_ring(uint64_t position, ByteSpan bytes,
                                      Durability durability) const {
-  const auto parts = split_transfer(*this, position, bytes.size(), BlockDevice::kMaxTransferBytes);
+  const auto parts = split_transfer(position, bytes.size());
   const auto write_part = [&](size_t index) {
     const RingPart& part = parts[index];
     return device_.write(part.address, bytes.subspan(part.offset, part.length), durability);

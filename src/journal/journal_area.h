@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+
 #include "block/block_device.h"
 #include "format/journal_format.h"
 
@@ -9,6 +11,14 @@ namespace tandemfs {
 // size, and a transfer that crosses the ring's end becomes two concurrent requests.
 class JournalArea {
  public:
+  // One request: `length` bytes at `offset` of the caller's buffer.
+  struct RingPart {
+    uint64_t address = 0;
+    uint64_t offset = 0;
+    uint64_t length = 0;
+  };
+  using RingParts = boost::container::small_vector<RingPart, 2>;
+
   JournalArea(BlockDevice& device, const Superblock& superblock, uint32_t slot)
       : device_(device), superblock_(superblock), slot_(slot) {}
 
@@ -18,6 +28,9 @@ class JournalArea {
   uint64_t get_ring_address(uint64_t position) const {
     return superblock_.get_journal_ring_offset(slot_) + position % get_ring_bytes();
   }
+
+  RingParts split_transfer(uint64_t position, uint64_t length,
+                           uint64_t max_part_bytes = BlockDevice::kMaxTransferBytes) const;
 
   Task<Result<JournalHeader>> read_header() const;
   // Durable on return.

@@ -26,13 +26,13 @@ Gauge admission_gauge("node.is_admitted");
 class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
  public:
   MembershipClientImpl(Network& network, ClusterConfig config, uint32_t node_id,
-                       ReplayFunction replay, TrimFunction trim)
+                       ReplayFunction replay, RestoreFunction restore)
       : network_(network),
         config_(std::move(config)),
         timing_{config_.lease},
         node_id_(node_id),
         replay_(std::move(replay)),
-        trim_(std::move(trim)) {
+        restore_(std::move(restore)) {
     if (validate_cluster_config(config_)) {
       for (uint32_t server_id = 0; server_id < config_.lock_servers.size(); ++server_id) {
         links_.emplace_back(network_, config_, server_id, views_, static_cast<Owner&>(*this));
@@ -212,8 +212,8 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
     const std::unique_ptr<BlockClient> device =
         CO_TRY(co_await BlockClient::connect(network_, config_.block_server, timing_.peer_timeout));
     CO_TRY(co_await device->register_writer(ticket.registration));
-    if (ticket.is_trim != 0) {
-      co_return co_await trim_(*device, static_cast<uint32_t>(ticket.journal_slot));
+    if (ticket.is_restoration != 0) {
+      co_return co_await restore_(*device);
     }
     std::optional<uint32_t> slot;
     if (ticket.journal_slot != kAllJournals) {
@@ -227,7 +227,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   const MembershipTiming timing_;
   const uint32_t node_id_;
   const ReplayFunction replay_;
-  const TrimFunction trim_;
+  const RestoreFunction restore_;
   const uint64_t instance_ = generate_random();
 
   ViewTracker views_;
@@ -252,9 +252,9 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
 
 std::unique_ptr<MembershipClient> MembershipClient::create(Network& network, ClusterConfig config,
                                                            uint32_t node_id, ReplayFunction replay,
-                                                           TrimFunction trim) {
+                                                           RestoreFunction restore) {
   return std::make_unique<MembershipClientImpl>(network, std::move(config), node_id,
-                                                std::move(replay), std::move(trim));
+                                                std::move(replay), std::move(restore));
 }
 
 }  // namespace tandemfs

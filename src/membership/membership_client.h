@@ -11,8 +11,9 @@ namespace tandemfs {
 // is registered for this replay alone.
 using ReplayFunction = std::function<Task<Status>(BlockDevice&, std::optional<uint32_t> slot)>;
 
-// Shortens the journal of node `slot` ahead of the replay of all journals.
-using TrimFunction = std::function<Task<Status>(BlockDevice&, uint32_t slot)>;
+// Prepares this node's own journal for the replay of all journals: writes again the records that
+// the block server may have lost, and shortens it. Fails with EUCLEAN if durable ones are lost.
+using RestoreFunction = std::function<Task<Status>(BlockDevice&)>;
 
 // A node process's link to the coordinator. It outlives the node's admissions, and replays
 // journals on the coordinator's request whether or not the node is currently admitted.
@@ -20,7 +21,7 @@ class MembershipClient {
  public:
   static std::unique_ptr<MembershipClient> create(Network& network, ClusterConfig config,
                                                   uint32_t node_id, ReplayFunction replay,
-                                                  TrimFunction trim);
+                                                  RestoreFunction restore);
   virtual ~MembershipClient() = default;
 
   // Abandons the previous admission, under which the caller must already have stopped answering,

@@ -88,7 +88,8 @@ inline constexpr uint64_t kAllJournals = UINT64_MAX;
 struct ReplayTicket {
   Registration registration;
   uint64_t journal_slot = 0;  // Or kAllJournals.
-  uint64_t is_trim = 0;       // Nonzero to trim the journal instead of replaying it.
+  uint64_t is_restoration =
+      0;  // Nonzero to restore the node's own journal instead of replaying it.
 };
 
 struct ReplayResult {

@@ -10,7 +10,8 @@
 // 3. A recovering node becomes absent only after a successful replay under the latest fence that
 //    this coordinator made of its slot.
 // 4. After a block-server restart, nobody is admitted until all earlier leases have ended and all
-//    journals have been replayed.
+//    journals have been replayed. Before that replay, each node that can be reached within its
+//    lease restores the records that the block server had only received.
 //
 // All progress is in the view record. A successor repeats an unfinished recovery from the fence.
 
@@ -93,7 +94,8 @@ NodeManager::NodeManager(ServerContext& context, ViewPublisher& publisher,
   const Duration now = get_listening_time();
   const bool has_unknown_leases = !predecessor.record || draft_.has_stale_leases != 0;
   for (uint32_t node_id = 0; node_id < context_.slot_count; ++node_id) {
-    if (has_unknown_leases || draft_.is_active(node_id)) {
+    // A recovering node has no lease, but may have records to restore.
+    if (has_unknown_leases || draft_.view.nodes[node_id].state != NodeState::kAbsent) {
       slots_[node_id].lease_end = now + lease_wait;
     }
     slots_[node_id].reclaim_pause_end = now + context_.timing.max_reclaim_pause;
@@ -109,15 +111,14 @@ NodeManager::NodeManager(ServerContext& context, ViewPublisher& publisher,
 
 void NodeManager::void_admissions(const std::optional<ViewRecord>& previous) {
   for (uint32_t node_id = 0; node_id < context_.slot_count; ++node_id) {
-    if (draft_.is_active(node_id)) {
+    const bool is_absent = draft_.view.nodes[node_id].state == NodeState::kAbsent;
+    if (!is_absent) {
       slots_[node_id].stale_join_token = draft_.join_tokens[node_id];
     }
-    if (!previous || draft_.view.nodes[node_id].state != NodeState::kAbsent) {
+    if (!previous || !is_absent) {
       draft_.has_recent_failure[node_id] = 1;
+      draft_.has_stale_leases = 1;
     }
-  }
-  if (!previous || previous->count_active_nodes() > 0) {
-    draft_.has_stale_leases = 1;
   }
   // A block that was corrupted without a restart of the block server has fenced nobody.
   draft_.has_unfenced_nodes = previous ? 0 : 1;
@@ -131,7 +132,6 @@ void NodeManager::handle_heartbeat(const Heartbeat& heartbeat) {
   if (draft_.view.needs_full_replay != 0) {
     if (slot.stale_join_token && heartbeat.has_abandoned(*slot.stale_join_token)) {
       slot.lease_end = {};
-      stale_lease_releases_.notify_all();
     }
     return;
   }
@@ -313,12 +313,8 @@ Task<> NodeManager::recover_volume(const char* reason) {
     co_await fence_scope.join();
     draft_.has_unfenced_nodes = 0;
   }
-  // A fenced node writes nothing, so this need not wait for its lease.
-  co_await trim_journals();
-  if (draft_.has_stale_leases != 0) {
-    co_await wait_for_stale_leases();
-    draft_.has_stale_leases = 0;
-  }
+  co_await restore_journals();
+  draft_.has_stale_leases = 0;
   const uint32_t replayer = co_await replay_until_complete(std::nullopt);
   if (report) {
     report->finish(replayer);
@@ -332,33 +328,19 @@ Task<> NodeManager::recover_volume(const char* reason) {
   admit_waiting_nodes();
 }
 
-// The trims share the slot of the full replay, whose fence therefore ends any that is late.
-Task<> NodeManager::trim_journals() {
-  std::vector<uint32_t> node_ids;
-  for (uint32_t node_id = 0; node_id < context_.slot_count; ++node_id) {
-    if (slots_[node_id].stale_join_token) {
-      node_ids.push_back(node_id);
-    }
-  }
-  if (node_ids.size() < 2) {
-    co_return;
-  }
+// Returns once all stale leases have ended. The restorations share the slot of the full replay,
+// whose fence therefore ends any that is late.
+Task<> NodeManager::restore_journals() {
+  stale_lease_wait_counter.add(draft_.has_stale_leases);
   const Instant start_time = get_time();
   const Registration registration = co_await fence_slot(kFullReplaySlot);
   co_await publisher_.commit_draft();
-  co_await dispatcher_.trim_journals(std::move(node_ids), registration);
-  spdlog::info("the nodes trimmed their journals in {} ms",
+  co_await dispatcher_.restore_journals(registration, [this] {
+    return std::ranges::any_of(
+        slots_, [now = get_listening_time()](const Slot& slot) { return now < slot.lease_end; });
+  });
+  spdlog::info("the nodes restored their journals, and their leases ended, in {} ms",
                to_milliseconds(get_time() - start_time));
-}
-
-Task<> NodeManager::wait_for_stale_leases() {
-  stale_lease_wait_counter.add();
-  spdlog::info("waiting for the leases of the fenced nodes to end");
-  for (const Slot& slot : slots_) {
-    while (get_listening_time() < slot.lease_end) {
-      co_await stale_lease_releases_.wait_for(context_.timing.tick_interval);
-    }
-  }
 }
 
 Task<uint32_t> NodeManager::replay_until_complete(std::optional<uint32_t> node_id) {

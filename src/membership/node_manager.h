@@ -46,8 +46,7 @@ class NodeManager {
   Task<> recover_node(uint32_t node_id, std::string reason);
   // `reason` is null if no node has lost its admission.
   Task<> recover_volume(const char* reason);
-  Task<> trim_journals();
-  Task<> wait_for_stale_leases();
+  Task<> restore_journals();
   // Evaluates to the id of the replayer.
   Task<uint32_t> replay_until_complete(std::optional<uint32_t> node_id);
   Task<Registration> fence_slot(uint32_t slot);
@@ -61,7 +60,6 @@ class NodeManager {
   ReplayDispatcher& dispatcher_;
   ViewRecord& draft_;
   std::array<Slot, kMaxNodeCount> slots_;
-  WaitQueue stale_lease_releases_;
   RecoveryHistory history_;
   TaskScope scope_;
 };

@@ -1,8 +1,9 @@
 #include "membership/replay_dispatcher.h"
 
-#include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "runtime/task_scope.h"
 
@@ -16,20 +17,54 @@ Task<Result<uint32_t>> ReplayDispatcher::dispatch_ticket(ReplayTicket ticket) {
   co_return co_await run_assignment(*peer_id, ticket);
 }
 
-Task<> ReplayDispatcher::trim_journals(std::vector<uint32_t> node_ids, Registration registration) {
-  // A journal that is not trimmed only takes longer to replay.
-  const auto trim = [&](PeerTable::PeerId peer_id, uint32_t node_id) -> Task<> {
-    std::ignore = co_await run_assignment(peer_id, {registration, node_id, /*is_trim=*/1});
+Task<> ReplayDispatcher::restore_journals(Registration registration,
+                                          std::function<bool()> is_node_expected) {
+  std::set<PeerTable::PeerId> started_peer_ids;
+  size_t finished_count = 0;
+  const auto restore = [&](PeerTable::PeerId peer_id, uint32_t node_id) -> Task<> {
+    co_await restore_journal(peer_id, {registration, node_id, /*is_restoration=*/1});
+    ++finished_count;
+    changes_.notify_all();
   };
   TaskScope scope;
-  for (const auto& [peer_id, peer] : context_.peers.get_peers()) {
-    if (peer.is_node() &&
-        context_.peers.has_heartbeat_within(peer, context_.timing.recent_heartbeat_age) &&
-        std::erase(node_ids, peer.heartbeat.id) > 0) {
-      scope.spawn(trim(peer_id, peer.heartbeat.id));
+  while (true) {
+    for (const auto& [peer_id, peer] : context_.peers.get_peers()) {
+      if (peer.is_node() && peer.heartbeat.id < context_.slot_count &&
+          context_.peers.has_heartbeat_within(peer, context_.timing.recent_heartbeat_age) &&
+          started_peer_ids.insert(peer_id).second) {
+        scope.spawn(restore(peer_id, peer.heartbeat.id));
+      }
+    }
+    if (finished_count == started_peer_ids.size() && !is_node_expected()) {
+      co_return;
+    }
+    co_await changes_.wait();
+  }
+}
+
+Task<> ReplayDispatcher::restore_journal(PeerTable::PeerId peer_id, ReplayTicket ticket) {
+  const MembershipTiming& timing = context_.timing;
+  Instant deadline = get_time() + timing.peer_timeout;
+  while (true) {
+    const Result<uint32_t> result = co_await run_assignment(peer_id, ticket);
+    if (result) {
+      co_return;
+    }
+    if (result.error().code == EUCLEAN) {
+      spdlog::error(
+          "no node is admitted, because the volume lacks durable writes of node {}; serve the "
+          "current image, or stop all nodes to accept this one",
+          ticket.journal_slot);
+      co_await sleep_for(timing.lease);
+      deadline = get_time() + timing.peer_timeout;
+    } else if (context_.peers.find_peer(peer_id) != nullptr && get_time() < deadline) {
+      co_await sleep_for(timing.retry_interval);
+    } else {
+      spdlog::warn("node {} has not restored its journal: {}", ticket.journal_slot,
+                   result.error().to_string());
+      co_return;
     }
   }
-  co_await scope.join();
 }
 
 Task<Result<uint32_t>> ReplayDispatcher::run_assignment(PeerTable::PeerId peer_id,

@@ -14,9 +14,11 @@ class ReplayDispatcher {
   // may then still be writing, so the ticket's slot must be fenced before another attempt.
   Task<Result<uint32_t>> dispatch_ticket(ReplayTicket ticket);
 
-  // Has each connected process of `node_ids` trim its own journal under `registration`, and waits
-  // until all have finished or failed. Fence the registration's slot afterwards.
-  Task<> trim_journals(std::vector<uint32_t> node_ids, Registration registration);
+  // Has each node process restore its own journal under `registration`: those that are connected,
+  // and those that connect while `is_node_expected` holds. Waits until all have finished or failed,
+  // and for as long as one finds that the volume has lost durable writes. Fence the registration's
+  // slot afterwards.
+  Task<> restore_journals(Registration registration, std::function<bool()> is_node_expected);
 
   void handle_result(const ReplayResult& result);
   // Call after a heartbeat and at each tick.
@@ -29,6 +31,7 @@ class ReplayDispatcher {
     std::optional<int> error_code;
   };
 
+  Task<> restore_journal(PeerTable::PeerId peer_id, ReplayTicket ticket);
   std::optional<PeerTable::PeerId> select_replayer();
   Task<Result<uint32_t>> run_assignment(PeerTable::PeerId peer_id, ReplayTicket ticket);
   Task<Status> wait_for_result(const Assignment& assignment);

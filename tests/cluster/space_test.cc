@@ -103,32 +103,5 @@ TEST_F(SpaceTest, OrphansAndReservationsOfADeadNodeAreReclaimed) {
   expect_all_space_is_usable(0);
 }
 
-TEST_F(SpaceTest, FileThatARejoinRecreatedElsewhereIsFreedAfterARemoteUnlink) {
-  start_small_cluster("256M");
-  std::filesystem::create_directory(get_mount(1) / "own");
-  ASSERT_EQ(fsync(open_file(get_mount(1) / "own/first", O_WRONLY | O_CREAT).get()), 0);
-  // The creation cannot commit, and node 0 uses its address while node 1 is expelled.
-  // With O_EXCL, a child process that closes its inherited descriptor sends node 1 no FLUSH.
-  pause_process("block");
-  FileDescriptor file = open_file(get_mount(1) / "own/file", O_WRONLY | O_CREAT | O_EXCL);
-  pause_process("node-1");
-  signal_process("block", SIGKILL);
-  wait_for_process_exit("block");
-  Subprocess restart(make_tandemfs_command({"cluster", "up", get_directory()}));
-  ASSERT_TRUE(wait_until_node_is_absent(1));
-  fill_with_data(get_mount(0) / "large");
-  for (int index = 0; try_open(get_mount(0) / std::to_string(index), O_CREAT) == 0; ++index) {
-  }
-  ASSERT_EQ(unlink((get_mount(0) / "large").c_str()), 0);
-  signal_process("node-1", SIGCONT);
-  EXPECT_EQ(restart.wait_for_exit().exit_code, 0);
-
-  ASSERT_EQ(try_write(file, generate_data(initial_free_bytes / 3, 1)), 0);
-  ASSERT_EQ(query_counter("node-1", "fs.inodes_recreated_elsewhere"), 1);
-  file = FileDescriptor();
-  ASSERT_EQ(unlink((get_mount(0) / "own/file").c_str()), 0);
-  expect_all_space_is_usable(0);
-}
-
 }  // namespace
 }  // namespace tandemfs

@@ -115,7 +115,7 @@ Task<> TestCluster::run_node(TestNode& node, ClusterConfig node_config) {
       [this, &node](BlockDevice& device, std::optional<uint32_t> slot) {
         return replay_markers(node, device, slot);
       },
-      [this](BlockDevice&, uint32_t) -> Task<Status> {
+      [this](BlockDevice&) -> Task<Status> {
         co_await sleep_for(replay_duration / 10);
         co_return Status();
       });
