@@ -55,6 +55,9 @@ class CheckerTest : public testing::Test {
     operation.renamed.source.number = file;
     return operation;
   }
+  void unlink(uint32_t node, const std::string& name) {
+    run(make_path_operation(OperationType::kUnlink, node, name));
+  }
   void append(uint32_t node, FileTag file, uint64_t end_offset) {
     run({.type = OperationType::kWrite,
          .node = node,
@@ -66,6 +69,20 @@ class CheckerTest : public testing::Test {
   }
   void sync(uint32_t node, FileTag file, int error = 0) {
     run({.type = OperationType::kSync, .node = node, .file = file, .error = error});
+  }
+  void close(uint32_t node, FileTag file, int error = 0, Timestamp open_time = {}) {
+    run({.type = OperationType::kClose,
+         .node = node,
+         .file = file,
+         .file_reference_time = open_time,
+         .error = error});
+  }
+  void truncate(uint32_t node, FileTag file, uint64_t size) {
+    run({.type = OperationType::kTruncate,
+         .node = node,
+         .file = file,
+         .length = size,
+         .attributes = make_attributes(file, size)});
   }
   void stat_root(uint32_t node, int64_t modification_time_ns) {
     run({.type = OperationType::kGetAttributes,
@@ -79,6 +96,18 @@ class CheckerTest : public testing::Test {
   }
   void kill_node(uint32_t node) { fail_node(node, NodeFailure::Type::kKilled); }
   void fence_node(uint32_t node) { fail_node(node, NodeFailure::Type::kRecovered); }
+  void fence_node_after_power_loss(uint32_t node) {
+    fence_node(node);
+    faults.failures.back().may_lose_records = true;
+  }
+  // Returns a file "a" of 1 byte, of which node 0 has lost an append.
+  FileTag lose_append() {
+    const FileTag file = create(1, "a");
+    append(0, file, 1);
+    fence_node(0);
+    append(1, file, 1);
+    return file;
+  }
 
   bool is_linearizable() const { return check_linearizability(history, faults).has_value(); }
 
@@ -184,20 +213,157 @@ TEST_F(CheckerTest, RenameMakesEarlierWritesDurable) {
   EXPECT_FALSE(is_linearizable());
 }
 
-TEST_F(CheckerTest, FencedNodeMustRepeatCreateWithoutConflict) {
+TEST_F(CheckerTest, FenceMustNotHideCreateEvenIfNodeCrashesLater) {
   create(0, "a");
   fence_node(0);
   lookup(1, "a", kNoFile);
+  EXPECT_FALSE(is_linearizable());
+  kill_node(0);
+  EXPECT_FALSE(is_linearizable());
+}
+
+TEST_F(CheckerTest, ExclusiveCreateMustExcludeAnotherAcrossFence) {
+  create(0, "a");
+  fence_node(0);
+  create(1, "a");
+  EXPECT_FALSE(is_linearizable());
+}
+
+TEST_F(CheckerTest, FenceMustNotHideUnlink) {
+  const FileTag file = create(1, "a");
+  unlink(0, "a");
+  fence_node(0);
   EXPECT_TRUE(is_linearizable());
+  lookup(1, "a", file);
+  EXPECT_FALSE(is_linearizable());
+}
+
+TEST_F(CheckerTest, FenceMustNotHideChangeOfMode) {
+  const FileTag file = create(1, "a");
+  Attributes attributes = make_attributes(file);
+  attributes.mode = S_IFREG | 0600;
+  run({.type = OperationType::kChangeMode,
+       .file = file,
+       .permissions = 0600,
+       .attributes = attributes});
+  fence_node(0);
+  EXPECT_TRUE(is_linearizable());
+  lookup(1, "a", file);
+  EXPECT_FALSE(is_linearizable());
+}
+
+TEST_F(CheckerTest, FenceMustNotHideXattr) {
+  const FileTag file = create(1, "a");
+  run({.type = OperationType::kSetXattr, .file = file, .xattr_checksum = 7});
+  fence_node(0);
+  EXPECT_TRUE(is_linearizable());
+  run({.type = OperationType::kGetXattr, .node = 1, .file = file, .error = ENODATA});
+  EXPECT_FALSE(is_linearizable());
+}
+
+TEST_F(CheckerTest, FenceMustNotHideTruncation) {
+  const FileTag file = create(1, "a");
+  truncate(0, file, 5);
+  fence_node(0);
+  EXPECT_TRUE(is_linearizable());
+  lookup(1, "a", file, 0);
+  EXPECT_FALSE(is_linearizable());
+}
+
+TEST_F(CheckerTest, FenceMustNotHideClosedWrite) {
+  const FileTag file = create(1, "a");
+  append(0, file, 1);
+  close(0, file);
+  fence_node(0);
+  EXPECT_TRUE(is_linearizable());
+  lookup(1, "a", file, 0);
+  EXPECT_FALSE(is_linearizable());
+}
+
+TEST_F(CheckerTest, ClosedWriteMayVanishInCrash) {
+  const FileTag file = create(1, "a");
+  append(0, file, 1);
+  close(0, file);
+  kill_node(0);
+  lookup(1, "a", file, 0);
+  EXPECT_TRUE(is_linearizable());
+}
+
+TEST_F(CheckerTest, FenceMustNotChangeInodeNumber) {
+  const FileTag file = create(0, "a");
+  fence_node(0);
+  lookup(0, "a", file);
+  EXPECT_TRUE(is_linearizable());
+  history.get_operation(1).attributes.id.number += 100;
+  EXPECT_FALSE(is_linearizable());
+}
+
+TEST_F(CheckerTest, BufferedWriteMayBeInvisibleOnlyUntilItsNodeAnswers) {
+  const FileTag file = create(1, "a");
+  append(0, file, 1);
+  close(0, file, 0, take_timestamp());  // Another descriptor.
+  fence_node(0);
+  lookup(1, "a", file, 0);
+  close(0, file);
+  EXPECT_TRUE(is_linearizable());
+  lookup(1, "a", file, 0);
+  EXPECT_FALSE(is_linearizable());
+}
+
+TEST_F(CheckerTest, BufferedWriteMustNotUndoTruncationOfAnotherNode) {
+  const FileTag file = create(1, "a");
+  append(0, file, 1);
+  fence_node(0);
+  truncate(1, file, 0);
+  EXPECT_TRUE(is_linearizable());
+  lookup(0, "a", file, 1);
+  EXPECT_FALSE(is_linearizable());
+}
+
+TEST_F(CheckerTest, LostWriteMustFailClose) {
+  close(0, lose_append(), EIO);
+  EXPECT_TRUE(is_linearizable());
+  history.get_operation(history.get_operations().size() - 1).error = 0;
+  EXPECT_FALSE(is_linearizable());
+}
+
+TEST_F(CheckerTest, LostWriteMustNotFailLaterDescriptor) {
+  const FileTag file = lose_append();
+  close(0, file, EIO, take_timestamp());
+  EXPECT_FALSE(is_linearizable());
+}
+
+TEST_F(CheckerTest, RenameOfClosedFileMustNotFail) {
+  const FileTag file = create(1, "a");
+  append(0, file, 1);
+  close(0, file);
+  fence_node(0);
+  truncate(1, file, 0);
+  Operation rename = make_rename(0, "a", "b", file);
+  rename.error = EIO;
+  run(rename);
+  EXPECT_FALSE(is_linearizable());
+}
+
+TEST_F(CheckerTest, NodeThatLosesRecordInPowerLossMustCrash) {
+  create(0, "a");
+  fence_node_after_power_loss(0);
+  lookup(1, "a", kNoFile);
+  EXPECT_FALSE(is_linearizable());
+  kill_node(0);
+  EXPECT_TRUE(is_linearizable());
+}
+
+TEST_F(CheckerTest, NodeThatLosesRecordInPowerLossMustNotAnswerBeforeCrash) {
+  create(0, "a");
+  fence_node_after_power_loss(0);
   lookup(0, "a", kNoFile);
+  kill_node(0);
   EXPECT_FALSE(is_linearizable());
 }
 
 TEST_F(CheckerTest, ConflictingWriteOfFencedNodeMustFailLaterSync) {
-  const FileTag file = create(1, "a");
-  append(0, file, 1);
-  fence_node(0);
-  append(1, file, 1);
+  const FileTag file = lose_append();
   sync(0, file, EIO);
   EXPECT_TRUE(is_linearizable());
   sync(0, file);

@@ -58,10 +58,11 @@ void add_faults(Scenario& scenario, Random& random) {
   uint64_t count = random.draw_below(9);
   // Many short expulsions of nodes that survive, while they have changes that are not durable.
   if (random.draw_chance(0.3)) {
-    types = {
-        FaultType::kResetArrayConnection, FaultType::kResetArrayConnection,
-        random.draw_element(std::array{FaultType::kResetArrayConnection, FaultType::kIsolateNode,
-                                       FaultType::kPauseNode, FaultType::kArrayPowerLoss})};
+    types = {FaultType::kResetArrayConnection, FaultType::kResetArrayConnection,
+             random.draw_element(
+                 std::array{FaultType::kResetArrayConnection, FaultType::kIsolateNode,
+                            FaultType::kPauseNode, FaultType::kRestartBlockServer,
+                            FaultType::kArrayPowerLoss, FaultType::kArrayPowerLossAndPauseNode})};
     count = scenario.burst_count;
     scenario.cluster.journal.commit_delay = 40ms;
     scenario.cluster.locks.max_cached_locks *= 8;
@@ -115,6 +116,9 @@ Scenario draw_scenario(uint64_t seed) {
     for (uint32_t index = 0; index < nodes.size(); ++index) {
       nodes[index] = index % scenario.cluster.node_count;
     }
+  }
+  if (random.draw_chance(0.5)) {
+    add_workload(scenario, random, "conflict");
   }
   return scenario;
 }

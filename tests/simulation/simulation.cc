@@ -154,6 +154,9 @@ class Simulation {
       session.directories.push_back(std::move(directory));
     }
     co_await (this->*function)(session);
+    for (const Handle& inode : session.open_inodes) {
+      co_await session.client.close(inode);
+    }
   }
 
   // An audit soon after each failure shows which changes survived. Without it the search for a
@@ -186,7 +189,7 @@ class Simulation {
 
   Task<> run_audit(ClientSession& session) { co_await audit_workload(session, SIZE_MAX); }
 
-  // Any operation shows that its node has repeated the changes that a fence rolled back.
+  // Any operation shows that its node has repeated the writes that a fence rolled back.
   Task<> sync_root(ClientSession& session) { co_await session.client.sync(session.root); }
 
   Task<> remove_files(ClientSession& session) { co_await clear_directory(session, session.root); }

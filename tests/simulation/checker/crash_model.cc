@@ -31,8 +31,19 @@ bool may_be_batched(const Operation& operation) {
   return operation.type == OperationType::kWrite && operation.end_offset > 64 * kKibibyte;
 }
 
+// Whether `change` sets bytes, or a size, that a repetition of the earlier `write` could replace.
+bool changes_content(const CrashModel::Change& change, const Operation& write) {
+  const Operation& operation = *change.operation;
+  const bool is_disjoint_hole =
+      operation.type == OperationType::kPunchHole &&
+      (operation.offset >= write.end_offset ||
+       operation.offset + operation.length <= write.end_offset - write.byte_count);
+  return operation.type != OperationType::kPreallocate && !is_disjoint_hole &&
+         change.writes_any({{.key = {Field::kContent, write.file}}});
+}
+
 uint64_t hash_change(const CrashModel::Change& change, bool ignores_order) {
-  uint64_t hash = combine_hashes(change.operation->invoke_time.order, 0);
+  uint64_t hash = combine_hashes(change.operation->invoke_time.order, change.is_buffered ? 1 : 0);
   if (ignores_order) {
     return hash;
   }
@@ -71,7 +82,7 @@ void CrashModel::restore_snapshot(const Snapshot& snapshot) {
 
 bool CrashModel::has_changed_since(const Snapshot& snapshot) {
   return model_.get_store().get_undo_log().size() != snapshot.undo_log_size ||
-         state_.volatile_changes.size() != snapshot.state.volatile_changes.size();
+         state_.volatile_changes != snapshot.state.volatile_changes;
 }
 
 uint64_t CrashModel::compute_hash(bool ignores_order) {
@@ -80,8 +91,9 @@ uint64_t CrashModel::compute_hash(bool ignores_order) {
     hash += hash_change(*change, ignores_order);
   }
   for (const RolledBackChange& rolled_back : state_.rolled_back_changes) {
-    hash += combine_hashes(hash_change(*rolled_back.change, ignores_order),
-                           rolled_back.has_conflict ? 2 : 1);
+    hash += combine_hashes(
+        hash_change(*rolled_back.change, ignores_order),
+        (rolled_back.is_inode_changed ? 2 : 1) + (rolled_back.is_content_changed ? 2 : 0));
   }
   for (const auto& listing : state_.listings) {
     hash += listing->compute_hash();
@@ -168,16 +180,24 @@ void CrashModel::record_change(Change change, size_t undo_log_size, bool is_vola
   }
   update_listings(change.previous_values);
   for (RolledBackChange& rolled_back : state_.rolled_back_changes) {
-    if (rolled_back.change->operation->node != operation.node) {
-      const std::set<FileTag> files = get_changed_files(*rolled_back.change);
-      rolled_back.has_conflict |= rolled_back.change->conflicts_with(change) ||
-                                  std::ranges::any_of(get_changed_files(change), [&](FileTag file) {
-                                    return files.contains(file);
-                                  });
+    const Operation& write = *rolled_back.change->operation;
+    if (write.node != operation.node) {
+      rolled_back.is_inode_changed |= get_changed_files(change).contains(write.file);
+      rolled_back.is_content_changed |= changes_content(change, write);
     }
   }
   if (is_volatile) {
     state_.volatile_changes.push_back(std::make_shared<Change>(std::move(change)));
+  }
+}
+
+void CrashModel::close_descriptor(const Operation& close) {
+  for (auto& change : state_.volatile_changes) {
+    if (change->is_buffered && change->operation->get_descriptor() == close.get_descriptor()) {
+      auto closed = std::make_shared<Change>(*change);
+      closed->is_buffered = false;
+      change = std::move(closed);
+    }
   }
 }
 
@@ -188,6 +208,9 @@ bool CrashModel::apply_operation(const Operation& operation) {
     return false;
   }
   record_change(std::move(change), undo_log_size, faults_.may_be_lost(operation));
+  if (operation.type == OperationType::kClose && operation.error == 0) {
+    close_descriptor(operation);
+  }
   return true;
 }
 
@@ -219,6 +242,7 @@ bool CrashModel::roll_back_change(size_t volatile_index, const NodeFailure& fail
   const auto position = changes.begin() + static_cast<int64_t>(volatile_index);
   std::shared_ptr<const Change> change = *position;
   if (change->operation->node != failure.node ||
+      (!change->is_buffered && !faults_.is_crash(failure)) ||
       std::any_of(position + 1, changes.end(),
                   [&](const auto& later) { return change->must_precede(*later); })) {
     return false;
@@ -248,48 +272,27 @@ void CrashModel::finish_failure(const NodeFailure& failure) {
 bool CrashModel::is_next_to_repeat(size_t rolled_back_index) const {
   const auto& changes = state_.rolled_back_changes;
   const auto position = changes.begin() + static_cast<int64_t>(rolled_back_index);
-  return std::none_of(changes.begin(), position, [&](const RolledBackChange& earlier) {
-    return earlier.change->must_precede(*position->change);
-  });
+  return position->change->is_buffered &&
+         std::none_of(changes.begin(), position, [&](const RolledBackChange& earlier) {
+           return earlier.change->must_precede(*position->change);
+         });
 }
 
-bool CrashModel::has_conflict(const RolledBackChange& rolled_back) {
-  const ModelStore& store = model_.get_store();
-  const Change& change = *rolled_back.change;
-  const auto has_other_value = [&](const KeyValue& read) {
-    return read.key.subkey == ModelKey::kAllNames ? !store.get_entries(read.key.file, 1).empty()
-                                                  : store.get(read.key) != read.value;
-  };
-  const auto is_lost = [&](FileTag file) {
-    return store.get({Field::kLostOnNode, file, change.operation->node}) != 0;
-  };
-  // Another node may have taken the space, or freed a file that is open and unlinked.
-  const FileTag file = change.operation->file;
-  const bool is_unlinked =
-      change.operation->directory == kNoFile && store.get({Field::kLinkCount, file}) == 0;
-  return rolled_back.has_conflict || faults_.may_run_out_of_space || is_unlinked ||
-         std::ranges::any_of(change.reads, has_other_value) ||
-         std::ranges::any_of(get_changed_files(change), is_lost);
+// Another node may also have taken the space, or freed a file that is open and unlinked.
+bool CrashModel::may_drop(const RolledBackChange& rolled_back) {
+  return rolled_back.is_inode_changed || faults_.may_run_out_of_space ||
+         model_.get_store().get({Field::kLinkCount, rolled_back.change->operation->file}) == 0;
 }
 
 bool CrashModel::repeat_change(size_t rolled_back_index) {
-  if (!is_next_to_repeat(rolled_back_index)) {
+  auto& changes = state_.rolled_back_changes;
+  if (!is_next_to_repeat(rolled_back_index) || changes[rolled_back_index].is_content_changed) {
     return false;
   }
-  auto& changes = state_.rolled_back_changes;
-  const std::shared_ptr<const Change> original = changes[rolled_back_index].change;
+  Change change{.operation = changes[rolled_back_index].change->operation};
   changes.erase(changes.begin() + static_cast<int64_t>(rolled_back_index));
-  const ModelStore& store = model_.get_store();
-  // It must not remove another file, or overwrite what another node has written.
-  const bool has_other_target = std::ranges::any_of(original->reads, [&](const KeyValue& read) {
-    const bool is_target = read.key.field == Field::kEntry
-                               ? !original->operation->has_opened_existing_file()
-                               : read.key.field == Field::kContent && original->writes_any({read});
-    return is_target && store.get(read.key) != read.value;
-  });
-  const size_t undo_log_size = store.get_undo_log().size();
-  Change change{.operation = original->operation};
-  if (has_other_target || !model_.reapply(*change.operation, change.reads)) {
+  const size_t undo_log_size = model_.get_store().get_undo_log().size();
+  if (!model_.apply(*change.operation, change.reads)) {
     return false;
   }
   record_change(std::move(change), undo_log_size, true);
@@ -297,24 +300,23 @@ bool CrashModel::repeat_change(size_t rolled_back_index) {
 }
 
 bool CrashModel::drop_change(size_t rolled_back_index) {
-  auto& changes = state_.rolled_back_changes;
-  const RolledBackChange dropped = changes[rolled_back_index];
-  if (!is_next_to_repeat(rolled_back_index) || !has_conflict(dropped)) {
+  const RolledBackChange dropped = state_.rolled_back_changes[rolled_back_index];
+  if (!is_next_to_repeat(rolled_back_index) || !may_drop(dropped)) {
     return false;
   }
-  changes.erase(changes.begin() + static_cast<int64_t>(rolled_back_index));
-  const uint32_t node = dropped.change->operation->node;
-  for (const KeyValue& write : dropped.change->previous_values) {
-    if (write.key.field == Field::kContent || write.key.field == Field::kPermissions ||
-        write.key.field == Field::kXattr) {
-      model_.get_store().set({Field::kLostOnNode, write.key.file, node}, dropped.failure_order);
-      // The node's later writes to the file are lost with it.
-      std::erase_if(changes, [&](const RolledBackChange& later) {
-        return later.change->operation->node == node &&
-               later.change->writes_any({{.key = {Field::kContent, write.key.file}}});
-      });
+  const Operation& write = *dropped.change->operation;
+  ModelStore& store = model_.get_store();
+  store.set({Field::kLostOnNode, write.file, write.node}, dropped.failure_order);
+  store.set({Field::kIsIncomplete, write.file, write.node}, dropped.failure_order);
+  // The node's later writes to the file are lost with it.
+  std::erase_if(state_.rolled_back_changes, [&](const RolledBackChange& rolled_back) {
+    const Operation& lost = *rolled_back.change->operation;
+    if (!rolled_back.change->is_buffered || lost.node != write.node || lost.file != write.file) {
+      return false;
     }
-  }
+    store.set({Field::kHasLostWrite, lost.file, lost.get_descriptor()}, 1);
+    return true;
+  });
   return true;
 }
 

@@ -1,13 +1,16 @@
 #pragma once
 
-// The reference model extended by node failures (promise P3) and by listings.
+// The reference model extended by node failures (promises P3 and P6) and by listings.
 //
 // A change is *volatile* from the moment it is applied until another node observes it, or a
 // durable operation of its node depends on it or starts after it returned. Only changes for which
 // FaultLog::may_be_lost holds start out volatile. When a node fails, a suffix of its volatile
-// changes is rolled back, each one whole. If the process survives, it repeats them in order
-// before any new operation. One that conflicts with what happened meanwhile may instead be
-// dropped, which makes its file fail with EIO on that node.
+// changes is rolled back, each one whole, and the node answers nothing while one is rolled back.
+//
+// A node that survives can have only *buffered* writes rolled back: those whose descriptor has not
+// been closed since. It repeats them in order, unless another node has changed the file's content
+// meanwhile. If another node has changed the inode in any way, it may instead drop them, which
+// makes the file fail with EIO on that node.
 
 #include <memory>
 
@@ -22,6 +25,7 @@ class CrashModel {
     const Operation* operation = nullptr;
     ReadSet reads;
     std::vector<KeyValue> previous_values;
+    bool is_buffered = operation->type == OperationType::kWrite;
 
     bool writes_any(const std::vector<KeyValue>& keys) const;
     bool conflicts_with(const Change& other) const;
@@ -30,7 +34,9 @@ class CrashModel {
   struct RolledBackChange {
     std::shared_ptr<const Change> change;
     uint64_t failure_order = 0;
-    bool has_conflict = false;
+    // By another node, since the rollback.
+    bool is_inode_changed = false;
+    bool is_content_changed = false;
   };
   // Everything but the store, which has its own undo log. Changes are in the order of application.
   struct TransientState {
@@ -68,7 +74,8 @@ class CrashModel {
  private:
   bool has_rolled_back_changes(uint32_t node) const;
   bool is_next_to_repeat(size_t rolled_back_index) const;
-  bool has_conflict(const RolledBackChange& rolled_back);
+  bool may_drop(const RolledBackChange& rolled_back);
+  void close_descriptor(const Operation& close);
   void commit_changes(const std::function<bool(const Change&)>& is_selected);
   void record_change(Change change, size_t undo_log_size, bool is_volatile);
   void update_listings(const std::vector<KeyValue>& previous_values);

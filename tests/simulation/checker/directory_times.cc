@@ -70,13 +70,13 @@ class DirectoryTimeCheck {
     });
   }
 
-  // A change that a rejoin may repeat has no known end.
+  // A crash may interrupt or undo the change.
   Duration get_latest_effect_time(const Operation& change) const {
-    if (change.return_time) {
-      return faults_.may_be_lost(change) ? Duration::max() : change.return_time->time;
+    if (change.return_time && !faults_.may_be_lost(change)) {
+      return change.return_time->time;
     }
-    const NodeFailure* failure = faults_.find_interruption(change);
-    return failure == nullptr ? Duration::max() : failure->timestamp.time;
+    const NodeFailure* kill = faults_.find_next_kill(change.node, change.invoke_time);
+    return kill == nullptr ? Duration::max() : kill->timestamp.time;
   }
 
   bool is_quiet(const Operation& first, const Operation& second) const {
@@ -104,10 +104,6 @@ Status check_directory_times(const History& history, const FaultLog& faults) {
     } else if (may_change_entries(operation)) {
       directories[operation.directory].possible_changes.push_back(&operation);
       directories[operation.target_directory].possible_changes.push_back(&operation);
-      // A directory that a rejoin creates again has a new time.
-      if (operation.type == OperationType::kCreate && faults.may_be_lost(operation)) {
-        directories[operation.file].possible_changes.push_back(&operation);
-      }
     }
   }
   for (const auto& [directory, accesses] : directories) {

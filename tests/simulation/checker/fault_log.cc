@@ -6,8 +6,7 @@ namespace tandemfs {
 
 bool FaultLog::is_impaired(uint32_t node, Duration start, Duration end) const {
   return std::ranges::any_of(impairments, [&](const Impairment& impairment) {
-    return impairment.node.value_or(node) == node && impairment.start <= end &&
-           start <= impairment.end;
+    return impairment.affects(node, start, end);
   });
 }
 
@@ -18,12 +17,21 @@ const NodeFailure* FaultLog::find_next_failure(uint32_t node, Timestamp timestam
   return failure == failures.end() ? nullptr : &*failure;
 }
 
-const NodeFailure* FaultLog::find_interruption(const Operation& operation) const {
-  const NodeFailure* failure = find_next_failure(operation.node, operation.invoke_time);
+const NodeFailure* FaultLog::find_next_kill(uint32_t node, Timestamp timestamp) const {
+  const NodeFailure* failure = find_next_failure(node, timestamp);
   while (failure != nullptr && failure->type != NodeFailure::Type::kKilled) {
-    failure = find_next_failure(operation.node, failure->timestamp);
+    failure = find_next_failure(node, failure->timestamp);
   }
-  return operation.return_time ? nullptr : failure;
+  return failure;
+}
+
+const NodeFailure* FaultLog::find_interruption(const Operation& operation) const {
+  return operation.return_time ? nullptr : find_next_kill(operation.node, operation.invoke_time);
+}
+
+bool FaultLog::is_crash(const NodeFailure& failure) const {
+  return failure.type == NodeFailure::Type::kKilled ||
+         (failure.may_lose_records && find_next_kill(failure.node, failure.timestamp) != nullptr);
 }
 
 bool FaultLog::may_have_lost_references(const Operation& operation) const {
@@ -51,12 +59,28 @@ bool FaultLog::may_have_lost_references(const Operation& operation) const {
 }
 
 bool FaultLog::may_be_lost(const Operation& operation) const {
-  if (!operation.is_mutation() || operation.is_durable_on_return() || operation.error != 0 ||
-      find_next_failure(operation.node, operation.invoke_time) == nullptr) {
+  if (!operation.is_mutation() || operation.is_durable_on_return() || operation.error != 0) {
     return false;
   }
-  return !operation.return_time || is_impaired(operation.node, operation.return_time->time,
-                                               operation.return_time->time + kCommitDeadline);
+  if (!operation.return_time) {
+    return find_interruption(operation) != nullptr;
+  }
+  const Timestamp return_time = *operation.return_time;
+  if (!is_impaired(operation.node, return_time.time, return_time.time + kCommitDeadline)) {
+    return false;
+  }
+  // The first failure after the return makes the operation durable or undoes it.
+  for (Timestamp time = operation.invoke_time; time < return_time;) {
+    const NodeFailure* failure = find_next_failure(operation.node, time);
+    if (failure == nullptr) {
+      break;
+    }
+    if (operation.type == OperationType::kWrite || is_crash(*failure)) {
+      return true;
+    }
+    time = failure->timestamp;
+  }
+  return false;
 }
 
 }  // namespace tandemfs

@@ -9,7 +9,7 @@ namespace tandemfs {
 // The end of one admission of a node.
 struct NodeFailure {
   enum class Type : uint8_t {
-    kKilled,     // The process is gone, and with it everything that was not durable.
+    kKilled,     // The process crashed, and lost everything that was not durable.
     kRecovered,  // The published view shows that its journal has been replayed.
   };
 
@@ -17,6 +17,9 @@ struct NodeFailure {
   uint32_t node = 0;
   Timestamp timestamp;
   std::optional<Duration> readmission_time;
+  // For kRecovered: the array lost unflushed writes during the admission, and another fault may
+  // have kept the node from restoring its records. If it lost a returned call, it must crash.
+  bool may_lose_records = false;
 };
 
 // A period in which an injected fault may have kept a node from committing its journal.
@@ -24,6 +27,11 @@ struct Impairment {
   std::optional<uint32_t> node;  // Unset: every node.
   Duration start{};
   Duration end{};
+  bool is_block_server_restart = false;
+
+  bool affects(uint32_t node_id, Duration first, Duration last) const {
+    return node.value_or(node_id) == node_id && start <= last && first <= end;
+  }
 };
 
 // What happened to the cluster during a run. It decides which deviations from a fault-free
@@ -49,11 +57,15 @@ struct FaultLog {
   bool is_impaired(uint32_t node, Duration start, Duration end) const;
   // Returns the first failure of `node` after `timestamp`, or null.
   const NodeFailure* find_next_failure(uint32_t node, Timestamp timestamp) const;
+  // Returns the first kill of `node` after `timestamp`, or null.
+  const NodeFailure* find_next_kill(uint32_t node, Timestamp timestamp) const;
   // Returns the kill that interrupted `operation`, or null.
   const NodeFailure* find_interruption(const Operation& operation) const;
+  // Whether `failure` may undo calls other than writes through open descriptors.
+  bool is_crash(const NodeFailure& failure) const;
   // Whether an inode that `operation` references may have been freed while its node was fenced.
   bool may_have_lost_references(const Operation& operation) const;
-  // Whether `operation` may have been volatile when its node failed.
+  // Whether a failure of its node may roll `operation` back.
   bool may_be_lost(const Operation& operation) const;
 };
 

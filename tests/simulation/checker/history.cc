@@ -50,7 +50,7 @@ std::string describe_call(const History& history, const Operation& operation) {
                          get_path(),
                          describe_path(operation.target_directory, operation.target_name));
     case OperationType::kWrite:
-      return fmt::format("write #{} {}+{}", operation.file,
+      return fmt::format("write #{} fd{} {}+{}", operation.file, operation.get_descriptor(),
                          operation.is_append ? "end" : std::to_string(operation.offset),
                          operation.length);
     case OperationType::kTruncate:
@@ -67,7 +67,9 @@ std::string describe_call(const History& history, const Operation& operation) {
                          operation.type == OperationType::kPunchHole ? "punch" : "preallocate",
                          operation.file, operation.offset, operation.length);
     case OperationType::kSync:
-      return fmt::format("sync #{}", operation.file);
+      return fmt::format("sync #{} fd{}", operation.file, operation.get_descriptor());
+    case OperationType::kClose:
+      return fmt::format("close #{} fd{}", operation.file, operation.get_descriptor());
   }
   return {};
 }

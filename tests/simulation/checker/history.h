@@ -37,6 +37,7 @@ enum class OperationType : uint8_t {
   kRead,
   kGetXattr,
   kList,
+  kClose,
   kCreate,
   kOpenOrCreate,
   kLink,
@@ -75,7 +76,8 @@ struct Operation {
   uint32_t permissions = 0;
   uint32_t data_seed = 0;
   uint64_t xattr_checksum = 0;  // Of the value that is set; 0 removes it.
-  // When the client obtained the oldest reference that it passes, and the one to `file`.
+  // When the client obtained the oldest reference that it passes, and the one to `file`. The latter
+  // identifies the descriptor.
   Timestamp reference_time;
   Timestamp file_reference_time;
 
@@ -90,6 +92,7 @@ struct Operation {
   uint64_t checksum = 0;
   std::vector<ListedName> listed_names;
 
+  uint32_t get_descriptor() const { return file_reference_time.order; }
   bool is_mutation() const { return type >= OperationType::kCreate; }
   bool has_opened_existing_file() const {
     return type == OperationType::kOpenOrCreate && return_time && error == 0 &&

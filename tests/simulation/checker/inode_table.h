@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "simulation/checker/fault_log.h"
+#include "simulation/checker/history.h"
 
 namespace tandemfs {
 
@@ -10,22 +10,15 @@ namespace tandemfs {
 // return numbers and not tags.
 class InodeTable {
  public:
-  InodeTable(const History& history, const FaultLog& faults) {
+  explicit InodeTable(const History& history) {
     for (const Operation& operation : history.get_operations()) {
       if (operation.attributes.id.number != 0) {
         numbers_.try_emplace(operation.attributes.gid, operation.attributes.id.number);
       }
     }
-    for (const Operation& operation : history.get_operations()) {
-      const bool may_create = operation.type == OperationType::kCreate ||
-                              operation.type == OperationType::kOpenOrCreate;
-      if (may_create && faults.may_be_lost(operation)) {
-        numbers_.erase(operation.file);
-      }
-    }
   }
 
-  // Returns nullopt if the creation was interrupted, or may have been repeated after a rejoin.
+  // Returns nullopt if the creation was interrupted and no result shows the file's attributes.
   std::optional<uint64_t> find_number(FileTag file) const {
     const auto entry = numbers_.find(file);
     return entry == numbers_.end() ? std::nullopt : std::optional(entry->second);

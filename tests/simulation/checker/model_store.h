@@ -19,6 +19,8 @@ enum class Field : uint8_t {
                   // replaced.
   kIsAbsorbed,    // 1 once a rename of the file has reported that it was absorbed.
   kLostOnNode,    // Of a file and a node: the Timestamp::order of the failure that lost its data.
+  kIsIncomplete,  // As kLostOnNode, until that node truncates the file to size 0.
+  kHasLostWrite,  // Of a file and a descriptor: 1 once one of its writes has been dropped.
 };
 
 struct ModelKey {

@@ -8,12 +8,8 @@ namespace tandemfs {
 // because a read by another node makes the writer of that state durable.
 class OperationCheck {
  public:
-  OperationCheck(ReferenceModel& model, const Operation& operation, ReadSet& reads,
-                 bool compares_attributes)
-      : model_(model),
-        operation_(operation),
-        reads_(reads),
-        compares_attributes_(compares_attributes) {}
+  OperationCheck(ReferenceModel& model, const Operation& operation, ReadSet& reads)
+      : model_(model), operation_(operation), reads_(reads) {}
 
   bool run() {
     if (operation_.error == ENOSPC) {
@@ -78,40 +74,64 @@ class OperationCheck {
            operation_.type != OperationType::kChangeMode && operation_.type != OperationType::kSync;
   }
 
-  // The inode's creation was lost, or it is unlinked and its node was fenced for too long.
+  // The inode is unlinked and its node was fenced for too long.
   bool is_reference_lost() {
     const bool is_new_file = operation_.type == OperationType::kCreate ||
                              operation_.type == OperationType::kOpenOrCreate;
     const auto is_freed = [&](FileTag file) {
       return file != kNoFile && is_unlinked(file) &&
-             (get(Field::kIsCreated, file) == 0 ||
-              model_.faults_.may_have_lost_references(operation_));
+             model_.faults_.may_have_lost_references(operation_);
     };
     return is_freed(is_new_file ? kNoFile : operation_.file) || is_freed(operation_.directory) ||
            is_freed(operation_.target_directory);
   }
 
-  // A file whose changes a rejoin could not repeat fails on that node, so that it is never
-  // published partial. The error is mandatory for a reference that is older than the failure.
+  // Whether this process has lost a write to `file` and has not discarded the content since.
+  bool is_incomplete(FileTag file) const {
+    const uint64_t failure_order = model_.store_.get({Field::kIsIncomplete, file, operation_.node});
+    if (failure_order == 0) {
+      return false;
+    }
+    const NodeFailure* kill = model_.faults_.find_next_kill(operation_.node, {failure_order});
+    return kill == nullptr || operation_.invoke_time < kill->timestamp;
+  }
+
+  // Whether EIO is permitted, if that is the recorded result, and otherwise whether it is required.
+  // After the loss of a write, the descriptors that were open on that node fail, and the file
+  // cannot be published partial.
   bool has_lost_data() const {
     const ModelStore& store = model_.store_;
-    const auto get_failure_order = [&](FileTag file) {
-      return store.get({Field::kLostOnNode, file, operation_.node});
-    };
-    const bool is_rename = operation_.type == OperationType::kRename;
-    const FileTag file = is_rename || operation_.is_truncating
-                             ? store.get({Field::kEntry, operation_.directory, operation_.name})
-                             : operation_.file;
-    if (operation_.error == EIO) {
-      return get_failure_order(file) != 0 ||
-             (operation_.rename_mode == RenameMode::kExchange &&
-              get_failure_order(store.get(
-                  {Field::kEntry, operation_.target_directory, operation_.target_name})) != 0);
+    const FileTag file = operation_.file;
+    const bool is_reported = operation_.error == EIO;
+    const bool was_open = operation_.file_reference_time.order <
+                          store.get({Field::kLostOnNode, file, operation_.node});
+    switch (operation_.type) {
+      case OperationType::kWrite:
+      case OperationType::kPreallocate:
+      case OperationType::kPunchHole:
+      case OperationType::kSync:
+        return was_open;
+      case OperationType::kTruncate:
+        return is_reported && was_open;
+      case OperationType::kClose:
+        return is_reported
+                   ? was_open
+                   : store.get({Field::kHasLostWrite, file, operation_.get_descriptor()}) != 0;
+      case OperationType::kLink:
+        return (is_reported || was_open) && is_incomplete(file);
+      case OperationType::kRename: {
+        const FileTag source = store.get({Field::kEntry, operation_.directory, operation_.name});
+        if (!is_reported) {
+          return source == file && was_open && is_incomplete(file);
+        }
+        return is_incomplete(source) ||
+               (operation_.rename_mode == RenameMode::kExchange &&
+                is_incomplete(store.get(
+                    {Field::kEntry, operation_.target_directory, operation_.target_name})));
+      }
+      default:
+        return false;
     }
-    const bool is_publishing =
-        operation_.is_durable_on_return() || operation_.type == OperationType::kWrite;
-    return is_publishing && operation_.file == file &&
-           operation_.file_reference_time.order < get_failure_order(file);
   }
 
   bool is_nonempty(FileTag directory) {
@@ -140,7 +160,7 @@ class OperationCheck {
   }
 
   bool matches_attributes(FileTag file) {
-    if (!compares_attributes_) {
+    if (!operation_.return_time) {
       return true;
     }
     const Attributes& actual = operation_.attributes;
@@ -189,6 +209,24 @@ class OperationCheck {
     return matches_attributes(operation_.file);
   }
 
+  void discard_content(FileTag file) {
+    set(Field::kContent, file, 0);
+    if (is_incomplete(file)) {
+      model_.store_.set({Field::kIsIncomplete, file, operation_.node}, 0);
+    }
+  }
+
+  bool apply_truncate() {
+    const FileTag file = operation_.file;
+    if (operation_.length == 0) {
+      discard_content(file);
+    } else {
+      set(Field::kContent, file,
+          model_.contents_.truncate(get(Field::kContent, file), operation_.length));
+    }
+    return get(Field::kIsCreated, file) != 0 && matches_attributes(file);
+  }
+
   bool apply_open_or_create() {
     const FileTag file = get_entry();
     if (file == kNoFile) {
@@ -199,7 +237,7 @@ class OperationCheck {
       return false;
     }
     if (operation_.is_truncating) {
-      set(Field::kContent, file, 0);
+      discard_content(file);
     }
     return matches_attributes(file);
   }
@@ -375,9 +413,7 @@ class OperationCheck {
       case OperationType::kWrite:
         return get(Field::kIsCreated, file) != 0 && apply_write();
       case OperationType::kTruncate:
-        set(Field::kContent, file,
-            model_.contents_.truncate(get(Field::kContent, file), operation_.length));
-        return get(Field::kIsCreated, file) != 0 && matches_attributes(file);
+        return apply_truncate();
       case OperationType::kChangeMode:
         set(Field::kPermissions, file, operation_.permissions);
         return get(Field::kIsCreated, file) != 0 && matches_attributes(file);
@@ -391,6 +427,8 @@ class OperationCheck {
         return apply_fallocate();
       case OperationType::kSync:
         return apply_sync();
+      case OperationType::kClose:
+        return true;
     }
     return false;
   }
@@ -398,7 +436,6 @@ class OperationCheck {
   ReferenceModel& model_;
   const Operation& operation_;
   ReadSet& reads_;
-  bool compares_attributes_;
   size_t undo_log_size_ = model_.store_.get_undo_log().size();
   bool has_failed_ = false;
   bool has_seen_absorbed_file_ = false;
@@ -419,25 +456,7 @@ void ReferenceModel::add_initial_directory(NameIndex name, FileTag directory) {
 }
 
 bool ReferenceModel::apply(const Operation& operation, ReadSet& reads) {
-  return OperationCheck(*this, operation, reads, operation.return_time.has_value()).run();
-}
-
-bool ReferenceModel::reapply(const Operation& operation, ReadSet& reads) {
-  // The open has not been undone; only its truncation is repeated.
-  if (operation.has_opened_existing_file()) {
-    Operation truncation = operation;
-    truncation.type = OperationType::kTruncate;
-    truncation.file = operation.attributes.gid;
-    return OperationCheck(*this, truncation, reads, false).run();
-  }
-  // Another node has removed the attribute too, so nothing is lost.
-  const ModelKey xattr_key{Field::kXattr, operation.file};
-  if (operation.type == OperationType::kSetXattr && operation.xattr_checksum == 0 &&
-      store_.get(xattr_key) == 0) {
-    reads.push_back({xattr_key, 0});
-    return true;
-  }
-  return OperationCheck(*this, operation, reads, false).run();
+  return OperationCheck(*this, operation, reads).run();
 }
 
 }  // namespace tandemfs

@@ -2,6 +2,7 @@
 
 // The sequential specification: what a local POSIX filesystem does with one operation.
 
+#include "simulation/checker/fault_log.h"
 #include "simulation/checker/file_content.h"
 #include "simulation/checker/inode_table.h"
 #include "simulation/checker/model_store.h"
@@ -22,8 +23,6 @@ class ReferenceModel {
   // If several errors apply, each is legal. An operation without a result must succeed. After a
   // return of false the caller must undo the store.
   bool apply(const Operation& operation, ReadSet& reads);
-  // Applies an operation that has returned once more. Its attributes are not compared.
-  bool reapply(const Operation& operation, ReadSet& reads);
 
   ModelStore& get_store() { return store_; }
   const InodeTable& get_inodes() const { return inodes_; }

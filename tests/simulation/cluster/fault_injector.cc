@@ -27,6 +27,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster)
                                                   guard_callback([this] { interrupt_replayer(); }));
     }
   };
+  cluster.on_change_returned = [this](uint32_t node) { count_returned_change(node); };
 }
 
 std::function<void()> FaultInjector::guard_callback(std::function<void()> callback) {
@@ -42,6 +43,12 @@ void FaultInjector::schedule(Duration delay, std::function<void()> callback) {
 }
 
 void FaultInjector::schedule_fault(FaultType type, Duration delay) {
+  if (random_.draw_chance(0.3)) {
+    schedule(delay, [this, type] {
+      faults_by_change_count_.emplace(returned_change_count_ + random_.draw_between(1, 20), type);
+    });
+    return;
+  }
   const auto inject = guard_callback([this, type] { inject_fault(type); });
   if (random_.draw_chance(0.5)) {
     simulator_.schedule(delay + random_.draw_duration(0ms, random_.draw_chance(0.5) ? 3ms : 30ms),
@@ -53,6 +60,17 @@ void FaultInjector::schedule_fault(FaultType type, Duration delay) {
   });
 }
 
+void FaultInjector::count_returned_change(uint32_t node) {
+  ++returned_change_count_;
+  while (const auto fault = faults_by_change_count_.extract(returned_change_count_)) {
+    schedule({}, [this, node, type = fault.mapped()] {
+      target_node_ = node;
+      inject_fault(type);
+      target_node_.reset();
+    });
+  }
+}
+
 // Below, near and above the lease.
 Duration FaultInjector::draw_fault_duration() {
   const Duration lease = cluster_.get_settings().lease;
@@ -62,6 +80,9 @@ Duration FaultInjector::draw_fault_duration() {
 }
 
 HostId FaultInjector::draw_node() {
+  if (const auto node = std::exchange(target_node_, std::nullopt)) {
+    return {Role::kNode, *node};
+  }
   return {Role::kNode,
           static_cast<uint32_t>(random_.draw_below(cluster_.get_settings().node_count))};
 }
@@ -97,6 +118,7 @@ void FaultInjector::kill_host(HostId host, KillMode mode) {
   spdlog::info("fault: killing {}{} for {:.3f} s", host.get_name(),
                mode == KillMode::kHost ? " with its host" : "", to_seconds(duration));
   record_impairment(host, duration);
+  cluster_.get_fault_log().impairments.back().is_block_server_restart = host == kBlockServerHost;
   cluster_.kill_process(host, mode);
   schedule(duration, [this, host] { cluster_.start_process(host); });
 }
@@ -267,6 +289,9 @@ void FaultInjector::inject_fault(FaultType type) {
       [[fallthrough]];
     case FaultType::kArrayPowerLoss:
       return lose_array_power();
+    case FaultType::kArrayPowerLossAndPauseNode:
+      pause_host(draw_node());
+      return lose_array_power();
     case FaultType::kWallClockJump:
       return shift_wall_clock(draw_host());
   }
@@ -282,6 +307,7 @@ void FaultInjector::heal_cluster() {
   spdlog::info("healing the cluster");
   ++heal_count_;
   replayer_faults_.clear();
+  faults_by_change_count_.clear();
   simulator_.get_network().heal_all();
   cluster_.kill_stopping_lock_servers();
   cluster_.start_all_processes();

@@ -24,6 +24,7 @@ enum class FaultType : uint8_t {
   kPauseBlockServer,
   kRestartBlockServer,
   kArrayPowerLoss,
+  kArrayPowerLossAndPauseNode,
   kClusterPowerLoss,
   kWallClockJump,
 };
@@ -35,7 +36,8 @@ class FaultInjector {
  public:
   explicit FaultInjector(SimulatedCluster& cluster);
 
-  // Injects the fault after `delay`, at a random instant or disk request soon after it.
+  // Injects the fault soon after `delay`: at a random instant, at a disk request, or when a change
+  // returns, and then against its node.
   void schedule_fault(FaultType type, Duration delay);
   void inject_fault(FaultType type);
   // Kills a node and does not restart it.
@@ -65,6 +67,7 @@ class FaultInjector {
   void lose_array_power();
   void shift_wall_clock(HostId host);
   void interrupt_replayer();
+  void count_returned_change(uint32_t node);
 
   SimulatedCluster& cluster_;
   Simulator& simulator_;
@@ -72,6 +75,10 @@ class FaultInjector {
   uint64_t heal_count_ = 0;
   // Injected when the next journal replay has begun.
   std::vector<FaultType> replayer_faults_;
+  uint64_t returned_change_count_ = 0;
+  std::multimap<uint64_t, FaultType> faults_by_change_count_;
+  // Set while a fault is injected whose first node is not drawn.
+  std::optional<uint32_t> target_node_;
 };
 
 }  // namespace tandemfs

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/counter.h"
 #include "block/block_server.h"
 #include "membership/view_record.h"
 
@@ -11,6 +12,8 @@ namespace tandemfs {
 namespace {
 
 constexpr uint16_t kPort = 7000;
+
+Counter fatal_node_errors("simulation.fatal_node_errors");
 
 Task<> wait_for_event(Event& event) { co_await event.wait(); }
 
@@ -95,9 +98,16 @@ void SimulatedCluster::start_all_processes() {
 }
 
 void SimulatedCluster::kill_process(HostId host, KillMode mode) {
+  if (end_process(host, mode) && host.role == Role::kNode) {
+    fault_log_.failures.push_back({NodeFailure::Type::kKilled, host.index, take_timestamp()});
+  }
+}
+
+// Returns whether the process existed.
+bool SimulatedCluster::end_process(HostId host, KillMode mode) {
   const auto entry = processes_.extract(host);
   if (!entry) {
-    return;
+    return false;
   }
   entry.mapped()->kill(mode);
   if (host.role == Role::kLockServer) {
@@ -106,8 +116,8 @@ void SimulatedCluster::kill_process(HostId host, KillMode mode) {
     Node& node = nodes_[host.index];
     node.file_system = nullptr;
     node.is_unmounting = false;
-    fault_log_.failures.push_back({NodeFailure::Type::kKilled, host.index, take_timestamp()});
   }
+  return true;
 }
 
 bool SimulatedCluster::are_all_nodes_mounted() const {
@@ -175,13 +185,17 @@ Task<> SimulatedCluster::run_lock_server_process(SimulatedProcess& process, uint
 }
 
 Task<> SimulatedCluster::run_node(SimulatedProcess& process, uint32_t node_id) {
+  const auto on_fatal_error = [this, &process, node_id](const Error& error) {
+    handle_fatal_error(process, node_id, error);
+  };
   const auto file_system =
       co_await FileSystem::mount(process, {.cluster = config_,
                                            .node_id = node_id,
                                            .locks = settings_.locks,
                                            .journal = settings_.journal,
                                            .optimizations = settings_.optimizations,
-                                           .discard_delay = settings_.discard_delay});
+                                           .discard_delay = settings_.discard_delay,
+                                           .on_fatal_error = on_fatal_error});
   if (!file_system) {
     errors_.push_back(
         fmt::format("mount of node {} failed: {}", node_id, file_system.error().to_string()));
@@ -209,9 +223,46 @@ Task<> SimulatedCluster::run_node(SimulatedProcess& process, uint32_t node_id) {
 void SimulatedCluster::schedule_exit(SimulatedProcess& process, HostId host) {
   simulator_.schedule({}, [this, &process, host] {
     if (find_process(host) == &process) {
-      kill_process(host);
+      end_process(host, KillMode::kProcess);
     }
   });
+}
+
+// The process exits, and its service manager restarts it.
+void SimulatedCluster::handle_fatal_error(SimulatedProcess& process, uint32_t node_id,
+                                          const Error& error) {
+  fatal_node_errors.add();
+  bool is_justified = false;
+  for (const NodeFailure& failure : fault_log_.failures) {
+    if (failure.node == node_id) {
+      is_justified =
+          failure.type != NodeFailure::Type::kKilled && (is_justified || failure.may_lose_records);
+    }
+  }
+  if (!is_justified && !may_lose_records(node_id)) {
+    errors_.push_back(fmt::format(
+        "node {} had a fatal error at {} ms, although it could have restored its records: {}",
+        node_id, simulator_.get_elapsed_time() / std::chrono::milliseconds(1), error.to_string()));
+  }
+  simulator_.schedule({}, [this, &process, host = HostId{Role::kNode, node_id}] {
+    if (find_process(host) == &process) {
+      const Duration now = simulator_.get_elapsed_time();
+      fault_log_.impairments.push_back({host.index, now, now + settings_.lease});
+      kill_process(host);
+      start_process(host);
+    }
+  });
+}
+
+// See NodeFailure::may_lose_records. It concerns the admission whose end is not yet published.
+bool SimulatedCluster::may_lose_records(uint32_t node_id) const {
+  const std::vector<Duration>& times = disk_.get_power_loss_times();
+  const auto power_loss_time = std::ranges::lower_bound(times, nodes_[node_id].admission_time);
+  return nodes_[node_id].admission && power_loss_time != times.end() &&
+         std::ranges::any_of(fault_log_.impairments, [&](const Impairment& impairment) {
+           return !impairment.is_block_server_restart &&
+                  impairment.affects(node_id, *power_loss_time, simulator_.get_elapsed_time());
+         });
 }
 
 void SimulatedCluster::observe_view_record() {
@@ -243,11 +294,15 @@ void SimulatedCluster::observe_node_state(uint32_t node_id, const View& view) {
   }
   if (node.admission && !view.is_member(*node.admission) && view.needs_full_replay == 0 &&
       entry.state != NodeState::kRecovering) {
+    fault_log_.failures.push_back({.type = NodeFailure::Type::kRecovered,
+                                   .node = node_id,
+                                   .timestamp = take_timestamp(),
+                                   .may_lose_records = may_lose_records(node_id)});
     node.admission.reset();
-    fault_log_.failures.push_back({NodeFailure::Type::kRecovered, node_id, take_timestamp()});
   }
   if (!node.admission && entry.state == NodeState::kActive) {
     node.admission = Registration{view.boot_id, node_id, entry.generation};
+    node.admission_time = now;
     for (NodeFailure& failure : fault_log_.failures) {
       if (failure.node == node_id && !failure.readmission_time) {
         failure.readmission_time = now;

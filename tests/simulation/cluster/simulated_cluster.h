@@ -81,7 +81,8 @@ class SimulatedCluster {
   const Superblock& get_superblock() const { return superblock_; }
   FaultLog& get_fault_log() { return fault_log_; }
   Timestamp take_timestamp() { return {++timestamp_count_, simulator_.get_elapsed_time()}; }
-  // Failed mounts, servers that have exited, and nodes that were expelled without a fault.
+  // Failed mounts, servers that have exited, and nodes that were expelled, or had a fatal error,
+  // without a fault that justifies it.
   const std::vector<std::string>& get_errors() const { return errors_; }
   uint32_t get_coordinator() const { return published_view_.coordinator; }
   // The node that connected to the block server last. During a recovery it is the replayer.
@@ -91,6 +92,8 @@ class SimulatedCluster {
   std::function<void(uint32_t node)> on_mounted;
   // Called when a published view requests the replay of a journal.
   std::function<void()> on_recovery_started;
+  // Called by a client on `node` whose change or close has returned success.
+  std::function<void(uint32_t node)> on_change_returned;
 
  private:
   struct Node {
@@ -100,8 +103,12 @@ class SimulatedCluster {
     WaitQueue unmount_waiters;
     // The admission whose end has not been published yet.
     std::optional<Registration> admission;
+    Duration admission_time{};
   };
 
+  bool end_process(HostId host, KillMode mode);
+  void handle_fatal_error(SimulatedProcess& process, uint32_t node_id, const Error& error);
+  bool may_lose_records(uint32_t node_id) const;
   void schedule_exit(SimulatedProcess& process, HostId host);
   Task<> run_block_server(SimulatedProcess& process);
   Task<> run_lock_server_process(SimulatedProcess& process, uint32_t index);

@@ -64,7 +64,7 @@ Task<> access_file(ClientSession& session, Handle file) {
   RecordingClient& client = session.client;
   const uint64_t offset = draw_offset(session.random);
   const uint64_t length = draw_length(session.random);
-  const uint64_t choice = session.random.draw_below(120);
+  const uint64_t choice = session.random.draw_below(130);
   if (choice < 3) {
     co_await write_sequentially(session, file);
   } else if (choice < 25) {
@@ -91,8 +91,10 @@ Task<> access_file(ClientSession& session, Handle file) {
     co_await client.allocate_range(OperationType::kPunchHole, file, offset, length);
   } else if (choice < 115) {
     co_await client.set_xattr(file, session.random.draw_element(std::array{0, 100, 100, 9000}));
-  } else {
+  } else if (choice < 120) {
     co_await client.get_xattr(file);
+  } else {
+    co_await client.close(file);
   }
 }
 
@@ -102,7 +104,7 @@ Task<> run_data_step(ClientSession& session) {
   const Path path{session.root, "file" + std::to_string(session.random.draw_below(3))};
   Handle file = session.draw_open_inode();
   if (!file || session.random.draw_chance(0.15)) {
-    session.keep_open(
+    co_await session.keep_open(
         co_await session.client.open_or_create(path, session.random.draw_chance(0.1)));
   } else if (session.random.draw_chance(0.03)) {
     co_await session.client.unlink(path);
@@ -131,6 +133,7 @@ Task<> run_fill_step(ClientSession& session) {
                                               session.random.draw_between(1, kMaxWriteBytes));
   }
   workload.is_shrinking = !succeeded;
+  co_await session.client.close(file);
 }
 
 }  // namespace tandemfs

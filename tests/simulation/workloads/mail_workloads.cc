@@ -37,10 +37,14 @@ Task<bool> deliver_message(ClientSession& session, Path target, bool uses_link) 
   if (succeeded && session.random.draw_chance(0.6)) {
     succeeded = co_await client.sync(file);
   }
+  if (succeeded && session.random.draw_chance(0.7)) {
+    succeeded = co_await client.close(file);
+  }
   if (succeeded) {
     succeeded = uses_link ? co_await client.link(file, target)
                           : co_await client.rename(temporary, target, RenameMode::kReplace, file);
   }
+  co_await client.close(file);
   if (!succeeded || uses_link) {
     co_await client.unlink(temporary);
   }
@@ -106,7 +110,7 @@ Task<> run_race_step(ClientSession& session) {
   if (choice < 4) {
     co_await deliver_message(session, target, false);
   } else if (choice < 8) {
-    session.keep_open(co_await read_message(session, target));
+    co_await session.keep_open(co_await read_message(session, target));
   } else if (const Handle replaced = session.draw_open_inode()) {
     co_await session.client.read(replaced, 0, kMaxMessageBytes);
   }
@@ -126,7 +130,7 @@ Task<> run_overwrite_step(ClientSession& session) {
     names.insert(names.begin(), own.name);
     names.resize(std::min<size_t>(names.size(), 4));
     if (const Handle file = co_await client.create_file(own)) {
-      session.keep_open(file);
+      co_await session.keep_open(file);
       const std::array modes{RenameMode::kNoReplace, RenameMode::kExchange, RenameMode::kReplace};
       co_await client.rename(own, target, modes[std::min<size_t>(choice, 2)], file);
     }

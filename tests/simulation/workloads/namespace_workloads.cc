@@ -59,7 +59,7 @@ Task<Path> draw_tree_path(ClientSession& session) {
     path = {std::move(child), draw_letter(session.random, 2)};
   }
   if (session.random.draw_chance(0.3)) {
-    session.keep_open(path.directory);
+    co_await session.keep_open(path.directory);
   }
   co_return path;
 }
@@ -85,16 +85,17 @@ Task<> run_name_step(ClientSession& session) {
   const Path path = draw_path(session);
   const uint64_t choice = session.random.draw_below(100);
   if (choice < 12) {
-    session.keep_open(co_await client.create_file(path));
+    co_await session.keep_open(co_await client.create_file(path));
   } else if (choice < 20) {
-    session.keep_open(co_await client.open_or_create(path, session.random.draw_chance(0.3)));
+    co_await session.keep_open(
+        co_await client.open_or_create(path, session.random.draw_chance(0.3)));
   } else if (choice < 32) {
     co_await client.unlink(path);
   } else if (choice < 52) {
     const Path target = draw_path(session);
     co_await client.rename(path, target, draw_rename_mode(session.random));
   } else if (choice < 72) {
-    session.keep_open(co_await client.lookup(path));
+    co_await session.keep_open(co_await client.lookup(path));
   } else if (choice < 76) {
     co_await client.list(path.directory, 1ms);
   } else if (choice < 78) {

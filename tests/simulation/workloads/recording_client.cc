@@ -5,6 +5,7 @@
 
 #include "base/checksum.h"
 #include "base/counter.h"
+#include "fs/file_locks.h"
 #include "simulation/checker/file_content.h"
 
 namespace tandemfs {
@@ -34,6 +35,13 @@ void store_result(Operation& operation, const std::string& result) {
 }
 
 }  // namespace
+
+OpenInode::OpenInode(FileSystem& owner, InodeId inode, FileTag file_tag, Timestamp time)
+    : file_system(owner),
+      id(inode),
+      tag(file_tag),
+      reference_time(time),
+      open_file{.handle = owner.get_file_locks().create_handle()} {}
 
 Operation RecordingClient::make_operation(OperationType type, const Handle& inode,
                                           const Path& path) {
@@ -70,6 +78,10 @@ bool RecordingClient::record_return(size_t index, const Result<T>& result) {
   }
   if (spdlog::should_log(spdlog::level::info)) {
     spdlog::info("{}: {}", history_.get_title(), history_.describe(operation));
+  }
+  if (result && (operation.is_mutation() || operation.type == OperationType::kClose) &&
+      cluster_.on_change_returned) {
+    cluster_.on_change_returned(node_);
   }
   return result.has_value();
 }
@@ -174,7 +186,8 @@ Task<> RecordingClient::change_mode(Handle inode, uint32_t permissions) {
 Task<> RecordingClient::truncate(Handle file, uint64_t size) {
   Operation operation = make_operation(OperationType::kTruncate, file);
   operation.length = size;
-  co_await set_attributes(std::move(operation), file->id, {.size = size});
+  co_await set_attributes(std::move(operation), file->id,
+                          {.size = size, .is_open_for_writing = true, .file = file->open_file});
 }
 
 Task<> RecordingClient::read(Handle file, uint64_t offset, uint64_t length) {
@@ -193,7 +206,9 @@ Task<bool> RecordingClient::write(Handle file, std::optional<uint64_t> offset, u
   operation.data_seed = static_cast<uint32_t>(generate_random());
   const Bytes data = generate_data(operation.data_seed, operation.length);
   const size_t index = record_invocation(std::move(operation));
-  co_return record_return(index, co_await file_system_.write(root_user_, file->id, offset, data));
+  file->needs_close = true;
+  co_return record_return(
+      index, co_await file_system_.write(root_user_, file->id, offset, data, file->open_file));
 }
 
 Task<> RecordingClient::set_xattr(Handle file, uint64_t length) {
@@ -219,13 +234,21 @@ Task<> RecordingClient::allocate_range(OperationType type, Handle file, uint64_t
   const int mode =
       FALLOC_FL_KEEP_SIZE | (type == OperationType::kPunchHole ? FALLOC_FL_PUNCH_HOLE : 0);
   const size_t index = record_invocation(std::move(operation));
-  record_return(index,
-                co_await file_system_.allocate_range(root_user_, file->id, mode, offset, length));
+  record_return(index, co_await file_system_.allocate_range(root_user_, file->id, mode, offset,
+                                                            length, file->open_file));
 }
 
 Task<bool> RecordingClient::sync(Handle inode) {
   const size_t index = record_invocation(make_operation(OperationType::kSync, inode));
-  co_return record_return(index, co_await file_system_.sync(inode->id));
+  co_return record_return(index, co_await file_system_.sync(inode->id, inode->open_file));
+}
+
+Task<bool> RecordingClient::close(Handle file) {
+  if (!file || !std::exchange(file->needs_close, false)) {
+    co_return true;
+  }
+  const size_t index = record_invocation(make_operation(OperationType::kClose, file));
+  co_return record_return(index, co_await file_system_.flush(file->id, file->open_file));
 }
 
 Task<Result<std::vector<ListedName>>> RecordingClient::read_listing(InodeId directory,

@@ -4,10 +4,9 @@
 
 namespace tandemfs {
 
-// One reference to an inode, which the destructor drops.
+// A descriptor with one reference to an inode, which the destructor drops.
 struct OpenInode {
-  OpenInode(FileSystem& owner, InodeId inode, FileTag file_tag, Timestamp time)
-      : file_system(owner), id(inode), tag(file_tag), reference_time(time) {}
+  OpenInode(FileSystem& owner, InodeId inode, FileTag file_tag, Timestamp time);
   OpenInode(const OpenInode&) = delete;
   OpenInode& operator=(const OpenInode&) = delete;
   ~OpenInode() { file_system.drop_references(id, 1); }
@@ -16,10 +15,12 @@ struct OpenInode {
   InodeId id;
   FileTag tag;
   Timestamp reference_time;
+  OpenFile open_file;
+  bool needs_close = false;
 };
 
 // Null after a failed operation.
-using Handle = std::shared_ptr<const OpenInode>;
+using Handle = std::shared_ptr<OpenInode>;
 
 struct Path {
   Handle directory;
@@ -62,6 +63,9 @@ class RecordingClient {
   // `type` is kPreallocate or kPunchHole. Only a range of up to 50 blocks is punched atomically.
   Task<> allocate_range(OperationType type, Handle file, uint64_t offset, uint64_t length);
   Task<bool> sync(Handle inode);
+  // Required after a write, before the handle is dropped. Does nothing for a handle that is null or
+  // has not written. The handle stays usable, like a duplicate of the descriptor.
+  Task<bool> close(Handle file);
   // One pass without "." and "..", with up to `max_delay` between its calls.
   Task<std::vector<std::string>> list(Handle directory, Duration max_delay = {});
 

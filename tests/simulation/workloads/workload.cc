@@ -12,7 +12,8 @@ constexpr uint64_t kAuditReadBytes = kMebibyte;
 
 Task<> audit_file(ClientSession& session, Handle file) {
   co_await session.client.read(file, 0, kAuditReadBytes);
-  if (session.workload.type.run_step == run_data_step) {
+  if (session.workload.type.run_step == run_data_step ||
+      session.workload.type.run_step == run_conflict_step) {
     co_await session.client.get_xattr(file);
   }
   const auto attributes = co_await session.client.get_attributes(file);
@@ -42,12 +43,13 @@ Task<> audit_directory(ClientSession& session, Handle directory, size_t max_entr
 
 }  // namespace
 
-void ClientSession::keep_open(Handle inode) {
+Task<> ClientSession::keep_open(Handle inode) {
   if (!inode) {
-    return;
+    co_return;
   }
   if (open_inodes.size() == kMaxOpenInodeCount) {
-    open_inodes[random.draw_below(kMaxOpenInodeCount)] = std::move(inode);
+    co_await client.close(
+        std::exchange(open_inodes[random.draw_below(kMaxOpenInodeCount)], std::move(inode)));
   } else {
     open_inodes.push_back(std::move(inode));
   }
@@ -69,6 +71,7 @@ std::span<const WorkloadType> list_workload_types() {
       {"listing", {"entries"}, run_large_directory_step, 8, 60},
       // A root page has about 250 children, and a bucket up to 14 of these names.
       {"deep_directory", {"entries"}, run_large_directory_step, 150, 3200},
+      {"conflict", {"files"}, run_conflict_step, 2},
       {"data", {}, run_data_step, 5},
       {"fill", {}, run_fill_step, 3},
   };

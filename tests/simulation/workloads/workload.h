@@ -21,7 +21,7 @@ struct ClientSession {
   std::vector<Handle> open_inodes;
 
   // Adds `inode`, unless it is null, to `open_inodes`, and may close another.
-  void keep_open(Handle inode);
+  Task<> keep_open(Handle inode);
   // Returns one of `open_inodes`, or null.
   Handle draw_open_inode();
 };
@@ -76,6 +76,7 @@ Task<> run_name_step(ClientSession& session);
 Task<> run_tree_step(ClientSession& session);
 Task<> run_polling_step(ClientSession& session);
 Task<> run_large_directory_step(ClientSession& session);
+Task<> run_conflict_step(ClientSession& session);
 Task<> run_data_step(ClientSession& session);
 Task<> run_fill_step(ClientSession& session);
 
