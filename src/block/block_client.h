@@ -23,6 +23,11 @@ struct Registration {
 // The client fails permanently when the connection is lost, the server answers nothing (pings
 // included) for the timeout, the registration is fenced, or a write or flush fails. Pending and
 // later calls then return ENOTCONN. A failed read returns EIO and leaves the client usable.
+//
+// The server admits writes in the order of the calls. Once one has returned success, every earlier
+// one, answered or not, takes effect before a fence of the slot returns and before a clean stop of
+// the server ends, even if the connection closes. Only a failure of the server or its disk prevents
+// that. A kVolatile write does not wait for the sync of an earlier write, even an overlapping one.
 class BlockClient : public BlockDevice {
  public:
   // Fails with EACCES for a wrong key and EPROTO if the peer is not a tandemfs block server.

@@ -27,7 +27,7 @@ Result<std::unique_ptr<BlockServer>> BlockServer::create(BlockDevice& device,
   const uint64_t wall_time_ns = std::max<int64_t>(get_wall_time_ns(), 0);
   const uint64_t boot_id = std::max(wall_time_ns, previous_boot_id + 1);
   TRY(fence_store.save_boot_id(boot_id));
-  return std::unique_ptr<BlockServer>(new BlockServer(device, boot_id, settings));
+  return std::unique_ptr<BlockServer>(new BlockServer(device, fence_store, boot_id, settings));
 }
 
 Task<> BlockServer::serve_listener(Listener& listener) {
@@ -58,7 +58,7 @@ Task<> BlockServer::serve_connection(std::unique_ptr<Stream> stream, BlockDevice
     co_return;
   }
 
-  ServerSession session(*stream, device, registry_, settings_.flush_latency);
+  ServerSession session(*stream, device, registry_, fence_store_, settings_.flush_latency);
   co_await session.serve_requests();
 }
 

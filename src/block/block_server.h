@@ -21,11 +21,16 @@ struct BlockServerSettings {
 // One boot of the block server. It must outlive the tasks that it returns.
 class BlockServer {
  public:
-  // Selects and saves the boot id. Needs a current scheduler, for the wall clock.
+  // Selects and saves the boot id. Needs a current scheduler, for the wall clock. `fence_store`
+  // must outlive the server.
   static Result<std::unique_ptr<BlockServer>> create(BlockDevice& device, FenceStore& fence_store,
                                                      BlockServerSettings settings = {});
 
   uint64_t get_boot_id() const { return registry_.get_boot_id(); }
+
+  // Begins a clean stop: later writes are neither executed nor answered. Returns whether all
+  // earlier ones have completed. Thread-safe.
+  bool stop_writes() { return registry_.stop_admission(); }
 
   // Serves every connection that `listener` accepts, until the task is cancelled.
   Task<> serve_listener(Listener& listener);
@@ -41,10 +46,12 @@ class BlockServer {
                           HandshakeLimiter& limiter);
 
  private:
-  BlockServer(BlockDevice& device, uint64_t boot_id, BlockServerSettings settings)
-      : device_(device), settings_(settings), registry_(boot_id) {}
+  BlockServer(BlockDevice& device, const FenceStore& fence_store, uint64_t boot_id,
+              BlockServerSettings settings)
+      : device_(device), fence_store_(fence_store), settings_(settings), registry_(boot_id) {}
 
   BlockDevice& device_;
+  const FenceStore& fence_store_;
   const BlockServerSettings settings_;
   WriteRegistry registry_;
   HandshakeLimiter handshake_limiter_{kMaxPendingHandshakeCount};

@@ -16,9 +16,12 @@ class FenceStore {
   virtual Result<uint64_t> load_boot_id() = 0;
   // Durable on return.
   virtual Status save_boot_id(uint64_t boot_id) = 0;
+  // False while another server may have started on the same volume. Thread-safe.
+  virtual bool is_boot_current() const { return true; }
 };
 
-// For tests. Keep the object across simulated restarts of the block server.
+// For a read-only image, and for tests, which keep the object across simulated restarts of the
+// block server.
 class MemoryFenceStore final : public FenceStore {
  public:
   Result<uint64_t> load_boot_id() override { return boot_id_; }

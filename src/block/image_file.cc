@@ -4,8 +4,9 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "block/storage/log_file.h"
 #include "block/storage/log_reader.h"
-#include "block/storage/sidecar_files.h"
+#include "block/storage/volume_ownership.h"
 
 namespace tandemfs {
 namespace {
@@ -13,28 +14,55 @@ namespace {
 class ImageFile final : public BlockDevice {
  public:
   explicit ImageFile(std::unique_ptr<File> image) : image_(std::move(image)) {}
+  ~ImageFile() override {
+    if (!ownership_) {
+      return;
+    }
+    if (const Status status = image_->sync().and_then([this] { return ownership_->release(); });
+        !status) {
+      spdlog::error("cannot release the volume: {}", status.error().to_string());
+    }
+  }
+
+  Status acquire_and_recover() {
+    auto ownership = TRY(VolumeOwnership::acquire(*image_));
+    if (Status status = recover_image(*image_); !status || !ownership) {
+      std::ignore = ownership && ownership->undo_acquisition();
+      return status;
+    }
+    ownership_ = std::move(ownership);
+    if (TRY(read_sector_struct<ImageStamp>(*image_, kImageStampOffset)).run_id == 0) {
+      return {};
+    }
+    spdlog::warn("the intent log of {} is missing; its writes are lost",
+                 image_->get_path().string());
+    return write_sector_struct(*image_, kImageStampOffset, ImageStamp(), Durability::kDurable);
+  }
 
   // Indexes the intent log, so that reads return what its replay would leave.
   Status load_overlay() {
-    log_ = TRY(open_log_file(*image_));
+    if (const std::optional<OwnerRecord> owner = TRY(read_owner_record(*image_))) {
+      TRY(check_log_present(*image_));
+      if (classify_owner(*owner, OwnerRecord::create_local(*image_)) == OwnerStatus::kForeign) {
+        spdlog::warn("{} has not been released on {}; results are invalid if it is in use there",
+                     image_->get_path().string(), owner->describe_owner());
+      }
+    }
+    log_ = TRY(open_log_file(*image_, FileAccess::kReadOnly));
     if (!log_) {
       return {};
     }
-    auto reader = LogReader::open(*log_, *image_);
-    if (!reader && reader.error().code == EXDEV) {
-      spdlog::warn("ignored: {}", reader.error().message);
-      return {};
-    }
-    log_reader_ = TRY(std::move(reader));
+    log_reader_ = TRY(LogReader::open(*log_, *image_));
     if (!log_reader_) {
       return {};
     }
-    return log_reader_->visit_records([this](uint64_t offset, ByteSpan data, uint64_t position) {
+    TRY(log_reader_->visit_records([this](uint64_t offset, ByteSpan data, uint64_t position) {
       for (uint64_t done = 0; done < data.size(); done += kSectorBytes) {
         log_positions_[offset + done] = position + done;
       }
       return Status();
-    });
+    }));
+    return {};
   }
 
   uint64_t get_size() const override { return round_down(image_->get_size(), kSectorBytes); }
@@ -53,7 +81,23 @@ class ImageFile final : public BlockDevice {
 
   Task<Status> write(uint64_t offset, ByteSpan data, Durability durability) override {
     CO_TRY(check_range(offset, data.size()));
-    co_return image_->write(offset, data, durability);
+    const uint64_t end = offset + data.size();
+    // The image is about to become a volume, whose reserved area must not hold other data.
+    if (!ownership_ && get_size() >= kReservedAreaEnd &&
+        !std::exchange(is_reserved_area_erased_, true)) {
+      CO_TRY(image_->write(kReservedAreaBegin, Bytes(kReservedAreaEnd - kReservedAreaBegin),
+                           Durability::kDurable));
+    }
+    if (offset >= kReservedAreaEnd || end <= kReservedAreaBegin) {
+      co_return image_->write(offset, data, durability);
+    }
+    if (offset < kReservedAreaBegin) {
+      CO_TRY(image_->write(offset, data.first(kReservedAreaBegin - offset), durability));
+    }
+    if (end > kReservedAreaEnd) {
+      CO_TRY(image_->write(kReservedAreaEnd, data.last(end - kReservedAreaEnd), durability));
+    }
+    co_return Status();
   }
 
   Task<Status> flush() override { co_return image_->sync(); }
@@ -76,6 +120,8 @@ class ImageFile final : public BlockDevice {
   }
 
   std::unique_ptr<File> image_;
+  std::unique_ptr<VolumeOwnership> ownership_;
+  bool is_reserved_area_erased_ = false;
   std::unique_ptr<File> log_;
   std::optional<LogReader> log_reader_;
   boost::unordered_flat_map<uint64_t, uint64_t> log_positions_;  // By the sector's image offset.
@@ -86,13 +132,21 @@ class ImageFile final : public BlockDevice {
 Result<std::unique_ptr<BlockDevice>> open_image_file(const std::filesystem::path& path,
                                                      ImageAccess access) {
   if (access == ImageAccess::kExclusive) {
-    std::unique_ptr<File> image = TRY(open_file(path, FileAccess::kReadWrite));
-    TRY(recover_image(*image));
-    return std::make_unique<ImageFile>(std::move(image));
+    auto device = std::make_unique<ImageFile>(TRY(open_file(path, FileAccess::kReadWrite)));
+    TRY(device->acquire_and_recover());
+    return device;
   }
   auto device = std::make_unique<ImageFile>(TRY(open_file(path, FileAccess::kReadOnly)));
   TRY(device->load_overlay());
   return device;
+}
+
+Status take_over_image(const std::filesystem::path& path) {
+  const std::unique_ptr<File> image = TRY(open_file(path, FileAccess::kReadWrite));
+  if (!TRY(VolumeOwnership::acquire(*image, ForeignOwnerPolicy::kTakeOver))) {
+    return make_error(EINVAL, path.string() + " is not a tandemfs volume");
+  }
+  return {};
 }
 
 Status create_image_file(const std::filesystem::path& path, uint64_t size_bytes) {

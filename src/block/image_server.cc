@@ -6,8 +6,9 @@
 #include <boost/asio/ip/tcp.hpp>
 
 #include "base/file_descriptor.h"
+#include "block/storage/log_file.h"
 #include "block/storage/loop_device.h"
-#include "block/storage/sidecar_files.h"
+#include "block/storage/volume_ownership.h"
 #include "net/tcp.h"
 
 namespace tandemfs {
@@ -19,6 +20,8 @@ using boost::asio::ip::tcp;
 constexpr size_t kWorkerCount = 32;
 // The disk's queue depth for streamed writes, which a commit of the log may find ahead of it.
 constexpr size_t kStreamWorkerCount = 4;
+
+constexpr std::chrono::milliseconds kOwnershipCheckInterval(100);
 
 // One event loop with the connections that were assigned to it.
 class ServerThread {
@@ -72,14 +75,24 @@ class ThreadedImageServer final : public ImageServer {
     if (image_->get_size() < kSectorBytes) {
       return make_error(EINVAL, options.image_path.string() + " is smaller than one sector");
     }
-    FileFenceStore fence_store(TRY(get_fence_path(options)));
     TRY(bind_acceptor(options.endpoint));
     // Accepted sockets inherit the option. The time until a loop reads a request is then a part of
     // flush_latency, and no addition to it.
     const int has_timestamps = options.flush_latency > Duration::zero() ? 1 : 0;
     setsockopt(acceptor_.native_handle(), SOL_SOCKET, SO_TIMESTAMPNS, &has_timestamps,
                sizeof(has_timestamps));
-    TRY(open_store(options));
+    ownership_ = TRY(VolumeOwnership::acquire(*image_));
+    if (!ownership_) {
+      spdlog::warn("{} is not a tandemfs volume, and is served read-only",
+                   options.image_path.string());
+      store_ = TRY(ImageStore::create(*image_, nullptr,
+                                      {.mode = DurabilityMode::kGroupSync, .is_read_only = true}));
+    } else if (Status status = open_store(options); !status) {
+      std::ignore = ownership_->undo_acquisition();
+      return status;
+    }
+    FenceStore& fence_store =
+        ownership_ ? static_cast<FenceStore&>(*ownership_) : read_only_fence_store_;
 
     const uint32_t thread_count = options.thread_count != 0
                                       ? options.thread_count
@@ -103,28 +116,25 @@ class ThreadedImageServer final : public ImageServer {
 
   Endpoint get_endpoint() const override { return endpoint_; }
 
+  Status check_ownership() const override {
+    return ownership_ ? ownership_->get_lease().check_not_revoked() : Status();
+  }
+
   Status stop() override {
+    while (!server_->stop_writes()) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
     stop_threads();
-    TRY(store_->sync());  // After a failure the log stays, since it may hold the only copy.
+    TRY(check_ownership());
+    TRY(store_->close());  // After a failure the log stays, since it may hold the only copy.
     store_.reset();
-    return log_ ? remove_file(log_->get_path()) : Status();
+    if (log_) {
+      TRY(remove_file(log_->get_path()));
+    }
+    return ownership_ ? ownership_->release() : Status();
   }
 
  private:
-  bool is_raw_device() const { return image_->get_kind() == FileKind::kRawDevice; }
-
-  Result<std::filesystem::path> get_fence_path(const BlockServerOptions& options) const {
-    std::filesystem::path path = options.image_path.string() + ".fence";
-    if (!options.state_directory.empty()) {
-      return options.state_directory / path.filename();
-    }
-    if (is_raw_device()) {
-      return make_error(EINVAL,
-                        "the device " + options.image_path.string() + " needs a state directory");
-    }
-    return path;
-  }
-
   // Binds without listening, so that clients are refused while the log is replayed.
   Status bind_acceptor(const Endpoint& endpoint) {
     boost::system::error_code error;
@@ -145,9 +155,10 @@ class ThreadedImageServer final : public ImageServer {
     const DurabilityMode mode = options.durability_mode.value_or(
         image_->get_kind() == FileKind::kDiskFile ? DurabilityMode::kIntentLog
                                                   : DurabilityMode::kGroupSync);
+    TRY(check_log_present(*image_));
     TRY(recover_image(*image_));
     if (mode == DurabilityMode::kIntentLog) {
-      if (is_raw_device()) {
+      if (image_->get_kind() == FileKind::kRawDevice) {
         return make_error(EINVAL, "the intent log needs an image file, not a device");
       }
       const uint64_t log_bytes = options.log_bytes != 0
@@ -157,6 +168,7 @@ class ThreadedImageServer final : public ImageServer {
       TRY(create_file(log_path, round_down(std::max(log_bytes, kMinLogBytes), kBlockBytes),
                       Allocation::kReserved));
       log_ = TRY(open_file(log_path, FileAccess::kDirect));
+      log_->set_write_gate(&ownership_->get_lease());
     }
     // Replies are held for flush_latency anyway, so part of it is spent on forming larger groups.
     store_ = TRY(ImageStore::create(
@@ -191,6 +203,8 @@ class ThreadedImageServer final : public ImageServer {
   }
 
   std::unique_ptr<File> image_;
+  std::unique_ptr<VolumeOwnership> ownership_;  // Null if the image holds no volume.
+  MemoryFenceStore read_only_fence_store_;
   std::unique_ptr<File> log_;
   std::vector<std::unique_ptr<ServerThread>> threads_;  // The store's threads post to their loops.
   std::unique_ptr<ImageStore> store_;
@@ -217,7 +231,9 @@ Task<Status> serve_until_signal(EventLoop& loop, const BlockServerOptions& optio
   if (options.on_listening) {
     options.on_listening(server->get_endpoint());
   }
-  co_await termination.wait();
+  while (!co_await termination.wait(get_time() + kOwnershipCheckInterval)) {
+    CO_TRY(server->check_ownership());
+  }
   co_return server->stop();
 }
 

@@ -13,9 +13,6 @@ namespace tandemfs {
 
 struct BlockServerOptions {
   std::filesystem::path image_path;
-  // The directory of the fence state, NAME.fence. The default is the image's own directory; a
-  // raw device has no default. The intent log is always IMAGE.log.
-  std::filesystem::path state_directory;
   Endpoint endpoint;  // Port 0 selects a free port.
   ClusterKey key;
   Duration flush_latency{};
@@ -30,7 +27,8 @@ struct BlockServerOptions {
 // Serves from its own threads between `start` and `stop`.
 class ImageServer {
  public:
-  // Fails with EBUSY if another process has the image open.
+  // Fails with EBUSY if another process has the image open or another host owns it. An image
+  // that holds no volume cannot record an owner, and is served read-only.
   static Result<std::unique_ptr<ImageServer>> start(const BlockServerOptions& options);
 
   // Without `stop`, leaves the files as a killed process would.
@@ -38,7 +36,11 @@ class ImageServer {
 
   virtual Endpoint get_endpoint() const = 0;
 
-  // Closes all connections, makes the image durable and removes the intent log. Call it once.
+  // Fails once the volume has been taken over. The server then writes and answers nothing.
+  virtual Status check_ownership() const = 0;
+
+  // Completes the admitted writes, closes all connections, makes the image durable, removes the
+  // intent log and releases the volume. Call it once.
   virtual Status stop() = 0;
 };
 

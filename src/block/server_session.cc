@@ -25,6 +25,8 @@ LatencyHistogram write_latency("block.server.request", "write");
 LatencyHistogram durable_latency("block.server.request", "durable_write_or_flush");
 LatencyHistogram trim_latency("block.server.request", "trim");
 
+constexpr Duration kOwnershipPollInterval = std::chrono::milliseconds(5);
+
 template <typename T>
 int get_error_code(const Result<T>& result) {
   return result ? 0 : result.error().code;
@@ -150,6 +152,9 @@ Task<> ServerSession::run_operation(Operation operation) {
              durable_requests_in_flight_ > 0) {
     lazy_reply_counter.add();
     co_await lazy_reply_waiters_.wait();
+  }
+  while (!fence_store_.is_boot_current()) {
+    co_await sleep_for(kOwnershipPollInterval);
   }
   send_reply(operation.request, get_error_code(result), result ? *result : ByteSpan());
   --requests_in_flight_;

@@ -2,10 +2,12 @@
 
 // The transmission phase of one connection at the block server.
 //
-// Requests run concurrently and are answered in any order. Pings and registrations are answered
-// as they are read. A request is never cancelled when its connection closes, so the
-// WriteRegistry holds each write for as long as it can still change the device.
+// Writes are admitted in order of arrival. Requests then run concurrently and are answered in any
+// order. Pings and registrations are answered as they are read. A request is never cancelled when
+// its connection closes, so the WriteRegistry holds each write for as long as it can still change
+// the device.
 
+#include "block/fence_store.h"
 #include "block/nbd_protocol.h"
 #include "block/write_registry.h"
 #include "runtime/task_scope.h"
@@ -15,8 +17,12 @@ namespace tandemfs {
 class ServerSession {
  public:
   ServerSession(Stream& stream, BlockDevice& device, WriteRegistry& registry,
-                Duration flush_latency)
-      : stream_(stream), device_(device), registry_(registry), flush_latency_(flush_latency) {}
+                const FenceStore& fence_store, Duration flush_latency)
+      : stream_(stream),
+        device_(device),
+        registry_(registry),
+        fence_store_(fence_store),
+        flush_latency_(flush_latency) {}
 
   // Returns when the connection has closed and its requests have completed.
   Task<> serve_requests();
@@ -47,6 +53,7 @@ class ServerSession {
   Stream& stream_;
   BlockDevice& device_;
   WriteRegistry& registry_;
+  const FenceStore& fence_store_;
   const Duration flush_latency_;
   std::optional<Registration> registration_;
   uint32_t requests_in_flight_ = 0;

@@ -33,7 +33,11 @@ WriteRegistry::Write::~Write() {
 
 Task<bool> WriteRegistry::Write::admit() {
   {
-    const std::lock_guard lock(registry_.mutex_);
+    std::unique_lock lock(registry_.mutex_);
+    if (!registry_.is_admitting_) {
+      lock.unlock();
+      co_await sleep_until(Instant::max());
+    }
     if (!registry_.is_current(registration_)) {
       co_return false;
     }
@@ -69,6 +73,12 @@ bool WriteRegistry::has_write_before(const Registration& registration) {
     return write.registration_.slot == registration.slot &&
            write.registration_.generation < registration.generation;
   });
+}
+
+bool WriteRegistry::stop_admission() {
+  const std::lock_guard lock(mutex_);
+  is_admitting_ = false;
+  return writes_.empty();
 }
 
 Task<Result<Registration>> WriteRegistry::fence(uint64_t slot) {

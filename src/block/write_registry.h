@@ -53,6 +53,8 @@ class WriteRegistry {
   bool is_current(const Registration& registration) const;
   // Fails with EINVAL for a slot out of range and EOVERFLOW if its generations are exhausted.
   Task<Result<Registration>> fence(uint64_t slot);
+  // Makes every later `admit` wait until it is cancelled. Returns whether no write is in flight.
+  bool stop_admission();
 
  private:
   bool has_write_before(const Registration& registration);
@@ -61,6 +63,7 @@ class WriteRegistry {
   AdaptiveMutex mutex_;
   std::array<std::atomic<uint32_t>, kRegistrationSlotCount> generations_{};  // Set under mutex_.
   IntrusiveList<Write> writes_;  // In order of admission. Guarded by mutex_.
+  bool is_admitting_ = true;     // Guarded by mutex_.
   size_t exclusive_count_ = 0;   // Guarded by mutex_.
 };
 

@@ -1,3 +1,6 @@
+#include <fmt/format.h>
+
+#include "block/image_file.h"
 #include "block/image_server.h"
 #include "cli/commands.h"
 #include "cli/daemon.h"
@@ -25,7 +28,6 @@ Status run_block_server_command(const Arguments& arguments) {
   const Settings settings = TRY(load_settings(arguments.sources));
   BlockServerOptions options{
       .image_path = arguments.image_path.empty() ? settings.image.string() : arguments.image_path,
-      .state_directory = settings.state_directory,
       .flush_latency = settings.flush_latency,
       .thread_count = arguments.thread_count,
       .polling_duration = settings.polling_duration,
@@ -41,6 +43,12 @@ Status run_block_server_command(const Arguments& arguments) {
     raise_server_priority(settings);
     return run_block_server(options);
   });
+}
+
+Status run_take_over(const std::string& image_path) {
+  TRY(take_over_image(image_path));
+  fmt::print("{}: this host now owns the volume\n", image_path);
+  return {};
 }
 
 }  // namespace
@@ -62,6 +70,18 @@ void add_block_server_command(CLI::App& app, int& exit_code) {
       .add_option("--threads", arguments.thread_count,
                   "Number of event loops (default: depends on the CPU count)")
       ->check(CLI::Range(1, 256));
+}
+
+void add_take_over_command(CLI::App& app, int& exit_code) {
+  CLI::App& command =
+      *app.add_subcommand("take-over", "Take a volume from a host that has not released it");
+  command
+      .add_option("IMAGE", bind_command(command, exit_code, run_take_over),
+                  "Image file or raw device")
+      ->required();
+  command.footer(
+      "A block server that still runs on the other host stops. First power that host off, or cut "
+      "it\noff from the array, if its kernel or its path to the array may hold delayed writes.");
 }
 
 }  // namespace tandemfs

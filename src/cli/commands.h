@@ -16,6 +16,7 @@ inline constexpr int kFsckUsageExitCode = 16;
 void add_keygen_command(CLI::App& app, int& exit_code);
 void add_mkfs_command(CLI::App& app, int& exit_code);
 void add_block_server_command(CLI::App& app, int& exit_code);
+void add_take_over_command(CLI::App& app, int& exit_code);
 void add_lock_server_command(CLI::App& app, int& exit_code);
 void add_mount_command(CLI::App& app, int& exit_code);
 void add_status_command(CLI::App& app, int& exit_code);

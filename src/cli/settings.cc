@@ -222,7 +222,7 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
      parse_lock_servers},
     {"lease", "DURATION", "Lease of a node; equal on all processes (default: 2s)", parse_lease},
     {"image", "FILE", "Image file or raw device", parse_path<&Settings::image>},
-    {"state_directory", "DIRECTORY", "Directory of the fence state file (default: the image's)",
+    {"state_directory", "DIRECTORY", "Ignored; the volume holds the block server's state",
      parse_path<&Settings::state_directory>},
     {"mount_points", "DIRECTORY,...", "The mount points", parse_mount_points},
     {"flush_latency", "DURATION", "Least duration of a durable write, such as 1ms (default: 0)",

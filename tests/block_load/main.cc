@@ -6,12 +6,14 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <fstream>
 #include <random>
 #include <thread>
 
 #include "base/counter.h"
 #include "block/image_file.h"
 #include "block/image_server.h"
+#include "block/storage/reserved_area.h"
 #include "net/event_loop.h"
 
 namespace tandemfs {
@@ -204,6 +206,7 @@ void print_report(const LoadOptions& options, const std::vector<ThreadResult>& r
 
 void run_load(const BlockServerOptions& server_options, const LoadOptions& options) {
   get_or_exit(create_image_file(server_options.image_path, kImageBytes));
+  std::fstream(server_options.image_path) << kVolumeSignature;
   const auto server = get_or_exit(ImageServer::start(server_options));
   std::vector<ThreadResult> results(options.client_thread_count);
   std::vector<std::jthread> threads;
@@ -218,7 +221,6 @@ void run_load(const BlockServerOptions& server_options, const LoadOptions& optio
   print_report(options, results, get_cpu_seconds(RUSAGE_SELF));
   get_or_exit(server->stop());
   std::filesystem::remove(server_options.image_path);
-  std::filesystem::remove(server_options.image_path.string() + ".fence");
 }
 
 }  // namespace

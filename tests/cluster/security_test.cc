@@ -126,7 +126,7 @@ TEST_F(NetworkSecurityTest, IdleConnectionsWithoutTheKeyAreClosedAndKeepNoMember
 }
 
 TEST_F(NetworkSecurityTest, KeyAndImageArePrivateAndAReadableKeyIsRefused) {
-  for (const char* name : {"cluster.key", "disk.img", "disk.img.fence"}) {
+  for (const char* name : {"cluster.key", "disk.img"}) {
     EXPECT_EQ(get_status(get_directory() / name).st_mode & ALLPERMS, 0600) << name;
   }
   const Path key_path = get_directory() / "cluster.key";

@@ -188,7 +188,7 @@ Status Checkpointer::run_checkpoint() {
           [&] { return image_.write_back(slice.begin, slice.end - slice.begin); }));
     }
   }
-  TRY(log_.advance_tail(start_position));
+  TRY(sync_guard_.run_sync([&] { return log_.advance_tail(start_position); }));
   tail_position_ = start_position;
   checkpoint_counter.add();
   return {};

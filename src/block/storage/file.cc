@@ -2,14 +2,18 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/fs.h>
 #include <linux/magic.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <sys/uio.h>
 #include <sys/vfs.h>
 
 #include <atomic>
+#include <boost/align/aligned_allocator.hpp>
 #include <mutex>
 #include <shared_mutex>
 
@@ -23,14 +27,19 @@ tl::unexpected<Error> make_file_error(std::string_view call, const std::filesyst
   return make_system_error(code, fmt::format("cannot {} {}", call, path.string()));
 }
 
+using AlignedBytes =
+    std::vector<uint8_t, boost::alignment::aligned_allocator<uint8_t, kBlockBytes>>;
+
 class SystemFile final : public File {
  public:
   SystemFile(std::filesystem::path path, FileDescriptor descriptor, FileKind kind, FileId id,
-             std::span<uint8_t> mapping)
+             uint64_t device_number, uint64_t alignment, std::span<uint8_t> mapping)
       : path_(std::move(path)),
         descriptor_(std::move(descriptor)),
         kind_(kind),
         id_(id),
+        device_number_(device_number),
+        alignment_(alignment),
         mapping_(mapping),
         size_(mapping.size()) {}
   ~SystemFile() override {
@@ -42,28 +51,51 @@ class SystemFile final : public File {
   const std::filesystem::path& get_path() const override { return path_; }
   FileKind get_kind() const override { return kind_; }
   FileId get_id() const override { return id_; }
+  uint64_t get_device_number() const override { return device_number_; }
   uint64_t get_size() const override { return size_; }
 
   Status read(uint64_t offset, std::span<uint8_t> output) override {
-    return transfer("read", preadv2, offset, output, 0);
+    if (is_aligned(offset, output)) {
+      return transfer("read", preadv2, offset, output, 0);
+    }
+    const uint64_t begin = round_down(offset, alignment_);
+    AlignedBytes buffer(round_up(offset + output.size(), alignment_) - begin);
+    TRY(transfer("read", preadv2, begin, buffer, 0));
+    std::memcpy(output.data(), &buffer[offset - begin], output.size());
+    return {};
   }
 
   bool read_if_cached(uint64_t offset, std::span<uint8_t> output) override {
     const iovec vector{output.data(), output.size()};
     const int flags = kind_ == FileKind::kMemoryFile ? 0 : RWF_NOWAIT;  // tmpfs refuses the flag.
-    return preadv2(descriptor_.get(), &vector, 1, static_cast<off_t>(offset), flags) ==
-           std::ssize(output);
+    return alignment_ == 1 && preadv2(descriptor_.get(), &vector, 1, static_cast<off_t>(offset),
+                                      flags) == std::ssize(output);
   }
 
   Status write(uint64_t offset, ByteSpan data, Durability durability) override {
-    return transfer("write", pwritev2, offset, data,
-                    durability != Durability::kVolatile ? RWF_DSYNC : 0);
+    AlignedBytes buffer;
+    if (!is_aligned(offset, data)) {
+      const uint64_t begin = round_down(offset, alignment_);
+      buffer.resize(round_up(offset + data.size(), alignment_) - begin);
+      if (buffer.size() != data.size()) {
+        TRY(read(begin, buffer));
+      }
+      std::ranges::copy(data, &buffer[offset - begin]);
+      offset = begin;
+      data = buffer;
+    }
+    return run_gated_write([&] {
+      return transfer("write", pwritev2, offset, data,
+                      durability != Durability::kVolatile ? RWF_DSYNC : 0);
+    });
   }
 
   Status discard(uint64_t offset, uint64_t length) override {
-    const int result = fallocate(descriptor_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                                 static_cast<off_t>(offset), static_cast<off_t>(length));
-    return check_result(result != 0 && errno == EOPNOTSUPP ? 0 : result, "deallocate in");
+    return run_gated_write([&] {
+      const int result = fallocate(descriptor_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                                   static_cast<off_t>(offset), static_cast<off_t>(length));
+      return check_result(result != 0 && errno == EOPNOTSUPP ? 0 : result, "deallocate in");
+    });
   }
 
   Status allocate_size(uint64_t size) override {
@@ -109,6 +141,10 @@ class SystemFile final : public File {
   }
 
  private:
+  bool is_aligned(uint64_t offset, ByteSpan buffer) const {
+    return (offset | buffer.size() | reinterpret_cast<uintptr_t>(buffer.data())) % alignment_ == 0;
+  }
+
   // Requires mapping_mutex_.
   Status extend_mapping(size_t size) {
     size = std::max(size, mapping_.size());
@@ -149,6 +185,8 @@ class SystemFile final : public File {
   FileDescriptor descriptor_;
   FileKind kind_;
   FileId id_;
+  uint64_t device_number_;
+  uint64_t alignment_;          // That O_DIRECT requires, or 1.
   std::span<uint8_t> mapping_;  // Inaccessible; it only gives msync its addresses.
   std::shared_mutex mapping_mutex_;
   std::atomic<uint64_t> size_;
@@ -181,10 +219,11 @@ Result<std::unique_ptr<File>> open_file(const std::filesystem::path& path, FileA
   if (!is_device && !S_ISREG(attributes.stx_mode)) {
     return make_error(EINVAL, path.string() + " is neither a regular file nor a block device");
   }
+  const bool is_direct = is_device || access == FileAccess::kDirect;
   // O_EXCL refuses a device that the kernel has mounted.
   FileDescriptor descriptor(open(path.c_str(), O_CLOEXEC | (is_read_only ? O_RDONLY : O_RDWR) |
                                                    (is_device && !is_read_only ? O_EXCL : 0) |
-                                                   (access == FileAccess::kDirect ? O_DIRECT : 0)));
+                                                   (is_direct ? O_DIRECT : 0)));
   if (!descriptor) {
     return make_file_error("open", path);
   }
@@ -211,8 +250,13 @@ Result<std::unique_ptr<File>> open_file(const std::filesystem::path& path, FileA
       attributes.stx_btime.tv_sec * 1'000'000'000 + attributes.stx_btime.tv_nsec;
   const FileId id = is_device ? FileId() : FileId{attributes.stx_ino, birth_time_ns};
   const FileKind kind = is_device ? FileKind::kRawDevice : get_regular_file_kind(descriptor.get());
+  int alignment = is_direct ? kBlockBytes : 1;
+  if (is_device && ioctl(descriptor.get(), BLKSSZGET, &alignment) != 0) {
+    return make_file_error("get the sector size of", path);
+  }
   return std::make_unique<SystemFile>(path, std::move(descriptor), kind, id,
-                                      std::span(static_cast<uint8_t*>(mapping), size));
+                                      makedev(attributes.stx_rdev_major, attributes.stx_rdev_minor),
+                                      alignment, std::span(static_cast<uint8_t*>(mapping), size));
 }
 
 Status create_file(const std::filesystem::path& path, uint64_t size, Allocation allocation) {

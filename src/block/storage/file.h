@@ -4,6 +4,7 @@
 // file that loses unsynchronized writes.
 
 #include <filesystem>
+#include <functional>
 
 #include "block/block_device.h"
 
@@ -19,6 +20,13 @@ struct FileId {
 
 enum class FileKind : uint8_t { kDiskFile, kMemoryFile, kRawDevice };
 
+// Decides whether and when a file may be changed. Thread-safe.
+class WriteGate {
+ public:
+  virtual ~WriteGate() = default;
+  virtual Status run_write(const std::function<Status()>& write) = 0;
+};
+
 // Thread-safe. A concurrent read may see any part of a write.
 class File {
  public:
@@ -27,7 +35,12 @@ class File {
   virtual const std::filesystem::path& get_path() const = 0;
   virtual FileKind get_kind() const = 0;
   virtual FileId get_id() const = 0;
+  // Returns 0 for a regular file.
+  virtual uint64_t get_device_number() const = 0;
   virtual uint64_t get_size() const = 0;
+
+  // Every later change of the file passes through `gate`, unless it is null. Not thread-safe.
+  void set_write_gate(WriteGate* gate) { write_gate_ = gate; }
 
   virtual Status read(uint64_t offset, std::span<uint8_t> output) = 0;
   // Returns false if the read would wait for the disk or fails.
@@ -47,15 +60,24 @@ class File {
   virtual Status write_back(uint64_t offset, uint64_t length) = 0;
   // A hint, which affects only clean pages.
   virtual void drop_cached_pages(uint64_t /*offset*/, uint64_t /*length*/) {}
+
+ protected:
+  Status run_gated_write(const std::function<Status()>& write) {
+    return write_gate_ != nullptr ? write_gate_->run_write(write) : write();
+  }
+
+ private:
+  WriteGate* write_gate_ = nullptr;
 };
 
 enum class FileAccess : uint8_t {
   kReadOnly,   // Takes a shared flock.
   kReadWrite,  // Takes an exclusive flock and disables readahead.
-  kDirect,     // As kReadWrite, with O_DIRECT: buffers and ranges are aligned to kBlockBytes.
+  kDirect,     // As kReadWrite, with O_DIRECT.
 };
 
-// Opens a regular file or a block device. Fails with EBUSY if its flock is held.
+// Opens a regular file or a block device. Fails with EBUSY if its flock is held. A device is
+// always opened with O_DIRECT, because other hosts may write it.
 Result<std::unique_ptr<File>> open_file(const std::filesystem::path& path, FileAccess access);
 
 enum class Allocation : uint8_t { kSparse, kReserved };

@@ -2,6 +2,8 @@
 
 #include <sys/prctl.h>
 
+#include <future>
+
 #include "base/counter.h"
 
 namespace tandemfs {
@@ -41,6 +43,14 @@ void GroupCommitter::call_after_commit(uint64_t commit_number, Callback callback
   const Status status = has_succeeded(commit_number) ? Status() : status_;
   lock.unlock();
   callback(status);
+}
+
+Status GroupCommitter::run_commit() {
+  const auto promise = std::make_shared<std::promise<Status>>();
+  std::future<Status> future = promise->get_future();
+  call_after_commit(request_commit(),
+                    [promise](const Status& status) { promise->set_value(status); });
+  return future.get();
 }
 
 void GroupCommitter::run_commits() {

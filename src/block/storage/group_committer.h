@@ -31,6 +31,9 @@ class GroupCommitter {
   void call_after_commit(uint64_t commit_number, Callback callback);
   bool has_succeeded(uint64_t commit_number) const { return commit_number <= succeeded_number_; }
 
+  // Requests a commit and blocks until it has ended.
+  Status run_commit();
+
   // The number of the first commit that has not started.
   uint64_t get_next_commit_number() const { return next_commit_number_; }
 

@@ -53,11 +53,22 @@ Result<std::unique_ptr<ImageStore>> ImageStore::create(File& image, File* log,
 ImageStore::ImageStore(File& image, std::unique_ptr<LogWriter> log, ImageStoreOptions options)
     : image_(image),
       mode_(options.mode),
+      is_read_only_(options.is_read_only),
       log_(std::move(log)),
       committer_([this] { return commit(); }, options.min_commit_interval) {
   if (log_) {
     checkpointer_.emplace(image_, *log_, sync_guard_, [this] { wait_for_writes(); });
   }
+}
+
+Status ImageStore::check_writable(uint64_t offset, uint64_t length) const {
+  if (is_read_only_) {
+    return make_error(EROFS, image_.get_path().string() + " is not a tandemfs volume");
+  }
+  if (offset < kReservedAreaEnd && offset + length > kReservedAreaBegin) {
+    return make_error(EPERM, "the range overlaps the block server's reserved area");
+  }
+  return {};
 }
 
 uint64_t& ImageStore::Stripe::get_recent_block_entry(uint64_t offset) {
@@ -118,14 +129,6 @@ Result<size_t> ImageStore::write_some(uint64_t offset, ByteSpan data) {
 }
 
 Result<bool> ImageStore::write_logged(Stripe& stripe, uint64_t offset, ByteSpan data) {
-  if (offset == 0) {
-    TRY(write_first_sector(data.first(kSectorBytes)));
-    offset += kSectorBytes;
-    data = data.subspan(kSectorBytes);
-    if (data.empty()) {
-      return true;
-    }
-  }
   // A directory page is rewritten whole for each change, though most of its sectors stay equal.
   const bool is_whole_block = offset % kBlockBytes == 0 && data.size() == kBlockBytes;
   uint64_t& recent_block = stripe.get_recent_block_entry(offset);
@@ -155,24 +158,10 @@ Result<bool> ImageStore::write_logged(Stripe& stripe, uint64_t offset, ByteSpan 
   return true;
 }
 
-// The log identifies its image by the first sector, so that sector bypasses the log, and the
-// log's header accepts both its contents while it changes.
-Status ImageStore::write_first_sector(ByteSpan sector) {
-  const uint64_t old_checksum = TRY(read_first_sector_checksum(image_));
-  const uint64_t new_checksum = compute_checksum(sector, 0);
-  if (new_checksum == old_checksum) {
-    return {};
-  }
-  return sync_guard_.run_sync([&]() -> Status {
-    TRY(log_->set_first_sector_checksums({old_checksum, new_checksum}));
-    TRY(image_.write(0, sector, Durability::kDurable));
-    return log_->set_first_sector_checksums({new_checksum, new_checksum});
-  });
-}
-
 // A discarded range has unspecified content, so a discard is not logged.
 Status ImageStore::discard(uint64_t offset, uint64_t length) {
-  const uint64_t begin = round_up(std::max(offset, kSectorBytes), kBlockBytes);
+  TRY(check_writable(offset, length));
+  const uint64_t begin = round_up(offset, kBlockBytes);
   const uint64_t end = std::max(begin, round_down(offset + length, kBlockBytes));
   TRY(visit_extents(begin, end - begin, [&](Stripe& stripe, uint64_t part_offset, uint64_t bytes) {
     stripe.recent_blocks = {};
@@ -183,6 +172,7 @@ Status ImageStore::discard(uint64_t offset, uint64_t length) {
 
 // A sync reports an earlier write-back error only once, so it must be seen by the guard.
 Status ImageStore::extend(uint64_t size) {
+  TRY(check_writable(size, 0));
   TRY(image_.allocate_size(size));
   TRY(sync());
   return image_.update_size();
@@ -192,7 +182,7 @@ Status ImageStore::sync_range(uint64_t offset, uint64_t length) {
   return sync_guard_.run_sync([&] { return image_.sync_range(offset, length); });
 }
 
-Status ImageStore::write_streamed(uint64_t offset, ByteSpan data) {
+Result<LogWriter::Record> ImageStore::write_streamed(uint64_t offset, ByteSpan data) {
   streamed_byte_counter.add(data.size());
   Status status =
       visit_extents(offset, data.size(), [&](Stripe&, uint64_t part_offset, uint64_t part_bytes) {
@@ -206,16 +196,30 @@ Status ImageStore::write_streamed(uint64_t offset, ByteSpan data) {
       stripe.recent_blocks = {};  // The image may now differ from the log.
       return true;
     });
-    return status;
+    return tl::unexpected(status.error());
   }
-  TRY(sync_range(offset, data.size()));
+  LogWriter::Record sync_record;
+  TRY(sync_guard_.run_sync([&]() -> Status {
+    TRY(image_.sync_range(offset, data.size()));
+    sync_record = TRY(log_->sync_image());
+    return {};
+  }));
   image_.drop_cached_pages(offset, data.size());
-  return {};
+  return sync_record;
 }
 
-bool ImageStore::try_revoke_records(uint64_t offset, uint64_t length) {
-  const LogWriter::Record record{.image_offset = offset, .revoked_bytes = length};
-  return log_->try_append({&record, 1}).has_value();
+bool ImageStore::try_revoke_records(uint64_t offset, uint64_t length,
+                                    const LogWriter::Record& sync_record) {
+  const LogWriter::Record revocation{.image_offset = offset,
+                                     .flagged_length = length | kRevocationFlag};
+  return log_->try_append(std::array{sync_record, revocation}).has_value();
+}
+
+// The commit keeps a replay after a crash at this point from undoing the last plain writes.
+Status ImageStore::close() {
+  TRY(committer_.run_commit());
+  checkpointer_.reset();
+  return log_ ? sync_guard_.run_sync([this] { return log_->detach_image(); }) : Status();
 }
 
 Status ImageStore::sync() {

@@ -22,6 +22,7 @@ namespace tandemfs {
 struct ImageStoreOptions {
   DurabilityMode mode = DurabilityMode::kIntentLog;
   Duration min_commit_interval{};
+  bool is_read_only = false;
 };
 
 // Thread-safe. After a sync or a commit has failed, every call fails.
@@ -36,16 +37,21 @@ class ImageStore {
   // A commit makes durable every write that returned before it started.
   GroupCommitter& get_committer() { return committer_; }
 
+  // Fails for a read-only store, and for a range that overlaps the reserved area.
+  Status check_writable(uint64_t offset, uint64_t length) const;
+
   // These may wait for the disk.
   Status read(uint64_t offset, std::span<uint8_t> output);
   Status discard(uint64_t offset, uint64_t length);
   Status extend(uint64_t size);
   Status sync_range(uint64_t offset, uint64_t length);
   Status sync();
+  // Makes the image durable and complete by itself. No write may follow.
+  Status close();
   // Writes and syncs `data`, and drops it from the page cache, where it would displace metadata.
   // It is durable once try_revoke_records of its range has been committed. Until then, no other
-  // write may overlap it. Requires the intent log, and an offset beyond the first extent.
-  Status write_streamed(uint64_t offset, ByteSpan data);
+  // write may overlap it. Requires the intent log.
+  Result<LogWriter::Record> write_streamed(uint64_t offset, ByteSpan data);
 
   // Returns false if the caller must use `read`.
   bool read_if_cached(uint64_t offset, std::span<uint8_t> output);
@@ -60,8 +66,8 @@ class ImageStore {
   // full; continue after a commit.
   Result<size_t> write_some(uint64_t offset, ByteSpan data);
 
-  // Returns false if the log's buffer is full.
-  bool try_revoke_records(uint64_t offset, uint64_t length);
+  // Returns false if the log's buffer is full. `sync_record` is the result of write_streamed.
+  bool try_revoke_records(uint64_t offset, uint64_t length, const LogWriter::Record& sync_record);
 
  private:
   static constexpr size_t kStripeCount = 1024;
@@ -85,12 +91,12 @@ class ImageStore {
   Result<uint64_t> visit_extents(uint64_t offset, uint64_t length, const Visitor& visit);
 
   Result<bool> write_logged(Stripe& stripe, uint64_t offset, ByteSpan data);
-  Status write_first_sector(ByteSpan sector);
   Status commit();
   void wait_for_writes();
 
   File& image_;
   const DurabilityMode mode_;
+  const bool is_read_only_;
   const std::unique_ptr<LogWriter> log_;
   std::array<Stripe, kStripeCount> stripes_;
   SyncGuard sync_guard_;

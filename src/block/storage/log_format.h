@@ -7,14 +7,14 @@
 #include <array>
 
 #include "base/checksum.h"
-#include "block/storage/file.h"
+#include "block/storage/reserved_area.h"
 
 namespace tandemfs {
 
 inline constexpr std::array<char, 8> kLogMagic = {'t', 'a', 'n', 'd', 'e', 'm', 'l', 'g'};
-inline constexpr uint64_t kLogVersion = 1;
-// The same layout, for a log that identifies its image by an ImageStamp.
-inline constexpr uint64_t kStampedLogVersion = 2;
+inline constexpr uint64_t kLogVersion = 3;
+// It identifies its image by file ids and the first sector's checksum, and later ones by the stamp.
+inline constexpr uint64_t kUnstampedLogVersion = 1;
 inline constexpr uint64_t kMaxLogGroupBytes = 2 * kMebibyte;
 inline constexpr uint64_t kMinLogBytes = 8 * kMaxLogGroupBytes;
 
@@ -26,29 +26,24 @@ struct LogHeader {
   uint64_t log_id = 0;  // Random; the seed of the groups' checksums.
   uint64_t ring_bytes = 0;
   uint64_t tail_position = 0;  // The records before it are durable in the image.
-  FileId log_file_id;
-  FileId image_file_id;
+  FileId log_file_id;          // Only in kUnstampedLogVersion.
+  FileId image_file_id;        // Only in kUnstampedLogVersion.
   uint64_t image_bytes = 0;
-  // The image's first sector has one of these checksums. They differ while it is rewritten.
-  std::array<uint64_t, 2> first_sector_checksums{};
+  // The image's stamp has one of these. They differ while it changes. In kUnstampedLogVersion,
+  // they are checksums of the image's first sector.
+  std::array<uint64_t, 2> run_ids{};
 };
 
-// The block server's own sector of an image that starts with kStampedImageSignature. It tells the
-// image from an earlier or later copy of itself, onto which the log must not be replayed.
+// Tells the image from an earlier or later copy of itself, onto which the log must not be replayed.
+// Version 2 of the log leaves the last three fields zero.
 struct ImageStamp {
   uint64_t log_id = 0;
-  // The records before it are durable in the image. It is written before the log's tail advances.
-  uint64_t position = 0;
+  uint64_t tail_position = 0;  // Durable here before the log's own tail advances.
+  uint64_t head_position = 0;  // The log was durable up to it when the stamp was written.
+  // Random for each start of a server. 0 if the image is complete without a log.
+  uint64_t run_id = 0;
+  uint64_t sync_count = 0;  // Rises with each sync of the image.
 };
-
-inline constexpr uint64_t kImageStampOffset = 8 * kKibibyte;
-inline constexpr std::string_view kStampedImageSignature = "tandemfs";
-
-inline Result<ImageStamp> read_image_stamp(File& image) {
-  std::array<uint8_t, sizeof(ImageStamp)> bytes;
-  TRY(image.read(kImageStampOffset, bytes));
-  return std::bit_cast<ImageStamp>(bytes);
-}
 
 struct LogGroupHeader {
   uint64_t checksum = 0;  // Of the rest of the group, without its padding.
@@ -59,6 +54,10 @@ struct LogGroupHeader {
 // In LogRecordHeader::length: the record has no data, and cancels what earlier records wrote to its
 // range, which has newer content that is durable in the image.
 inline constexpr uint64_t kRevocationFlag = uint64_t{1} << 63;
+
+// In LogRecordHeader::length: the record has no data, and its image_offset is the least sync count
+// of an image that holds the writes which have bypassed the log so far.
+inline constexpr uint64_t kSyncCountFlag = uint64_t{1} << 62;
 
 struct LogRecordHeader {
   uint64_t image_offset = 0;
@@ -71,12 +70,6 @@ inline uint64_t compute_header_checksum(const LogHeader& header) {
 
 inline uint64_t compute_group_checksum(const LogHeader& header, ByteSpan group) {
   return compute_checksum(group.subspan(offsetof(LogGroupHeader, position)), header.log_id);
-}
-
-inline Result<uint64_t> read_first_sector_checksum(File& image) {
-  std::array<uint8_t, kSectorBytes> sector;
-  TRY(image.read(0, sector));
-  return compute_checksum(sector, 0);
 }
 
 // Calls `transfer(file_offset, part)` for the one or two contiguous parts of a range of the ring.

@@ -7,6 +7,7 @@
 #include <boost/range/iterator_range.hpp>
 
 #include "base/counter.h"
+#include "block/storage/log_writer.h"
 
 namespace tandemfs {
 namespace {
@@ -25,16 +26,19 @@ Result<bool> belongs_to_image(const LogHeader& header, const File& log, File& im
   if (header.image_bytes > image.get_size()) {
     return false;
   }
-  if (header.version == kStampedLogVersion) {
-    const ImageStamp stamp = TRY(read_image_stamp(image));
-    return stamp.log_id == header.log_id && stamp.position >= header.tail_position;
+  if (header.version != kUnstampedLogVersion) {
+    const auto stamp = TRY(read_sector_struct<ImageStamp>(image, kImageStampOffset));
+    return stamp.log_id == header.log_id && stamp.tail_position >= header.tail_position &&
+           (header.version == kLogVersion ? std::ranges::count(header.run_ids, stamp.run_id) > 0
+                                          : stamp.run_id == 0);
   }
   // If both files are new, they were copied together. If only the image is, it was replaced.
   if (header.log_file_id == log.get_id() && header.image_file_id != image.get_id()) {
     return false;
   }
-  const uint64_t checksum = TRY(read_first_sector_checksum(image));
-  return std::ranges::count(header.first_sector_checksums, checksum) > 0;
+  std::array<uint8_t, kSectorBytes> sector;
+  TRY(image.read(0, sector));
+  return std::ranges::count(header.run_ids, compute_checksum(sector, 0)) > 0;
 }
 
 }  // namespace
@@ -49,29 +53,17 @@ Result<std::optional<LogReader>> LogReader::open(File& log, File& image) {
   }
   auto header = std::bit_cast<LogHeader>(bytes);
   if (header.magic != kLogMagic || header.checksum != compute_header_checksum(header) ||
-      (header.version != kLogVersion && header.version != kStampedLogVersion) ||
+      header.version < kUnstampedLogVersion || header.version > kLogVersion ||
       header.ring_bytes < kMaxLogGroupBytes || header.ring_bytes + kBlockBytes != log.get_size()) {
     return make_error(EUCLEAN,
-                      fmt::format("{} is not a valid intent log of version {} or {}",
-                                  log.get_path().string(), kLogVersion, kStampedLogVersion));
+                      fmt::format("{} is not a valid intent log of version {} to {}",
+                                  log.get_path().string(), kUnstampedLogVersion, kLogVersion));
   }
   if (!TRY(belongs_to_image(header, log, image))) {
     return make_mismatch_error(log, image);
   }
   header.image_bytes = image.get_size();  // It may have been extended since the log was created.
-  const LogReader reader(log, header);
-  if (header.version == kStampedLogVersion) {
-    // A log that ends before the stamp is an old copy, and would undo later writes.
-    const ImageStamp stamp = TRY(read_image_stamp(image));
-    for (uint64_t position = header.tail_position; position < stamp.position;) {
-      const Bytes group = TRY(reader.read_group(position));
-      if (group.empty()) {
-        return make_mismatch_error(log, image);
-      }
-      position += round_up(group.size(), kBlockBytes);
-    }
-  }
-  return reader;
+  return LogReader(log, image, header);
 }
 
 Status LogReader::read_ring(uint64_t position, std::span<uint8_t> output) const {
@@ -94,7 +86,7 @@ Result<Bytes> LogReader::read_group(uint64_t position) const {
   return group;
 }
 
-Status LogReader::visit_records(const RecordVisitor& visit) const {
+Result<uint64_t> LogReader::visit_records(const RecordVisitor& visit) const {
   using Interval = boost::icl::interval<uint64_t>;
   // This pass also verifies the whole log, a prefix of which would replace newer data with older.
   boost::icl::interval_map<uint64_t, uint64_t> revocation_positions;
@@ -129,7 +121,8 @@ Status LogReader::visit_records(const RecordVisitor& visit) const {
       });
 }
 
-Status LogReader::scan_records(const RawVisitor& visit) const {
+Result<uint64_t> LogReader::scan_records(const RawVisitor& visit) const {
+  const auto stamp = TRY(read_sector_struct<ImageStamp>(*image_, kImageStampOffset));
   uint64_t position = header_.tail_position;
   while (true) {
     const Bytes group = TRY(read_group(position));
@@ -140,6 +133,12 @@ Status LogReader::scan_records(const RawVisitor& visit) const {
       auto record = reader.read_struct<LogRecordHeader>();
       if (!record) {
         return make_corruption_error(position);
+      }
+      if (record->length == kSyncCountFlag) {
+        if (stamp.sync_count < record->image_offset) {
+          return make_mismatch_error(*log_, *image_);
+        }
+        continue;
       }
       const bool is_revocation = (record->length & kRevocationFlag) != 0;
       record->length &= ~kRevocationFlag;
@@ -158,7 +157,11 @@ Status LogReader::scan_records(const RawVisitor& visit) const {
       return make_corruption_error(position);
     }
   }
-  return {};
+  // A log that ends before the stamp is an old copy, and would undo later writes.
+  if (position < std::max(stamp.tail_position, stamp.head_position)) {
+    return make_mismatch_error(*log_, *image_);
+  }
+  return position;
 }
 
 tl::unexpected<Error> LogReader::make_corruption_error(uint64_t position) const {
@@ -172,13 +175,14 @@ Status replay_log(File& log, File& image) {
     return {};
   }
   uint64_t record_count = 0;
-  TRY(reader->visit_records([&](uint64_t image_offset, ByteSpan data, uint64_t) {
-    ++record_count;
-    return image.write(image_offset, data, Durability::kVolatile);
-  }));
+  const uint64_t head_position =
+      TRY(reader->visit_records([&](uint64_t image_offset, ByteSpan data, uint64_t) {
+        ++record_count;
+        return image.write(image_offset, data, Durability::kVolatile);
+      }));
   spdlog::info("replayed {} writes from {}", record_count, log.get_path().string());
   replayed_record_counter.add(record_count);
-  return image.sync();
+  return TRY(LogWriter::resume(log, image, reader->get_header(), head_position))->detach_image();
 }
 
 }  // namespace tandemfs

@@ -18,24 +18,28 @@ class LogReader {
       std::function<Status(uint64_t image_offset, ByteSpan data, uint64_t data_position)>;
 
   // Visits, in order, the parts of the committed records that have not been revoked. Fails with
-  // EUCLEAN, before the first visit, if a committed group is corrupt.
-  Status visit_records(const RecordVisitor& visit) const;
+  // EUCLEAN, before the first visit, if a committed group is corrupt, and with EXDEV if the
+  // image is an earlier or later copy. Returns the position at which the log ends.
+  Result<uint64_t> visit_records(const RecordVisitor& visit) const;
 
+  const LogHeader& get_header() const { return header_; }
   Status read_ring(uint64_t position, std::span<uint8_t> output) const;
 
  private:
-  LogReader(File& log, const LogHeader& header) : log_(&log), header_(header) {}
+  LogReader(File& log, File& image, const LogHeader& header)
+      : log_(&log), image_(&image), header_(header) {}
 
   // `data` is empty for a revocation.
   using RawVisitor =
       std::function<Status(const LogRecordHeader& record, ByteSpan data, uint64_t data_position)>;
 
-  Status scan_records(const RawVisitor& visit) const;
+  Result<uint64_t> scan_records(const RawVisitor& visit) const;
   // Returns no bytes unless a valid group starts at `position`.
   Result<Bytes> read_group(uint64_t position) const;
   tl::unexpected<Error> make_corruption_error(uint64_t position) const;
 
   File* log_;
+  File* image_;
   LogHeader header_;
 };
 

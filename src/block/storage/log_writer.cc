@@ -22,27 +22,58 @@ uint8_t* copy_bytes(ByteSpan bytes, uint8_t* output) {
   return std::ranges::copy(bytes, output).out;
 }
 
+uint64_t generate_nonzero_id() {
+  std::random_device entropy;
+  return std::uniform_int_distribution<uint64_t>(1)(entropy);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<LogWriter>> LogWriter::create(File& log, File& image, bool pads_first_lap) {
   CHECK(log.get_size() >= kMinLogBytes && log.get_size() % kBlockBytes == 0);
-  const uint64_t checksum = TRY(read_first_sector_checksum(image));
-  std::array<uint8_t, kStampedImageSignature.size()> signature;
-  TRY(image.read(0, signature));
-  const bool is_stamped = as_string_view(signature) == kStampedImageSignature &&
-                          image.get_size() >= kImageStampOffset + kSectorBytes;
-  std::random_device entropy;
-  const LogHeader header{.version = is_stamped ? kStampedLogVersion : kLogVersion,
-                         .log_id = std::uniform_int_distribution<uint64_t>()(entropy),
-                         .ring_bytes = log.get_size() - kBlockBytes,
-                         .log_file_id = log.get_id(),
-                         .image_file_id = image.get_id(),
-                         .image_bytes = image.get_size(),
-                         .first_sector_checksums = {checksum, checksum}};
+  const LogHeader header{.log_id = generate_nonzero_id(),
+                         .ring_bytes = log.get_size() - kBlockBytes};
   std::unique_ptr<LogWriter> writer(new LogWriter(log, image, header, pads_first_lap));
-  TRY(writer->write_stamp(0));
-  TRY(writer->write_header());
+  TRY(writer->attach_image());
   return writer;
+}
+
+Result<std::unique_ptr<LogWriter>> LogWriter::resume(File& log, File& image,
+                                                     const LogHeader& header,
+                                                     uint64_t head_position) {
+  TRY(log.sync());  // A killed process may have written its last group without the flush.
+  std::unique_ptr<LogWriter> writer(new LogWriter(log, image, header, /*pads_first_lap=*/false));
+  writer->head_position_ = head_position;
+  writer->durable_tail_position_ = header.tail_position;
+  writer->stamp_ = TRY(read_sector_struct<ImageStamp>(image, kImageStampOffset));
+  TRY(writer->attach_image());
+  return writer;
+}
+
+Status LogWriter::attach_image() {
+  const std::lock_guard lock(header_mutex_);
+  header_.version = kLogVersion;
+  header_.image_bytes = image_.get_size();
+  stamp_.log_id = header_.log_id;
+  stamp_.tail_position = header_.tail_position;
+  return change_run_id(generate_nonzero_id());
+}
+
+Status LogWriter::detach_image() {
+  const std::lock_guard lock(header_mutex_);
+  return change_run_id(0);
+}
+
+// The two files match after a crash at any step.
+Status LogWriter::change_run_id(uint64_t run_id) {
+  TRY(image_.sync());
+  TRY(write_stamp());
+  header_.run_ids = {stamp_.run_id, run_id};
+  TRY(write_header());
+  stamp_.run_id = run_id;
+  TRY(write_stamp());
+  header_.run_ids = {run_id, run_id};
+  return write_header();
 }
 
 std::optional<uint64_t> LogWriter::try_append(std::span<const Record> records) {
@@ -56,8 +87,7 @@ std::optional<uint64_t> LogWriter::try_append(std::span<const Record> records) {
   }
   uint8_t* output = open_buffer_->data() + open_bytes_;
   for (const Record& record : records) {
-    const uint64_t length =
-        record.revoked_bytes > 0 ? record.revoked_bytes | kRevocationFlag : record.data.size();
+    const uint64_t length = record.data.empty() ? record.flagged_length : record.data.size();
     output = copy_bytes(get_struct_bytes(LogRecordHeader{record.image_offset, length}), output);
     output = copy_bytes(record.data, output);
   }
@@ -110,19 +140,23 @@ uint64_t LogWriter::pad_in_first_lap(uint64_t position, uint64_t group_bytes) {
   return kPaddedWriteBytes;
 }
 
-Status LogWriter::write_stamp(uint64_t position) {
-  if (ring_.version != kStampedLogVersion) {
-    return {};
-  }
-  std::array<uint8_t, kSectorBytes> sector{};
-  copy_bytes(get_struct_bytes(ImageStamp{ring_.log_id, position}), sector.data());
-  return image_.write(kImageStampOffset, sector, Durability::kDurable);
+Status LogWriter::write_stamp() {
+  stamp_.head_position = head_position_;
+  ++stamp_.sync_count;
+  return write_sector_struct(image_, kImageStampOffset, stamp_, Durability::kDurable);
+}
+
+Result<LogWriter::Record> LogWriter::sync_image() {
+  const std::lock_guard lock(header_mutex_);
+  TRY(write_stamp());
+  return Record{.image_offset = stamp_.sync_count, .flagged_length = kSyncCountFlag};
 }
 
 Status LogWriter::advance_tail(uint64_t position) {
-  TRY(write_stamp(position));
   {
     const std::lock_guard lock(header_mutex_);
+    stamp_.tail_position = position;
+    TRY(write_stamp());
     header_.tail_position = position;
     TRY(write_header());
   }
@@ -130,12 +164,6 @@ Status LogWriter::advance_tail(uint64_t position) {
   durable_tail_position_ = position;
   space_changed_.notify_one();
   return {};
-}
-
-Status LogWriter::set_first_sector_checksums(std::array<uint64_t, 2> checksums) {
-  const std::lock_guard lock(header_mutex_);
-  header_.first_sector_checksums = checksums;
-  return write_header();
 }
 
 void LogWriter::cancel_space_waits() {

@@ -17,12 +17,16 @@ class LogWriter {
   struct Record {
     uint64_t image_offset = 0;
     ByteSpan data;
-    uint64_t revoked_bytes = 0;  // Instead of data.
+    uint64_t flagged_length = 0;  // The LogRecordHeader::length of a record without data.
   };
 
   // Durably starts an empty log in `log`, which has at least kMinLogBytes. With
   // `pads_first_lap`, most commits in the ring's first lap are quicker, and a few are slower.
   static Result<std::unique_ptr<LogWriter>> create(File& log, File& image, bool pads_first_lap);
+
+  // Continues a log that a LogReader has verified up to `head_position`.
+  static Result<std::unique_ptr<LogWriter>> resume(File& log, File& image, const LogHeader& header,
+                                                   uint64_t head_position);
 
   // Buffers all of `records` and returns the size of the next group, or buffers none and returns
   // nullopt if that group is full.
@@ -31,11 +35,15 @@ class LogWriter {
   // Makes the appended records durable. Blocks while the ring is full.
   Status commit();
 
-  // Durably releases the ring before `position`, which is a former head position.
+  // Stamps the synced image, and returns the record which makes the log depend on that stamp.
+  Result<Record> sync_image();
+
+  // Stamps the synced image, and durably releases the ring before `position`, a former head
+  // position.
   Status advance_tail(uint64_t position);
 
-  // Durably sets the checksums by which replay recognizes the image.
-  Status set_first_sector_checksums(std::array<uint64_t, 2> checksums);
+  // Syncs the image, which holds every logged write, and marks it as complete without the log.
+  Status detach_image();
 
   // Fails a commit that waits, or would wait, for space in the ring.
   void cancel_space_waits();
@@ -52,8 +60,11 @@ class LogWriter {
 
   // Returns the length to write for the group in committing_buffer_, which it may pad with zeros.
   uint64_t pad_in_first_lap(uint64_t position, uint64_t group_bytes);
+  Status attach_image();
+  // These require header_mutex_.
+  Status change_run_id(uint64_t run_id);
   Status write_header();
-  Status write_stamp(uint64_t position);
+  Status write_stamp();
 
   File& log_;
   File& image_;
@@ -67,8 +78,9 @@ class LogWriter {
   std::unique_ptr<GroupBuffer> open_buffer_ = std::make_unique<GroupBuffer>();
   uint64_t open_bytes_ = sizeof(LogGroupHeader);
 
-  std::mutex header_mutex_;  // Guards header_, also while it is written.
+  std::mutex header_mutex_;  // Guards the next two members, also while they are written.
   LogHeader header_;
+  ImageStamp stamp_;
 
   std::mutex space_mutex_;  // Guards the next two members.
   uint64_t durable_tail_position_ = 0;

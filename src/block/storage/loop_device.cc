@@ -14,6 +14,16 @@ Counter late_commit_counter("block.storage.writes_beyond_flush_latency");
 // Longer reads would keep the loop from its other connections.
 constexpr uint64_t kMaxInlineReadBytes = 256 * kKibibyte;
 
+// A copy of the export is complete without a log, and has no owner.
+Bytes erase_reserved_area(uint64_t offset, Bytes data) {
+  const uint64_t begin = std::max(offset, kReservedAreaBegin);
+  const uint64_t end = std::min(offset + data.size(), kReservedAreaEnd);
+  if (begin < end) {
+    std::fill_n(&data[begin - offset], end - begin, 0);
+  }
+  return data;
+}
+
 }  // namespace
 
 GroupCommitter::Callback LoopDevice::create_callback(
@@ -37,28 +47,32 @@ Task<Status> LoopDevice::run_on_pool(boost::asio::thread_pool& pool, std::functi
 Task<Result<Bytes>> LoopDevice::read(uint64_t offset, uint64_t length) {
   Bytes data(length);
   if (length <= kMaxInlineReadBytes && store_.read_if_cached(offset, data)) {
-    co_return std::move(data);
+    co_return erase_reserved_area(offset, std::move(data));
   }
   worker_read_counter.add();
   const auto buffer = std::make_shared<Bytes>(std::move(data));
   CO_TRY(co_await run_on_worker(
       [&store = store_, offset, buffer] { return store.read(offset, *buffer); }));
-  co_return std::move(*buffer);
+  co_return erase_reserved_area(offset, std::move(*buffer));
 }
 
 Task<Status> LoopDevice::write_streamed(uint64_t offset, ByteSpan data) {
+  CO_TRY(store_.check_writable(offset, data.size()));
   // The job reads the caller's data. Only the server's stop cancels this coroutine, and then waits.
   const auto completion = std::make_shared<std::promise<void>>();
   const struct JobGuard {
     std::future<void> completion;
     ~JobGuard() { completion.wait(); }
   } guard{completion->get_future()};
-  CO_TRY(co_await run_on_pool(stream_workers_, [&store = store_, offset, data, completion] {
-    Status status = store.write_streamed(offset, data);
-    completion->set_value();
-    return status;
-  }));
-  while (!store_.try_revoke_records(offset, data.size())) {
+  const auto sync_record = std::make_shared<LogWriter::Record>();
+  CO_TRY(co_await run_on_pool(
+      stream_workers_, [&store = store_, offset, data, completion, sync_record] {
+        Status status =
+            store.write_streamed(offset, data).map([&](auto record) { *sync_record = record; });
+        completion->set_value();
+        return status;
+      }));
+  while (!store_.try_revoke_records(offset, data.size(), *sync_record)) {
     CO_TRY(co_await flush());
   }
   co_return co_await flush();
@@ -68,9 +82,7 @@ Task<Status> LoopDevice::write(uint64_t offset, ByteSpan data, Durability durabi
   if (durability == Durability::kVolatile) {
     return write_buffered(offset, data);
   }
-  // The first extent holds the sectors by which the log identifies its image.
-  if (durability == Durability::kStreamed && store_.get_mode() == DurabilityMode::kIntentLog &&
-      offset >= kExtentBytes) {
+  if (durability == Durability::kStreamed && store_.get_mode() == DurabilityMode::kIntentLog) {
     return write_streamed(offset, data);
   }
   return write_durably_by(offset, data, Instant::min());
@@ -104,6 +116,7 @@ bool LoopDevice::is_block_cached(uint64_t boundary) {
 }
 
 Task<Status> LoopDevice::write_buffered(uint64_t offset, ByteSpan data) {
+  CO_TRY(store_.check_writable(offset, data.size()));
   // To write part of an uncached block, the kernel would read it on this thread, and with the
   // inode locked against all other writers.
   for (const uint64_t boundary : {offset, offset + data.size()}) {

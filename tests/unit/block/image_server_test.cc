@@ -11,6 +11,7 @@
 
 #include "base/text_file.h"
 #include "block/image_file.h"
+#include "block/storage/volume_ownership.h"
 #include "net/event_loop.h"
 #include "test_support.h"
 
@@ -21,6 +22,7 @@ namespace fs = std::filesystem;
 using testing::HasSubstr;
 
 constexpr uint64_t kImageBytes = 48 * kMebibyte;
+constexpr uint64_t kDataOffset = kReservedAreaEnd;
 
 // A client with its own event loop and a blocking interface.
 class Writer {
@@ -50,9 +52,23 @@ class Writer {
   Registration registration_;
 };
 
+Task<> write_durably(BlockClient& client, ByteSpan data) {
+  std::ignore = co_await client.write(kDataOffset, data, Durability::kDurable);
+}
+
+Task<Status> write_after_unanswered_write(BlockClient& client, ByteSpan data) {
+  TaskScope scope;
+  scope.spawn(write_durably(client, data));
+  co_await sleep_for(Duration::zero());
+  co_return co_await client.write(kDataOffset, data.first(kSectorBytes), Durability::kVolatile);
+}
+
 class ImageServerTest : public testing::Test {
  protected:
-  ImageServerTest() { require_value(create_image_file(image_path, kImageBytes)); }
+  ImageServerTest() {
+    require_value(create_image_file(image_path, kImageBytes));
+    overwrite_image(0, create_volume_content(kSectorBytes));
+  }
 
   void start_server() { server = require_value(ImageServer::start(options)); }
   Writer connect_writer(uint32_t slot = 0) { return {options.key, server->get_endpoint(), slot}; }
@@ -74,13 +90,18 @@ class ImageServerTest : public testing::Test {
     return require_value(EventLoop(options.key).run(device->read(offset, kBlockBytes)));
   }
 
-  // Leaves a committed write of `ones` at kBlockBytes in the log only, as a power loss may.
+  // Leaves a committed write of `ones` at kDataOffset in the log only, as a power loss may.
   void crash_with_logged_write() {
     start_server();
-    connect_writer().write(kBlockBytes, ones);
+    connect_writer().write(kDataOffset, ones);
     server.reset();
-    ASSERT_EQ(read_file(image_path, kBlockBytes, kBlockBytes), ones);
-    overwrite_image(kBlockBytes, zeros);
+    ASSERT_EQ(read_file(image_path, kDataOffset, kBlockBytes), ones);
+    overwrite_image(kDataOffset, zeros);
+  }
+
+  void expect_refusal(int error_code) {
+    EXPECT_EQ(get_error_code(ImageServer::start(options)), error_code);
+    EXPECT_EQ(get_error_code(open_image_file(image_path, ImageAccess::kReadOnly)), error_code);
   }
 
   // Runs a shell command and returns whether it succeeded.
@@ -122,12 +143,12 @@ TEST_P(ImageServerModeTest, LargestWriteReachesTheImageAndCleanStopLeavesNoLog) 
     data[index] = static_cast<uint8_t>(index / 251);
   }
   Writer writer = connect_writer();
-  writer.write(kSectorBytes, data);
+  writer.write(kDataOffset + kSectorBytes, data);
   writer.write(40 * kMebibyte, ones);
   EXPECT_TRUE(writer.run(writer.get_client().discard(40 * kMebibyte, kMebibyte)));
-  EXPECT_TRUE(writer.read(kSectorBytes, data.size()) == data);
+  EXPECT_TRUE(writer.read(kDataOffset + kSectorBytes, data.size()) == data);
   ASSERT_TRUE(server->stop());
-  EXPECT_TRUE(read_file(image_path, kSectorBytes, data.size()) == data);
+  EXPECT_TRUE(read_file(image_path, kDataOffset + kSectorBytes, data.size()) == data);
   EXPECT_EQ(fs::file_size(image_path), kImageBytes);
   EXPECT_FALSE(fs::exists(log_path));
 }
@@ -142,7 +163,7 @@ TEST_F(ImageServerTest, EachDurableWriteTakesAtLeastTheFlushLatency) {
   Writer writer = connect_writer();
   for (uint64_t index = 1; index <= 20; ++index) {
     const auto start_time = std::chrono::steady_clock::now();
-    writer.write(index * kBlockBytes, ones);
+    writer.write(kDataOffset + index * kBlockBytes, ones);
     EXPECT_GE(std::chrono::steady_clock::now() - start_time, options.flush_latency);
   }
 }
@@ -161,7 +182,10 @@ TEST_F(ImageServerTest, StandardToolsNeedTheKey) {
   EXPECT_TRUE(run_command("nbdinfo --list " + uri)) << command_output;
   const fs::path copy_path = directory.get_path("copy");
   ASSERT_TRUE(run_command(fmt::format("nbdcopy {} {}", uri, copy_path.string()))) << command_output;
-  EXPECT_TRUE(run_command(fmt::format("cmp {} {}", copy_path.string(), image_path.string())));
+  Bytes expected(kImageBytes);
+  std::ranges::copy(ones, expected.begin());
+  std::ranges::copy_backward(ones, expected.end());
+  EXPECT_TRUE(read_file(copy_path, 0, kImageBytes) == expected);
 
   for (const std::string& refused_uri : {create_uri(generate_cluster_key(), "wrong-key"),
                                          "nbd://" + server->get_endpoint().to_string()}) {
@@ -179,10 +203,10 @@ TEST_F(ImageServerTest, ConcurrentReaderSeesWholeBlocks) {
       constexpr uint64_t kLength = 32 * kBlockBytes;
       for (int round = 0; round < 1000; ++round) {
         if (slot % 2 == 0) {
-          writer.write(kBlockBytes, Bytes(kLength, round + slot), Durability::kVolatile);
+          writer.write(kDataOffset, Bytes(kLength, round + slot), Durability::kVolatile);
           continue;
         }
-        const Bytes data = writer.read(kBlockBytes, kLength);
+        const Bytes data = writer.read(kDataOffset, kLength);
         for (uint64_t offset = 0; offset < kLength; offset += kBlockBytes) {
           ASSERT_EQ(std::memcmp(&data[offset], &data[offset + 1], kBlockBytes - 1), 0);
         }
@@ -198,15 +222,15 @@ TEST_F(ImageServerTest, CompareAndWriteCountsExactlyAcrossThreads) {
     threads[slot] = std::jthread([this, slot] {
       Writer writer = connect_writer(slot);
       for (int success_count = 0; success_count < 60;) {
-        const Bytes expected = writer.read(kBlockBytes, kSectorBytes);
+        const Bytes expected = writer.read(kDataOffset, kSectorBytes);
         const Bytes replacement(kSectorBytes, expected[0] + 1);
         success_count += require_value(writer.run(writer.get_client().compare_and_write(
-            kBlockBytes, expected, replacement, Durability::kDurable)));
+            kDataOffset, expected, replacement, Durability::kDurable)));
       }
     });
   }
   threads.clear();
-  EXPECT_EQ(connect_writer().read(kBlockBytes, kSectorBytes), Bytes(kSectorBytes, 240));
+  EXPECT_EQ(connect_writer().read(kDataOffset, kSectorBytes), Bytes(kSectorBytes, 240));
 }
 
 TEST_F(ImageServerTest, NoWriteLandsAfterAFenceFromAnotherThread) {
@@ -232,8 +256,11 @@ TEST_F(ImageServerTest, NoWriteLandsAfterAFenceFromAnotherThread) {
 }
 
 TEST_F(ImageServerTest, BootIdExceedsTheSavedOneAndInvalidatesRegistrations) {
-  const fs::path fence_path = directory.get_path("disk.img.fence");
-  require_value(write_text_file(fence_path, "9000000000000000000\n", 0600, IfExists::kFail));
+  {
+    const auto image = require_value(open_file(image_path, FileAccess::kReadWrite));
+    require_value(
+        require_value(VolumeOwnership::acquire(*image))->save_boot_id(9000000000000000000));
+  }
   start_server();
   const Registration old_registration = connect_writer().get_registration();
   server.reset();
@@ -242,9 +269,6 @@ TEST_F(ImageServerTest, BootIdExceedsTheSavedOneAndInvalidatesRegistrations) {
   EXPECT_EQ(writer.get_client().get_boot_id(), 9000000000000000002);
   EXPECT_EQ(get_error_code(writer.run(writer.get_client().register_writer(old_registration))),
             ESTALE);
-  server.reset();
-  require_value(write_text_file(fence_path, "x", 0600, IfExists::kReplace));
-  EXPECT_EQ(get_error_code(ImageServer::start(options)), EUCLEAN);
 }
 
 TEST_F(ImageServerTest, ServedImageIsLocked) {
@@ -257,45 +281,106 @@ TEST_F(ImageServerTest, ServedImageIsLocked) {
 
 TEST_F(ImageServerTest, ReadOnlyAccessOverlaysTheLogAndRestartReplaysIt) {
   crash_with_logged_write();
-  EXPECT_EQ(read_offline(ImageAccess::kReadOnly, kBlockBytes), ones);
-  EXPECT_EQ(read_file(image_path, kBlockBytes, kBlockBytes), zeros);
+  EXPECT_EQ(read_offline(ImageAccess::kReadOnly, kDataOffset), ones);
+  EXPECT_EQ(read_file(image_path, kDataOffset, kBlockBytes), zeros);
   start_server();
-  EXPECT_EQ(connect_writer().read(kBlockBytes, kBlockBytes), ones);
+  EXPECT_EQ(connect_writer().read(kDataOffset, kBlockBytes), ones);
 }
 
 TEST_F(ImageServerTest, ExclusiveAccessAppliesAndRemovesTheLog) {
   crash_with_logged_write();
-  EXPECT_EQ(read_offline(ImageAccess::kExclusive, kBlockBytes), ones);
+  EXPECT_EQ(read_offline(ImageAccess::kExclusive, kDataOffset), ones);
   EXPECT_FALSE(fs::exists(log_path));
 }
 
 TEST_F(ImageServerTest, LogIsNotAppliedToAReformattedImage) {
   crash_with_logged_write();
-  overwrite_image(0, ones);
-  EXPECT_EQ(get_error_code(ImageServer::start(options)), EXDEV);
-  EXPECT_EQ(read_offline(ImageAccess::kReadOnly, kBlockBytes), zeros);
+  overwrite_image(0, create_volume_content(kReservedAreaEnd));
+  expect_refusal(EXDEV);
 }
 
-TEST_F(ImageServerTest, LogIsAppliedToACopyOfTheImageOnlyIfItWasCopiedToo) {
+TEST_F(ImageServerTest, CopyFromBeforeAStreamedWriteIsRefused) {
+  start_server();
+  const Bytes old_content = read_file(image_path, 0, kImageBytes);
+  connect_writer().write(kMebibyte, Bytes(kMebibyte, 1), Durability::kStreamed);
+  server.reset();
+  overwrite_image(0, old_content);
+  expect_refusal(EXDEV);
+  EXPECT_EQ(get_error_code(open_image_file(image_path, ImageAccess::kExclusive)), EXDEV);
+  EXPECT_TRUE(read_file(image_path, 0, kImageBytes) == old_content);
+}
+
+TEST_F(ImageServerTest, ImageWithoutItsLogIsRefusedUntilARepair) {
   crash_with_logged_write();
-  const auto replace_with_copy = [this](const fs::path& path) {
-    fs::copy_file(path, directory.get_path("copy"));
-    fs::rename(directory.get_path("copy"), path);
+  fs::remove(log_path);
+  expect_refusal(ENOENT);
+  EXPECT_EQ(read_offline(ImageAccess::kExclusive, kDataOffset), zeros);
+  start_server();
+}
+
+TEST_F(ImageServerTest, RunningServerAnswersNothingAfterItsRecordIsReplaced) {
+  start_server();
+  Writer writer = connect_writer();
+  overwrite_image(kOwnerRecordOffset, zeros);
+  std::this_thread::sleep_for(kOwnerLeaseDuration);
+  constexpr std::chrono::milliseconds kTimeout(100);
+  BlockClient& client = writer.get_client();
+  EXPECT_FALSE(writer.run(
+      run_with_timeout(client.write(kDataOffset, ones, Durability::kVolatile), kTimeout)));
+  EXPECT_FALSE(writer.run(run_with_timeout(client.read(kDataOffset, kBlockBytes), kTimeout)));
+  EXPECT_FALSE(writer.run(run_with_timeout(client.fence(1), kTimeout)));
+  EXPECT_EQ(get_error_code(server->stop()), EBUSY);
+  EXPECT_EQ(read_file(image_path, kDataOffset, kBlockBytes), zeros);
+}
+
+TEST_F(ImageServerTest, ClientCannotChangeTheReservedArea) {
+  start_server();
+  const Bytes content = read_file(image_path, 0, kReservedAreaEnd);
+  for (const Durability durability : {Durability::kDurable, Durability::kStreamed}) {
+    Writer writer = connect_writer();
+    EXPECT_FALSE(writer.run(writer.get_client().write(kOwnerRecordOffset, ones, durability)));
+  }
+  Writer writer = connect_writer();
+  EXPECT_FALSE(writer.run(writer.get_client().discard(0, kMebibyte)));
+  EXPECT_TRUE(read_file(image_path, 0, kReservedAreaEnd) == content);
+}
+
+TEST_F(ImageServerTest, ImageWithoutAVolumeIsServedReadOnly) {
+  overwrite_image(0, ones);
+  const Bytes content = read_file(image_path, 0, kMebibyte);
+  start_server();
+  Writer writer = connect_writer();
+  EXPECT_EQ(writer.read(0, kBlockBytes), ones);
+  EXPECT_FALSE(writer.run(writer.get_client().write(kDataOffset, ones, Durability::kDurable)));
+  EXPECT_TRUE(server->stop());
+  EXPECT_TRUE(read_file(image_path, 0, kMebibyte) == content);
+}
+
+// The large write waits for the disk many times, and the small one may overtake it.
+TEST_P(ImageServerModeTest, AnsweredWriteImpliesThatEarlierOnesPrecedeAFenceAndACleanStop) {
+  options.durability_mode = GetParam();
+  start_server();
+  const auto write_and_disconnect = [this](const Bytes& data) {
+    Writer writer = connect_writer(1);
+    require_value(writer.run(write_after_unanswered_write(writer.get_client(), data)));
   };
-  replace_with_copy(image_path);
-  EXPECT_EQ(get_error_code(ImageServer::start(options)), EXDEV);
-  replace_with_copy(log_path);
-  EXPECT_EQ(read_offline(ImageAccess::kExclusive, kBlockBytes), ones);
+  Bytes data(BlockDevice::kMaxTransferBytes, 1);
+  write_and_disconnect(data);
+  EXPECT_TRUE(connect_writer(1).read(kDataOffset, data.size()) == data);
+  std::ranges::fill(data, 2);
+  write_and_disconnect(data);
+  ASSERT_TRUE(server->stop());
+  EXPECT_TRUE(read_file(image_path, kDataOffset, data.size()) == data);
 }
 
 TEST_F(ImageServerTest, SigtermStopsCleanly) {
   options.on_listening = [this](const Endpoint& endpoint) {
-    Writer(options.key, endpoint, 0).write(kBlockBytes, ones, Durability::kVolatile);
+    Writer(options.key, endpoint, 0).write(kDataOffset, ones, Durability::kVolatile);
     std::raise(SIGTERM);
   };
   EXPECT_TRUE(run_block_server(options));
   EXPECT_FALSE(fs::exists(log_path));
-  EXPECT_EQ(read_file(image_path, kBlockBytes, kBlockBytes), ones);
+  EXPECT_EQ(read_file(image_path, kDataOffset, kBlockBytes), ones);
 }
 
 }  // namespace

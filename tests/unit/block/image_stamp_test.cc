@@ -14,12 +14,7 @@ constexpr uint64_t kDataOffset = 64 * kKibibyte;
 
 class ImageStampTest : public testing::Test {
  protected:
-  ImageStampTest() {
-    spdlog::set_level(spdlog::level::warn);
-    Bytes sector(kSectorBytes);
-    std::ranges::copy(kStampedImageSignature, sector.begin());
-    require_value(image.write(0, sector, Durability::kDurable));
-  }
+  ImageStampTest() { spdlog::set_level(spdlog::level::warn); }
 
   void start_log() {
     writer = require_value(LogWriter::create(log, image, /*pads_first_lap=*/true));
@@ -48,7 +43,7 @@ class ImageStampTest : public testing::Test {
   }
 
   LossyDisk disk;
-  LossyFile image{disk, "image", Bytes(kMebibyte)};
+  LossyFile image{disk, "image", create_volume_content(kMebibyte)};
   LossyFile log{disk, "log", Bytes(kMinLogBytes)};
   std::unique_ptr<LogWriter> writer;
 };
@@ -92,13 +87,17 @@ TEST_F(ImageStampTest, PowerLossAtAnyRequestLeavesAMatchingPair) {
   start_log();
   log_value(1);
   run_checkpoint(1);
-  EXPECT_EQ(crash_count, 6);
+  EXPECT_EQ(crash_count, 9);
 }
 
-TEST_F(ImageStampTest, ImageOfOtherContentIsNotStamped) {
-  require_value(image.write(0, Bytes(kSectorBytes), Durability::kDurable));
+TEST_F(ImageStampTest, CopyFromBeforeAWriteThatBypassedTheLogIsRefused) {
   start_log();
-  EXPECT_TRUE(image.get_visible_content() == Bytes(kMebibyte));
+  const Bytes old_image = image.get_visible_content();
+  require_value(image.write(kDataOffset, Bytes(kSectorBytes, 1), Durability::kDurable));
+  ASSERT_TRUE(writer->try_append(std::array{require_value(writer->sync_image())}));
+  require_value(writer->commit());
+  EXPECT_EQ(get_error_code(replay_copies(old_image, log.get_visible_content())), EXDEV);
+  EXPECT_EQ(replay_copies(image.get_visible_content(), log.get_visible_content()), 1);
 }
 
 }  // namespace

@@ -16,6 +16,8 @@ namespace tandemfs {
 namespace {
 
 constexpr uint64_t kImageBytes = 8 * kMebibyte;
+constexpr uint64_t kDataOffset = kReservedAreaEnd;
+constexpr uint64_t kFirstSector = kDataOffset / kSectorBytes;
 constexpr uint64_t kSectorCount = kImageBytes / kSectorBytes;
 
 Bytes create_sector(uint64_t index, uint64_t version) {
@@ -32,14 +34,7 @@ class ImageStoreTest : public testing::Test {
     store = require_value(ImageStore::create(image, &log, {.mode = mode}));
   }
 
-  Status commit() {
-    const auto promise = std::make_shared<std::promise<Status>>();
-    auto future = promise->get_future();
-    store->get_committer().call_after_commit(
-        store->get_committer().request_commit(),
-        [promise](const Status& status) { promise->set_value(status); });
-    return future.get();
-  }
+  Status commit() { return store->get_committer().run_commit(); }
 
   Status write(uint64_t offset, ByteSpan data) {
     size_t done = TRY(store->write_some(offset, data));
@@ -51,8 +46,8 @@ class ImageStoreTest : public testing::Test {
   }
 
   Status write_streamed(uint64_t offset, ByteSpan data) {
-    TRY(store->write_streamed(offset, data));
-    while (!store->try_revoke_records(offset, data.size())) {
+    const auto sync_record = TRY(store->write_streamed(offset, data));
+    while (!store->try_revoke_records(offset, data.size(), sync_record)) {
       TRY(commit());
     }
     return {};
@@ -76,6 +71,12 @@ class ImageStoreTest : public testing::Test {
   Bytes recover_without_unsynced_writes() {
     const std::lock_guard lock(disk.mutex);
     return require_value(recover_from_crash(0));
+  }
+
+  bool is_visible_content_durable() {
+    const Bytes content = recover_without_unsynced_writes();
+    return std::ranges::equal(ByteSpan(content).subspan(kDataOffset),
+                              ByteSpan(image.get_visible_content()).subspan(kDataOffset));
   }
 
   void set_request_hook(decltype(LossyDisk::on_request) hook) {
@@ -103,7 +104,7 @@ class CrashTest : public ImageStoreTest, public testing::WithParamInterface<Dura
     ++crash_count;
     const Bytes content =
         require_value(recover_from_crash(crash_random.draw_element(std::array{0.0, 0.5, 0.99})));
-    for (uint64_t index = 0; index < kSectorCount; ++index) {
+    for (uint64_t index = kFirstSector; index < kSectorCount; ++index) {
       const ByteSpan sector = ByteSpan(content).subspan(index * kSectorBytes, kSectorBytes);
       const uint64_t version = *ByteReader(sector).read_struct<uint64_t>();
       ASSERT_GE(version, committed_versions[index]) << "sector " << index;
@@ -117,7 +118,8 @@ class CrashTest : public ImageStoreTest, public testing::WithParamInterface<Dura
     const bool is_block = random.draw_chance(0.7);
     const uint64_t count = is_block ? 8 : random.draw_between(1, 400);
     const uint64_t first =
-        is_block ? random.draw_below(64) * 31 * 8 : random.draw_below(kSectorCount - count);
+        kFirstSector + (is_block ? random.draw_below(64) * 31 * 8
+                                 : random.draw_below(kSectorCount - kFirstSector - count));
     Bytes data;
     for (uint64_t index = first; index < first + count; ++index) {
       versions[index] += random.draw_below(2);
@@ -163,13 +165,13 @@ TEST_P(CrashTest, CommittedSectorsSurvivePowerLossAtAnyRequest) {
 TEST_P(CrashTest, FailedCommitIsNeverFollowedBySuccess) {
   open_store(GetParam());
   Bytes block(kBlockBytes, 1);
-  ASSERT_TRUE(write(kBlockBytes, block));
+  ASSERT_TRUE(write(kDataOffset, block));
   fail_next_sync_of(GetParam() == DurabilityMode::kIntentLog ? log : image);
   EXPECT_FALSE(commit());
   EXPECT_FALSE(commit());
   EXPECT_FALSE(store->sync());
-  EXPECT_FALSE(write(kBlockBytes, block));
-  EXPECT_FALSE(store->read(kBlockBytes, block));
+  EXPECT_FALSE(write(kDataOffset, block));
+  EXPECT_FALSE(store->read(kDataOffset, block));
 }
 
 INSTANTIATE_TEST_SUITE_P(Modes, CrashTest,
@@ -196,13 +198,13 @@ TEST_F(ImageStoreTest, ReplayRepeatsTheOrderOfRacingWrites) {
   for (uint8_t value = 1; value <= 3; ++value) {
     threads.emplace_back([this, value] {
       for (uint64_t block = 1; block <= kBlockCount; ++block) {
-        require_value(write(block * kBlockBytes, Bytes(kBlockBytes, value)));
+        require_value(write(kDataOffset + block * kBlockBytes, Bytes(kBlockBytes, value)));
       }
     });
   }
   threads.clear();
   ASSERT_TRUE(commit());
-  EXPECT_TRUE(recover_without_unsynced_writes() == image.get_visible_content());
+  EXPECT_TRUE(is_visible_content_durable());
 }
 
 TEST_F(ImageStoreTest, StreamedWriteRevokesOnlyEarlierRecordsOfItsRange) {
@@ -213,7 +215,7 @@ TEST_F(ImageStoreTest, StreamedWriteRevokesOnlyEarlierRecordsOfItsRange) {
   require_value(write(kMebibyte + kBlockBytes, Bytes(kSectorBytes, 3)));
   require_value(write_streamed(2 * kMebibyte, Bytes(kMebibyte, 4)));
   require_value(commit());
-  EXPECT_TRUE(recover_without_unsynced_writes() == image.get_visible_content());
+  EXPECT_TRUE(is_visible_content_durable());
   EXPECT_LT(get_counter("block.storage.logged_bytes") - logged_bytes, 8 * kBlockBytes);
 }
 
@@ -224,46 +226,30 @@ TEST_F(ImageStoreTest, PaddingOfTheFirstLapErasesNoGroup) {
     require_value(write((1 + index % 160) * kWriteBytes, Bytes(kWriteBytes, 1 + index % 251)));
     require_value(commit());
     if (index % 20 == 0) {
-      ASSERT_TRUE(recover_without_unsynced_writes() == image.get_visible_content()) << index;
+      ASSERT_TRUE(is_visible_content_durable()) << index;
     }
   }
 }
 
 TEST_F(ImageStoreTest, ZerosWrittenAfterADiscardAreDurable) {
   open_store();
-  ASSERT_TRUE(write(kBlockBytes, Bytes(kBlockBytes, 1)));
-  ASSERT_TRUE(store->discard(kBlockBytes, kBlockBytes));
-  ASSERT_TRUE(write(kBlockBytes, Bytes(kBlockBytes, 0)));
+  ASSERT_TRUE(write(kDataOffset, Bytes(kBlockBytes, 1)));
+  ASSERT_TRUE(store->discard(kDataOffset, kBlockBytes));
+  ASSERT_TRUE(write(kDataOffset, Bytes(kBlockBytes, 0)));
   ASSERT_TRUE(commit());
-  EXPECT_EQ(recover_without_unsynced_writes()[kBlockBytes], 0);
-}
-
-TEST_F(ImageStoreTest, LogMatchesItsImageThroughoutARewriteOfTheFirstSector) {
-  open_store();
-  int crash_count = 0;
-  set_request_hook([&](const File&, bool) {
-    ++crash_count;
-    EXPECT_TRUE(recover_from_crash(0));
-    EXPECT_TRUE(recover_from_crash(1));
-    return Status();
-  });
-  ASSERT_TRUE(write(0, Bytes(kSectorBytes, 1)));
-  set_request_hook({});
-  EXPECT_EQ(crash_count, 3);
-  EXPECT_EQ(recover_without_unsynced_writes()[0], 1);
-  EXPECT_EQ(get_error_code(recover(Bytes(kImageBytes), log.get_visible_content())), EXDEV);
+  EXPECT_EQ(recover_without_unsynced_writes()[kDataOffset], 0);
 }
 
 TEST_F(ImageStoreTest, CorruptionBeforeTheEndOfTheLogIsDetected) {
   open_store();
   for (uint8_t value = 1; value <= 2; ++value) {
-    ASSERT_TRUE(write(kBlockBytes, Bytes(kSectorBytes, value)));
+    ASSERT_TRUE(write(kDataOffset, Bytes(kSectorBytes, value)));
     ASSERT_TRUE(commit());
   }
   for (const uint64_t offset : {offsetof(LogHeader, tail_position), kBlockBytes + 100}) {
     Bytes corrupt_log = log.get_visible_content();
     corrupt_log[offset] ^= 1;
-    EXPECT_EQ(get_error_code(recover(Bytes(kImageBytes), corrupt_log)), EUCLEAN);
+    EXPECT_EQ(get_error_code(recover(image.get_visible_content(), corrupt_log)), EUCLEAN);
   }
 }
 
@@ -314,11 +300,11 @@ TEST_F(ImageStoreTest, WriteWithADueTimeStillWaitsForItsCommit) {
   });
   const Bytes block(kBlockBytes, 1);
   const uint64_t commit_number = store->get_committer().get_next_commit_number();
-  EXPECT_TRUE(loop.run(device.write_durably_by(kBlockBytes, block, loop.get_time() + 5ms)));
+  EXPECT_TRUE(loop.run(device.write_durably_by(kDataOffset, block, loop.get_time() + 5ms)));
   EXPECT_TRUE(store->get_committer().has_succeeded(commit_number));
-  EXPECT_EQ(recover_without_unsynced_writes()[kBlockBytes], 1);
+  EXPECT_EQ(recover_without_unsynced_writes()[kDataOffset], 1);
   fail_next_sync_of(log);
-  EXPECT_FALSE(loop.run(device.write_durably_by(2 * kBlockBytes, block, loop.get_time() + 50ms)));
+  EXPECT_FALSE(loop.run(device.write_durably_by(2 * kDataOffset, block, loop.get_time() + 50ms)));
   store.reset();
 }
 

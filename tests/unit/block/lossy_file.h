@@ -34,10 +34,16 @@ class LossyFile final : public File {
     return content;
   }
   const Bytes& get_visible_content() const { return visible_; }
+  // A durable write by another host. Lock the disk's mutex first.
+  void overwrite(uint64_t offset, ByteSpan data) {
+    std::ranges::copy(data, &visible_[offset]);
+    std::ranges::copy(data, &durable_[offset]);
+  }
 
   const std::filesystem::path& get_path() const override { return path_; }
   FileKind get_kind() const override { return FileKind::kDiskFile; }
   FileId get_id() const override { return {}; }
+  uint64_t get_device_number() const override { return 0; }
   uint64_t get_size() const override { return visible_.size(); }
 
   Status read(uint64_t offset, std::span<uint8_t> output) override {

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/result.h"
+#include "block/storage/reserved_area.h"
 #include "counters.h"
 
 namespace tandemfs {
@@ -22,6 +23,13 @@ T require_value(Result<T> result) {
 template <typename T>
 int get_error_code(const Result<T>& result) {
   return result ? 0 : result.error().code;
+}
+
+// Zeros, after the signature by which the block server recognizes a volume.
+inline Bytes create_volume_content(uint64_t size) {
+  Bytes content(size);
+  std::ranges::copy(kVolumeSignature, content.begin());
+  return content;
 }
 
 // In /var/tmp, because /tmp may be a tmpfs without O_DIRECT.

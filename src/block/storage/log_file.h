@@ -1,0 +1,22 @@
+#pragma once
+
+// The file of the intent log, which lies beside its image.
+
+#include "block/storage/file.h"
+
+namespace tandemfs {
+
+// IMAGE.log, beside the target if `image_path` is a symbolic link. It exists only while a block
+// server runs and after one that did not stop cleanly.
+std::filesystem::path get_log_path(const std::filesystem::path& image_path);
+
+// Returns null if the image has no log.
+Result<std::unique_ptr<File>> open_log_file(const File& image, FileAccess access);
+
+// Fails with ENOENT if the stamp of `image`, which holds a volume, requires a log that is absent.
+Status check_log_present(File& image);
+
+// Replays and removes the image's log, if it has one.
+Status recover_image(File& image);
+
+}  // namespace tandemfs

@@ -1,0 +1,52 @@
+#pragma once
+
+// The sector in which a volume names the process that may write it.
+
+#include "block/storage/reserved_area.h"
+
+namespace tandemfs {
+
+enum class OwnerState : uint8_t {
+  kReleased,
+  kAcquiring,  // The previous owner's lease may not have expired.
+  kOwned,
+};
+
+// Text fields are padded with zeros.
+struct OwnerRecord {
+  std::array<char, 8> magic{};
+  uint64_t checksum = 0;       // Of the fields that follow, with seed 0.
+  uint64_t token = 0;          // Random for each acquisition.
+  uint64_t boot_id = 0;        // Of the latest block server.
+  uint64_t device_number = 0;  // Through which the owner has opened the volume; 0 for a file.
+  std::array<char, 32> machine_id{};
+  std::array<char, 36> kernel_boot_id{};
+  std::array<char, 64> host_name{};
+  OwnerState state = OwnerState::kReleased;
+  std::array<uint8_t, 3> padding{};
+
+  bool operator==(const OwnerRecord&) const = default;
+
+  // Names this host and `image`, with a new token.
+  static OwnerRecord create_local(const File& image);
+
+  void update_checksum();
+  bool is_valid() const;
+  // Also true for the zeros of a volume that has never had an owner.
+  bool is_released() const;
+  std::string describe_owner() const;
+};
+
+// What a process that holds the image's flock can conclude from the record.
+enum class OwnerStatus : uint8_t {
+  kAbsent,    // It has released the volume, or held the same flock and so has exited.
+  kUnproven,  // The record is corrupt, or from an earlier boot of this host or a clone of it.
+  kForeign,   // It used another host or device, and may be running.
+};
+
+OwnerStatus classify_owner(const OwnerRecord& record, const OwnerRecord& local);
+
+// Returns nullopt if `image` holds no volume, and so has no reserved area.
+Result<std::optional<OwnerRecord>> read_owner_record(File& image);
+
+}  // namespace tandemfs

@@ -1,0 +1,33 @@
+#pragma once
+
+// The two blocks of a volume that belong to the block server. See docs/block-protocol.md.
+
+#include "block/storage/file.h"
+
+namespace tandemfs {
+
+inline constexpr std::string_view kVolumeSignature = "tandemfs";
+inline constexpr uint64_t kReservedAreaBegin = 8 * kKibibyte;
+inline constexpr uint64_t kReservedAreaEnd = 16 * kKibibyte;
+inline constexpr uint64_t kImageStampOffset = kReservedAreaBegin;
+inline constexpr uint64_t kClaimTokenOffset = kReservedAreaBegin + kSectorBytes;
+// In a block of its own, because a device with 4 KiB sectors rewrites a block whole.
+inline constexpr uint64_t kOwnerRecordOffset = kReservedAreaBegin + kBlockBytes;
+
+template <PackedStruct T>
+Result<T> read_sector_struct(File& file, uint64_t offset) {
+  std::array<uint8_t, sizeof(T)> bytes;
+  TRY(file.read(offset, bytes));
+  return std::bit_cast<T>(bytes);
+}
+
+// Pads `value` with zeros to one sector.
+template <PackedStruct T>
+Status write_sector_struct(File& file, uint64_t offset, const T& value, Durability durability) {
+  static_assert(sizeof(T) <= kSectorBytes);
+  std::array<uint8_t, kSectorBytes> sector{};
+  std::memcpy(sector.data(), &value, sizeof(T));
+  return file.write(offset, sector, durability);
+}
+
+}  // namespace tandemfs

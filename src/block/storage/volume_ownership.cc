@@ -1,0 +1,128 @@
+#include "block/storage/volume_ownership.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+
+#include <condition_variable>
+
+namespace tandemfs {
+namespace {
+
+constexpr auto kRenewalInterval = kOwnerLeaseDuration / 8;
+// The excess lets the writes complete that the previous owner has started under its lease.
+constexpr auto kTakeoverDelay = kOwnerLeaseDuration + std::chrono::seconds(1);
+
+}  // namespace
+
+Result<std::unique_ptr<VolumeOwnership>> VolumeOwnership::acquire(File& image,
+                                                                  ForeignOwnerPolicy policy) {
+  const std::optional<OwnerRecord> previous_record = TRY(read_owner_record(image));
+  if (!previous_record) {
+    return nullptr;
+  }
+  std::unique_ptr<VolumeOwnership> ownership(new VolumeOwnership(image, *previous_record));
+  TRY(ownership->replace_previous_owner(policy));
+  TRY(ownership->renew_lease());
+  ownership->renewal_thread_ =
+      std::jthread(std::bind_front(&VolumeOwnership::run_renewals, ownership.get()));
+  image.set_write_gate(&ownership->lease_);
+  TRY(ownership->write_record(OwnerState::kOwned));
+  return ownership;
+}
+
+VolumeOwnership::~VolumeOwnership() { image_.set_write_gate(nullptr); }
+
+Status VolumeOwnership::replace_previous_owner(ForeignOwnerPolicy policy) {
+  const std::string path = image_.get_path().string();
+  const OwnerStatus status = classify_owner(previous_record_, record_);
+  if (status == OwnerStatus::kForeign && policy == ForeignOwnerPolicy::kRefuse) {
+    return make_error(EBUSY, fmt::format("{0} is in use on {1}, or was not released there; stop "
+                                         "that process, or run `tandemfs take-over {0}`",
+                                         path, previous_record_.describe_owner()));
+  }
+  record_.boot_id = previous_record_.is_valid() ? previous_record_.boot_id : 0;
+  previous_claim_token_ = TRY(read_sector_struct<uint64_t>(image_, kClaimTokenOffset));
+  TRY(write_sector_struct(image_, kClaimTokenOffset, record_.token, Durability::kDurable));
+  if (TRY(read_sector_struct<OwnerRecord>(image_, kOwnerRecordOffset)) != previous_record_) {
+    return make_error(EBUSY, path + " is in use: another host has just acquired it");
+  }
+  TRY(write_record(OwnerState::kAcquiring));
+  if (status == OwnerStatus::kAbsent &&
+      TRY(read_sector_struct<uint64_t>(image_, kClaimTokenOffset)) == record_.token) {
+    return {};
+  }
+  // A contender that has seen the previous record, and replaces this one late, must also wait.
+  TRY(write_sector_struct(image_, kClaimTokenOffset, record_.token, Durability::kDurable));
+  spdlog::info("waiting {} ms for the lease of the previous owner of {} to expire",
+               kTakeoverDelay.count(), path);
+  std::this_thread::sleep_for(kTakeoverDelay);
+  return {};
+}
+
+Status VolumeOwnership::write_record(OwnerState state) {
+  record_.state = state;
+  record_.update_checksum();
+  return write_sector_struct(image_, kOwnerRecordOffset, record_, Durability::kDurable);
+}
+
+Status VolumeOwnership::save_boot_id(uint64_t boot_id) {
+  record_.boot_id = boot_id;
+  return write_record(OwnerState::kOwned);
+}
+
+Status VolumeOwnership::release() {
+  OwnerRecord record = record_;
+  record.state = OwnerState::kReleased;
+  record.update_checksum();
+  return write_final_record(record);
+}
+
+Status VolumeOwnership::undo_acquisition() {
+  TRY(write_sector_struct(image_, kClaimTokenOffset, previous_claim_token_, Durability::kDurable));
+  return write_final_record(previous_record_);
+}
+
+Status VolumeOwnership::write_final_record(const OwnerRecord& record) {
+  // Overwriting the record of a takeover in progress would be safe, but would make it fail.
+  const Status status = check_record().and_then([&] {
+    return write_sector_struct(image_, kOwnerRecordOffset, record, Durability::kDurable);
+  });
+  renewal_thread_ = {};
+  lease_.revoke({EBUSY, image_.get_path().string() + " has been released"});
+  return status;
+}
+
+Status VolumeOwnership::check_record() const {
+  const auto record = TRY(read_sector_struct<OwnerRecord>(image_, kOwnerRecordOffset));
+  if (record.token == record_.token) {
+    return {};
+  }
+  const std::string path = image_.get_path().string();
+  return make_error(EBUSY,
+                    record.is_valid()
+                        ? fmt::format("{} was taken over by {}", path, record.describe_owner())
+                        : fmt::format("the owner record of {} was overwritten", path));
+}
+
+Status VolumeOwnership::renew_lease() {
+  const Instant start_time = WriteLease::read_clock();
+  TRY(check_record());
+  lease_.extend(start_time + kOwnerLeaseDuration);
+  return {};
+}
+
+void VolumeOwnership::run_renewals(const std::stop_token& stop_token) {
+  prctl(PR_SET_NAME, "block-owner");
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any stop_requested;
+  while (!stop_requested.wait_for(lock, stop_token, kRenewalInterval,
+                                  [&] { return stop_token.stop_requested(); })) {
+    if (const Status status = renew_lease(); !status) {
+      lease_.revoke(status.error());
+      return;
+    }
+  }
+}
+
+}  // namespace tandemfs

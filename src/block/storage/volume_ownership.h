@@ -1,0 +1,68 @@
+#pragma once
+
+// Mutual exclusion between hosts that share a volume, by direct reads and writes of two sectors.
+//
+// The owner reads the owner record periodically. A read that finds its own record extends its
+// lease to kOwnerLeaseDuration after the start of that read. It writes and acknowledges only under
+// the lease. Whoever replaces the record of an owner that may be running waits for longer than
+// that, and then checks that the record is still its own.
+//
+// No wait is needed if the previous owner is absent, unless two processes acquire at once. They
+// detect that as in Lamport's fast mutual exclusion: each writes its token to the claim sector,
+// checks and replaces the record, and reads the claim sector again.
+
+#include <thread>
+
+#include "block/fence_store.h"
+#include "block/storage/owner_record.h"
+#include "block/storage/write_lease.h"
+
+namespace tandemfs {
+
+// Part of the on-disk protocol: all hosts must use the same value.
+inline constexpr std::chrono::milliseconds kOwnerLeaseDuration(2000);
+
+enum class ForeignOwnerPolicy : uint8_t { kRefuse, kTakeOver };
+
+class VolumeOwnership final : public FenceStore {
+ public:
+  // `image` is open for writing and outlives the result, whose lease then gates its writes.
+  // Returns null if it holds no volume. Fails with EBUSY if another process owns or acquires it.
+  static Result<std::unique_ptr<VolumeOwnership>> acquire(
+      File& image, ForeignOwnerPolicy policy = ForeignOwnerPolicy::kRefuse);
+
+  // Without `release` or `undo_acquisition`, leaves the record as a killed process would.
+  ~VolumeOwnership() override;
+
+  // Lets any host acquire the volume. All writes must be durable. Later ones fail.
+  Status release();
+  // Restores the previous record, for a caller that has written nothing.
+  Status undo_acquisition();
+
+  WriteLease& get_lease() { return lease_; }
+
+  Result<uint64_t> load_boot_id() override { return record_.boot_id; }
+  Status save_boot_id(uint64_t boot_id) override;
+  bool is_boot_current() const override { return lease_.is_valid(); }
+
+ private:
+  VolumeOwnership(File& image, const OwnerRecord& previous_record)
+      : image_(image), previous_record_(previous_record) {}
+
+  Status replace_previous_owner(ForeignOwnerPolicy policy);
+  Status write_record(OwnerState state);
+  Status write_final_record(const OwnerRecord& record);
+  // Fails unless the record on the volume is that of this acquisition.
+  Status check_record() const;
+  Status renew_lease();
+  void run_renewals(const std::stop_token& stop_token);
+
+  File& image_;
+  const OwnerRecord previous_record_;
+  uint64_t previous_claim_token_ = 0;
+  OwnerRecord record_ = OwnerRecord::create_local(image_);
+  WriteLease lease_;
+  std::jthread renewal_thread_;
+};
+
+}  // namespace tandemfs

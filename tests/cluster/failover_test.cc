@@ -1,0 +1,138 @@
+// Two direct-I/O loop devices on one file stand for two hosts on one LUN: each has its own page
+// cache and its own locks.
+
+#include <fmt/format.h>
+
+#include <csignal>
+
+#include "cluster/local_cluster.h"
+
+namespace tandemfs {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr size_t kFilesPerRound = 50;
+
+class FailoverTest : public ClusterTest, public testing::WithParamInterface<int> {
+ protected:
+  void SetUp() override {
+    if (try_open("/dev/loop-control", O_RDWR) != 0) {
+      GTEST_SKIP() << "loop devices are unavailable";
+    }
+    run_checked_command(make_tandemfs_command({"mkfs", lun_path, "--size", "256M"}));
+    for (Path& device : devices) {
+      const std::string output =
+          run_checked_command({"losetup", "--find", "--show", "--direct-io=on", "--sector-size",
+                               std::to_string(GetParam()), lun_path})
+              .output;
+      device = output.substr(0, output.find('\n'));
+      // An open descriptor keeps the device's page cache, and defers the detachment to its close.
+      device_descriptors.push_back(open_file(device, O_RDONLY));
+      run_checked_command({"losetup", "--detach", device});
+    }
+    select_host(0);
+    start_cluster({.node_count = 2, .lock_server_count = 1, .volume_size = "256M"});
+  }
+
+  void select_host(size_t host) {
+    std::filesystem::remove(get_image_path());
+    std::filesystem::create_symlink(devices.at(host), get_image_path());
+  }
+
+  ProcessResult run_block_server(size_t host) const {
+    return Subprocess(make_tandemfs_command({"block-server", devices.at(host), "--config",
+                                             get_config_path(), "--listen", "127.0.0.1:0",
+                                             "--metrics-address", "off"}))
+        .wait_for_exit(std::chrono::seconds(20));
+  }
+
+  void expect_refusal_on_host(size_t host) const {
+    for (const ProcessResult& result :
+         {run_block_server(host),
+          run_command(make_tandemfs_command({"mkfs", "--force", devices.at(host)})),
+          run_command(make_tandemfs_command({"fsck", "--repair", devices.at(host)}))}) {
+      EXPECT_NE(result.exit_code, 0);
+      EXPECT_THAT(result.error_output, HasSubstr("tandemfs take-over"));
+    }
+  }
+
+  void deliver_files() {
+    for (size_t index = 0; index < kFilesPerRound; ++index) {
+      const std::string name = std::to_string(file_count++);
+      write_file(get_mount(0) / "temporary", name);
+      ASSERT_EQ(try_rename(get_mount(0) / "temporary", get_mount(0) / name), 0);
+    }
+  }
+
+  void expect_all_files() const {
+    const std::vector<std::string> names = list_names(get_mount(1));
+    EXPECT_EQ(names.size(), file_count);
+    for (const std::string& name : names) {
+      EXPECT_EQ(read_file(get_mount(1) / name), name);
+    }
+  }
+
+  const Path lun_path = get_directory() / "lun";
+  std::array<Path, 2> devices;
+  std::vector<FileDescriptor> device_descriptors;
+  size_t file_count = 0;
+};
+
+TEST_P(FailoverTest, CleanFailoverAndFailbackKeepEveryFile) {
+  deliver_files();
+  for (const size_t host : {1, 0}) {
+    stop_cluster();
+    select_host(host);
+    EXPECT_THAT(run_fsck().output, HasSubstr(fmt::format("\n{} files", file_count)));
+    restart_processes();
+    deliver_files();
+  }
+  expect_all_files();
+}
+
+TEST_P(FailoverTest, OtherHostIsRefusedWhileTheServerRunsAndAfterItsCrash) {
+  expect_refusal_on_host(1);
+  deliver_files();
+  kill_processes({"block"});
+  expect_refusal_on_host(1);
+  restart_processes();
+  deliver_files();
+  expect_all_files();
+}
+
+TEST_P(FailoverTest, MountsSurviveATakeoverFromACrashedHost) {
+  deliver_files();
+  kill_processes({"block"});
+  run_checked_command(make_tandemfs_command({"take-over", devices[1]}));
+  expect_refusal_on_host(0);
+  select_host(1);
+  restart_processes();
+  deliver_files();
+  expect_all_files();
+}
+
+TEST_P(FailoverTest, PausedServerWritesNothingAfterATakeover) {
+  deliver_files();
+  write_file(get_mount(0) / "temporary", "pending");
+  pause_process("block");
+  Subprocess pending_rename({"mv", get_mount(0) / "temporary", get_mount(0) / "pending"});
+  run_checked_command(make_tandemfs_command({"take-over", devices[1]}));
+  const Path copy_path = get_directory() / "copy";
+  run_checked_command({"cp", "--sparse=always", lun_path, copy_path});
+  signal_process("block", SIGCONT);
+  wait_for_process_exit("block");
+  EXPECT_THAT(read_log("block"), HasSubstr("was taken over by"));
+  EXPECT_EQ(run_command({"cmp", lun_path, copy_path}).exit_code, 0);
+
+  select_host(1);
+  restart_processes();
+  EXPECT_EQ(pending_rename.wait_for_exit().exit_code, 0);
+  ++file_count;
+  expect_all_files();
+}
+
+INSTANTIATE_TEST_SUITE_P(SectorSizes, FailoverTest, testing::Values(512, 4096));
+
+}  // namespace
+}  // namespace tandemfs
