@@ -25,9 +25,9 @@ class IncompleteInodes {
     loss.writer_handles.insert(writer_handle);
     return !was_known;
   }
-  // The file has been truncated to size 0 through `handle`.
-  void record_truncation(InodeId inode, uint64_t handle) {
-    if (const auto loss = losses_.find(inode); loss != losses_.end() && handle != 0) {
+  // The file has been truncated to size 0.
+  void record_truncation(InodeId inode) {
+    if (const auto loss = losses_.find(inode); loss != losses_.end()) {
       loss->second.is_discarded = true;
     }
   }

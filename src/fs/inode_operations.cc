@@ -115,7 +115,7 @@ Task<Result<Attributes>> get_inode_attributes(Transaction& transaction, InodeId 
 
 Task<Result<Attributes>> set_inode_attributes(Transaction& transaction, const Credentials& caller,
                                               InodeId id, AttributeChanges changes) {
-  if (changes.size) {
+  if (changes.size && changes.file.handle != 0) {
     CO_TRY(check_complete(transaction, id));
   }
   Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kExclusive));
@@ -123,10 +123,9 @@ Task<Result<Attributes>> set_inode_attributes(Transaction& transaction, const Cr
   add_implied_mode(caller, inode, changes);
   CO_TRY(co_await apply_attribute_changes(transaction, inode, changes));
   if (changes.size == 0) {
-    transaction.run_after_commit(
-        [&node = transaction.get_session().node, id = inode.id, handle = changes.file.handle] {
-          node.incomplete_inodes.record_truncation(id, handle);
-        });
+    transaction.run_after_commit([&node = transaction.get_session().node, id = inode.id] {
+      node.incomplete_inodes.record_truncation(id);
+    });
   }
   co_return co_await collect_attributes(transaction, std::move(inode));
 }

@@ -436,7 +436,7 @@ void Transaction::append_to_journal() {
     keep_buffered_write(sequence);
   } else if (needs_flush) {
     hide_until_durable(sequence);
-  } else {
+  } else if (has_caller) {
     hide_until_received(sequence);
   }
 }
@@ -455,7 +455,7 @@ void Transaction::hide_until_durable(uint64_t sequence) {
 }
 
 void Transaction::hide_until_received(uint64_t sequence) {
-  if (has_caller && !is_bug_planted(PlantedBug::kReturnBeforeReceipt)) {
+  if (!is_bug_planted(PlantedBug::kReturnBeforeReceipt)) {
     depend_on_receipt(sequence);
   }
   const uint64_t received_sequence = session_.journal->get_received_sequence();

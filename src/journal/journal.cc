@@ -29,8 +29,8 @@
 namespace tandemfs {
 namespace {
 
-// Beyond this many, transactions accumulate in the open record.
-constexpr uint64_t kMaxWritesInFlight = 16;
+// Beyond this many durable writes after durable_, transactions accumulate in the open record.
+constexpr uint64_t kMaxCommitsInFlight = 16;
 // A record is sealed at this size, so that a small commit is not held up by a large transfer.
 constexpr uint64_t kMaxSharedRecordBytes = 256 * kKibibyte;
 constexpr uint64_t kMaxUndurableBytes = 8 * kMebibyte;
@@ -38,6 +38,7 @@ constexpr uint64_t kMaxUndurableBytes = 8 * kMebibyte;
 Counter transaction_count("journal.transactions");
 Counter record_count("journal.records");
 Counter record_byte_count("journal.record_bytes");
+Counter durable_write_count("journal.durable_writes");
 Counter volatile_write_count("journal.volatile_writes");
 Counter checkpoint_count("journal.checkpoints");
 Counter ring_full_count("journal.ring_full");
@@ -67,6 +68,7 @@ struct Record {
   Instant commit_deadline;
   SharedBytes encoded;  // Set once the record is issued.
   uint32_t pending_write_count = 0;
+  bool ends_commit = false;  // It is the last record of a durable write.
   WaitQueue receipt_waiters;
   WaitQueue durability_waiters;
 };
@@ -296,7 +298,7 @@ class RingJournal final : public Journal {
 
   // The open record is sealed only when it can be written, and accepts transactions until then.
   bool issue_next_record() {
-    if (write_count_ >= kMaxWritesInFlight) {
+    if (commit_count_ >= kMaxCommitsInFlight) {
       return false;
     }
     const uint64_t sequence = issued_.sequence + 1;
@@ -327,8 +329,11 @@ class RingJournal final : public Journal {
   }
 
   void start_durable_write() {
+    durable_write_count.add();
     const Boundary start = std::exchange(flushing_, issued_);
     durability_target_ = std::max(durability_target_, issued_.sequence);
+    get_record(issued_.sequence).ends_commit = true;
+    ++commit_count_;
     start_write(start.sequence + 1,
                 start.sequence + 1 == issued_.sequence ? get_record(issued_.sequence).encoded
                                                        : share_bytes(copy_issued_records(start)),
@@ -350,7 +355,6 @@ class RingJournal final : public Journal {
       for (uint64_t sequence = first_sequence; sequence <= issued_.sequence; ++sequence) {
         ++get_record(sequence).pending_write_count;
       }
-      ++write_count_;
       scope_.spawn(run_write({first_sequence, issued_.sequence, buffer, part, durability}));
     }
   }
@@ -386,7 +390,6 @@ class RingJournal final : public Journal {
     if (write.durability == Durability::kDurable) {
       write_latency.record(get_time() - start_time);
     }
-    --write_count_;
     for (uint64_t sequence = write.first_sequence; sequence <= write.last_sequence; ++sequence) {
       --get_record(sequence).pending_write_count;
     }
@@ -409,6 +412,7 @@ class RingJournal final : public Journal {
       write_back_.add_ready(std::move(entry.update));
     }
     undurable_bytes_ -= record.body_bytes;
+    commit_count_ -= record.ends_commit ? 1 : 0;
     last_durable_position_ = durable_.position;
     durable_ = {durable_.sequence + 1, durable_.position + record.encoded->size()};
     records_.pop_front();
@@ -479,7 +483,7 @@ class RingJournal final : public Journal {
   // The last records that are to be received and to be durable as soon as possible.
   uint64_t receipt_target_ = 0;
   uint64_t durability_target_ = 0;
-  uint64_t write_count_ = 0;    // In flight.
+  uint64_t commit_count_ = 0;  // Of records with ends_commit.
   std::deque<Record> records_;  // Those after durable_.
   uint64_t undurable_bytes_ = 0;
 

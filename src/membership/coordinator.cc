@@ -27,6 +27,7 @@ ViewRecord make_first_draft(const ServerContext& context, const Predecessor& pre
   for (const auto& [peer_id, peer] : context.peers.get_peers()) {
     if (peer.is_compatible) {
       draft.view.epoch = std::max(draft.view.epoch, peer.known_view_version.second);
+      draft.write_count = std::max(draft.write_count, peer.heartbeat.durable_record.write_count);
     }
   }
   return draft;
@@ -55,7 +56,9 @@ Task<> Coordinator::flush_views() {
   while (co_await publisher_.flush_next_view()) {
     for (auto& [peer_id, peer] : context_.peers.get_peers()) {
       const PeerState state = peer.heartbeat.state;
+      // A reply renews the lease, so a node that has fallen silent must get none.
       if (is_node_of_volume(peer) &&
+          context_.peers.has_heartbeat_within(peer, context_.timing.recent_heartbeat_age) &&
           (state == PeerState::kJoining || state == PeerState::kLeaving)) {
         const HeartbeatReply reply = nodes_.make_reply(peer.heartbeat);
         if (reply.outcome != HeartbeatOutcome::kNone) {
@@ -94,7 +97,11 @@ HeartbeatReply Coordinator::handle_heartbeat(Peer& peer) {
   }
   nodes_.handle_heartbeat(peer.heartbeat);
   dispatcher_.notify_peers_changed();
-  return nodes_.make_reply(peer.heartbeat);
+  HeartbeatReply reply = nodes_.make_reply(peer.heartbeat);
+  if (const std::optional<ViewRecord>& durable = publisher_.get_durable_record()) {
+    reply.durable_record = durable->get_version();
+  }
+  return reply;
 }
 
 // If `peer` is the process that the view has for its id, counts its heartbeat against every other

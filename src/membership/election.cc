@@ -11,10 +11,18 @@ constexpr uint32_t kDisconnectedTimeoutPolls = 3;
 constexpr uint32_t kTimeoutPolls = 8;
 constexpr uint32_t kIsolatedCandidateTimeoutPolls = 16;
 constexpr uint32_t kIsolatedCoordinatorPolls = 3;
+constexpr uint32_t kRefusalLogPolls = 20;
 // Writes by a conflicting coordinator that prove that it is alive.
 constexpr uint32_t kConflictWriteCount = 3;
 
 }  // namespace
+
+void log_lost_durable_writes(uint64_t node_id) {
+  spdlog::error(
+      "no node is admitted, because the volume lacks writes that node {} knows as durable; serve "
+      "the current image, or stop all nodes to accept this one",
+      node_id);
+}
 
 struct Election::Observation : Predecessor {
   uint32_t unchanged_poll_count = 0;
@@ -28,7 +36,7 @@ Task<Result<Predecessor>> Election::wait_for_takeover() {
     CO_TRY(co_await poll_record(observation));
     CO_TRY(check_compatibility(observation));
     const char* reason = context_.is_handing_over ? nullptr : find_takeover_reason(observation);
-    if (reason == nullptr) {
+    if (reason == nullptr || has_lost_durable_record(observation)) {
       co_await context_.peers.wait_for_resignation(context_.timing.record_interval);
     } else if (is_registered_) {
       spdlog::info("lock server {} stands for coordinator: {}", context_.server_id, reason);
@@ -85,6 +93,22 @@ Status Election::check_compatibility(Observation& observation) {
                                       : make_settings_error(context_.settings, record.settings));
   }
   return {};
+}
+
+bool Election::has_lost_durable_record(const Observation& observation) {
+  const std::optional<ViewRecord>& record = observation.record;
+  if (!record || record->view.boot_id == context_.array.get_boot_id()) {
+    return false;
+  }
+  for (const auto& [peer_id, peer] : context_.peers.get_peers()) {
+    if (peer.is_node() && peer.heartbeat.durable_record > record->get_version()) {
+      if (observation.unchanged_poll_count % kRefusalLogPolls == 0) {
+        log_lost_durable_writes(peer.heartbeat.id);
+      }
+      return true;
+    }
+  }
+  return false;
 }
 
 const char* Election::find_takeover_reason(const Observation& observation) {

@@ -28,6 +28,8 @@ struct Predecessor {
   Instant lease_horizon;
 };
 
+void log_lost_durable_writes(uint64_t node_id);
+
 // Polls the view record until this lock server should replace the coordinator. The decision is
 // policy only: Predecessor::lease_horizon makes a takeover safe at any time.
 class Election {
@@ -46,6 +48,8 @@ class Election {
 
   Task<Status> poll_record(Observation& observation);
   Status check_compatibility(Observation& observation);
+  // Whether the restarted block server serves an older view record than a node knows as durable.
+  bool has_lost_durable_record(const Observation& observation);
   // Returns why the coordinator should be replaced, or null.
   const char* find_takeover_reason(const Observation& observation);
 

@@ -145,6 +145,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
             .id = node_id_,
             .join_count = join_count_,
             .geometry = geometry_,
+            .durable_record = durable_record_,
             .abandonment_reason = abandonment_reason_};
   }
 
@@ -174,6 +175,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
       const Duration lease =
           std::clamp(Duration(reply.lease_ns), Duration::zero(), apply_drift_margin(timing_.lease));
       lease_end_ = std::max(lease_end_, send_time + lease);
+      durable_record_ = std::max(durable_record_, reply.durable_record);
       lease_renewals_.notify_all();
     }
   }
@@ -234,6 +236,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   PeerState state_ = PeerState::kIdleNode;
   uint32_t join_count_ = 0;
   KnownGeometry geometry_;
+  RecordVersion durable_record_;
   FixedText<160> abandonment_reason_;
   std::optional<Registration> admission_;
   Instant lease_end_ = Instant::min();

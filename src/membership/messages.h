@@ -31,6 +31,14 @@ inline SharedSettings get_shared_settings(const ClusterConfig& config) {
   return {config.lease.count(), config.lock_servers.size()};
 }
 
+// Orders the writes of the view record.
+struct RecordVersion {
+  uint64_t boot_id = 0;
+  uint64_t write_count = 0;
+
+  auto operator<=>(const RecordVersion&) const = default;
+};
+
 enum class PeerState : uint32_t { kLockServer, kIdleNode, kJoining, kMember, kLeaving };
 
 struct Heartbeat {
@@ -48,6 +56,7 @@ struct Heartbeat {
   uint32_t heard_node_count = 0;  // Of a lock server.
   uint32_t is_handing_over = 0;   // Of a lock server that exits once the view omits it.
   KnownGeometry geometry;         // Of a node.
+  RecordVersion durable_record;   // Of a node: the latest that a coordinator has reported to it.
   FixedText<160> abandonment_reason;
 
   bool is_from_node() const { return state != PeerState::kLockServer; }
@@ -77,10 +86,11 @@ struct HeartbeatReply {
   uint32_t join_count = 0;
 
   HeartbeatOutcome outcome = HeartbeatOutcome::kNone;
-  Registration admission;   // For kLeaseGranted.
-  int64_t lease_ns = 0;     // For kLeaseGranted: the usable time, from send_time_ns.
-  SharedSettings settings;  // For kSettingsMismatch: the coordinator's.
-  uint64_t slot_count = 0;  // For kNodeIdOutOfRange.
+  Registration admission;        // For kLeaseGranted.
+  int64_t lease_ns = 0;          // For kLeaseGranted: the usable time, from send_time_ns.
+  RecordVersion durable_record;  // For kLeaseGranted: a view record that is durable, or zeros.
+  SharedSettings settings;       // For kSettingsMismatch: the coordinator's.
+  uint64_t slot_count = 0;       // For kNodeIdOutOfRange.
 };
 
 inline constexpr uint64_t kAllJournals = UINT64_MAX;

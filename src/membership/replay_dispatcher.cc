@@ -51,10 +51,7 @@ Task<> ReplayDispatcher::restore_journal(PeerTable::PeerId peer_id, ReplayTicket
       co_return;
     }
     if (result.error().code == EUCLEAN) {
-      spdlog::error(
-          "no node is admitted, because the volume lacks durable writes of node {}; serve the "
-          "current image, or stop all nodes to accept this one",
-          ticket.journal_slot);
+      log_lost_durable_writes(ticket.journal_slot);
       co_await sleep_for(timing.lease);
       deadline = get_time() + timing.peer_timeout;
     } else if (context_.peers.find_peer(peer_id) != nullptr && get_time() < deadline) {

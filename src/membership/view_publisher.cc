@@ -9,6 +9,9 @@
 namespace tandemfs {
 namespace {
 
+// Nodes recognize an older copy of the volume by its view record, if they know a later durable one.
+constexpr uint64_t kWritesPerFlush = 10;
+
 Counter view_counter("membership.views");
 Counter takeover_counter("membership.takeovers");
 Counter drop_counter("membership.lock_server_drops");
@@ -84,6 +87,8 @@ Task<Status> ViewPublisher::write_records() {
     if (has_new_view) {
       view_counter.add();
       context_.views.offer_view(record.view);
+    }
+    if (has_new_view || record.write_count % kWritesPerFlush == 0) {
       is_flush_needed_.set();
     }
     write_completions_.notify_all();

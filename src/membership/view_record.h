@@ -28,6 +28,7 @@ struct ViewRecord {
   // Nonzero for each node for which View::is_reclaim_paused is set.
   std::array<uint8_t, kMaxNodeCount> has_recent_failure{};
 
+  RecordVersion get_version() const { return {view.boot_id, write_count}; }
   bool is_active(uint32_t node_id) const { return view.nodes[node_id].state == NodeState::kActive; }
   uint32_t count_active_nodes() const;
   // Whether the sender of `heartbeat` is active with the admission of its latest call of join.

@@ -139,9 +139,6 @@ TEST_F(FaultTest, NodeIsPausedPastItsLeaseUnderLoad) {
 }
 
 TEST_F(FaultTest, TemporaryFileWrittenAcrossAPauseIsDeliveredWhole) {
-  // The first close on a mount sends FLUSH. Otherwise that would be the close by which a child of
-  // this process drops its inherited descriptor, and it would wait for the paused daemon.
-  write_file(get_mount(1) / "other", "");
   const std::string data = generate_data(200'000, 1);
   const FileDescriptor file = open_file(get_mount(1) / "temporary", O_WRONLY | O_CREAT | O_EXCL);
   ASSERT_EQ(try_write(file, data.substr(0, 70'000)), 0);

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <boost/asio/use_future.hpp>
 #include <csignal>
 #include <fstream>
 #include <iostream>
@@ -25,6 +28,20 @@ char read_process_state(pid_t process_id) {
   std::getline(std::ifstream(fmt::format("/proc/{}/stat", process_id)), line);
   const size_t name_end = line.rfind(')');
   return name_end == std::string::npos ? 'X' : line.at(name_end + 2);
+}
+
+// A child process closes the descriptors that it inherits, and each close waits for the daemon of
+// its mount. This thread has a descriptor table of its own, so its children wait for no paused
+// node.
+boost::asio::thread_pool& get_isolated_thread() {
+  static boost::asio::thread_pool& thread = *[] {
+    auto* const pool = new boost::asio::thread_pool(1);
+    post(*pool, boost::asio::use_future([] {
+      close_range(STDERR_FILENO + 1, UINT_MAX, CLOSE_RANGE_UNSHARE);
+    })).get();
+    return pool;
+  }();
+  return thread;
 }
 
 Path create_temporary_directory() {
@@ -61,7 +78,9 @@ ClusterTest::ClusterTest()
     : directory_(create_temporary_directory()),
       cleanup_process_(std::make_unique<Subprocess>(
           CommandLine{"sh", "-c", kCleanupScript, "cleanup", TANDEMFS_PROGRAM, directory_,
-                      std::to_string(select_size(300, 3600))})) {}
+                      std::to_string(select_size(300, 3600))})) {
+  get_isolated_thread();  // Before the test opens a file.
+}
 
 void ClusterTest::TearDown() {
   if (std::filesystem::exists(get_image_path())) {
@@ -180,10 +199,12 @@ uint64_t ClusterTest::query_counter(const std::string& name, const std::string& 
 }
 
 nlohmann::json ClusterTest::query_status() const {
+  const auto run_status = [this] {
+    return run_checked_command(
+        make_tandemfs_command({"status", "--json", "--config", get_config_path()}));
+  };
   return nlohmann::json::parse(
-      run_checked_command(
-          make_tandemfs_command({"status", "--json", "--config", get_config_path()}))
-          .output);
+      post(get_isolated_thread(), boost::asio::use_future(run_status)).get().output);
 }
 
 bool ClusterTest::wait_until_node_is_absent(size_t node) const {

@@ -70,7 +70,7 @@ TEST_F(RecoveryTest, LockServerFailureExpelsNoNode) {
 TEST_F(RecoveryTest, FileWrittenAcrossFenceIsDeliveredWhole) {
   const InodeId file = create_file(0, root, "temporary", "first ");
   isolate_first_node();
-  EXPECT_EQ(get_error(lookup(1, root, "temporary")), ENOENT);
+  EXPECT_EQ(read_path(1, root, "temporary"), "");
   end_isolation();
   EXPECT_TRUE(write(0, file, std::nullopt, "second"));
   EXPECT_TRUE(rename(0, root, "temporary", root, "message"));
@@ -101,8 +101,8 @@ TEST_F(RecoveryTest, FileWithConflictingWriteIsUsableThroughLaterOpens) {
   const OpenFile old_file{node.get_file_locks().create_handle()};
   ASSERT_TRUE(lookup(1, root, "log"));
   ASSERT_EQ(append(old_file, " "), 0);  // Waits for the size lock, and so is durable.
-  ASSERT_EQ(append(old_file, "lost "), 0);
   ASSERT_TRUE(set_attributes(0, file, {.mode = 0600}));
+  ASSERT_EQ(append(old_file, "lost "), 0);
   isolate_first_node();
   ASSERT_TRUE(write(1, file, std::nullopt, "other "));
   end_isolation();
@@ -111,7 +111,7 @@ TEST_F(RecoveryTest, FileWithConflictingWriteIsUsableThroughLaterOpens) {
   const OpenFile new_file{node.get_file_locks().create_handle()};
   EXPECT_EQ(append(new_file, "later"), 0);
   EXPECT_EQ(read(1, file), "first other later");
-  EXPECT_EQ(get_error(run(0, node.sync(file, new_file))), EIO);
+  EXPECT_EQ(get_error(run(0, node.flush(file, old_file))), EIO);
   EXPECT_TRUE(run(0, node.sync(file, new_file)));
   EXPECT_EQ(get_error(rename(0, root, "log", root, "published")), EIO);
 

@@ -61,8 +61,8 @@ TEST_F(ListedDirectoryTest, PrefetchedContentFollowsLaterChanges) {
   EXPECT_EQ(read(1, lookup(1, directory, "14").value().id, 3, 4), "tent");
 }
 
-TEST_F(ListedDirectoryTest, RemovalsShareJournalRecords) {
-  const uint64_t record_count = get_counter("journal.records");
+TEST_F(ListedDirectoryTest, RemovalsShareDurableWrites) {
+  const uint64_t write_count = get_counter("journal.durable_writes");
   const uint64_t freed_count = get_counter("fs.orphans_freed");
   for (uint64_t index = 0; index < kFileCount; ++index) {
     drop_reference(0, files[index]);
@@ -70,7 +70,7 @@ TEST_F(ListedDirectoryTest, RemovalsShareJournalRecords) {
   }
   simulator.run_for(1s);
   EXPECT_EQ(get_counter("fs.orphans_freed"), freed_count + kFileCount);
-  EXPECT_LE(get_counter("journal.records"), record_count + 8);
+  EXPECT_LE(get_counter("journal.durable_writes"), write_count + 8);
 }
 
 TEST_F(FileSystemTest, LookupsInInodeOrderFindTheirLocksPrefetched) {

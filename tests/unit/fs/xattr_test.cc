@@ -73,20 +73,16 @@ TEST_F(XattrTest, SyncedAttributesAndInheritedAclSurvivePowerLoss) {
   EXPECT_FALSE(can_read(1, file, kReaderId + 1));
 }
 
-TEST_F(XattrTest, AcknowledgedChangesAreAppliedAgainAfterAFence) {
+TEST_F(XattrTest, ReturnedChangesAreVisibleWhileTheirNodeIsFenced) {
   const InodeId directory = create_directory(0, root, "directory");
   ASSERT_TRUE(set_xattr(0, directory, "user.removed", "value"));
   ASSERT_TRUE(sync(0, create_file(0, directory, "first")));
   ASSERT_TRUE(set_xattr(0, directory, "user.removed", std::nullopt));
   ASSERT_TRUE(set_xattr(0, directory, kDefaultAclName, encode_acl(kReaderAcl)));
   ASSERT_TRUE(set_xattr(0, directory, kAccessAclName, encode_acl(kReaderAcl)));
-  const InodeId file = create(0, directory, "file").value().id;
+  ASSERT_TRUE(create(0, directory, "file"));
   isolate_first_node();
   ASSERT_TRUE(lookup(1, root, "directory"));
-  EXPECT_EQ(get_xattr(1, directory, "user.removed"), "value");
-  EXPECT_EQ(get_error(lookup(1, directory, "file")), ENOENT);
-  end_isolation();
-  ASSERT_TRUE(sync(0, file));
   EXPECT_EQ(get_error(get_xattr(1, directory, "user.removed")), ENODATA);
   EXPECT_EQ(get_attributes(1, directory).mode, S_IFDIR | 0750U);
   const Attributes attributes = lookup(1, directory, "file").value();
