@@ -74,7 +74,8 @@ class CheckerTest : public testing::Test {
     run({.type = OperationType::kClose,
          .node = node,
          .file = file,
-         .file_reference_time = open_time,
+         .reference_time = open_time,
+         .open_time = open_time,
          .error = error});
   }
   void truncate(uint32_t node, FileTag file, uint64_t size) {

@@ -76,10 +76,10 @@ struct Operation {
   uint32_t permissions = 0;
   uint32_t data_seed = 0;
   uint64_t xattr_checksum = 0;  // Of the value that is set; 0 removes it.
-  // When the client obtained the oldest reference that it passes, and the one to `file`. The latter
-  // identifies the descriptor.
+  // When the client requested the oldest reference that it passes.
   Timestamp reference_time;
-  Timestamp file_reference_time;
+  // When the open of `file` returned. It identifies the descriptor.
+  Timestamp open_time;
 
   Timestamp invoke_time;
   std::optional<Timestamp> return_time;  // Unset if the node was killed first.
@@ -92,7 +92,7 @@ struct Operation {
   uint64_t checksum = 0;
   std::vector<ListedName> listed_names;
 
-  uint32_t get_descriptor() const { return file_reference_time.order; }
+  uint32_t get_descriptor() const { return open_time.order; }
   bool is_mutation() const { return type >= OperationType::kCreate; }
   bool has_opened_existing_file() const {
     return type == OperationType::kOpenOrCreate && return_time && error == 0 &&

@@ -103,8 +103,9 @@ class OperationCheck {
     const ModelStore& store = model_.store_;
     const FileTag file = operation_.file;
     const bool is_reported = operation_.error == EIO;
-    const bool was_open = operation_.file_reference_time.order <
-                          store.get({Field::kLostOnNode, file, operation_.node});
+    // A descriptor whose open overlaps the failure may fail or not.
+    const Timestamp open_time = is_reported ? operation_.reference_time : operation_.open_time;
+    const bool was_open = open_time.order < store.get({Field::kLostOnNode, file, operation_.node});
     switch (operation_.type) {
       case OperationType::kWrite:
       case OperationType::kPreallocate:

@@ -36,11 +36,12 @@ void store_result(Operation& operation, const std::string& result) {
 
 }  // namespace
 
-OpenInode::OpenInode(FileSystem& owner, InodeId inode, FileTag file_tag, Timestamp time)
+OpenInode::OpenInode(FileSystem& owner, const Operation& open)
     : file_system(owner),
-      id(inode),
-      tag(file_tag),
-      reference_time(time),
+      id(open.attributes.id),
+      tag(open.attributes.gid),
+      reference_time(open.invoke_time),
+      open_time(*open.return_time),
       open_file{.handle = owner.get_file_locks().create_handle()} {}
 
 Operation RecordingClient::make_operation(OperationType type, const Handle& inode,
@@ -54,7 +55,7 @@ Operation RecordingClient::make_operation(OperationType type, const Handle& inod
   if (inode) {
     operation.file = inode->tag;
     operation.reference_time = std::min(operation.reference_time, inode->reference_time);
-    operation.file_reference_time = inode->reference_time;
+    operation.open_time = inode->open_time;
   }
   return operation;
 }
@@ -90,15 +91,17 @@ Handle RecordingClient::record_opened_inode(size_t index, const Result<Attribute
   if (!record_return(index, result)) {
     return nullptr;
   }
-  return std::make_shared<OpenInode>(file_system_, result->id, result->gid,
-                                     history_.get_operation(index).invoke_time);
+  return std::make_shared<OpenInode>(file_system_, history_.get_operation(index));
 }
 
 Task<Handle> RecordingClient::open_workload_directory(std::string name) {
   const Timestamp invoke_time = cluster_.take_timestamp();
   const auto directory = co_await file_system_.lookup(root_user_, file_system_.get_root(), name);
   CHECK(directory.has_value());
-  co_return std::make_shared<OpenInode>(file_system_, directory->id, kRootTag, invoke_time);
+  co_return std::make_shared<OpenInode>(
+      file_system_, Operation{.invoke_time = invoke_time,
+                              .return_time = cluster_.take_timestamp(),
+                              .attributes = {.id = directory->id, .gid = kRootTag}});
 }
 
 Task<Handle> RecordingClient::lookup(Path path) {

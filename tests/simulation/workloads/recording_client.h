@@ -6,7 +6,7 @@ namespace tandemfs {
 
 // A descriptor with one reference to an inode, which the destructor drops.
 struct OpenInode {
-  OpenInode(FileSystem& owner, InodeId inode, FileTag file_tag, Timestamp time);
+  OpenInode(FileSystem& owner, const Operation& open);
   OpenInode(const OpenInode&) = delete;
   OpenInode& operator=(const OpenInode&) = delete;
   ~OpenInode() { file_system.drop_references(id, 1); }
@@ -15,6 +15,7 @@ struct OpenInode {
   InodeId id;
   FileTag tag;
   Timestamp reference_time;
+  Timestamp open_time;
   OpenFile open_file;
   bool needs_close = false;
 };
