@@ -24,6 +24,8 @@ enum class PlantedBug {
   kShowUndurableName,
   kReturnBeforeReceipt,
   kSkipRecordRestoration,
+  kReplayIgnoresConversion,
+  kConvertWithoutTombstones,
 };
 
 #ifdef TANDEMFS_PLANTED_BUGS

@@ -16,7 +16,7 @@ namespace tandemfs {
 inline constexpr uint64_t kInitialPageVersion = 1;
 
 enum class PageType : uint16_t {
-  kRegion = 1,
+  kVersion1Region = 1,  // Read only; the first change of the region replaces it with kRegion.
   kChunkHeader,
   kReservation,
   kFreeQueue,
@@ -27,6 +27,7 @@ enum class PageType : uint16_t {
   kDirectory,
   kFreedPage,  // Header only. Replaces a 4 KiB page before its block is reused.
   kXattr,
+  kRegion,
 };
 
 struct PageHeader {
@@ -39,8 +40,9 @@ struct PageHeader {
 };
 
 constexpr uint64_t get_page_bytes(PageType type) {
-  const bool is_sector = type == PageType::kRegion || type == PageType::kOrphans ||
-                         type == PageType::kInode || type == PageType::kFreedInode;
+  const bool is_sector = type == PageType::kRegion || type == PageType::kVersion1Region ||
+                         type == PageType::kOrphans || type == PageType::kInode ||
+                         type == PageType::kFreedInode;
   return is_sector ? kSectorBytes : kBlockBytes;
 }
 

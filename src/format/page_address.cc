@@ -43,6 +43,12 @@ bool is_unit_address(const Superblock& superblock, ChunkKind kind, uint64_t addr
          superblock.is_allocatable_range(address, get_unit_bytes(kind));
 }
 
+bool is_valid_run(const Superblock& superblock, const Run& run) {
+  return run.kind != ChunkKind::kFree && run.kind <= ChunkKind::kData && run.unit_count > 0 &&
+         run.address % get_unit_bytes(run.kind) == 0 &&
+         superblock.is_allocatable_range(run.address, run.get_end() - run.address);
+}
+
 bool is_page_address(const Superblock& superblock, PageType type, uint64_t address) {
   if (address % kSectorBytes != 0) {
     return false;
@@ -51,6 +57,7 @@ bool is_page_address(const Superblock& superblock, PageType type, uint64_t addre
     return is_unit_address(superblock, *kind, address);
   }
   switch (type) {
+    case PageType::kVersion1Region:
     case PageType::kRegion:
       return address >= superblock.region_table_offset &&
              address < superblock.get_region_address(superblock.get_region_count());

@@ -7,11 +7,14 @@
 
 namespace tandemfs {
 
-// The kind of chunk that holds pages of `type`, or nullopt if they have fixed addresses.
+// The kind of block that holds pages of `type`, or nullopt if they have fixed addresses.
 std::optional<ChunkKind> get_required_chunk_kind(PageType type);
 
-// Whether `address` can be a unit of a chunk of `kind`.
+// Whether `address` can be a unit of `kind`.
 bool is_unit_address(const Superblock& superblock, ChunkKind kind, uint64_t address);
+
+// Whether `run` is a nonempty range of aligned units within one chunk.
+bool is_valid_run(const Superblock& superblock, const Run& run);
 
 bool is_page_address(const Superblock& superblock, PageType type, uint64_t address);
 

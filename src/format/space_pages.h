@@ -7,8 +7,11 @@
 
 namespace tandemfs {
 
-// What a chunk is divided into.
+// What a block of a chunk is divided into. A chunk in use has a *default* kind, which all its
+// blocks have until they are converted.
 enum class ChunkKind : uint16_t { kFree, kInodes, kPages, kData };
+
+inline constexpr uint64_t kInodesPerBlock = kBlockBytes / kSectorBytes;
 
 constexpr uint64_t get_unit_bytes(ChunkKind kind) {
   return kind == ChunkKind::kInodes ? kSectorBytes : kBlockBytes;
@@ -17,33 +20,61 @@ constexpr uint64_t get_unit_bytes(ChunkKind kind) {
 constexpr uint64_t get_units_per_chunk(ChunkKind kind, uint64_t chunk_bytes) {
   return (chunk_bytes - kBlockBytes) / get_unit_bytes(kind);
 }
+constexpr uint64_t get_blocks_per_chunk(uint64_t chunk_bytes) {
+  return get_units_per_chunk(ChunkKind::kData, chunk_bytes);
+}
+// `kind` is kInodes or kPages.
+constexpr PageType get_tombstone_type(ChunkKind kind) {
+  return kind == ChunkKind::kInodes ? PageType::kFreedInode : PageType::kFreedPage;
+}
 
+// A *spare* inode is a free sector of a block that also has an allocated one. All fields are 0 for
+// a free chunk.
 struct ChunkSummary {
-  ChunkKind kind : 2 = ChunkKind::kFree;
-  uint16_t free_unit_count : 14 = 0;  // 0 for a free chunk.
+  ChunkKind kind : 2 = ChunkKind::kFree;  // The default kind.
+  uint16_t free_block_count : 11 = 0;     // Of any kind.
+  uint16_t spare_inode_level : 3 = 0;     // See get_min_spare_inode_count.
+
+  bool operator==(const ChunkSummary&) const = default;
 };
+
+// Sums over the region's chunks.
+struct RegionFields {
+  uint32_t used_inode_count = 0;
+  uint32_t spare_inode_count = 0;
+};
+
+// One summary for each chunk of the region. A chunk with no allocated unit is kFree, and its
+// header page is then meaningless to the allocator and may never have been written.
+using RegionPage = Page<PageType::kRegion, RegionFields, ChunkSummary>;
 
 struct ReservedFields {
   uint64_t reserved = 0;
 };
 
-// One summary for each chunk of the region. A chunk with no allocated unit is kFree, and its
-// header page is then meaningless to the allocator and may never have been written.
-using RegionPage = Page<PageType::kRegion, ReservedFields, ChunkSummary>;
+struct Version1ChunkSummary {
+  ChunkKind kind : 2 = ChunkKind::kFree;
+  uint16_t free_unit_count : 14 = 0;
+};
+
+using Version1RegionPage = Page<PageType::kVersion1Region, ReservedFields, Version1ChunkSummary>;
 
 struct ChunkHeaderFields {
   // The version of the region page before the chunk got this kind. A page in the chunk whose
   // version is not greater belongs to an earlier use of the chunk.
   uint64_t version_floor = 0;
-  ChunkKind kind = ChunkKind::kFree;
-  uint16_t reserved[3] = {};
+  ChunkKind kind = ChunkKind::kFree;  // The default kind.
+  uint16_t is_mixed = 0;              // 1 if a block has been converted.
+  uint16_t reserved[2] = {};
 };
 
-// The items are a bitmap with one bit for each unit, least significant first; 1 is allocated.
+// The items end with the allocation bitmap, least significant bit first; 1 is allocated. It has a
+// bit for each unit of `kind`. In a mixed chunk it has one for each sector, and follows the
+// conversion floor and the blocks' kinds. chunk_map.h has the decoded form.
 using ChunkHeaderPage = Page<PageType::kChunkHeader, ChunkHeaderFields, uint64_t>;
 inline constexpr uint64_t kBitmapWordBits = 64;
 
-// Consecutive units of one chunk.
+// Consecutive units of one kind in one chunk.
 struct Run {
   uint64_t address = 0;
   uint32_t unit_count = 0;

@@ -84,14 +84,15 @@ Result<Superblock> decode_superblock(ByteSpan sector, uint64_t device_bytes) {
   if ((superblock->required_features & kFeatureRepairPending) != 0) {
     return make_error(EINPROGRESS, "a repair was interrupted; run tandemfs fsck --repair");
   }
-  if (superblock->format_version != kFormatVersion ||
+  if (superblock->format_version < kMinFormatVersion ||
+      superblock->format_version > kFormatVersion ||
       (superblock->required_features & ~kKnownFeatures) != 0) {
     return make_error(
         ENOTSUP,
         fmt::format("unsupported format: the volume has format_version {} and required_features "
-                    "{:#x}, and this program supports format_version {} with features {:#x}",
-                    superblock->format_version, superblock->required_features, kFormatVersion,
-                    kKnownFeatures));
+                    "{:#x}, and this program supports format_version {} to {} with features {:#x}",
+                    superblock->format_version, superblock->required_features, kMinFormatVersion,
+                    kFormatVersion, kKnownFeatures));
   }
   if (const Status status = validate_geometry(*superblock); !status) {
     return make_error(EIO, "corrupt superblock: " + status.error().message);

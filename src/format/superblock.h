@@ -10,10 +10,12 @@
 
 namespace tandemfs {
 
-inline constexpr uint32_t kFormatVersion = 1;
+// Every structure of an earlier version stays valid, so an upgrade changes only this number.
+inline constexpr uint32_t kMinFormatVersion = 1;
+inline constexpr uint32_t kFormatVersion = 2;
 inline constexpr std::array<char, 8> kSuperblockMagic = {'t', 'a', 'n', 'd', 'e', 'm', 'f', 's'};
 inline constexpr uint64_t kChunksPerRegion = 224;
-// The occupancy of a chunk of inodes must fit in ChunkSummary::free_unit_count.
+// The block count of a chunk must fit in ChunkSummary::free_block_count.
 inline constexpr uint64_t kMaxChunkBytes = 8 * kMebibyte;
 inline constexpr uint64_t kMinChunkBytes = 16 * kKibibyte;
 // One chunk each of inodes, pages and data.

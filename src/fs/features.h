@@ -10,4 +10,7 @@ namespace tandemfs {
 // Makes the bit `feature` durable in the superblock. Call it before committing what needs it.
 Task<Status> require_feature(Session& session, uint64_t feature);
 
+// Makes kFormatVersion durable in the superblock. Call it before the first transaction.
+Task<Status> require_current_format(Session& session);
+
 }  // namespace tandemfs

@@ -13,15 +13,16 @@ constexpr PerKind<size_t> kMaxRunCounts = {{48, Ledger::kMaxPageRunCount, 128}};
 constexpr uint64_t kAtomicWriteUnitCount = kMaxAtomicWriteBytes / kBlockBytes + 1;
 static_assert(kAtomicWriteUnitCount <= kMaxRunCounts.values.back());
 
-// Inserts `run` in address order and merges it with its neighbors. Runs of different chunks are
-// never adjacent, because a chunk starts with its header.
+// Inserts `run` in address order and merges it with its neighbors of the same kind. Runs of
+// different chunks are never adjacent, because a chunk starts with its header.
 void insert_run(std::vector<Run>& runs, Run run) {
   auto next = std::ranges::lower_bound(runs, run.address, {}, &Run::address);
-  if (next != runs.end() && next->address == run.get_end()) {
+  if (next != runs.end() && next->address == run.get_end() && next->kind == run.kind) {
     run.unit_count += next->unit_count;
     next = runs.erase(next);
   }
-  if (next != runs.begin() && std::prev(next)->get_end() == run.address) {
+  if (next != runs.begin() && std::prev(next)->get_end() == run.address &&
+      std::prev(next)->kind == run.kind) {
     std::prev(next)->unit_count += run.unit_count;
   } else {
     runs.insert(next, run);
@@ -104,27 +105,6 @@ void Ledger::claim_units(ChunkKind kind, uint64_t unit_count, std::vector<Claim>
   }
   claim_times[kind] = get_time();
   reservation_changed.notify_all();
-}
-
-bool Ledger::claim_inode_at(uint64_t address, std::vector<Claim>& claims) {
-  std::vector<Run>& runs = available_[ChunkKind::kInodes];
-  const auto found = std::ranges::find_if(
-      runs, [&](const Run& run) { return run.address <= address && address < run.get_end(); });
-  if (found == runs.end() || !has_reservation_capacity(2)) {
-    return false;
-  }
-  Run after = *found;
-  runs.erase(found);
-  const Run before =
-      split_run(after, static_cast<uint32_t>((address - after.address) / kSectorBytes));
-  claimed_.push_back(split_run(after, 1));
-  claims.push_back({claimed_.back()});
-  for (const Run& run : {before, after}) {
-    if (run.unit_count > 0) {
-      insert_run(runs, run);
-    }
-  }
-  return true;
 }
 
 void Ledger::release_claims(std::vector<Claim>& claims) {

@@ -88,8 +88,6 @@ class Ledger {
 
   // Claims the lowest available units, at most `unit_count` unless a run cannot be divided.
   void claim_units(ChunkKind kind, uint64_t unit_count, std::vector<Claim>& claims);
-  // Claims the inode at `address`, if it is available.
-  bool claim_inode_at(uint64_t address, std::vector<Claim>& claims);
   // Makes the unused part of each claim available again, and clears `claims`.
   void release_claims(std::vector<Claim>& claims);
   // Whether the available units meet `request`, or enough of it for an atomic write.

@@ -2,6 +2,7 @@
 
 #include "base/counter.h"
 #include "format/directory_page.h"
+#include "format/page_address.h"
 #include "fs/block_io.h"
 #include "fs/extent_tree.h"
 #include "fs/regions.h"
@@ -30,13 +31,12 @@ constexpr Duration kDrainRetryDelay = std::chrono::seconds(1);
 constexpr Duration kDereferenceTimeout = milliseconds(100);
 // Long enough for another node's kernel to forget an inode on request.
 constexpr Duration kOrphanProgressTimeout = milliseconds(150);
+// On a full volume every allocation makes all nodes release their space. If no orphan changes, a
+// node waits for the referenced ones only this often.
+constexpr Duration kOrphanWaitInterval = std::chrono::seconds(2);
 
 bool are_valid_runs(const Superblock& superblock, const std::vector<Run>& runs) {
-  return std::ranges::all_of(runs, [&](const Run& run) {
-    return std::ranges::count(kUnitKinds, run.kind) == 1 && run.unit_count > 0 &&
-           run.address % get_unit_bytes(run.kind) == 0 &&
-           superblock.is_allocatable_range(run.address, run.get_end() - run.address);
-  });
+  return std::ranges::all_of(runs, [&](const Run& run) { return is_valid_run(superblock, run); });
 }
 
 // Frees part of an orphan. Returns whether it is gone.
@@ -157,6 +157,7 @@ Task<> LedgerService::wait_for_grace_period() {
 Task<> LedgerService::collect_orphan(size_t page_index, Orphan orphan) {
   const InodeId id{orphan.address / kSectorBytes, orphan.generation, orphan.is_directory != 0};
   const ResourceId resource = get_inode_resource(id);
+  next_orphan_wait_time_ = Instant::min();
   // With no link left, the inode can gain no reference, except from a node that rejoins.
   ReferenceTable& references = session_.node.references;
   if (!co_await references.wait_until_dereferenced(resource, get_time() + kDereferenceTimeout)) {
@@ -166,8 +167,10 @@ Task<> LedgerService::collect_orphan(size_t page_index, Orphan orphan) {
   const View& view = session_.node.membership->get_view_tracker().get_view();
   for (uint32_t epoch = 0; epoch != view.epoch;) {
     epoch = view.epoch;
+    next_orphan_wait_time_ = Instant::min();
     co_await wait_for_grace_period();
     co_await session_.locks->wait_until_sole_holder(resource);
+    next_orphan_wait_time_ = Instant::min();
     if (!session_.node.options.optimizations.disables_orphan_batching) {
       has_unreferenced_orphans_.set();
       co_await unreferenced_orphans_[orphan.address].wait();
@@ -184,6 +187,7 @@ Task<> LedgerService::collect_orphan(size_t page_index, Orphan orphan) {
   // A corrupt orphan stays in the table for fsck.
   for (Result<bool> is_freed = false; is_freed && !*is_freed;) {
     is_freed = co_await run_transaction(session_, body, &ledger_);
+    next_orphan_wait_time_ = Instant::min();
   }
   session_.node.incomplete_inodes.erase(id);
   freed_orphan_count.add();
@@ -260,18 +264,25 @@ Task<> LedgerService::release_reservation(ChunkKind kind) {
   }
 }
 
-Task<> LedgerService::release_all_space() {
-  is_urgent_.set();
-  for (const ChunkKind kind : kUnitKinds) {
-    co_await release_reservation(kind);
-  }
-  // Stops waiting for orphans that stay referenced, or that keep arriving.
+// Stops waiting for orphans that stay referenced, or that keep arriving.
+Task<> LedgerService::wait_for_orphans() {
   for (size_t remaining_count = ledger_.get_orphan_count();
        remaining_count > 0 && ledger_.get_orphan_count() > 0; --remaining_count) {
     if (!co_await ledger_.orphan_removed.wait_for(kOrphanProgressTimeout) &&
         ledger_.free_queue_waiters.empty() && started_drain_count_ == finished_drain_count_) {
       break;
     }
+  }
+}
+
+Task<> LedgerService::release_all_space() {
+  is_urgent_.set();
+  for (const ChunkKind kind : kUnitKinds) {
+    co_await release_reservation(kind);
+  }
+  if (get_time() >= next_orphan_wait_time_) {
+    next_orphan_wait_time_ = get_time() + kOrphanWaitInterval;
+    co_await wait_for_orphans();
   }
   co_await wait_for_drain();
   co_await session_.journal->write_all_home();

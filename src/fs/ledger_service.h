@@ -31,10 +31,13 @@ class LedgerService {
   Task<> sweep_orphans();
   Task<> drain_free_queue();
   Task<> wait_for_drain();
+  Task<> wait_for_orphans();
 
   Session& session_;
   Ledger& ledger_;
   Event is_urgent_;
+  // Each step of an orphan towards being freed resets it.
+  Instant next_orphan_wait_time_ = Instant::min();
   // The orphans that no node references, by address, each waiting for the next sweep.
   std::map<uint64_t, WaitQueue> unreferenced_orphans_;
   Event has_unreferenced_orphans_;

@@ -1,10 +1,15 @@
 #include "fs/region_table.h"
 
 #include "fs/block_io.h"
+#include "fs/regions.h"
 #include "fs/transaction.h"
+#include "journal/batch_io.h"
 
 namespace tandemfs {
 namespace {
+
+// Bounds the time of one statfs. With the default geometry, it covers a volume of 128 GiB.
+constexpr size_t kMaxUpgradedRegionCount = 74;
 
 // The region table on the disk, without locks.
 struct RegionTable {
@@ -31,13 +36,13 @@ Task<Status> visit_regions(RegionTable table, uint64_t first_region, RegionVisit
       const uint64_t address = superblock.get_region_address(first + index);
       const auto image = extract_image(ByteSpan(pages).subspan(index * kSectorBytes, kSectorBytes),
                                        address, superblock.volume_id);
-      auto page = image ? RegionPage::decode(*image) : std::nullopt;
-      if (!page) {
+      auto decoded = image ? decode_region(*image, superblock.chunk_bytes) : std::nullopt;
+      if (!decoded) {
         report_corrupt_page(address);
         continue;
       }
-      page->items.resize(count_region_chunks(table.chunk_count, first + index));
-      if (!visit(first + index, *page)) {
+      decoded->page.items.resize(count_region_chunks(table.chunk_count, first + index));
+      if (!visit(first + index, *decoded)) {
         co_return {};
       }
     }
@@ -46,21 +51,22 @@ Task<Status> visit_regions(RegionTable table, uint64_t first_region, RegionVisit
   co_return {};
 }
 
-Task<Result<VolumeStatistics>> sum_region_table(RegionTable table) {
-  const uint64_t chunk_bytes = table.superblock.chunk_bytes;
-  const uint64_t inodes_per_chunk = get_units_per_chunk(ChunkKind::kInodes, chunk_bytes);
-  VolumeStatistics statistics{.total_bytes = table.chunk_count * (chunk_bytes - kBlockBytes)};
-  const auto visit = [&](uint64_t /*region*/, const RegionPage& page) {
-    for (const ChunkSummary summary : page.items) {
-      if (summary.kind == ChunkKind::kFree) {
-        statistics.free_bytes += chunk_bytes - kBlockBytes;
-        statistics.free_inode_count += inodes_per_chunk;
-      }
-      statistics.free_bytes += summary.free_unit_count * get_unit_bytes(summary.kind);
-      if (summary.kind == ChunkKind::kInodes) {
-        statistics.free_inode_count += summary.free_unit_count;
-        statistics.used_inode_count += inodes_per_chunk - summary.free_unit_count;
-      }
+// `inexact_regions` receives the first regions whose free blocks may be undercounted.
+Task<Result<VolumeStatistics>> sum_region_table(RegionTable table,
+                                                std::vector<uint64_t>* inexact_regions = nullptr) {
+  const uint64_t blocks_per_chunk = get_blocks_per_chunk(table.superblock.chunk_bytes);
+  VolumeStatistics statistics{.total_bytes = table.chunk_count * blocks_per_chunk * kBlockBytes};
+  const auto visit = [&](uint64_t region, const DecodedRegion& decoded) {
+    uint64_t block_count = 0;
+    for (const ChunkSummary summary : decoded.page.items) {
+      block_count += summary.kind == ChunkKind::kFree ? blocks_per_chunk : summary.free_block_count;
+    }
+    statistics.free_bytes += block_count * kBlockBytes;
+    statistics.free_inode_count += block_count * kInodesPerBlock + decoded.page.spare_inode_count;
+    statistics.used_inode_count += decoded.page.used_inode_count;
+    if (inexact_regions != nullptr && inexact_regions->size() < kMaxUpgradedRegionCount &&
+        decoded.may_omit_free_blocks()) {
+      inexact_regions->push_back(region);
     }
     return true;
   };
@@ -75,7 +81,18 @@ Task<Status> scan_region_table(Session& session, uint64_t first_region, RegionVi
 }
 
 Task<Result<VolumeStatistics>> compute_volume_statistics(Session& session) {
-  return sum_region_table(get_region_table(session));
+  std::vector<uint64_t> inexact_regions;
+  const VolumeStatistics statistics =
+      CO_TRY(co_await sum_region_table(get_region_table(session), &inexact_regions));
+  if (inexact_regions.empty()) {
+    co_return statistics;
+  }
+  const auto upgrade = [&](size_t index) {
+    return upgrade_region(session, inexact_regions[index]);
+  };
+  // A corrupt page has been logged, and its region keeps the lower bound.
+  std::ignore = co_await run_concurrently(inexact_regions.size(), inexact_regions.size(), upgrade);
+  co_return co_await sum_region_table(get_region_table(session));
 }
 
 Task<Result<VolumeStatistics>> read_volume_statistics(BlockDevice& device,

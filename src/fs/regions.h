@@ -11,7 +11,7 @@ namespace tandemfs {
 // How much of a chunk must be free for it to be used.
 enum class ChunkChoice : uint8_t {
   kContiguous,  // An eighth or more, which keeps runs long.
-  kAny,
+  kAny,         // As a last resort, also one block of another kind.
 };
 
 struct RegionCandidate {
@@ -29,6 +29,10 @@ Task<Result<std::optional<RegionCandidate>>> find_region(Session& session, uint6
 // the region has no suitable chunk.
 Task<Result<bool>> reserve_units(Session& session, RegionCandidate candidate, ChunkKind kind,
                                  uint64_t unit_count);
+
+// Replaces a region page of format version 1 on the disk. Every other change of the region does
+// too.
+Task<Status> upgrade_region(Session& session, uint64_t region_index);
 
 // Returns `runs`, from Ledger::begin_drain, to the bitmaps.
 Task<Status> return_runs(Session& session, Ledger& ledger, std::span<const Run> runs);

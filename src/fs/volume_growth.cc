@@ -5,6 +5,7 @@
 
 #include "base/counter.h"
 #include "format/space_pages.h"
+#include "fs/features.h"
 #include "journal/batch_io.h"
 #include "journal/replay.h"
 #include "lock/status.h"
@@ -95,6 +96,7 @@ class VolumeGrower {
       const Bytes sector = CO_TRY(co_await device_.read(0, kSectorBytes));
       superblock_ = CO_TRY(decode_superblock(sector, device_.get_size()));
       superblock_.chunk_count = chunk_count;
+      superblock_.format_version = kFormatVersion;  // Of the new region pages.
       superblock_.required_features |= kFeatureGrown;
       const Bytes replacement = encode_superblock(superblock_);
       is_written =
@@ -167,6 +169,7 @@ Task<Result<Superblock>> grow_volume(Network& network, const ClusterConfig& conf
 
 Task<Status> refresh_geometry(Session& session) {
   LocalNode& node = session.node;
+  CO_TRY(co_await require_current_format(session));
   const Superblock superblock = CO_TRY(co_await read_superblock(*session.device));
   if (superblock.chunk_count != node.allocatable_chunk_count) {
     // The superblock can be visible and not yet durable.

@@ -28,7 +28,8 @@ namespace tandemfs {
 Task<Result<Superblock>> grow_volume(Network& network, const ClusterConfig& config,
                                      uint64_t device_bytes);
 
-// Updates the node's chunk counts. Call it before a session reads any page.
+// Updates the node's chunk counts, and the format version of an older volume. Call it before a
+// session reads any page.
 Task<Status> refresh_geometry(Session& session);
 
 // Calls refresh_geometry periodically, until the task is cancelled.

@@ -22,12 +22,21 @@ struct CheckContext {
     }
   }
 
-  // Decodes a page as read from `address`, or reports it under `description` and returns nullopt.
-  template <typename PageT>
-  std::optional<PageT> decode_page(ByteSpan page, uint64_t address, std::string_view description) {
+  // Returns the image in a page as read from `address`, or reports the page under `description`.
+  std::optional<ByteSpan> extract_valid_image(ByteSpan page, uint64_t address,
+                                              std::string_view description) {
     const auto image = extract_image(page, address, superblock.volume_id);
     if (!image) {
       add_error("{} {:#x} is corrupt: invalid checksum, address or padding", description, address);
+    }
+    return image;
+  }
+
+  // Decodes a page as read from `address`, or reports it under `description` and returns nullopt.
+  template <typename PageT>
+  std::optional<PageT> decode_page(ByteSpan page, uint64_t address, std::string_view description) {
+    const auto image = extract_valid_image(page, address, description);
+    if (!image) {
       return std::nullopt;
     }
     auto decoded = PageT::decode(*image);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,8 @@ struct FsckReport {
   // The first kMaxMessageCount inconsistencies. Empty if and only if the volume is consistent.
   std::vector<std::string> errors;
   uint64_t error_count = 0;
+  // The indexes of the chunks whose header or summary something contradicts.
+  std::set<uint64_t> inconsistent_chunks;
 
   uint64_t file_count = 0;       // Linked inodes other than directories.
   uint64_t directory_count = 0;  // Linked directories, including the root.

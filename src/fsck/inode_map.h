@@ -3,6 +3,8 @@
 #include <dirent.h>
 #include <sys/stat.h>
 
+#include <map>
+
 #include "format/page_address.h"
 
 namespace tandemfs {
@@ -23,17 +25,24 @@ inline bool is_valid_mode(uint32_t mode) {
          (mode & ~uint32_t{S_IFMT | ALLPERMS}) == 0;
 }
 
-// An InodeState for each sector of every chunk that has an inode.
+// An InodeState for each sector of every chunk of inodes, and of the blocks of inodes elsewhere.
 class InodeMap {
  public:
   explicit InodeMap(const Superblock& superblock)
       : superblock_(superblock), chunks_(superblock.chunk_count) {}
 
-  // Requires the address of an inode unit.
-  void add_inode(uint64_t address, InodeState state) {
-    auto& states = chunks_[superblock_.get_chunk_index(address)];
-    if (!states) {
-      states = std::make_unique<States>(superblock_.chunk_bytes / kSectorBytes);
+  // Requires the address of an inode unit. `chunk_kind`, the default kind of its chunk, affects
+  // only the memory and the speed.
+  void add_inode(uint64_t address, InodeState state, ChunkKind chunk_kind) {
+    auto& chunk = chunks_[superblock_.get_chunk_index(address)];
+    if (!chunk) {
+      chunk = std::make_unique<Chunk>();
+      if (chunk_kind == ChunkKind::kInodes) {
+        chunk->sectors.resize(superblock_.chunk_bytes / kSectorBytes);
+      }
+    }
+    if (chunk->sectors.empty()) {
+      chunk->blocks.try_emplace(round_down(address, kBlockBytes));
     }
     *find_state(address) = state;
   }
@@ -50,29 +59,49 @@ class InodeMap {
   // Calls `visit(address, state)` in the order of addresses.
   template <typename Visitor>
   void visit_inodes(Visitor visit) {
-    for (uint64_t chunk = 0; chunk < chunks_.size(); ++chunk) {
-      for (size_t sector = 0; chunks_[chunk] && sector < chunks_[chunk]->size(); ++sector) {
-        if (InodeState& state = (*chunks_[chunk])[sector]; state.type != 0) {
-          visit(superblock_.get_chunk_address(chunk) + sector * kSectorBytes, state);
+    const auto visit_states = [&](uint64_t first_address, std::span<InodeState> states) {
+      for (size_t sector = 0; sector < states.size(); ++sector) {
+        if (states[sector].type != 0) {
+          visit(first_address + sector * kSectorBytes, states[sector]);
+        }
+      }
+    };
+    for (uint64_t index = 0; index < chunks_.size(); ++index) {
+      if (chunks_[index]) {
+        visit_states(superblock_.get_chunk_address(index), chunks_[index]->sectors);
+        for (auto& [address, states] : chunks_[index]->blocks) {
+          visit_states(address, states);
         }
       }
     }
   }
 
  private:
-  using States = std::vector<InodeState>;
+  // One of the two is empty.
+  struct Chunk {
+    std::vector<InodeState> sectors;
+    std::map<uint64_t, std::array<InodeState, kInodesPerBlock>> blocks;  // By address.
+  };
 
   InodeState* find_state(uint64_t address) {
     if (!is_unit_address(superblock_, ChunkKind::kInodes, address)) {
       return nullptr;
     }
-    const uint64_t chunk = superblock_.get_chunk_index(address);
-    const uint64_t sector = (address - superblock_.get_chunk_address(chunk)) / kSectorBytes;
-    return chunks_[chunk] ? &(*chunks_[chunk])[sector] : nullptr;
+    const uint64_t index = superblock_.get_chunk_index(address);
+    Chunk* chunk = chunks_[index].get();
+    if (chunk == nullptr) {
+      return nullptr;
+    }
+    if (!chunk->sectors.empty()) {
+      return &chunk->sectors[(address - superblock_.get_chunk_address(index)) / kSectorBytes];
+    }
+    const auto block = chunk->blocks.find(round_down(address, kBlockBytes));
+    return block == chunk->blocks.end() ? nullptr
+                                        : &block->second[address % kBlockBytes / kSectorBytes];
   }
 
   const Superblock& superblock_;
-  std::vector<std::unique_ptr<States>> chunks_;
+  std::vector<std::unique_ptr<Chunk>> chunks_;
 };
 
 }  // namespace tandemfs

@@ -9,13 +9,15 @@ namespace tandemfs {
 namespace {
 
 constexpr size_t kChunkConcurrency = 4;
+// Reading this much costs about as much as another request.
+constexpr uint64_t kMaxReadGapBytes = 128 * kKibibyte;
 
 }  // namespace
 
 Task<Status> InodeTable::load() {
   std::vector<uint64_t> chunks;
   for (uint64_t chunk = 0; chunk < context_.superblock.chunk_count; ++chunk) {
-    if (space_.get_chunk_kind(chunk) == ChunkKind::kInodes) {
+    if (space_.may_hold_inodes(chunk)) {
       chunks.push_back(chunk);
     }
   }
@@ -29,23 +31,33 @@ Task<Status> InodeTable::load() {
 }
 
 Task<Status> InodeTable::load_chunk(uint64_t chunk) {
-  const std::vector<uint32_t> units = space_.get_unclaimed_units(chunk);
-  if (units.empty()) {
-    co_return Status();
+  const std::vector<uint64_t> addresses = space_.list_unclaimed_inodes(chunk);
+  for (std::span rest = addresses; !rest.empty();) {
+    size_t count = 1;
+    while (count < rest.size() && rest[count] - rest[count - 1] <= kMaxReadGapBytes) {
+      ++count;
+    }
+    CO_TRY(co_await load_inodes(rest.first(count), space_.get_default_kind(chunk)));
+    rest = rest.subspan(count);
   }
-  const uint64_t first_address = space_.get_unit_address(chunk, units.front());
-  const uint64_t length = (units.back() - units.front() + 1) * kSectorBytes;
+  co_return Status();
+}
+
+Task<Status> InodeTable::load_inodes(std::span<const uint64_t> addresses, ChunkKind chunk_kind) {
+  const uint64_t first_address = addresses.front();
+  const uint64_t length = addresses.back() + kSectorBytes - first_address;
   const Bytes sectors = CO_TRY(co_await context_.device.read(first_address, length));
-  for (const uint32_t unit : units) {
-    const uint64_t address = space_.get_unit_address(chunk, unit);
+  for (const uint64_t address : addresses) {
     space_.claim_run({address, 1, ChunkKind::kInodes}, {"inode", address});
     const auto inode = space_.decode_unit<InodePage>(
         ByteSpan(sectors).subspan(address - first_address, kSectorBytes), address, "inode");
     if (!inode || !check_fields(address, *inode)) {
       continue;
     }
-    add_inode(address, {.link_count = static_cast<uint16_t>(inode->link_count),
-                        .type = static_cast<uint8_t>(IFTODT(inode->mode))});
+    add_inode(address,
+              {.link_count = static_cast<uint16_t>(inode->link_count),
+               .type = static_cast<uint8_t>(IFTODT(inode->mode))},
+              chunk_kind);
     link_count_ += inode->link_count;
     if (S_ISDIR(inode->mode)) {
       directories_.push_back(

@@ -1,7 +1,7 @@
 #pragma once
 
-// Checks every allocated inode, and keeps what the checks of names need: an InodeState for each
-// sector of an inode chunk, and a DirectoryState for each directory.
+// Checks every allocated inode, and keeps what the checks of names need: an InodeMap, and
+// a DirectoryState for each directory.
 
 #include "format/inode_pages.h"
 #include "fsck/inode_map.h"
@@ -36,6 +36,8 @@ class InodeTable : public InodeMap {
 
  private:
   Task<Status> load_chunk(uint64_t chunk);
+  // Reads the ascending `addresses` with one request.
+  Task<Status> load_inodes(std::span<const uint64_t> addresses, ChunkKind chunk_kind);
   bool check_fields(uint64_t address, const InodePage& inode);
   void check_link_count(uint64_t address, const InodeState& inode);
 

@@ -1,5 +1,7 @@
 #include "fsck/overlay_device.h"
 
+#include "journal/batch_io.h"
+
 namespace tandemfs {
 
 Task<Result<Bytes>> OverlayDevice::read(uint64_t offset, uint64_t length) {
@@ -15,6 +17,20 @@ void OverlayDevice::store_sectors(uint64_t offset, ByteSpan data) {
   for (uint64_t start = 0; start < data.size(); start += kSectorBytes) {
     std::memcpy(sectors_[offset + start].data(), data.data() + start, kSectorBytes);
   }
+}
+
+Task<Status> OverlayDevice::drop_unchanged_sectors() {
+  std::vector<DiskRange> ranges;
+  ranges.reserve(sectors_.size());
+  for (const auto& [offset, sector] : sectors_) {
+    ranges.push_back({offset, kSectorBytes});
+  }
+  co_return co_await read_ranges(base_, ranges, [&](size_t index, ByteSpan content) {
+    if (const auto sector = sectors_.find(ranges[index].address);
+        std::ranges::equal(sector->second, content)) {
+      sectors_.erase(sector);
+    }
+  });
 }
 
 }  // namespace tandemfs

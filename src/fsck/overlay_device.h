@@ -24,6 +24,8 @@ class OverlayDevice final : public BlockDevice {
   Task<Status> discard(uint64_t /*offset*/, uint64_t /*length*/) override { co_return Status(); }
 
   void store_sectors(uint64_t offset, ByteSpan data);
+  // Forgets the sectors that equal those of `base`, such as the padding of most pages.
+  Task<Status> drop_unchanged_sectors();
   const Sectors& get_sectors() const { return sectors_; }
 
  private:

@@ -1,9 +1,9 @@
 #pragma once
 
 // Checks the region pages and chunk headers, and that each allocated unit has exactly one owner.
-// It needs two bits for each unit of a chunk in use.
+// It needs two bits for each unit of a chunk in use, or for each sector if the chunk is mixed.
 
-#include "format/space_pages.h"
+#include "format/region_page.h"
 #include "fsck/check_context.h"
 
 namespace tandemfs {
@@ -22,7 +22,7 @@ class SpaceMap {
   Task<Status> load();
 
   // Records `owner` as the owner of `run`. Reports an error and returns false if the run is out of
-  // range, in a chunk of another kind, not allocated or already owned.
+  // range, in blocks of another kind, not allocated or already owned.
   bool claim_run(const Run& run, UnitOwner owner);
 
   // Like CheckContext::decode_page, for a page in a chunk. Also checks that replay would not take
@@ -36,28 +36,34 @@ class SpaceMap {
     return decoded;
   }
 
-  ChunkKind get_chunk_kind(uint64_t chunk) const { return chunks_[chunk].kind; }
-  // The ascending indexes of the chunk's units that are allocated and have no owner so far.
-  std::vector<uint32_t> get_unclaimed_units(uint64_t chunk) const;
-  uint64_t get_unit_address(uint64_t chunk, uint64_t unit) const;
+  ChunkKind get_default_kind(uint64_t chunk) const { return chunks_[chunk].map.default_kind; }
+  bool may_hold_inodes(uint64_t chunk) const {
+    return get_default_kind(chunk) == ChunkKind::kInodes || chunks_[chunk].map.is_mixed();
+  }
+  // The ascending addresses of the chunk's inodes that are allocated and have no owner so far.
+  std::vector<uint64_t> list_unclaimed_inodes(uint64_t chunk) const;
 
   void report_leaks();
 
  private:
-  struct BitmapWord {
-    uint64_t allocated = 0;
-    uint64_t claimed = 0;
-  };
-
   struct Chunk {
-    ChunkKind kind = ChunkKind::kFree;
-    uint64_t version_floor = 0;
+    ChunkMap map;
+    UnitBitmap claimed;
     bool is_known = false;  // False if its region page or header is corrupt.
-    std::vector<BitmapWord> words;
   };
 
-  void load_region(uint64_t region, ByteSpan page, std::vector<ChunkSummary>& summaries);
-  void load_chunk(uint64_t chunk, ChunkSummary summary, ByteSpan page);
+  // Returns a region with no summaries if the page is corrupt.
+  DecodedRegion load_region(uint64_t region, ByteSpan page);
+  void load_chunk(uint64_t chunk, ChunkKind summary_kind, ByteSpan page);
+  void check_summaries(uint64_t region, const DecodedRegion& decoded);
+  Task<Status> check_converted_blocks(uint64_t chunk);
+  template <typename... Arguments>
+  void add_chunk_error(uint64_t chunk, fmt::format_string<Arguments...> format,
+                       Arguments&&... arguments) {
+    context_.report.inconsistent_chunks.insert(chunk);
+    context_.add_error("chunk {:#x} {}", context_.superblock.get_chunk_address(chunk),
+                       fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
   void check_page_version(ByteSpan page);
   // Returns what is wrong with a claim of `run`, or an empty string.
   std::string_view mark_claimed(const Run& run);

@@ -8,7 +8,7 @@
 #include "format/directory_page.h"
 #include "format/inode_pages.h"
 #include "format/journal_format.h"
-#include "format/space_pages.h"
+#include "format/region_page.h"
 #include "format/superblock_copy.h"
 #include "journal/batch_io.h"
 #include "runtime/scheduler.h"
@@ -119,21 +119,19 @@ class EmptyVolumeBuilder {
     RegionPage page;
     page.items.resize(count_region_chunks(superblock_.chunk_count, region));
     if (region == 0) {
-      page.items[kRootInodeChunk] = add_chunk_header(kRootInodeChunk, ChunkKind::kInodes);
-      page.items[kRootPageChunk] = add_chunk_header(kRootPageChunk, ChunkKind::kPages);
+      add_chunk(page, kRootInodeChunk, ChunkKind::kInodes);
+      add_chunk(page, kRootPageChunk, ChunkKind::kPages);
     }
     add_page(superblock_.get_region_address(region), page.encode());
   }
 
   // Allocates the chunk's first unit.
-  ChunkSummary add_chunk_header(uint64_t chunk, ChunkKind kind) {
-    const uint64_t unit_count = get_units_per_chunk(kind, superblock_.chunk_bytes);
-    ChunkHeaderPage header;
-    header.kind = kind;
-    header.items.resize(divide_rounding_up(unit_count, 64));
-    header.items.front() = 1;
-    add_page(superblock_.get_chunk_address(chunk), header.encode());
-    return {kind, static_cast<uint16_t>(unit_count - 1)};
+  void add_chunk(RegionPage& region, uint64_t chunk, ChunkKind kind) {
+    const uint64_t address = superblock_.get_chunk_address(chunk);
+    ChunkMap map(address, superblock_.chunk_bytes, kind, 0);
+    map.allocated.insert({address + kBlockBytes, 1, kind});
+    add_page(address, map.encode());
+    replace_chunk_usage(region, chunk, {}, map.compute_usage(), superblock_.chunk_bytes);
   }
 
   void add_root_directory(const FormatOptions& options) {

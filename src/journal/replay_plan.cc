@@ -15,6 +15,7 @@ namespace tandemfs {
 namespace {
 
 Counter converted_chunk_count("replay.images_in_converted_chunks");
+Counter converted_block_count("replay.images_in_converted_blocks");
 Counter stale_epoch_count("replay.blocks_of_stale_epochs");
 Counter intact_block_count("replay.blocks_found_at_home");
 Counter invalid_page_count("replay.invalid_pages_replaced");
@@ -44,6 +45,7 @@ Status ReplayPlan::add_record(RecordId record, const RecordBody& body) {
     PageState& page = pages_[header.address];
     if (header.version > page.journal.version) {
       page = {.journal = summarize_image(image), .record = record};
+      record_layout(image);
     }
     if (!body.blocks.empty() && get_required_chunk_kind(header.type) == ChunkKind::kInodes) {
       inode_versions[header.address] = header.version;
@@ -79,11 +81,12 @@ Task<Result<ReplayPlan::Selection>> ReplayPlan::select_writes(BlockDevice& devic
 
   Selection selection;
   for (const auto& [address, page] : pages_) {
-    if (page.get_final().version == 0) {
+    if (!tolerates_corrupt_headers_ && get_required_chunk_kind(page.journal.type) &&
+        !layouts_.contains(get_header_address(address))) {
       co_return make_error(
           EIO, fmt::format("the chunk header at {:#x} is corrupt, and a journal holds pages of "
                            "that chunk",
-                           address));
+                           get_header_address(address)));
     }
     if (is_page_needed(address, page)) {
       invalid_page_count.add(page.disk.version == 0 ? 1 : 0);
@@ -95,6 +98,30 @@ Task<Result<ReplayPlan::Selection>> ReplayPlan::select_writes(BlockDevice& devic
     std::ranges::sort(addresses);
   }
   co_return selection;
+}
+
+std::vector<ExcludedUpdate> ReplayPlan::list_excluded_updates() const {
+  std::vector<ExcludedUpdate> updates;
+  const auto add_if_excluded = [&](RecordId record, uint64_t address, uint64_t page_address) {
+    const PageState& page = pages_.at(page_address);
+    if (!is_in_current_use(page_address, page)) {
+      const ImageSummary& image = page.get_final();
+      const PageHeader header{
+          .address = page_address, .version = image.version, .type = image.type};
+      updates.push_back({record, address, header, page.disk.version != 0});
+    }
+  };
+  for (const auto& [address, page] : pages_) {
+    if (page.journal.version > page.disk.version) {
+      add_if_excluded(page.record, address, address);
+    }
+  }
+  for (const BlockState& block : blocks_) {
+    if (has_current_epoch(block)) {
+      add_if_excluded(block.record, block.address, block.inode_address);
+    }
+  }
+  return updates;
 }
 
 Task<Result<ReplayPlan::Selection>> ReplayPlan::select_missing_updates(BlockDevice& device) {
@@ -150,12 +177,20 @@ ReplayPlan::ImageSummary ReplayPlan::summarize_image(ByteSpan image) {
   ImageSummary summary{.version = header.version, .type = header.type};
   if (header.type == PageType::kInode) {
     summary.data_epoch = reader.read_struct<InodeFields>().value_or(InodeFields()).data_epoch;
-  } else if (header.type == PageType::kChunkHeader) {
-    const auto fields = reader.read_struct<ChunkHeaderFields>().value_or(ChunkHeaderFields());
-    summary.chunk_kind = fields.kind;
-    summary.version_floor = fields.version_floor;
   }
   return summary;
+}
+
+void ReplayPlan::record_layout(ByteSpan image) {
+  const PageHeader header = get_page_header(image);
+  if (header.type != PageType::kChunkHeader) {
+    return;
+  }
+  if (Result<ChunkLayout> layout = ChunkLayout::decode(image, superblock_.chunk_bytes)) {
+    layouts_[header.address] = std::move(*layout);
+  } else {
+    layouts_.erase(header.address);
+  }
 }
 
 uint64_t ReplayPlan::get_header_address(uint64_t unit_address) const {
@@ -175,27 +210,47 @@ Task<Status> ReplayPlan::read_disk_pages(BlockDevice& device, std::vector<uint64
   }
   co_return co_await read_ranges(device, ranges, [&](size_t index, ByteSpan page) {
     if (const auto image = extract_image(page, addresses[index], superblock_.volume_id)) {
-      pages_.at(addresses[index]).disk = summarize_image(*image);
+      PageState& state = pages_.at(addresses[index]);
+      state.disk = summarize_image(*image);
+      if (state.disk.version > state.journal.version) {
+        record_layout(*image);
+      }
     }
   });
 }
 
-bool ReplayPlan::is_in_current_chunk(uint64_t address, const ImageSummary& image) const {
+bool ReplayPlan::is_in_current_use(uint64_t address, const PageState& page) const {
+  const ImageSummary& image = page.get_final();
   const auto kind = get_required_chunk_kind(image.type);
   if (!kind) {
     return true;
   }
-  const auto header = pages_.find(get_header_address(address));
-  const bool is_current = header != pages_.end() && header->second.get_final().chunk_kind == kind &&
-                          header->second.get_final().version_floor < image.version;
-  converted_chunk_count.add(is_current ? 0 : 1);
+  const auto found = layouts_.find(get_header_address(address));
+  if (found == layouts_.end()) {
+    return false;
+  }
+  const ChunkLayout& layout = found->second;
+  const bool is_above_floor = image.version > layout.version_floor;
+  if (!layout.is_converted(address) || is_bug_planted(PlantedBug::kReplayIgnoresConversion)) {
+    const bool is_current = layout.default_kind == kind && is_above_floor;
+    converted_chunk_count.add(is_current ? 0 : 1);
+    return is_current;
+  }
+  // A converted block holds valid pages from the moment that its tombstones are at home. While
+  // other nodes run, an invalid one was therefore read before that, and may have a new user by now.
+  // The exception is the tombstones of the chunk's latest conversion, if the failed node made it.
+  const bool was_read_before_conversion =
+      is_live_ && page.disk.version == 0 && image.version <= layout.conversion_floor;
+  const bool is_current =
+      layout.get_block_kind(address) == kind && is_above_floor && !was_read_before_conversion;
+  converted_block_count.add(is_current ? 0 : 1);
   return is_current;
 }
 
 bool ReplayPlan::is_page_needed(uint64_t address, const PageState& page) const {
   const uint64_t disk_version =
       is_bug_planted(PlantedBug::kReplayIgnoresVersion) ? 0 : page.disk.version;
-  return page.journal.version > disk_version && is_in_current_chunk(address, page.journal);
+  return page.journal.version > disk_version && is_in_current_use(address, page);
 }
 
 bool ReplayPlan::is_block_needed(const BlockState& block) const {
@@ -204,7 +259,7 @@ bool ReplayPlan::is_block_needed(const BlockState& block) const {
   if (is_live_ && inode.disk.version >= block.inode_version) {
     return false;
   }
-  return has_current_epoch(block) && is_in_current_chunk(block.inode_address, inode.get_final());
+  return has_current_epoch(block) && is_in_current_use(block.inode_address, inode);
 }
 
 bool ReplayPlan::has_current_epoch(const BlockState& block) const {

@@ -2,14 +2,14 @@
 
 // Decides which page images and data blocks of the journals are written home. It holds a summary
 // of each and not its bytes, so its memory is a small fraction of the journals' size. The rules
-// and the argument for them are in journal/recovery.md.
+// and the argument for them are in journal/recovery.md and journal/block-conversion.md.
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
 #include "block/block_device.h"
+#include "format/chunk_map.h"
 #include "format/journal_format.h"
-#include "format/space_pages.h"
 #include "journal/batch_io.h"
 
 namespace tandemfs {
@@ -29,6 +29,14 @@ struct SelectedWrites {
   void add_record(const RecordBody& body, std::span<const uint64_t> addresses);
 };
 
+// An update that replay omits only because of a chunk header.
+struct ExcludedUpdate {
+  RecordId record;
+  uint64_t address = 0;
+  PageHeader page;  // The address, version and type of the page itself, or of a block's inode.
+  bool has_home_image = false;  // The disk holds a valid image of that page.
+};
+
 class ReplayPlan {
  public:
   // For each record, the sorted home addresses of what is written from it.
@@ -41,8 +49,14 @@ class ReplayPlan {
   // The records of one journal are added in sequence order.
   Status add_record(RecordId record, const RecordBody& body);
 
+  // Makes select_writes exclude the pages of a chunk with a corrupt header, instead of failing.
+  void tolerate_corrupt_headers() { tolerates_corrupt_headers_ = true; }
+
   // Compares the added records with the disk.
   Task<Result<Selection>> select_writes(BlockDevice& device);
+  // For a repair, which does not trust the headers. Call it after select_writes. The blocks of one
+  // inode are in journal order.
+  std::vector<ExcludedUpdate> list_excluded_updates() const;
 
   // Selects what the disk lacks, whether or not replay would write it. Unlike select_writes, it
   // omits nothing that other journals could make necessary.
@@ -53,9 +67,7 @@ class ReplayPlan {
   struct ImageSummary {
     uint64_t version = 0;
     PageType type{};
-    ChunkKind chunk_kind = ChunkKind::kFree;  // Of a chunk header.
-    uint64_t version_floor = 0;               // Of a chunk header.
-    uint64_t data_epoch = 0;                  // Of an inode.
+    uint64_t data_epoch = 0;  // Of an inode.
   };
 
   struct PageState {
@@ -75,10 +87,12 @@ class ReplayPlan {
   };
 
   static ImageSummary summarize_image(ByteSpan image);
+  // Call it with each image that becomes the final one of its address.
+  void record_layout(ByteSpan image);
   uint64_t get_header_address(uint64_t unit_address) const;
   Task<Status> read_disk_pages(BlockDevice& device, std::vector<uint64_t> addresses);
-  // Whether `image` belongs to the current use of its chunk.
-  bool is_in_current_chunk(uint64_t address, const ImageSummary& image) const;
+  // Whether the final image of `page` belongs to the current use of its block.
+  bool is_in_current_use(uint64_t address, const PageState& page) const;
   bool is_page_needed(uint64_t address, const PageState& page) const;
   bool is_block_needed(const BlockState& block) const;
   bool has_current_epoch(const BlockState& block) const;
@@ -89,7 +103,10 @@ class ReplayPlan {
 
   const Superblock& superblock_;
   bool is_live_;
+  bool tolerates_corrupt_headers_ = false;
   boost::unordered_flat_map<uint64_t, PageState> pages_;
+  // By address, the final chunk headers that are well-formed.
+  boost::unordered_flat_map<uint64_t, ChunkLayout> layouts_;
   std::vector<BlockState> blocks_;
 };
 

@@ -17,10 +17,14 @@ class CompatibilityTest : public ClusterTest, public testing::WithParamInterface
                          get_directory()});
   }
 
-  void expect_all_files(size_t node) {
+  void expect_manifest(size_t node) {
     const ProcessResult description = run_checked_command(
         {Path(TANDEMFS_COMPATIBILITY_DIRECTORY) / "describe-tree", get_mount(node) / "tree"});
     EXPECT_EQ(description.output, read_file(get_directory() / "manifest.txt"));
+  }
+
+  void expect_all_files(size_t node) {
+    expect_manifest(node);
     EXPECT_THAT(list_names(get_mount(node) / "tmp"), testing::IsEmpty());
     for (int index = 1; index <= kDeliveryCount; ++index) {
       EXPECT_EQ(read_file(get_mount(node) / "new" / std::to_string(index)),
@@ -47,6 +51,34 @@ TEST_P(CompatibilityTest, CrashedVolumeOfVersion1OpensWholeAndStaysWritable) {
   expect_all_files(1);
   EXPECT_TRUE(read_file(get_mount(0) / "added") == content);
   EXPECT_GT(std::filesystem::remove_all(get_mount(0) / "tree"), 500U);
+}
+
+// Version 1 could create no file on this volume. See tests/compatibility/make-fragmented-volume.
+TEST_F(CompatibilityTest, FreeSpaceOfAFragmentedVersion1VolumeBecomesUsable) {
+  if (geteuid() != 0) {
+    GTEST_SKIP() << "the volume's files belong to root";
+  }
+  extract_volume("version-1-fragmented.tar.xz");
+  start_cluster({.node_count = 2, .lock_server_count = 1});
+  const uint64_t free_bytes = get_free_bytes(get_mount(0));
+  ASSERT_GT(free_bytes, 10 * kMebibyte);
+  const auto get_path = [&](size_t node, uint64_t index) {
+    return get_mount(node) / fmt::format("added-{}", index);
+  };
+  uint64_t count = 0;
+  int error = 0;
+  while ((error = get_errno(mkdir(get_path(0, count).c_str(), 0755))) == 0 &&
+         (error = try_write_file(get_path(0, count) / "file", std::to_string(count))) == 0) {
+    ++count;
+  }
+  EXPECT_EQ(error, ENOSPC);
+  // Each takes two inodes, a directory page and a block of data.
+  EXPECT_GT(count * 2 * (kSectorBytes + kBlockBytes), free_bytes * 95 / 100);
+  EXPECT_LT(get_free_bytes(get_mount(1)), 64 * kKibibyte);
+  for (uint64_t index = 0; index < count; ++index) {
+    ASSERT_EQ(read_file(get_path(1, index) / "file"), std::to_string(index));
+  }
+  expect_manifest(1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Releases, CompatibilityTest,

@@ -111,7 +111,7 @@ Task<Status> InodeRepairer::add_inode(uint64_t address, InodePage inode, bool ne
     state.has_lost_data = file->has_lost_data;
     damaged_files_.push_back(std::move(*file));
   }
-  inodes_.add_inode(address, state);
+  inodes_.add_inode(address, state, space_.get_default_kind(address));
   co_return Status();
 }
 
@@ -147,7 +147,7 @@ Result<DirectoryRecord> InodeRepairer::create_directory() {
   const uint64_t address = TRY(space_.allocate_unit(ChunkKind::kInodes));
   const InodePage inode = make_private_inode(context_.options, S_IFDIR, generate_random());
   context_.write_image(address, inode.encode());
-  inodes_.add_inode(address, {.link_count = 1, .type = DT_DIR});
+  inodes_.add_inode(address, {.link_count = 1, .type = DT_DIR}, space_.get_default_kind(address));
   return DirectoryRecord{address, inode.generation};
 }
 

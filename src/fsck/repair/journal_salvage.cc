@@ -1,6 +1,6 @@
 #include "fsck/repair/journal_salvage.h"
 
-#include "format/page_address.h"
+#include "fsck/repair/excluded_updates.h"
 #include "journal/batch_io.h"
 #include "journal/journal_area.h"
 #include "journal/replay_plan.h"
@@ -98,31 +98,7 @@ Task<Status> drop_blocks_at_home(BlockDevice& device, const Superblock& superblo
   co_return Status();
 }
 
-// Replay needs the kind of each chunk that it writes to. If the chunk's header is corrupt, this
-// gives `device` a substitute, with the kind of the summary or else that of the page.
-Task<Status> substitute_chunk_header(OverlayDevice& device, const RepairContext& context,
-                                     PageHeader page) {
-  const auto kind = get_required_chunk_kind(page.type);
-  if (!kind) {
-    co_return Status();
-  }
-  RepairContext substitutes{device, context.superblock, context.options};
-  const uint64_t chunk = context.superblock.get_chunk_index(page.address);
-  const uint64_t address = context.superblock.get_chunk_address(chunk);
-  if (const auto header = CO_TRY(co_await substitutes.read_page<ChunkHeaderPage>(address))) {
-    co_return Status();
-  }
-  const auto region = CO_TRY(co_await substitutes.read_page<RegionPage>(
-      context.superblock.get_region_address(chunk / kChunksPerRegion)));
-  const uint64_t index = chunk % kChunksPerRegion;
-  const bool has_summary = region && index < region->items.size();
-  substitutes.highest_version = 0;  // Any header in a journal is newer.
-  substitutes.write_image(
-      address, ChunkHeaderPage{{.kind = has_summary ? region->items[index].kind : *kind}}.encode());
-  co_return Status();
-}
-
-Task<Status> plan_journal(OverlayDevice& device, const RepairContext& context, uint32_t slot,
+Task<Status> plan_journal(BlockDevice& device, const RepairContext& context, uint32_t slot,
                           SalvagedJournal& journal, ReplayPlan& plan) {
   if (!journal.has_valid_header) {
     context.report_change("the journal header of slot {} is corrupt; found {} records", slot,
@@ -136,45 +112,85 @@ Task<Status> plan_journal(OverlayDevice& device, const RepairContext& context, u
     if (!journal.has_valid_header || journal.lost_record_count > 0) {
       CO_TRY(co_await drop_blocks_at_home(device, context.superblock, body));
     }
-    for (const ByteSpan image : body.images) {
-      CO_TRY(co_await substitute_chunk_header(device, context, get_page_header(image)));
-    }
     CO_TRY(plan.add_record({slot, sequence}, body));
   }
   co_return Status();
+}
+
+Task<Result<SelectedWrites>> read_selected_writes(const JournalArea& area,
+                                                  const ReplayPlan::Selection& selection) {
+  SelectedWrites writes;
+  const std::ranges::subrange records(selection.lower_bound({area.get_slot(), 0}),
+                                      selection.lower_bound({area.get_slot() + 1, 0}));
+  if (records.empty()) {
+    co_return writes;
+  }
+  SalvagedJournal journal = CO_TRY(co_await read_journal(area)).value_or(SalvagedJournal());
+  for (const auto& [record, addresses] : records) {
+    writes.add_record(journal.records[record.sequence], addresses);
+  }
+  co_return writes;
+}
+
+Task<Status> write_selection(BlockDevice& device, const Superblock& superblock,
+                             const ReplayPlan::Selection& selection) {
+  for (uint32_t slot = 0; slot < superblock.slot_count; ++slot) {
+    const JournalArea area(device, superblock, slot);
+    SelectedWrites writes = CO_TRY(co_await read_selected_writes(area, selection));
+    if (!writes.blocks.empty()) {
+      // A repetition infers from an inode at home that its data is at home.
+      CO_TRY(co_await write_ranges(device, std::move(writes.blocks), kBulkBurstBytes));
+      CO_TRY(co_await device.flush());
+    }
+    CO_TRY(co_await write_ranges(device, std::move(writes.pages), kBulkBurstBytes));
+  }
+  co_return co_await device.flush();
+}
+
+Task<Status> write_excluded_updates(BlockDevice& device, const RepairContext& context,
+                                    std::vector<ExcludedUpdate> updates) {
+  if (updates.empty()) {
+    co_return Status();
+  }
+  ReplayPlan::Selection selection;
+  for (const ExcludedUpdate& update : updates) {
+    selection[update.record].push_back(update.address);
+  }
+  for (auto& [record, addresses] : selection) {
+    std::ranges::sort(addresses);
+  }
+  std::vector<DiskWrite> images;
+  for (uint32_t slot = 0; slot < context.superblock.slot_count; ++slot) {
+    const JournalArea area(device, context.superblock, slot);
+    const SelectedWrites writes = CO_TRY(co_await read_selected_writes(area, selection));
+    images.insert(images.end(), writes.pages.begin(), writes.pages.end());
+  }
+  selection = CO_TRY(co_await select_current_updates(device, context, std::move(updates), images));
+  co_return co_await write_selection(device, context.superblock, selection);
 }
 
 }  // namespace
 
 Task<Status> salvage_journals(BlockDevice& device, const RepairContext& context) {
   const Superblock& superblock = context.superblock;
-  OverlayDevice substitutes(device);
   ReplayPlan plan(superblock, false);
+  plan.tolerate_corrupt_headers();
   std::map<uint32_t, JournalHeader> closed_headers;
   for (uint32_t slot = 0; slot < superblock.slot_count; ++slot) {
     context.options.on_progress("salvaging journals", slot, superblock.slot_count);
     const JournalArea area(device, superblock, slot);
     if (auto journal = CO_TRY(co_await read_journal(area))) {
-      CO_TRY(co_await plan_journal(substitutes, context, slot, *journal, plan));
+      CO_TRY(co_await plan_journal(device, context, slot, *journal, plan));
       closed_headers[slot] = journal->closed_header;
     }
   }
-  const ReplayPlan::Selection selection = CO_TRY(co_await plan.select_writes(substitutes));
-  for (const auto& [slot, header] : closed_headers) {
-    const JournalArea area(device, superblock, slot);
-    const SalvagedJournal journal = CO_TRY(co_await read_journal(area)).value_or(SalvagedJournal());
-    SelectedWrites writes;
-    for (const auto& [sequence, body] : journal.records) {
-      if (const auto selected = selection.find({slot, sequence}); selected != selection.end()) {
-        writes.add_record(body, selected->second);
-      }
-    }
-    // A repetition infers from an inode at home that its data is at home.
-    CO_TRY(co_await write_ranges(device, std::move(writes.blocks), kBulkBurstBytes));
-    CO_TRY(co_await device.flush());
-    CO_TRY(co_await write_ranges(device, std::move(writes.pages), kBulkBurstBytes));
+  if (closed_headers.empty()) {
+    co_return Status();
   }
-  CO_TRY(co_await device.flush());
+  CO_TRY(co_await device.flush());  // A record can be visible and not yet durable.
+  const ReplayPlan::Selection selection = CO_TRY(co_await plan.select_writes(device));
+  CO_TRY(co_await write_selection(device, superblock, selection));
+  CO_TRY(co_await write_excluded_updates(device, context, plan.list_excluded_updates()));
   for (const auto& [slot, header] : closed_headers) {
     const JournalArea area(device, superblock, slot);
     CO_TRY(co_await area.write_header(header));

@@ -55,7 +55,7 @@ const PageSummary* PageIndex::find_page(uint64_t owner_address, uint64_t address
 
 void PageIndex::free_unclaimed_pages(SpaceRebuilder& space) const {
   for (const PageSummary& page : pages_) {
-    if (!space.is_claimed(page.address)) {
+    if (!space.is_block_claimed(page.address)) {
       space.free_page(page.address);
     }
   }

@@ -16,9 +16,10 @@
 namespace tandemfs {
 namespace {
 
-Task<Status> rebuild_metadata(RepairContext& context) {
+Task<Status> rebuild_metadata(RepairContext& context, const FsckReport& report) {
+  context.superblock.format_version = kFormatVersion;
   SpaceRebuilder space(context);
-  CO_TRY(co_await space.load());
+  CO_TRY(co_await space.load(report.inconsistent_chunks));
   PageIndex pages;
   CO_TRY(co_await pages.load(space));
   InodeRepairer inodes(context, space, pages);
@@ -32,6 +33,11 @@ Task<Status> rebuild_metadata(RepairContext& context) {
       CO_TRY(co_await repair_names(context, inodes, trees, space.get_orphan_capacity()));
   pages.free_unclaimed_pages(space);
   co_return co_await space.store(orphans);
+}
+
+Task<Status> replay_in_memory(BlockDevice& device) {
+  OverlayDevice overlay(device);
+  co_return co_await replay_journals(overlay, std::nullopt);
 }
 
 Task<Status> write_superblock(BlockDevice& device, Superblock superblock, bool is_pending) {
@@ -60,27 +66,27 @@ Task<Result<RepairReport>> repair_volume(BlockDevice& device, RepairOptions opti
   } else if (loaded.state == SuperblockState::kRestored) {
     context.report_change("restored the superblock from a copy");
     CO_TRY(co_await mark_repair_pending(device, superblock));
-  } else if (const Status status = co_await replay_journals(device, std::nullopt); !status) {
+  } else if (const Status status = co_await replay_in_memory(device); !status) {
     context.report_change("replay fails: {}", status.error().to_string());
     CO_TRY(co_await mark_repair_pending(device, superblock));
   } else {
     is_pending = false;
   }
-  if (is_pending) {
-    CO_TRY(co_await salvage_journals(device, context));
-  }
+  // Also if replay would succeed: it would believe a wrong chunk header.
+  CO_TRY(co_await salvage_journals(device, context));
 
   overlay.store_sectors(0, encode_superblock(superblock));
   FsckReport report = CO_TRY(co_await check_volume(overlay, options.on_progress));
   if (report.error_count > 0) {
     context.report_change("found {} inconsistencies, the first: {}", report.error_count,
                           report.errors.front());
-    CO_TRY(co_await rebuild_metadata(context));
+    CO_TRY(co_await rebuild_metadata(context, report));
     overlay.store_sectors(0, encode_superblock(superblock));  // It may have gained features.
     report = CO_TRY(co_await check_volume(overlay, options.on_progress));
     if (report.error_count > 0) {
       co_return RepairReport{.check = std::move(report)};
     }
+    CO_TRY(co_await overlay.drop_unchanged_sectors());
     CO_TRY(check_redo_log_capacity(superblock, overlay.get_sectors()));
     CO_TRY(co_await mark_repair_pending(device, superblock));
     is_pending = true;

@@ -33,11 +33,17 @@ struct RepairContext {
     return image;
   }
 
+  // Returns nullopt if the page is corrupt.
+  Task<Result<std::optional<Bytes>>> read_image(uint64_t address, uint64_t page_bytes) {
+    const Bytes page = CO_TRY(co_await device.read(address, page_bytes));
+    const auto image = extract_valid_image(page, address);
+    co_return image ? std::optional(Bytes(image->begin(), image->end())) : std::nullopt;
+  }
+
   // Returns nullopt if the page is corrupt or of another type.
   template <typename PageT>
   Task<Result<std::optional<PageT>>> read_page(uint64_t address) {
-    const Bytes page = CO_TRY(co_await device.read(address, get_page_bytes(PageT::kType)));
-    const auto image = extract_valid_image(page, address);
+    const auto image = CO_TRY(co_await read_image(address, get_page_bytes(PageT::kType)));
     co_return image ? PageT::decode(*image) : std::nullopt;
   }
 

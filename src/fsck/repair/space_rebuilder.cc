@@ -1,6 +1,8 @@
 #include "fsck/repair/space_rebuilder.h"
 
 #include "format/page_address.h"
+#include "format/region_page.h"
+#include "fsck/converted_blocks.h"
 
 namespace tandemfs {
 namespace {
@@ -9,89 +11,69 @@ namespace {
 // lost.
 constexpr uint64_t kVersionMargin = uint64_t{1} << 32;
 
-PageType get_freed_type(ChunkKind kind) {
-  return kind == ChunkKind::kInodes ? PageType::kFreedInode : PageType::kFreedPage;
-}
-
-bool is_live_page(const PageHeader& header, ChunkKind kind) {
-  return get_required_chunk_kind(header.type) == kind && header.type != get_freed_type(kind);
-}
-
 }  // namespace
 
-Task<Status> SpaceRebuilder::load() {
+Task<Status> SpaceRebuilder::load(const std::set<uint64_t>& inconsistent_chunks) {
   const Superblock& superblock = context_.superblock;
   chunks_.resize(superblock.chunk_count);
-  std::optional<RegionPage> region;
+  std::optional<DecodedRegion> region;
   for (uint64_t chunk = 0; chunk < superblock.chunk_count; ++chunk) {
     const uint64_t index = chunk % kChunksPerRegion;
     if (index == 0) {
       context_.options.on_progress("reading chunk headers", chunk, superblock.chunk_count);
-      region = CO_TRY(co_await context_.read_page<RegionPage>(
-          superblock.get_region_address(chunk / kChunksPerRegion)));
+      const auto image = CO_TRY(co_await context_.read_image(
+          superblock.get_region_address(chunk / kChunksPerRegion), kSectorBytes));
+      region = image ? decode_region(*image, superblock.chunk_bytes) : std::nullopt;
     }
     std::optional<ChunkKind> summary_kind;
     if (region) {
       // The chunks that growth has added have no summary yet.
-      summary_kind = index < region->items.size() ? region->items[index].kind : ChunkKind::kFree;
+      const std::vector<ChunkSummary>& summaries = region->page.items;
+      summary_kind = index < summaries.size() ? summaries[index].kind : ChunkKind::kFree;
     }
-    CO_TRY(co_await load_chunk(chunk, summary_kind));
+    CO_TRY(co_await load_chunk(chunk, summary_kind, inconsistent_chunks.contains(chunk)));
   }
   for (uint32_t slot = 0; slot < superblock.slot_count; ++slot) {
     CO_TRY(co_await load_ledger(slot));
+  }
+  for (uint64_t chunk = 0; chunk < superblock.chunk_count; ++chunk) {
+    if (!chunks_[chunk].is_trusted) {
+      context_.options.on_progress("scanning damaged chunks", chunk, superblock.chunk_count);
+      CO_TRY(co_await detect_block_kinds(chunk));
+    }
   }
   context_.highest_version += kVersionMargin;
   co_return Status();
 }
 
-Task<Status> SpaceRebuilder::load_chunk(uint64_t chunk, std::optional<ChunkKind> summary_kind) {
+Task<Status> SpaceRebuilder::load_chunk(uint64_t chunk, std::optional<ChunkKind> summary_kind,
+                                        bool is_inconsistent) {
   const Superblock& superblock = context_.superblock;
-  auto header =
-      CO_TRY(co_await context_.read_page<ChunkHeaderPage>(superblock.get_chunk_address(chunk)));
+  const uint64_t address = superblock.get_chunk_address(chunk);
+  const auto image = CO_TRY(co_await context_.read_image(address, kBlockBytes));
+  const Result<ChunkMap> stated =
+      image ? ChunkMap::decode(*image, superblock.chunk_bytes) : make_error(EIO);
   Chunk& state = chunks_[chunk];
-  state.had_header = header.has_value();
-  if (header && (header->kind > ChunkKind::kData || header->version_floor > INT64_MAX)) {
-    header.reset();
-  }
-  const ChunkKind header_kind = header ? header->kind : ChunkKind::kFree;
-  ChunkKind kind = summary_kind.value_or(header_kind);
-  state.version_floor = header ? header->version_floor : 0;
-  context_.highest_version = std::max(context_.highest_version, state.version_floor);
-  if (chunk == superblock.get_chunk_index(superblock.root_inode_address)) {
-    kind = ChunkKind::kInodes;
-  } else if ((!summary_kind && !header) ||
-             (header_kind != ChunkKind::kFree && header_kind != kind)) {
-    kind = CO_TRY(co_await detect_chunk_kind(chunk));
-  }
-  set_chunk_kind(state, kind);
-  const uint64_t unit_count = state.is_claimed.size();
-  if (header && header_kind == kind && header->items.size() * kBitmapWordBits >= unit_count) {
-    state.was_in_use.resize(unit_count);
-    for (uint64_t unit = 0; unit < unit_count; ++unit) {
-      state.was_in_use[unit] =
-          (header->items[unit / kBitmapWordBits] >> (unit % kBitmapWordBits) & 1) != 0;
+  state.had_header = image.has_value();
+  if (stated) {
+    state.map = *stated;
+    state.was_in_use = stated->allocated;
+    state.map.allocated.clear();
+    state.is_trusted =
+        summary_kind == stated->default_kind && !(stated->is_mixed() && is_inconsistent);
+    if (stated->default_kind == ChunkKind::kFree) {
+      state.map.version_floor = get_page_header(*image).version;
     }
+  } else if (summary_kind == ChunkKind::kFree) {
+    state.is_trusted = !image && !is_inconsistent;  // The chunk has never been used.
+  } else if (summary_kind) {
+    state.map = ChunkMap(address, superblock.chunk_bytes, *summary_kind, 0);
+  }
+  if (chunk == superblock.get_chunk_index(superblock.root_inode_address)) {
+    state.is_trusted &=
+        state.map.matches_kind({superblock.root_inode_address, 1, ChunkKind::kInodes});
   }
   co_return Status();
-}
-
-// Returns the kind of the newest live page. A chunk without one is free until data is claimed.
-Task<Result<ChunkKind>> SpaceRebuilder::detect_chunk_kind(uint64_t chunk) {
-  const uint64_t start = context_.superblock.get_chunk_address(chunk);
-  const Bytes bytes = CO_TRY(co_await context_.device.read(start, context_.superblock.chunk_bytes));
-  std::pair newest(chunks_[chunk].version_floor, ChunkKind::kFree);
-  for (const ChunkKind kind : {ChunkKind::kInodes, ChunkKind::kPages}) {
-    const uint64_t unit_bytes = get_unit_bytes(kind);
-    for (uint64_t offset = kBlockBytes; offset < bytes.size(); offset += unit_bytes) {
-      const auto image =
-          context_.extract_valid_image(ByteSpan(bytes).subspan(offset, unit_bytes), start + offset);
-      const PageHeader header = image ? get_page_header(*image) : PageHeader();
-      if (is_live_page(header, kind) && header.version > newest.first) {
-        newest = {header.version, kind};
-      }
-    }
-  }
-  co_return newest.second;
 }
 
 Task<Status> SpaceRebuilder::load_ledger(uint32_t slot) {
@@ -102,119 +84,168 @@ Task<Status> SpaceRebuilder::load_ledger(uint32_t slot) {
   for (const auto& runs :
        {reservation.value_or(ReservationPage()).items, queue.value_or(FreeQueuePage()).items}) {
     for (const Run& run : runs) {
-      if (!is_valid_run(run)) {
-        continue;
-      }
-      Chunk& chunk = chunks_[context_.superblock.get_chunk_index(run.address)];
-      if (!chunk.was_in_use.empty()) {
-        const auto first_unit = static_cast<ptrdiff_t>(get_unit_index(run.address, run.kind));
-        std::fill_n(chunk.was_in_use.begin() + first_unit, run.unit_count, false);
+      if (is_valid_run(context_.superblock, run) &&
+          get_chunk(run.address).was_in_use.get_bit_count() > 0) {
+        get_chunk(run.address).was_in_use.erase(run);
       }
     }
   }
   co_return Status();
+}
+
+Task<Status> SpaceRebuilder::detect_block_kinds(uint64_t chunk) {
+  const Superblock& superblock = context_.superblock;
+  const uint64_t start = superblock.get_chunk_address(chunk);
+  const Bytes bytes = CO_TRY(co_await context_.device.read(start, superblock.chunk_bytes));
+  UnitBitmap& live_blocks = live_blocks_[chunk] = {start, superblock.chunk_bytes, ChunkKind::kData};
+  for (uint64_t block = start + kBlockBytes; block < start + bytes.size(); block += kBlockBytes) {
+    std::pair newest(uint64_t{0}, ChunkKind::kFree);
+    for (const ChunkKind kind : {ChunkKind::kInodes, ChunkKind::kPages}) {
+      const uint64_t unit_bytes = get_unit_bytes(kind);
+      for (uint64_t address = block; address < block + kBlockBytes; address += unit_bytes) {
+        const auto image = context_.extract_valid_image(
+            ByteSpan(bytes).subspan(address - start, unit_bytes), address);
+        if (image && may_be_live(get_page_header(*image))) {
+          newest = std::max(newest, {get_page_header(*image).version, kind});
+        }
+      }
+    }
+    const bool holds_root = block == round_down(superblock.root_inode_address, kBlockBytes);
+    if (holds_root || newest.second != ChunkKind::kFree) {
+      set_block_kind(block, holds_root ? ChunkKind::kInodes : newest.second);
+      live_blocks.insert({block, 1, ChunkKind::kData});
+    }
+  }
+  co_return Status();
+}
+
+bool SpaceRebuilder::may_be_live(const PageHeader& page) const {
+  const auto kind = get_required_chunk_kind(page.type);
+  if (!kind || page.type == get_tombstone_type(*kind)) {
+    return false;
+  }
+  const Chunk& chunk = get_chunk(page.address);
+  const bool matches_kind = chunk.map.get_block_kind(page.address) == *kind;
+  const uint64_t floor =
+      std::max(chunk.map.version_floor, matches_kind ? 0 : chunk.map.conversion_floor);
+  return (matches_kind || !chunk.is_trusted) &&
+         (page.version > floor || chunk.was_unit_in_use(page.address, *kind));
 }
 
 Task<Status> SpaceRebuilder::scan_units(ChunkKind kind, std::string_view pass, UnitVisitor visit) {
-  const uint64_t unit_bytes = get_unit_bytes(kind);
-  const auto total_count = static_cast<uint64_t>(std::ranges::count(chunks_, kind, &Chunk::kind));
-  for (uint64_t index = 0, done_count = 0; index < chunks_.size(); ++index) {
-    const Chunk& chunk = chunks_[index];
-    if (chunk.kind != kind) {
+  for (uint64_t index = 0; index < chunks_.size(); ++index) {
+    const ChunkMap& map = chunks_[index].map;
+    if (map.default_kind != kind && !map.is_mixed()) {
       continue;
     }
-    context_.options.on_progress(pass, done_count++, total_count);
-    const uint64_t start = context_.superblock.get_chunk_address(index) + kBlockBytes;
-    const Bytes bytes =
-        CO_TRY(co_await context_.device.read(start, chunk.is_claimed.size() * unit_bytes));
-    for (uint64_t unit = 0; unit < chunk.is_claimed.size(); ++unit) {
-      const uint64_t address = start + unit * unit_bytes;
-      const ByteSpan page = ByteSpan(bytes).subspan(unit * unit_bytes, unit_bytes);
-      const auto image = context_.extract_valid_image(page, address);
-      const bool was_in_use = !chunk.was_in_use.empty() && chunk.was_in_use[unit];
-      const bool is_current = image && get_page_header(*image).version > chunk.version_floor;
-      if ((!is_current && !was_in_use) || (image && !is_live_page(get_page_header(*image), kind))) {
-        continue;
+    context_.options.on_progress(pass, index, chunks_.size());
+    std::vector<Run> runs;
+    for (const uint64_t block :
+         map.find_blocks([&](uint64_t address) { return map.get_block_kind(address) == kind; })) {
+      if (runs.empty() || runs.back().get_end() != block) {
+        runs.push_back({block, 0, kind});
       }
-      if (image && !is_current) {
-        context_.write_image(address, {image->begin(), image->end()});  // Raises its version.
-      }
-      CO_TRY(co_await visit(address, page, image));
+      runs.back().unit_count += static_cast<uint32_t>(kBlockBytes / get_unit_bytes(kind));
+    }
+    for (const Run& run : runs) {
+      CO_TRY(co_await scan_run(run, visit));
     }
   }
   co_return Status();
 }
 
-void SpaceRebuilder::set_chunk_kind(Chunk& chunk, ChunkKind kind) const {
-  chunk.kind = kind;
-  if (kind != ChunkKind::kFree) {
-    chunk.is_claimed.resize(get_units_per_chunk(kind, context_.superblock.chunk_bytes));
+Task<Status> SpaceRebuilder::scan_run(Run run, const UnitVisitor& visit) {
+  const Chunk& chunk = get_chunk(run.address);
+  const uint64_t unit_bytes = get_unit_bytes(run.kind);
+  const Bytes bytes =
+      CO_TRY(co_await context_.device.read(run.address, run.get_end() - run.address));
+  for (uint64_t address = run.address; address < run.get_end(); address += unit_bytes) {
+    const ByteSpan page = ByteSpan(bytes).subspan(address - run.address, unit_bytes);
+    const auto image = context_.extract_valid_image(page, address);
+    if (image ? !may_be_live(get_page_header(*image)) : !chunk.was_unit_in_use(address, run.kind)) {
+      continue;
+    }
+    if (image && get_page_header(*image).version <= chunk.map.version_floor) {
+      context_.write_image(address, {image->begin(), image->end()});  // Raises its version.
+    }
+    CO_TRY(co_await visit(address, page, image));
   }
+  co_return Status();
 }
 
-uint64_t SpaceRebuilder::get_unit_index(uint64_t address, ChunkKind kind) const {
-  const Superblock& superblock = context_.superblock;
-  return ((address - superblock.chunks_offset) % superblock.chunk_bytes - kBlockBytes) /
-         get_unit_bytes(kind);
+bool SpaceRebuilder::can_change_kind(uint64_t block) const {
+  const Chunk& chunk = get_chunk(block);
+  return chunk.map.default_kind == ChunkKind::kFree ||
+         (!chunk.is_trusted && !is_block_claimed(block) &&
+          !live_blocks_.at(context_.superblock.get_chunk_index(block)).intersects_block(block));
 }
 
-bool SpaceRebuilder::is_valid_run(const Run& run) const {
+void SpaceRebuilder::set_block_kind(uint64_t block, ChunkKind kind) {
   const Superblock& superblock = context_.superblock;
-  if (run.kind == ChunkKind::kFree || run.kind > ChunkKind::kData || run.unit_count == 0 ||
-      !is_unit_address(superblock, run.kind, run.address) ||
-      !superblock.is_allocatable_range(run.address, run.get_end() - run.address)) {
-    return false;
+  ChunkMap& map = get_chunk(block).map;
+  if (map.default_kind == ChunkKind::kFree) {
+    map = ChunkMap(superblock.get_chunk_address(superblock.get_chunk_index(block)),
+                   superblock.chunk_bytes, kind, map.version_floor);
+  } else if (map.get_block_kind(block) != kind) {
+    map.convert_block(block, kind);
   }
-  const ChunkKind kind = chunks_[superblock.get_chunk_index(run.address)].kind;
-  return kind == run.kind || kind == ChunkKind::kFree;
 }
 
 ClaimResult SpaceRebuilder::claim_run(const Run& run) {
-  if (!is_valid_run(run)) {
+  if (!is_valid_run(context_.superblock, run)) {
     return ClaimResult::kInvalid;
   }
-  Chunk& chunk = chunks_[context_.superblock.get_chunk_index(run.address)];
-  if (chunk.kind == ChunkKind::kFree) {
-    set_chunk_kind(chunk, run.kind);
-    chunk.version_floor = context_.highest_version;
+  ChunkMap& map = get_chunk(run.address).map;
+  if (!map.matches_kind(run)) {
+    const uint64_t first_block = round_down(run.address, kBlockBytes);
+    for (uint64_t block = first_block; block < run.get_end(); block += kBlockBytes) {
+      if (map.get_block_kind(block) != run.kind && !can_change_kind(block)) {
+        return ClaimResult::kInvalid;
+      }
+    }
+    for (uint64_t block = first_block; block < run.get_end(); block += kBlockBytes) {
+      set_block_kind(block, run.kind);
+    }
   }
-  const auto first =
-      chunk.is_claimed.begin() + static_cast<ptrdiff_t>(get_unit_index(run.address, run.kind));
-  const auto end = first + run.unit_count;
-  if (std::find(first, end, true) != end) {
+  if (map.allocated.contains_any(run)) {
     return ClaimResult::kShared;
   }
-  std::fill(first, end, true);
+  map.allocated.insert(run);
   return ClaimResult::kClaimed;
 }
 
-bool SpaceRebuilder::is_claimed(uint64_t address) const {
-  const Chunk& chunk = chunks_[context_.superblock.get_chunk_index(address)];
-  return chunk.is_claimed[get_unit_index(address, chunk.kind)];
+std::optional<uint64_t> SpaceRebuilder::find_free_unit(ChunkKind kind, bool may_convert) {
+  const Superblock& superblock = context_.superblock;
+  uint64_t& address =
+      cursors_.try_emplace({kind, may_convert}, superblock.chunks_offset).first->second;
+  for (; address < superblock.get_volume_bytes(); address += get_unit_bytes(kind)) {
+    const ChunkMap& map = get_chunk(address).map;
+    if (is_unit_address(superblock, kind, address) &&
+        (map.default_kind == ChunkKind::kFree || map.is_free_unit(address, kind) ||
+         (may_convert && address % kBlockBytes == 0 && !is_block_claimed(address)))) {
+      return address;
+    }
+  }
+  return std::nullopt;
 }
 
 Result<uint64_t> SpaceRebuilder::allocate_unit(ChunkKind kind) {
-  const uint64_t unit_count = get_units_per_chunk(kind, context_.superblock.chunk_bytes);
-  for (auto& [chunk, unit] = cursors_[kind]; chunk < chunks_.size(); ++chunk, unit = 0) {
-    const bool is_usable = chunks_[chunk].kind == kind || chunks_[chunk].kind == ChunkKind::kFree;
-    for (; is_usable && unit < unit_count; ++unit) {
-      const uint64_t address =
-          context_.superblock.get_chunk_address(chunk) + kBlockBytes + unit * get_unit_bytes(kind);
-      if (claim_run({address, 1, kind}) == ClaimResult::kClaimed) {
-        return address;
-      }
+  for (const bool may_convert : {false, true}) {
+    if (const auto address = find_free_unit(kind, may_convert)) {
+      set_block_kind(*address, kind);
+      get_chunk(*address).map.allocated.insert({*address, 1, kind});
+      return *address;
     }
   }
   return make_error(ENOSPC, "the volume has no free space for the metadata of the repair");
 }
 
 void SpaceRebuilder::free_page(uint64_t address) {
-  const uint64_t index = context_.superblock.get_chunk_index(address);
-  Chunk& chunk = chunks_[index];
-  const uint64_t unit = get_unit_index(address, chunk.kind);
-  chunk.is_claimed[unit] = false;
-  cursors_[chunk.kind] = std::min(cursors_[chunk.kind], {index, unit});
-  context_.write_image(address, encode_empty_page(get_freed_type(chunk.kind)));
+  get_chunk(address).map.allocated.erase({address, 1, ChunkKind::kPages});
+  for (auto& [arguments, cursor] : cursors_) {
+    cursor = std::min(cursor, address);
+  }
+  context_.write_image(address, encode_empty_page(PageType::kFreedPage));
 }
 
 uint64_t SpaceRebuilder::get_orphan_capacity() const {
@@ -233,29 +264,27 @@ Task<Status> SpaceRebuilder::store(std::span<const Orphan> orphans) {
   co_return Status();
 }
 
-Task<Result<ChunkSummary>> SpaceRebuilder::store_chunk_header(uint64_t chunk) {
-  const Chunk& state = chunks_[chunk];
-  ChunkHeaderPage header;
-  ChunkSummary summary;
-  const auto free_count = std::count(state.is_claimed.begin(), state.is_claimed.end(), false);
-  if (free_count < std::ssize(state.is_claimed)) {
-    summary = {state.kind, static_cast<uint16_t>(free_count)};
-    header = {{state.version_floor, state.kind},
-              std::vector<uint64_t>(divide_rounding_up(state.is_claimed.size(), kBitmapWordBits))};
-    for (uint64_t unit = 0; unit < state.is_claimed.size(); ++unit) {
-      header.items[unit / kBitmapWordBits] |= uint64_t{state.is_claimed[unit]}
-                                              << (unit % kBitmapWordBits);
+Task<Result<ChunkUsage>> SpaceRebuilder::store_chunk(uint64_t chunk) {
+  const ChunkMap map =
+      chunks_[chunk].map.allocated.count_bytes() > 0 ? chunks_[chunk].map : ChunkMap();
+  if (map.is_mixed()) {
+    const auto addresses =
+        CO_TRY(co_await find_invalid_converted_units(context_.device, context_.superblock, map));
+    for (const uint64_t address : addresses) {
+      context_.write_image(address,
+                           encode_empty_page(get_tombstone_type(map.get_block_kind(address))));
     }
   }
   const uint64_t address = context_.superblock.get_chunk_address(chunk);
-  std::optional<ChunkHeaderPage> old_header;
-  if (state.had_header) {
-    old_header = CO_TRY(co_await context_.read_page<ChunkHeaderPage>(address));
+  Result<ChunkMap> old_map;
+  if (chunks_[chunk].had_header) {
+    const auto image = CO_TRY(co_await context_.read_image(address, kBlockBytes));
+    old_map = ChunkMap::decode(image.value_or(Bytes()), context_.superblock.chunk_bytes);
   }
-  if (old_header.value_or(ChunkHeaderPage()).encode() != header.encode()) {
-    context_.write_image(address, header.encode());
+  if (!old_map || old_map->encode() != map.encode()) {
+    context_.write_image(address, map.encode());
   }
-  co_return summary;
+  co_return map.compute_usage();
 }
 
 // A node that allocates from a region continues from its version, which must therefore exceed that
@@ -263,11 +292,12 @@ Task<Result<ChunkSummary>> SpaceRebuilder::store_chunk_header(uint64_t chunk) {
 Task<Status> SpaceRebuilder::store_region(uint64_t region) {
   RegionPage page;
   bool has_pages = false;
-  const uint64_t end_chunk = std::min((region + 1) * kChunksPerRegion, chunks_.size());
-  for (uint64_t chunk = region * kChunksPerRegion; chunk < end_chunk; ++chunk) {
-    const ChunkSummary summary = CO_TRY(co_await store_chunk_header(chunk));
-    page.items.push_back(summary);
-    has_pages |= chunks_[chunk].kind != ChunkKind::kFree;
+  page.items.resize(count_region_chunks(chunks_.size(), region));
+  for (size_t index = 0; index < page.items.size(); ++index) {
+    const uint64_t chunk = region * kChunksPerRegion + index;
+    const ChunkUsage usage = CO_TRY(co_await store_chunk(chunk));
+    replace_chunk_usage(page, index, {}, usage, context_.superblock.chunk_bytes);
+    has_pages |= chunks_[chunk].map.default_kind != ChunkKind::kFree;
   }
   const uint64_t address = context_.superblock.get_region_address(region);
   const auto old_page = CO_TRY(co_await context_.read_page<RegionPage>(address));

@@ -1,9 +1,13 @@
 #pragma once
 
 // Computes the allocation state anew from the owners of the units. The old state only helps to tell
-// the kind of a chunk and which of its pages are current. Reservations and free queues are emptied.
+// the kind of a block and which pages are current. Reservations and free queues are emptied.
+//
+// A chunk's header is *trusted* if its summary confirms it. The summary of a mixed chunk cannot, so
+// the check must also have found that chunk consistent. In any other chunk, a block has the kind of
+// the newest live page in it, or else that of its first claim.
 
-#include "format/space_pages.h"
+#include "format/chunk_map.h"
 #include "fsck/repair/repair_context.h"
 
 namespace tandemfs {
@@ -18,19 +22,26 @@ class SpaceRebuilder {
  public:
   explicit SpaceRebuilder(RepairContext& context) : context_(context) {}
 
-  Task<Status> load();
+  // See FsckReport::inconsistent_chunks.
+  Task<Status> load(const std::set<uint64_t>& inconsistent_chunks);
+
+  // Whether the old state allows that `page` is a live page of its block's current use.
+  bool may_be_live(const PageHeader& page) const;
 
   // `image` is the valid page at `address`, or nullopt for an allocated unit that is corrupt.
   using UnitVisitor =
       std::function<Task<Status>(uint64_t address, ByteSpan unit, std::optional<ByteSpan> image)>;
-  // Visits the units in use, and those with a page that has not been freed, in chunks of `kind`.
+  // Visits the units in use, and those with a page that has not been freed, in blocks of `kind`.
   Task<Status> scan_units(ChunkKind kind, std::string_view pass, UnitVisitor visit);
 
+  ChunkKind get_default_kind(uint64_t address) const { return get_chunk(address).map.default_kind; }
   ClaimResult claim_run(const Run& run);
-  bool is_claimed(uint64_t address) const;
+  bool is_block_claimed(uint64_t address) const {
+    return get_chunk(address).map.allocated.intersects_block(address);
+  }
   // Claims a unit that has no owner. Fails with ENOSPC.
   Result<uint64_t> allocate_unit(ChunkKind kind);
-  // Ends the claim, if any, and marks the page as freed.
+  // Ends the claim, if any, and marks the 4 KiB page as freed.
   void free_page(uint64_t address);
 
   uint64_t get_orphan_capacity() const;
@@ -39,27 +50,40 @@ class SpaceRebuilder {
 
  private:
   struct Chunk {
-    ChunkKind kind = ChunkKind::kFree;
+    ChunkMap map;           // The allocated units are those that have been claimed.
+    UnitBitmap was_in_use;  // Allocated, and in no ledger. It has no bits if that is unknown.
     bool had_header = false;
-    uint64_t version_floor = 0;
-    std::vector<bool> was_in_use;  // Allocated, and in no ledger. Empty if that is unknown.
-    std::vector<bool> is_claimed;
+    bool is_trusted = false;
+
+    bool was_unit_in_use(uint64_t address, ChunkKind kind) const {
+      return was_in_use.get_bit_count() > 0 && was_in_use.contains_any({address, 1, kind});
+    }
   };
 
-  Task<Status> load_chunk(uint64_t chunk, std::optional<ChunkKind> summary_kind);
-  Task<Result<ChunkKind>> detect_chunk_kind(uint64_t chunk);
+  Chunk& get_chunk(uint64_t address) {
+    return chunks_[context_.superblock.get_chunk_index(address)];
+  }
+  const Chunk& get_chunk(uint64_t address) const {
+    return chunks_[context_.superblock.get_chunk_index(address)];
+  }
+  Task<Status> load_chunk(uint64_t chunk, std::optional<ChunkKind> summary_kind,
+                          bool is_inconsistent);
   Task<Status> load_ledger(uint32_t slot);
-  bool is_valid_run(const Run& run) const;
-  void set_chunk_kind(Chunk& chunk, ChunkKind kind) const;
-  uint64_t get_unit_index(uint64_t address, ChunkKind kind) const;
-  Task<Result<ChunkSummary>> store_chunk_header(uint64_t chunk);
+  Task<Status> detect_block_kinds(uint64_t chunk);
+  Task<Status> scan_run(Run run, const UnitVisitor& visit);
+  bool can_change_kind(uint64_t block) const;
+  void set_block_kind(uint64_t block, ChunkKind kind);
+  std::optional<uint64_t> find_free_unit(ChunkKind kind, bool may_convert);
+  Task<Result<ChunkUsage>> store_chunk(uint64_t chunk);
   Task<Status> store_region(uint64_t region);
   void store_ledgers(std::span<const Orphan> orphans);
 
   RepairContext& context_;
   std::vector<Chunk> chunks_;
-  // For each kind, a chunk and a unit below which nothing is free.
-  std::map<ChunkKind, std::pair<uint64_t, uint64_t>> cursors_;
+  // By index of a chunk that is not trusted, its blocks with a live page.
+  std::map<uint64_t, UnitBitmap> live_blocks_;
+  // For the arguments of find_free_unit, an address below which it finds nothing.
+  std::map<std::pair<ChunkKind, bool>, uint64_t> cursors_;
 };
 
 }  // namespace tandemfs

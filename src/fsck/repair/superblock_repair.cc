@@ -83,6 +83,7 @@ Task<Result<LoadedSuperblock>> load_superblock(BlockDevice& device, const Repair
                                          "; unless the device has been reused for something else, "
                                          "--restore-superblock restores it from a copy");
   }
+  copy->superblock.format_version = kFormatVersion;  // The copy may be older than an upgrade.
   copy->superblock.chunk_count = CO_TRY(co_await infer_chunk_count(device, copy->superblock));
   co_return validate_superblock(copy->superblock, SuperblockState::kRestored, device.get_size());
 }

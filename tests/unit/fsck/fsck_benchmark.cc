@@ -11,6 +11,7 @@
 #include "block/image_file.h"
 #include "format/directory_page.h"
 #include "format/inode_pages.h"
+#include "format/region_page.h"
 #include "format/space_pages.h"
 #include "fsck/fsck.h"
 #include "journal/batch_io.h"
@@ -116,14 +117,12 @@ class VolumeBuilder {
       for (uint64_t chunk = first; chunk < std::min(first + kChunksPerRegion, chunks_.size());
            ++chunk) {
         const auto [kind, allocated_count] = chunks_[chunk];
-        const uint64_t unit_count = get_units_per_chunk(kind, superblock_.chunk_bytes);
-        ChunkHeaderPage header{{0, kind},
-                               std::vector<uint64_t>(divide_rounding_up(unit_count, 64))};
-        for (uint64_t unit = 0; unit < allocated_count; ++unit) {
-          header.items[unit / 64] |= uint64_t{1} << (unit % 64);
-        }
-        co_await write_page(superblock_.get_chunk_address(chunk), header.encode());
-        region.items[chunk - first] = {kind, static_cast<uint16_t>(unit_count - allocated_count)};
+        const uint64_t address = superblock_.get_chunk_address(chunk);
+        ChunkMap map(address, superblock_.chunk_bytes, kind, 0);
+        map.allocated.insert({address + kBlockBytes, static_cast<uint32_t>(allocated_count), kind});
+        co_await write_page(address, map.encode());
+        replace_chunk_usage(region, chunk - first, {}, map.compute_usage(),
+                            superblock_.chunk_bytes);
       }
       co_await write_page(superblock_.get_region_address(first / kChunksPerRegion),
                           region.encode());

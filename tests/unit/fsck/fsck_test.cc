@@ -118,13 +118,19 @@ TEST_F(FsckTest, DetectsAllocationErrors) {
     store_page(
         seal_update(allocate(ChunkKind::kInodes), 2, encode_empty_page(PageType::kFreedInode)));
   });
-  expect_page_error<RegionPage>(region, "its summary has free_unit_count",
-                                [](auto& page) { --page.items[0].free_unit_count; });
+  expect_page_error<RegionPage>(region, "its summary has free_block_count",
+                                [](auto& page) { --page.items[0].free_block_count; });
   expect_page_error<RegionPage>(region, "its summary has kind",
                                 [](auto& page) { page.items[1].kind = ChunkKind::kData; });
   expect_page_error<RegionPage>(region, "chunk is free", [](auto& page) { page.items[2] = {}; });
-  expect_page_error<RegionPage>(region, "nonzero free_unit_count",
-                                [](auto& page) { page.items[9].free_unit_count = 1; });
+  expect_page_error<RegionPage>(region, "of kind 0 has 0 free blocks",
+                                [](auto& page) { page.items[9].free_block_count = 1; });
+  expect_page_error<RegionPage>(region, "spare_inode_level 7",
+                                [](auto& page) { page.items[0].spare_inode_level = 7; });
+  expect_page_error<RegionPage>(region, "used_inode_count",
+                                [](auto& page) { ++page.used_inode_count; });
+  expect_page_error<RegionPage>(region, "spare_inode_count",
+                                [](auto& page) { ++page.spare_inode_count; });
   expect_page_error<RegionPage>(region, "summaries", [](auto& page) { page.items.pop_back(); });
   expect_page_error<ChunkHeaderPage>(data_header, "not allocated",
                                      [](auto& page) { page.items[0] &= ~uint64_t{1}; });

@@ -3,6 +3,7 @@
 #include <dirent.h>
 #include <sys/stat.h>
 
+#include "format/region_page.h"
 #include "unit/journal/test_volume.h"
 
 namespace tandemfs {
@@ -69,15 +70,16 @@ struct SampleVolume : TestVolume {
   // Takes the next units of the one chunk of `kind`.
   uint64_t allocate(ChunkKind kind, uint64_t count = 1) {
     const uint64_t chunk = static_cast<uint64_t>(kind) - 1;
-    const uint64_t unit_count = get_units_per_chunk(kind, superblock.chunk_bytes);
+    const uint64_t address = superblock.get_chunk_address(chunk);
     const uint64_t first_unit = allocated_counts[chunk];
     allocated_counts[chunk] += count;
-    ChunkHeaderPage header{{.kind = kind},
-                           std::vector<uint64_t>(divide_rounding_up(unit_count, 64))};
-    header.items[0] = (uint64_t{1} << allocated_counts[chunk]) - 1;
-    write_page(superblock.get_chunk_address(chunk), header);
+    ChunkMap map(address, superblock.chunk_bytes, kind, 0);
+    map.allocated.insert({address + kBlockBytes, static_cast<uint32_t>(first_unit), kind});
+    const ChunkUsage old_usage = map.compute_usage();
+    map.allocated.insert({address + kBlockBytes, static_cast<uint32_t>(first_unit + count), kind});
+    write_page(address, ChunkHeaderPage::decode(map.encode()).value());
     edit_page<RegionPage>(superblock.get_region_address(0), [&](RegionPage& page) {
-      page.items[chunk] = {kind, static_cast<uint16_t>(unit_count - allocated_counts[chunk])};
+      replace_chunk_usage(page, chunk, old_usage, map.compute_usage(), superblock.chunk_bytes);
     });
     return get_unit_address(chunk, kind, first_unit);
   }

@@ -22,8 +22,9 @@ class JournalRepairTest : public RepairTest {
     stop_by_power_loss();
   }
 
-  // Returns the address of the first record that holds an image of the page at `page_address`.
-  uint64_t find_record(uint64_t page_address) {
+  // Returns the address of the record that holds image number `index` of the page at
+  // `page_address`.
+  uint64_t find_record(uint64_t page_address, int index = 0) {
     const JournalArea area(disk, superblock, 0);
     const JournalHeader header = simulator.run(area.read_header()).value();
     for (uint64_t position = header.start_position;;) {
@@ -31,7 +32,7 @@ class JournalRepairTest : public RepairTest {
       const RecordHeader record = decode_record_header(bytes, header.journal_id).value();
       const RecordBody body = decode_record_body(superblock, record, bytes).value();
       for (const ByteSpan image : body.images) {
-        if (get_page_header(image).address == page_address) {
+        if (get_page_header(image).address == page_address && index-- == 0) {
           return area.get_ring_address(position);
         }
       }
@@ -67,10 +68,13 @@ TEST_F(JournalRepairTest, CorruptChunkHeadersLoseNothing) {
 }
 
 TEST_F(JournalRepairTest, CorruptRecordLosesOnlyItsOwnFile) {
-  flip_bit(find_record(get_address("/empty/4")) + 100);
+  // The create and the write have a record each.
+  for (const int index : {1, 0}) {
+    flip_bit(find_record(get_address("/empty/4"), index) + 100);
+  }
   tree.erase("/empty/4");
   EXPECT_EQ(repair_and_read_tree(), tree);
-  EXPECT_THAT(changes, HasSubstr("slot 0 has lost 1 committed records"));
+  EXPECT_THAT(changes, HasSubstr("slot 0 has lost 2 committed records"));
   expect_volume_is_usable();
 }
 

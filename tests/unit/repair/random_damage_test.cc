@@ -8,8 +8,12 @@
 namespace tandemfs {
 namespace {
 
-class RandomDamageTest : public RepairTest, public testing::WithParamInterface<int> {
+// The parameters are the seed and has_mixed_chunks.
+class RandomDamageTest : public RepairTest,
+                         public testing::WithParamInterface<std::tuple<int, bool>> {
  protected:
+  RandomDamageTest() { has_mixed_chunks = std::get<bool>(GetParam()); }
+
   void TearDown() override {
     RepairTest::TearDown();
     EXPECT_FALSE(HasFailure()) << damage_log << changes;
@@ -25,41 +29,11 @@ class RandomDamageTest : public RepairTest, public testing::WithParamInterface<i
   }
 
   void record_damage(const StoredPage& page, bool is_sealed) {
-    damaged_addresses.insert(page.address);
     if (page.type != PageType::kDirectory) {
       damaged_inodes.insert(page.owner_address);
     }
     if (page.holds_names || is_sealed) {
       directories_with_lost_names.insert(page.owner_address);
-    }
-  }
-
-  // If the byte at `offset` belongs to the kind or the version floor of a chunk.
-  void record_misstated_chunk(const StoredPage& page, uint64_t offset) {
-    constexpr uint64_t kSummariesOffset = sizeof(PageHeader) + sizeof(RegionPage::Fields);
-    if (page.type == PageType::kChunkHeader &&
-        offset < sizeof(PageHeader) + offsetof(ChunkHeaderFields, reserved)) {
-      misstated_chunks.insert(superblock.get_chunk_index(page.address));
-    } else if (page.type == PageType::kRegion && offset >= kSummariesOffset) {
-      const uint64_t region = (page.address - superblock.region_table_offset) / kSectorBytes;
-      misstated_chunks.insert(region * kChunksPerRegion +
-                              (offset - kSummariesOffset) / sizeof(ChunkSummary));
-    }
-  }
-
-  // Nothing contradicts a misstatement if the chunk's other page is damaged too, and replay
-  // consults only the header. Such pages are made corrupt instead.
-  void zero_undetectable_misstatements(bool has_open_journals) {
-    for (const uint64_t chunk : misstated_chunks) {
-      const uint64_t header = superblock.get_chunk_address(chunk);
-      const uint64_t region = superblock.get_region_address(chunk / kChunksPerRegion);
-      if (damaged_addresses.contains(header) &&
-          (has_open_journals || damaged_addresses.contains(region))) {
-        zero_page({header, PageType::kChunkHeader});
-        if (damaged_addresses.contains(region)) {
-          zero_page({region, PageType::kRegion});
-        }
-      }
     }
   }
 
@@ -76,7 +50,6 @@ class RandomDamageTest : public RepairTest, public testing::WithParamInterface<i
         const uint64_t mask = 1U << random.draw_below(8);
         const uint64_t offset = random.draw_between(sizeof(PageHeader), last - 1);
         sealed[offset] ^= mask;
-        record_misstated_chunk(page, offset);
         damage_log += fmt::format("sealed {:#x} of type {}: byte {} ^ {}\n", page.address,
                                   static_cast<int>(page.type), offset, mask);
       });
@@ -116,10 +89,8 @@ class RandomDamageTest : public RepairTest, public testing::WithParamInterface<i
     return true;
   }
 
-  Random random{static_cast<uint64_t>(GetParam())};
+  Random random{static_cast<uint64_t>(std::get<int>(GetParam()))};
   std::string damage_log;
-  std::set<uint64_t> damaged_addresses;
-  std::set<uint64_t> misstated_chunks;
   std::set<uint64_t> damaged_inodes;
   std::set<uint64_t> directories_with_lost_names;
 };
@@ -137,7 +108,6 @@ TEST_P(RandomDamageTest, UndamagedFilesAreKept) {
   if (const StoredPage page = draw_page(); page.owner_address != 0 && random.draw_chance(0.3)) {
     zero_chunk(superblock.get_chunk_index(page.address));
   }
-  zero_undetectable_misstatements(has_open_journals);
   run_repair();
   mount_all_nodes();
   const Tree actual = read_tree();
@@ -155,9 +125,10 @@ TEST_P(RandomDamageTest, UndamagedFilesAreKept) {
   expect_volume_is_usable();
 }
 
+int get_seed_count() { return std::getenv("TANDEMFS_TEST_FULL_SIZE") != nullptr ? 3000 : 24; }
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomDamageTest,
-                         testing::Range(0, std::getenv("TANDEMFS_TEST_FULL_SIZE") != nullptr ? 3000
-                                                                                             : 24));
+                         testing::Combine(testing::Range(0, get_seed_count()), testing::Bool()));
 
 }  // namespace
 }  // namespace tandemfs

@@ -36,6 +36,9 @@ void RepairTest::SetUp() {
   expect_faults();
   ASSERT_TRUE(set_attributes(0, root, {.mode = 0777}));
   caller.uid = kOwnerUid;
+  if (has_mixed_chunks) {
+    occupy_every_chunk();
+  }
   const InodeId large = create_directory(0, root, "large");
   for (int index = 0; index < 200; ++index) {
     const std::string name = fmt::format("{:0200}", index);
@@ -72,6 +75,19 @@ void RepairTest::SetUp() {
   create_file(0, root, "orphan", "orphan");
   ASSERT_TRUE(unlink(0, root, "deleted") && unlink(0, root, "orphan"));
   caller.uid = 0;
+}
+
+void RepairTest::occupy_every_chunk() {
+  const InodeId file = create_file(0, root, "filler");
+  const auto allocate_range = [&](int mode, uint64_t offset, uint64_t length) {
+    return run(
+        0, get_node(0).allocate_range(caller, file, mode | FALLOC_FL_KEEP_SIZE, offset, length));
+  };
+  ASSERT_EQ(get_error(allocate_range(0, 0, kVolumeBytes)), ENOSPC);
+  const uint64_t stride = superblock.chunk_bytes - kBlockBytes;
+  for (uint64_t offset = 0; offset < kVolumeBytes; offset += stride) {
+    ASSERT_TRUE(allocate_range(FALLOC_FL_PUNCH_HOLE, offset, stride - kBlockBytes));
+  }
 }
 
 void RepairTest::kill_all_processes() {

@@ -105,11 +105,15 @@ class RepairTest : public FileSystemTest {
 
   SimulatedDisk& disk = cluster.get_disk();
   const Superblock& superblock = cluster.get_superblock();
+  // If set before SetUp, /filler has a block in every chunk, so most metadata is in converted
+  // blocks.
+  bool has_mixed_chunks = false;
   Tree tree;
   std::vector<StoredPage> pages;
   std::string changes;  // The messages of the last repair.
 
  private:
+  void occupy_every_chunk();
   void kill_all_processes();
   void read_subtree(InodeId inode, const std::string& path, Tree& output);
   void remove_entries(InodeId directory);
