@@ -158,6 +158,7 @@ const std::map<std::string_view, bool OptimizationOptions::*> kOptimizations = {
     {"contention_split", &OptimizationOptions::disables_contention_split},
     {"cpu_placement", &OptimizationOptions::disables_cpu_placement},
     {"deferred_return", &OptimizationOptions::disables_deferred_return},
+    {"directory_cache", &OptimizationOptions::disables_directory_cache},
     {"exclusive_grant", &OptimizationOptions::disables_exclusive_grant},
     {"flushless_handoff", &OptimizationOptions::disables_flushless_handoff},
     {"name_visibility", &OptimizationOptions::disables_name_visibility},
@@ -175,44 +176,38 @@ const std::map<std::string_view, bool OptimizationOptions::*> kOptimizations = {
     {"value_block", &OptimizationOptions::disables_value_block},
     {"write_behind", &OptimizationOptions::disables_write_behind}};
 
-const std::map<std::string_view, bool OptionalFeatures::*> kFeatures = {
-    {"directory_entries", &OptionalFeatures::has_directory_entries},
-    {"one_way_fifos", &OptionalFeatures::has_one_way_fifos}};
-
-template <typename Options>
-Status parse_switches(std::string_view text,
-                      const std::map<std::string_view, bool Options::*>& switches,
-                      std::string_view kind, Options& options) {
-  options = {};
+Status parse_disabled_optimizations(std::string_view text, Settings& settings) {
+  settings.optimizations = {};
   for (const std::string& name : split_list(text)) {
-    const auto found = switches.find(name);
-    if (found == switches.end()) {
-      return make_error(EINVAL, fmt::format("unknown {} {:?}; the names are {}", kind, name,
-                                            fmt::join(std::views::keys(switches), ", ")));
+    const auto found = kOptimizations.find(name);
+    if (found == kOptimizations.end()) {
+      return make_error(EINVAL, fmt::format("unknown optimization {:?}; the names are {}", name,
+                                            fmt::join(std::views::keys(kOptimizations), ", ")));
     }
-    options.*found->second = true;
+    settings.optimizations.*found->second = true;
   }
   return {};
 }
 
-template <typename Options>
-toml::array list_switches(const std::map<std::string_view, bool Options::*>& switches,
-                          const Options& options) {
+toml::array list_disabled_optimizations(const OptimizationOptions& options) {
   toml::array names;
-  for (const auto& [name, is_set] : switches) {
-    if (options.*is_set) {
+  for (const auto& [name, is_disabled] : kOptimizations) {
+    if (options.*is_disabled) {
       names.push_back(name);
     }
   }
   return names;
 }
 
-Status parse_disabled_optimizations(std::string_view text, Settings& settings) {
-  return parse_switches(text, kOptimizations, "optimization", settings.optimizations);
-}
-
-Status parse_enabled_features(std::string_view text, Settings& settings) {
-  return parse_switches(text, kFeatures, "feature", settings.features);
+// Accepts the configuration files of earlier versions, whose features are now always on.
+Status parse_enabled_features(std::string_view text, Settings& /*settings*/) {
+  for (const std::string& name : split_list(text)) {
+    if (name != "directory_entries" && name != "one_way_fifos") {
+      return make_error(EINVAL,
+                        fmt::format("this version has no feature {:?}; remove the setting", name));
+    }
+  }
+  return {};
 }
 
 constexpr auto kSettings = std::to_array<SettingDefinition>({
@@ -242,8 +237,7 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
      parse_metrics_address},
     {"disable", "NAME,...", "Optimizations to turn off for a measurement",
      parse_disabled_optimizations},
-    {"enable", "NAME,...", "Optional features of a mount: directory_entries, one_way_fifos",
-     parse_enabled_features},
+    {"enable", "NAME,...", "Obsolete", parse_enabled_features},
     {"nodes", "COUNT", "Number of nodes, each with a mount (default: 3)", parse_node_count},
     {"mounts_per_node", "COUNT", "Number of mounts of each node (default: 1)",
      parse_mounts_per_node},
@@ -351,8 +345,7 @@ std::string format_config_file(const Settings& settings) {
                     {"lock_servers", lock_servers},
                     {"lease", format_duration(settings.cluster.lease)},
                     {"flush_latency", format_duration(settings.flush_latency)},
-                    {"disable", list_switches(kOptimizations, settings.optimizations)},
-                    {"enable", list_switches(kFeatures, settings.features)},
+                    {"disable", list_disabled_optimizations(settings.optimizations)},
                     {"nodes", settings.node_count},
                     {"mounts_per_node", settings.mounts_per_node}};
   table.insert("polling", format_duration(settings.polling_duration));

@@ -9,7 +9,6 @@
 #include "block/storage/durability_mode.h"
 #include "fs/file_system.h"
 #include "fs/optimization_options.h"
-#include "fuse/optional_features.h"
 #include "membership/view.h"
 #include "net/cluster_key.h"
 
@@ -33,7 +32,6 @@ struct Settings {
   bool serves_metrics = true;
   std::optional<Endpoint> metrics_address;
   OptimizationOptions optimizations;
-  OptionalFeatures features;
   uint32_t node_count = 3;       // Of a local cluster.
   uint32_t mounts_per_node = 1;  // Of a local cluster.
 };

@@ -4,7 +4,6 @@
 
 #include "base/counter.h"
 #include "fs/inode.h"
-#include "fs/permissions.h"
 #include "fs/session_supervisor.h"
 
 namespace tandemfs {
@@ -63,8 +62,7 @@ Task<Status> EntryLock::hold_lock(Session& session) {
   if (inode && inode->link_count != 0) {
     was_held_ = true;
     ++session.node.entry_lock_count;
-    snapshot_ = {get_time(), inode->parent_address / kSectorBytes,
-                 is_world_searchable(inode->mode, inode->access_acl)};
+    snapshot_ = {get_time(), inode->parent_address / kSectorBytes};
     co_await guard.wait_until_contended();
     contention_count.add();
   }
@@ -96,8 +94,8 @@ std::unique_ptr<EntryLock> EntryLocks::request_lock(InodeId directory,
 Duration EntryLocks::get_max_timeout() const {
   const LocalNode& node = supervisor_.get_node();
   const Duration lease = node.options.cluster.lease;
-  const bool is_permitted =
-      has_lease() && node.membership->get_lease_end() - get_time() > lease / 4;
+  const bool is_permitted = !node.options.optimizations.disables_directory_cache && has_lease() &&
+                            node.membership->get_lease_end() - get_time() > lease / 4;
   return is_permitted ? std::min(kMaxEntryTimeout, lease / 20) : Duration::zero();
 }
 

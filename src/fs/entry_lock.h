@@ -3,10 +3,10 @@
 // Covers the directory entries that a kernel follows without a request (fuse/entry_cache.h).
 //
 // A directory's entry lock is its page cache lock, which is below every other lock. While a node
-// holds it shared, the directory keeps its name, its parent and whether everyone may search it. A
-// transaction that changes one of these takes the lock in kSharedWrite, unless no other node
-// references the directory and this node does not have the lock. A holder must be able to release
-// it without waiting for any lock. See journal/directory-entries.md.
+// holds it shared, the directory keeps its name, parent and owner, and nobody loses search
+// permission. A transaction that changes one of these takes the lock in kSharedWrite, unless no
+// other node references the directory and this node does not have the lock. A holder must be able
+// to release it without waiting for any lock. See journal/directory-entries.md.
 
 #include <functional>
 
@@ -28,7 +28,6 @@ class EntryLock {
   struct Snapshot {
     Instant time;
     uint64_t parent_number = 0;
-    bool is_world_searchable = false;
   };
 
   // `on_end` tells the holder, at least once, to destroy the object when the kernel's entries have

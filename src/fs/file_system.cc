@@ -2,6 +2,7 @@
 
 #include <linux/falloc.h>
 
+#include "fs/attribute_lock.h"
 #include "fs/directory_listing.h"
 #include "fs/entry_lock.h"
 #include "fs/file_locks.h"
@@ -64,6 +65,13 @@ class ClusterFileSystem final : public FileSystem {
   Task<Result<Attributes>> get_attributes(InodeId inode) override {
     return get_attributes_latency.measure(supervisor_.run_operation(
         [=](Transaction& transaction) { return get_inode_attributes(transaction, inode); }));
+  }
+
+  Task<Result<Attributes>> get_inode_fields(InodeId id) override {
+    return supervisor_.run_operation([=](Transaction& transaction) -> Task<Result<Attributes>> {
+      const Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
+      co_return inode.get_attributes();
+    });
   }
 
   Task<Result<Attributes>> set_attributes(const Credentials& caller, InodeId inode,
@@ -232,6 +240,7 @@ class ClusterFileSystem final : public FileSystem {
 
   FileLocks& get_file_locks() override { return file_locks_; }
   EntryLocks& get_entry_locks() override { return entry_locks_; }
+  AttributeLocks& get_attribute_locks() override { return attribute_locks_; }
 
   std::unique_ptr<PageCache> create_page_cache(InodeId inode, KernelInode& kernel,
                                                uint64_t kernel_inode_id) override {
@@ -290,6 +299,7 @@ class ClusterFileSystem final : public FileSystem {
   LocalNode& node_;
   FileLocks file_locks_{supervisor_};
   EntryLocks entry_locks_{supervisor_};
+  AttributeLocks attribute_locks_{supervisor_};
   WriteBehind write_behind_{supervisor_};
 };
 

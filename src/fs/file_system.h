@@ -24,6 +24,7 @@
 
 namespace tandemfs {
 
+class AttributeLocks;
 class EntryLocks;
 class FileLocks;
 class KernelInode;
@@ -82,6 +83,8 @@ class FileSystem {
   virtual Task<Result<Attributes>> lookup(const Credentials& caller, InodeId directory,
                                           std::string_view name) = 0;
   virtual Task<Result<Attributes>> get_attributes(InodeId inode) = 0;
+  // Returns what lookup does, and never waits for the writers of a directory.
+  virtual Task<Result<Attributes>> get_inode_fields(InodeId inode) = 0;
   virtual Task<Result<Attributes>> set_attributes(const Credentials& caller, InodeId inode,
                                                   AttributeChanges changes) = 0;
   // `mask` combines R_OK, W_OK and X_OK. Opening an inode is this check alone.
@@ -140,6 +143,7 @@ class FileSystem {
 
   virtual FileLocks& get_file_locks() = 0;
   virtual EntryLocks& get_entry_locks() = 0;
+  virtual AttributeLocks& get_attribute_locks() = 0;
   // Destroy it before the filesystem.
   virtual std::unique_ptr<PageCache> create_page_cache(InodeId inode, KernelInode& kernel,
                                                        uint64_t kernel_inode_id) = 0;

@@ -61,7 +61,8 @@ Attributes Inode::get_attributes() const {
           .access_time_ns = access_time_ns,
           .modification_time_ns = modification_time_ns,
           .change_time_ns = change_time_ns,
-          .access_acl = access_acl};
+          .access_acl = access_acl,
+          .parent_number = parent_address / kSectorBytes};
 }
 
 Task<Result<Inode>> load_inode(Transaction& transaction, InodeId id, LockMode mode) {

@@ -73,8 +73,7 @@ Task<Status> apply_attribute_changes(Transaction& transaction, Inode& inode,
   if (!inode.id.is_directory && (changes.size || changes.uid || changes.gid)) {
     CO_TRY(co_await remove_capabilities(transaction, inode));
   }
-  if (changes.mode && is_world_searchable(*changes.mode, inode.access_acl) !=
-                          is_world_searchable(inode.mode, inode.access_acl)) {
+  if (changes.uid || changes.gid || removes_search_permission(inode, changes.mode)) {
     CO_TRY(co_await EntryLock::prepare_change(transaction, inode));
   }
   inode.change_time_ns = get_wall_time_ns();

@@ -7,6 +7,14 @@ namespace {
 
 bool grants_access(uint32_t permissions, int mask) { return (mask & ~permissions & 07) == 0; }
 
+// Returns nullopt if the caller's supplementary groups are unknown.
+std::optional<bool> find_membership(const Credentials& caller, uint32_t gid) {
+  if (caller.gid == gid || !caller.has_supplementary_group) {
+    return caller.gid == gid;
+  }
+  return caller.has_supplementary_group(gid);
+}
+
 // For a caller that is not the owner. The group bits of `mode` are the ACL's mask.
 bool is_allowed_by_acl(const Credentials& caller, const Acl& acl, uint32_t mode, uint32_t gid,
                        int mask) {
@@ -19,7 +27,7 @@ bool is_allowed_by_acl(const Credentials& caller, const Acl& acl, uint32_t mode,
     // A membership test may read procfs, so it is made only if it can change the result.
     if ((entry.tag == ACL_GROUP_OBJ || entry.tag == ACL_GROUP) &&
         (is_granted || is_other_allowed) &&
-        is_group_member(caller, entry.tag == ACL_GROUP ? entry.id : gid)) {
+        find_membership(caller, entry.tag == ACL_GROUP ? entry.id : gid).value_or(!is_granted)) {
       if (is_granted) {
         return true;
       }
@@ -29,41 +37,33 @@ bool is_allowed_by_acl(const Credentials& caller, const Acl& acl, uint32_t mode,
   return is_other_allowed;
 }
 
-// `File` is Inode or Attributes.
-template <typename File>
-Status check_file_permission(const Credentials& caller, const File& file, int mask) {
-  bool is_allowed = grants_access(file.mode, mask);
+}  // namespace
+
+// An unknown membership never grants access.
+Status check_permission(const Credentials& caller, const Inode& inode, int mask) {
+  bool is_allowed = grants_access(inode.mode, mask);
   if (caller.uid == 0) {
-    is_allowed = (mask & X_OK) == 0 || S_ISDIR(file.mode) || (file.mode & 0111) != 0;
-  } else if (caller.uid == file.uid) {
-    is_allowed = grants_access(file.mode >> 6, mask);
-  } else if (!file.access_acl.empty() && (file.mode & S_IRWXG) != 0) {
+    is_allowed = (mask & X_OK) == 0 || S_ISDIR(inode.mode) || (inode.mode & 0111) != 0;
+  } else if (caller.uid == inode.uid) {
+    is_allowed = grants_access(inode.mode >> 6, mask);
+  } else if (!inode.access_acl.empty() && (inode.mode & S_IRWXG) != 0) {
     // Linux ignores an ACL whose mask is empty.
-    is_allowed = is_allowed_by_acl(caller, file.access_acl, file.mode, file.gid, mask);
-  } else if (grants_access(file.mode >> 3, mask) != is_allowed &&
-             is_group_member(caller, file.gid)) {
+    is_allowed = is_allowed_by_acl(caller, inode.access_acl, inode.mode, inode.gid, mask);
+  } else if (grants_access(inode.mode >> 3, mask) != is_allowed &&
+             find_membership(caller, inode.gid).value_or(is_allowed)) {
     is_allowed = !is_allowed;
   }
+  is_allowed =
+      is_allowed || (caller.is_kernel_check_final && caller.is_kernel_check_final(inode.id));
   return is_allowed ? Status() : make_error(EACCES);
 }
 
-}  // namespace
-
 bool is_group_member(const Credentials& caller, uint32_t gid) {
-  return caller.gid == gid ||
-         (caller.has_supplementary_group && caller.has_supplementary_group(gid));
+  return find_membership(caller, gid).value_or(true);
 }
 
 bool is_owner_or_root(const Credentials& caller, const InodeFields& inode) {
   return caller.uid == 0 || caller.uid == inode.uid;
-}
-
-Status check_permission(const Credentials& caller, const Inode& inode, int mask) {
-  return check_file_permission(caller, inode, mask);
-}
-
-Status check_permission(const Credentials& caller, const Attributes& attributes, int mask) {
-  return check_file_permission(caller, attributes, mask);
 }
 
 Status check_removal_permission(const Credentials& caller, const Inode& directory,

@@ -6,24 +6,23 @@
 
 namespace tandemfs {
 
+// Unknown groups count as membership: the kernel has applied the rules that call this.
 bool is_group_member(const Credentials& caller, uint32_t gid);
 bool is_owner_or_root(const Credentials& caller, const InodeFields& inode);
 
-// Whether no user can lack search permission for a directory with this mode and access ACL.
-inline bool is_world_searchable(uint32_t mode, const Acl& access_acl) {
-  return (mode & 0111) == 0111 && access_acl.empty();
+inline bool removes_search_permission(const InodeFields& inode, std::optional<uint32_t> new_mode) {
+  return (inode.mode & ~new_mode.value_or(inode.mode) & 0111) != 0;
 }
 
 // `mask` combines R_OK, W_OK and X_OK. Fails with EACCES.
 Status check_permission(const Credentials& caller, const Inode& inode, int mask);
-Status check_permission(const Credentials& caller, const Attributes& attributes, int mask);
 
 // Whether the caller may remove or replace an entry of `directory` that refers to `target`.
 Status check_removal_permission(const Credentials& caller, const Inode& directory,
                                 const InodeFields& target);
 
-// Whether the caller may add a link to `inode`, by the rule of Linux's fs.protected_hardlinks,
-// which the kernel cannot apply because it leaves permission checks to the node. Fails with EPERM.
+// Whether the caller may add a link to `inode`, by the rule of Linux's fs.protected_hardlinks.
+// Fails with EPERM.
 Status check_link_permission(const Credentials& caller, const Inode& inode);
 
 // Returns `mode`, without the set-group-ID bit unless the caller may set that for `gid`.

@@ -27,8 +27,12 @@ struct Credentials {
   uint32_t uid = 0;
   uint32_t gid = 0;
   // Called only when the answer decides a permission check. Null: no supplementary groups.
-  std::function<bool(uint32_t gid)> has_supplementary_group;
+  // Returns nullopt if they are unknown.
+  std::function<std::optional<bool>(uint32_t gid)> has_supplementary_group;
   uint32_t umask = 0;  // Restricts a new inode's mode, unless its directory has a default ACL.
+  // Called only before a denial: whether the kernel has permitted the access to `inode`, possibly
+  // by groups or capabilities that the filesystem does not know. Null: never.
+  std::function<bool(InodeId inode)> is_kernel_check_final;
 };
 
 // The route by which a caller changes a file, which decides which file locks and cached pages
@@ -56,6 +60,7 @@ struct Attributes {
   int64_t change_time_ns = 0;
   Acl access_acl;                   // Empty if `mode` alone decides permission.
   bool is_large_directory = false;  // It has index pages.
+  uint64_t parent_number = 0;       // Of a directory.
 };
 
 struct AttributeChanges {

@@ -88,9 +88,8 @@ Result<XattrChange> plan_acl_change(const Credentials& caller, const Inode& inod
 }
 
 Task<Status> apply_xattr_change(Transaction& transaction, Inode& inode, const XattrChange& change) {
-  if (change.name == kAccessAclName &&
-      is_world_searchable(inode.mode, inode.access_acl) !=
-          (!change.value && is_world_searchable(change.mode.value_or(inode.mode), {}))) {
+  if (change.name == kAccessAclName && (change.value || !inode.access_acl.empty() ||
+                                        removes_search_permission(inode, change.mode))) {
     CO_TRY(co_await EntryLock::prepare_change(transaction, inode));
   }
   Xattrs xattrs = CO_TRY(co_await load_xattrs(transaction, inode));

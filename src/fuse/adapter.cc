@@ -4,14 +4,12 @@
 #include <unistd.h>
 
 #include <climits>
-#include <cstring>
 
 #include "base/counter.h"
 #include "fuse/conversions.h"
 #include "fuse/file_handlers.h"
 #include "fuse/kernel_protocol.h"
 #include "fuse/request.h"
-#include "fuse/special_files.h"
 
 namespace tandemfs {
 namespace {
@@ -32,9 +30,10 @@ Task<> reply_on_failure(PendingRequest pending, Task<Status> handler) {
   }
 }
 
-Status reply_with_attributes(fuse_req_t request, const Attributes& attributes) {
+Status reply_with_attributes(fuse_req_t request, const Attributes& attributes,
+                             Duration timeout = {}) {
   const struct stat converted = convert_to_stat(attributes);
-  fuse_reply_attr(request, &converted, kNoCaching);
+  fuse_reply_attr(request, &converted, std::chrono::duration<double>(timeout).count());
   return {};
 }
 
@@ -43,23 +42,27 @@ Status reply_with_attributes(fuse_req_t request, const Attributes& attributes) {
 FuseAdapter::FuseAdapter(FileSystem& file_system, Notifier& notifier, size_t max_node_count)
     : file_system_(file_system),
       nodes_(file_system.get_root(), generate_first_node_id()),
-      invalidator_(nodes_, notifier, max_node_count),
+      invalidator_(nodes_, notifier, mount_root_, max_node_count),
       kernel_pages_(file_system, nodes_, notifier),
       stale_walk_guard_(file_system, nodes_),
       entry_cache_(file_system.get_entry_locks(), nodes_, notifier),
+      directory_attributes_(file_system),
       rename_guard_(file_system, nodes_, entry_cache_),
       rename_channel_(file_system, nodes_) {
   entry_cache_.on_lock_lost =
       std::bind_front(&StaleWalkGuard::record_lost_entry, &stale_walk_guard_);
 }
 
-void FuseAdapter::use_kernel_features(ByteSpan request) {
-  fuse_init_in init{};
-  std::memcpy(&init, request.data(), std::min(request.size(), sizeof(init)));
+void FuseAdapter::attach_to_mount(fuse_session* session, const MountRoot& root) {
+  mount_root_ = root;
+  directory_attributes_.enable_caching(session);
+}
+
+void FuseAdapter::use_kernel_features(const fuse_init_in& init) {
   if (init.minor >= kPruneMinorVersion) {
     invalidator_.enable_pruning();
   }
-  if (features_.has_directory_entries && (init.flags2 & kInitFlag2ExpireOnly) != 0) {
+  if ((init.flags2 & kInitFlag2ExpireOnly) != 0) {
     entry_cache_.enable_caching();
   }
 }
@@ -71,12 +74,25 @@ void FuseAdapter::start_request(fuse_req_t request, Task<Status> handler) {
 
 void FuseAdapter::start_path_request(fuse_req_t request, std::array<NodeId, 2> nodes,
                                      Task<Status> handler) {
-  const pid_t thread_id = get_thread_id(request);
+  start_request(request, guard_path_request(get_thread_id(request), nodes, std::move(handler)));
+}
+
+void FuseAdapter::start_attribute_request(fuse_req_t request, NodeId node, Task<Status> handler) {
+  handler = guard_path_request(get_thread_id(request), {node}, std::move(handler));
+  if (get_inode(node).is_directory) {
+    requests_.spawn(reply_on_failure(PendingRequest(request), std::move(handler)));
+  } else {
+    start_request(request, std::move(handler));
+  }
+}
+
+Task<Status> FuseAdapter::guard_path_request(pid_t thread_id, std::array<NodeId, 2> nodes,
+                                             Task<Status> handler) {
   entry_cache_.confirm_reply(thread_id);
   if (stale_walk_guard_.is_active() && !rename_guard_.is_restarted(thread_id)) {
-    handler = restart_after_stale_walk(thread_id, nodes, std::move(handler));
+    return restart_after_stale_walk(thread_id, nodes, std::move(handler));
   }
-  start_request(request, std::move(handler));
+  return handler;
 }
 
 // The request for a file follows its LOOKUP, which has been checked.
@@ -124,24 +140,18 @@ Task<Status> FuseAdapter::look_up_entry(fuse_req_t request, const Credentials& c
     CO_TRY(co_await rename_guard_.check_lookup(thread_id, std::nullopt));
     co_return tl::unexpected(attributes.error());
   }
-  const Status status = co_await reply_to_lookup(request, caller, entry, *attributes, start_time);
+  const Status status = co_await reply_to_lookup(request, entry, *attributes, start_time);
   if (!status) {
     file_system_.drop_references(attributes->id, 1);
   }
   co_return status;
 }
 
-Task<Status> FuseAdapter::reply_to_lookup(fuse_req_t request, const Credentials& caller,
-                                          EntryName entry, const Attributes& attributes,
-                                          Instant start_time) {
+Task<Status> FuseAdapter::reply_to_lookup(fuse_req_t request, EntryName entry,
+                                          const Attributes& attributes, Instant start_time) {
   const pid_t thread_id = get_thread_id(request);
-  bool is_isolated = false;
-  if (S_ISFIFO(attributes.mode) || S_ISSOCK(attributes.mode)) {
-    is_isolated = CO_TRY(co_await check_special_file_access(
-        thread_id, caller, entry.name, attributes, features_.has_one_way_fifos));
-  }
   CO_TRY(co_await rename_guard_.check_lookup(thread_id, attributes.id));
-  fuse_entry_param parameters = add_entry(entry, attributes, is_isolated);
+  fuse_entry_param parameters = add_entry(entry, attributes);
   if (attributes.id.is_directory) {
     parameters.entry_timeout =
         std::chrono::duration<double>(
@@ -154,9 +164,8 @@ Task<Status> FuseAdapter::reply_to_lookup(fuse_req_t request, const Credentials&
   co_return {};
 }
 
-fuse_entry_param FuseAdapter::add_entry(EntryName entry, const Attributes& attributes,
-                                        bool is_isolated) {
-  fuse_entry_param parameters{.ino = nodes_.add_lookup(entry, attributes.id, is_isolated).id,
+fuse_entry_param FuseAdapter::add_entry(EntryName entry, const Attributes& attributes) {
+  fuse_entry_param parameters{.ino = nodes_.add_lookup(entry, attributes.id).id,
                               .attr = convert_to_stat(attributes),
                               .attr_timeout = kNoCaching,
                               .entry_timeout = kNoCaching};
@@ -183,11 +192,16 @@ void FuseAdapter::forget_lookups(NodeId node, uint64_t count) {
 }
 
 Task<Status> FuseAdapter::get_attributes(fuse_req_t request, NodeId node) {
-  const Attributes attributes = CO_TRY(co_await file_system_.get_attributes(get_inode(node)));
-  co_await kernel_pages_.prepare_size_reply(node, attributes.size);
   if (auto& thread_id = nodes_.get_node(node).uncovered_thread_id) {
     thread_id = get_thread_id(request);
   }
+  if (get_inode(node).is_directory) {
+    const auto reply = CO_TRY(co_await directory_attributes_.prepare_reply(get_thread_id(request),
+                                                                           nodes_.get_node(node)));
+    co_return reply_with_attributes(request, reply.attributes, reply.timeout);
+  }
+  const Attributes attributes = CO_TRY(co_await file_system_.get_attributes(get_inode(node)));
+  co_await kernel_pages_.prepare_size_reply(node, attributes.size);
   co_return reply_with_attributes(request, attributes);
 }
 
@@ -198,17 +212,6 @@ Task<Status> FuseAdapter::set_attributes(fuse_req_t request, NodeId node,
       CO_TRY(co_await file_system_.set_attributes(caller, get_inode(node), changes));
   nodes_.get_node(node).kernel_size = attributes.size;
   co_return reply_with_attributes(request, attributes);
-}
-
-Task<Status> FuseAdapter::check_access(fuse_req_t request, NodeId node, int mask) {
-  const Credentials caller = get_credentials(request);
-  const InodeId inode = get_inode(node);
-  CO_TRY(co_await file_system_.check_access(caller, inode, mask));
-  // chdir, fchdir and chroot send exactly this request.
-  if (inode.is_directory && mask == X_OK) {
-    nodes_.get_node(node).may_be_working_directory = true;
-  }
-  co_return reply_with_success(request);
 }
 
 Task<Status> FuseAdapter::create_inode(fuse_req_t request, NodeId parent, std::string name,
@@ -222,16 +225,17 @@ Task<Status> FuseAdapter::create_inode(fuse_req_t request, NodeId parent, std::s
 
 Task<Status> FuseAdapter::create_and_open(fuse_req_t request, NodeId parent, std::string name,
                                           uint32_t mode, int open_flags) {
-  const Credentials caller = get_credentials(request);
   const InodeId directory = get_inode(parent);
+  const Credentials caller = get_credentials(request, {directory});
   const bool is_exclusive = (open_flags & O_EXCL) != 0;
   Task<Result<Attributes>> operation =
       is_exclusive ? file_system_.create(caller, directory, name, {.mode = mode})
                    : file_system_.open_or_create(caller, directory, name, mode, open_flags);
   Result<Attributes> result = co_await operation;
-  if (!is_exclusive && !result && result.error().code == EEXIST) {
-    // A symbolic link or special file has appeared since the kernel's lookup. Only the kernel can
-    // follow or open it, and ESTALE makes it walk the path again.
+  const int error = result || is_exclusive ? 0 : result.error().code;
+  if (error == EEXIST || (error == EACCES && caller.is_kernel_check_final(directory))) {
+    // A file has appeared since the kernel's lookup, which only the kernel can follow, open or
+    // check. ESTALE makes it walk the path again.
     restarted_create_count.add();
     rename_guard_.record_restart(get_thread_id(request));
     co_return make_error(ESTALE);

@@ -2,8 +2,8 @@
 
 // Serves FUSE requests from a FileSystem, each as a coroutine on the event loop.
 //
-// Attributes, and all entries but those of entry_cache.h, have timeout 0, and every open uses
-// direct I/O. Permissions are checked by the filesystem. Interrupts are ignored, because an
+// Only directories are cached (entry_cache.h, directory_attributes.h), and every open uses direct
+// I/O. Permissions are checked twice (credentials.h). Interrupts are ignored, because an
 // operation that may have committed cannot answer EINTR.
 
 #include <fuse_lowlevel.h>
@@ -11,13 +11,15 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "fuse/cache_invalidator.h"
+#include "fuse/directory_attributes.h"
 #include "fuse/directory_handle.h"
 #include "fuse/entry_cache.h"
 #include "fuse/kernel_pages.h"
-#include "fuse/optional_features.h"
 #include "fuse/rename_channel.h"
 #include "fuse/rename_guard.h"
 #include "fuse/stale_walk_guard.h"
+
+struct fuse_init_in;
 
 namespace tandemfs {
 
@@ -31,9 +33,9 @@ class FuseAdapter {
  public:
   FuseAdapter(FileSystem& file_system, Notifier& notifier, size_t max_node_count);
 
-  void set_features(OptionalFeatures features) { features_ = features; }
-  // `request` is the body of INIT, which older kernels shorten.
-  void use_kernel_features(ByteSpan request);
+  // `session` must outlive this object.
+  void attach_to_mount(fuse_session* session, const MountRoot& root);
+  void use_kernel_features(const fuse_init_in& init);
 
   FileSystem& get_file_system() { return file_system_; }
   NodeTable& get_nodes() { return nodes_; }
@@ -46,6 +48,8 @@ class FuseAdapter {
   void start_request(fuse_req_t request, Task<Status> handler);
   // For a request that can be the first after a path walk to `nodes`.
   void start_path_request(fuse_req_t request, std::array<NodeId, 2> nodes, Task<Status> handler);
+  // For such a request that can also be part of a permission check, in the middle of a walk.
+  void start_attribute_request(fuse_req_t request, NodeId node, Task<Status> handler);
   void start_lookup(fuse_req_t request, NodeId parent, std::string name);
   void start_directory_removal(fuse_req_t request, EntryName entry);
   void start_rename(fuse_req_t request, EntryName source, EntryName target, unsigned flags);
@@ -54,7 +58,6 @@ class FuseAdapter {
   // Each handler replies if and only if it succeeds.
   Task<Status> get_attributes(fuse_req_t request, NodeId node);
   Task<Status> set_attributes(fuse_req_t request, NodeId node, AttributeChanges changes);
-  Task<Status> check_access(fuse_req_t request, NodeId node, int mask);
   Task<Status> create_inode(fuse_req_t request, NodeId parent, std::string name, NewInode inode);
   Task<Status> create_and_open(fuse_req_t request, NodeId parent, std::string name, uint32_t mode,
                                int open_flags);
@@ -70,6 +73,8 @@ class FuseAdapter {
   void release_directory(NodeId node, uint64_t handle);
 
  private:
+  Task<Status> guard_path_request(pid_t thread_id, std::array<NodeId, 2> nodes,
+                                  Task<Status> handler);
   Task<Status> restart_after_stale_walk(pid_t thread_id, std::array<NodeId, 2> nodes,
                                         Task<Status> handler);
   Task<Status> uncache_entries(pid_t thread_id, std::span<const EntryName> entries,
@@ -86,22 +91,22 @@ class FuseAdapter {
   // These two reply if and only if they succeed, and the second then takes over the reference that
   // came with `attributes`.
   Task<Status> look_up_entry(fuse_req_t request, const Credentials& caller, EntryName entry);
-  Task<Status> reply_to_lookup(fuse_req_t request, const Credentials& caller, EntryName entry,
-                               const Attributes& attributes, Instant start_time);
+  Task<Status> reply_to_lookup(fuse_req_t request, EntryName entry, const Attributes& attributes,
+                               Instant start_time);
   // Transfers the filesystem reference that came with `attributes` to a node.
-  fuse_entry_param add_entry(EntryName entry, const Attributes& attributes,
-                             bool is_isolated = false);
+  fuse_entry_param add_entry(EntryName entry, const Attributes& attributes);
   void reply_with_entry(fuse_req_t request, const fuse_entry_param& parameters);
 
   FileSystem& file_system_;
   NodeTable nodes_;
+  MountRoot mount_root_;
   CacheInvalidator invalidator_;
   KernelPages kernel_pages_;
   StaleWalkGuard stale_walk_guard_;
   EntryCache entry_cache_;
+  DirectoryAttributes directory_attributes_;
   RenameGuard rename_guard_;
   RenameChannel rename_channel_;
-  OptionalFeatures features_;
   boost::unordered_flat_map<uint64_t, std::unique_ptr<DirectoryHandle>> directory_handles_;
   uint64_t next_directory_handle_ = 1;
   TaskScope requests_;

@@ -94,9 +94,11 @@ Task<Status> FuseAdapter::uncache_entries(pid_t thread_id, std::span<const Entry
 
 Task<Result<RenameResult>> FuseAdapter::rename_on_volume(fuse_req_t request, EntryName source,
                                                          EntryName target, RenameMode mode) {
-  const Credentials caller = get_credentials(request);
   const InodeId source_directory = get_inode(source.parent);
   const InodeId target_directory = get_inode(target.parent);
+  const Credentials caller = get_credentials(
+      request,
+      {source_directory, target_directory, nodes_.find_inode(source), nodes_.find_inode(target)});
   const bool is_move = source.parent != target.parent;
   if (is_move) {
     rename_guard_.set_move_in_progress(true);

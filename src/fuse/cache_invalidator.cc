@@ -1,5 +1,9 @@
 #include "fuse/cache_invalidator.h"
 
+#include <sys/mount.h>
+
+#include "fuse/blocking_call.h"
+
 namespace tandemfs {
 namespace {
 
@@ -7,15 +11,22 @@ namespace {
 constexpr Duration kBatchDelay = std::chrono::milliseconds(20);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(500);
 
-// Unhashing a working directory, or an ancestor of one, makes getcwd fail.
-bool is_in_use(const KernelNode& node) {
-  return node.open_count != 0 || node.child_count != 0 || node.may_be_working_directory;
+std::counting_semaphore<> remount_thread_slots(1);
+
+// A remount that changes no option has the effect of pruning every node. It needs CAP_SYS_ADMIN.
+int drop_unused_dentries(const MountRoot& root) {
+  const FileDescriptor context(
+      fspick(root.open_root().get(), "", FSPICK_EMPTY_PATH | FSPICK_CLOEXEC));
+  return fsconfig(context.get(), FSCONFIG_CMD_RECONFIGURE, nullptr, nullptr, 0);
 }
+
+bool is_in_use(const KernelNode& node) { return node.open_count != 0 || node.child_count != 0; }
 
 }  // namespace
 
-CacheInvalidator::CacheInvalidator(NodeTable& nodes, Notifier& notifier, size_t max_node_count)
-    : nodes_(nodes), notifier_(notifier), max_node_count_(max_node_count) {
+CacheInvalidator::CacheInvalidator(NodeTable& nodes, Notifier& notifier, const MountRoot& root,
+                                   size_t max_node_count)
+    : nodes_(nodes), notifier_(notifier), root_(root), max_node_count_(max_node_count) {
   tasks_.spawn(run_evictions());
   tasks_.spawn(retry_unlinked_inodes());
 }
@@ -63,6 +74,12 @@ Task<> CacheInvalidator::evict_nodes(std::vector<NodeId> ids, EvictionReason rea
   if (can_prune_ && !ids.empty()) {
     co_await notifier_.prune_nodes(ids);
     co_await sleep_for(kBatchDelay);
+  } else if (reason == EvictionReason::kNodeLimit && std::ranges::any_of(ids, [&](NodeId id) {
+               return nodes_.get_node(id).inode.is_directory;
+             })) {
+    co_await run_blocking_call(remount_thread_slots, Instant::max(),
+                               std::bind_front(drop_unused_dentries, root_));
+    co_await sleep_for(kBatchDelay);
   }
   for (const NodeId id : ids) {
     const KernelNode* node = nodes_.find_node(id);
@@ -73,8 +90,10 @@ Task<> CacheInvalidator::evict_nodes(std::vector<NodeId> ids, EvictionReason rea
 }
 
 bool CacheInvalidator::can_invalidate_entry(const KernelNode& node, EvictionReason reason) const {
+  // The node cannot tell whether a directory is a working directory or a mount point, which an
+  // invalidation would break.
   const bool is_needed =
-      reason == EvictionReason::kUnlinked ? node.open_count != 0 : is_in_use(node);
+      node.open_count != 0 || (reason == EvictionReason::kNodeLimit && node.inode.is_directory);
   return !is_needed && node.parent != 0 && !nodes_.is_superseded_by_directory(node);
 }
 
@@ -96,9 +115,7 @@ std::vector<NodeId> CacheInvalidator::select_excess_nodes() {
   const size_t excess_count = node_count - max_node_count_ + max_node_count_ / 64;
   for (size_t index = 0; index < excess_count * 2 && index < node_count; ++index) {
     const KernelNode& node = nodes_.rotate_oldest_node();
-    // Pruning has no effect on a directory that is in use.
-    const bool is_prunable = can_prune_ && node.open_count == 0 && node.child_count == 0;
-    if (node.parent != 0 && (is_prunable || !is_in_use(node))) {
+    if (node.parent != 0 && !is_in_use(node)) {
       ids.push_back(node.id);
     }
     if (ids.size() == excess_count) {

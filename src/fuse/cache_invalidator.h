@@ -5,6 +5,7 @@
 //
 // This is asynchronous, and no result depends on it.
 
+#include "fuse/mount_root.h"
 #include "fuse/node_table.h"
 #include "fuse/notifier.h"
 #include "runtime/task_scope.h"
@@ -13,7 +14,8 @@ namespace tandemfs {
 
 class CacheInvalidator {
  public:
-  CacheInvalidator(NodeTable& nodes, Notifier& notifier, size_t max_node_count);
+  CacheInvalidator(NodeTable& nodes, Notifier& notifier, const MountRoot& root,
+                   size_t max_node_count);
 
   void enable_pruning() { can_prune_ = true; }
 
@@ -33,6 +35,7 @@ class CacheInvalidator {
 
   NodeTable& nodes_;
   Notifier& notifier_;
+  const MountRoot& root_;
   size_t max_node_count_;
   bool can_prune_ = false;
   std::vector<InodeId> unlinked_inodes_;

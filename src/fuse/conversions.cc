@@ -1,39 +1,16 @@
 #include "fuse/conversions.h"
 
-#include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <climits>
-#include <fstream>
-#include <iterator>
-#include <sstream>
 
-#include "base/counter.h"
 #include "fuse/kernel_protocol.h"
 
 namespace tandemfs {
 namespace {
 
 constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
-
-Counter group_lookup_count("fuse.supplementary_group_lookups");
-
-// Requests omit supplementary groups. fuse_req_getgroups reads the same file, but needs the
-// request, which credentials may outlive.
-bool is_thread_in_group(pid_t thread_id, uint32_t gid) {
-  group_lookup_count.add();
-  constexpr std::string_view kPrefix = "Groups:";
-  std::ifstream status(fmt::format("/proc/{0}/task/{0}/status", thread_id));
-  for (std::string line; std::getline(status, line);) {
-    if (line.starts_with(kPrefix)) {
-      std::istringstream groups(line.substr(kPrefix.size()));
-      const std::istream_iterator<uint32_t> end;
-      return std::find(std::istream_iterator<uint32_t>(groups), end, gid) != end;
-    }
-  }
-  return false;
-}
 
 timespec convert_to_timespec(int64_t time_ns) {
   const int64_t seconds = time_ns / kNanosecondsPerSecond;
@@ -50,13 +27,6 @@ int64_t convert_to_nanoseconds(const timespec& time) {
 }
 
 }  // namespace
-
-Credentials get_credentials(fuse_req_t request) {
-  const fuse_ctx& context = *fuse_req_ctx(request);
-  return {context.uid, context.gid,
-          [thread_id = context.pid](uint32_t gid) { return is_thread_in_group(thread_id, gid); },
-          context.umask};
-}
 
 struct stat convert_to_stat(const Attributes& attributes) {
   struct stat result{};

@@ -4,12 +4,9 @@
 
 #include <fuse_lowlevel.h>
 
-#include "fs/types.h"
+#include "fuse/credentials.h"
 
 namespace tandemfs {
-
-// The result does not refer to `request`.
-Credentials get_credentials(fuse_req_t request);
 
 struct stat convert_to_stat(const Attributes& attributes);
 struct statvfs convert_to_statvfs(const VolumeStatistics& statistics);

@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "base/counter.h"
-#include "fs/permissions.h"
 #include "fuse/thread_progress.h"
 
 namespace tandemfs {
@@ -58,7 +57,6 @@ EntryCache::Directory* EntryCache::find_directory(NodeId id) const {
 Duration EntryCache::choose_timeout(pid_t thread_id, NodeId id, const Attributes& attributes,
                                     Instant start_time) {
   const KernelNode& node = nodes_.get_node(id);
-  node.is_world_searchable = is_world_searchable(attributes.mode, attributes.access_acl);
   // Callers outside the daemon's PID namespace can neither confirm a reply nor be restarted.
   is_enabled_ = is_enabled_ && thread_id != 0 && notifier_.is_running();
   const Duration max_timeout = is_enabled_ ? locks_.get_max_timeout() : Duration::zero();
@@ -69,8 +67,7 @@ Duration EntryCache::choose_timeout(pid_t thread_id, NodeId id, const Attributes
     }
     return {};
   }
-  if (max_timeout == Duration::zero() || !record_use(node, max_timeout) ||
-      !nodes_.get_node(node.parent).is_world_searchable) {
+  if (max_timeout == Duration::zero() || !record_use(node, max_timeout)) {
     return {};
   }
   if (directory == nullptr) {
@@ -78,8 +75,7 @@ Duration EntryCache::choose_timeout(pid_t thread_id, NodeId id, const Attributes
     return {};
   }
   if (node.parent != directory->entry.parent || !has_current_locks(*directory) ||
-      directory->lock->get_snapshot()->time >= start_time ||
-      !find_directory(node.parent)->lock->get_snapshot()->is_world_searchable) {
+      directory->lock->get_snapshot()->time >= start_time) {
     return {};
   }
   if (directory->pending_threads.size() >= kMaxPendingThreadCount) {

@@ -1,12 +1,11 @@
 #pragma once
 
 // Gives the entries of busy directories a timeout, so that path walks pass them without a request.
-// Entries of files, absent names and all attributes have none. See journal/directory-entries.md.
+// Entries of files and absent names have none. See journal/directory-entries.md.
 //
 // Invariants:
 // 1. While the kernel may follow an entry, the node holds the entry locks (fs/entry_lock.h) of the
-//    directory and of its parent, and everyone may search the parent. No change can therefore make
-//    the entry wrong, and no permission check is lost.
+//    directory and of its parent, so no change can make the entry wrong.
 // 2. A timeout is given only if the node holds the entry locks of all ancestors too, and their
 //    dentries are nested as on the volume. RenameGuard relies on that.
 // 3. The kernel starts a timeout when the caller's thread processes the reply. A lock is released

@@ -83,7 +83,6 @@ class NodeProcess {
       }
       FuseSession& session = sessions_.emplace_back(loop_, file_system, *notifiers_[index],
                                                     mount_point, options_.max_node_count);
-      session.get_adapter().set_features(options_.features);
       TRY(session.mount());
     }
     return {};

@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "fs/file_system.h"
-#include "fuse/optional_features.h"
 #include "net/cluster_key.h"
 
 namespace tandemfs {
@@ -24,7 +23,6 @@ struct FuseOptions {
   // a crash.
   Duration unmount_timeout = std::chrono::seconds(10);
   Duration polling_duration{};  // See EventLoop::set_polling_duration.
-  OptionalFeatures features;
   // Called once, when every mount point is mounted.
   std::function<void()> on_mounted = [] {};
 };

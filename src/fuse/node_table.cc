@@ -28,12 +28,17 @@ const KernelNode& NodeTable::get_node(NodeId id) const {
   return *node;
 }
 
-const KernelNode* NodeTable::find_node(EntryName entry, InodeId inode, bool is_isolated) const {
+const KernelNode* NodeTable::find_node(EntryName entry, InodeId inode) const {
   const auto [begin, end] = nodes_.get<ByName>().equal_range(entry);
-  const auto found = std::find_if(begin, end, [&](const KernelNode& node) {
-    return node.inode == inode && node.is_isolated == is_isolated && !node.is_retired;
-  });
+  const auto found = std::find_if(
+      begin, end, [&](const KernelNode& node) { return node.inode == inode && !node.is_retired; });
   return found == end ? nullptr : &*found;
+}
+
+InodeId NodeTable::find_inode(EntryName entry) const {
+  const auto [begin, end] = nodes_.get<ByName>().equal_range(entry);
+  const auto found = std::find_if_not(begin, end, std::mem_fn(&KernelNode::is_superseded));
+  return found == end ? InodeId() : found->inode;
 }
 
 bool NodeTable::is_ancestor(NodeId ancestor, NodeId descendant) const {
@@ -67,8 +72,8 @@ void NodeTable::retire_node(NodeId id) {
   }
 }
 
-const KernelNode& NodeTable::add_lookup(EntryName entry, InodeId inode, bool is_isolated) {
-  const KernelNode* existing = find_node(entry, inode, is_isolated);
+const KernelNode& NodeTable::add_lookup(EntryName entry, InodeId inode) {
+  const KernelNode* existing = find_node(entry, inode);
   for (const KernelNode& node :
        boost::make_iterator_range(nodes_.get<ByName>().equal_range(entry))) {
     node.is_superseded = &node != existing;
@@ -78,6 +83,7 @@ const KernelNode& NodeTable::add_lookup(EntryName entry, InodeId inode, bool is_
     by_use.relocate(by_use.end(), by_use.iterator_to(*existing));
     ++existing->lookup_count;
     existing->is_unhashed = false;
+    existing->has_getattr_since_lookup = false;
     return *existing;
   }
   adjust_child_count(entry.parent, 1);
@@ -86,7 +92,6 @@ const KernelNode& NodeTable::add_lookup(EntryName entry, InodeId inode, bool is_
                        .inode = inode,
                        .parent = entry.parent,
                        .name = std::string(entry.name),
-                       .is_isolated = is_isolated,
                        .lookup_count = 1,
                        .dentry_parent = entry.parent})
               .first;
@@ -163,7 +168,6 @@ std::vector<NodeId> NodeTable::find_nodes_of_entry(EntryName entry) const {
 
 void NodeTable::set_entry_names(const std::vector<NodeId>& ids, EntryName entry) {
   for (const NodeId id : ids) {
-    directory_rename_count_ += get_node(id).inode.is_directory ? 1 : 0;
     adjust_child_count(get_node(id).parent, -1);
     adjust_child_count(entry.parent, 1);
     nodes_.modify(nodes_.find(id), [&](KernelNode& node) {

@@ -41,7 +41,6 @@ struct KernelNode {
   InodeId inode;
   NodeId parent = 0;  // 0 for the root, and after the kernel has removed the dentry.
   std::string name;
-  bool is_isolated = false;  // See fuse/special_files.h.
   // The table does not index these members.
   mutable uint64_t lookup_count = 0;  // Equals the filesystem references held for this node.
   mutable uint64_t kernel_size = 0;   // The file size that the kernel was last told.
@@ -53,12 +52,11 @@ struct KernelNode {
   // A mount on the node needs a LOOKUP, and hides it from GETATTR. This is unset before the first
   // LOOKUP, 0 after each, and then the thread of the latest GETATTR.
   mutable std::optional<pid_t> uncovered_thread_id;
-  mutable bool may_be_working_directory = false;
+  mutable bool has_getattr_since_lookup = false;
   mutable bool is_superseded = false;  // The latest lookup of its name returned another node.
   mutable bool is_retired = false;     // No lookup returns it again.
   mutable bool is_unhashed = false;    // An error has made the kernel drop its name since.
   // For EntryCache, of a directory's lookups.
-  mutable bool is_world_searchable = true;
   mutable uint32_t busy_lookup_count = 0;
   mutable Instant busy_start_time;
   mutable Instant last_lookup_time;
@@ -77,14 +75,16 @@ class NodeTable {
   // Returns null for a node that the kernel has forgotten.
   const KernelNode* find_node(NodeId id) const;
   // Returns the node that a lookup of `entry` which finds `inode` would reuse, or null.
-  const KernelNode* find_node(EntryName entry, InodeId inode, bool is_isolated = false) const;
+  const KernelNode* find_node(EntryName entry, InodeId inode) const;
   // Requires a node that the kernel holds, as it does every node named in an unanswered request.
   const KernelNode& get_node(NodeId id) const;
   std::vector<NodeId> find_nodes_of_entry(EntryName entry) const;
+  // Returns what the latest lookup of `entry` has found, or an empty identifier.
+  InodeId find_inode(EntryName entry) const;
   size_t get_node_count() const { return nodes_.size(); }
 
   // Counts one lookup of `inode` as `entry`, and marks the node as the most recently used.
-  const KernelNode& add_lookup(EntryName entry, InodeId inode, bool is_isolated = false);
+  const KernelNode& add_lookup(EntryName entry, InodeId inode);
   // Removes the node, other than the root, when no lookup remains.
   void forget_lookups(NodeId id, uint64_t count);
 
@@ -99,8 +99,6 @@ class NodeTable {
 
   // Whether the dentry of `ancestor` is that of `descendant` or one of its ancestors.
   bool is_ancestor(NodeId ancestor, NodeId descendant) const;
-  // The number of times that a directory's node has changed or lost its name.
-  uint64_t get_directory_rename_count() const { return directory_rename_count_; }
   bool may_be_mount_point(EntryName entry, pid_t thread_id) const;
   // These ignore a node that the kernel has forgotten.
   void set_dentry_parent(NodeId id, NodeId parent);
@@ -131,7 +129,6 @@ class NodeTable {
 
   boost::multi_index_container<KernelNode, Indexes> nodes_;
   NodeId next_id_;
-  uint64_t directory_rename_count_ = 0;
 };
 
 }  // namespace tandemfs

@@ -14,9 +14,10 @@ namespace {
 void configure_connection(void* /*user_data*/, fuse_conn_info* connection) {
   // AUTO_INVAL_DATA drops cached pages when an attribute reply shows a new modification time.
   // DONT_MASK leaves the umask to the filesystem, which ignores it under a default ACL.
-  connection->want = connection->capable &
-                     (FUSE_CAP_ASYNC_READ | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA |
-                      FUSE_CAP_DONT_MASK | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS);
+  connection->want =
+      connection->capable &
+      (FUSE_CAP_ASYNC_READ | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA |
+       FUSE_CAP_DONT_MASK | FUSE_CAP_POSIX_ACL | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS);
   connection->max_write = kMaxFuseWriteBytes;
   // Readahead that waits for a page lock must not keep RELEASE or a write-back in the kernel's
   // queue.
@@ -75,16 +76,14 @@ void add_name_operations(fuse_lowlevel_ops& operations) {
 
 void add_attribute_operations(fuse_lowlevel_ops& operations) {
   operations.getattr = [](fuse_req_t request, fuse_ino_t node, fuse_file_info*) {
-    start_path_handler(&FuseAdapter::get_attributes, request, node);
+    FuseAdapter& adapter = get_adapter(request);
+    adapter.start_attribute_request(request, node, adapter.get_attributes(request, node));
   };
   operations.setattr = [](fuse_req_t request, fuse_ino_t node, struct stat* values, int field_mask,
                           fuse_file_info* file) {
     AttributeChanges changes = convert_to_attribute_changes(*values, field_mask, file != nullptr);
     changes.file = make_open_file(request, node, file != nullptr ? *file : fuse_file_info{});
     start_path_handler(&FuseAdapter::set_attributes, request, node, changes);
-  };
-  operations.access = [](fuse_req_t request, fuse_ino_t node, int mask) {
-    start_path_handler(&FuseAdapter::check_access, request, node, mask);
   };
   operations.readlink = [](fuse_req_t request, fuse_ino_t node) {
     start_handler(&FuseAdapter::read_link, request, node);

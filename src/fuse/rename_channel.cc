@@ -75,6 +75,8 @@ bool RenameChannel::answer_control_request(int device, ByteSpan request) {
     open_controls_.erase(handles_.at(handle));
     handles_.erase(handle);
     write_reply(device, header, 0);
+  } else if (header.opcode == FUSE_GETXATTR) {
+    write_reply(device, header, ENODATA);  // The permission check reads the ACL.
   } else {
     write_reply(device, header, header.opcode == FUSE_FLUSH ? 0 : EPERM);
   }
@@ -83,7 +85,7 @@ bool RenameChannel::answer_control_request(int device, ByteSpan request) {
 
 Task<Status> RenameChannel::rename_file(fuse_req_t request, NodeId control, RenameIoctl arguments) {
   const pid_t thread_id = get_thread_id(request);
-  const Credentials caller = get_credentials(request);
+  const Credentials caller = get_credentials(request, /*checked_inodes=*/{});
   const EntryName source{control & ~kControlBit, get_name(arguments.source_name)};
   const EntryName target{arguments.target_control_number, get_name(arguments.target_name)};
   for (const NodeId directory : {source.parent, target.parent}) {

@@ -264,8 +264,12 @@ Task<Status> RenameGuard::check_source_change(pid_t thread_id, const History& hi
     co_return {};
   }
   // Reporting a component of the walk to a parent as absent would be wrong.
-  if (is_match && (!has_directory_component(call, history.current.name) ||
-                   history.second_previous_node == history.current.parent)) {
+  // So would hiding the source, which only the parents distinguish from a target of the same name.
+  const bool may_be_source =
+      call.source.path.filename() == history.current.name && !call.source.parent_inode_number;
+  if (is_match && !may_be_source &&
+      (!has_directory_component(call, history.current.name) ||
+       history.second_previous_node == history.current.parent)) {
     hidden_target_count.add();
     co_return make_error(ENOENT);
   }

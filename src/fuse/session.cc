@@ -5,6 +5,8 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <cstring>
+
 #include "base/check.h"
 #include "base/counter.h"
 #include "fuse/kernel_protocol.h"
@@ -18,7 +20,9 @@ constexpr uint64_t kMaxRequestsBetweenPolls = 8;
 
 // libfuse 3.14 never sends these. Without the first, lookups in one directory are serialized.
 // Without the second, the kernel clears set-ID bits by a chmod that the caller may not perform.
-constexpr uint32_t kAddedInitFlags = FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV;
+// The third adds kSetxattrFlagClearSetgid.
+constexpr uint32_t kAddedInitFlags =
+    FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV | FUSE_SETXATTR_EXT;
 
 Counter request_count("fuse.requests");
 Counter wakeup_count("fuse.wakeups");
@@ -33,6 +37,22 @@ ssize_t write_reply(int device, iovec* parts, int part_count, void* /*user_data*
     reply->flags2 |= kInitFlag2AllowMmap;
   }
   return writev(device, parts, part_count);
+}
+
+// Converts the request in place to the layout without FUSE_SETXATTR_EXT, which libfuse expects.
+std::span<uint8_t> shorten_setxattr_request(std::span<uint8_t> request) {
+  constexpr size_t kExtensionBytes = sizeof(fuse_setxattr_in) - FUSE_COMPAT_SETXATTR_IN_SIZE;
+  ByteReader reader(request);
+  fuse_in_header header = *reader.read_struct<fuse_in_header>();
+  fuse_setxattr_in arguments = *reader.read_struct<fuse_setxattr_in>();
+  header.len -= kExtensionBytes;
+  if ((arguments.setxattr_flags & FUSE_SETXATTR_ACL_KILL_SGID) != 0) {
+    arguments.flags |= kSetxattrFlagClearSetgid;
+  }
+  request = request.subspan(kExtensionBytes);
+  std::memcpy(request.data(), &header, sizeof(header));
+  std::memcpy(&request[sizeof(header)], &arguments, FUSE_COMPAT_SETXATTR_IN_SIZE);
+  return request;
 }
 
 // Resumes after the coroutines that are ready now.
@@ -66,7 +86,8 @@ FuseSession::~FuseSession() {
 
 Status FuseSession::mount() {
   std::string program = "tandemfs";
-  std::string options = "-ofsname=tandemfs,subtype=tandemfs,nosuid,nodev,noatime";
+  std::string options =
+      "-ofsname=tandemfs,subtype=tandemfs,nosuid,nodev,noatime,default_permissions";
   if (geteuid() == 0) {
     options += ",allow_other";
   }
@@ -75,8 +96,10 @@ Status FuseSession::mount() {
   const fuse_lowlevel_ops operations = make_fuse_operations();
   session_ = fuse_session_new(&arguments, &operations, sizeof(operations), &*adapter_);
   fuse_opt_free_args(&arguments);
+  std::error_code error;
+  const std::filesystem::path canonical_path = std::filesystem::canonical(mount_point_, error);
   // libfuse prints the reason of a failure to stderr.
-  if (session_ == nullptr || fuse_session_mount(session_, mount_point_.c_str()) != 0) {
+  if (error || session_ == nullptr || fuse_session_mount(session_, mount_point_.c_str()) != 0) {
     return make_error(EIO, fmt::format("cannot mount FUSE on {}", mount_point_.string()));
   }
   const int device = fuse_session_fd(session_);
@@ -85,6 +108,7 @@ Status FuseSession::mount() {
       .read = [](int fd, void* buffer, size_t length, void*) { return read(fd, buffer, length); }};
   CHECK(fuse_session_custom_io(session_, &io, device) == 0);
   CHECK(fcntl(device, F_SETFL, O_NONBLOCK) == 0);
+  adapter_->attach_to_mount(session_, MountRoot(canonical_path));
   return notifier_.attach_to_session(device);
 }
 
@@ -122,9 +146,16 @@ void FuseSession::process_request(std::span<uint8_t> request) {
     return;
   }
   ByteReader reader(request);
-  is_answering_init = reader.read_struct<fuse_in_header>()->opcode == FUSE_INIT;
+  const uint32_t opcode = reader.read_struct<fuse_in_header>()->opcode;
+  is_answering_init = opcode == FUSE_INIT;
   if (is_answering_init) {
-    adapter_->use_kernel_features(request.subspan(sizeof(fuse_in_header)));
+    fuse_init_in init{};  // Older kernels send a shorter structure.
+    const ByteSpan body = request.subspan(sizeof(fuse_in_header));
+    std::memcpy(&init, body.data(), std::min(body.size(), sizeof(init)));
+    has_extended_setxattr_ = (init.flags & FUSE_SETXATTR_EXT) != 0;
+    adapter_->use_kernel_features(init);
+  } else if (opcode == FUSE_SETXATTR && has_extended_setxattr_) {
+    request = shorten_setxattr_request(request);
   }
   const fuse_buf buffer{.size = request.size(), .mem = request.data()};
   fuse_session_process_buf(session_, &buffer);

@@ -29,6 +29,7 @@ class FuseSession : boost::noncopyable {
   std::filesystem::path mount_point_;
   std::optional<FuseAdapter> adapter_;
   fuse_session* session_ = nullptr;
+  bool has_extended_setxattr_ = false;
 };
 
 }  // namespace tandemfs

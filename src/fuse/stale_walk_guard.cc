@@ -1,7 +1,6 @@
 #include "fuse/stale_walk_guard.h"
 
 #include "base/counter.h"
-#include "fs/permissions.h"
 #include "fuse/system_call.h"
 
 namespace tandemfs {
@@ -72,9 +71,7 @@ Task<bool> StaleWalkGuard::is_wrong(EntryCache::Entry entry) {
     co_return true;
   }
   file_system_.drop_references(child->id, 1);
-  const Result<Attributes> directory = co_await file_system_.get_attributes(parent_inode);
-  co_return child->id != entry.inode || !directory ||
-      !is_world_searchable(directory->mode, directory->access_acl);
+  co_return child->id != entry.inode;
 }
 
 }  // namespace tandemfs

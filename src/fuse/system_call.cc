@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/openat2.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -10,13 +11,12 @@
 #include <array>
 #include <bit>
 #include <climits>
-#include <fstream>
 #include <functional>
-#include <sstream>
 #include <thread>
 
 #include "base/counter.h"
 #include "fuse/blocking_call.h"
+#include "fuse/thread_files.h"
 
 namespace tandemfs {
 namespace {
@@ -48,42 +48,55 @@ std::filesystem::path read_path(pid_t thread_id, uint64_t address) {
   return path.substr(0, path.find_last_not_of('/') + 1);
 }
 
-SystemCall::Name read_name(pid_t thread_id, uint64_t directory_argument, uint64_t address) {
-  SystemCall::Name name{read_path(thread_id, address)};
-  const std::filesystem::path parent = name.path.parent_path();
-  if (std::ranges::all_of(parent, [](const std::filesystem::path& component) {
-        return component == "." || component == "..";
-      })) {
-    const auto directory = static_cast<int>(directory_argument);
-    const std::string path = fmt::format(
-        "/proc/{0}/task/{0}/{1}/{2}", thread_id,
-        directory == AT_FDCWD ? "cwd" : fmt::format("fd/{}", directory), parent.native());
-    // Must send no request: after SIGKILL, a thread that waits for its own daemon never exits.
-    struct statx status{};
-    if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) == 0) {
-      name.parent_inode_number = status.stx_ino;
+// Repeats the thread's walk to the parent of `path`. A symbolic link could lead the daemon
+// elsewhere.
+std::optional<uint64_t> find_parent_inode_number(pid_t thread_id, int directory,
+                                                 const std::filesystem::path& path) {
+  const std::string relative_start =
+      directory == AT_FDCWD ? "cwd" : fmt::format("fd/{}", directory);
+  const FileDescriptor start =
+      open_thread_file(thread_id, path.is_absolute() ? "root" : relative_start, O_PATH);
+  const std::filesystem::path parent_path = path.parent_path().relative_path();
+  const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_NO_SYMLINKS};
+  const FileDescriptor parent(
+      parent_path.empty() ? -1
+                          : static_cast<int>(syscall(SYS_openat2, start.get(), parent_path.c_str(),
+                                                     &how, sizeof(how))));
+  struct statx status{};
+  const int result = statx((parent_path.empty() ? start : parent).get(), "",
+                           AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status);
+  return result == 0 ? std::optional(status.stx_ino) : std::nullopt;
+}
+
+bool has_named_parent(const std::filesystem::path& path) {
+  return std::ranges::any_of(path.parent_path(), [](const std::filesystem::path& component) {
+    return component != "." && component != "..";
+  });
+}
+
+// `arguments` are those of renameat2.
+SystemCall decode_rename(pid_t thread_id, const Arguments& arguments) {
+  SystemCall call{Kind::kRename,
+                  static_cast<uint32_t>(arguments[4]),
+                  {read_path(thread_id, arguments[1])},
+                  {read_path(thread_id, arguments[3])}};
+  const bool has_equal_names = call.source.path.filename() == call.target.path.filename();
+  for (const auto& [name, directory] :
+       {std::pair{&call.source, arguments[0]}, {&call.target, arguments[2]}}) {
+    if (has_equal_names || !has_named_parent(name->path)) {
+      name->parent_inode_number =
+          find_parent_inode_number(thread_id, static_cast<int>(directory), name->path);
     }
   }
-  return name;
+  return call;
 }
 
 SystemCall decode_system_call(pid_t thread_id, int64_t number, const Arguments& arguments) {
-  const auto decode_rename = [&](uint32_t flags) {
-    return SystemCall{Kind::kRename, flags, read_name(thread_id, arguments[0], arguments[1]),
-                      read_name(thread_id, arguments[2], arguments[3])};
-  };
-  const auto decode_open = [&](uint64_t flags, size_t path_index) {
-    return SystemCall{Kind::kOpen, flags, {read_path(thread_id, arguments[path_index])}};
-  };
   switch (number) {
 #ifdef SYS_open  // Newer architectures have only the calls that take a directory descriptor.
     case SYS_rename:
-      return {Kind::kRename, 0, read_name(thread_id, AT_FDCWD, arguments[0]),
-              read_name(thread_id, AT_FDCWD, arguments[1])};
-    case SYS_open:
-      return decode_open(arguments[1], 0);
-    case SYS_creat:
-      return decode_open(O_WRONLY, 0);
+      return decode_rename(thread_id, {static_cast<uint64_t>(AT_FDCWD), arguments[0],
+                                       static_cast<uint64_t>(AT_FDCWD), arguments[1]});
     case SYS_mkdir:
     case SYS_mknod:
     case SYS_symlink:
@@ -95,21 +108,9 @@ SystemCall decode_system_call(pid_t thread_id, int64_t number, const Arguments& 
     case SYS_linkat:
       return {Kind::kCreation};
     case SYS_renameat:
-      return decode_rename(0);
+      return decode_rename(thread_id, {arguments[0], arguments[1], arguments[2], arguments[3]});
     case SYS_renameat2:
-      return decode_rename(arguments[4]);
-    case SYS_openat:
-      return decode_open(arguments[2], 1);
-    case SYS_openat2: {
-      SystemCall call = decode_open(0, 1);  // The flags are the first member of struct open_how.
-      read_memory(thread_id, arguments[2], &call.flags, sizeof(call.flags));
-      return call;
-    }
-    case SYS_connect:
-    case SYS_sendto:
-    case SYS_sendmsg:
-    case SYS_sendmmsg:
-      return {Kind::kSocketSend};
+      return decode_rename(thread_id, arguments);
     case SYS_bind:
     case SYS_fstat:
     case SYS_fchdir:
@@ -130,26 +131,30 @@ SystemCall decode_system_call(pid_t thread_id, int64_t number, const Arguments& 
   }
 }
 
+// Of the calls of a 32-bit program, translates only the renames on x86.
+std::optional<int64_t> find_native_number(const SystemCallRegisters& call) {
+  if (!call.is_32_bit) {
+    return call.number;
+  }
+#ifdef __x86_64__
+  // The numbers of <asm/unistd_32.h>, whose macros have the names of the native ones.
+  for (const auto& [number, native_number] :
+       {std::pair{38, SYS_rename}, {302, SYS_renameat}, {353, SYS_renameat2}}) {
+    if (call.number == number) {
+      return native_number;
+    }
+  }
+#endif
+  return std::nullopt;
+}
+
 SystemCall read_system_call(pid_t thread_id) {
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
-    std::string line;
-    std::getline(std::ifstream(fmt::format("/proc/{0}/task/{0}/syscall", thread_id)), line);
-    if (line != "running") {
-      std::istringstream fields(line);
-      int64_t number = 0;
-      if (!(fields >> number)) {
-        return {};
-      }
-      Arguments arguments{};
-      for (uint64_t& argument : arguments) {
-        fields >> std::hex >> argument;
-      }
-      uint64_t stack_pointer = 0;
-      uint64_t program_counter = 0;
-      fields >> stack_pointer >> program_counter;
-      // A 32-bit program has other call numbers. For an io_uring worker both values are 0.
-      const bool is_native = std::max(stack_pointer, program_counter) > UINT32_MAX;
-      return is_native ? decode_system_call(thread_id, number, arguments) : SystemCall();
+    if (const std::string text = read_thread_file(thread_id, "syscall");
+        text != kRunningThreadText) {
+      const auto call = parse_system_call_registers(text);
+      const auto number = call ? find_native_number(*call) : std::nullopt;
+      return number ? decode_system_call(thread_id, *number, call->arguments) : SystemCall();
     }
     std::this_thread::sleep_for(kPollInterval);
   }

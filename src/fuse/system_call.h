@@ -14,13 +14,12 @@ namespace tandemfs {
 
 struct SystemCall {
   enum class Kind : uint8_t {
-    // An io_uring worker, a 32-bit program, a thread outside the daemon's PID namespace, or one to
+    // An io_uring worker, most calls of a 32-bit program, a thread outside the daemon's PID
+    // namespace, or one to
     // which ptrace access is denied.
     kUnknown,
     kOther,
     kRename,
-    kOpen,
-    kSocketSend,  // connect, or a send to an address.
     // mkdir, mknod, symlink and link, which pass on ESTALE from the lookup of the new name.
     kCreation,
     kNotRestartable,  // bind, and calls that name an inode by its descriptor.
@@ -28,13 +27,14 @@ struct SystemCall {
 
   struct Name {
     std::filesystem::path path;  // Without trailing slashes.
-    // Set if the kernel reaches the parent without a lookup, as for a name with one component.
+    // Determined only if the kernel reaches the parent without a lookup, or both last components
+    // are equal.
     std::optional<uint64_t> parent_inode_number;
   };
 
   Kind kind = Kind::kUnknown;
-  uint64_t flags = 0;  // Of kRename and kOpen.
-  Name source;         // Of kRename, and the path of kOpen.
+  uint64_t flags = 0;  // Of kRename.
+  Name source;         // Of kRename.
   Name target;         // Of kRename.
 };
 

@@ -1,36 +1,27 @@
 #include "fuse/thread_progress.h"
 
-#include <fmt/format.h>
-
 #include <csignal>
-#include <fstream>
+#include <sstream>
 #include <utility>
+
+#include "fuse/thread_files.h"
 
 namespace tandemfs {
 namespace {
 
 constexpr Duration kMaxProcessingCpuTime = std::chrono::milliseconds(10);
 
-// Unlike "stat" and "syscall", these files take no lock that the thread's process can hold while it
-// waits for this daemon.
-std::ifstream open_thread_file(pid_t thread_id, std::string_view name) {
-  return std::ifstream(fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name));
-}
-
 // Returns 'R' if the state is unknown.
 char read_state(pid_t thread_id) {
-  constexpr std::string_view kPrefix = "State:\t";
-  std::ifstream status = open_thread_file(thread_id, "status");
-  for (std::string line; std::getline(status, line);) {
-    if (line.starts_with(kPrefix)) {
-      return line[kPrefix.size()];
-    }
-  }
-  return 'R';
+  const std::string status = read_thread_file(thread_id, "status");
+  const std::string_view state = find_status_value(status, "State");
+  return state.empty() ? 'R' : state.front();
 }
 
 }  // namespace
 
+// Unlike "stat" and "syscall", the files read here take no lock that the thread's process can hold
+// while it waits for this daemon.
 bool ThreadProgress::has_processed_reply(bool may_allocate) {
   if (kill(thread_id_, 0) != 0 && errno == ESRCH) {
     return true;
@@ -42,7 +33,7 @@ bool ThreadProgress::has_processed_reply(bool may_allocate) {
     return true;
   }
   int64_t cpu_time_ns = 0;
-  if (!(open_thread_file(thread_id_, "schedstat") >> cpu_time_ns)) {
+  if (!(std::istringstream(read_thread_file(thread_id_, "schedstat")) >> cpu_time_ns)) {
     return false;
   }
   const std::chrono::nanoseconds cpu_time(cpu_time_ns);

@@ -2,6 +2,7 @@
 
 #include "base/counter.h"
 #include "fuse/conversions.h"
+#include "fuse/kernel_protocol.h"
 #include "fuse/request.h"
 
 namespace tandemfs {
@@ -43,7 +44,11 @@ Task<Status> list_xattrs(FuseAdapter& adapter, fuse_req_t request, NodeId node,
 
 Task<Status> set_xattr(FuseAdapter& adapter, fuse_req_t request, NodeId node, std::string name,
                        std::optional<std::string> value, int flags) {
-  const Credentials caller = get_credentials(request);
+  Credentials caller = get_credentials(request);
+  if ((flags & kSetxattrFlagClearSetgid) != 0) {
+    flags &= ~kSetxattrFlagClearSetgid;
+    caller.has_supplementary_group = nullptr;
+  }
   CO_TRY(co_await adapter.get_file_system().set_xattr(caller, adapter.get_inode(node), name, value,
                                                       flags));
   co_return reply_with_success(request);
@@ -55,7 +60,9 @@ void add_xattr_operations(fuse_lowlevel_ops& operations) {
   operations.getxattr = [](fuse_req_t request, fuse_ino_t node, const char* name,
                            size_t buffer_bytes) {
     read_count.add();
-    start_path_handler(get_xattr, request, node, name, buffer_bytes);
+    FuseAdapter& adapter = get_adapter(request);
+    adapter.start_attribute_request(request, node,
+                                    get_xattr(adapter, request, node, name, buffer_bytes));
   };
   operations.listxattr = [](fuse_req_t request, fuse_ino_t node, size_t buffer_bytes) {
     start_path_handler(list_xattrs, request, node, buffer_bytes);

@@ -73,8 +73,7 @@ TEST_F(DifferentialTest, ResultsEqualThoseOfALocalFilesystem) {
   if (geteuid() != 0) {
     GTEST_SKIP() << "changing the user ID requires root";
   }
-  // By default, a FIFO needs more permission than on a local disk; see FifoPermissionTest.
-  start_cluster({.node_count = kNodeCount, .enabled_features = "one_way_fifos"});
+  start_cluster({.node_count = kNodeCount});
   if (const FileDescriptor probe = open_file(get_directory() / "probe", O_CREAT | O_WRONLY);
       fsetxattr(probe.get(), "trusted.a", "", 0, 0) != 0 ||
       fallocate(probe.get(), FALLOC_FL_ZERO_RANGE, 0, 1) != 0) {

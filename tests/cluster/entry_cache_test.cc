@@ -50,18 +50,15 @@ bool use_path(const Path& path, std::chrono::milliseconds duration) {
   return was_cached;
 }
 
-void wait_until_uncached(const Path& path, int directory = AT_FDCWD) {
-  while (is_cached(path, directory)) {
-    std::this_thread::sleep_for(1ms);
-  }
-}
+// is_cached cannot show this, because it also needs the attributes of each parent.
+void wait_for_entry_expiry() { std::this_thread::sleep_for(120ms); }
 
-// On return, a timeout of about `duration`, or of 100 ms if that is less, has just begun.
-void cache_path(const Path& path, std::chrono::milliseconds duration = 20ms) {
+// On return, a timeout has just begun for each component of `path`.
+void cache_path(const Path& path) {
   ASSERT_TRUE(wait_until([&] {
-    use_path(path, duration);
-    wait_until_uncached(path);
-    return try_stat(path) == 0 && is_cached(path);
+    use_path(path, 20ms);
+    wait_for_entry_expiry();
+    return use_path(path, 0ms) && is_cached(path);
   })) << path;
 }
 
@@ -79,7 +76,7 @@ std::jthread start_walker(std::vector<Path> paths) {
 class EntryCacheTest : public ClusterTest {
  protected:
   void SetUp() override {
-    start_cluster({.node_count = 3, .mounts_per_node = 2, .enabled_features = "directory_entries"});
+    start_cluster({.node_count = 3, .mounts_per_node = 2});
     local = get_mount(0);
     remote = get_mount(1);
     changing_mounts = {remote, local.string() + ".1", local};
@@ -115,7 +112,7 @@ class EntryCacheTest : public ClusterTest {
     // Last and without a path walk, so that node 2 holds this directory's root page and no other.
     EXPECT_EQ(get_errno(mknodat(remote_target_parent.get(), "other", S_IFREG | 0644, 0)), 0);
     pause_process("node-2");
-    std::this_thread::sleep_for(120ms);  // Every entry expires, so all get a new timeout together.
+    wait_for_entry_expiry();  // All entries then get a new timeout together.
     use_path(local / base / cached, 0ms);
     auto result = std::async(std::launch::async, [this, to = std::move(target_parent)] {
       return get_errno(renameat(source_parent.get(), "source", to.get(), "target"));
@@ -133,7 +130,7 @@ class EntryCacheTest : public ClusterTest {
   int next_tree_number_ = 0;
 };
 
-TEST_F(EntryCacheTest, OnlyBusyDirectoriesThatEveryoneMayReachAreCached) {
+TEST_F(EntryCacheTest, OnlyBusyDirectoriesAreCachedAndSkipNoPermissionCheck) {
   run_checked_command(
       {"sh", "-c", R"(cd "$0" && mkdir -p a/b && touch a/b/file && mv a c && rm -r c)", local});
   EXPECT_EQ(query_counter("node-0", "fs.entry_lock_requests"), 0);
@@ -143,12 +140,11 @@ TEST_F(EntryCacheTest, OnlyBusyDirectoriesThatEveryoneMayReachAreCached) {
   ASSERT_EQ(chmod((base / "private").c_str(), 0750), 0);
   run_checked_command({"setfacl", "-m", "u:1000:r", base / "acl"});
   cache_path(base / "public/inner");
-  cache_path(base / "private");
-  for (const char* name : {"public/file", "private/inner", "acl/inner"}) {
-    EXPECT_FALSE(use_path(base / name, 50ms)) << name;
+  EXPECT_FALSE(use_path(base / "public/file", 50ms));
+  for (const char* name : {"private/inner", "acl/inner"}) {
+    cache_path(base / name);
+    run_as_user(kUser, [&] { EXPECT_EQ(try_open(base / name, O_PATH), EACCES) << name; });
   }
-  ASSERT_EQ(chmod((remote / base.filename() / "private").c_str(), 0711), 0);
-  cache_path(base / "private/inner");
 }
 
 TEST_F(EntryCacheTest, NextLookupSeesEveryChangeOfACachedName) {
@@ -186,7 +182,7 @@ TEST_F(EntryCacheTest, NextLookupNeedsTheParentsCurrentSearchPermission) {
     const Path base = create_tree({"mode/inner", "acl/inner", "moved", "private"});
     const auto expect_denial = [&](const Path& cached, const Path& denied, auto change) {
       ASSERT_EQ(try_stat_as_user(local / base / cached), 0);
-      cache_path(local / base / cached, 100ms);
+      cache_path(local / base / cached);
       change();
       EXPECT_EQ(try_stat_as_user(local / base / denied), EACCES) << denied;
     };
@@ -208,7 +204,7 @@ TEST_F(EntryCacheTest, NoMountSeesAnOldNameAfterAnotherHasSeenTheNewOne) {
   for (uint64_t round = 0; round < select_size(30, 600); ++round) {
     const Path base = create_tree({"old"});
     const Path& mount = changing_mounts[round % changing_mounts.size()];
-    cache_path(local / base / "old", 5ms);
+    cache_path(local / base / "old");
     const std::jthread walker = start_walker({local / base / "old"});
     run_in_parallel(2, [&](size_t index) {
       if (index == 0) {
@@ -249,7 +245,7 @@ TEST_F(EntryCacheTest, ChangeFinishesAlthoughTheLastCallerSendsNoFurtherRequest)
     uint64_t confirmation_count = 0;
     ASSERT_TRUE(wait_until([&] {
       cache_path(local / base / "old");
-      wait_until_uncached("old", parent.get());
+      wait_for_entry_expiry();
       confirmation_count = query_counter("node-0", "fuse.replies_confirmed_by_procfs");
       const FileDescriptor directory(openat(parent.get(), "old", O_PATH | O_CLOEXEC));
       return is_cached("old", parent.get());
@@ -273,9 +269,9 @@ TEST_F(EntryCacheTest, TimeoutThatStartsLateDoesNotOutlastARename) {
   CPU_SET(sched_getcpu(), &one_cpu);
   for (uint64_t round = 0; round < select_size(8, 100); ++round) {
     const Path base = create_tree({"old"});
-    cache_path(local / base / "old", 50ms);
+    cache_path(local / base / "old");
     const FileDescriptor parent = open_file(local / base, O_PATH);
-    wait_until_uncached("old", parent.get());
+    wait_for_entry_expiry();
     pause_process("node-0");
     std::jthread caller([&] {
       const sched_param priority{};
@@ -304,7 +300,7 @@ TEST_F(EntryCacheTest, PausedNodeFollowsNoEntryPastItsLease) {
   const Path base = create_tree({"old/inner"});
   write_file(local / base / "old/file", "");
   const FileDescriptor inner = open_file(local / base / "old/inner", O_DIRECTORY);
-  cache_path(local / base / "old/inner", 100ms);
+  cache_path(local / base / "old/inner");
   pause_process("node-0");
   const auto start_call = [](auto call) { return std::async(std::launch::async, call); };
   // The node cannot tell these walks from walks after its lease, with jiffies that were late.
@@ -313,7 +309,11 @@ TEST_F(EntryCacheTest, PausedNodeFollowsNoEntryPastItsLease) {
   auto creation_result = start_call([&] { return try_open(old_path / "created", O_CREAT); });
   auto mkdir_result =
       start_call([&] { return get_errno(mkdir((old_path / "made").c_str(), 0755)); });
-  auto directory_result = start_call([&] { return try_stat(old_path / "inner"); });
+  auto directory_result = start_call([&] {
+    struct statx status{};
+    return get_errno(
+        statx(AT_FDCWD, (old_path / "inner").c_str(), AT_STATX_FORCE_SYNC, STATX_INO, &status));
+  });
   auto descriptor_result = start_call([&] { return get_status(inner).st_nlink; });
   auto relative_result = start_call([&] { return get_errno(mkdirat(inner.get(), "made", 0755)); });
 
@@ -336,9 +336,7 @@ TEST_F(EntryCacheTest, InvalidationKeepsMountsAndWorkingDirectories) {
   const Path base = create_tree({"outer/mounted", "outer/working"});
   const Path outer = local / base / "outer";
   run_in_parallel(1, [&](size_t) {
-    ASSERT_EQ(unshare(CLONE_NEWNS | CLONE_FS), 0);
-    ASSERT_EQ(mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr), 0);
-    ASSERT_EQ(mount("none", (outer / "mounted").c_str(), "tmpfs", 0, nullptr), 0);
+    mount_private_tmpfs(outer / "mounted");
     write_file(outer / "mounted/file", "data");
     ASSERT_EQ(chdir((outer / "working").c_str()), 0);
     cache_path(outer / "mounted");
@@ -378,16 +376,16 @@ TEST_F(EntryCacheTest, CachedDirectoryMovesIntoAFormerDescendant) {
     EXPECT_EQ(std::async(std::launch::async, move_outer).get(), EINVAL);
     ASSERT_EQ(try_rename(remote / base / "outer/inner", remote / base / "inner"), 0);
     if (variant == kIoUring) {
-      cache_path(outer, 100ms);
+      cache_path(outer);
       EXPECT_EQ(run_with_io_uring([&](io_uring_sqe* entry) {
                   io_uring_prep_mkdirat(entry, inner.get(), "made", 0755);
                 }),
                 0);
     }
-    cache_path(outer, 100ms);
+    cache_path(outer);
     // With kReverseExchange, this thread's latest lookup looks like that of a source.
     if (variant == kReverseExchange) {
-      wait_until_uncached(outer);
+      wait_for_entry_expiry();
       ASSERT_EQ(try_open(outer, O_PATH), 0);
       EXPECT_EQ(move_outer(), 0);
     } else {
@@ -465,6 +463,28 @@ TEST_F(EntryCacheTest, RandomMovesOfCachedDirectoriesFailExactlyIfTheyFormACycle
     }
   }
   EXPECT_GT(query_counter("node-0", "fuse.cached_entry_replies"), 0);
+}
+
+TEST_F(EntryCacheTest, NextStatSeesEveryChangeOfCachedAttributes) {
+  for (const Path& mount : changing_mounts) {
+    SCOPED_TRACE(mount);
+    const Path base = create_tree({"inner"});
+    const auto get_status_after = [&](auto change) {
+      cache_path(local / base / "inner");
+      EXPECT_EQ(change((mount / base).c_str()), 0);
+      return get_status(local / base);
+    };
+    const int64_t time_ns = get_modification_time_ns(local / base);
+    get_status_after([](const Path& path) { return try_write_file(path / "file", ""); });
+    EXPECT_GT(get_modification_time_ns(local / base), time_ns);
+    EXPECT_EQ(get_status_after([](const Path& path) {
+                return mkdir((path / "new").c_str(), 0);
+              }).st_nlink,
+              4);
+    EXPECT_EQ(get_status_after([](const char* path) { return chmod(path, 0777); }).st_mode,
+              S_IFDIR | 0777);
+  }
+  EXPECT_GT(query_counter("node-0", "fuse.cached_attribute_replies"), 0);
 }
 
 TEST_F(EntryCacheTest, ChangeWaitsForTheTimeoutIfTheInvalidationIsBlocked) {

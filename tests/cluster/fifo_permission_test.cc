@@ -1,8 +1,6 @@
 // The kernel opens a FIFO without a request. No route may lead a user to a pipe that it may not
 // use.
 
-#include <csignal>
-
 #include "cluster/hidden_callers.h"
 
 namespace tandemfs {
@@ -18,7 +16,6 @@ class FifoPermissionTest : public ClusterTest {
     if (geteuid() != 0) {
       GTEST_SKIP() << "changing the user ID requires root";
     }
-    signal(SIGPIPE, SIG_IGN);  // An isolated pipe has no reader.
   }
 
   static Path create_fifo(const Path& mount, mode_t mode, uid_t uid = 0) {
@@ -68,22 +65,25 @@ class FifoPermissionTest : public ClusterTest {
     return std::string(can_read ? "r" : "") + (can_write ? "w" : "");
   }
 
-  static void expect_only_full_access(const Path& mount, const std::vector<Opener>& routes) {
-    for (const mode_t mode : {0600, 0644, 0622, 0666}) {
+  static void expect_permitted_directions(const Path& mount, const std::vector<Opener>& routes) {
+    for (const auto& [mode, expected] :
+         {std::pair{0600, ""}, {0644, "r"}, {0622, "w"}, {0666, "rw"}}) {
       const Path path = create_fifo(mount, mode);
       for (size_t index = 0; index < routes.size(); ++index) {
-        EXPECT_EQ(find_usable_directions(path, routes[index]), mode == 0666 ? "rw" : "")
+        EXPECT_EQ(find_usable_directions(path, routes[index]), expected)
             << "mode " << std::oct << mode << ", route " << index;
       }
+      EXPECT_EQ(find_usable_directions(path, open_through_other_direction),
+                mode == 0666 ? "rw" : "")
+          << "mode " << std::oct << mode;
       EXPECT_EQ(unlink(path.c_str()), 0);
     }
   }
 };
 
-TEST_F(FifoPermissionTest, NoRouteOpensAFifoWithoutBothPermissions) {
+TEST_F(FifoPermissionTest, EveryRouteOpensExactlyThePermittedDirections) {
   start_cluster({.node_count = 1});
-  expect_only_full_access(get_mount(0),
-                          {open_directly, open_through_o_path, open_through_other_direction});
+  expect_permitted_directions(get_mount(0), {open_directly, open_through_o_path});
   const Path closed = create_fifo(get_mount(0), 0600);
   const Path owned = create_fifo(get_mount(0), 0400, kUser.uid);
   EXPECT_EQ(find_usable_directions(owned, open_directly), "r");
@@ -99,31 +99,21 @@ TEST_F(FifoPermissionTest, NoRouteOpensAFifoWithoutBothPermissions) {
   EXPECT_EQ(try_open(closed, kWriteFlags), 0) << "the owner has lost its pipe";
 }
 
-TEST_F(FifoPermissionTest, OneWayAccessNeedsAPlainOpenInThePermittedDirection) {
-  start_cluster({.node_count = 1, .enabled_features = "one_way_fifos"});
-  for (const auto& [mode, expected] : {std::pair{0600, ""}, {0644, "r"}, {0622, "w"}}) {
-    const Path path = create_fifo(get_mount(0), mode);
-    EXPECT_EQ(find_usable_directions(path, open_directly), expected);
-    EXPECT_EQ(find_usable_directions(path, open_through_o_path), "");
-  }
-}
-
-TEST_F(FifoPermissionTest, IoUringNeedsBothPermissions) {
+TEST_F(FifoPermissionTest, IoUringOpensExactlyThePermittedDirections) {
   if (!is_io_uring_permitted()) {
     GTEST_SKIP() << "io_uring is disabled";
   }
-  start_cluster({.node_count = 1, .enabled_features = "one_way_fifos"});
-  expect_only_full_access(get_mount(0), {open_through_io_uring});
+  start_cluster({.node_count = 1});
+  expect_permitted_directions(get_mount(0), {open_through_io_uring});
 }
 
-TEST_F(FifoPermissionTest, CallerOutsideTheNodesPidNamespaceNeedsBothPermissions) {
+TEST_F(FifoPermissionTest, CallerOutsideTheNodesPidNamespaceOpensExactlyThePermittedDirections) {
   if (!can_create_pid_namespace()) {
     GTEST_SKIP() << "cannot create a PID namespace";
   }
   start_cluster({.node_count = 1});
-  const ContainedNode node(get_config_path(), get_directory() / "contained", "one_way_fifos");
-  expect_only_full_access(node.get_mount(),
-                          {open_directly, open_through_o_path, open_through_other_direction});
+  const ContainedNode node(get_config_path(), get_directory() / "contained");
+  expect_permitted_directions(node.get_mount(), {open_directly, open_through_o_path});
 }
 
 }  // namespace

@@ -3,25 +3,49 @@
 // Callers that procfs does not show to the node as an ordinary thread in a system call.
 
 #include <liburing.h>
+#include <sched.h>
+#include <sys/mount.h>
+
+#include <boost/noncopyable.hpp>
 
 #include "cluster/local_cluster.h"
 
 namespace tandemfs {
 
-// Submits the operation that `prepare` describes, and returns its result or negated errno.
+class IoUring : boost::noncopyable {
+ public:
+  IoUring() {
+    if (const int result = io_uring_queue_init(1, &ring_, 0); result < 0) {
+      throw std::system_error(-result, std::generic_category(), "io_uring_queue_init");
+    }
+  }
+  ~IoUring() { io_uring_queue_exit(&ring_); }
+
+  // Submits the operation that `prepare` describes, and returns its result or negated errno.
+  int run_operation(const std::function<void(io_uring_sqe*)>& prepare) {
+    prepare(io_uring_get_sqe(&ring_));
+    io_uring_submit(&ring_);
+    io_uring_cqe* completion = nullptr;
+    while (io_uring_wait_cqe(&ring_, &completion) == -EINTR) {
+    }
+    const int result = completion->res;
+    io_uring_cqe_seen(&ring_, completion);
+    return result;
+  }
+
+ private:
+  io_uring ring_{};
+};
+
 inline int run_with_io_uring(const std::function<void(io_uring_sqe*)>& prepare) {
-  io_uring ring{};
-  if (const int result = io_uring_queue_init(1, &ring, 0); result < 0) {
-    throw std::system_error(-result, std::generic_category(), "io_uring_queue_init");
-  }
-  prepare(io_uring_get_sqe(&ring));
-  io_uring_submit(&ring);
-  io_uring_cqe* completion = nullptr;
-  while (io_uring_wait_cqe(&ring, &completion) == -EINTR) {
-  }
-  const int result = completion->res;
-  io_uring_queue_exit(&ring);
-  return result;
+  return IoUring().run_operation(prepare);
+}
+
+// Also gives the calling thread its own mount namespace and working directory.
+inline void mount_private_tmpfs(const Path& mount_point) {
+  ASSERT_EQ(unshare(CLONE_NEWNS | CLONE_FS), 0);
+  ASSERT_EQ(mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr), 0);
+  ASSERT_EQ(mount("none", mount_point.c_str(), "tmpfs", 0, nullptr), 0);
 }
 
 inline bool is_io_uring_permitted() {
@@ -36,12 +60,11 @@ inline bool can_create_pid_namespace() {
 // A further node in its own PID namespace, to which every caller has the thread ID 0.
 class ContainedNode {
  public:
-  ContainedNode(const Path& config_path, Path mount_point, const std::string& enabled_features = "")
-      : mount_point_(std::move(mount_point)) {
+  ContainedNode(const Path& config_path, Path mount_point) : mount_point_(std::move(mount_point)) {
     std::filesystem::create_directory(mount_point_);
     const dev_t parent_device = get_status(mount_point_).st_dev;
-    CommandLine command = make_tandemfs_command({"mount", mount_point_, "--config", config_path,
-                                                 "--id", "7", "--enable", enabled_features});
+    CommandLine command =
+        make_tandemfs_command({"mount", mount_point_, "--config", config_path, "--id", "7"});
     command.insert(command.begin(), {"sh", "-c", kScript, mount_point_});
     process_.emplace(command);
     EXPECT_TRUE(wait_until([&] { return get_status(mount_point_).st_dev != parent_device; }));

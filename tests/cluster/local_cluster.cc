@@ -115,7 +115,7 @@ void ClusterTest::start_cluster(const ClusterShape& shape) {
   run_checked_command(make_tandemfs_command(
       {"cluster", "up", directory_, "--nodes", std::to_string(shape.node_count), "--lock-servers",
        std::to_string(shape.lock_server_count), "--size", shape.volume_size, "--mounts-per-node",
-       std::to_string(shape.mounts_per_node), "--enable", shape.enabled_features}));
+       std::to_string(shape.mounts_per_node)}));
 }
 
 void ClusterTest::restart_processes() {

@@ -32,7 +32,6 @@ struct ClusterShape {
   uint64_t lock_server_count = 3;
   std::string volume_size = "64G";
   uint64_t mounts_per_node = 1;
-  std::string enabled_features;
 };
 
 class ClusterTest : public testing::Test {

@@ -147,8 +147,9 @@ TEST_F(PermissionsTest, ExecutionRequiresTheCallersExecuteBit) {
   std::filesystem::copy_file("/bin/true", get_mount(0) / "program");
   const auto run_with_mode = [&](mode_t mode) {
     EXPECT_EQ(chmod((get_mount(0) / "program").c_str(), mode), 0);
+    // setpriv itself keeps its capabilities until it has executed a program.
     return run_command({"setpriv", "--reuid", std::to_string(kUserId), "--regid",
-                        std::to_string(kPrimaryGroupId), "--clear-groups",
+                        std::to_string(kPrimaryGroupId), "--clear-groups", "env",
                         get_mount(1) / "program"});
   };
   EXPECT_EQ(run_with_mode(0711).exit_code, 0);

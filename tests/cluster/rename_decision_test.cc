@@ -79,10 +79,13 @@ class RenameDecisionTest : public ClusterTest {
     create_directories(remote / base / "from");
     create_directories(remote / base / "to");
     create(remote / source, race.source_type);
-    // The target's lookup waits for the lock that node 2 holds, and runs again after the rejoin.
-    write_file(get_mount(2) / base / "to/other", "");
     const FileDescriptor from = open_file(local / base / "from", O_PATH);
     const FileDescriptor to = open_file(local / base / "to", O_PATH);
+    // The target's lookup waits for the lock that node 2 holds, and runs again after the rejoin.
+    // A node keeps the lock of a directory that it has changed this many times in a row.
+    for (int count = 0; count < 16; ++count) {
+      write_file(get_mount(2) / base / "to" / std::to_string(count), "");
+    }
     pause_process("node-2");
     auto result = std::async(std::launch::async, [&] {
       const auto get_argument = [&](const Path& path) {
@@ -299,6 +302,12 @@ TEST_F(RenameDecisionTest, SourceIsNotMistakenForTheTargetOfAnEarlierLookup) {
   ASSERT_EQ(chmod((remote / "other/name").c_str(), 0600), 0);
   EXPECT_EQ(get_errno(renameat(from.get(), "name", to.get(), "name")), 0);
   EXPECT_EQ(read_file(remote / "to/name"), "from");
+
+  write_file(local / "from/name", "again");
+  const FileDescriptor latest(openat(other.get(), "name", O_PATH | O_CLOEXEC));
+  ASSERT_EQ(chmod((remote / "other/name").c_str(), 0644), 0);
+  const Path link = "/proc/self/fd/" + std::to_string(from.get());
+  EXPECT_EQ(try_rename(link / "name", link / "name"), 0);
 }
 
 TEST_F(RenameDecisionTest, CallerInAChildPidNamespaceGetsNoSpuriousError) {

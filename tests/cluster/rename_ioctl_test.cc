@@ -167,7 +167,9 @@ TEST_F(RenameIoctlTest, ForgedRequestPassesNoPermissionCheck) {
   create_tree(local / "tree");
   const Path base = local / "tree";
   create_directory(base / "closed/inner", 0777);
-  write_file(remote / "tree/closed/unseen", "");
+  create_directory(base / "revoked", 0700);
+  ASSERT_EQ(chown((base / "revoked").c_str(), kUser.uid, kUser.gid), 0);
+  write_file(remote / "tree/revoked/unseen", "");
   const auto expected_tree = describe_tree(remote);
   // Root holds the control file of the unreachable directory open.
   const FileDescriptor inner = open_control(base / "closed/inner");
@@ -179,6 +181,7 @@ TEST_F(RenameIoctlTest, ForgedRequestPassesNoPermissionCheck) {
     for (const char* name : {"open", "readable", "sticky"}) {
       get_status(base / name / "file");
     }
+    EXPECT_EQ(try_open(base / "closed" / kControlName, O_WRONLY), EACCES);
     EXPECT_EQ(try_open(base / "closed/inner" / kControlName, O_WRONLY), EACCES);
     EXPECT_EQ(forge_ioctl(open, "file", inner_number, "x"), -EBADF);
     EXPECT_EQ(forge_ioctl(inner, "file", open_number, "x"), -EBADF);
@@ -186,15 +189,20 @@ TEST_F(RenameIoctlTest, ForgedRequestPassesNoPermissionCheck) {
     EXPECT_EQ(forge_ioctl(open_file(base / "open", O_DIRECTORY), "file", open_number, "x"),
               -ENOTTY);
     for (const auto& [name, error] :
-         {std::pair{"closed", EACCES}, {"readable", EACCES}, {"sticky", EPERM}}) {
+         {std::pair{"revoked", EACCES}, {"readable", EACCES}, {"sticky", EPERM}}) {
       const FileDescriptor control = open_control(base / name);
-      const char* const source = name == std::string("closed") ? "unseen" : "file";
+      const bool is_revoked = name == std::string("revoked");
+      const char* const source = is_revoked ? "unseen" : "file";
+      if (is_revoked) {
+        ASSERT_EQ(chmod((remote / "tree/revoked").c_str(), 0600), 0);
+      }
       EXPECT_EQ(forge_ioctl(control, source, open_number, "x"), -error) << name;
       EXPECT_EQ(
           forge_ioctl(open, "file", get_status(control).st_ino, error == EPERM ? "file" : "x"),
           -error)
           << name;
     }
+    ASSERT_EQ(chmod((remote / "tree/revoked").c_str(), 0700), 0);
     for (const char* name : {"", "..", "../closed/inner/file"}) {
       EXPECT_EQ(forge_ioctl(open, name, open_number, "x"), -EINVAL) << name;
       EXPECT_EQ(forge_ioctl(open, "file", open_number, name), -EINVAL) << name;

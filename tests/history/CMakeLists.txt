@@ -12,12 +12,8 @@ add_test_program(history_checker tandemfs_history)
 # Eleven faults are one of each type.
 add_test(NAME history.EachFaultType
          COMMAND tandemfs-history run --faults 11 --nodes 4 --rate 250 --require-counters
-                 fs.absorbed_renames,fs.rename_target_fetches)
-add_test(NAME history.DirectoryEntries
-         COMMAND tandemfs-history run --faults 11 --nodes 4 --rate 250 --require-counters
-                 fs.contended_entry_locks --setting "enable = 'directory_entries'")
-set_tests_properties(history.EachFaultType history.DirectoryEntries
-                     PROPERTIES LABELS history TIMEOUT 900 SKIP_RETURN_CODE 77)
+                 fs.absorbed_renames,fs.rename_target_fetches,fs.contended_entry_locks)
+set_tests_properties(history.EachFaultType PROPERTIES LABELS history TIMEOUT 900 SKIP_RETURN_CODE 77)
 
 # The renames that bypass the kernel's mutex, across a crash and a rejoin.
 set(rename_faults run --faults 2 --fault-types node-kill,node-stop --nodes 3 --rate 250)

@@ -42,7 +42,7 @@ class EntryLockTest : public FileSystemTest {
   bool is_cached = false;
 };
 
-TEST_F(EntryLockTest, ChangesOfTheNameOrTheSearchPermissionWaitForEveryHolder) {
+TEST_F(EntryLockTest, ChangesOfTheNameTheOwnerOrTheSearchPermissionWaitForEveryHolder) {
   for (const uint32_t holder : {0, 1}) {
     const InodeId parent = create_directory(0, root, std::to_string(holder));
     const auto expect_wait = [&](const auto& change) {
@@ -50,8 +50,7 @@ TEST_F(EntryLockTest, ChangesOfTheNameOrTheSearchPermissionWaitForEveryHolder) {
       ASSERT_TRUE(lookup(holder, parent, "name"));
       cache_entry(holder, directory);
       EXPECT_EQ(snapshot->parent_number, parent.number);
-      EXPECT_TRUE(snapshot->is_world_searchable);
-      ASSERT_TRUE(set_attributes(0, directory, {.mode = 0711, .uid = 5, .access_time_ns = 1}));
+      ASSERT_TRUE(set_attributes(0, directory, {.mode = 0711, .access_time_ns = 1}));
       ASSERT_TRUE(create(0, directory, "file") && unlink(0, directory, "file"));
       EXPECT_TRUE(is_cached);
       EXPECT_TRUE(change(directory));
@@ -62,6 +61,7 @@ TEST_F(EntryLockTest, ChangesOfTheNameOrTheSearchPermissionWaitForEveryHolder) {
     expect_wait([&](InodeId) { return rename(0, parent, "other", parent, "name"); });
     expect_wait([&](InodeId) { return remove_directory(0, parent, "name"); });
     expect_wait([&](InodeId directory) { return set_attributes(0, directory, {.mode = 0750}); });
+    expect_wait([&](InodeId directory) { return set_attributes(0, directory, {.uid = 5}); });
   }
 }
 

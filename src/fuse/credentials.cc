@@ -1,0 +1,71 @@
+#include "fuse/credentials.h"
+
+#include <algorithm>
+#include <iterator>
+#include <sstream>
+
+#include "base/counter.h"
+#include "fuse/thread_files.h"
+
+namespace tandemfs {
+namespace {
+
+constexpr size_t kFileSystemUidIndex = 3;  // In the line "Uid".
+
+Counter group_lookup_count("fuse.supplementary_group_lookups");
+
+struct Privileges {
+  std::vector<uint32_t> supplementary_groups;
+  bool has_capabilities = false;
+};
+
+std::vector<uint32_t> parse_ids(std::string_view text) {
+  std::istringstream stream{std::string(text)};
+  return {std::istream_iterator<uint32_t>(stream), {}};
+}
+
+// Returns nullopt if procfs does not show the thread, or shows other credentials than those of its
+// request, as for an io_uring worker, overlayfs and access(2) in a set-user-ID program.
+std::optional<Privileges> read_privileges(pid_t thread_id, uid_t uid) {
+  group_lookup_count.add();
+  const std::string status = read_thread_file(thread_id, "status");
+  const std::vector<uint32_t> uids = parse_ids(find_status_value(status, "Uid"));
+  if (status.starts_with("Name:\tiou-") || uids.size() <= kFileSystemUidIndex ||
+      uids[kFileSystemUidIndex] != uid) {
+    return std::nullopt;
+  }
+  return Privileges{
+      parse_ids(find_status_value(status, "Groups")),
+      find_status_value(status, "CapEff").find_first_not_of('0') != std::string_view::npos};
+}
+
+}  // namespace
+
+Credentials get_credentials(fuse_req_t request) {
+  const fuse_ctx& context = *fuse_req_ctx(request);
+  const pid_t thread_id = context.pid;
+  const uid_t uid = context.uid;
+  Credentials caller{.uid = uid, .gid = context.gid, .umask = context.umask};
+  caller.has_supplementary_group = [=](uint32_t gid) -> std::optional<bool> {
+    if (const auto privileges = read_privileges(thread_id, uid)) {
+      return std::ranges::count(privileges->supplementary_groups, gid) != 0;
+    }
+    return std::nullopt;
+  };
+  caller.is_kernel_check_final = [=](InodeId) {
+    const auto privileges = read_privileges(thread_id, uid);
+    return !privileges || privileges->has_capabilities;
+  };
+  return caller;
+}
+
+Credentials get_credentials(fuse_req_t request, std::array<InodeId, 4> checked_inodes) {
+  Credentials caller = get_credentials(request);
+  caller.is_kernel_check_final = [=, is_final =
+                                         std::move(caller.is_kernel_check_final)](InodeId inode) {
+    return std::ranges::count(checked_inodes, inode) != 0 && is_final(inode);
+  };
+  return caller;
+}
+
+}  // namespace tandemfs

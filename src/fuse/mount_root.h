@@ -1,0 +1,25 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/file_descriptor.h"
+
+namespace tandemfs {
+
+// Leads the daemon's helper threads to the root of one of its mounts. It keeps no descriptor, which
+// would make umount fail.
+class MountRoot {
+ public:
+  MountRoot() = default;
+  // Requires a canonical `mount_point`, whose walk sends no request, and the topmost mount on it.
+  explicit MountRoot(const std::filesystem::path& mount_point);
+
+  // Returns an O_PATH descriptor, which is empty if the mount point no longer leads to the mount.
+  FileDescriptor open_root() const;
+
+ private:
+  std::filesystem::path mount_point_;
+  dev_t device_ = 0;
+};
+
+}  // namespace tandemfs

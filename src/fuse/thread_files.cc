@@ -1,0 +1,61 @@
+#include "fuse/thread_files.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+namespace tandemfs {
+namespace {
+
+bool is_procfs_of_own_namespace() {
+  std::error_code error;
+  return std::filesystem::read_symlink("/proc/self", error) == std::to_string(getpid());
+}
+
+}  // namespace
+
+FileDescriptor open_thread_file(pid_t thread_id, std::string_view name, int flags) {
+  static const bool kIsUsable = is_procfs_of_own_namespace();
+  if (!kIsUsable || thread_id == 0) {
+    return FileDescriptor();
+  }
+  const std::string path = fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name);
+  return FileDescriptor(open(path.c_str(), flags | O_CLOEXEC));
+}
+
+std::string read_thread_file(const FileDescriptor& file) {
+  std::string content;
+  char buffer[4096];
+  for (ssize_t byte_count = sizeof(buffer); file && byte_count == sizeof(buffer);) {
+    byte_count = pread(file.get(), buffer, sizeof(buffer), std::ssize(content));
+    content.append(buffer, std::max<ssize_t>(byte_count, 0));
+  }
+  return content;
+}
+
+std::string read_thread_file(pid_t thread_id, std::string_view name) {
+  return read_thread_file(open_thread_file(thread_id, name));
+}
+
+std::string_view find_status_value(std::string_view status, std::string_view key) {
+  const std::string prefix = fmt::format("\n{}:\t", key);
+  const size_t index = status.find(prefix);
+  status.remove_prefix(index == std::string_view::npos ? status.size() : index + prefix.size());
+  return status.substr(0, status.find('\n'));
+}
+
+std::optional<SystemCallRegisters> parse_system_call_registers(const std::string& text) {
+  char* position = nullptr;
+  SystemCallRegisters registers{std::strtoll(text.c_str(), &position, 10)};
+  for (uint64_t& argument : registers.arguments) {
+    argument = std::strtoull(position, &position, 16);
+  }
+  const uint64_t stack_pointer = std::strtoull(position, &position, 16);
+  const uint64_t program_counter = std::strtoull(position, &position, 16);
+  registers.is_32_bit = std::max(stack_pointer, program_counter) <= UINT32_MAX;
+  return program_counter != 0 ? std::optional(registers) : std::nullopt;
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,37 @@
+#pragma once
+
+// The files of /proc/TID, for a thread that has sent a request.
+
+#include <fcntl.h>
+
+#include <array>
+#include <optional>
+#include <string>
+
+#include "base/file_descriptor.h"
+
+namespace tandemfs {
+
+// Returns an empty descriptor on failure, and if /proc belongs to another PID namespace.
+FileDescriptor open_thread_file(pid_t thread_id, std::string_view name, int flags = O_RDONLY);
+
+// These return the current content, which is empty on failure.
+std::string read_thread_file(const FileDescriptor& file);
+std::string read_thread_file(pid_t thread_id, std::string_view name);
+
+// Returns the value of the line `key` in the content of "status", or an empty string.
+std::string_view find_status_value(std::string_view status, std::string_view key);
+
+// The content of "syscall" until the thread has begun to wait.
+inline constexpr std::string_view kRunningThreadText = "running\n";
+
+struct SystemCallRegisters {
+  int64_t number = 0;
+  std::array<uint64_t, 6> arguments{};
+  bool is_32_bit = false;  // Such a program has other call numbers.
+};
+
+// Parses the content of "syscall". Returns nullopt for an io_uring worker or a kernel thread.
+std::optional<SystemCallRegisters> parse_system_call_registers(const std::string& text);
+
+}  // namespace tandemfs
