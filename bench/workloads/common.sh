@@ -3,12 +3,15 @@
 #
 # TANDEMFS is the program (default: build/tandemfs), and TMPDIR where the image goes. BENCH_TIMEOUT
 # limits each run of the benchmark, with its preparation and verification (default: 300 s).
+# GENERATOR is the program that runs the benchmark, so that two builds can get the same load.
 
 set -euo pipefail
 
 tandemfs=${TANDEMFS:-$(dirname "${BASH_SOURCE[0]}")/../../build/tandemfs}
 work_directory=$(mktemp -d "${TMPDIR:-/var/tmp}/tandemfs-bench.XXXXXX")
 cluster=$work_directory/cluster
+chmod 755 "$work_directory"
+cp "${GENERATOR:-$tandemfs}" "$work_directory/generator"
 
 stop_cluster() {
   if [[ -d $cluster ]]; then
@@ -25,6 +28,7 @@ restart_cluster() {
     rm -rf --one-file-system "${cluster:?}/mnt"
   fi
   "$tandemfs" cluster up "$cluster" --nodes "$@" >/dev/null
+  chmod 777 "$cluster/mnt/0"
   mounts=$(printf '%s\n' "$cluster"/mnt/* | sort -V | paste -sd,)
 }
 
@@ -42,21 +46,28 @@ select_rename_method() {
   case $1 in
     plain) ;;
     mounts) mount_count=$2 ;;
-    ioctl) preload_library=$(realpath "$(dirname "$tandemfs")/libtandemfs-preload.so") ;;
+    ioctl)
+      preload_library=$work_directory/libtandemfs-preload.so
+      cp "$(dirname "$tandemfs")/libtandemfs-preload.so" "$preload_library"
+      ;;
     *) echo "unknown method $1" >&2 && exit 2 ;;
   esac
   method_options=(--mounts-per-node "$mount_count")
 }
 
-# Prints the sum of each counter over the nodes, or over the daemons of COUNTER_ROLE, and
-# their CPU time, as lines of NAME=VALUE.
+# Prints the sum of each counter over the nodes, or over the daemons whose names start with
+# COUNTER_ROLE, and their CPU time, as lines of NAME=VALUE.
 read_counters() {
-  local pid_file log line_count
-  for pid_file in "$cluster/run/${COUNTER_ROLE:-node}"-*.pid; do
+  local pid_file log
+  local -A line_counts
+  # All daemons are signalled before any is awaited, so that their counters are of one moment.
+  for pid_file in "$cluster/run/${COUNTER_ROLE-node}"*.pid; do
+    line_counts[$pid_file]=$(grep -c counters: "$cluster/log/$(basename "$pid_file" .pid).log" || true)
+  done
+  cat "${!line_counts[@]}" | xargs kill -USR1
+  for pid_file in "${!line_counts[@]}"; do
     log=$cluster/log/$(basename "$pid_file" .pid).log
-    line_count=$(grep -c counters: "$log" || true)
-    kill -USR1 "$(<"$pid_file")"
-    until (($(grep -c counters: "$log") > line_count)); do sleep 0.01; done
+    until (($(grep -c counters: "$log") > ${line_counts[$pid_file]})); do sleep 0.01; done
     grep counters: "$log" | tail -n 1 | tr ' ' '\n'
     awk '{print "cpu_us=" int($1 / 1000)}' "/proc/$(<"$pid_file")/schedstat"
   done | awk -F= 'NF == 2 {sum[$1] += $2} END {for (name in sum) printf "%s=%.0f\n", name, sum[name]}'
@@ -73,7 +84,7 @@ print_counts() {
         count["fuse.requests"],
         count["lock.client.requests"] + count["lock.client.snapshot_reads"] \
           + count["lock.client.length_queries"],
-        count["block.client.requests"], count["journal.records"], count["net.recv_calls"],
+        count["block.client.requests"], count["journal.durable_writes"], count["net.recv_calls"],
         count["cpu_us"]
       if (prints_all) {
         for (name in count) if (count[name] >= 0.001) printf "%s=%.3f\n", name, count[name] | "sort | xargs"
@@ -88,10 +99,16 @@ measure_seconds() {
   awk -v start="$start_time" -v end="$EPOCHREALTIME" 'BEGIN {printf "%.3f", end - start}'
 }
 
+# Root passes every permission check without work, so it generates no load.
+run_as_generator() {
+  if ((EUID == 0)); then setpriv --reuid nobody --regid nogroup --clear-groups "$@"; else "$@"; fi
+}
+
 # run_bench OPTION... prints the JSON result of the delivery benchmark.
 run_bench() {
-  LD_PRELOAD=${preload_library:-} timeout --verbose --signal=KILL "${BENCH_TIMEOUT:-300}" \
-    "$tandemfs" bench --mounts "$mounts" --quiet --json "$@"
+  run_as_generator timeout --verbose --signal=KILL "${BENCH_TIMEOUT:-300}" \
+    env LD_PRELOAD="${preload_library:-}" "$work_directory/generator" bench --mounts "$mounts" \
+    --quiet --json "$@"
 }
 
 # report_deliveries LABEL OPTION... prints the rate, the latency and the work for each delivery. The

@@ -26,8 +26,9 @@ Status validate_options(const BenchOptions& options) {
                         fmt::format("--unmeasured-mounts has {:?}, and --mounts does not", mount));
     }
   }
-  if (workload.directory.find('/') != std::string::npos || workload.directory == "..") {
-    return make_error(EINVAL, "--directory must be one name, which is created in the mount");
+  if (workload.directory.starts_with('/') ||
+      ("/" + workload.directory + "/").find("/../") != std::string::npos) {
+    return make_error(EINVAL, "--directory must be a relative path within the mount");
   }
   if (workload.layout == Layout::kRace &&
       (workload.deliver_by_link || options.consumers_per_mount > 0)) {

@@ -85,7 +85,9 @@ std::string Workload::format_path(std::string_view subdirectory, uint64_t id) co
                      name_prefix_, id);
 }
 
-std::string Workload::get_temporary_path(uint64_t id) const { return format_path("tmp", id); }
+std::string Workload::get_temporary_path(uint64_t id) const {
+  return format_path("tmp", id) + ".tmp";
+}
 
 std::string Workload::get_delivered_path(uint64_t id) const {
   return format_path("new", get_name_id(id));
