@@ -9,11 +9,16 @@ add_dependencies(tandemfs-history tandemfs)
 
 add_test_program(history_checker tandemfs_history)
 
-# Eleven faults are one of each type.
+# Twelve faults are one of each type.
 add_test(NAME history.EachFaultType
-         COMMAND tandemfs-history run --faults 11 --nodes 4 --rate 250 --require-counters
+         COMMAND tandemfs-history run --faults 12 --nodes 4 --rate 250 --require-counters
                  fs.absorbed_renames,fs.rename_target_fetches,fs.contended_entry_locks)
-set_tests_properties(history.EachFaultType PROPERTIES LABELS history TIMEOUT 900 SKIP_RETURN_CODE 77)
+# Faults that fence a node which survives, so that nothing that has returned may be undone.
+add_test(NAME history.FencedSurvivors
+         COMMAND tandemfs-history run --faults 10 --nodes 3 --rate 250 --fault-types
+                 node-stop,block-kill,block-term)
+set_tests_properties(history.EachFaultType history.FencedSurvivors
+                     PROPERTIES LABELS history TIMEOUT 900 SKIP_RETURN_CODE 77)
 
 # The renames that bypass the kernel's mutex, across a crash and a rejoin.
 set(rename_faults run --faults 2 --fault-types node-kill,node-stop --nodes 3 --rate 250)

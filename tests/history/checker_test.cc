@@ -1,102 +1,7 @@
-// Each test builds a small history, and states the rules that the checker must find violated.
-
-#include "history/checker/checker.h"
-
-#include <gtest/gtest.h>
-
-#include <set>
-#include <sstream>
+#include "history/checker_fixture.h"
 
 namespace tandemfs::history {
 namespace {
-
-using Rules = std::set<std::string>;
-
-constexpr uint32_t kNodeCount = 3;
-constexpr uint64_t kGroup = 1;
-constexpr uint64_t kUnrelatedGroup = 99;
-const Rules kNotLinearizable = {"linearizable"};
-
-class Checker : public testing::Test {
- protected:
-  // The node and the interval of an operation, in milliseconds.
-  struct Call {
-    uint32_t node;
-    Time start_ms;
-    Time end_ms;
-    int error = 0;
-  };
-
-  void add_record(Call call, Record record) {
-    record.start = call.start_ms * kMillisecond;
-    record.duration_us = (call.end_ms - call.start_ms) * 1000;
-    record.error = call.error;
-    records[call.node].push_back(record);
-  }
-
-  uint64_t add_delivery(Call call, uint8_t name = 0, Kind kind = Kind::kDeliver,
-                        WriteProgress progress = kSynced, uint64_t group = kGroup) {
-    const uint64_t file_id = make_file_id(call.node, records[call.node].size());
-    add_record({call.node, call.start_ms - 1, call.start_ms},
-               {.kind = Kind::kWriteTemporary, .source = progress, .value = file_id});
-    add_record(call, {.kind = kind, .target = name, .key = group, .value = file_id});
-    return file_id;
-  }
-
-  // File id 0 stands for ENOENT.
-  void add_read(Call call, uint8_t name, uint64_t file_id) {
-    call.error = file_id == 0 ? ENOENT : call.error;
-    add_record(call, {.kind = Kind::kRead, .target = name, .key = kGroup, .value = file_id});
-  }
-  void add_move(Call call, uint8_t source, uint8_t target) {
-    add_record(call, {.kind = Kind::kMove, .source = source, .target = target, .key = kGroup});
-  }
-  void add_unlink(Call call) { add_record(call, {.kind = Kind::kUnlink, .key = kGroup}); }
-  void add_session(uint32_t node, Time time_ms) {
-    add_record({node, time_ms, time_ms}, {.kind = Kind::kSession});
-  }
-  void add_audit(std::optional<uint64_t> temporary_file_id = {}, uint64_t tree_mask = 0b111111) {
-    add_record({0, 90'000, 90'010}, {.kind = Kind::kAudit, .value = tree_mask});
-    if (temporary_file_id) {
-      add_record({0, 90'001, 90'002}, {.kind = Kind::kSeeTemporary, .value = *temporary_file_id});
-    }
-  }
-  void add_stat(Call call, uint64_t mtime) {
-    add_record(call, {.kind = Kind::kStatDirectory, .key = kPolledKeyBase, .value = mtime});
-  }
-  void add_directory_move(Call call, uint64_t source_path, uint64_t target_path) {
-    add_record(call, {.kind = Kind::kMoveDirectory, .key = source_path, .value = target_path});
-  }
-
-  // Every node also completes an unrelated delivery at 20 s, which ends its recovery.
-  Verdict get_verdict() {
-    const auto original_records = records;
-    std::vector<Log> logs;
-    for (uint32_t node = 0; node < kNodeCount; ++node) {
-      add_delivery({node, 20'000, 20'001}, 0, Kind::kDeliver, kSynced, kUnrelatedGroup);
-      logs.push_back({node, kNodeCount, records[node]});
-    }
-    records = original_records;
-    std::optional<std::vector<Fault>> parsed_faults;
-    if (faults) {
-      std::istringstream input(*faults);
-      parsed_faults = parse_faults(input).value();
-    }
-    return check_history(History::merge_logs(logs, parsed_faults, options).value());
-  }
-
-  Rules find_violated_rules() {
-    Rules rules;
-    for (const Violation& violation : get_verdict().violations) {
-      rules.insert(violation.rule);
-    }
-    return rules;
-  }
-
-  std::array<std::vector<Record>, kNodeCount> records;
-  std::optional<std::string> faults = "";
-  CheckOptions options;
-};
 
 TEST_F(Checker, RaceHasOneWinnerForAllReaders) {
   const uint64_t first = add_delivery({0, 10, 20});
@@ -186,7 +91,7 @@ TEST_F(Checker, DetectsAcknowledgedDeliveryLostInACrash) {
   EXPECT_EQ(find_violated_rules(), kNotLinearizable);
 }
 
-TEST_F(Checker, UnlinkMayVanishOnlyInAFaultAndOnlyIfNoOtherNodeSawIt) {
+TEST_F(Checker, UnlinkMayVanishOnlyInACrashAndOnlyIfNoOtherNodeSawIt) {
   const uint64_t file = add_delivery({1, 10, 11});
   add_unlink({0, 20, 21});
   add_read({0, 22, 23}, 0, 0);
@@ -198,26 +103,104 @@ TEST_F(Checker, UnlinkMayVanishOnlyInAFaultAndOnlyIfNoOtherNodeSawIt) {
   EXPECT_EQ(find_violated_rules(), kNotLinearizable);
 }
 
-TEST_F(Checker, UnlinkMustSurviveAFaultAfterTheCommitWindow) {
+TEST_F(Checker, UnlinkMustSurviveACrashIfNoFaultStartsInTheCommitWindow) {
   const uint64_t file = add_delivery({1, 10, 11});
   add_unlink({0, 20, 21});
+  add_read({0, 1050, 1051}, 0, 0);
   add_read({1, 2000, 4500}, 0, file);
-  faults = "0.9 5 stop node-0\n3 3 fence node-0";
+  add_session(0, 6000);
+  faults = "0.9 5 partition node-0\n3 3 fence node-0";
   EXPECT_EQ(find_violated_rules(), Rules{});
-  faults = "1.1 5 stop node-0\n3 3 fence node-0";
+  faults = "1.1 5 partition node-0\n3 3 fence node-0";
   EXPECT_EQ(find_violated_rules(), kNotLinearizable);
 }
 
-TEST_F(Checker, OnlyAFencedNodeMayApplyAnUnlinkLate) {
+TEST_F(Checker, NoFaultThatItsNodeSurvivesMayHideAnUnlink) {
   const uint64_t file = add_delivery({1, 10, 11});
   add_unlink({0, 20, 21});
   add_read({1, 40, 2500}, 0, file);
-  add_read({1, 2800, 2801}, 0, 0);
-  faults = "0.03 2.7 partition node-0";
-  EXPECT_EQ(find_violated_rules(), Rules{});
-  faults = "0.03 2.7 kill node-0";
+  add_delivery({0, 5000, 5001}, 1);
+  add_session(0, 6000);
+  for (const char* fault : {"partition node-0", "stop node-0", "kill block", "stop block"}) {
+    faults = std::string("0.03 2.7 ") + fault;
+    EXPECT_EQ(find_violated_rules(), kNotLinearizable) << fault;
+  }
+}
+
+TEST_F(Checker, UnlinkThatACrashUndidIsNotAppliedLate) {
+  faults = "0.03 2.7 partition node-0\n2.9 3 kill node-0";
+  const uint64_t file = add_delivery({1, 10, 11});
+  add_unlink({0, 20, 21});
   add_session(0, 3000);
+  add_read({1, 40, 2500}, 0, file);
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  add_read({1, 2800, 2801}, 0, 0);
   EXPECT_EQ(find_violated_rules(), kNotLinearizable);
+}
+
+TEST_F(Checker, NoReplaceFailsExactlyIfBothNamesExist) {
+  add_delivery({0, 10, 11});
+  add_record({1, 20, 21}, {.kind = Kind::kMoveNoReplace, .target = 2, .key = kGroup});
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  records[1].back().error = EEXIST;
+  EXPECT_EQ(find_violated_rules(), kNotLinearizable);
+  add_delivery({0, 12, 13}, 2);
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  records[1].back().error = 0;
+  EXPECT_EQ(find_violated_rules(), kNotLinearizable);
+  records[1].back().error = EEXIST;
+  add_unlink({0, 14, 15});
+  EXPECT_EQ(find_violated_rules(), kNotLinearizable);
+}
+
+TEST_F(Checker, ExchangeNeedsBothNamesAndSwapsThemAtOnce) {
+  const uint64_t first = add_delivery({0, 10, 11});
+  add_record({1, 20, 30, ENOENT}, {.kind = Kind::kExchange, .target = 2, .key = kGroup});
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  records[1].back().error = 0;
+  EXPECT_EQ(find_violated_rules(), kNotLinearizable);
+  add_delivery({0, 12, 13}, 2);
+  add_read({2, 21, 22}, 2, first);
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  add_read({2, 23, 24}, 0, first);
+  EXPECT_EQ(find_violated_rules(), kNotLinearizable);
+}
+
+TEST_F(Checker, RenameOfAClosedFileMustNotFailOnAFencedNode) {
+  faults = "0.02 2.9 stop node-0";
+  const uint64_t file = add_delivery({0, 20, 3000, EIO}, 0, Kind::kDeliver, kCreated);
+  add_record({0, 19, 20}, {.kind = Kind::kClose, .value = file});
+  add_record({0, 3001, 3002, ENOENT}, {.kind = Kind::kRemoveTemporary, .value = file});
+  EXPECT_EQ(find_violated_rules(),
+            (Rules{"errno (EIO from deliver)", "errno (ENOENT from remove-temporary)"}));
+}
+
+TEST_F(Checker, ClosedFileVanishesOnlyInACrash) {
+  faults = "0.008 2.9 stop node-1";
+  const uint64_t file = make_file_id(1, 1000);
+  add_record({1, 5, 6}, {.kind = Kind::kWriteTemporary, .source = kCreated, .value = file});
+  add_record({1, 6, 7}, {.kind = Kind::kClose, .value = file});
+  add_audit();
+  EXPECT_EQ(find_violated_rules(), Rules{"fsync"});
+  add_session(1, 3000);
+  EXPECT_EQ(find_violated_rules(), Rules{});
+}
+
+TEST_F(Checker, FatalErrorNeedsAKilledBlockServerAndAnotherFaultOfItsNode) {
+  faults = "1 2 kill block\n1 4 stop node-0\n5 5 fatal node-0";
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  for (const char* insufficient_faults : {
+           "1 2 kill block\n5 5 fatal node-0",
+           "1 4 stop node-0\n5 5 fatal node-0",
+           "1 2 kill block\n1 4 stop node-1\n5 5 fatal node-0",
+           "1 2 kill block\n6 7 stop node-0\n8 8 fatal node-0",
+           "1 2 kill block by SIGTERM\n1 4 stop node-0\n5 5 fatal node-0",
+           "1 2 kill block\n1 4 stop node-0\n30 30 fatal node-0",
+           "1 2 kill block\n1 4 stop node-0\n5 5 exit node-0",
+       }) {
+    faults = insufficient_faults;
+    EXPECT_EQ(find_violated_rules(), Rules{"crash"}) << insufficient_faults;
+  }
 }
 
 TEST_F(Checker, LateUnlinkMustNotRemoveAnotherFile) {
@@ -229,7 +212,7 @@ TEST_F(Checker, LateUnlinkMustNotRemoveAnotherFile) {
   EXPECT_EQ(find_violated_rules(), kNotLinearizable);
 }
 
-TEST_F(Checker, EioIsAllowedOnlyForAnUnsyncedFileOfAFencedNode) {
+TEST_F(Checker, EioIsAllowedOnlyForAnOpenUnsyncedFileOfAFencedNode) {
   const Rules spurious_eio = {"errno (EIO from deliver)"};
   add_delivery({0, 20, 3000, EIO}, 0, Kind::kDeliver, kCreated);
   EXPECT_EQ(find_violated_rules(), spurious_eio);
@@ -353,13 +336,14 @@ TEST_F(Checker, LongPauseRequiresAFenceInTheServersLogs) {
   EXPECT_EQ(find_violated_rules(), Rules{});
 }
 
-TEST_F(Checker, UnlinkMustSurviveALaterFaultOnceItsDirectoryIsSynced) {
+TEST_F(Checker, UnlinkMustSurviveALaterCrashOnceItsDirectoryIsSynced) {
   const uint64_t file_id = add_delivery({0, 10, 20});
-  faults = "1.5 2 partition node-0";
+  faults = "1.5 2 kill node-0";
   add_unlink({0, 1000, 1001});
+  add_session(0, 2000);
   add_read({1, 5000, 5001}, 0, file_id);
   EXPECT_EQ(find_violated_rules(), Rules{});
-  records[0].back().source = kSynced;
+  records[0][2].source = kSynced;
   EXPECT_EQ(find_violated_rules(), kNotLinearizable);
 }
 
@@ -387,7 +371,7 @@ TEST_F(Checker, LockedCounterMustNotGoBack) {
   EXPECT_EQ(find_violated_rules(), Rules{"file-lock"});
 }
 
-TEST_F(Checker, SyncedAppendIsStoredOnceAndInOrder) {
+TEST_F(Checker, AppendIsStoredOnceAndInOrder) {
   add_record({1, 10, 11}, {.kind = Kind::kAppend, .value = 1});
   add_record({2, 20, 21}, {.kind = Kind::kAppend, .value = 2});
   const auto check_content = [&](const std::vector<uint64_t>& entries) {
@@ -406,7 +390,18 @@ TEST_F(Checker, SyncedAppendIsStoredOnceAndInOrder) {
   EXPECT_EQ(check_content({1}), Rules{"append"});
 }
 
-TEST_F(Checker, InodeNumberChangesOnlyAfterALongAbsenceOfTheCreator) {
+TEST_F(Checker, ClosedAppendIsHiddenOnlyByACrashAndASyncedOneNever) {
+  faults = "0.012 3 stop node-1";
+  add_record({1, 10, 11}, {.kind = Kind::kAppend, .value = 1});
+  add_record({2, 20, 2500}, {.kind = Kind::kStatAppendLog, .value = 0});
+  EXPECT_EQ(find_violated_rules(), Rules{"append"});
+  add_session(1, 4000);
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  records[1].front().source = kSynced;
+  EXPECT_EQ(find_violated_rules(), Rules{"append"});
+}
+
+TEST_F(Checker, InodeNumberSurvivesALongAbsenceOfTheCreator) {
   const uint64_t file_id = add_delivery({0, 15'000, 15'001});
   records[0].front().start = 10 * kMillisecond;
   records[0].front().duration_us = 14'000'000;
@@ -416,8 +411,6 @@ TEST_F(Checker, InodeNumberChangesOnlyAfterALongAbsenceOfTheCreator) {
   records[1].back().key = 8;
   EXPECT_EQ(find_violated_rules(), Rules{"inode-number"});
   faults = "0.012 11 partition node-0";
-  EXPECT_EQ(find_violated_rules(), Rules{});
-  records[0].front().duration_us = 9'000'000;
   EXPECT_EQ(find_violated_rules(), Rules{"inode-number"});
 }
 

@@ -9,8 +9,8 @@
 namespace tandemfs::history {
 namespace {
 
-constexpr std::array<std::string_view, 5> kFaultNames = {"kill", "stop", "partition", "fence",
-                                                         "exit"};
+constexpr std::array<std::string_view, 6> kFaultNames = {"kill",  "stop", "partition",
+                                                         "fence", "exit", "fatal"};
 constexpr std::array<std::string_view, 4> kRoleNames = {"node-", "lock-", "block", "all"};
 
 template <typename Enum>
@@ -41,7 +41,7 @@ std::string describe_fault(const Fault& fault) {
 
 Result<std::vector<Fault>> parse_faults(std::istream& input) {
   const std::regex pattern(
-      R"(\s*(\d{1,10}(?:\.\d*)?)\s+(\d{1,10}(?:\.\d*)?)\s+(kill|stop|partition|fence|exit)\s+)"
+      R"(\s*(\d{1,10}(?:\.\d*)?)\s+(\d{1,10}(?:\.\d*)?)\s+(kill|stop|partition|fence|exit|fatal)\s+)"
       R"((?:(node-|lock-)(\d{1,4})|(block|all))(?:\s+(.*))?)");
   std::vector<Fault> faults;
   std::string line;

@@ -20,6 +20,8 @@ enum class FaultKind {
   kFence,
   // Observed, not injected: the process exited by itself.
   kExit,
+  // Observed, not injected: a node logged a critical error and exited with a nonzero status.
+  kFatalError,
 };
 
 // Written as node-N, lock-N, block or all.
@@ -32,8 +34,12 @@ struct Target {
   uint32_t id = 0;
 };
 
+// The detail of a kill that the process handled by an orderly exit.
+inline constexpr std::string_view kPlannedStopDetail = "by SIGTERM";
+
 struct Fault {
-  bool is_injected() const { return kind != FaultKind::kFence && kind != FaultKind::kExit; }
+  bool is_injected() const { return kind < FaultKind::kFence; }
+  bool ends_process() const { return kind == FaultKind::kKill || kind >= FaultKind::kExit; }
 
   Time start = 0;
   // When the process was restarted or resumed, or the partition healed.

@@ -35,8 +35,9 @@ bool has_serial_order(const History& history, std::span<const Step> steps, const
 }
 
 std::vector<Operation> draw_operations(std::mt19937_64& random) {
-  constexpr std::array kKinds = {Kind::kDeliver, Kind::kDeliver, Kind::kLink, Kind::kMove,
-                                 Kind::kUnlink,  Kind::kRead,    Kind::kRead, Kind::kStat};
+  constexpr std::array kKinds = {Kind::kDeliver,       Kind::kDeliver, Kind::kLink, Kind::kMove,
+                                 Kind::kUnlink,        Kind::kRead,    Kind::kRead, Kind::kStat,
+                                 Kind::kMoveNoReplace, Kind::kExchange};
   std::vector<Operation> operations(kOperationCount);
   Time start = 0;
   for (Operation& operation : operations) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 #include <fstream>
@@ -18,6 +19,10 @@ Result<std::unique_ptr<LogWriter>> LogWriter::open(const std::string& path, uint
   if (::flock(descriptor, LOCK_EX | LOCK_NB) != 0) {
     return make_error(EBUSY, fmt::format("{:?} is in use by a running recorder", path));
   }
+  void* memory = ::mmap(nullptr, sizeof(*next_index_), PROT_READ | PROT_WRITE,
+                        MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  TRY(bench::check_call(memory == MAP_FAILED ? -1 : 0, "mmap", "the log index"));
+  writer->next_index_ = new (memory) std::atomic<uint64_t>(0);
   const off_t size = ::lseek(descriptor, 0, SEEK_END);
   if (size == 0) {
     writer->append_record(
@@ -29,11 +34,16 @@ Result<std::unique_ptr<LogWriter>> LogWriter::open(const std::string& path, uint
     return make_error(EINVAL, fmt::format("{:?} is the log of recorder {} of {}", path, log.node,
                                           log.node_count));
   }
-  writer->next_index_ = log.records.size();
+  *writer->next_index_ = log.records.size();
   return writer;
 }
 
-LogWriter::~LogWriter() { ::close(descriptor_); }
+LogWriter::~LogWriter() {
+  if (next_index_ != nullptr) {
+    ::munmap(next_index_, sizeof(*next_index_));
+  }
+  ::close(descriptor_);
+}
 
 void LogWriter::write_record(uint64_t index, const Record& record) const {
   if (::pwrite(descriptor_, &record, sizeof(record), static_cast<off_t>(index * sizeof(record))) !=
@@ -56,8 +66,11 @@ std::vector<Record> read_log_tail(const std::string& path, size_t count) {
 Result<Log> read_log(const std::string& path) {
   std::vector<Record> records = read_log_tail(path, SIZE_MAX);
   const auto is_malformed = [](const Record& record) {
-    return record.kind >= Kind::kCount || record.target >= kNamesPerGroup ||
-           (record.kind == Kind::kMove && record.source >= kNamesPerGroup);
+    if (record.kind >= Kind::kSetRegister) {
+      return record.kind >= Kind::kCount || record.source > kMapping;
+    }
+    return record.target >= kNamesPerGroup ||
+           (is_move(record.kind) && record.source >= kNamesPerGroup);
   };
   if (records.empty() || records[0].kind != Kind::kHeader || records[0].value != kLogMagic ||
       std::ranges::any_of(records, is_malformed)) {

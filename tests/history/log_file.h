@@ -11,7 +11,8 @@
 namespace tandemfs::history {
 
 // One recorder's log: an array of Record that starts with kHeader. Every record is in the page
-// cache before its call starts, so the log survives kill -9 of the recorder. Thread-safe.
+// cache before its call starts, so the log survives kill -9 of the recorder. Threads and forked
+// children may share it.
 class LogWriter {
  public:
   // Appends to the log if it exists.
@@ -20,8 +21,8 @@ class LogWriter {
   ~LogWriter();
 
   uint32_t get_node() const { return node_; }
-  bool has_operations() const { return next_index_ > 1; }
-  uint64_t reserve_index() { return next_index_++; }
+  bool has_operations() const { return *next_index_ > 1; }
+  uint64_t reserve_index() { return (*next_index_)++; }
   // Exits the process on failure: an incomplete log would yield false violations.
   void write_record(uint64_t index, const Record& record) const;
   void append_record(const Record& record) { write_record(reserve_index(), record); }
@@ -31,7 +32,7 @@ class LogWriter {
 
   const int descriptor_;
   const uint32_t node_;
-  std::atomic<uint64_t> next_index_ = 0;
+  std::atomic<uint64_t>* next_index_ = nullptr;  // In a shared mapping.
 };
 
 struct Log {

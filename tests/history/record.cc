@@ -26,15 +26,23 @@ size_t get_file_size(uint64_t file_id) {
 
 const char* get_kind_name(Kind kind) {
   static constexpr std::array kNames = {
-      "none",        "header",           "session",        "write-temporary",
-      "close",       "remove-temporary", "deliver",        "link",
-      "move",        "unlink",           "read",           "stat",
-      "list-tokens", "see-token",        "rename-token",   "stat-directory",
-      "list-tree",   "see-directory",    "move-directory", "see-temporary",
-      "audit",       "increment",        "append",         "see-append",
-      "stat-file"};
+      "none",         "header",           "session",        "write-temporary",
+      "close",        "remove-temporary", "deliver",        "link",
+      "move",         "unlink",           "read",           "stat",
+      "list-tokens",  "see-token",        "rename-token",   "stat-directory",
+      "list-tree",    "see-directory",    "move-directory", "see-temporary",
+      "audit",        "increment",        "append",         "see-append",
+      "stat-file",    "move-noreplace",   "exchange",       "stat-append-log",
+      "set-register", "close-register",   "get-register"};
   static_assert(kNames.size() == static_cast<size_t>(Kind::kCount));
   return kNames[static_cast<size_t>(kind)];
+}
+
+const char* get_register_type_name(uint64_t key) {
+  static constexpr std::array kNames = {"mode",           "xattr", "size",        "lock-file",
+                                        "lock-directory", "byte",  "mapped-byte", "adjacent-byte"};
+  static_assert(kNames.size() == static_cast<size_t>(RegisterType::kCount));
+  return kNames[static_cast<size_t>(get_register_type(key))];
 }
 
 }  // namespace tandemfs::history

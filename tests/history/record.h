@@ -48,6 +48,39 @@ inline constexpr uint64_t kTreeDirectoryCount = 5;
 constexpr uint64_t get_last_component(uint64_t tree_path) { return tree_path & 0xf; }
 constexpr uint64_t get_parent_path(uint64_t tree_path) { return tree_path >> 4; }
 
+// A register is a small value that one kind of call sets without making it durable. Its key modulo
+// kCount is its type. Every register starts as 0.
+enum class RegisterType : uint8_t {
+  kMode,           // The group's and others' permission bits of a file.
+  kXattr,          // The one byte of an extended attribute; 0 if that is absent.
+  kSize,           // The size of a file, in units of kRegisterSizeUnitBytes.
+  kLockFile,       // 1 if a file exists.
+  kLockDirectory,  // 1 if a directory exists.
+  kByte,           // A byte of a file that is never mapped.
+  kMappedByte,     // A byte of a file that is also mapped.
+  kAdjacentByte,   // Another byte in the page of the preceding kMappedByte.
+  kCount,
+};
+inline constexpr uint64_t kRegisterCount = 4 * static_cast<uint64_t>(RegisterType::kCount);
+inline constexpr uint8_t kMaxRegisterValue = 077;
+inline constexpr int64_t kRegisterSizeUnitBytes = 1000;
+constexpr RegisterType get_register_type(uint64_t key) {
+  return static_cast<RegisterType>(key % static_cast<uint64_t>(RegisterType::kCount));
+}
+
+// How a call accesses a register.
+enum RegisterAccess : uint8_t {
+  kByPath,      // chmod, setxattr, truncate, open with O_CREAT, stat or getxattr.
+  kExclusive,   // O_EXCL or mkdir: sets 1, or fails with EEXIST.
+  kRemove,      // unlink, rmdir or removexattr: sets 0, or fails with ENOENT.
+  kAllocate,    // fallocate: raises the size to at least the value.
+  kPunchHole,   // fallocate: sets 0.
+  kDescriptor,  // pwrite or pread.
+  kMapping,     // A store to, or a load from, a shared mapping, and munmap.
+};
+// Whether a fence may hide a change until its descriptor is closed.
+constexpr bool is_buffered_access(uint8_t access) { return access >= kDescriptor; }
+
 enum class Kind : uint8_t {
   kNone,             // A gap that a killed recorder left in its log.
   kHeader,           // key: recorder count << 32 | recorder id. value: kLogMagic.
@@ -71,11 +104,21 @@ enum class Kind : uint8_t {
   kSeeTemporary,     // The audit found file `value` in tmp/. EBADMSG: not whole.
   kAudit,            // The audit ended, having reached the tree directories in bit mask `value`.
   kIncrement,        // Lock counter `key`, read `value`, write the next value and unlock.
-  kAppend,           // Append entry `value` to log `key`, and fsync.
+  kAppend,           // Append entry `value` to log `key` and close it. source kSynced: with fsync.
   kSeeAppend,        // The audit found entry `value` at `key`: index * kAppendLogCount + log.
   kStatFile,         // Stat a descriptor of file `value` and find inode number `key`.
+  kMoveNoReplace,    // As kMove, with RENAME_NOREPLACE.
+  kExchange,         // As kMove, with RENAME_EXCHANGE.
+  kStatAppendLog,    // Stat log `key` and find the size of `value` entries.
+  kSetRegister,    // Set register `key` to `target` by RegisterAccess `source`. `value` is unique.
+  kCloseRegister,  // Close the descriptor of the buffered kSetRegister `value`.
+  kGetRegister,    // Find `value` in register `key` by RegisterAccess `source`.
   kCount,
 };
+
+constexpr bool is_move(Kind kind) {
+  return kind == Kind::kMove || kind == Kind::kMoveNoReplace || kind == Kind::kExchange;
+}
 
 enum WriteProgress : uint8_t { kNotCreated, kCreated, kSynced };
 
@@ -96,5 +139,6 @@ struct Record {
 static_assert(sizeof(Record) == 32);
 
 const char* get_kind_name(Kind kind);
+const char* get_register_type_name(uint64_t key);
 
 }  // namespace tandemfs::history

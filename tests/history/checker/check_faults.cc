@@ -28,10 +28,12 @@ class FaultChecker {
   void check_fault(const Fault& fault) {
     ++verdict_.counts[fmt::format("{} {}", fault.is_injected() ? "injected" : "observed",
                                   get_fault_name(fault.kind))];
-    if (fault.kind == FaultKind::kExit) {
-      verdict_.add_violation("crash", describe_fault(fault));
-    } else if (fault.kind != FaultKind::kFence) {
+    if (fault.is_injected()) {
       measure_stall(fault);
+    } else if (fault.ends_process()) {
+      if (fault.kind == FaultKind::kExit || !may_have_lost_records(fault)) {
+        verdict_.add_violation("crash", describe_fault(fault) + describe_faults_near(fault.start));
+      }
     } else if (!has_earlier_cause(fault)) {
       verdict_.add_violation("healthy-node-fenced",
                              describe_fault(fault) + describe_faults_near(fault.start));
@@ -59,11 +61,12 @@ class FaultChecker {
       }
       const bool has_response = operation.duration_us != kNoResponse;
       const Time latest_time = has_response ? get_response_time(operation) : operation.end;
+      // An exit is observed only after it has interrupted calls.
       const auto is_cause = [&](const Fault& fault) {
-        return (fault.kind == FaultKind::kKill || fault.kind == FaultKind::kExit) &&
-               fault.target.role != Target::Role::kBlockServer &&
+        return fault.ends_process() && fault.target.role != Target::Role::kBlockServer &&
                is_node_affected(fault, operation.node) &&
-               overlaps(fault, operation.start - options_.fence_delay, latest_time);
+               overlaps(fault, operation.start - options_.fence_delay,
+                        latest_time + (fault.is_injected() ? 0 : options_.fence_delay));
       };
       if (std::ranges::none_of(faults_, is_cause)) {
         reported_session_end[operation.node] = operation.end;
@@ -87,6 +90,28 @@ class FaultChecker {
     const Time time = fence.start - 2 * options_.clock_error - 1;
     return fence.target.id < history_.get_node_count() &&
            history_.find_disturbance(fence.target.id, time, time);
+  }
+
+  // Whether the block server was killed since the node last recovered, while another fault kept the
+  // node from restoring its records.
+  bool may_have_lost_records(const Fault& fatal_error) const {
+    const uint32_t node = fatal_error.target.id;
+    if (fatal_error.target.role != Target::Role::kNode || node >= history_.get_node_count()) {
+      return false;
+    }
+    const auto disturbance = history_.find_disturbance(node, fatal_error.start, fatal_error.start);
+    return disturbance && std::ranges::any_of(faults_, [&](const Fault& kill) {
+             const auto prevents_restoration = [&](const Fault& other) {
+               return other.is_injected() &&
+                      overlaps(other, kill.start, kill.end + options_.fence_delay) &&
+                      (other.target.role == Target::Role::kLockServer ||
+                       (is_node_affected(other, node) && !other.ends_process()));
+             };
+             return kill.target.role == Target::Role::kBlockServer && kill.ends_process() &&
+                    kill.detail != kPlannedStopDetail &&
+                    overlaps(kill, disturbance->start, fatal_error.start) &&
+                    std::ranges::any_of(faults_, prevents_restoration);
+           });
   }
 
   bool is_node_faulty(uint32_t node, Time start, Time end) const {

@@ -14,31 +14,49 @@ bool has_file_id(Kind kind) {
          kind == Kind::kDeliver || kind == Kind::kLink || kind == Kind::kSeeTemporary;
 }
 
-// A node that rejoins may fail a file whose creation or writes it had not made durable.
-bool is_file_lost_to_fence(const History& history, const FileIndex& index,
-                           const Operation& operation) {
-  if (operation.kind == Kind::kIncrement || operation.kind == Kind::kAppend) {
-    // A lost lock or append fails the descriptors that were open then, and no later ones.
-    const auto disturbance =
-        history.find_disturbance(operation.node, operation.start, operation.end);
-    return operation.error == EIO && disturbance && disturbance->may_rejoin;
+// A fence may lose a file lock, or writes that are neither synced nor closed. The descriptors that
+// were open then fail with EIO, and no later ones.
+bool is_open_file_lost_to_fence(const History& history, const FileIndex& index,
+                                const Operation& operation) {
+  Time open_time = operation.start;
+  switch (operation.kind) {
+    case Kind::kIncrement:
+    case Kind::kAppend:
+      break;
+    case Kind::kCloseRegister:
+      // The kernel also reports a write-back to a node that has ended as EIO.
+      if (operation.error == EIO && operation.source == kMapping &&
+          history.find_undoing_crash(operation)) {
+        return true;
+      }
+      break;
+    case Kind::kSetRegister:
+      if (get_register_type(operation.key) < RegisterType::kByte) {
+        return false;
+      }
+      break;
+    case Kind::kWriteTemporary:
+    case Kind::kClose:
+    case Kind::kDeliver:
+    case Kind::kLink: {
+      const FileLife& file = index.files.at(operation.value);
+      const bool is_closed = file.close != nullptr && file.close->start < operation.start;
+      if (file.write == nullptr || file.write->source != kCreated || is_closed) {
+        return false;
+      }
+      open_time = file.write->start;
+      break;
+    }
+    default:
+      return false;
   }
-  if (!has_file_id(operation.kind) || operation.kind == Kind::kSeeTemporary) {
-    return false;
-  }
-  const Operation* write = index.files.at(operation.value).write;
-  const int allowed_error = operation.kind == Kind::kRemoveTemporary ? ENOENT : EIO;
-  if (write == nullptr || write->source != kCreated || operation.error != allowed_error) {
-    return false;
-  }
-  const auto disturbance = history.find_disturbance(operation.node, write->start, operation.end);
-  return disturbance && disturbance->may_rejoin;
+  return operation.error == EIO && history.may_be_fenced(operation.node, open_time, operation.end);
 }
 
 std::string describe_file(const FileLife& file) {
   std::string text;
   for (const Operation* operation :
-       {file.write, file.publication, file.removal, file.audit_entry}) {
+       {file.write, file.close, file.publication, file.removal, file.audit_entry}) {
     text += operation != nullptr ? "\n    " + describe_operation(*operation) : "";
   }
   return text;
@@ -50,7 +68,10 @@ void check_temporary_name(const History& history, const FileLife& file, Verdict&
                                 : nullptr;
   const bool is_present = file.audit_entry != nullptr;
   const bool is_published = file.publication != nullptr && file.publication->is_successful();
-  const bool is_durable = is_published || (file.write != nullptr && file.write->source == kSynced);
+  const bool is_closed = file.close != nullptr && file.close->is_successful() &&
+                         !history.find_undoing_crash(*file.close);
+  const bool is_durable =
+      is_published || is_closed || (file.write != nullptr && file.write->source == kSynced);
   const bool may_be_gone =
       file.removal != nullptr || (rename != nullptr && (is_published || rename->is_interrupted()));
   const auto report = [&](const char* rule, const char* description) {
@@ -61,12 +82,12 @@ void check_temporary_name(const History& history, const FileLife& file, Verdict&
   } else if (is_present && rename != nullptr && is_published) {
     report("temporary-name", "a renamed file still has its old name");
   } else if (is_present && file.removal != nullptr && file.removal->is_successful() &&
-             !history.find_undoing_disturbance(*file.removal)) {
-    report("temporary-name", "an unlink was lost although its node had no fault");
+             !history.find_undoing_crash(*file.removal)) {
+    report("temporary-name", "an unlink was lost although its node did not crash");
   } else if (is_present && is_durable && file.audit_entry->error == EBADMSG) {
     report("fsync", "a durable file is not whole");
   } else if (is_durable && !may_be_gone) {
-    ++verdict.counts["fsynced files audited in tmp"];
+    ++verdict.counts["closed or fsynced files audited in tmp"];
     if (!is_present) {
       report("fsync", "a durable file is missing from tmp");
     }
@@ -90,7 +111,9 @@ FileIndex::FileIndex(const History& history) {
       file.removal = &operation;
     } else if (operation.kind == Kind::kSeeTemporary) {
       file.audit_entry = &operation;
-    } else if (operation.kind != Kind::kClose) {
+    } else if (operation.kind == Kind::kClose) {
+      file.close = &operation;
+    } else {
       file.publication = &operation;
     }
   }
@@ -103,7 +126,13 @@ bool is_expected_result(const Operation& operation) {
   switch (operation.kind) {
     case Kind::kLink:
       return operation.error == EEXIST;
+    case Kind::kMoveNoReplace:
+      return operation.error == ENOENT || operation.error == EEXIST;
+    case Kind::kSetRegister:
+      return (operation.source == kExclusive && operation.error == EEXIST) ||
+             (operation.source == kRemove && operation.error == ENOENT);
     case Kind::kMove:
+    case Kind::kExchange:
     case Kind::kUnlink:
     case Kind::kRead:
     case Kind::kStat:
@@ -125,7 +154,7 @@ void check_errors(const History& history, const FileIndex& index, Verdict& verdi
     if (operation.is_interrupted() || is_expected_result(operation)) {
       continue;
     }
-    if (is_file_lost_to_fence(history, index, operation)) {
+    if (is_open_file_lost_to_fence(history, index, operation)) {
       ++verdict
             .counts[fmt::format("allowed {} from {} on a fenced node",
                                 ::strerrorname_np(operation.error), get_kind_name(operation.kind))];

@@ -15,6 +15,8 @@ std::optional<uint64_t> get_partition(const Operation& operation) {
     case Kind::kDeliver:
     case Kind::kLink:
     case Kind::kMove:
+    case Kind::kMoveNoReplace:
+    case Kind::kExchange:
     case Kind::kUnlink:
     case Kind::kRead:
     case Kind::kStat:
@@ -64,9 +66,9 @@ void check_names(const History& history, const FileIndex& index, Verdict& verdic
       continue;
     }
     Step step{&operation, *outcome};
-    if (operation.kind == Kind::kUnlink && !is_observation(step)) {
-      step.disturbance = history.find_undoing_disturbance(operation);
-      verdict.counts["unlinks that a fault may undo"] += step.disturbance ? 1 : 0;
+    if (operation.kind == Kind::kUnlink && operation.source != kSynced && !is_observation(step)) {
+      step.disturbance = history.find_undoing_crash(operation);
+      verdict.counts["unlinks that a crash may undo"] += step.disturbance ? 1 : 0;
     }
     partitions[*partition].push_back(step);
   }

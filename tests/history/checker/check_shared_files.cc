@@ -54,6 +54,29 @@ void check_counter(const History& history, const Operations& increments, Verdict
   }
 }
 
+bool must_be_stored(const History& history, const Operation& append) {
+  return append.is_successful() &&
+         (append.source == kSynced || !history.find_undoing_crash(append));
+}
+
+void check_append_log_sizes(const History& history, Operations appends, const Operations& stats,
+                            Verdict& verdict) {
+  std::erase_if(appends,
+                [&](const Operation* append) { return !must_be_stored(history, *append); });
+  std::ranges::sort(appends, {}, &Operation::end);
+  for (const Operation* stat : stats) {
+    const Time start = stat->start - 2 * history.get_options().clock_error;
+    const size_t returned_count =
+        std::ranges::lower_bound(appends, start, {}, &Operation::end) - appends.begin();
+    if (stat->value < returned_count) {
+      verdict.add_violation(
+          "append",
+          fmt::format("{}\n    but {} appends had returned, the last {}", describe_operation(*stat),
+                      returned_count, describe_operation(*appends[returned_count - 1])));
+    }
+  }
+}
+
 // `entries` is the final content of the log, in order.
 void check_append_log(const History& history, const Operations& appends, const Operations& entries,
                       Verdict& verdict) {
@@ -78,8 +101,9 @@ void check_append_log(const History& history, const Operations& appends, const O
     ++verdict.counts["appends audited"];
   }
   for (const auto& [id, append] : unseen_appends) {
-    if (append->is_successful()) {
-      verdict.add_violation("append", "fsynced, but missing: " + describe_operation(*append));
+    if (must_be_stored(history, *append)) {
+      verdict.add_violation("append",
+                            "closed or fsynced, but missing: " + describe_operation(*append));
     }
   }
 }
@@ -90,11 +114,14 @@ void check_shared_files(const History& history, const FileIndex& index, Verdict&
   std::map<uint64_t, Operations> increments;
   std::map<uint64_t, Operations> appends;
   std::map<uint64_t, Operations> entries;
+  std::map<uint64_t, Operations> stats;
   for (const Operation& operation : history.get_operations()) {
     if (operation.kind == Kind::kIncrement) {
       increments[operation.key].push_back(&operation);
     } else if (operation.kind == Kind::kAppend) {
       appends[operation.key].push_back(&operation);
+    } else if (operation.kind == Kind::kStatAppendLog && operation.is_successful()) {
+      stats[operation.key].push_back(&operation);
     } else if (operation.kind == Kind::kSeeAppend && index.audit != nullptr &&
                operation.node == index.audit->node && operation.start >= index.audit->start) {
       entries[operation.key % kAppendLogCount].push_back(&operation);
@@ -102,6 +129,9 @@ void check_shared_files(const History& history, const FileIndex& index, Verdict&
   }
   for (const auto& [counter, operations] : increments) {
     check_counter(history, operations, verdict);
+  }
+  for (const auto& [log, operations] : stats) {
+    check_append_log_sizes(history, appends[log], operations, verdict);
   }
   for (uint64_t log = 0; log < kAppendLogCount && index.audit != nullptr; ++log) {
     std::ranges::sort(entries[log], {}, &Operation::key);

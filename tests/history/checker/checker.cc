@@ -26,7 +26,8 @@ Verdict check_history(const History& history) {
   check_errors(history, index, verdict);
   check_temporary_names(history, index, verdict);
   check_names(history, index, verdict);
-  check_inode_numbers(history, index, verdict);
+  check_registers(history, verdict);
+  check_inode_numbers(history, verdict);
   check_tokens(history, verdict);
   check_shared_files(history, index, verdict);
   check_mtimes(history, verdict);

@@ -9,6 +9,7 @@ namespace tandemfs::history {
 // The operations on one file's temporary name.
 struct FileLife {
   const Operation* write = nullptr;
+  const Operation* close = nullptr;
   // Its kDeliver or kLink.
   const Operation* publication = nullptr;
   const Operation* removal = nullptr;
@@ -31,7 +32,8 @@ bool is_expected_result(const Operation& operation);
 void check_errors(const History& history, const FileIndex& index, Verdict& verdict);
 void check_temporary_names(const History& history, const FileIndex& index, Verdict& verdict);
 void check_names(const History& history, const FileIndex& index, Verdict& verdict);
-void check_inode_numbers(const History& history, const FileIndex& index, Verdict& verdict);
+void check_registers(const History& history, Verdict& verdict);
+void check_inode_numbers(const History& history, Verdict& verdict);
 void check_tokens(const History& history, Verdict& verdict);
 void check_shared_files(const History& history, const FileIndex& index, Verdict& verdict);
 void check_mtimes(const History& history, Verdict& verdict);

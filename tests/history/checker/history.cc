@@ -3,12 +3,20 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 
 #include "bench/posix.h"
 
 namespace tandemfs::history {
 namespace {
+
+std::string describe_register_access(const Operation& operation) {
+  static constexpr std::array kAccessNames = {"path",       "exclusive",  "remove", "allocate",
+                                              "punch-hole", "descriptor", "mapping"};
+  return fmt::format("{}-{} ({})", get_register_type_name(operation.key), operation.key,
+                     kAccessNames.at(operation.source));
+}
 
 std::string describe_arguments(const Operation& operation) {
   const uint64_t key = operation.key;
@@ -25,6 +33,8 @@ std::string describe_arguments(const Operation& operation) {
     case Kind::kRead:
       return fmt::format("group-{:x}-{} file-{:x}", key, operation.target, value);
     case Kind::kMove:
+    case Kind::kMoveNoReplace:
+    case Kind::kExchange:
       return fmt::format("group-{:x}-{} to {}", key, operation.source, operation.target);
     case Kind::kUnlink:
       return fmt::format("group-{:x}-{}", key, operation.target);
@@ -43,6 +53,13 @@ std::string describe_arguments(const Operation& operation) {
     case Kind::kAppend:
     case Kind::kSeeAppend:
       return fmt::format("append-{} entry-{:x}", key % kAppendLogCount, value);
+    case Kind::kStatAppendLog:
+      return fmt::format("append-{} with {} entries", key, value);
+    case Kind::kSetRegister:
+    case Kind::kCloseRegister:
+      return fmt::format("{} to {}", describe_register_access(operation), operation.target);
+    case Kind::kGetRegister:
+      return fmt::format("{} is {}", describe_register_access(operation), value);
     case Kind::kListTree:
     case Kind::kSeeDirectory:
       return fmt::format("path {:x}", key);
@@ -82,6 +99,7 @@ Result<History> History::merge_logs(const std::vector<Log>& logs,
   history.options_ = options;
   history.faults_ = std::move(faults);
   history.disturbances_.resize(logs.size());
+  history.ended_sessions_.resize(logs.size());
   for (const Log& log : logs) {
     if (log.node_count != logs.size() || log.node >= logs.size() ||
         std::ranges::count(logs, log.node, &Log::node) != 1) {
@@ -101,8 +119,7 @@ Result<History> History::merge_logs(const std::vector<Log>& logs,
   }
   for (const Fault& fault : *history.faults_) {
     // A node's own crash is known from its sessions.
-    const bool is_node_crash = fault.target.role == Target::Role::kNode &&
-                               (fault.kind == FaultKind::kKill || fault.kind == FaultKind::kExit);
+    const bool is_node_crash = fault.target.role == Target::Role::kNode && fault.ends_process();
     for (uint32_t node = 0; node < logs.size() && !is_node_crash; ++node) {
       if (is_node_affected(fault, node)) {
         history.add_fault(node, fault.start, fault.end);
@@ -130,15 +147,23 @@ void History::add_session(uint32_t node, std::vector<Operation> session, Time ne
   }
   // The node may have crashed at any time after it last answered, even if no call failed.
   Time last_answered_start = session.front().start;
+  Time last_delivery_start = 0;
   for (Operation& operation : session) {
     if (operation.is_interrupted()) {
       operation.end = next_session_start;
     } else if (operation.kind != Kind::kClose) {
       last_answered_start = std::max(last_answered_start, operation.start);
     }
+    if (operation.kind == Kind::kDeliver && operation.is_successful()) {
+      last_delivery_start = std::max(last_delivery_start, operation.start);
+    }
     operations_.push_back(operation);
   }
   disturbances_[node].push_back({last_answered_start, next_session_start, false});
+  if (next_session_start != kEndOfTime ||
+      std::ranges::any_of(session, &Operation::is_interrupted)) {
+    ended_sessions_[node].push_back({last_delivery_start, next_session_start});
+  }
 }
 
 void History::add_fault(uint32_t node, Time start, Time end) {
@@ -168,10 +193,24 @@ std::optional<Disturbance> History::find_disturbance(uint32_t node, Time start, 
   return result;
 }
 
-std::optional<Disturbance> History::find_undoing_disturbance(const Operation& unlink) const {
-  const bool is_final_at_end = unlink.is_interrupted() || unlink.source == kSynced;
-  return find_disturbance(unlink.node, unlink.start,
-                          unlink.end + (is_final_at_end ? 0 : options_.commit_window));
+bool History::may_be_fenced(uint32_t node, Time start, Time end) const {
+  return find_disturbance(node, start, end).value_or(Disturbance()).may_rejoin;
+}
+
+std::optional<Disturbance> History::find_undoing_crash(const Operation& change) const {
+  const std::vector<EndedSession>& sessions = ended_sessions_[change.node];
+  const auto session =
+      std::ranges::upper_bound(sessions, change.start, {}, &EndedSession::next_session_start);
+  const Time commit_deadline = change.end + (change.is_interrupted() ? 0 : options_.commit_window);
+  // Another fault may delay the commit until the crash, but not beyond a later delivery.
+  if (session == sessions.end() || session->last_delivery_start > commit_deadline) {
+    return std::nullopt;
+  }
+  const auto disturbance = find_disturbance(change.node, change.start, commit_deadline);
+  if (!disturbance) {
+    return std::nullopt;
+  }
+  return Disturbance{disturbance->start, session->next_session_start};
 }
 
 }  // namespace tandemfs::history

@@ -13,7 +13,7 @@ namespace tandemfs::history {
 struct CheckOptions {
   // No recorder's clock, nor the clock of the fault file, is further than this from true time.
   Time clock_error = 0;
-  // An unlink that returned this long before a fault of its node must survive the fault.
+  // A change that returned this long before any fault of its node must survive a crash.
   Time commit_window = kSecond;
   // A fault may still get its node fenced this long after its end.
   Time fence_delay = 2 * kSecond;
@@ -35,11 +35,11 @@ struct Operation : Record {
 
 std::string describe_operation(const Operation& operation);
 
-// An interval in which a node may lose, or apply late, the work that it has not made durable.
+// An interval in which a node may have crashed or been fenced.
 struct Disturbance {
   Time start = 0;
   Time end = 0;
-  // False for a crash, after which nothing is applied late.
+  // False for a crash.
   bool may_rejoin = false;
 };
 
@@ -62,10 +62,19 @@ class History {
   bool is_before(const Operation& first, const Operation& second) const;
   // Returns the union of the node's disturbances that overlap [start, end].
   std::optional<Disturbance> find_disturbance(uint32_t node, Time start, Time end) const;
-  // Returns the disturbance that may undo a successful or interrupted unlink.
-  std::optional<Disturbance> find_undoing_disturbance(const Operation& unlink) const;
+  // Whether the node may have been fenced, and have survived, within [start, end].
+  bool may_be_fenced(uint32_t node, Time start, Time end) const;
+  // Returns the interval in which a crash of its node may undo a successful or interrupted call
+  // that is not durable on return. No other fault may (P6).
+  std::optional<Disturbance> find_undoing_crash(const Operation& change) const;
 
  private:
+  // A session that a crash may have ended.
+  struct EndedSession {
+    Time last_delivery_start = 0;
+    Time next_session_start = 0;
+  };
+
   void add_log(const Log& log);
   void add_session(uint32_t node, std::vector<Operation> session, Time next_session_start);
   void add_fault(uint32_t node, Time start, Time end);
@@ -74,6 +83,7 @@ class History {
   std::vector<Operation> operations_;
   std::optional<std::vector<Fault>> faults_;
   std::vector<std::vector<Disturbance>> disturbances_;
+  std::vector<std::vector<EndedSession>> ended_sessions_;
 };
 
 // Whether a node may be fenced for the injected `fault`.

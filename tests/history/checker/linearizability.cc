@@ -38,7 +38,7 @@ struct ConfigurationHash {
   size_t operator()(const Configuration& configuration) const {
     size_t hash = std::hash<SlotSet>()(configuration.applied);
     boost::hash_combine(hash, configuration.state.slots);
-    boost::hash_combine(hash, configuration.state.volatile_unlinks.size());
+    boost::hash_combine(hash, configuration.state.volatile_changes.size());
     return hash;
   }
 };
@@ -69,7 +69,7 @@ class Search {
         continue;
       }
       ConfigurationSet next =
-          event.type == Event::Type::kResponse ? complete_step(step) : expire_unlink(step);
+          event.type == Event::Type::kResponse ? complete_step(step) : expire_change(step);
       if (is_bound_exceeded_) {
         violations.push_back(
             {"undecided", "too many overlapping operations at " + describe_steps(step)});
@@ -202,15 +202,20 @@ class Search {
     return result;
   }
 
-  ConfigurationSet expire_unlink(const Step& step) {
-    const auto is_expired = [&](const VolatileUnlink& unlink) { return unlink.step == &step; };
+  ConfigurationSet expire_change(const Step& step) {
+    const auto is_expired = [&](const VolatileChange& change) { return change.step == &step; };
     const auto is_settled = [&](const Configuration& configuration) {
-      return std::ranges::none_of(configuration.state.volatile_unlinks, is_expired);
+      return std::ranges::none_of(configuration.state.volatile_changes, is_expired);
+    };
+    const auto is_loss_unreported = [&](const VolatileChange& change) {
+      return is_expired(change) && change.is_undone && step.is_confirmed;
     };
     ConfigurationSet result;
     for (Configuration configuration : explore_configurations(is_settled)) {
-      std::erase_if(configuration.state.volatile_unlinks, is_expired);
-      result.insert(std::move(configuration));
+      if (std::ranges::none_of(configuration.state.volatile_changes, is_loss_unreported)) {
+        std::erase_if(configuration.state.volatile_changes, is_expired);
+        result.insert(std::move(configuration));
+      }
     }
     return result;
   }

@@ -14,21 +14,29 @@ int get_error(const Step& step) {
   return step.outcome == Step::Outcome::kAsLogged ? step.operation->error : 0;
 }
 
-// An unlink is durable once another node has seen the name absent or any node has reused the name.
-void commit_unlinks(State& state, uint8_t name, std::optional<uint32_t> except_node) {
-  std::erase_if(state.volatile_unlinks, [&](const VolatileUnlink& unlink) {
-    const Operation& operation = *unlink.step->operation;
-    return !unlink.is_undone && operation.target == name && operation.node != except_node;
+// A change is durable once another node has seen it, or a durable call has replaced it.
+void commit_changes(State& state, uint8_t slot, std::optional<uint32_t> except_node) {
+  std::erase_if(state.volatile_changes, [&](const VolatileChange& change) {
+    return !change.is_undone && change.slot == slot && change.step->operation->node != except_node;
   });
 }
 
+// For a call that is not durable on return.
+void change_slot(const Step& step, State& state, uint8_t slot, uint64_t value) {
+  const uint64_t old_value = std::exchange(state.slots[slot], value);
+  if (step.disturbance) {
+    state.volatile_changes.push_back({&step, slot, old_value, value});
+    std::ranges::sort(state.volatile_changes);
+  }
+}
+
 bool observe_absence(State& state, uint8_t name, uint32_t node) {
-  commit_unlinks(state, name, node);
+  commit_changes(state, name, node);
   return state.slots[name] == 0;
 }
 
 void assign_name(State& state, uint8_t name, uint64_t file_id) {
-  commit_unlinks(state, name, std::nullopt);
+  commit_changes(state, name, std::nullopt);
   state.slots[name] = file_id;
 }
 
@@ -36,11 +44,13 @@ bool apply_name_step(const Step& step, State& state) {
   const Operation& operation = *step.operation;
   const uint64_t file_id = state.slots[operation.target];
   if (get_error(step) == ENOENT) {
-    return observe_absence(
-        state, operation.kind == Kind::kMove ? operation.source : operation.target, operation.node);
+    const bool misses_target = !is_move(operation.kind) || (operation.kind == Kind::kExchange &&
+                                                            state.slots[operation.source] != 0);
+    return observe_absence(state, misses_target ? operation.target : operation.source,
+                           operation.node);
   }
   if (get_error(step) == EEXIST) {
-    return file_id != 0;
+    return file_id != 0 && (operation.kind == Kind::kLink || state.slots[operation.source] != 0);
   }
   switch (operation.kind) {
     case Kind::kDeliver:
@@ -48,16 +58,14 @@ bool apply_name_step(const Step& step, State& state) {
       assign_name(state, operation.target, operation.value);
       return operation.kind == Kind::kDeliver || file_id == 0;
     case Kind::kMove:
+    case Kind::kMoveNoReplace:
       assign_name(state, operation.target, std::exchange(state.slots[operation.source], 0));
-      return state.slots[operation.target] != 0;
+      return state.slots[operation.target] != 0 && (operation.kind == Kind::kMove || file_id == 0);
+    case Kind::kExchange:
+      assign_name(state, operation.target, std::exchange(state.slots[operation.source], file_id));
+      return state.slots[operation.target] != 0 && file_id != 0;
     case Kind::kUnlink:
-      state.slots[operation.target] = 0;
-      if (step.disturbance) {
-        // A late unlink must tell this file from other unobserved ones.
-        state.volatile_unlinks.push_back(
-            {&step, file_id == kUnobservedFileId ? file_id + 1 + operation.start : file_id});
-        std::ranges::sort(state.volatile_unlinks);
-      }
+      change_slot(step, state, operation.target, 0);
       return file_id != 0;
     case Kind::kRead:
       return file_id != 0 && file_id == operation.value;
@@ -65,6 +73,29 @@ bool apply_name_step(const Step& step, State& state) {
       return file_id != 0 && file_id < kUnobservedFileId &&
              get_file_size(file_id) == operation.value;
   }
+}
+
+bool apply_register_step(const Step& step, State& state) {
+  const Operation& operation = *step.operation;
+  const uint64_t value = state.slots[0];
+  commit_changes(state, 0, operation.node);
+  if (operation.kind == Kind::kGetRegister) {
+    return value == operation.value;
+  }
+  const bool must_fail = operation.source == (value == 0 ? kRemove : kExclusive);
+  if (get_error(step) != 0) {
+    return must_fail;
+  }
+  // The undone writes of other nodes are lost, because they must not replace this one.
+  bool is_loss_unreported = false;
+  std::erase_if(state.volatile_changes, [&](const VolatileChange& change) {
+    const bool is_lost = change.step->operation->node != operation.node;
+    is_loss_unreported |= is_lost && change.step->is_confirmed;
+    return is_lost;
+  });
+  change_slot(step, state, 0,
+              std::max<uint64_t>(operation.target, operation.source == kAllocate ? value : 0));
+  return !must_fail && !is_loss_unreported;
 }
 
 // Directory names are unique, so a path's last two components identify one entry, however the
@@ -108,11 +139,14 @@ bool apply_tree_step(const Step& step, State& state) {
 bool is_observation(const Step& step) {
   const Kind kind = step.operation->kind;
   return get_error(step) != 0 || kind == Kind::kRead || kind == Kind::kStat ||
-         kind == Kind::kSeeDirectory;
+         kind == Kind::kSeeDirectory || kind == Kind::kGetRegister;
 }
 
 bool apply_step(const Step& step, State& state) {
   const Kind kind = step.operation->kind;
+  if (kind == Kind::kSetRegister || kind == Kind::kGetRegister) {
+    return apply_register_step(step, state);
+  }
   return kind == Kind::kListTree || kind == Kind::kSeeDirectory || kind == Kind::kMoveDirectory
              ? apply_tree_step(step, state)
              : apply_name_step(step, state);
@@ -120,17 +154,14 @@ bool apply_step(const Step& step, State& state) {
 
 std::vector<State> list_recovery_transitions(const State& state, Time now) {
   std::vector<State> successors;
-  for (size_t index = 0; index < state.volatile_unlinks.size(); ++index) {
-    const auto [step, file_id, is_undone] = state.volatile_unlinks[index];
-    const uint8_t name = step->operation->target;
-    // A late unlink may remove only the file that the original call removed.
-    const bool is_possible = is_undone
-                                 ? step->disturbance->may_rejoin && state.slots[name] == file_id
-                                 : now >= step->disturbance->start;
-    if (is_possible) {
+  for (size_t index = 0; index < state.volatile_changes.size(); ++index) {
+    const auto [step, slot, old_value, new_value, is_undone] = state.volatile_changes[index];
+    const bool is_permitted =
+        is_undone ? step->disturbance->may_rejoin : now >= step->disturbance->start;
+    if (is_permitted && state.slots[slot] == (is_undone ? old_value : new_value)) {
       State& successor = successors.emplace_back(state);
-      successor.slots[name] = is_undone ? 0 : file_id;
-      successor.volatile_unlinks[index].is_undone = !is_undone;
+      successor.slots[slot] = is_undone ? new_value : old_value;
+      successor.volatile_changes[index].is_undone = !is_undone;
     }
   }
   return successors;

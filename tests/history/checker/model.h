@@ -1,6 +1,7 @@
 #pragma once
 
-// The sequential specification of one partition: a group of file names, or the directory tree.
+// The sequential specification of one partition: a group of file names, a register, or the
+// directory tree.
 
 #include <array>
 #include <optional>
@@ -23,16 +24,21 @@ struct Step {
 
   const Operation* operation = nullptr;
   Outcome outcome = Outcome::kAsLogged;
-  // For an unlink that its node may lose.
+  // For a change that its node may lose. With may_rejoin it is a buffered write, which the node may
+  // also apply again.
   std::optional<Disturbance> disturbance;
+  // For a buffered write: its close succeeded, so it must not stay undone.
+  bool is_confirmed = false;
 };
 
-// An unlink that has taken effect, and that P3 still allows to be undone or applied late.
-struct VolatileUnlink {
-  auto operator<=>(const VolatileUnlink&) const = default;
+// A change that has taken effect, and that may still be undone or applied again.
+struct VolatileChange {
+  auto operator<=>(const VolatileChange&) const = default;
 
   const Step* step = nullptr;
-  uint64_t file_id = 0;
+  uint8_t slot = 0;
+  uint64_t old_value = 0;
+  uint64_t new_value = 0;
   bool is_undone = false;
 };
 
@@ -40,8 +46,9 @@ struct State {
   auto operator<=>(const State&) const = default;
 
   // For a group, the file id at each name, or 0. For the tree, the parent of each directory.
+  // For a register, slot 0 has its value.
   std::array<uint64_t, kTreeDirectoryCount + 1> slots{};
-  std::vector<VolatileUnlink> volatile_unlinks;
+  std::vector<VolatileChange> volatile_changes;
 };
 
 // File ids from this one on match no read and no stat.
@@ -53,7 +60,7 @@ bool is_observation(const Step& step);
 // Applies the step. Returns false, leaving `state` unspecified, if its result is impossible there.
 bool apply_step(const Step& step, State& state);
 
-// Returns the states that one undone or late unlink leads to, no later than time `now`.
+// Returns the states that one undone or repeated change leads to, no later than time `now`.
 std::vector<State> list_recovery_transitions(const State& state, Time now);
 
 std::string describe_state(const State& state);

@@ -91,6 +91,8 @@ void Cluster::start_daemon(Target target) {
     }
     arguments.insert(arguments.begin(), options_.program);
     arguments.insert(arguments.end(), {"--config", get_config_path()});
+    log_offsets_[host] =
+        std::ofstream(get_log_path(format_target(host)), std::ios::app | std::ios::ate).tellp();
     daemons_.try_emplace(
         host, Command{arguments, get_log_path(format_target(host)), network_->get_namespace(host)});
   }
@@ -127,6 +129,22 @@ std::map<Target, int> Cluster::reap_exited_daemons() {
   }
   std::erase_if(daemons_, [&](const auto& entry) { return exit_codes.contains(entry.first); });
   return exit_codes;
+}
+
+bool Cluster::has_exited(Target host) {
+  const auto daemon = daemons_.find(host);
+  return daemon == daemons_.end() || daemon->second.poll_exit_code();
+}
+
+bool Cluster::has_logged_critical_error(Target host) const {
+  std::ifstream log(get_log_path(format_target(host)));
+  log.seekg(log_offsets_.at(host));
+  for (std::string line; std::getline(log, line);) {
+    if (line.find("Z [critical] ") != std::string::npos) {
+      return true;
+    }
+  }
+  return false;
 }
 
 bool Cluster::are_all_nodes_mounted() const {

@@ -34,6 +34,9 @@ class Cluster {
 
   // Returns each daemon that has exited without kill_daemon, with its exit code, and forgets it.
   std::map<Target, int> reap_exited_daemons();
+  bool has_exited(Target host);
+  // Whether the host's most recent process has logged a critical error.
+  bool has_logged_critical_error(Target host) const;
   bool are_all_nodes_mounted() const;
   // Stops the nodes, the lock servers and the block server in turn with SIGTERM.
   Status stop_daemons();
@@ -58,6 +61,8 @@ class Cluster {
   const DriverOptions& options_;
   std::unique_ptr<PrivateNetwork> network_;
   std::map<Target, Process> daemons_;
+  // Where the output of each host's most recent process starts in its log.
+  std::map<Target, std::streamoff> log_offsets_;
   std::set<Target> stopping_hosts_;
 };
 

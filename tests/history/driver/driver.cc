@@ -19,6 +19,21 @@ using Role = Target::Role;
 constexpr Target kAllHosts{Role::kAll};
 constexpr size_t kTailRecordCount = 4096;
 
+bool is_running_rename(const Record& record) {
+  return (record.kind == Kind::kDeliver || is_move(record.kind) ||
+          record.kind == Kind::kRenameToken || record.kind == Kind::kMoveDirectory) &&
+         record.duration_us == kNoResponse && get_wall_time() > record.start + kMillisecond / 2;
+}
+
+bool is_just_returned_change(const Record& record) {
+  const bool is_unsynced =
+      record.kind == Kind::kCloseRegister ||
+      (record.kind == Kind::kSetRegister && !is_buffered_access(record.source)) ||
+      ((record.kind == Kind::kUnlink || record.kind == Kind::kAppend) && record.source != kSynced);
+  return is_unsynced && record.error == 0 && record.duration_us != kNoResponse &&
+         get_wall_time() < record.start + Time{record.duration_us} * 1000 + kMillisecond / 4;
+}
+
 class FaultDriver {
  public:
   explicit FaultDriver(const DriverOptions& options)
@@ -80,11 +95,14 @@ class FaultDriver {
     return command;
   }
 
-  // A daemon that exits by itself is a violation. It is restarted so that the test can go on.
+  // Records each daemon that has exited by itself, and restarts it so that the test can go on.
   void restart_exited_daemons() {
     for (const auto& [host, exit_code] : cluster_.reap_exited_daemons()) {
       const Time now = get_wall_time();
-      const Fault exit{now, now, FaultKind::kExit, host, fmt::format("with code {}", exit_code)};
+      const bool is_fatal_error =
+          exit_code > 0 && exit_code < 128 && cluster_.has_logged_critical_error(host);
+      const Fault exit{now, now, is_fatal_error ? FaultKind::kFatalError : FaultKind::kExit, host,
+                       fmt::format("with code {}", exit_code)};
       fmt::print(stderr, "{}\n", describe_fault(exit));
       write_fault(exit);
       sleep_for(100 * kMillisecond);
@@ -154,22 +172,18 @@ class FaultDriver {
     return {};
   }
 
-  // Returns when the node is in a rename, or after a short timeout.
-  void wait_for_rename(uint32_t node) const {
+  // Returns when the node's log has a record that satisfies `predicate`, or after a short timeout.
+  void wait_for_record(uint32_t node, bool (*predicate)(const Record&)) const {
     const Time deadline = get_wall_time() + 200 * kMillisecond;
-    const auto is_running_rename = [](const Record& record) {
-      return (record.kind == Kind::kDeliver || record.kind == Kind::kMove ||
-              record.kind == Kind::kRenameToken || record.kind == Kind::kMoveDirectory) &&
-             record.duration_us == kNoResponse && get_wall_time() > record.start + kMillisecond / 2;
-    };
-    while (get_wall_time() < deadline && !has_recent_record(node, is_running_rename)) {
-      sleep_for(kMillisecond / 2);
+    while (get_wall_time() < deadline && !has_recent_record(node, predicate)) {
+      sleep_for(kMillisecond / 10);
     }
   }
 
   Status start_fault(PlannedFault& fault) {
     if (fault.target.role == Role::kNode && fault.kind != FaultKind::kPartition) {
-      wait_for_rename(fault.target.id);
+      wait_for_record(fault.target.id,
+                      fault.follows_unsynced_change ? is_just_returned_change : is_running_rename);
     }
     fault.start = get_wall_time();
     if (fault.is_planned_stop) {
@@ -184,7 +198,9 @@ class FaultDriver {
 
   Status end_fault(PlannedFault& fault) {
     if (fault.kind == FaultKind::kKill) {
-      // Ends a planned stop that has not finished.
+      if (fault.is_planned_stop && !cluster_.has_exited(fault.target)) {
+        fault.detail += ", then SIGKILL";
+      }
       cluster_.kill_daemon(fault.target);
       cluster_.start_daemon(fault.target);
     } else if (fault.kind == FaultKind::kStop) {

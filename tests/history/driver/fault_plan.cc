@@ -20,7 +20,7 @@ struct FaultType {
   bool is_planned_stop = false;
 };
 
-constexpr std::array<FaultType, 11> kFaultTypes = {{
+constexpr std::array<FaultType, 12> kFaultTypes = {{
     {"node-kill", Role::kNode, FaultKind::kKill, 7},
     {"node-stop", Role::kNode, FaultKind::kStop, 4},
     {"node-partition", Role::kNode, FaultKind::kPartition, 6},
@@ -30,6 +30,7 @@ constexpr std::array<FaultType, 11> kFaultTypes = {{
     {"node-term", Role::kNode, FaultKind::kKill, 2, true},
     {"lock-term", Role::kLockServer, FaultKind::kKill, 2, true},
     {"block-kill", Role::kBlockServer, FaultKind::kKill, 2},
+    {"block-term", Role::kBlockServer, FaultKind::kKill, 2, true},
     {"block-stop", Role::kBlockServer, FaultKind::kStop, 1},
     {"all-kill", Role::kAll, FaultKind::kKill, 1},
 }};
@@ -95,9 +96,10 @@ class FaultPlanner {
     PlannedFault fault{{start, start + draw_leases(minimum, maximum), type.kind, {type.role}}};
     fault.target.id = draw_below(std::max<size_t>(host_count, 1));
     fault.is_planned_stop = type.is_planned_stop;
-    fault.detail = type.is_planned_stop ? "by SIGTERM" : "";
+    fault.detail = type.is_planned_stop ? kPlannedStopDetail : "";
     // A node that resumes behind a partition has only its own clock to tell that its lease is over.
     const bool is_node_stop = type.kind == FaultKind::kStop && type.role == Role::kNode;
+    fault.follows_unsynced_change = is_node_stop && draw_below(3) != 0;
     if (type.kind == FaultKind::kPartition || (is_node_stop && draw_below(2) == 0)) {
       plan_partition(fault);
     }

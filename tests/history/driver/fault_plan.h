@@ -13,6 +13,8 @@ struct PlannedFault : Fault {
   std::vector<Link> blocked_links;
   // A kill that starts with SIGTERM.
   bool is_planned_stop = false;
+  // It hits its node when a change that is not durable has just returned, and not in a rename.
+  bool follows_unsynced_change = false;
 };
 
 // Faults with distinct targets. The cluster must recover from one round before the next starts.

@@ -21,12 +21,6 @@ void set_response_time(Record& record) {
   record.duration_us = std::min<Time>(elapsed / 1000 + 1, kNoResponse - 1);
 }
 
-Result<struct stat> get_attributes(const std::string& path) {
-  struct stat attributes{};
-  TRY(bench::check_call(::stat(path.c_str(), &attributes), "stat", path));
-  return attributes;
-}
-
 // Returns a record of something that `listing` showed.
 Record make_observation(const Record& listing, Record observation) {
   observation.start = listing.start;
@@ -35,6 +29,12 @@ Record make_observation(const Record& listing, Record observation) {
 }
 
 }  // namespace
+
+Result<struct stat> get_attributes(const std::string& path) {
+  struct stat attributes{};
+  TRY(bench::check_call(::stat(path.c_str(), &attributes), "stat", path));
+  return attributes;
+}
 
 void sleep_until_tick(Time tick) {
   std::this_thread::sleep_for(std::chrono::nanoseconds(tick - get_wall_time() % tick));
@@ -137,12 +137,18 @@ void Client::deliver_file(const DeliveryOptions& options) {
   }
 }
 
-void Client::move_name(uint64_t group_key, uint8_t source, uint8_t target) {
-  record_call({.kind = Kind::kMove, .source = source, .target = target, .key = group_key},
-              [&](Record&) {
-                return bench::rename_file(get_name_path(group_key, source),
-                                          get_name_path(group_key, target));
-              });
+void Client::move_name(uint64_t group_key, uint8_t source, uint8_t target, Kind kind) {
+  const std::string source_path = get_name_path(group_key, source);
+  const std::string target_path = get_name_path(group_key, target);
+  record_call({.kind = kind, .source = source, .target = target, .key = group_key}, [&](Record&) {
+    if (kind == Kind::kMove) {
+      return bench::rename_file(source_path, target_path);
+    }
+    return bench::check_call(
+        ::renameat2(AT_FDCWD, source_path.c_str(), AT_FDCWD, target_path.c_str(),
+                    kind == Kind::kExchange ? RENAME_EXCHANGE : RENAME_NOREPLACE),
+        "renameat2", source_path);
+  });
 }
 
 void Client::unlink_name(uint64_t group_key, uint8_t name, bool sync_directory) {

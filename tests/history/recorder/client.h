@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/stat.h>
+
 #include <atomic>
 #include <functional>
 #include <optional>
@@ -27,6 +29,8 @@ struct DeliveryOptions {
   uint8_t name = 0;
 };
 
+Result<struct stat> get_attributes(const std::string& path);
+
 // Sleeps until the wall time is a multiple of `tick`, so that the next calls of all nodes race.
 void sleep_until_tick(Time tick);
 
@@ -39,7 +43,8 @@ class Client {
       : log_(log), has_mount_failed_(has_mount_failed) {}
 
   void deliver_file(const DeliveryOptions& options);
-  void move_name(uint64_t group_key, uint8_t source, uint8_t target);
+  // `kind` is kMove, kMoveNoReplace or kExchange.
+  void move_name(uint64_t group_key, uint8_t source, uint8_t target, Kind kind = Kind::kMove);
   void unlink_name(uint64_t group_key, uint8_t name, bool sync_directory);
   // Holds the file open for `read_delay` before reading it.
   void read_name(uint64_t group_key, uint8_t name, std::chrono::microseconds read_delay = {});
@@ -63,7 +68,12 @@ class Client {
 
   // Holds the lock for `write_delay` between the read and the write.
   void increment_counter(uint64_t counter, std::chrono::microseconds write_delay);
-  void append_entry(uint64_t append_log);
+  void append_entry(uint64_t append_log, bool use_fsync);
+  void stat_append_log(uint64_t append_log);
+
+  // Where the kernel refuses shared mappings, kMapping is replaced by kDescriptor.
+  void set_register(uint64_t key, RegisterAccess access, uint8_t value);
+  void get_register(uint64_t key, bool use_mapping = false);
 
   // Logs every name in tmp/, tree directory and appended entry. No other client may be running.
   void audit_directories();

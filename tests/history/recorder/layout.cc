@@ -1,6 +1,7 @@
 #include "history/recorder/layout.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <charconv>
 
@@ -33,6 +34,20 @@ Status create_durable_file(const std::string& path) {
 Status create_durable_directory(const std::string& path) {
   TRY(bench::create_directory(path));
   return bench::sync_directory(path);
+}
+
+Status create_register(uint64_t key) {
+  const RegisterType type = get_register_type(key);
+  if (type == RegisterType::kLockFile || type == RegisterType::kLockDirectory) {
+    return {};
+  }
+  const std::string path = get_register_path(key);
+  bench::File file = TRY(bench::File::open(path, O_WRONLY | O_CREAT));
+  TRY(bench::check_call(::fchmod(file.get_descriptor(), 0600), "fchmod", path));
+  if (type >= RegisterType::kByte) {
+    TRY(file.write_all(Bytes(kRegisterFileBytes, 0)));
+  }
+  return file.sync();
 }
 
 }  // namespace
@@ -71,6 +86,16 @@ std::string get_append_log_path(uint64_t append_log) {
   return fmt::format("{}/append-{}", kRootDirectory, append_log);
 }
 
+std::string get_register_path(uint64_t key) {
+  const uint64_t file_key = get_register_type(key) == RegisterType::kAdjacentByte ? key - 1 : key;
+  return fmt::format("{}/registers/{}-{}", kRootDirectory, get_register_type_name(file_key),
+                     file_key);
+}
+
+int64_t get_register_offset(uint64_t key) {
+  return get_register_type(key) == RegisterType::kAdjacentByte ? 3072 : 1024;
+}
+
 std::string format_tree_path(uint64_t tree_path) {
   return tree_path == 0 ? fmt::format("{}/tree", kRootDirectory)
                         : fmt::format("{}/branch-{}", format_tree_path(get_parent_path(tree_path)),
@@ -107,7 +132,8 @@ Status create_layout(uint64_t padding_count) {
     return make_error(EEXIST, fmt::format("{} exists: remove {}/, which an earlier recording used",
                                           kReadyPath, kRootDirectory));
   }
-  for (const char* suffix : {"", "/tmp", "/new", "/cur", "/tokens", "/polled", "/tree"}) {
+  for (const char* suffix :
+       {"", "/tmp", "/new", "/cur", "/tokens", "/polled", "/tree", "/registers"}) {
     TRY(create_durable_directory(fmt::format("{}{}", kRootDirectory, suffix)));
   }
   for (uint64_t index = 0; index < kPolledDirectoryCount; ++index) {
@@ -129,6 +155,9 @@ Status create_layout(uint64_t padding_count) {
   }
   for (uint64_t append_log = 0; append_log < kAppendLogCount; ++append_log) {
     TRY(create_durable_file(get_append_log_path(append_log)));
+  }
+  for (uint64_t key = 0; key < kRegisterCount; ++key) {
+    TRY(create_register(key));
   }
   return create_durable_file(kReadyPath);
 }

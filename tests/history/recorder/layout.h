@@ -17,6 +17,8 @@ inline constexpr const char* kTokenDirectory = "history/tokens";
 // Exists once the layout is complete and durable.
 inline constexpr const char* kReadyPath = "history/ready";
 
+inline constexpr size_t kRegisterFileBytes = 4096;
+
 struct TokenName {
   uint64_t token = 0;
   uint64_t version = 0;
@@ -28,6 +30,9 @@ std::string get_polled_directory(uint64_t group_key);
 std::string get_token_path(TokenName name);
 std::string get_counter_path(uint64_t counter);
 std::string get_append_log_path(uint64_t append_log);
+std::string get_register_path(uint64_t key);
+// The position of a byte register in its file.
+int64_t get_register_offset(uint64_t key);
 std::string format_tree_path(uint64_t tree_path);
 
 std::optional<uint64_t> parse_temporary_name(std::string_view name);

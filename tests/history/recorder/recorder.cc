@@ -1,6 +1,8 @@
 #include "history/recorder/recorder.h"
 
 #include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
 
 #include <filesystem>
 #include <numeric>
@@ -56,50 +58,88 @@ void run_clients(LogWriter& log, uint32_t thread_count, std::atomic<bool>& has_m
   }
 }
 
-// Runs the workload until the mount fails, a stop is requested or `end_time` passes.
-void run_session(LogWriter& log, const RecorderOptions& options, Clock::time_point end_time) {
-  constexpr auto& kPollRates = NameWatcher::kPollsPerSecond;
+// A thread that repeats `run_step`, with random pauses.
+struct WorkloadThread {
+  double steps_per_second;
+  std::function<void(Client&, std::mt19937_64&)> run_step;
+};
+
+// Returns when the mount fails, a stop is requested or `end_time` passes.
+void run_threads(LogWriter& log, const std::vector<WorkloadThread>& threads, uint64_t seed,
+                 Clock::time_point end_time) {
   std::atomic<bool> has_mount_failed = false;
-  std::vector<NameWatcher> watchers(options.watcher_count);
-  TreeWatcher tree_watcher;
-  // A fault seldom hits a large listing unless a thread does nothing else.
-  constexpr double kListingsPerSecond = 50;
-  const uint32_t listing_thread_index = options.thread_count + watchers.size() * kPollRates.size();
-  const uint32_t tree_thread_index = listing_thread_index + (options.padding_count > 0 ? 1 : 0);
-  const uint32_t racing_thread_count = options.id < kMaxRacingRecorderCount ? 1 : 0;
   const uint64_t session_index = log.reserve_index();
   const auto is_running = [&] {
     return !has_mount_failed && !is_stop_requested && Clock::now() < end_time;
   };
-  const auto run_thread = [&](Client& client, uint32_t thread_index) {
-    std::seed_seq seed{options.seed, session_index, uint64_t{options.id}, uint64_t{thread_index}};
-    std::mt19937_64 random(seed);
+  run_clients(log, threads.size(), has_mount_failed, [&](Client& client, uint32_t thread_index) {
+    const WorkloadThread& thread = threads[thread_index];
+    std::seed_seq seeds{seed, session_index, uint64_t{log.get_node()}, uint64_t{thread_index}};
+    std::mt19937_64 random(seeds);
     while (is_running()) {
-      double rate = options.steps_per_second / options.thread_count;
-      if (thread_index < options.thread_count) {
-        run_random_step(client, random, options.group_count);
-      } else if (thread_index == tree_thread_index) {
-        tree_watcher.poll_path(client, random);
-        rate = TreeWatcher::kPollsPerSecond;
-      } else if (thread_index > tree_thread_index) {
-        run_racing_rename(client, random);
-        run_polled_burst(client);
-      } else if (thread_index == listing_thread_index) {
-        client.list_tokens({});
-        rate = kListingsPerSecond;
-      } else {
-        const uint32_t index = thread_index - options.thread_count;
-        watchers[index / kPollRates.size()].poll_name(client, random, options.group_count);
-        rate = kPollRates[index % kPollRates.size()];
-      }
+      thread.run_step(client, random);
       const Clock::time_point next_time =
-          get_deadline(std::exponential_distribution<>(rate)(random));
+          get_deadline(std::exponential_distribution<>(thread.steps_per_second)(random));
       while (is_running() && Clock::now() < next_time) {
         std::this_thread::sleep_until(std::min(next_time, get_deadline(0.05)));
       }
     }
-  };
-  run_clients(log, tree_thread_index + 1 + racing_thread_count, has_mount_failed, run_thread);
+  });
+}
+
+std::vector<WorkloadThread> list_unlocked_threads(const RecorderOptions& options) {
+  using Random = std::mt19937_64;
+  const uint64_t group_count = options.group_count;
+  std::vector<WorkloadThread> threads(
+      options.thread_count,
+      {options.steps_per_second / options.thread_count,
+       [=](Client& client, Random& random) { run_random_step(client, random, group_count); }});
+  threads.insert(threads.end(), 2, {options.steps_per_second / 4, run_unsynced_step});
+  for (uint32_t index = 0; index < options.watcher_count; ++index) {
+    const auto watcher = std::make_shared<NameWatcher>();
+    for (const double rate : NameWatcher::kPollsPerSecond) {
+      threads.push_back({rate, [=](Client& client, Random& random) {
+                           watcher->poll_name(client, random, group_count);
+                         }});
+    }
+  }
+  // A fault seldom hits a large listing unless a thread does nothing else.
+  if (options.padding_count > 0) {
+    constexpr double kListingsPerSecond = 50;
+    threads.push_back(
+        {kListingsPerSecond, [](Client& client, Random&) { client.list_tokens({}); }});
+  }
+  threads.push_back({TreeWatcher::kPollsPerSecond,
+                     std::bind_front(&TreeWatcher::poll_path, std::make_shared<TreeWatcher>())});
+  if (options.id < kMaxRacingRecorderCount) {
+    threads.push_back({threads.front().steps_per_second, [](Client& client, Random& random) {
+                         run_racing_rename(client, random);
+                         run_polled_burst(client);
+                       }});
+  }
+  return threads;
+}
+
+// A child process takes the file locks, because every change by a process that has lost one fails.
+Status run_session(LogWriter& log, const RecorderOptions& options, Clock::time_point end_time) {
+  const pid_t child = ::fork();
+  TRY(bench::check_call(child, "fork", "the recorder"));
+  if (child == 0) {
+    ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+    const WorkloadThread thread{options.steps_per_second / 100, run_locked_step};
+    run_threads(log, {thread, thread}, options.seed, end_time);
+    ::_exit(0);
+  }
+  run_threads(log, list_unlocked_threads(options), options.seed, end_time);
+  ::kill(child, SIGTERM);
+  int wait_status = 0;
+  TRY(bench::check_call(TEMP_FAILURE_RETRY(::waitpid(child, &wait_status, 0)), "waitpid",
+                        "the recorder"));
+  if (wait_status != 0) {
+    return make_error(ECHILD,
+                      fmt::format("the recorder's child ended with wait status {}", wait_status));
+  }
+  return {};
 }
 
 Error make_mount_timeout_error(const RecorderOptions& options) {
@@ -142,7 +182,7 @@ Status run_recorder(const RecorderOptions& options) {
   }
   const Clock::time_point end_time = get_deadline(options.duration_seconds);
   do {
-    run_session(*log, options, end_time);
+    TRY(run_session(*log, options, end_time));
   } while (start_session(*log, mount, end_time));
   return {};
 }
@@ -167,6 +207,9 @@ Status run_audit(const RecorderOptions& options) {
   client.list_tokens(tokens);
   for (uint64_t index = 0; index < kPolledDirectoryCount; ++index) {
     client.stat_directory(kPolledKeyBase + index);
+  }
+  for (uint64_t key = 0; key < kRegisterCount; ++key) {
+    client.get_register(key);
   }
   client.audit_directories();
   return has_mount_failed ? make_error(ENOTCONN, "the mount failed during the audit") : Status{};

@@ -1,6 +1,7 @@
 // The members of Client that write files which all nodes share.
 
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <thread>
 
@@ -46,15 +47,27 @@ void Client::increment_counter(uint64_t counter, std::chrono::microseconds write
   });
 }
 
-void Client::append_entry(uint64_t append_log) {
+void Client::append_entry(uint64_t append_log, bool use_fsync) {
   const uint64_t log_index = log_.reserve_index();
   const uint64_t id = make_file_id(log_.get_node(), log_index);
   record_call(log_index, {.kind = Kind::kAppend, .key = append_log, .value = id},
-              [&](Record&) -> Status {
+              [&](Record& record) -> Status {
                 File file = TRY(File::open(get_append_log_path(append_log), O_WRONLY | O_APPEND));
                 TRY(file.write_all(bench::encode_message(kLogMagic, id, kAppendBytes, buffer_)));
-                return file.sync();
+                if (use_fsync) {
+                  TRY(file.sync());
+                  record.source = kSynced;
+                  return {};
+                }
+                return file.close();
               });
+}
+
+void Client::stat_append_log(uint64_t append_log) {
+  record_call({.kind = Kind::kStatAppendLog, .key = append_log}, [&](Record& record) -> Status {
+    record.value = TRY(get_attributes(get_append_log_path(append_log))).st_size / kAppendBytes;
+    return {};
+  });
 }
 
 Status Client::audit_append_logs() {

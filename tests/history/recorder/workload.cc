@@ -19,6 +19,32 @@ uint64_t draw_polled_key(std::mt19937_64& random) {
   return kPolledKeyBase + (2 * pair_index + random() % 2) % kPolledDirectoryCount;
 }
 
+// Long enough for a fault or a replacement to fall between two calls on one descriptor.
+microseconds draw_delay(std::mt19937_64& random) {
+  return microseconds(random() % 20 == 0 ? random() % 50'000 : 0);
+}
+
+void set_random_value(Client& client, std::mt19937_64& random, uint64_t key) {
+  static constexpr std::array<std::array<RegisterAccess, 5>,
+                              static_cast<size_t>(RegisterType::kCount)>
+      kAccessesByType = {{
+          {kByPath, kByPath, kByPath, kByPath, kByPath},
+          {kByPath, kByPath, kByPath, kByPath, kRemove},
+          {kByPath, kByPath, kByPath, kAllocate, kAllocate},
+          {kExclusive, kExclusive, kByPath, kRemove, kRemove},
+          {kExclusive, kExclusive, kExclusive, kRemove, kRemove},
+          {kDescriptor, kDescriptor, kDescriptor, kDescriptor, kPunchHole},
+          {kMapping, kMapping, kMapping, kDescriptor, kPunchHole},
+          {kMapping, kDescriptor, kDescriptor, kDescriptor, kPunchHole},
+      }};
+  const RegisterType type = get_register_type(key);
+  const auto& accesses = kAccessesByType[static_cast<size_t>(type)];
+  const RegisterAccess access = accesses[random() % accesses.size()];
+  const bool is_name = type == RegisterType::kLockFile || type == RegisterType::kLockDirectory;
+  const uint8_t value = is_name ? 1 : 1 + random() % kMaxRegisterValue;
+  client.set_register(key, access, access == kRemove || access == kPunchHole ? 0 : value);
+}
+
 class RandomStep {
  public:
   RandomStep(Client& client, std::mt19937_64& random, uint64_t group_count)
@@ -30,9 +56,8 @@ class RandomStep {
 
   void run_step() {
     using Action = void (RandomStep::*)();
-    static constexpr std::array<std::pair<uint64_t, Action>, 12> kActionsPerMille = {{
-        {290, &RandomStep::read_name},
-        {20, &RandomStep::increment_counter},
+    static constexpr std::array<std::pair<uint64_t, Action>, 11> kActionsPerMille = {{
+        {310, &RandomStep::read_name},
         {20, &RandomStep::append_entry},
         {120, &RandomStep::read_both_names},
         {170, &RandomStep::deliver_to_group},
@@ -57,14 +82,12 @@ class RandomStep {
  private:
   uint64_t draw_below(uint64_t limit) { return random_() % limit; }
   bool draw_percent(uint64_t percent) { return draw_below(100) < percent; }
-  // Long enough for a fault or a replacement to fall between two calls on one descriptor.
-  microseconds draw_delay() { return microseconds(draw_percent(5) ? draw_below(50'000) : 0); }
 
   DeliveryOptions draw_delivery(uint64_t group_key, uint8_t name) {
     return {.method = draw_percent(25) ? Method::kLink : Method::kRename,
             .use_fsync = draw_percent(60),
             .keep_open = draw_percent(20),
-            .write_gap = draw_delay(),
+            .write_gap = draw_delay(random_),
             .group_key = group_key,
             .name = name};
   }
@@ -73,7 +96,7 @@ class RandomStep {
     if (draw_percent(25)) {
       client_.stat_name(group_, name_);
     } else {
-      client_.read_name(group_, name_, draw_delay());
+      client_.read_name(group_, name_, draw_delay(random_));
     }
   }
 
@@ -89,10 +112,14 @@ class RandomStep {
                                          : draw_delivery(DeliveryOptions::kOwnGroup, 0));
   }
 
-  void move_name() { client_.move_name(group_, name_, other_name_); }
+  void move_name() {
+    constexpr std::array kKinds = {Kind::kMove, Kind::kMove, Kind::kMove, Kind::kMoveNoReplace,
+                                   Kind::kExchange};
+    client_.move_name(group_, name_, other_name_, kKinds[draw_below(kKinds.size())]);
+  }
+
   void unlink_name() { client_.unlink_name(group_, name_, draw_percent(30)); }
-  void increment_counter() { client_.increment_counter(draw_below(kCounterCount), draw_delay()); }
-  void append_entry() { client_.append_entry(draw_below(kAppendLogCount)); }
+  void append_entry() { client_.append_entry(draw_below(kAppendLogCount), true); }
 
   void rename_tokens() {
     // Every node tries to claim token 0.
@@ -146,6 +173,25 @@ class RandomStep {
 
 void run_random_step(Client& client, std::mt19937_64& random, uint64_t group_count) {
   RandomStep(client, random, group_count).run_step();
+}
+
+void run_unsynced_step(Client& client, std::mt19937_64& random) {
+  constexpr uint64_t kUnsyncedLogCount = 4;
+  const uint64_t key = random() % kRegisterCount;
+  const uint64_t choice = random() % 20;
+  if (choice == 0) {
+    client.append_entry(key % kUnsyncedLogCount, false);
+  } else if (choice == 1) {
+    client.stat_append_log(key % kUnsyncedLogCount);
+  } else if (choice < 10) {
+    set_random_value(client, random, key);
+  } else {
+    client.get_register(key, get_register_type(key) > RegisterType::kByte && random() % 2 == 0);
+  }
+}
+
+void run_locked_step(Client& client, std::mt19937_64& random) {
+  client.increment_counter(random() % kCounterCount, draw_delay(random));
 }
 
 void run_racing_rename(Client& client, std::mt19937_64& random) {

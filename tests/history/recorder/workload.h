@@ -15,6 +15,12 @@ inline constexpr uint64_t kHotGroupCount = 6;
 // Runs one randomly chosen step, such as a delivery or a listing followed by renames.
 void run_random_step(Client& client, std::mt19937_64& random, uint64_t group_count);
 
+// Sets or gets a register, or appends to a log without fsync or stats it.
+void run_unsynced_step(Client& client, std::mt19937_64& random);
+
+// Increments a counter under a file lock.
+void run_locked_step(Client& client, std::mt19937_64& random);
+
 // The search for a serial order is exponential in the number of renames that overlap.
 inline constexpr uint32_t kMaxRacingRecorderCount = 8;
 
