@@ -37,6 +37,7 @@ constexpr std::array kRarePathCounters = {
     "fs.space_shortages",
     "fs.waits_for_free_queue",
     "fs.write_windows_closed",
+    "journal.restored_tails",
     "journal.ring_full",
     "lock.client.evictions",
     "lock.server.evicted_values",
@@ -52,6 +53,7 @@ constexpr std::array kRarePathCounters = {
     "simulation.crash_images_with_journals",
     "simulation.eio_errors",
     "simulation.enospc_errors",
+    "simulation.fatal_node_errors",
     "simulation.replayer_faults",
 };
 

@@ -25,8 +25,7 @@ std::set<FileTag> get_changed_files(const CrashModel::Change& change) {
 }
 
 // A write that ends beyond the write-behind threshold, which is this low with the smallest journal
-// of the scenarios, is committed and repeated in order only with the changes that it conflicts
-// with.
+// of the scenarios, is ordered only with the changes that it conflicts with, until it is closed.
 bool may_be_batched(const Operation& operation) {
   return operation.type == OperationType::kWrite && operation.end_offset > 64 * kKibibyte;
 }
@@ -43,7 +42,7 @@ bool changes_content(const CrashModel::Change& change, const Operation& write) {
 }
 
 uint64_t hash_change(const CrashModel::Change& change, bool ignores_order) {
-  uint64_t hash = combine_hashes(change.operation->invoke_time.order, change.is_buffered ? 1 : 0);
+  uint64_t hash = combine_hashes(change.operation->invoke_time.order, change.is_buffered() ? 1 : 0);
   if (ignores_order) {
     return hash;
   }
@@ -69,9 +68,10 @@ bool CrashModel::Change::must_precede(const Change& later) const {
   if (operation->node != later.operation->node) {
     return false;
   }
-  const bool is_earlier =
-      operation->return_time && *operation->return_time < later.operation->invoke_time;
-  return (is_earlier && !may_be_batched(*operation) && !may_be_batched(*later.operation)) ||
+  const std::optional<Timestamp> end_time =
+      may_be_batched(*operation) ? close_time : operation->return_time;
+  const bool is_earlier = end_time && *end_time < later.operation->invoke_time;
+  return (is_earlier && !(is_buffered() && may_be_batched(*later.operation))) ||
          conflicts_with(later);
 }
 
@@ -193,9 +193,9 @@ void CrashModel::record_change(Change change, size_t undo_log_size, bool is_vola
 
 void CrashModel::close_descriptor(const Operation& close) {
   for (auto& change : state_.volatile_changes) {
-    if (change->is_buffered && change->operation->get_descriptor() == close.get_descriptor()) {
+    if (change->is_buffered() && change->operation->get_descriptor() == close.get_descriptor()) {
       auto closed = std::make_shared<Change>(*change);
-      closed->is_buffered = false;
+      closed->close_time = close.return_time;
       change = std::move(closed);
     }
   }
@@ -242,7 +242,7 @@ bool CrashModel::roll_back_change(size_t volatile_index, const NodeFailure& fail
   const auto position = changes.begin() + static_cast<int64_t>(volatile_index);
   std::shared_ptr<const Change> change = *position;
   if (change->operation->node != failure.node ||
-      (!change->is_buffered && !faults_.is_crash(failure)) ||
+      (!change->is_buffered() && !faults_.is_crash(failure)) ||
       std::any_of(position + 1, changes.end(),
                   [&](const auto& later) { return change->must_precede(*later); })) {
     return false;
@@ -272,7 +272,7 @@ void CrashModel::finish_failure(const NodeFailure& failure) {
 bool CrashModel::is_next_to_repeat(size_t rolled_back_index) const {
   const auto& changes = state_.rolled_back_changes;
   const auto position = changes.begin() + static_cast<int64_t>(rolled_back_index);
-  return position->change->is_buffered &&
+  return position->change->is_buffered() &&
          std::none_of(changes.begin(), position, [&](const RolledBackChange& earlier) {
            return earlier.change->must_precede(*position->change);
          });
@@ -311,7 +311,7 @@ bool CrashModel::drop_change(size_t rolled_back_index) {
   // The node's later writes to the file are lost with it.
   std::erase_if(state_.rolled_back_changes, [&](const RolledBackChange& rolled_back) {
     const Operation& lost = *rolled_back.change->operation;
-    if (!rolled_back.change->is_buffered || lost.node != write.node || lost.file != write.file) {
+    if (!rolled_back.change->is_buffered() || lost.node != write.node || lost.file != write.file) {
       return false;
     }
     store.set({Field::kHasLostWrite, lost.file, lost.get_descriptor()}, 1);

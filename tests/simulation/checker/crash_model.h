@@ -25,8 +25,10 @@ class CrashModel {
     const Operation* operation = nullptr;
     ReadSet reads;
     std::vector<KeyValue> previous_values;
-    bool is_buffered = operation->type == OperationType::kWrite;
+    // For a write: when the close of its descriptor returned.
+    std::optional<Timestamp> close_time;
 
+    bool is_buffered() const { return operation->type == OperationType::kWrite && !close_time; }
     bool writes_any(const std::vector<KeyValue>& keys) const;
     bool conflicts_with(const Change& other) const;
     bool must_precede(const Change& later) const;

@@ -43,7 +43,7 @@ void FaultInjector::schedule(Duration delay, std::function<void()> callback) {
 }
 
 void FaultInjector::schedule_fault(FaultType type, Duration delay) {
-  if (random_.draw_chance(0.3)) {
+  if (type == FaultType::kArrayPowerLossAndPauseNode || random_.draw_chance(0.3)) {
     schedule(delay, [this, type] {
       faults_by_change_count_.emplace(returned_change_count_ + random_.draw_between(1, 20), type);
     });
@@ -123,12 +123,12 @@ void FaultInjector::kill_host(HostId host, KillMode mode) {
   schedule(duration, [this, host] { cluster_.start_process(host); });
 }
 
-void FaultInjector::pause_host(HostId host) {
+void FaultInjector::pause_host(HostId host, Duration min_duration) {
   SimulatedProcess* process = cluster_.find_process(host);
   if (process == nullptr) {
     return;
   }
-  const Duration duration = draw_fault_duration();
+  const Duration duration = min_duration + draw_fault_duration();
   spdlog::info("fault: pausing {} for {:.3f} s", host.get_name(), to_seconds(duration));
   record_impairment(host, duration);
   process->pause();
@@ -290,7 +290,8 @@ void FaultInjector::inject_fault(FaultType type) {
     case FaultType::kArrayPowerLoss:
       return lose_array_power();
     case FaultType::kArrayPowerLossAndPauseNode:
-      pause_host(draw_node());
+      // Mostly until after the full replay, so that the node cannot restore its records.
+      pause_host(draw_node(), 3 * cluster_.get_settings().lease);
       return lose_array_power();
     case FaultType::kWallClockJump:
       return shift_wall_clock(draw_host());

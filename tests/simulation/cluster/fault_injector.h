@@ -57,7 +57,7 @@ class FaultInjector {
 
   void record_impairment(HostId host, Duration duration);
   void kill_host(HostId host, KillMode mode);
-  void pause_host(HostId host);
+  void pause_host(HostId host, Duration min_duration = {});
   void isolate_host(HostId host);
   void partition_hosts(HostId first, const std::vector<HostId>& others);
   void reset_connections(HostId first, HostId second);
