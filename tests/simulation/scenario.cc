@@ -120,6 +120,14 @@ Scenario draw_scenario(uint64_t seed) {
   if (random.draw_chance(0.5)) {
     add_workload(scenario, random, "conflict");
   }
+  // So few chunks that none stays free, and blocks change their kind instead.
+  if (!scenario.is_disk_small && random.draw_chance(0.1)) {
+    const FormatOptions& format = scenario.cluster.format;
+    scenario.is_disk_small = true;
+    scenario.cluster.disk_bytes = scenario.cluster.node_count * format.journal_bytes * 9 / 8 +
+                                  random.draw_between(5, 10) * format.chunk_bytes;
+    add_workload(scenario, random, "fragmentation");
+  }
   return scenario;
 }
 
@@ -128,7 +136,7 @@ Scenario draw_contended_scenario(uint64_t seed) {
   Scenario scenario = draw_scenario(seed);
   ClusterSettings& cluster = scenario.cluster;
   const uint32_t node_count = 2 * random.draw_between(3, 6);
-  cluster.disk_bytes += (node_count - cluster.node_count) * cluster.format.journal_bytes;
+  cluster.disk_bytes += (node_count - cluster.node_count) * cluster.format.journal_bytes * 9 / 8;
   cluster.node_count = node_count;
   scenario.workloads.clear();
   for (uint32_t node = 0; node < node_count; node += 2) {

@@ -27,10 +27,7 @@ Task<> write_fragments(ClientSession& session, Handle file) {
   const bool is_descending = session.random.draw_chance(0.5);
   for (uint64_t index = 0; index < fragment_count; ++index) {
     const uint64_t block = 2 * (is_descending ? fragment_count - index : index);
-    // On a full volume each ENOSPC can take a second, and 200 exceed the timeout of a whole phase.
-    if (!co_await session.client.write(file, block * kBlockBytes, 100)) {
-      co_return;
-    }
+    co_await session.client.write(file, block * kBlockBytes, 100);
     // Two clients that write the same fragments leave exponentially many possible contents, until
     // a read shows which write won each.
     if (index % kFragmentsPerRead == kFragmentsPerRead - 1) {

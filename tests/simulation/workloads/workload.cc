@@ -74,6 +74,7 @@ std::span<const WorkloadType> list_workload_types() {
       {"conflict", {"files"}, run_conflict_step, 2},
       {"data", {}, run_data_step, 5},
       {"fill", {}, run_fill_step, 3},
+      {"fragmentation", {}, run_fragmentation_step, 12},
   };
   return types;
 }

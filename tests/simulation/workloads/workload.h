@@ -79,6 +79,7 @@ Task<> run_large_directory_step(ClientSession& session);
 Task<> run_conflict_step(ClientSession& session);
 Task<> run_data_step(ClientSession& session);
 Task<> run_fill_step(ClientSession& session);
+Task<> run_fragmentation_step(ClientSession& session);
 
 // Looks one name up repeatedly. Unlike other clients it needs only locks that its node has
 // cached, so it would go on answering after the node's lease has expired.
