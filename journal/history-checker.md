@@ -14,7 +14,7 @@ shared name is not atomic on a local disk either.
 
 **A vanishing unlink is part of the model.** Treating every unlink near a fault as "unknown" would accept
 one that another node had already seen. The state instead remembers the unlink until it is seen, and has
-explicit transitions for undoing it and for applying it late.
+an explicit transition by which a crash undoes it. Other unsynced calls are in `checking-p6.md`.
 
 **Listings use version numbers, not the search.** A listing observes 300 names at once, which would join
 their partitions. With the version in the name, each listing is checked directly.

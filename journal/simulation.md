@@ -4,8 +4,8 @@
 
 The promises must hold through any crash, pause or partition. Real processes give a few hundred
 faults in an hour and cannot repeat one. The simulator runs the shipped protocol and filesystem
-code, and the difficulty is the oracle: P3 lets some acknowledged operations vanish, a rejoin makes
-them take effect late, and a checker that tolerates too much finds nothing.
+code, and the difficulty is the oracle: P3 lets some acknowledged operations vanish, P6 lets
+writes to open files take effect late, and a checker that tolerates too much finds nothing.
 
 ## Decisions
 
@@ -18,8 +18,8 @@ nearly full orphan table ended a grace period.
 even if the creator crashed, and inode numbers may be reused freely.
 
 **Volatile changes are part of the model.** A change stays in an undo list until another node reads
-what it wrote or a durable operation depends on it. A failure rolls back a suffix; a surviving node
-then repeats each change, or drops it if there is a conflict. Treating such operations as merely
+what it wrote or a durable operation depends on it. A crash rolls back a suffix. A fence rolls back
+only writes to open files (`checking-p6.md`). Treating such operations as merely
 optional would accept a create that another node saw and that then vanished.
 
 **A listing is a pair of events.** Its differences from the directory at its start must each be
