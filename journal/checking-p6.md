@@ -35,8 +35,9 @@ of at least three leases, gives 27.
 | Planted: no restoration after a block-server restart | 6, first seed 44 |
 
 On the first implementation of P6, 7 of 600 seeds failed, all because `open` with `O_CREAT|O_TRUNC` gave EIO for
-a file with a lost write. The model was wrong once (2 of 3,000 seeds): it required EIO from a descriptor whose
-open overlapped the fence.
+a file with a lost write. The model was wrong twice. It required EIO from a descriptor whose open overlapped
+the fence (2 of 3,000 seeds). And it let no close return on a fenced node, although one without buffered writes
+need not wait (4 of 3,000).
 
 ## Real mounts
 

@@ -299,11 +299,13 @@ TEST_F(CheckerTest, FenceMustNotChangeInodeNumber) {
   EXPECT_FALSE(is_linearizable());
 }
 
-TEST_F(CheckerTest, BufferedWriteMayBeInvisibleOnlyUntilItsNodeAnswers) {
+TEST_F(CheckerTest, BufferedWriteMayBeInvisibleOnlyUntilItIsClosed) {
   const FileTag file = create(1, "a");
   append(0, file, 1);
-  close(0, file, 0, take_timestamp());  // Another descriptor.
+  const Timestamp other_open_time = take_timestamp();
+  close(0, file, 0, other_open_time);
   fence_node(0);
+  close(0, file, 0, other_open_time);
   lookup(1, "a", file, 0);
   close(0, file);
   EXPECT_TRUE(is_linearizable());

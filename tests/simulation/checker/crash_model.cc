@@ -191,27 +191,33 @@ void CrashModel::record_change(Change change, size_t undo_log_size, bool is_vola
   }
 }
 
-void CrashModel::close_descriptor(const Operation& close) {
-  for (auto& change : state_.volatile_changes) {
-    if (change->is_buffered() && change->operation->get_descriptor() == close.get_descriptor()) {
-      auto closed = std::make_shared<Change>(*change);
-      closed->close_time = close.return_time;
-      change = std::move(closed);
+// A write that is closed while it is rolled back stays so, which only a crash permits.
+bool CrashModel::close_descriptor(const Operation& close) {
+  const auto close_write = [&](std::shared_ptr<const Change>& change) {
+    if (!change->is_buffered() || change->operation->get_descriptor() != close.get_descriptor()) {
+      return false;
     }
-  }
+    auto closed = std::make_shared<Change>(*change);
+    closed->close_time = close.return_time;
+    change = std::move(closed);
+    return true;
+  };
+  std::ranges::for_each(state_.volatile_changes, close_write);
+  return std::ranges::all_of(state_.rolled_back_changes, [&](RolledBackChange& rolled_back) {
+    return !close_write(rolled_back.change) || faults_.is_crash(*rolled_back.failure);
+  });
 }
 
 bool CrashModel::apply_operation(const Operation& operation) {
   const size_t undo_log_size = model_.get_store().get_undo_log().size();
   Change change{.operation = &operation};
-  if (has_rolled_back_changes(operation.node) || !model_.apply(operation, change.reads)) {
+  const bool is_close = operation.type == OperationType::kClose;
+  if ((!is_close && has_rolled_back_changes(operation.node)) ||
+      !model_.apply(operation, change.reads)) {
     return false;
   }
   record_change(std::move(change), undo_log_size, faults_.may_be_lost(operation));
-  if (operation.type == OperationType::kClose && operation.error == 0) {
-    close_descriptor(operation);
-  }
-  return true;
+  return !is_close || operation.error != 0 || close_descriptor(operation);
 }
 
 void CrashModel::start_listing(const Operation& listing) {
@@ -256,7 +262,7 @@ bool CrashModel::roll_back_change(size_t volatile_index, const NodeFailure& fail
   }
   update_listings(replaced_values);
   state_.rolled_back_changes.insert(state_.rolled_back_changes.begin(),
-                                    {std::move(change), failure.timestamp.order});
+                                    {std::move(change), &failure});
   return true;
 }
 
@@ -306,8 +312,9 @@ bool CrashModel::drop_change(size_t rolled_back_index) {
   }
   const Operation& write = *dropped.change->operation;
   ModelStore& store = model_.get_store();
-  store.set({Field::kLostOnNode, write.file, write.node}, dropped.failure_order);
-  store.set({Field::kIsIncomplete, write.file, write.node}, dropped.failure_order);
+  for (const Field field : {Field::kLostOnNode, Field::kIsIncomplete}) {
+    store.set({field, write.file, write.node}, dropped.failure->timestamp.order);
+  }
   // The node's later writes to the file are lost with it.
   std::erase_if(state_.rolled_back_changes, [&](const RolledBackChange& rolled_back) {
     const Operation& lost = *rolled_back.change->operation;

@@ -5,7 +5,7 @@
 // A change is *volatile* from the moment it is applied until another node observes it, or a
 // durable operation of its node depends on it or starts after it returned. Only changes for which
 // FaultLog::may_be_lost holds start out volatile. When a node fails, a suffix of its volatile
-// changes is rolled back, each one whole, and the node answers nothing while one is rolled back.
+// changes is rolled back, each one whole, and while one is, the node answers only close.
 //
 // A node that survives can have only *buffered* writes rolled back: those whose descriptor has not
 // been closed since. It repeats them in order, unless another node has changed the file's content
@@ -35,7 +35,7 @@ class CrashModel {
   };
   struct RolledBackChange {
     std::shared_ptr<const Change> change;
-    uint64_t failure_order = 0;
+    const NodeFailure* failure = nullptr;
     // By another node, since the rollback.
     bool is_inode_changed = false;
     bool is_content_changed = false;
@@ -77,7 +77,7 @@ class CrashModel {
   bool has_rolled_back_changes(uint32_t node) const;
   bool is_next_to_repeat(size_t rolled_back_index) const;
   bool may_drop(const RolledBackChange& rolled_back);
-  void close_descriptor(const Operation& close);
+  bool close_descriptor(const Operation& close);
   void commit_changes(const std::function<bool(const Change&)>& is_selected);
   void record_change(Change change, size_t undo_log_size, bool is_volatile);
   void update_listings(const std::vector<KeyValue>& previous_values);
