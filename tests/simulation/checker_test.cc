@@ -323,6 +323,17 @@ TEST_F(CheckerTest, BufferedWriteMustNotUndoTruncationOfAnotherNode) {
   EXPECT_FALSE(is_linearizable());
 }
 
+TEST_F(CheckerTest, BufferedWriteMayBeRepeatedAfterPowerLossThatCrashFollows) {
+  const FileTag file = create(1, "a");
+  append(0, file, 1);
+  fence_node_after_power_loss(0);
+  lookup(1, "a", file, 0);
+  close(0, file);
+  lookup(0, "a", file, 1);
+  kill_node(0);
+  EXPECT_TRUE(is_linearizable());
+}
+
 TEST_F(CheckerTest, LostWriteMustFailClose) {
   close(0, lose_append(), EIO);
   EXPECT_TRUE(is_linearizable());

@@ -82,7 +82,8 @@ void CrashModel::restore_snapshot(const Snapshot& snapshot) {
 
 bool CrashModel::has_changed_since(const Snapshot& snapshot) {
   return model_.get_store().get_undo_log().size() != snapshot.undo_log_size ||
-         state_.volatile_changes != snapshot.state.volatile_changes;
+         state_.volatile_changes != snapshot.state.volatile_changes ||
+         state_.rolled_back_changes != snapshot.state.rolled_back_changes;
 }
 
 uint64_t CrashModel::compute_hash(bool ignores_order) {

@@ -39,6 +39,8 @@ class CrashModel {
     // By another node, since the rollback.
     bool is_inode_changed = false;
     bool is_content_changed = false;
+
+    bool operator==(const RolledBackChange&) const = default;
   };
   // Everything but the store, which has its own undo log. Changes are in the order of application.
   struct TransientState {
@@ -58,7 +60,7 @@ class CrashModel {
 
   Snapshot take_snapshot() { return {model_.get_store().get_undo_log().size(), state_}; }
   void restore_snapshot(const Snapshot& snapshot);
-  // Whether a step since `snapshot` has changed the store or made a change durable.
+  // Whether a step since `snapshot` has changed the store or the state of a change.
   bool has_changed_since(const Snapshot& snapshot);
   // With `ignores_order`, states that differ only in the order of their volatile changes are equal.
   uint64_t compute_hash(bool ignores_order);
