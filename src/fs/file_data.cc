@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/counter.h"
+#include "fs/data_change.h"
 #include "fs/extent_tree.h"
-#include "fs/page_cache.h"
 
 namespace tandemfs {
 namespace {
@@ -270,7 +270,8 @@ Task<Result<uint64_t>> write_file_data(Transaction& transaction, Inode& inode, u
     co_return make_error(EFBIG);
   }
   CO_TRY(require_finished_truncation(transaction, inode));
-  CO_TRY(co_await PageCache::prepare_change(transaction, inode, offset + data.size()));
+  const ByteRange range{offset, offset + data.size()};
+  CO_TRY(co_await prepare_data_change(transaction, inode, range, std::max(inode.size, range.end)));
   const StagedWrite write = CO_TRY(
       co_await stage_file_data(transaction, inode, offset, data, /*may_journal_holes=*/true));
   if (!write.addresses.empty()) {
@@ -285,7 +286,7 @@ Task<Status> resize_file(Transaction& transaction, Inode& inode, uint64_t size) 
     co_return make_error(EFBIG);
   }
   CO_TRY(require_finished_truncation(transaction, inode));
-  CO_TRY(co_await PageCache::prepare_change(transaction, inode, size));
+  CO_TRY(co_await prepare_data_change(transaction, inode, {.start = size}, size));
   Session& session = transaction.get_session();
   // An unchanged size frees the blocks that are preallocated beyond it.
   if (const uint64_t old_size = std::exchange(inode.size, size); size <= old_size) {

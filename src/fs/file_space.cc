@@ -1,9 +1,9 @@
 #include "fs/file_space.h"
 
+#include "fs/data_change.h"
 #include "fs/extent_tree.h"
 #include "fs/features.h"
 #include "fs/file_data.h"
-#include "fs/page_cache.h"
 #include "fs/permissions.h"
 #include "fs/xattr_operations.h"
 
@@ -15,11 +15,12 @@ constexpr uint64_t kMaxAllocatedBlockCount = 2048;
 constexpr size_t kExtentsPerSearch = 256;
 
 Task<Result<Inode>> load_file_for_change(Transaction& transaction, const Credentials& caller,
-                                         InodeId id, uint64_t min_size) {
+                                         InodeId id, ByteRange changed_range, uint64_t min_size) {
   Inode inode = CO_TRY(co_await load_complete_inode(transaction, id));
   CO_TRY(require_regular_file(inode));
   CO_TRY(require_finished_truncation(transaction, inode));
-  CO_TRY(co_await PageCache::prepare_change(transaction, inode, min_size));
+  CO_TRY(co_await prepare_data_change(transaction, inode, changed_range,
+                                      std::max(inode.size, min_size)));
   inode.mode &= ~get_bits_cleared_by_write(caller, inode);
   CO_TRY(co_await remove_capabilities(transaction, inode));
   transaction.require_durability();
@@ -32,8 +33,8 @@ Task<Result<uint64_t>> allocate_inode_range(Transaction& transaction, const Cred
                                             InodeId id, uint64_t offset, uint64_t end_offset,
                                             bool keeps_size) {
   CO_TRY(co_await require_feature(transaction.get_session(), kFeatureUnwrittenExtents));
-  Inode inode =
-      CO_TRY(co_await load_file_for_change(transaction, caller, id, keeps_size ? 0 : end_offset));
+  Inode inode = CO_TRY(co_await load_file_for_change(
+      transaction, caller, id, /*changed_range=*/{0, 0}, keeps_size ? 0 : end_offset));
   const uint64_t end_block = divide_rounding_up(end_offset, kBlockBytes);
   uint64_t block = offset / kBlockBytes;
   const auto extents =
@@ -56,7 +57,8 @@ Task<Result<uint64_t>> allocate_inode_range(Transaction& transaction, const Cred
 
 Task<Result<uint64_t>> punch_inode_range(Transaction& transaction, const Credentials& caller,
                                          InodeId id, uint64_t offset, uint64_t end_offset) {
-  Inode inode = CO_TRY(co_await load_file_for_change(transaction, caller, id, 0));
+  Inode inode = CO_TRY(
+      co_await load_file_for_change(transaction, caller, id, {offset, end_offset}, /*min_size=*/0));
   const uint64_t head_end = std::min(round_up(offset, kBlockBytes), end_offset);
   const uint64_t tail_start = std::max(round_down(end_offset, kBlockBytes), head_end);
   const uint64_t reached_block = CO_TRY(co_await free_extent_range(

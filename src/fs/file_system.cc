@@ -12,6 +12,7 @@
 #include "fs/page_cache.h"
 #include "fs/region_table.h"
 #include "fs/rename.h"
+#include "fs/size_subscriber.h"
 #include "fs/write_behind.h"
 #include "fs/xattr_operations.h"
 #include "runtime/latency_histogram.h"
@@ -120,8 +121,8 @@ class ClusterFileSystem final : public FileSystem {
   Task<Result<Attributes>> open_or_create(const Credentials& caller, InodeId directory,
                                           std::string_view name, uint32_t mode,
                                           int open_flags) override {
-    return create_latency.measure(supervisor_.run_operation(
-        [=, &caller, inode = NewInode{S_IFREG | (mode & 07777)}](Transaction& transaction) {
+    return create_latency.measure(run_change(
+        {}, [=, &caller, inode = NewInode{S_IFREG | (mode & 07777)}](Transaction& transaction) {
           return create_inode(transaction, caller, directory, name, inode, open_flags);
         }));
   }
@@ -242,6 +243,11 @@ class ClusterFileSystem final : public FileSystem {
   EntryLocks& get_entry_locks() override { return entry_locks_; }
   AttributeLocks& get_attribute_locks() override { return attribute_locks_; }
 
+  std::unique_ptr<SizeSubscriber> create_size_subscriber(InodeId inode, KernelFile& kernel,
+                                                         uint64_t kernel_inode_id) override {
+    return std::make_unique<SizeSubscriber>(supervisor_, inode, kernel, kernel_inode_id);
+  }
+
   std::unique_ptr<PageCache> create_page_cache(InodeId inode, KernelInode& kernel,
                                                uint64_t kernel_inode_id) override {
     return std::make_unique<PageCache>(supervisor_, inode, kernel, kernel_inode_id);
@@ -260,19 +266,26 @@ class ClusterFileSystem final : public FileSystem {
   }
 
  private:
-  // Runs an operation that may change the data or the size of `inode`.
+  // Runs an operation that may change the data or the size of a file.
   template <typename Body>
-  std::invoke_result_t<Body&, Transaction&> change_data(InodeId inode, OpenFile file, Body body) {
+  std::invoke_result_t<Body&, Transaction&> run_change(OpenFile file, Body body) {
     DataChange change{file};
     auto result = co_await supervisor_.run_operation([&](Transaction& transaction) {
-      transaction.file_handle = file.handle;
       transaction.data_change = &change;
-      return file_locks_.guard_change(transaction, inode, file, body(transaction));
+      return body(transaction);
     });
-    if (result && change.must_announce_growth) {
-      CO_TRY(co_await announce_growth(inode, file));
+    if (result && change.needs_finishing()) {
+      CO_TRY(co_await finish_data_change(supervisor_, change));
     }
     co_return result;
+  }
+
+  template <typename Body>
+  std::invoke_result_t<Body&, Transaction&> change_data(InodeId inode, OpenFile file, Body body) {
+    return run_change(file, [=, this](Transaction& transaction) {
+      transaction.file_handle = file.handle;
+      return file_locks_.guard_change(transaction, inode, file, body(transaction));
+    });
   }
 
   Task<Result<WriteResult>> write_part(const Credentials& caller, InodeId inode,
@@ -286,12 +299,6 @@ class ClusterFileSystem final : public FileSystem {
     }
     co_return co_await change_data(inode, file, [&](Transaction& transaction) {
       return write_inode(transaction, caller, inode, offset, data, file);
-    });
-  }
-
-  Task<Status> announce_growth(InodeId inode, OpenFile file) {
-    return supervisor_.run_in_session([=](Session& session) {
-      return PageCache::announce_growth(session, inode, file.kernel_inode_id);
     });
   }
 

@@ -27,8 +27,10 @@ namespace tandemfs {
 class AttributeLocks;
 class EntryLocks;
 class FileLocks;
+class KernelFile;
 class KernelInode;
 class PageCache;
+class SizeSubscriber;
 
 // A pass over a directory, including "." and "..". It shows each entry that exists throughout
 // the pass once, and exactly one name of each rename within the directory.
@@ -144,7 +146,9 @@ class FileSystem {
   virtual FileLocks& get_file_locks() = 0;
   virtual EntryLocks& get_entry_locks() = 0;
   virtual AttributeLocks& get_attribute_locks() = 0;
-  // Destroy it before the filesystem.
+  // Destroy these two before the filesystem.
+  virtual std::unique_ptr<SizeSubscriber> create_size_subscriber(InodeId inode, KernelFile& kernel,
+                                                                 uint64_t kernel_inode_id) = 0;
   virtual std::unique_ptr<PageCache> create_page_cache(InodeId inode, KernelInode& kernel,
                                                        uint64_t kernel_inode_id) = 0;
 

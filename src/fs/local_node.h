@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <map>
 #include <set>
@@ -14,6 +16,7 @@
 namespace tandemfs {
 
 class PageCache;
+class SizeSubscriber;
 class Transaction;
 
 // The state of a node that survives the loss of its admission.
@@ -32,6 +35,8 @@ struct LocalNode {
   ListingPacer listing_pacer;
   uint64_t last_file_handle = 0;  // See OpenFile::handle.
   std::map<InodeId, std::vector<PageCache*>> page_caches;
+  boost::unordered_flat_map<ResourceId, boost::container::small_vector<SizeSubscriber*, 1>>
+      size_subscribers;
   // The EntryLock objects that have held their lock, and may thus cover entries in a kernel.
   size_t entry_lock_count = 0;
   WaitQueue entry_locks_destroyed;

@@ -1,5 +1,8 @@
 #include "fs/page_cache.h"
 
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <boost/scope_exit.hpp>
 
@@ -19,25 +22,13 @@ constexpr Duration kBlockedDropTimeout = 1ms;
 constexpr Duration kRetryInterval = 1ms;
 // Beyond this many, the gaps between filled ranges are dropped with them.
 constexpr size_t kMaxFilledRangeCount = 64;
-// An idle holder of the size lock takes it again at once this many times, and then only after a
-// delay, because each time costs the appending node a journal flush.
-constexpr uint32_t kSizeCreditCount = 8;
-constexpr Duration kIdleSizeInterval = 100ms;
-// Appends that overlap in time get a stale offset anyway, so for this long they count as idle.
-constexpr Duration kConcurrentAppendsPeriod = 1s;
 
 Counter page_release_count("fs.page_lock_releases");
 Counter unblocking_fill_count("fs.fills_admitted_during_invalidation");
 Counter conflicting_page_count("fs.dirty_pages_refused");
-Counter growth_announcement_count("fs.growth_announcements");
 
 ResourceId get_page_resource(InodeId inode) {
   return make_resource(ResourceClass::kPageCache, get_inode_address(inode));
-}
-
-// No inode has an address that large.
-ResourceId get_size_resource(InodeId inode) {
-  return get_page_resource(inode) | uint64_t{1} << (kResourceClassShift - 1);
 }
 
 Task<Result<Inode>> read_current_inode(Session& session, InodeId id) {
@@ -60,13 +51,42 @@ Task<> renew_page_expiry(MembershipClient& membership, KernelInode& kernel) {
   }
 }
 
+void report_conflicting_pages(LocalNode& node, InodeId inode, uint64_t handle) {
+  conflicting_page_count.add();
+  if (node.incomplete_inodes.record_loss(inode, node.last_file_handle, handle)) {
+    spdlog::error("inode {} lost stores to a mapping, because another node has changed the file",
+                  inode.number);
+  }
+}
+
 }  // namespace
+
+ByteRange round_to_pages(ByteRange range) {
+  const auto page_bytes = static_cast<uint64_t>(getpagesize());
+  return {round_down(range.start, page_bytes),
+          std::min(round_up(range.end, page_bytes), ByteRange::kMaxEnd)};
+}
+
+void FillBarrier::add_to_cache(PageCache& cache, ByteRange range) {
+  unlink();
+  cache_ = &cache;
+  range_ = round_to_pages(range);
+  cache.barriers_.push_back(*this);
+  cache.state_changed_.notify_all();
+}
+
+void FillBarrier::remove_from_cache() {
+  if (is_linked()) {
+    unlink();
+    cache_->admit_fills();
+  }
+}
 
 PageCache::PageCache(SessionSupervisor& supervisor, InodeId inode, KernelInode& kernel,
                      uint64_t kernel_inode_id)
     : supervisor_(supervisor), inode_(inode), kernel_(kernel), kernel_inode_id_(kernel_inode_id) {
   supervisor_.get_node().page_caches[inode].push_back(this);
-  tasks_.spawn(run_until_refused(&PageCache::hold_page_lock));
+  tasks_.spawn(run_page_lock());
 }
 
 PageCache::~PageCache() {
@@ -77,14 +97,21 @@ PageCache::~PageCache() {
   }
 }
 
-std::vector<PageCache*> PageCache::find_caches(const Session& session, InodeId inode) {
-  const auto found = session.node.page_caches.find(inode);
-  return found == session.node.page_caches.end() ? std::vector<PageCache*>() : found->second;
+std::span<PageCache* const> PageCache::find_caches(const LocalNode& node, InodeId inode) {
+  const auto found = node.page_caches.find(inode);
+  return found == node.page_caches.end() ? std::span<PageCache* const>() : found->second;
 }
 
-Task<> PageCache::run_until_refused(Task<Status> (PageCache::*work)(Session&)) {
-  status_ = co_await supervisor_.run_in_session(std::bind_front(work, this));
-  admit_fills({});
+PageCache* PageCache::find_cache(const LocalNode& node, const DataChange& change) {
+  const auto caches = find_caches(node, change.inode);
+  const auto found =
+      std::ranges::find(caches, change.file.kernel_inode_id, &PageCache::kernel_inode_id_);
+  return found == caches.end() ? nullptr : *found;
+}
+
+Task<> PageCache::run_page_lock() {
+  status_ = co_await supervisor_.run_in_session(std::bind_front(&PageCache::hold_page_lock, this));
+  admit_fills();
   state_changed_.notify_all();
 }
 
@@ -95,12 +122,10 @@ Task<Result<Bytes>> PageCache::run_fill(ByteRange range, bool may_be_dirtied,
   WaitingFill fill{.range = range};
   waiting_fills_.push_back(fill);
   BOOST_SCOPE_EXIT_ALL(&) { has_finished_fill_.set(); };
-  if (page_mode_ != LockMode::kNone && !is_dropping_) {
-    admit_fills({});
-  }
+  admit_fills();
   state_changed_.notify_all();
   co_await fill.is_admitted.wait();
-  CO_TRY(co_await watch_size());
+  CO_TRY(status_);
   co_return co_await read;
 }
 
@@ -112,15 +137,34 @@ Task<> PageCache::prepare_for_dirty_pages() {
   }
 }
 
-void PageCache::admit_fills(ByteRange range) {
+void PageCache::admit_fills() {
+  if (!status_ || (page_mode_ != LockMode::kNone && !is_dropping_)) {
+    admit_fills_if([&](ByteRange range) {
+      return std::ranges::none_of(barriers_, [&](const FillBarrier& barrier) {
+        return barrier.get_range().overlaps(range);
+      });
+    });
+    limit_filled_ranges();
+  }
+}
+
+void PageCache::admit_fills_if(const std::function<bool(ByteRange)>& predicate) {
   waiting_fills_.remove_and_dispose_if(
-      [&](const WaitingFill& fill) { return fill.range.overlaps(range); },
+      [&](const WaitingFill& fill) { return predicate(fill.range); },
       [&](WaitingFill* fill) {
         filled_ranges_.set_type(fill->range, FileLockType::kShared);
         unblocking_fill_count.add(is_dropping_ ? 1 : 0);
         fill->is_admitted.set();
       });
-  if (!is_dropping_ && filled_ranges_.size() > kMaxFilledRangeCount) {
+}
+
+bool PageCache::may_have_filled(ByteRange range) const {
+  return filled_ranges_.find_segment(range, FileLockType::kShared).has_value();
+}
+
+// It runs again when the last barrier is removed.
+void PageCache::limit_filled_ranges() {
+  if (barriers_.empty() && filled_ranges_.size() > kMaxFilledRangeCount) {
     filled_ranges_.set_type({}, FileLockType::kShared);
   }
 }
@@ -128,6 +172,7 @@ void PageCache::admit_fills(ByteRange range) {
 Task<Status> PageCache::hold_page_lock(Session& session) {
   BOOST_SCOPE_EXIT_ALL(&) {
     is_acquiring_ = false;
+    expected_change_count_ = confirmed_change_count_;
     if (std::exchange(page_mode_, LockMode::kNone) != LockMode::kNone) {
       is_dropping_ = true;
       tasks_.spawn(drop_pages_of_ended_session());
@@ -143,7 +188,7 @@ Task<Status> PageCache::hold_page_lock(Session& session) {
     const LockGuard guard = co_await session.locks->acquire(get_page_resource(inode_), mode);
     // A failure to read the inode also fails each fill.
     if (const Result<Inode> inode = co_await read_current_inode(session, inode_)) {
-      expected_change_count_ = inode->data_change_count;
+      expected_change_count_ = confirmed_change_count_ = inode->data_change_count;
     }
     co_await session.node.membership->wait_for_lease();
     co_await kernel_.set_page_expiry(session.node.membership->get_lease_end());
@@ -151,24 +196,25 @@ Task<Status> PageCache::hold_page_lock(Session& session) {
     renewal.spawn(renew_page_expiry(*session.node.membership, kernel_));
     is_acquiring_ = false;
     page_mode_ = mode;
-    admit_fills({});
+    admit_fills();
     state_changed_.notify_all();
     if (!filled_ranges_.empty()) {
       has_finished_fill_.reset();
       co_await has_finished_fill_.wait();
       co_await sleep_for(kMinPageHoldTime);
     }
-    co_await wait_until_page_lock_is_needed(guard);
+    co_await serve_barriers(guard);
     page_release_count.add();
-    co_await drop_all_pages();
+    co_await drop_filled_pages({});
     page_mode_ = LockMode::kNone;
     is_dropping_ = false;
     state_changed_.notify_all();
   }
 }
 
-// Returns when another node or kernel inode needs the lock, or it is too weak.
-Task<> PageCache::wait_until_page_lock_is_needed(const LockGuard& guard) {
+// Drops the pages under barriers, until another node or kernel inode needs the lock or it is too
+// weak.
+Task<> PageCache::serve_barriers(const LockGuard& guard) {
   bool is_contended = false;
   const auto watch_guard = [&]() -> Task<> {
     co_await guard.wait_until_contended();
@@ -178,23 +224,33 @@ Task<> PageCache::wait_until_page_lock_is_needed(const LockGuard& guard) {
   TaskScope watcher;
   watcher.spawn(watch_guard());
   while (!is_contended && (page_mode_ == LockMode::kExclusive || !may_be_dirtied_)) {
-    co_await state_changed_.wait();
+    const auto barrier = std::ranges::find_if(
+        barriers_, std::bind_front(&PageCache::may_have_filled, this), &FillBarrier::get_range);
+    if (barrier == barriers_.end()) {
+      co_await state_changed_.wait();
+      continue;
+    }
+    co_await drop_filled_pages(barrier->get_range());
+    is_dropping_ = false;
+    admit_fills();
+    state_changed_.notify_all();
   }
 }
 
 // Leaves is_dropping_ set.
-Task<> PageCache::drop_all_pages() {
+Task<> PageCache::drop_filled_pages(ByteRange range) {
   is_dropping_ = true;
   while (true) {
     // The kernel has no valid copy of a page that it is waiting to fill.
     for (const WaitingFill& fill : waiting_fills_) {
       filled_ranges_.set_type(fill.range, FileLockType::kUnlocked);
     }
-    const auto segment = filled_ranges_.find_segment({}, FileLockType::kShared);
+    const auto segment = filled_ranges_.find_segment(range, FileLockType::kShared);
     if (!segment) {
       break;
     }
-    co_await drop_range(segment->range);
+    co_await drop_range(
+        {std::max(range.start, segment->range.start), std::min(range.end, segment->range.end)});
   }
   // Before Linux 6.16 an invalidation does not wait for the write-back of a page that is clean.
   while (write_back_count_ > 0) {
@@ -209,7 +265,7 @@ Task<> PageCache::drop_range(ByteRange range) {
   const auto unblock_invalidation = [&]() -> Task<> {
     while (true) {
       co_await sleep_for(kBlockedDropTimeout);
-      admit_fills(range);
+      admit_fills_if([&](ByteRange fill) { return fill.overlaps(range); });
     }
   };
   TaskScope unblocker;
@@ -225,7 +281,7 @@ Task<> PageCache::drop_range(ByteRange range) {
 Task<> PageCache::drop_pages_of_ended_session() {
   // The range of an invalidation that was cancelled is no longer recorded.
   filled_ranges_.set_type({}, FileLockType::kShared);
-  co_await drop_all_pages();
+  co_await drop_filled_pages({});
   is_dropping_ = false;
   state_changed_.notify_all();
 }
@@ -239,85 +295,13 @@ Task<Result<WriteResult>> PageCache::run_write_back(Task<Result<WriteResult>> wr
   co_return co_await write;
 }
 
-void PageCache::record_size_use() {
-  if (!std::exchange(is_size_watched_, true)) {
-    tasks_.spawn(run_until_refused(&PageCache::hold_size_lock));
-  }
-  size_credit_count_ = kSizeCreditCount;
-  size_credit_added_.notify_all();
-}
-
-void PageCache::record_append(bool had_current_size) {
-  if (get_time() < concurrent_appends_end_) {
-    return;
-  }
-  if (!had_current_size && size_credit_count_ > 0) {
-    size_credit_count_ = 0;
-    concurrent_appends_end_ = get_time() + kConcurrentAppendsPeriod;
-  } else {
-    record_size_use();
-  }
-}
-
-Task<Status> PageCache::watch_size() {
-  record_size_use();
-  while (size_mode_ == LockMode::kNone && status_) {
-    co_await state_changed_.wait();
-  }
-  co_return status_;
-}
-
-Task<Status> PageCache::hold_size_lock(Session& session) {
-  BOOST_SCOPE_EXIT_ALL(&) { size_mode_ = LockMode::kNone; };
-  while (true) {
-    {
-      // The kernel that extends the file knows the size, and under kExclusive it tells nobody.
-      const LockMode mode =
-          std::exchange(has_extended_file_, false) ? LockMode::kExclusive : LockMode::kShared;
-      const LockGuard guard = co_await session.locks->acquire(get_size_resource(inode_), mode);
-      co_await publish_size(session);
-      size_mode_ = mode;
-      state_changed_.notify_all();
-      co_await guard.wait_until_contended();
-      size_mode_ = LockMode::kNone;
-      if (mode == LockMode::kShared) {
-        co_await publish_size(session);
-      }
-    }
-    if (size_credit_count_ > 0) {
-      --size_credit_count_;
-    } else {
-      co_await size_credit_added_.wait_for(kIdleSizeInterval);
-    }
-  }
-}
-
-Task<> PageCache::publish_size(Session& session) {
-  if (const Result<Inode> inode = co_await read_current_inode(session, inode_)) {
-    co_await kernel_.publish_size(inode->size);
-  }
-}
-
 Task<Status> PageCache::prepare_change(Transaction& transaction, const Inode& inode,
-                                       uint64_t end_offset) {
-  Session& session = transaction.get_session();
-  DataChange unannounced_change;
-  DataChange& change = transaction.data_change ? *transaction.data_change : unannounced_change;
-  const std::vector<PageCache*> caches = find_caches(session, inode.id);
-  const auto found =
-      std::ranges::find(caches, change.file.kernel_inode_id, &PageCache::kernel_inode_id_);
-  PageCache* const cache = found == caches.end() ? nullptr : *found;
+                                       ByteRange range) {
+  const LocalNode& node = transaction.get_session().node;
+  const DataChange& change = *transaction.data_change;
+  PageCache* cache = find_cache(node, change);
   const bool is_known_elsewhere = !transaction.get_guard(inode.get_resource()).is_sole_holder() ||
-                                  caches.size() > (cache == nullptr ? 0 : 1);
-  // Whoever takes the size lock from now on reads the size after this transaction.
-  change.must_announce_growth =
-      is_known_elsewhere && end_offset > inode.size &&
-      (cache == nullptr || cache->size_mode_ != LockMode::kExclusive) &&
-      !session.locks->try_acquire(get_size_resource(inode.id), LockMode::kSharedWrite);
-  // A fence during the announcement could otherwise lose a change whose call has yet to return.
-  if (change.must_announce_growth && transaction.data_change != nullptr && !change.is_batched) {
-    transaction.require_durability();
-  }
+                                  find_caches(node, inode.id).size() > (cache == nullptr ? 0 : 1);
   // A write-back must not wait for the lock whose release waits for it, in whichever mode.
   const bool has_page_lock =
       cache != nullptr &&
@@ -328,48 +312,75 @@ Task<Status> PageCache::prepare_change(Transaction& transaction, const Inode& in
       co_return transaction.restart_after(wait_before_retry);
     }
     CO_TRY(co_await transaction.lock(get_page_resource(inode.id), LockMode::kSharedWrite));
+    cache = find_cache(node, change);
   }
-  if (cache == nullptr) {
-    co_return {};
+  co_return cache == nullptr ? Status() : cache->prepare_own_change(transaction, inode, range);
+}
+
+Status PageCache::prepare_own_change(Transaction& transaction, const Inode& inode,
+                                     ByteRange range) {
+  DataChange& change = *transaction.data_change;
+  // A truncation that blocks write-backs is safe: the kernel crops them to the new size. A batch
+  // starts only without pages.
+  if (!change.file.is_write_back && !change.file.blocks_write_back && !change.is_batched &&
+      range.start < range.end) {
+    change.barrier.add_to_cache(*this, range);
+    const ByteRange pages = change.barrier.get_range();
+    if (is_dropping_ || may_have_filled(pages)) {
+      return transaction.restart_after([this, pages] { return wait_until_dropped(pages); });
+    }
+    transaction.run_after_commit([&change] { change.barrier.remove_from_cache(); });
   }
-  if (has_page_lock || inode.data_change_count <= cache->expected_change_count_) {
-    cache->expected_change_count_ = inode.data_change_count + 1;
+  if (page_mode_ != LockMode::kNone || inode.data_change_count == expected_change_count_) {
+    change.coherent_change_count = inode.data_change_count + 1;
+    transaction.run_after_commit([&change, &node = transaction.get_session().node] {
+      if (PageCache* cache = find_cache(node, change)) {
+        cache->expected_change_count_ = change.coherent_change_count;
+      }
+    });
   } else if (change.file.is_write_back) {
-    conflicting_page_count.add();
-    co_return make_error(EIO);
+    report_conflicting_pages(transaction.get_session().node, inode.id, change.file.handle);
+    return make_error(EIO);
+  }
+  return {};
+}
+
+Task<Status> PageCache::wait_until_dropped(ByteRange range) {
+  while (is_dropping_ || may_have_filled(range)) {
+    co_await state_changed_.wait();
   }
   co_return {};
 }
 
+void PageCache::confirm_change(const LocalNode& node, const DataChange& change) {
+  if (PageCache* cache = find_cache(node, change)) {
+    const uint64_t count = change.coherent_change_count;
+    cache->confirmed_change_count_ = std::max(cache->confirmed_change_count_, count);
+    cache->expected_change_count_ = std::max(cache->expected_change_count_, count);
+  }
+}
+
 bool PageCache::may_have_pages(const Session& session, InodeId inode) {
-  return std::ranges::any_of(find_caches(session, inode), [](const PageCache* cache) {
+  return std::ranges::any_of(find_caches(session.node, inode), [](const PageCache* cache) {
     return cache->page_mode_ != LockMode::kNone || cache->is_acquiring_ || cache->is_dropping_ ||
            cache->write_back_count_ > 0 || !cache->filled_ranges_.empty();
   });
 }
 
-Task<Status> PageCache::announce_growth(Session& session, InodeId inode, uint64_t kernel_inode_id) {
-  LockMode mode = LockMode::kSharedWrite;
-  for (PageCache* cache : find_caches(session, inode)) {
-    if (cache->kernel_inode_id_ == kernel_inode_id) {
-      if (cache->size_mode_ == LockMode::kExclusive) {
-        co_return {};
-      }
-      if (cache->size_mode_ == LockMode::kShared) {
-        cache->has_extended_file_ = true;
-        mode = LockMode::kExclusive;
-      }
-    }
+Task<> PageCache::wait_for_dropped_pages(const LocalNode& node) {
+  const Instant deadline = get_time() + node.options.cluster.lease / 16;
+  const auto is_dropping = [](const auto& entry) {
+    return std::ranges::any_of(entry.second, &PageCache::is_dropping_);
+  };
+  while (get_time() < deadline && std::ranges::any_of(node.page_caches, is_dropping)) {
+    co_await sleep_for(kRetryInterval);
   }
-  growth_announcement_count.add();
-  co_await session.locks->acquire(get_size_resource(inode), mode);
-  co_return {};
 }
 
 Task<Status> PageCache::write_dirty_pages(Transaction& transaction, InodeId inode,
                                           uint64_t clean_kernel_inode_id) {
   const Session& session = transaction.get_session();
-  for (const PageCache* cache : find_caches(session, inode)) {
+  for (const PageCache* cache : find_caches(session.node, inode)) {
     // The pages of an earlier session are being written without the lock.
     if (cache->is_dropping_ && cache->page_mode_ == LockMode::kNone) {
       co_return transaction.restart_after(wait_before_retry);

@@ -2,6 +2,7 @@
 
 #include "base/counter.h"
 #include "fs/block_io.h"
+#include "fs/size_subscriber.h"
 
 namespace tandemfs {
 namespace {
@@ -70,6 +71,10 @@ Task<> Session::write_back(ResourceId resource) {
 
 bool Session::is_referenced(ResourceId resource) {
   return node.references.find_referenced_inode(resource).has_value();
+}
+
+Task<bool> Session::handle_broadcast(ResourceId resource, uint64_t argument) {
+  return SizeSubscriber::handle_broadcast(*this, resource, argument);
 }
 
 // The lock servers can hold the small pages of a million directories, and a node those of a few

@@ -77,6 +77,7 @@ class Session final : LockOwner {
   bool is_dirty(ResourceId resource) override;
   Task<> write_back(ResourceId resource) override;
   bool is_referenced(ResourceId resource) override;
+  Task<bool> handle_broadcast(ResourceId resource, uint64_t argument) override;
   bool is_evicted_value_useful(ResourceId resource, const LockCache& cache) override;
 };
 

@@ -3,7 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "base/counter.h"
+#include "fs/data_change.h"
 #include "fs/inode_operations.h"
+#include "fs/page_cache.h"
+#include "fs/size_subscriber.h"
 #include "fs/volume_growth.h"
 #include "journal/replay.h"
 
@@ -148,6 +151,7 @@ Task<> SessionSupervisor::supervise() {
     while (node_.entry_lock_count > 0) {
       co_await node_.entry_locks_destroyed.wait();
     }
+    co_await PageCache::wait_for_dropped_pages(node_);
     if (node_.membership) {
       node_.membership->abandon((reason ? *reason : reason.error()).to_string());
     }
@@ -186,6 +190,7 @@ Task<Status> SessionSupervisor::restore_journal(BlockDevice& device) {
   while (session_) {
     co_await session_ended_.wait();
   }
+  co_await PageCache::wait_for_dropped_pages(node_);
   const JournalArea area(device, node_.superblock, node_.options.node_id);
   if (const std::optional<JournalTail> tail = previous_tail_) {
     CO_TRY(co_await restore_journal_tail(area, *tail));
@@ -303,18 +308,26 @@ Task<> SessionSupervisor::fail_as_crashed(Error error) {
 }
 
 Task<> SessionSupervisor::repeat_lost_writes() {
+  std::set<InodeId> resized_inodes;
   for (; !lost_writes_.empty(); lost_writes_.pop_front()) {
     const BufferedWrite& write = lost_writes_.front();
     const auto body = [&](Transaction& transaction) { return repeat_write(transaction, write); };
     // A commit buffers the write again, and returns at once.
     Completion completion;
     Transaction transaction(*session_, completion);
+    DataChange change;
+    transaction.data_change = &change;
     transaction.is_acknowledged = true;
     const Status status = co_await transaction.run(body);
     repeated_write_count.add();
     if (!status) {
       report_lost_write(node_, write, status.error());
+    } else if (change.must_announce_size) {
+      resized_inodes.insert(write.inode);
     }
+  }
+  for (const InodeId inode : resized_inodes) {
+    co_await SizeSubscriber::announce_size(*session_, inode, /*kernel_inode_id=*/0);
   }
 }
 
@@ -324,6 +337,7 @@ Task<Status> SessionSupervisor::open_session(Registration admission) {
   CO_TRY(co_await session.device->register_writer(admission));
   CO_TRY(co_await refresh_geometry(session));
   session.scope.spawn(follow_geometry(session));
+  session.scope.spawn(SizeSubscriber::follow_views(session));
   session.scope.spawn(session.discards.discard_continuously());
   if (previous_tail_ && !journal_outcomes_.contains(previous_tail_->journal_id)) {
     CO_TRY(co_await read_previous_outcome());

@@ -132,7 +132,8 @@ class WriteBatch {
       co_return make_error(EAGAIN);
     }
     transaction.data_change = &change_;
-    CO_TRY(co_await PageCache::prepare_change(transaction, inode_, limit_offset_));
+    CO_TRY(co_await prepare_data_change(transaction, inode_, {offset, limit_offset_},
+                                        std::max(inode_.size, limit_offset_)));
     const uint64_t page_count =
         CO_TRY(transaction.claim_units(ChunkKind::kPages, get_spare_page_count(inode_)));
     const uint64_t missing_count =
@@ -246,9 +247,9 @@ class WriteBatch {
   bool accept_write(WriteRequest& request) {
     const uint64_t end_offset = end_offset_ + request.data.size();
     if (request.offset.value_or(std::max(inode_.size, end_offset_)) != end_offset_ ||
-        request.file != change_.file ||
-        (change_.must_announce_growth && end_offset > inode_.size) || end_offset > limit_offset_ ||
-        !node_->membership->has_lease() || !claim_blocks(end_offset)) {
+        request.file != change_.file || (change_.must_announce_size && end_offset > inode_.size) ||
+        end_offset > limit_offset_ || !node_->membership->has_lease() ||
+        !claim_blocks(end_offset)) {
       return false;
     }
     if (segment_write_bytes_ == 0) {

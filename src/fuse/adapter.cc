@@ -44,6 +44,7 @@ FuseAdapter::FuseAdapter(FileSystem& file_system, Notifier& notifier, size_t max
       nodes_(file_system.get_root(), generate_first_node_id()),
       invalidator_(nodes_, notifier, mount_root_, max_node_count),
       kernel_pages_(file_system, nodes_, notifier),
+      kernel_sizes_(file_system, nodes_, notifier),
       stale_walk_guard_(file_system, nodes_),
       entry_cache_(file_system.get_entry_locks(), nodes_, notifier),
       directory_attributes_(file_system),
@@ -55,6 +56,8 @@ FuseAdapter::FuseAdapter(FileSystem& file_system, Notifier& notifier, size_t max
 
 void FuseAdapter::attach_to_mount(fuse_session* session, const MountRoot& root) {
   mount_root_ = root;
+  kernel_pages_.attach_to_session(session);
+  kernel_sizes_.get_channel().attach_to_mount(session, root);
   directory_attributes_.enable_caching(session);
 }
 
@@ -172,7 +175,7 @@ fuse_entry_param FuseAdapter::add_entry(EntryName entry, const Attributes& attri
   // A lookup returns no link count for a directory, and the kernel takes 0 for a removed inode.
   // stat does not show this value: with timeout 0 it always sends GETATTR.
   parameters.attr.st_nlink = std::max(attributes.link_count, 1U);
-  kernel_pages_.record_entry_size(parameters.ino, attributes.size);
+  kernel_sizes_.record_reply(parameters.ino, attributes.size);
   invalidator_.enforce_node_limit();
   return parameters;
 }
@@ -201,7 +204,7 @@ Task<Status> FuseAdapter::get_attributes(fuse_req_t request, NodeId node) {
     co_return reply_with_attributes(request, reply.attributes, reply.timeout);
   }
   const Attributes attributes = CO_TRY(co_await file_system_.get_attributes(get_inode(node)));
-  co_await kernel_pages_.prepare_size_reply(node, attributes.size);
+  co_await kernel_sizes_.prepare_attribute_reply(node, attributes.size);
   co_return reply_with_attributes(request, attributes);
 }
 
@@ -209,8 +212,7 @@ Task<Status> FuseAdapter::set_attributes(fuse_req_t request, NodeId node,
                                          AttributeChanges changes) {
   const Credentials caller = get_credentials(request);
   const Attributes attributes =
-      CO_TRY(co_await file_system_.set_attributes(caller, get_inode(node), changes));
-  nodes_.get_node(node).kernel_size = attributes.size;
+      CO_TRY(co_await kernel_sizes_.set_attributes(caller, node, changes));
   co_return reply_with_attributes(request, attributes);
 }
 

@@ -15,6 +15,7 @@
 #include "fuse/directory_handle.h"
 #include "fuse/entry_cache.h"
 #include "fuse/kernel_pages.h"
+#include "fuse/kernel_sizes.h"
 #include "fuse/rename_channel.h"
 #include "fuse/rename_guard.h"
 #include "fuse/stale_walk_guard.h"
@@ -43,6 +44,7 @@ class FuseAdapter {
   RenameChannel& get_rename_channel() { return rename_channel_; }
   CacheInvalidator& get_cache_invalidator() { return invalidator_; }
   KernelPages& get_kernel_pages() { return kernel_pages_; }
+  KernelSizes& get_kernel_sizes() { return kernel_sizes_; }
 
   // Runs `handler`, and replies with its error if it fails.
   void start_request(fuse_req_t request, Task<Status> handler);
@@ -102,6 +104,7 @@ class FuseAdapter {
   MountRoot mount_root_;
   CacheInvalidator invalidator_;
   KernelPages kernel_pages_;
+  KernelSizes kernel_sizes_;
   StaleWalkGuard stale_walk_guard_;
   EntryCache entry_cache_;
   DirectoryAttributes directory_attributes_;

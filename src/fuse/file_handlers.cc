@@ -1,7 +1,10 @@
 #include "fuse/file_handlers.h"
 
+#include <boost/scope_exit.hpp>
+
 #include "fs/file_locks.h"
 #include "fuse/conversions.h"
+#include "fuse/direct_write.h"
 #include "fuse/lock_handlers.h"
 #include "fuse/request.h"
 
@@ -15,37 +18,43 @@ fuse_file_info make_direct_io_file(FuseAdapter& adapter) {
   return file;
 }
 
-// The kernel takes an append's offset, and the end of an asynchronous direct read, from its size.
-bool needs_current_size(int open_flags) {
-  return (open_flags & (O_APPEND | O_DIRECT)) != 0 && (open_flags & O_EXCL) == 0;
+KernelSize& record_open(FuseAdapter& adapter, NodeId node, int open_flags) {
+  adapter.get_kernel_pages().record_open(node, open_flags);
+  return adapter.get_kernel_sizes().record_open(node);
+}
+
+void record_release(FuseAdapter& adapter, NodeId node, int open_flags, uint64_t handle) {
+  adapter.get_kernel_pages().record_release(node, open_flags);
+  adapter.get_kernel_sizes().record_release(node, handle);
 }
 
 Task<Status> open_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, int open_flags) {
   FileSystem& file_system = adapter.get_file_system();
-  KernelPages& pages = adapter.get_kernel_pages();
   const Credentials caller = get_credentials(request);
   const InodeId inode = adapter.get_inode(node);
   CO_TRY(co_await file_system.check_access(caller, inode, get_access_mask(open_flags)));
   const fuse_file_info file = make_direct_io_file(adapter);
+  KernelSize& kernel_size = record_open(adapter, node, open_flags);
+  bool is_open = false;
+  BOOST_SCOPE_EXIT_ALL(&) {
+    if (!is_open) {
+      record_release(adapter, node, open_flags, file.fh);
+    }
+  };
+  if (PageCache* cache = adapter.get_kernel_pages().find_cache(node);
+      cache != nullptr && (open_flags & O_ACCMODE) == O_RDWR) {
+    co_await cache->prepare_for_dirty_pages();
+  }
   if ((open_flags & O_TRUNC) != 0) {
     const AttributeChanges truncation{.size = 0,
                                       .modification_time_ns = AttributeChanges::kCurrentTime,
                                       .file = make_open_file(request, node, file)};
     CO_TRY(co_await file_system.set_attributes(caller, inode, truncation));
-    adapter.get_nodes().get_node(node).kernel_size = 0;
+    kernel_size.record_opening_size(file.fh, 0);
+  } else {
+    co_await kernel_size.verify_size();
   }
-  pages.record_open(node, open_flags);
-  if (PageCache* cache = pages.find_cache(node);
-      cache != nullptr && (open_flags & O_ACCMODE) == O_RDWR) {
-    co_await cache->prepare_for_dirty_pages();
-  }
-  if (needs_current_size(open_flags)) {
-    // It fails only on a node that fails every request.
-    std::ignore = co_await pages.find_or_create_cache(node).watch_size();
-  }
-  if (fuse_reply_open(request, &file) != 0) {
-    pages.record_release(node, open_flags);
-  }
+  is_open = fuse_reply_open(request, &file) == 0;
   co_return {};
 }
 
@@ -55,6 +64,12 @@ Task<Status> read_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, ui
       fills_page_cache ? adapter.get_kernel_pages().read_pages(node, offset, length)
                        : adapter.get_file_system().read(adapter.get_inode(node), offset, length);
   const Bytes data = CO_TRY(co_await read);
+  KernelSize& kernel_size = adapter.get_kernel_sizes().get_size(node);
+  if (fills_page_cache && data.size() < length) {
+    co_await kernel_size.prepare_short_fill(offset + data.size());
+  } else if (!fills_page_cache && !data.empty()) {
+    co_await kernel_size.raise_size(offset + data.size());
+  }
   fuse_reply_buf(request, reinterpret_cast<const char*>(data.data()), data.size());
   co_return {};
 }
@@ -62,27 +77,33 @@ Task<Status> read_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, ui
 Task<Status> write_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, uint64_t offset,
                         Bytes data, int open_flags, OpenFile file) {
   FileSystem& file_system = adapter.get_file_system();
-  const Credentials caller = get_credentials(request);
-  const InodeId inode = adapter.get_inode(node);
-  // The kernel derives an append's offset from a size that another node may have changed.
-  const bool is_append = (open_flags & O_APPEND) != 0 && !file.is_write_back;
-  Task<Result<WriteResult>> write = file_system.write(
-      caller, inode, is_append ? std::nullopt : std::optional(offset), data, file);
-  PageCache* const cache = adapter.get_kernel_pages().find_cache(node);
-  if (cache != nullptr && file.is_write_back) {
-    write = cache->run_write_back(std::move(write));
-  }
-  const WriteResult result = CO_TRY(co_await write);
+  KernelSize& kernel_size = adapter.get_kernel_sizes().get_size(node);
+  const DirectWrite write{.caller = get_credentials(request),
+                          .thread_id = get_thread_id(request),
+                          .inode = adapter.get_inode(node),
+                          .file = file,
+                          .has_append_flag = (open_flags & O_APPEND) != 0,
+                          .offset = offset,
+                          .data = data};
+  kernel_size.begin_change();
+  Result<WriteResult> result = co_await run_direct_write(file_system, kernel_size, write);
   // O_SYNC includes this bit. The kernel sends no FSYNC after a direct write.
-  if ((open_flags & O_DSYNC) != 0) {
-    CO_TRY(co_await file_system.sync(inode, file));
+  if (result && (open_flags & O_DSYNC) != 0) {
+    if (const Status status = co_await file_system.sync(write.inode, file); !status) {
+      result = tl::unexpected(status.error());
+    }
   }
-  uint64_t& kernel_size = adapter.get_nodes().get_node(node).kernel_size;
-  kernel_size = std::max(kernel_size, offset + result.byte_count);
-  if (cache != nullptr && is_append) {
-    cache->record_append(result.end_offset == offset + result.byte_count);
-  }
-  fuse_reply_write(request, result.byte_count);
+  kernel_size.end_write(file.handle, offset, result);
+  const WriteResult written = CO_TRY(std::move(result));
+  fuse_reply_write(request, written.byte_count);
+  co_return {};
+}
+
+Task<Status> write_pages(FuseAdapter& adapter, fuse_req_t request, NodeId node, uint64_t offset,
+                         Bytes data, OpenFile file) {
+  CO_TRY(co_await adapter.get_kernel_pages().write_pages(get_credentials(request), node, offset,
+                                                         data, file));
+  fuse_reply_write(request, data.size());
   co_return {};
 }
 
@@ -102,7 +123,7 @@ Task<Status> release_locks(FuseAdapter& adapter, fuse_req_t request, InodeId ino
 OpenFile make_open_file(fuse_req_t request, NodeId node, const fuse_file_info& file) {
   return {.handle = file.fh,
           .lock_owner = file.lock_owner,
-          .kernel_inode_id = get_adapter(request).get_kernel_pages().get_kernel_inode_id(node),
+          .kernel_inode_id = get_adapter(request).get_nodes().get_node(node).get_kernel_inode_id(),
           .is_write_back = file.writepage != 0};
 }
 
@@ -112,7 +133,7 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   };
   operations.release = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
     FuseAdapter& adapter = get_adapter(request);
-    adapter.get_kernel_pages().record_release(node, file->flags);
+    record_release(adapter, node, file->flags, file->fh);
     const InodeId inode = adapter.get_inode(node);
     if (adapter.get_file_system().get_file_locks().has_lock_state(inode)) {
       start_handler(release_locks, request, inode, file->fh);
@@ -129,12 +150,21 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.write = [](fuse_req_t request, fuse_ino_t node, const char* data, size_t length,
                         off_t offset, fuse_file_info* file) {
     const ByteSpan bytes = as_byte_span({data, length});
-    start_handler(write_file, request, node, offset, Bytes(bytes.begin(), bytes.end()), file->flags,
-                  make_open_file(request, node, *file));
+    Bytes copy(bytes.begin(), bytes.end());
+    const OpenFile writer = make_open_file(request, node, *file);
+    if (writer.is_write_back) {
+      start_handler(write_pages, request, node, offset, std::move(copy), writer);
+    } else {
+      start_handler(write_file, request, node, offset, std::move(copy), file->flags, writer);
+    }
   };
   operations.fsync = [](fuse_req_t request, fuse_ino_t node, int, fuse_file_info* file) {
     start_handler(sync_inode, request, get_adapter(request).get_inode(node),
                   make_open_file(request, node, *file));
+  };
+  operations.retrieve_reply = [](fuse_req_t request, void*, fuse_ino_t, off_t, fuse_bufvec*) {
+    get_adapter(request).get_kernel_pages().record_marker();
+    fuse_reply_none(request);
   };
   add_lock_operations(operations);
 }
@@ -145,10 +175,7 @@ bool reply_with_created_file(FuseAdapter& adapter, fuse_req_t request,
   if (fuse_reply_create(request, &entry, &file) != 0) {
     return false;
   }
-  adapter.get_kernel_pages().record_open(entry.ino, open_flags);
-  if (needs_current_size(open_flags)) {
-    adapter.get_kernel_pages().find_or_create_cache(entry.ino).record_size_use();
-  }
+  record_open(adapter, entry.ino, open_flags).record_opening_size(file.fh, entry.attr.st_size);
   return true;
 }
 

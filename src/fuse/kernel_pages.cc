@@ -1,15 +1,12 @@
 #include "fuse/kernel_pages.h"
 
 #include <fcntl.h>
-#include <unistd.h>
-
-#include <bit>
 
 namespace tandemfs {
 namespace {
 
-// The kernel raises its size first, and then waits for the last page, whose READ may wait for this.
-constexpr Duration kSizeExtensionTimeout = std::chrono::milliseconds(20);
+// Elapses only once the daemon has stopped reading requests.
+constexpr Duration kMarkerTimeout = std::chrono::seconds(1);
 
 bool is_read_write(int open_flags) { return (open_flags & O_ACCMODE) == O_RDWR; }
 
@@ -20,15 +17,13 @@ class KernelPages::CachedInode final : public KernelInode {
   CachedInode(KernelPages& pages, NodeId node)
       : pages_(pages),
         node_(node),
-        cache_(pages.file_system_.create_page_cache(pages.nodes_.get_node(node).inode, *this,
-                                                    pages.get_kernel_inode_id(node))) {}
+        cache_(pages.file_system_.create_page_cache(
+            pages.nodes_.get_node(node).inode, *this,
+            pages.nodes_.get_node(node).get_kernel_inode_id())) {}
 
   PageCache& get_cache() { return *cache_; }
 
-  Task<> drop_pages(ByteRange range) override {
-    return pages_.notifier_.drop_pages(node_, range.start, range.end - range.start);
-  }
-  Task<> publish_size(uint64_t size) override { return pages_.publish_size(node_, size); }
+  Task<> drop_pages(ByteRange range) override { return pages_.drop_pages(node_, range); }
   Task<> set_page_expiry(Instant expiry) override {
     return pages_.notifier_.set_page_expiry(node_, expiry);
   }
@@ -43,10 +38,6 @@ KernelPages::KernelPages(FileSystem& file_system, NodeTable& nodes, Notifier& no
     : file_system_(file_system), nodes_(nodes), notifier_(notifier) {}
 
 KernelPages::~KernelPages() = default;
-
-uint64_t KernelPages::get_kernel_inode_id(NodeId node) const {
-  return std::bit_cast<uintptr_t>(&nodes_.get_node(node));
-}
 
 PageCache* KernelPages::find_cache(NodeId node) {
   const auto found = inodes_.find(node);
@@ -66,11 +57,8 @@ Task<Result<Bytes>> KernelPages::read_pages(NodeId node, uint64_t offset, uint64
     co_return make_error(EIO);
   }
   const KernelNode& kernel_node = nodes_.get_node(node);
-  const auto page_bytes = static_cast<uint64_t>(getpagesize());
-  const ByteRange range{offset - offset % page_bytes,
-                        divide_rounding_up(offset + length, page_bytes) * page_bytes};
   co_return co_await find_or_create_cache(node).run_fill(
-      range, kernel_node.read_write_open_count != 0,
+      round_to_pages({offset, offset + length}), kernel_node.read_write_open_count != 0,
       file_system_.read(kernel_node.inode, offset, length));
 }
 
@@ -84,23 +72,42 @@ Task<> KernelPages::sync_dirty_pages() {
   }
 }
 
-Task<> KernelPages::prepare_size_reply(NodeId node, uint64_t size) {
-  if (inodes_.contains(node)) {
-    co_await publish_size(node, size);
-  }
-  nodes_.get_node(node).kernel_size = size;
+Task<Status> KernelPages::write_pages(Credentials caller, NodeId node, uint64_t offset,
+                                      ByteSpan data, OpenFile file) {
+  CO_TRY(co_await find_or_create_cache(node).run_write_back(
+      write_within_file(std::move(caller), nodes_.get_node(node).inode, offset, data, file)));
+  co_return {};
 }
 
-void KernelPages::record_entry_size(NodeId node, uint64_t size) {
-  uint64_t& kernel_size = nodes_.get_node(node).kernel_size;
-  kernel_size = inodes_.contains(node) ? std::min(kernel_size, size) : size;
+// The kernel crops a write-back to its own size, which a truncation may not have reached yet.
+Task<Result<WriteResult>> KernelPages::write_within_file(Credentials caller, InodeId inode,
+                                                         uint64_t offset, ByteSpan data,
+                                                         OpenFile file) {
+  const uint64_t size = CO_TRY(co_await file_system_.get_attributes(inode)).size;
+  const ByteSpan kept = data.first(std::min(data.size(), size - std::min(size, offset)));
+  const WriteResult result = CO_TRY(co_await file_system_.write(caller, inode, offset, kept, file));
+  // The kernel ignores the byte count of a write-back.
+  if (result.byte_count < kept.size()) {
+    co_return make_error(EIO);
+  }
+  co_return result;
 }
 
-Task<> KernelPages::publish_size(NodeId node, uint64_t size) {
-  if (size > nodes_.get_node(node).kernel_size) {
-    co_await run_with_timeout(notifier_.extend_size(node, size), kSizeExtensionTimeout);
+// Before Linux 6.16 an invalidation does not wait for a write-back that has already started. The
+// reply to an empty retrieval is queued behind its request.
+Task<> KernelPages::drop_pages(NodeId node, ByteRange range) {
+  co_await notifier_.drop_pages(node, range.start, range.end - range.start);
+  if (fuse_lowlevel_notify_retrieve(session_, node, 0, 0, nullptr) == 0) {
+    const uint64_t marker_count = ++sent_marker_count_;
+    while (received_marker_count_ < marker_count &&
+           co_await marker_received_.wait_for(kMarkerTimeout)) {
+    }
   }
-  nodes_.get_node(node).kernel_size = size;
+}
+
+void KernelPages::record_marker() {
+  ++received_marker_count_;
+  marker_received_.notify_all();
 }
 
 void KernelPages::record_open(NodeId node, int open_flags) {

@@ -1,7 +1,9 @@
 #pragma once
 
-// The PageCache of each node whose pages or size the kernel uses without asking, from the first
-// such use until the node's last RELEASE.
+// The PageCache of each node of which the kernel has pages, from the first fill until the node's
+// last RELEASE.
+
+#include <fuse_lowlevel.h>
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
@@ -18,19 +20,17 @@ class KernelPages {
   KernelPages& operator=(const KernelPages&) = delete;
   ~KernelPages();
 
-  // The value of OpenFile::kernel_inode_id, which is unique among the mounts of the process.
-  uint64_t get_kernel_inode_id(NodeId node) const;
+  void attach_to_session(fuse_session* session) { session_ = session; }
 
   // The result is valid while the node is open.
   PageCache* find_cache(NodeId node);
-  PageCache& find_or_create_cache(NodeId node);
   // Serves a READ that fills the page cache.
   Task<Result<Bytes>> read_pages(NodeId node, uint64_t offset, uint64_t length);
-  // Precedes a reply with the attributes of `node`. The kernel ignores the size in a reply that an
-  // invalidation has crossed, and a mapping of the size that stat returned would then fault.
-  Task<> prepare_size_reply(NodeId node, uint64_t size);
-
-  void record_entry_size(NodeId node, uint64_t size);
+  // Serves a WRITE of dirty pages.
+  Task<Status> write_pages(Credentials caller, NodeId node, uint64_t offset, ByteSpan data,
+                           OpenFile file);
+  // Handles NOTIFY_REPLY.
+  void record_marker();
 
   // Makes the pages that mappings have dirtied durable.
   Task<> sync_dirty_pages();
@@ -41,11 +41,18 @@ class KernelPages {
  private:
   class CachedInode;
 
-  Task<> publish_size(NodeId node, uint64_t size);
+  PageCache& find_or_create_cache(NodeId node);
+  Task<Result<WriteResult>> write_within_file(Credentials caller, InodeId inode, uint64_t offset,
+                                              ByteSpan data, OpenFile file);
+  Task<> drop_pages(NodeId node, ByteRange range);
 
   FileSystem& file_system_;
   NodeTable& nodes_;
   Notifier& notifier_;
+  fuse_session* session_ = nullptr;
+  uint64_t sent_marker_count_ = 0;
+  uint64_t received_marker_count_ = 0;
+  WaitQueue marker_received_;
   boost::unordered_flat_map<NodeId, std::unique_ptr<CachedInode>> inodes_;
 };
 

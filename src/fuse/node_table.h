@@ -8,6 +8,7 @@
 // Names mirror the kernel's dentries, not the volume: they change as the dentries do after a
 // local rename or unlink, whichever inodes that operation found on the volume.
 
+#include <bit>
 #include <boost/multi_index/hashed_index.hpp>
 #include <boost/multi_index/key.hpp>
 #include <boost/multi_index/sequenced_index.hpp>
@@ -18,6 +19,7 @@
 #include <vector>
 
 #include "fs/types.h"
+#include "fuse/size_bounds.h"
 #include "runtime/scheduler.h"
 
 namespace tandemfs {
@@ -43,7 +45,7 @@ struct KernelNode {
   std::string name;
   // The table does not index these members.
   mutable uint64_t lookup_count = 0;  // Equals the filesystem references held for this node.
-  mutable uint64_t kernel_size = 0;   // The file size that the kernel was last told.
+  mutable SizeBounds kernel_size;
   // The dentry's parent. Unlike `parent`, it remains when the dentry loses its name.
   mutable NodeId dentry_parent = 0;
   mutable uint32_t open_count = 0;
@@ -63,6 +65,8 @@ struct KernelNode {
 
   EntryName get_entry_name() const { return {parent, name}; }
   uint64_t get_inode_number() const { return inode.number; }
+  // The value of OpenFile::kernel_inode_id, which is unique among the mounts of the process.
+  uint64_t get_kernel_inode_id() const { return std::bit_cast<uintptr_t>(this); }
 };
 
 class NodeTable {

@@ -26,7 +26,10 @@ void configure_connection(void* /*user_data*/, fuse_conn_info* connection) {
 
 void add_name_operations(fuse_lowlevel_ops& operations) {
   operations.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
-    get_adapter(request).start_lookup(request, parent, name);
+    FuseAdapter& adapter = get_adapter(request);
+    if (!adapter.get_kernel_sizes().get_channel().answer_lookup(request, parent, name)) {
+      adapter.start_lookup(request, parent, name);
+    }
   };
   operations.forget = [](fuse_req_t request, fuse_ino_t node, uint64_t count) {
     get_adapter(request).forget_lookups(node, count);

@@ -1,5 +1,6 @@
 #include "fuse/space_handlers.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include "fuse/conversions.h"
@@ -12,8 +13,13 @@ namespace {
 Task<Status> allocate_range(FuseAdapter& adapter, fuse_req_t request, NodeId node, int mode,
                             uint64_t offset, uint64_t length, OpenFile file) {
   const Credentials caller = get_credentials(request);
-  CO_TRY(co_await adapter.get_file_system().allocate_range(caller, adapter.get_inode(node), mode,
-                                                           offset, length, file));
+  KernelSize& kernel_size = adapter.get_kernel_sizes().get_size(node);
+  kernel_size.begin_change();
+  const Status status = co_await adapter.get_file_system().allocate_range(
+      caller, adapter.get_inode(node), mode, offset, length, file);
+  const uint64_t min_size = (mode & FALLOC_FL_KEEP_SIZE) == 0 ? offset + length : 0;
+  kernel_size.end_allocation(status ? std::optional(min_size) : std::nullopt);
+  CO_TRY(status);
   co_return reply_with_success(request);
 }
 

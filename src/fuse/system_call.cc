@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/aio_abi.h>
 #include <linux/openat2.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -29,6 +30,8 @@ constexpr Duration kInspectionTimeout = std::chrono::seconds(1);
 // A thread that has queued a request runs until it is next scheduled, at the latest.
 constexpr int kMaxAttemptCount = 1000;
 constexpr ptrdiff_t kMaxInspectionThreadCount = 16;
+constexpr uint64_t kMaxControlBlockCount = 4096;
+constexpr uint64_t kWriteFlagMask = kWriteFlagAppend | kWriteFlagNoAppend;
 
 std::counting_semaphore<> inspection_thread_slots(kMaxInspectionThreadCount);
 
@@ -91,6 +94,28 @@ SystemCall decode_rename(pid_t thread_id, const Arguments& arguments) {
   return call;
 }
 
+// The request may be for any of the writes, so they must agree.
+SystemCall decode_io_submit(pid_t thread_id, uint64_t block_count, uint64_t array_address) {
+  if (block_count > kMaxControlBlockCount) {
+    return {};
+  }
+  std::vector<uint64_t> addresses(block_count);
+  read_memory(thread_id, array_address, addresses.data(), block_count * sizeof(uint64_t));
+  SystemCall call;
+  for (const uint64_t address : addresses) {
+    iocb block{};
+    read_memory(thread_id, address, &block, sizeof(block));
+    if (block.aio_lio_opcode == IOCB_CMD_PWRITE || block.aio_lio_opcode == IOCB_CMD_PWRITEV) {
+      const uint64_t flags = block.aio_rw_flags & kWriteFlagMask;
+      if (call.kind == Kind::kWrite && call.flags != flags) {
+        return {};
+      }
+      call = {Kind::kWrite, flags};
+    }
+  }
+  return call;
+}
+
 SystemCall decode_system_call(pid_t thread_id, int64_t number, const Arguments& arguments) {
   switch (number) {
 #ifdef SYS_open  // Newer architectures have only the calls that take a directory descriptor.
@@ -111,6 +136,18 @@ SystemCall decode_system_call(pid_t thread_id, int64_t number, const Arguments& 
       return decode_rename(thread_id, {arguments[0], arguments[1], arguments[2], arguments[3]});
     case SYS_renameat2:
       return decode_rename(thread_id, arguments);
+    case SYS_write:
+    case SYS_writev:
+    case SYS_pwrite64:
+    case SYS_pwritev:
+    case SYS_sendfile:
+    case SYS_splice:
+    case SYS_copy_file_range:
+      return {Kind::kWrite};
+    case SYS_pwritev2:
+      return {Kind::kWrite, arguments[5] & kWriteFlagMask};
+    case SYS_io_submit:
+      return decode_io_submit(thread_id, arguments[1], arguments[2]);
     case SYS_bind:
     case SYS_fstat:
     case SYS_fchdir:

@@ -12,6 +12,9 @@
 
 namespace tandemfs {
 
+inline constexpr uint64_t kWriteFlagAppend = 0x10;    // RWF_APPEND.
+inline constexpr uint64_t kWriteFlagNoAppend = 0x20;  // RWF_NOAPPEND, of Linux 6.9.
+
 struct SystemCall {
   enum class Kind : uint8_t {
     // An io_uring worker, most calls of a 32-bit program, a thread outside the daemon's PID
@@ -23,6 +26,7 @@ struct SystemCall {
     // mkdir, mknod, symlink and link, which pass on ESTALE from the lookup of the new name.
     kCreation,
     kNotRestartable,  // bind, and calls that name an inode by its descriptor.
+    kWrite,
   };
 
   struct Name {
@@ -33,7 +37,7 @@ struct SystemCall {
   };
 
   Kind kind = Kind::kUnknown;
-  uint64_t flags = 0;  // Of kRename.
+  uint64_t flags = 0;  // Of kRename. For kWrite, 0 or one of the two constants above.
   Name source;         // Of kRename.
   Name target;         // Of kRename.
 };

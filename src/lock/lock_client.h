@@ -39,6 +39,11 @@ class LockOwner {
   virtual bool is_referenced(ResourceId resource) = 0;
   // Another node waits in wait_until_sole_holder, and is_referenced is true.
   virtual void request_dereference(ResourceId resource) = 0;
+  // Handles another node's LockClient::broadcast. Returns whether this node is a subscriber. If it
+  // is none, it may miss all broadcasts until it next acquires the lock.
+  virtual Task<bool> handle_broadcast(ResourceId /*resource*/, uint64_t /*argument*/) {
+    co_return false;
+  }
   // Whether the server should keep the value of a lock that this node evicts.
   virtual bool is_evicted_value_useful(ResourceId /*resource*/, const LockCache& /*cache*/) {
     return false;
@@ -73,6 +78,8 @@ class LockGuard {
 
   // Whether the node has kExclusive and no other node holds the lock, even in kReference.
   bool is_sole_holder() const;
+  // False for a sole holder, and once a broadcast under this kExclusive grant has found none.
+  bool may_have_subscribers() const;
 
   // Converts kShared to kExclusive if that needs no wait.
   bool try_upgrade();
@@ -152,6 +159,11 @@ class LockClient {
   // Waits until no other node holds `resource` in any mode, and asks the holders to release it.
   // Delays no other request. Needs no message under a kExclusive grant that had no other holder.
   virtual Task<> wait_until_sole_holder(ResourceId resource) = 0;
+
+  // Returns when each other node that holds `resource`, in any mode, has run
+  // LockOwner::handle_broadcast at least once or has lost the lock. Revokes nothing, and sends
+  // nothing unless LockGuard::may_have_subscribers.
+  virtual Task<> broadcast(ResourceId resource, uint64_t argument) = 0;
 
   // Applications' file locks, which share the connections and the lifetime of the admission.
   virtual NodeFileLocks& get_file_locks() = 0;

@@ -29,6 +29,7 @@ class LockEntry : public boost::intrusive::list_base_hook<> {
   bool is_revoked() const { return revoking_mode != LockMode::kNone; }
   bool has_request() const { return requested_mode != LockMode::kNone; }
   bool is_contended() const { return is_revoked() || !waiters.empty(); }
+  bool may_have_subscribers() const { return !is_sole_holder && !has_no_subscriber; }
 
   // Whether the held mode and the existing guards permit a guard in `required`.
   bool permits_guard(LockMode required) const {
@@ -58,6 +59,7 @@ class LockEntry : public boost::intrusive::list_base_hook<> {
   bool has_sole_holder_notice : 1 = false;  // Cleared only by a release to kNone.
   bool is_dereference_requested : 1 = false;
   bool is_sole_holder : 1 = false;  // Implies kExclusive, under which no node can become a holder.
+  bool has_no_subscriber : 1 = false;  // Implies kExclusive too.
   bool accepts_exclusive : 1 = false;  // Of the outstanding request.
   bool was_contended : 1 = false;
   bool server_has_value : 1 = false;
@@ -66,6 +68,7 @@ class LockEntry : public boost::intrusive::list_base_hook<> {
   IntrusiveList<LocalWaiter> waiters;  // Those with a turn are first.
   WaitQueue contention_waiters;
   LockCache cache;
+  uint64_t first_broadcast_sequence = UINT64_MAX;  // Under the current kExclusive grant.
 };
 
 }  // namespace tandemfs

@@ -24,6 +24,8 @@ LockCache& LockGuard::get_cache() const { return entry_->cache; }
 
 bool LockGuard::is_sole_holder() const { return entry_->is_sole_holder; }
 
+bool LockGuard::may_have_subscribers() const { return entry_->may_have_subscribers(); }
+
 bool LockGuard::try_upgrade() {
   if (entry_->mode != LockMode::kExclusive || entry_->guard_count != 1) {
     return false;

@@ -7,6 +7,10 @@
 namespace tandemfs {
 namespace {
 
+bool is_broadcast_frame(LockFrameType type) {
+  return type >= LockFrameType::kBroadcastQuery && type <= LockFrameType::kBroadcastReply;
+}
+
 bool has_valid_fields(LockFrameType type, LockMode mode, size_t tail_bytes) {
   const bool is_requestable = mode > LockMode::kReference && mode <= LockMode::kExclusive;
   switch (type) {
@@ -33,7 +37,7 @@ bool has_valid_fields(LockFrameType type, LockMode mode, size_t tail_bytes) {
     case LockFrameType::kLengthReply:
       return tail_bytes >= sizeof(uint64_t) && tail_bytes <= sizeof(uint64_t) + kMaxValueBytes;
     default:
-      return false;
+      return is_broadcast_frame(type) && tail_bytes == sizeof(BroadcastTail);
   }
 }
 
@@ -48,9 +52,10 @@ Result<ResourceFrame> decode_resource_frame(const Frame& frame) {
                                           frame.type, frame.payload.size()));
   }
   ResourceFrame decoded{.type = type, .message = *message};
-  if (type == LockFrameType::kSoleHolderQuery || type == LockFrameType::kSoleHolderReply ||
-      type == LockFrameType::kSnapshotQuery || type == LockFrameType::kSnapshotReply ||
-      type == LockFrameType::kLengthQuery || type == LockFrameType::kLengthReply) {
+  if (is_broadcast_frame(type) || type == LockFrameType::kSoleHolderQuery ||
+      type == LockFrameType::kSoleHolderReply || type == LockFrameType::kSnapshotQuery ||
+      type == LockFrameType::kSnapshotReply || type == LockFrameType::kLengthQuery ||
+      type == LockFrameType::kLengthReply) {
     decoded.query_id = *reader.read_struct<uint64_t>();
   }
   decoded.value = reader.get_remaining();

@@ -69,6 +69,16 @@ enum class LockFrameType : uint16_t {
   kLengthReply,  // LockMessage, that query id, then a uint16_t for each resource.
   kOverwrite,   // From a kExclusive holder, before its release: LockMessage, then an overwrite key.
   kAbsorption,  // LockMessage. It answers a request that had that key, instead of a grant.
+  // Each of these is a LockMessage and a BroadcastTail.
+  kBroadcastQuery,   // From a node: its query id and the argument.
+  kBroadcastNotice,  // To a holder: the broadcast's id and that argument.
+  kBroadcastAnswer,  // From the holder: the broadcast's id, and 1 for a subscriber.
+  kBroadcastReply,   // To the node: its query id, and 1 if there was a subscriber.
+};
+
+struct BroadcastTail {
+  uint64_t id = 0;
+  uint64_t value = 0;
 };
 
 struct AdmissionMessage {

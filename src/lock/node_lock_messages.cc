@@ -146,6 +146,14 @@ Status NodeLockTable::handle_frame(const Stream& stream, const ResourceFrame& fr
     case LockFrameType::kSoleHolderNotice:
       handle_notice(frame.message.resource);
       return {};
+    case LockFrameType::kBroadcastNotice:
+      tasks_.spawn(
+          answer_broadcast(frame.message.resource,
+                           {frame.query_id, *ByteReader(frame.value).read_struct<uint64_t>()}));
+      return {};
+    case LockFrameType::kBroadcastReply:
+      handle_query_reply(LockFrameType::kBroadcastQuery, frame);
+      return {};
     case LockFrameType::kSoleHolderReply:
       handle_query_reply(LockFrameType::kSoleHolderQuery, frame);
       return {};
@@ -232,10 +240,11 @@ void NodeLockTable::handle_query_reply(LockFrameType query_type, const ResourceF
   const auto& queries = get_shard(resource).queries;
   const SharedBytes value =
       reply.value.empty() ? nullptr : share_bytes({reply.value.begin(), reply.value.end()});
+  const bool answers_earlier_queries =
+      query_type != LockFrameType::kLengthQuery && query_type != LockFrameType::kBroadcastQuery;
   for (const auto& [key, query] : std::ranges::subrange(
            queries.lower_bound({resource, 0}), queries.upper_bound({resource, reply.query_id}))) {
-    if (query->type == query_type &&
-        (query_type != LockFrameType::kLengthQuery || key.second == reply.query_id)) {
+    if (query->type == query_type && (answers_earlier_queries || key.second == reply.query_id)) {
       query->value = value;
       query->answered.notify_all();
     }

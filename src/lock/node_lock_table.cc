@@ -255,6 +255,8 @@ void NodeLockTable::demote_entry(LockEntry& entry, LockMode retained_mode) {
   entry.mode = retained_mode;
   entry.revoking_mode = LockMode::kNone;
   entry.is_sole_holder = false;
+  entry.has_no_subscriber = false;
+  entry.first_broadcast_sequence = UINT64_MAX;
   if (retained_mode <= LockMode::kReference) {
     if (!is_bug_planted(PlantedBug::kKeepPageAfterRevocation)) {
       entry.cache = {};

@@ -33,6 +33,7 @@ class NodeLockTable {
   Task<std::vector<uint16_t>> read_value_lengths(std::span<const ResourceId> resources);
   void notify_dereferenced(ResourceId resource);
   Task<> wait_until_sole_holder(ResourceId resource);
+  Task<> broadcast(ResourceId resource, uint64_t argument);
   void close();
 
   // Reports the shard on `stream` and repeats its requests, unless it is already attached to that
@@ -87,6 +88,7 @@ class NodeLockTable {
   Status handle_absorption(ResourceId resource);
   void handle_revocation(const LockMessage& message);
   void handle_notice(ResourceId resource);
+  Task<> answer_broadcast(ResourceId resource, BroadcastTail notice);
   void handle_query_reply(LockFrameType query_type, const ResourceFrame& reply);
   Task<SharedBytes> run_query(LockFrameType type, ResourceId resource, ByteSpan arguments = {});
   // Sets lengths[index] for each of `indexes`, whose resources have one shard.

@@ -48,6 +48,7 @@ void ShardTable::apply_report(uint32_t slot, Stream& stream, std::span<const Rep
   file_locks_.replace_holds(slot, file_locks);
   streams_[slot] = &stream;
   unreported_nodes_.reset(slot);
+  broadcasts_.repeat_notices(slot);
   process_all_queues();
 }
 
@@ -68,6 +69,7 @@ void ShardTable::detach_nodes(const NodeSet& slots) {
     erase_matching(queue.queries, is_detached);
     erase_matching(queue.snapshot_queries, is_detached);
   }
+  broadcasts_.drop_broadcasts(slots);
   process_all_queues();
 }
 
@@ -105,6 +107,11 @@ Status ShardTable::handle_frame(uint32_t slot, const ResourceFrame& frame) {
       return handle_overwrite(slot, message.resource, as_string_view(frame.value));
     case LockFrameType::kRelease:
       return handle_release(slot, message.resource, message.mode, frame.value);
+    case LockFrameType::kBroadcastQuery:
+      return broadcasts_.start_broadcast(slot, frame);
+    case LockFrameType::kBroadcastAnswer:
+      broadcasts_.handle_answer(slot, frame);
+      return {};
     case LockFrameType::kSoleHolderQuery:
     case LockFrameType::kSnapshotQuery:
       handle_query(slot, frame);
@@ -245,6 +252,19 @@ ShardTable::Holder& ShardTable::find_or_add_holder(Holders& holders, uint32_t sl
   return holders.emplace_back(Holder{.slot = static_cast<uint16_t>(slot)});
 }
 
+std::optional<NodeSet> ShardTable::list_holders(ResourceId resource) const {
+  if (!is_open()) {
+    return std::nullopt;
+  }
+  NodeSet slots;
+  if (const auto held = holders_.find(resource); held != holders_.end()) {
+    for (const Holder& holder : held->second) {
+      slots.set(holder.slot);
+    }
+  }
+  return slots;
+}
+
 void ShardTable::process_all_queues() {
   std::vector<ResourceId> resources;
   resources.reserve(queues_.size());
@@ -256,6 +276,7 @@ void ShardTable::process_all_queues() {
   }
   if (is_open()) {
     file_locks_.process_all_requests();
+    broadcasts_.advance_broadcasts();
   }
 }
 
@@ -419,7 +440,9 @@ void ShardTable::send_file_lock_reply(uint32_t slot, const FileLockMessage& repl
 void ShardTable::send_message(uint32_t slot, LockFrameType type, LockMessage message,
                               ByteSpan tail) {
   message.shard_epoch = epoch_;
-  send_lock_frame(*streams_[slot], type, get_struct_bytes(message), tail);
+  if (streams_[slot] != nullptr) {
+    send_lock_frame(*streams_[slot], type, get_struct_bytes(message), tail);
+  }
 }
 
 void ShardTable::add_to_status(LockServerStatus& status) const {

@@ -14,16 +14,14 @@
 //   kExclusive grant has been made since.
 // - A request is absorbed only by a hold that was granted after the request arrived.
 
-#include <bitset>
 #include <boost/container/small_vector.hpp>
 
+#include "lock/server_broadcasts.h"
 #include "lock/server_file_locks.h"
 #include "lock/status.h"
 #include "lock/value_cache.h"
 
 namespace tandemfs {
-
-using NodeSet = std::bitset<kMaxNodeCount>;
 
 // What the shards of one server share.
 struct ShardContext {
@@ -97,6 +95,7 @@ class ShardTable {
   void handle_query(uint32_t slot, const ResourceFrame& frame);
 
   bool is_open() const;
+  std::optional<NodeSet> list_holders(ResourceId resource) const;
   static Holder* find_holder(Holders& holders, uint32_t slot);
   static bool is_grantable(const Holders& holders, uint32_t slot, LockMode mode);
   static bool has_exclusive_holder(const Holders& holders);
@@ -124,6 +123,8 @@ class ShardTable {
   std::array<Stream*, kMaxNodeCount> streams_{};  // Null unless reported on a live connection.
   boost::unordered_flat_map<ResourceId, Holders> holders_;  // No empty element.
   boost::unordered_flat_map<ResourceId, Queue> queues_;     // No empty element.
+  ServerBroadcasts broadcasts_{epoch_, std::bind_front(&ShardTable::list_holders, this),
+                               std::bind_front(&ShardTable::send_message, this)};
   ServerFileLocks file_locks_{std::bind_front(&ShardTable::send_file_lock_reply, this)};
   // Direct-mapped majority-vote counters, which find the most revoked resources in fixed memory.
   std::array<ContendedResource, 16> contended_resources_{};

@@ -1,78 +1,32 @@
 // What the kernel serves without a request: mappings, sendfile, and the offset of an append.
 
 #include <sys/file.h>
-#include <sys/mman.h>
 #include <sys/mount.h>
-#include <sys/sendfile.h>
-#include <sys/utsname.h>
 
 #include <atomic>
 #include <csignal>
-#include <cstring>
 #include <future>
+#include <latch>
 #include <thread>
 
-#include "cluster/local_cluster.h"
+#include "cluster/mapping_fixture.h"
 
 namespace tandemfs {
 namespace {
 
-constexpr size_t kPageBytes = 4096;
-
-class Mapping {
- public:
-  Mapping(const FileDescriptor& file, size_t length, int protection = PROT_READ | PROT_WRITE,
-          int flags = MAP_SHARED)
-      : length_(length),
-        address_(static_cast<char*>(mmap(nullptr, length, protection, flags, file.get(), 0))) {
-    if (address_ == MAP_FAILED) {
-      throw std::system_error(errno, std::generic_category(), "mmap");
+// Starts the two functions up to 150 microseconds apart, by an interval that depends on `round`.
+void run_race(uint64_t round, const std::function<void()>& first,
+              const std::function<void()>& second) {
+  std::latch start(2);
+  run_in_parallel(2, [&](size_t index) {
+    start.arrive_and_wait();
+    const std::chrono::microseconds delay(index == round % 2 ? round / 2 % 150 : 0);
+    const auto start_time = std::chrono::steady_clock::now() + delay;
+    while (std::chrono::steady_clock::now() < start_time) {
     }
-  }
-  Mapping(const Mapping&) = delete;
-  Mapping& operator=(const Mapping&) = delete;
-  ~Mapping() { munmap(address_, length_); }
-
-  char* get_address() const { return address_; }
-  std::string load(size_t offset, size_t length) const { return {address_ + offset, length}; }
-  void store(size_t offset, std::string_view data) const {
-    std::ranges::copy(data, address_ + offset);
-  }
-  int sync() const { return get_errno(msync(address_, length_, MS_SYNC)); }
-
- private:
-  size_t length_;
-  char* address_;
-};
-
-std::string send_file(const FileDescriptor& file, off_t offset = 0) {
-  const FileDescriptor copy(memfd_create("copy", MFD_CLOEXEC));
-  EXPECT_GE(sendfile(copy.get(), file.get(), &offset, 16 * kMebibyte), 0);
-  return read_contents(copy);
+    (index == 0 ? first : second)();
+  });
 }
-
-class PageCacheTest : public ClusterTest {
- protected:
-  void SetUp() override { start_cluster({.node_count = 2, .lock_server_count = 1}); }
-
-  FileDescriptor open_on(size_t node, int flags = O_RDWR, const std::string& name = "file") {
-    return open_file(get_mount(node) / name, flags);
-  }
-  void create_file(std::string_view content) { write_file(get_mount(0) / "file", content); }
-};
-
-class SharedMappingTest : public PageCacheTest {
- protected:
-  void SetUp() override {
-    utsname system{};
-    uname(&system);
-    if (strverscmp(system.release, "6.6") < 0) {
-      GTEST_SKIP() << "shared mappings need Linux 6.6";
-    }
-    PageCacheTest::SetUp();
-    create_file(std::string(kPageBytes, '\0'));
-  }
-};
 
 TEST_F(PageCacheTest, SendfileAndPrivateMappingsSeeEachRemoteChangeAtOnce) {
   std::string content = "first";
@@ -251,6 +205,91 @@ TEST_F(SharedMappingTest, DirtyPagesSurviveAFenceUnlessAnotherNodeHasWritten) {
   EXPECT_EQ(read_range(open_on(1), 0, 4), "kept");
   EXPECT_EQ(read_file(get_mount(1) / "contested"), "written");
   EXPECT_EQ(contested.load(0, 7), "written");
+}
+
+// Both changes raise the inode's change count by one, so the count alone cannot tell them apart.
+TEST_F(SharedMappingTest, InterruptedWriteBackDoesNotReplaceASingleRemoteWrite) {
+  create_file("old.");
+  const Mapping mapping(open_on(0), 4);
+  mapping.store(3, "!");
+  pause_process("node-0");
+  const FileDescriptor remote = open_on(1);
+  write_range(remote, 0, "new");
+  EXPECT_EQ(fsync(remote.get()), 0);
+  signal_process("node-0", SIGCONT);
+  EXPECT_EQ(mapping.sync(), EIO);
+  EXPECT_EQ(read_contents(remote), "new.");
+}
+
+TEST_F(SharedMappingTest, FileThatLostAStoreIsNotPublishedAfterItIsUnmapped) {
+  const FileDescriptor remote = open_on(1);
+  {
+    const Mapping mapping(open_on(0), kPageBytes);
+    mapping.store(0, "lost");
+    pause_process("node-0");
+    write_range(remote, 4, "kept");
+    signal_process("node-0", SIGCONT);
+  }
+  EXPECT_EQ(try_rename(get_mount(0) / "file", get_mount(0) / "published"), EIO);
+  EXPECT_EQ(read_range(remote, 4, 4), "kept");
+}
+
+TEST_F(SharedMappingTest, WriteThatRacesWithTheFirstStoreToItsPageIsKept) {
+  for (uint64_t round = 0; round < select_size(600, 6000); ++round) {
+    const FileDescriptor file = open_on(0, O_RDWR | O_CREAT | O_EXCL, std::to_string(round));
+    ASSERT_EQ(ftruncate(file.get(), kPageBytes), 0);
+    const Mapping mapping(file, kPageBytes);
+    run_race(round, [&] { write_range(file, 1024, "W"); }, [&] { mapping.store(3072, "S"); });
+    ASSERT_EQ(mapping.load(1024, 1), "W") << "round " << round;
+    ASSERT_EQ(mapping.sync(), 0);
+    ASSERT_EQ(read_range(file, 1024, 1) + read_range(file, 3072, 1), "WS") << "round " << round;
+  }
+}
+
+TEST_F(SharedMappingTest, WritesAndHolesSurviveContinuousStoresToTheirPage) {
+  const FileDescriptor file = open_on(0);
+  const Mapping mapping(file, kPageBytes);
+  const std::atomic_ref counter(*reinterpret_cast<uint64_t*>(mapping.get_address()));
+  uint64_t increment_count = 0;
+  {
+    const std::jthread incrementer([&](const std::stop_token& stop) {
+      for (; !stop.stop_requested(); ++increment_count) {
+        ++counter;
+        sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+      }
+    });
+    for (uint64_t round = 0; round < select_size(150, 3000); ++round) {
+      write_range(file, 1024, "W");
+      ASSERT_EQ(read_range(file, 1024, 1), "W") << "round " << round;
+      ASSERT_EQ(fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 1024, 1), 0);
+      ASSERT_EQ(read_range(file, 1024, 1), std::string(1, '\0')) << "round " << round;
+    }
+  }
+  EXPECT_EQ(counter, increment_count);
+}
+
+TEST_F(SharedMappingTest, WriteBackDoesNotUndoATruncatingOpen) {
+  const FileDescriptor file = open_on(0);
+  const Mapping mapping(file, kPageBytes);
+  for (uint64_t round = 0; round < select_size(300, 3000); ++round) {
+    write_range(file, 0, "old");
+    mapping.store(0, "O");
+    run_race(
+        round, [&] { reopen_file(file, O_WRONLY | O_TRUNC); },
+        [&] { sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE); });
+    ASSERT_EQ(mapping.sync(), 0);
+    ASSERT_EQ(read_contents(file), "") << "round " << round;
+  }
+}
+
+TEST_F(PageCacheTest, PrivateMappingSeesWritesThroughItsOwnDescriptor) {
+  create_file("0");
+  const FileDescriptor file = open_on(0);
+  const Mapping mapping(file, 1, PROT_READ, MAP_PRIVATE);
+  for (const std::string value : {"1", "2", "3"}) {
+    write_range(file, 0, value);
+    EXPECT_EQ(mapping.load(0, 1), value);
+  }
 }
 
 TEST_F(SharedMappingTest, CallersReturnWhenTheDaemonAndItsBlockedNotifierAreKilled) {

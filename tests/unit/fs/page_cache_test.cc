@@ -37,7 +37,7 @@ class ModelKernel final : public KernelInode {
   Task<> drop_pages(ByteRange /*range*/) override {
     // The rest of a larger file takes time, in which the page can be faulted in again.
     for (int pass = 0; pass < 1 + static_cast<int>(generate_random() % 2); ++pass) {
-      co_await sleep_for(100us);
+      co_await sleep_for(drop_latency);
       co_await lock_page();
       if (std::exchange(is_dirty_, false)) {
         const OpenFile file{.kernel_inode_id = id_, .is_write_back = true};
@@ -48,13 +48,11 @@ class ModelKernel final : public KernelInode {
       unlock_page();
     }
   }
-  Task<> publish_size(uint64_t new_size) override {
-    co_await sleep_for(100us);
-    size = new_size;
-  }
   Task<> set_page_expiry(Instant /*expiry*/) override { co_return; }
 
-  uint64_t size = 0;
+  bool has_page() const { return page_.has_value(); }
+
+  Duration drop_latency = 100us;
   int write_back_error = 0;
 
  private:
@@ -134,19 +132,21 @@ TEST_F(PageCacheTest, StoresAndWritesToOnePageAreAllKeptThroughALockServerFailur
   EXPECT_GT(get_counter("fs.fills_admitted_during_invalidation"), 0U);
 }
 
-TEST_F(PageCacheTest, GrowthIsPublishedBeforeItReturnsUntilTheKernelIsIdle) {
-  ModelKernel& kernel = create_kernel(1);
-  run(1, kernel.access_page(false));
-  for (uint64_t size = 3; size < 10; ++size) {
-    ASSERT_TRUE(write(0, inode, std::nullopt, "x"));
-    ASSERT_EQ(kernel.size, size);
+TEST_F(PageCacheTest, WritesThroughTheHoldersKernelInodeSurviveItsStores) {
+  ModelKernel& kernel = create_kernel(0);
+  const auto increment = [&]() -> Task<> {
+    while (true) {
+      ++(co_await kernel.access_page(true))->front();
+      co_await sleep_for(Duration(generate_random() % 400'000));
+    }
+  };
+  cluster.spawn_client(0, increment());
+  ModelKernel& reader = create_kernel(1);
+  for (uint8_t value = 1; value < 50; ++value) {
+    simulator.run_for(value * 100us);
+    ASSERT_TRUE(run(0, get_node(0).write(caller, inode, 1, {&value, 1}, {.kernel_inode_id = 1})));
+    ASSERT_EQ(run(1, reader.access_page(false))->at(1), value);
   }
-  for (int index = 0; index < 91; ++index) {
-    ASSERT_TRUE(write(0, inode, std::nullopt, "x"));
-  }
-  EXPECT_LT(kernel.size, 100U);
-  simulator.run_for(150ms);
-  EXPECT_EQ(kernel.size, 100U);
 }
 
 TEST_F(PageCacheTest, DirtyPageOfAFencedNodeNeverReplacesAnotherNodesWrite) {
@@ -162,6 +162,33 @@ TEST_F(PageCacheTest, DirtyPageOfAFencedNodeNeverReplacesAnotherNodesWrite) {
     EXPECT_EQ(kernel.write_back_error, has_remote_write ? EIO : 0);
     EXPECT_EQ(read(1, inode, 0, 1), "a");
   }
+}
+
+TEST_F(PageCacheTest, PagesAreDroppedBeforeABlockServerRestartFreesTheirLock) {
+  expect_faults();
+  ModelKernel& kernel = create_kernel(1);
+  run(1, kernel.access_page(false));
+  kernel.drop_latency = 60ms;
+  cluster.kill_process({Role::kBlockServer});
+  cluster.start_process({Role::kBlockServer});
+  ASSERT_TRUE(write(0, inode, 0, "w"));
+  EXPECT_FALSE(kernel.has_page());
+}
+
+// The lost write-back and the remote write give the inode the same change count.
+TEST_F(PageCacheTest, WriteBackThatAFenceInterruptsNeverReplacesAnotherNodesWrite) {
+  expect_faults();
+  ModelKernel& kernel = create_kernel(0);
+  ASSERT_TRUE(write(0, inode, 0, "o."));
+  ASSERT_TRUE(sync(0, inode));
+  run(0, kernel.access_page(true))->back() = '!';
+  simulator.get_network().isolate("node0");
+  cluster.spawn_client(0, kernel.drop_pages({}));
+  ASSERT_TRUE(write(1, inode, 0, "n"));
+  simulator.get_network().heal_all();
+  simulator.run_for(3s);
+  EXPECT_EQ(kernel.write_back_error, EIO);
+  EXPECT_EQ(read(1, inode, 0, 2), "n.");
 }
 
 }  // namespace

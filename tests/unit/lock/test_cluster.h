@@ -26,6 +26,11 @@ class TestOwner final : public LockOwner {
   bool is_dirty(ResourceId resource) override { return journal.contains(resource); }
   Task<> write_back(ResourceId resource) override;
   bool is_referenced(ResourceId resource) override { return references.contains(resource); }
+  Task<bool> handle_broadcast(ResourceId /*resource*/, uint64_t argument) override {
+    co_await sleep_for(broadcast_latency);
+    broadcast_arguments.push_back(argument);
+    co_return is_subscriber;
+  }
   void request_dereference(ResourceId resource) override {
     dereference_requests.push_back(resource);
   }
@@ -38,6 +43,9 @@ class TestOwner final : public LockOwner {
   VersionMap journal;
   std::set<ResourceId> references;
   std::vector<ResourceId> dereference_requests;
+  std::vector<uint64_t> broadcast_arguments;
+  Duration broadcast_latency = Duration::zero();
+  bool is_subscriber = false;
   std::set<ResourceId> active_write_backs;
   Duration write_back_latency = std::chrono::milliseconds(1);
   uint64_t disk_read_count = 0;

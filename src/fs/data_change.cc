@@ -1,0 +1,44 @@
+#include "fs/data_change.h"
+
+#include "base/check.h"
+#include "fs/inode.h"
+#include "fs/page_cache.h"
+#include "fs/session_supervisor.h"
+#include "fs/size_subscriber.h"
+
+namespace tandemfs {
+
+Task<Status> prepare_data_change(Transaction& transaction, const Inode& inode, ByteRange range,
+                                 uint64_t new_size) {
+  // No kernel has the target of a new symbolic link.
+  if (!S_ISREG(inode.mode)) {
+    co_return {};
+  }
+  CHECK(transaction.data_change != nullptr);
+  DataChange& change = *transaction.data_change;
+  if (change.file.requires_end_of_file && range.start != inode.size) {
+    co_return make_error(kNotAtEndOfFile);
+  }
+  change.inode = inode.id;
+  change.coherent_change_count = 0;
+  const bool is_append = range.start == inode.size && range.end == new_size && new_size > 0;
+  CO_TRY(SizeSubscriber::prepare_change(transaction, inode, new_size, is_append));
+  if (!transaction.get_guard(inode.get_resource()).is_sole_holder() ||
+      transaction.get_session().node.page_caches.contains(inode.id)) {
+    CO_TRY(co_await PageCache::prepare_change(transaction, inode, range));
+  }
+  co_return {};
+}
+
+Task<Status> finish_data_change(SessionSupervisor& supervisor, const DataChange& change) {
+  PageCache::confirm_change(supervisor.get_node(), change);
+  if (!change.must_announce_size) {
+    co_return {};
+  }
+  co_return co_await supervisor.run_in_session([&](Session& session) -> Task<Status> {
+    co_await SizeSubscriber::announce_size(session, change.inode, change.file.kernel_inode_id);
+    co_return {};
+  });
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,89 @@
+#pragma once
+
+// Keeps the kernel's copy of an open file's size current, and a write call's appends together. See
+// journal/kernel-size.md.
+//
+// A node whose kernel knows an inode holds its lock at least in kReference, so a broadcast on that
+// lock reaches every kernel that has the file open, and an open sends no message.
+//
+// - A change of the size is announced to all other open kernel inodes before it returns, with no
+//   lock held. Each reads the inode and updates its kernel.
+// - The kernel splits a long write call into several requests. While the file is open elsewhere, a
+//   kernel inode appends only under the append lock, which it releases between two calls. No
+//   transaction holds that lock or waits for it with another. A kernel inode that was alone may be
+//   within a call without it, so each other one waits for that call before its first append.
+
+#include "base/result.h"
+#include "fs/types.h"
+#include "lock/lock_types.h"
+#include "runtime/task_scope.h"
+
+namespace tandemfs {
+
+class Session;
+class SessionSupervisor;
+class Transaction;
+struct Inode;
+
+// The kernel's side of a SizeSubscriber.
+class KernelFile {
+ public:
+  virtual ~KernelFile() = default;
+
+  // Gives the kernel the file's current size. Does not wait for a change through this kernel inode.
+  virtual Task<> update_size() = 0;
+  // Calls update_size unless the kernel is known to have the current size.
+  virtual Task<> verify_size() = 0;
+  // Returns at a moment at which no write call is in progress.
+  virtual Task<> wait_for_write_call() = 0;
+};
+
+// Exists while a kernel inode has an open file. Create it before reading the size for the open.
+class SizeSubscriber {
+ public:
+  // `kernel_inode_id` is the value of OpenFile::kernel_inode_id in changes through `kernel`.
+  SizeSubscriber(SessionSupervisor& supervisor, InodeId inode, KernelFile& kernel,
+                 uint64_t kernel_inode_id);
+  SizeSubscriber(const SizeSubscriber&) = delete;
+  SizeSubscriber& operator=(const SizeSubscriber&) = delete;
+  ~SizeSubscriber();
+
+  // Sets DataChange::must_announce_size, and restarts an append that lacks the append lock.
+  static Status prepare_change(Transaction& transaction, const Inode& inode, uint64_t new_size,
+                               bool is_append);
+  // Updates every open kernel inode of the cluster, except `kernel_inode_id`.
+  static Task<> announce_size(Session& session, InodeId inode, uint64_t kernel_inode_id);
+  // Implements LockOwner::handle_broadcast.
+  static Task<bool> handle_broadcast(Session& session, ResourceId resource, uint64_t argument);
+  // Refreshes all sizes now and after each change of the view, because a fenced node misses
+  // announcements and a failed one omits them.
+  static Task<> follow_views(Session& session);
+
+ private:
+  enum class Notice : uint8_t { kSizeChanged, kFirstAppend };
+
+  static SizeSubscriber* find_subscriber(const Session& session, ResourceId resource,
+                                         uint64_t kernel_inode_id);
+  static Task<> notify_cluster(Session& session, InodeId inode, Notice notice, uint64_t skipped_id);
+  static Task<> notify_local_subscribers(Session& session, ResourceId resource, Notice notice,
+                                         uint64_t skipped_id);
+
+  Task<> handle_notice(Notice notice);
+  Task<Status> wait_for_append_lock();
+  Task<> run_append_lock();
+  Task<Status> hold_append_lock(Session& session);
+
+  SessionSupervisor& supervisor_;
+  const InodeId inode_;
+  KernelFile& kernel_;
+  const uint64_t kernel_inode_id_;
+
+  bool has_appended_without_lock_ = false;
+  bool uses_append_lock_ = false;
+  bool has_append_lock_ = false;
+  Event is_append_lock_needed_;
+  WaitQueue append_lock_acquired_;
+  TaskScope tasks_;
+};
+
+}  // namespace tandemfs

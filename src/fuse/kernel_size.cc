@@ -1,0 +1,245 @@
+#include "fuse/kernel_size.h"
+
+#include <boost/scope_exit.hpp>
+
+#include "base/counter.h"
+
+namespace tandemfs {
+namespace {
+
+// Ends a cycle through the kernel's locks: i_rwsem or a page can be held by a call that waits for
+// the node whose change is being announced.
+constexpr Duration kKernelLockTimeout = std::chrono::seconds(1);
+constexpr size_t kMaxRecentSizeCount = 64;
+
+Counter update_timeout_count("fuse.size_update_timeouts");
+
+}  // namespace
+
+KernelSize::KernelSize(FileSystem& file_system, Notifier& notifier, SizeChannel& channel,
+                       const KernelNode& node)
+    : file_system_(file_system),
+      notifier_(notifier),
+      channel_(channel),
+      node_(node),
+      subscriber_(
+          file_system.create_size_subscriber(node.inode, *this, node.get_kernel_inode_id())) {
+  reset_recent_sizes();
+}
+
+Task<> KernelSize::update_size() {
+  const uint64_t update_count = request_update();
+  const Instant deadline = get_time() + kKernelLockTimeout;
+  while (finished_update_count_ < update_count && !is_changing_) {
+    if (!co_await state_changed_.wait_until(deadline)) {
+      update_timeout_count.add();
+      break;
+    }
+  }
+  if (finished_update_count_ < update_count || has_update_failed_) {
+    if (const Result<Attributes> attributes = co_await file_system_.get_attributes(node_.inode)) {
+      co_await raise_size(attributes->size);
+    }
+  }
+}
+
+Task<> KernelSize::verify_size() {
+  const Result<Attributes> attributes = co_await file_system_.get_attributes(node_.inode);
+  if (attributes && node_.kernel_size != SizeBounds{attributes->size, attributes->size}) {
+    co_await update_size();
+  }
+}
+
+Task<> KernelSize::wait_for_write_call() {
+  const uint64_t own_request_count = own_request_count_;
+  const uint64_t update_count = request_update();
+  bool has_timed_out = false;
+  while (is_changing_ || (own_request_count_ == own_request_count &&
+                          finished_update_count_ < update_count && !has_timed_out)) {
+    has_timed_out = !co_await state_changed_.wait_for(kKernelLockTimeout);
+  }
+}
+
+Task<> KernelSize::raise_size(uint64_t size) {
+  if (size > node_.kernel_size.min) {
+    co_await tasks_.run(store_size(size));
+  }
+}
+
+// A store takes no i_rwsem, so it may overtake a truncation. The update corrects that.
+Task<> KernelSize::store_size(uint64_t size) {
+  add_possible_size(size);
+  ++pending_store_count_;
+  BOOST_SCOPE_EXIT_ALL(&) {
+    --pending_store_count_;
+    request_update();
+  };
+  // The kernel raises its size before it waits for the last page.
+  co_await run_with_timeout(notifier_.extend_size(node_.id, size), kKernelLockTimeout);
+}
+
+// The update sets the size and then waits for the fill's pages, so its end cannot be awaited.
+Task<> KernelSize::prepare_short_fill(uint64_t end_offset) {
+  const uint64_t update_count =
+      node_.kernel_size.max > end_offset ? request_update() : requested_update_count_;
+  const Instant deadline = get_time() + kKernelLockTimeout;
+  while (finished_update_count_ < update_count && !is_changing_ &&
+         (co_await read_kernel_size(deadline)).value_or(0) > end_offset) {
+  }
+  record_reply(std::min(end_offset, node_.kernel_size.max));
+}
+
+Task<Result<uint64_t>> KernelSize::read_kernel_size(Instant deadline) {
+  while (std::exchange(is_reading_size_, true)) {
+    co_await state_changed_.wait();
+  }
+  BOOST_SCOPE_EXIT_ALL(&) {
+    is_reading_size_ = false;
+    state_changed_.notify_all();
+  };
+  co_return co_await channel_.read_kernel_size(node_.id, deadline);
+}
+
+uint64_t KernelSize::request_update() {
+  if (requested_update_count_ == finished_update_count_) {
+    tasks_.spawn(run_updates());
+  }
+  requested_update_count_ = started_update_count_ + 1;
+  return requested_update_count_;
+}
+
+Task<> KernelSize::run_updates() {
+  while (finished_update_count_ < requested_update_count_) {
+    ++started_update_count_;
+    has_update_failed_ = !co_await channel_.request_attributes(node_.id);
+    ++finished_update_count_;
+    state_changed_.notify_all();
+  }
+}
+
+void KernelSize::add_recent_size(uint64_t size) {
+  if (recent_sizes_.size() < kMaxRecentSizeCount) {
+    recent_sizes_.insert(size);
+  } else {
+    has_unrecorded_sizes_ = true;
+  }
+}
+
+void KernelSize::add_possible_size(uint64_t size) {
+  node_.kernel_size.include_size(size);
+  add_recent_size(size);
+  // `size` may replace one of these before confirm_append_offset can find it in the kernel.
+  for (const auto& [handle, opening_size] : opening_sizes_) {
+    add_recent_size(opening_size);
+  }
+}
+
+void KernelSize::reset_recent_sizes() {
+  recent_sizes_ = {node_.kernel_size.min};
+  has_unrecorded_sizes_ = !node_.kernel_size.is_exact();
+}
+
+void KernelSize::record_reply(uint64_t size) {
+  if (node_.kernel_size != SizeBounds{size, size}) {
+    add_possible_size(size);
+    request_update();
+  }
+}
+
+void KernelSize::record_opening_size(uint64_t handle, uint64_t size) {
+  opening_sizes_[handle] = size;
+  if (node_.open_count == 1 && requested_update_count_ == 0) {
+    node_.kernel_size = {size, size};
+    reset_recent_sizes();
+  } else {
+    record_reply(size);
+  }
+}
+
+void KernelSize::begin_change() {
+  is_changing_ = true;
+  state_changed_.notify_all();
+}
+
+void KernelSize::begin_own_request() {
+  ++own_request_count_;
+  state_changed_.notify_all();
+}
+
+void KernelSize::end_change() {
+  is_changing_ = false;
+  failed_write_handle_ = 0;
+  state_changed_.notify_all();
+}
+
+void KernelSize::end_write(uint64_t handle, uint64_t offset, const Result<WriteResult>& result) {
+  end_change();
+  if (!result) {
+    failed_write_handle_ = handle;
+    request_update();
+    return;
+  }
+  const uint64_t end_offset = offset + result->byte_count;
+  // The next request of a split append has end_offset, whatever the kernel's size is by then.
+  if (result->end_offset != end_offset) {
+    record_reply(end_offset);
+  }
+  opening_sizes_.erase(handle);
+  record_extension(end_offset);
+}
+
+void KernelSize::record_extension(uint64_t min_size) {
+  SizeBounds& bounds = node_.kernel_size;
+  bounds.raise_to(min_size);
+  if (bounds.is_exact()) {
+    reset_recent_sizes();
+  } else {
+    recent_sizes_.erase(recent_sizes_.begin(), recent_sizes_.lower_bound(bounds.min));
+    add_recent_size(bounds.min);
+  }
+}
+
+void KernelSize::end_attribute_change(std::optional<uint64_t> size) {
+  end_change();
+  if (size && pending_store_count_ > 0) {
+    add_possible_size(*size);
+  } else if (size) {
+    node_.kernel_size = {*size, *size};
+    reset_recent_sizes();
+  }
+}
+
+void KernelSize::end_allocation(std::optional<uint64_t> min_size) {
+  end_change();
+  if (min_size) {
+    record_extension(*min_size);
+  } else {
+    request_update();
+  }
+}
+
+bool KernelSize::may_be_append_offset(uint64_t offset) const {
+  return has_unrecorded_sizes_ || recent_sizes_.contains(offset) ||
+         std::ranges::any_of(opening_sizes_,
+                             [&](const auto& entry) { return entry.second == offset; });
+}
+
+Task<bool> KernelSize::confirm_append_offset(uint64_t offset) {
+  if (!may_be_append_offset(offset)) {
+    co_return false;
+  }
+  const auto is_recent = [&] { return has_unrecorded_sizes_ || recent_sizes_.contains(offset); };
+  if (!is_recent()) {
+    const Result<uint64_t> size = co_await read_kernel_size(get_time() + kKernelLockTimeout);
+    if (size.value_or(offset) == offset) {
+      record_reply(offset);
+    }
+  }
+  co_return is_recent();
+}
+
+bool KernelSize::may_be_rollback(uint64_t handle, uint64_t size) const {
+  return handle != 0 && handle == failed_write_handle_ && node_.kernel_size.contains(size);
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,95 @@
+#pragma once
+
+// The size in the kernel inode of an open file. See journal/kernel-size.md.
+//
+// A WRITE does not say whether its offset is the caller's or that size. The kernel reads the size
+// under i_rwsem, at some time after the last request that held it. This class therefore keeps every
+// size that the kernel may have had since that request.
+
+#include <boost/container/flat_map.hpp>
+#include <boost/container/flat_set.hpp>
+#include <boost/container/small_vector.hpp>
+
+#include "fs/size_subscriber.h"
+#include "fuse/notifier.h"
+#include "fuse/size_channel.h"
+
+namespace tandemfs {
+
+class KernelSize final : public KernelFile {
+ public:
+  KernelSize(FileSystem& file_system, Notifier& notifier, SizeChannel& channel,
+             const KernelNode& node);
+
+  Task<> update_size() override;
+  Task<> verify_size() override;
+  Task<> wait_for_write_call() override;
+
+  // Precedes a reply that shows data up to `size`, which a mapping must then be able to reach.
+  // The object may be destroyed meanwhile.
+  Task<> raise_size(uint64_t size);
+  // Precedes the reply to a fill that ends early, at `end_offset`. The kernel may ignore that end,
+  // and would then serve zeros up to its own size.
+  Task<> prepare_short_fill(uint64_t end_offset);
+  // The kernel may take `size` from a reply.
+  void record_reply(uint64_t size);
+
+  // The kernel takes `size`, under no lock, at some time before the first use of `handle`.
+  void record_opening_size(uint64_t handle, uint64_t size);
+  void record_release(uint64_t handle) { opening_sizes_.erase(handle); }
+
+  // Starts WRITE, SETATTR or FALLOCATE, which hold i_rwsem and may wait for other nodes.
+  void begin_change();
+  // Starts the SETATTR of SizeChannel.
+  void begin_own_request();
+  // One of these precedes the reply. The size is nullopt if the request has failed.
+  void end_write(uint64_t handle, uint64_t offset, const Result<WriteResult>& result);
+  void end_attribute_change(std::optional<uint64_t> size);
+  void end_allocation(std::optional<uint64_t> min_size);
+
+  // Whether the offset of the current WRITE may be the kernel's size.
+  bool may_be_append_offset(uint64_t offset) const;
+  // The same, with fewer false positives, at the cost of a system call.
+  Task<bool> confirm_append_offset(uint64_t offset);
+  // Whether the kernel learns the size before a repetition of the current call.
+  bool can_update() const { return !has_update_failed_; }
+  // Whether the current SETATTR may be the kernel's own, which undoes a failed asynchronous write.
+  bool may_be_rollback(uint64_t handle, uint64_t size) const;
+
+ private:
+  Task<> store_size(uint64_t size);
+  Task<Result<uint64_t>> read_kernel_size(Instant deadline);
+  void end_change();
+  void record_extension(uint64_t min_size);
+  void add_recent_size(uint64_t size);
+  void add_possible_size(uint64_t size);
+  void reset_recent_sizes();
+  // Returns the value of finished_update_count_ after an update that starts from now on.
+  uint64_t request_update();
+  Task<> run_updates();
+
+  FileSystem& file_system_;
+  Notifier& notifier_;
+  SizeChannel& channel_;
+  const KernelNode& node_;
+
+  boost::container::small_flat_set<uint64_t, 2> recent_sizes_;
+  bool has_unrecorded_sizes_ = false;
+  boost::container::small_flat_map<uint64_t, uint64_t, 1> opening_sizes_;  // By handle.
+  uint64_t failed_write_handle_ =
+      0;  // Of the last request under i_rwsem, if that was such a WRITE.
+
+  bool is_changing_ = false;
+  bool is_reading_size_ = false;
+  uint32_t pending_store_count_ = 0;
+  uint64_t requested_update_count_ = 0;
+  uint64_t started_update_count_ = 0;
+  uint64_t finished_update_count_ = 0;
+  uint64_t own_request_count_ = 0;
+  bool has_update_failed_ = false;
+  WaitQueue state_changed_;
+  TaskScope tasks_;
+  std::unique_ptr<SizeSubscriber> subscriber_;
+};
+
+}  // namespace tandemfs

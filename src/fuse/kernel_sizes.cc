@@ -1,0 +1,70 @@
+#include "fuse/kernel_sizes.h"
+
+namespace tandemfs {
+
+KernelSize* KernelSizes::find_size(NodeId node) {
+  const auto found = sizes_.find(node);
+  return found == sizes_.end() ? nullptr : found->second.get();
+}
+
+KernelSize& KernelSizes::record_open(NodeId node) {
+  std::unique_ptr<KernelSize>& size = sizes_[node];
+  if (!size) {
+    size = std::make_unique<KernelSize>(file_system_, notifier_, channel_, nodes_.get_node(node));
+  }
+  return *size;
+}
+
+void KernelSizes::record_release(NodeId node, uint64_t handle) {
+  if (nodes_.get_node(node).open_count == 0) {
+    sizes_.erase(node);
+  } else {
+    get_size(node).record_release(handle);
+  }
+}
+
+void KernelSizes::record_reply(NodeId node, uint64_t size) {
+  if (KernelSize* kernel_size = find_size(node)) {
+    kernel_size->record_reply(size);
+  } else {
+    nodes_.get_node(node).kernel_size.include_size(size);
+  }
+}
+
+Task<> KernelSizes::prepare_attribute_reply(NodeId node, uint64_t size) {
+  if (KernelSize* kernel_size = find_size(node)) {
+    co_await kernel_size->raise_size(size);
+  }
+  record_reply(node, size);
+}
+
+Task<Result<Attributes>> KernelSizes::set_attributes(const Credentials& caller, NodeId node,
+                                                     AttributeChanges changes) {
+  const InodeId inode = nodes_.get_node(node).inode;
+  const bool is_own_request = channel_.is_own_request(changes);
+  changes.file.blocks_write_back = true;
+  if (KernelSize* kernel_size = find_size(node); kernel_size != nullptr && is_own_request) {
+    kernel_size->begin_own_request();
+  } else if (kernel_size != nullptr) {
+    kernel_size->begin_change();
+    // A rollback to the kernel's size must not remove what another node has appended.
+    changes.file.requires_end_of_file =
+        changes.size && kernel_size->may_be_rollback(changes.file.handle, *changes.size);
+  }
+  Result<Attributes> attributes = make_error(kNotAtEndOfFile);
+  if (!is_own_request) {
+    attributes = co_await file_system_.set_attributes(caller, inode, changes);
+  }
+  // Another node may have changed the size of an open file while this change was being announced.
+  if (attributes ? find_size(node) != nullptr : attributes.error().code == kNotAtEndOfFile) {
+    attributes = co_await file_system_.get_attributes(inode);
+  }
+  if (KernelSize* kernel_size = find_size(node)) {
+    kernel_size->end_attribute_change(attributes ? std::optional(attributes->size) : std::nullopt);
+  } else if (attributes) {
+    nodes_.get_node(node).kernel_size = {attributes->size, attributes->size};
+  }
+  co_return attributes;
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,45 @@
+#pragma once
+
+// The KernelSize of each open file of a mount, and the size bounds of its other nodes.
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "fuse/kernel_size.h"
+
+namespace tandemfs {
+
+class KernelSizes {
+ public:
+  KernelSizes(FileSystem& file_system, const NodeTable& nodes, Notifier& notifier)
+      : file_system_(file_system),
+        nodes_(nodes),
+        notifier_(notifier),
+        channel_(file_system, nodes) {}
+
+  SizeChannel& get_channel() { return channel_; }
+
+  // These two follow the change of KernelNode::open_count.
+  KernelSize& record_open(NodeId node);
+  void record_release(NodeId node, uint64_t handle);
+  // Requires that `node` is open.
+  KernelSize& get_size(NodeId node) { return *sizes_.at(node); }
+
+  // The kernel may take `size` from a reply.
+  void record_reply(NodeId node, uint64_t size);
+  // Precedes the reply to GETATTR. stat returns its size even if the kernel does not keep it.
+  Task<> prepare_attribute_reply(NodeId node, uint64_t size);
+  // Serves SETATTR. The reply must follow without a suspension.
+  Task<Result<Attributes>> set_attributes(const Credentials& caller, NodeId node,
+                                          AttributeChanges changes);
+
+ private:
+  KernelSize* find_size(NodeId node);
+
+  FileSystem& file_system_;
+  const NodeTable& nodes_;
+  Notifier& notifier_;
+  SizeChannel channel_;
+  boost::unordered_flat_map<NodeId, std::unique_ptr<KernelSize>> sizes_;
+};
+
+}  // namespace tandemfs

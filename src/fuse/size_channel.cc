@@ -1,0 +1,132 @@
+#include "fuse/size_channel.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/scope_exit.hpp>
+
+#include "base/counter.h"
+#include "fuse/blocking_call.h"
+#include "fuse/rename_channel.h"
+
+namespace tandemfs {
+namespace {
+
+// No node has the ID 0, so no control file has this one.
+constexpr NodeId kDirectoryId = RenameChannel::kControlBit;
+constexpr double kDirectoryTimeoutSeconds = 86400;
+constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
+constexpr ptrdiff_t kMaxThreadCount = 256;
+// The kernel has yet to process the reply to CREATE.
+constexpr int kInodeMissing = EAGAIN;
+constexpr Duration kMissingInodeRetryInterval = std::chrono::milliseconds(1);
+
+std::counting_semaphore<> thread_slots(kMaxThreadCount);
+
+Counter size_update_count("fuse.size_updates");
+
+}  // namespace
+
+SizeChannel::SizeChannel(FileSystem& file_system, const NodeTable& nodes)
+    : file_system_(file_system),
+      nodes_(nodes),
+      directory_name_(fmt::format(".tandemfs-{:016x}", generate_random())),
+      marker_time_ns_(static_cast<int64_t>(generate_random() >> 2)) {}
+
+void SizeChannel::attach_to_mount(fuse_session* session, const MountRoot& root) {
+  session_ = session;
+  root_ = root;
+}
+
+Task<Result<uint64_t>> SizeChannel::call_with_path(NodeId node, char name_prefix, Instant deadline,
+                                                   PathFunction function) {
+  const std::string name = fmt::format("{}{}", name_prefix, node);
+  entries_[name] = node;
+  BOOST_SCOPE_EXIT_ALL(&) { entries_.erase(name); };
+  auto call = [function = std::move(function), root = root_, path = directory_name_ + '/' + name] {
+    const FileDescriptor directory = root.open_root();
+    Result<uint64_t> result = function(directory.get(), path.c_str());
+    // The dentry would delay the node's FORGET.
+    std::ignore = faccessat(directory.get(), path.c_str(), F_OK, 0);
+    return result;
+  };
+  const auto result = co_await run_blocking_call(thread_slots, deadline, std::move(call));
+  co_return result.value_or(make_error(ETIMEDOUT));
+}
+
+Task<bool> SizeChannel::request_attributes(NodeId node) {
+  size_update_count.add();
+  const auto set_time = [time_ns = marker_time_ns_](int directory,
+                                                    const char* path) -> Result<uint64_t> {
+    const timespec times[] = {{0, UTIME_OMIT},
+                              {time_ns / kNanosecondsPerSecond, time_ns % kNanosecondsPerSecond}};
+    if (utimensat(directory, path, times, 0) != 0) {
+      return make_error(errno);
+    }
+    return 0;
+  };
+  while (true) {
+    const Result<uint64_t> result = co_await call_with_path(node, 's', Instant::max(), set_time);
+    if (result || result.error().code != kInodeMissing) {
+      if (!result && !std::exchange(has_logged_failure_, true)) {
+        spdlog::warn("cannot update the kernel's file sizes through the mount point: {}",
+                     result.error().to_string());
+      }
+      co_return result.has_value();
+    }
+    co_await sleep_for(kMissingInodeRetryInterval);
+  }
+}
+
+Task<Result<uint64_t>> SizeChannel::read_kernel_size(NodeId node, Instant deadline) {
+  return call_with_path(
+      node, 'r', deadline, [](int directory, const char* path) -> Result<uint64_t> {
+        struct statx status{};
+        if (statx(directory, path, AT_STATX_DONT_SYNC, STATX_SIZE, &status) != 0) {
+          return make_error(errno);
+        }
+        return status.stx_size;
+      });
+}
+
+bool SizeChannel::answer_lookup(fuse_req_t request, NodeId parent, std::string_view name) {
+  if (parent == kDirectoryId) {
+    reply_with_file(request, name);
+    return true;
+  }
+  if (parent != kRootNodeId || name != directory_name_) {
+    return false;
+  }
+  // The attributes outlast the entry, so the kernel never sends GETATTR.
+  fuse_entry_param entry{.ino = kDirectoryId,
+                         .attr_timeout = 2 * kDirectoryTimeoutSeconds,
+                         .entry_timeout = kDirectoryTimeoutSeconds};
+  entry.attr.st_mode = S_IFDIR | S_IXUSR;
+  entry.attr.st_nlink = 1;
+  entry.attr.st_uid = fuse_req_ctx(request)->uid;
+  entry.attr.st_gid = fuse_req_ctx(request)->gid;
+  fuse_reply_entry(request, &entry);
+  return true;
+}
+
+void SizeChannel::reply_with_file(fuse_req_t request, std::string_view name) {
+  const auto found = entries_.find(name);
+  if (found == entries_.end()) {
+    fuse_reply_err(request, ENOENT);
+    return;
+  }
+  const KernelNode& node = nodes_.get_node(found->second);
+  entries_.erase(found);
+  // This invalidation never blocks, and makes the kernel ignore the attributes of the reply.
+  if (fuse_lowlevel_notify_inval_inode(session_, node.id, -1, 0) != 0) {
+    fuse_reply_err(request, kInodeMissing);
+    return;
+  }
+  fuse_entry_param entry{.ino = node.id};
+  entry.attr.st_mode = S_IFREG;
+  if (fuse_reply_entry(request, &entry) == 0) {
+    ++node.lookup_count;
+    file_system_.add_reference(node.inode);
+  }
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,59 @@
+#pragma once
+
+// Sets and reads the size in a kernel inode, by system calls on the daemon's own mount.
+//
+// No notification lowers a size, and the kernel may ignore the one in any reply except that to
+// SETATTR. It also holds the inode's i_rwsem during SETATTR, so no write call is in progress then.
+// The daemon therefore calls utimensat with a random time, and answers the request that has this
+// time without a change.
+//
+// The file may have no name, so the path leads through an unlisted control directory with a random
+// name. Each of its entries answers one lookup, and the next lookup removes the dentry.
+
+#include <fuse_lowlevel.h>
+
+#include <map>
+
+#include "fs/file_system.h"
+#include "fuse/mount_root.h"
+#include "fuse/node_table.h"
+
+namespace tandemfs {
+
+class SizeChannel {
+ public:
+  SizeChannel(FileSystem& file_system, const NodeTable& nodes);
+
+  void attach_to_mount(fuse_session* session, const MountRoot& root);
+
+  // These two require that `node` is open until they end, and that no call of the same
+  // function is in progress for it.
+  // Causes the SETATTR, and returns whether the kernel has applied its reply.
+  Task<bool> request_attributes(NodeId node);
+  Task<Result<uint64_t>> read_kernel_size(NodeId node, Instant deadline);
+
+  bool is_own_request(const AttributeChanges& changes) const {
+    return changes.modification_time_ns == marker_time_ns_;
+  }
+  // Replies and returns true if the lookup is of the control directory or within it.
+  bool answer_lookup(fuse_req_t request, NodeId parent, std::string_view name);
+
+ private:
+  using PathFunction = std::function<Result<uint64_t>(int directory, const char* path)>;
+
+  // Fails with ETIMEDOUT at `deadline`.
+  Task<Result<uint64_t>> call_with_path(NodeId node, char name_prefix, Instant deadline,
+                                        PathFunction function);
+  void reply_with_file(fuse_req_t request, std::string_view name);
+
+  FileSystem& file_system_;
+  const NodeTable& nodes_;
+  const std::string directory_name_;
+  const int64_t marker_time_ns_;
+  fuse_session* session_ = nullptr;
+  MountRoot root_;
+  std::map<std::string, NodeId, std::less<>> entries_;
+  bool has_logged_failure_ = false;
+};
+
+}  // namespace tandemfs

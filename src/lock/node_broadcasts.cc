@@ -1,0 +1,31 @@
+// The part of NodeLockTable that sends and answers broadcasts.
+
+#include "lock/node_lock_table.h"
+
+namespace tandemfs {
+
+Task<> NodeLockTable::broadcast(ResourceId resource, uint64_t argument) {
+  const uint64_t sequence = ++last_query_id_;
+  LockEntry* entry = find_entry(resource);
+  if (entry != nullptr && entry->mode == LockMode::kExclusive) {
+    if (!entry->may_have_subscribers()) {
+      co_return;
+    }
+    entry->first_broadcast_sequence = std::min(entry->first_broadcast_sequence, sequence);
+  }
+  const SharedBytes reply =
+      co_await run_query(LockFrameType::kBroadcastQuery, resource, get_struct_bytes(argument));
+  entry = find_entry(resource);
+  if (entry != nullptr && entry->first_broadcast_sequence <= sequence &&
+      ByteReader(*reply).read_struct<uint64_t>() == 0) {
+    entry->has_no_subscriber = true;
+  }
+}
+
+Task<> NodeLockTable::answer_broadcast(ResourceId resource, BroadcastTail notice) {
+  const bool is_subscriber = co_await owner_.handle_broadcast(resource, notice.value);
+  send_message(LockFrameType::kBroadcastAnswer, {resource},
+               get_struct_bytes(BroadcastTail{notice.id, is_subscriber ? 1U : 0U}));
+}
+
+}  // namespace tandemfs

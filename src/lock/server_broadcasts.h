@@ -1,0 +1,59 @@
+#pragma once
+
+// The broadcasts of one shard. A broadcast ends when every other node that held its lock, in any
+// mode, has answered it or no longer holds the lock. See "Broadcasts" in docs/lock-protocol.md.
+
+#include <bitset>
+#include <functional>
+#include <map>
+
+#include "lock/lock_protocol.h"
+
+namespace tandemfs {
+
+using NodeSet = std::bitset<kMaxNodeCount>;
+
+class ServerBroadcasts {
+ public:
+  static constexpr size_t kMaxBroadcastCount = 65536;
+
+  // Returns the nodes that hold a resource in any mode, or nullopt while the shard is being
+  // rebuilt.
+  using HolderFunction = std::function<std::optional<NodeSet>(ResourceId)>;
+  // Sends a frame to a slot, unless that node is detached.
+  using SendFunction = std::function<void(uint32_t slot, LockFrameType, LockMessage, ByteSpan)>;
+
+  ServerBroadcasts(uint32_t shard_epoch, HolderFunction list_holders, SendFunction send_frame);
+
+  // Fails with EPROTO if kMaxBroadcastCount are pending.
+  Status start_broadcast(uint32_t slot, const ResourceFrame& query);
+  void handle_answer(uint32_t slot, const ResourceFrame& answer);
+  // Drops the broadcasts of the nodes, which repeat them after their next report.
+  void drop_broadcasts(const NodeSet& slots);
+  // Follows a report of the node, which may have missed notices.
+  void repeat_notices(uint32_t slot);
+  // Follows the opening of the shard, and the removal of a node's holds.
+  void advance_broadcasts();
+
+ private:
+  struct Broadcast {
+    ResourceId resource = 0;
+    uint32_t sender_slot = 0;
+    uint64_t query_id = 0;
+    uint64_t argument = 0;
+    std::optional<NodeSet> awaited_nodes;  // Unset until the notices have been sent.
+    bool has_subscriber = false;
+  };
+
+  // Returns whether the broadcast has ended.
+  bool advance_broadcast(uint64_t id, Broadcast& broadcast);
+  void send_notice(uint32_t slot, uint64_t id, const Broadcast& broadcast);
+
+  // Ids start with the shard epoch, so none repeats after a change of the shard's owner.
+  uint64_t last_id_;
+  HolderFunction list_holders_;
+  SendFunction send_frame_;
+  std::map<uint64_t, Broadcast> broadcasts_;  // By id.
+};
+
+}  // namespace tandemfs

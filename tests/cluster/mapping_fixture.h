@@ -1,0 +1,77 @@
+#pragma once
+
+// Two nodes that use one file through the kernel's cached pages and size.
+
+#include <sys/mman.h>
+#include <sys/sendfile.h>
+#include <sys/utsname.h>
+
+#include <cstring>
+
+#include "cluster/local_cluster.h"
+
+namespace tandemfs {
+
+inline constexpr size_t kPageBytes = 4096;
+
+class Mapping {
+ public:
+  Mapping(const FileDescriptor& file, size_t length, int protection = PROT_READ | PROT_WRITE,
+          int flags = MAP_SHARED)
+      : length_(length),
+        address_(static_cast<char*>(mmap(nullptr, length, protection, flags, file.get(), 0))) {
+    if (address_ == MAP_FAILED) {
+      throw std::system_error(errno, std::generic_category(), "mmap");
+    }
+  }
+  Mapping(const Mapping&) = delete;
+  Mapping& operator=(const Mapping&) = delete;
+  ~Mapping() { munmap(address_, length_); }
+
+  char* get_address() const { return address_; }
+  std::string load(size_t offset, size_t length) const { return {address_ + offset, length}; }
+  void store(size_t offset, std::string_view data) const {
+    std::ranges::copy(data, address_ + offset);
+  }
+  int sync() const { return get_errno(msync(address_, length_, MS_SYNC)); }
+
+ private:
+  size_t length_;
+  char* address_;
+};
+
+inline std::string send_file(const FileDescriptor& file, off_t offset = 0) {
+  const FileDescriptor copy(memfd_create("copy", MFD_CLOEXEC));
+  EXPECT_GE(sendfile(copy.get(), file.get(), &offset, 16 * kMebibyte), 0);
+  return read_contents(copy);
+}
+
+// Sends no lookup.
+inline FileDescriptor reopen_file(const FileDescriptor& file, int flags) {
+  return open_file("/proc/self/fd/" + std::to_string(file.get()), flags);
+}
+
+class PageCacheTest : public ClusterTest {
+ protected:
+  void SetUp() override { start_cluster({.node_count = 2, .lock_server_count = 1}); }
+
+  FileDescriptor open_on(size_t node, int flags = O_RDWR, const std::string& name = "file") {
+    return open_file(get_mount(node) / name, flags);
+  }
+  void create_file(std::string_view content) { write_file(get_mount(0) / "file", content); }
+};
+
+class SharedMappingTest : public PageCacheTest {
+ protected:
+  void SetUp() override {
+    utsname system{};
+    uname(&system);
+    if (strverscmp(system.release, "6.6") < 0) {
+      GTEST_SKIP() << "shared mappings need Linux 6.6";
+    }
+    PageCacheTest::SetUp();
+    create_file(std::string(kPageBytes, '\0'));
+  }
+};
+
+}  // namespace tandemfs
