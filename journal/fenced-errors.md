@@ -17,8 +17,8 @@ did a temporary file with a fixed name.
 | Fail the files that were open, and rename and link until the content is discarded (chosen) | |
 
 File handles are numbered in order, so the node keeps one number for each affected inode. A later
-open sees what every other node sees. Its first fsync still fails if none has, because the writer may
-have closed the file before the fence. A lost write no longer drops the `chmod` that followed it.
+open sees what every other node sees. Its first fsync used to fail too, until close
+learned to wait for its writes (`returned-calls.md`). A lost write no longer drops the `chmod` that followed it.
 
 ## ESTALE
 

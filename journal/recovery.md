@@ -76,9 +76,8 @@ loses was not flushed, and so is still in the journal of the node that wrote it.
 
 A node that loses its admission cancels all work, drops all caches and joins again. The closed
 journal's header tells it the last record that took effect. An operation that was waiting for a
-record up to that one returns its result; any other runs again. Operations that had returned
-without being durable are applied again in order, by name. If that conflicts with another node's
-change, the file fails write, fsync, link and rename with EIO.
+record up to that one returns its result; any other runs again. The first design applied again, by name, the operations that had returned
+without being durable. That destroyed other nodes' work; `returned-calls.md` has what replaced it.
 
 No local caller is shown a rename or link before it is durable, because it could otherwise see the
 rename undone.
