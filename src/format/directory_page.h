@@ -18,6 +18,9 @@ inline constexpr size_t kMaxDirectoryDepth = 16;
 // A subdirectory_count that is no longer maintained. The directory then reports one link.
 inline constexpr uint64_t kUnknownSubdirectoryCount = UINT64_MAX;
 
+// The sharing_state of a root with children while changes leave their times in the buckets.
+inline constexpr int64_t kInSharedPeriod = -1;
+
 enum class DirectoryRole : uint8_t { kRoot, kIndex, kBucket };
 
 struct DirectoryFields {
@@ -29,13 +32,16 @@ struct DirectoryFields {
   uint64_t first_hash = 0;
   uint64_t last_hash = kMaxNameHash;  // Inclusive.
   int64_t contention_time_ns = 0;
-  // Renames within the directory that changed this hash range. Splits and merges keep the sum.
-  uint64_t rename_count = 0;
-  // The remaining fields are used in the root only.
+  // In a bucket: the number of its changes in the shared period that began at change_time_ns, and
+  // the latest time of one. In the root: 0, and the directory's times, or those at the start of
+  // the current shared period.
+  uint64_t change_count = 0;
   int64_t modification_time_ns = 0;
   int64_t change_time_ns = 0;
-  // If nonzero, writers change buckets without updating the times; see docs/guarantees.md.
-  int64_t write_window_end_ns = 0;
+  // The remaining fields are used in the root only.
+  // 0 or kInSharedPeriod. Earlier versions stored a positive time, up to which the directory may
+  // have changed without an update of its times.
+  int64_t sharing_state = 0;
   uint64_t subdirectory_count = 0;
   uint32_t last_writer = 0;  // One more than the id of the node that last changed the times.
   // Set when the writer differs from the last, and counted down by each further change.

@@ -29,7 +29,7 @@ std::optional<AttributeGuards> try_lock_idle_directory(LockClient& locks, InodeI
   guards.root = locks.try_acquire(
       make_resource(ResourceClass::kRoot, inode->directory_root_address), LockMode::kShared);
   const auto root = decode_cached_page<DirectoryPage>(guards.root);
-  if (!root || root->write_window_end_ns != 0 ||
+  if (!root || root->sharing_state == kInSharedPeriod ||
       std::abs(get_wall_time_ns() - root->change_time_ns) < kMinIdleTimeNs) {
     return std::nullopt;
   }

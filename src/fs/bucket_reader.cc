@@ -90,7 +90,7 @@ BucketReader::BucketReader(Session& session, const Inode& directory, const Direc
   const auto children = decode_children(root);
   uses_snapshots_ =
       !session.node.options.optimizations.disables_snapshot_listing && children &&
-      (root.write_window_end_ns != 0 ||
+      (root.is_shared() ||
        std::ranges::any_of(*children, [](const DirectoryChild& child) { return child.is_index; }));
   const auto sparse = session.sparse_directories.find(directory_.number);
   is_sparse_ = uses_snapshots_ && sparse != session.sparse_directories.end() &&

@@ -20,6 +20,9 @@ class BucketReader {
  public:
   BucketReader(Session& session, const Inode& directory, const DirectoryNode& root);
 
+  // Makes read_bucket return the real page of each empty bucket too. Call it first.
+  void include_empty_buckets() { is_sparse_ = false; }
+
   // Returns a bucket that covers `hash`. The first call passes 0, and each later one the hash after
   // the previous bucket.
   Task<Result<DirectoryNode>> read_bucket(uint64_t hash);

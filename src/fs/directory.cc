@@ -4,6 +4,7 @@
 
 #include "base/counter.h"
 #include "fs/directory_structure.h"
+#include "fs/shared_period.h"
 
 namespace tandemfs {
 namespace {
@@ -24,7 +25,22 @@ bool has_valid_shape(const DirectoryFields& page) {
          (page.has_children != 0) == (page.role == DirectoryRole::kIndex);
 }
 
+// Replaces a positive sharing_state by times above all that an earlier version can have reported.
+void convert_legacy_times(DirectoryFields& root) {
+  constexpr int64_t kLegacyTimeRangeNs = 1'000'000;
+  if (root.sharing_state > 0) {
+    root.modification_time_ns = root.change_time_ns =
+        std::max(std::exchange(root.sharing_state, 0), root.change_time_ns + kLegacyTimeRangeNs);
+  }
+}
+
 }  // namespace
+
+void DirectoryNode::set_changes(const ChangeSummary& changes) {
+  change_time_ns = changes.period_id;
+  modification_time_ns = changes.latest_time_ns;
+  change_count = changes.change_count;
+}
 
 void DirectoryNode::store(Transaction& transaction) const {
   transaction.write_image(resource, get_address(), encode());
@@ -116,8 +132,10 @@ Task<Result<DirectoryNode>> Directory::read_node(ResourceId resource, DirectoryR
     co_return report_corrupt_page(get_resource_address(resource));
   }
   if (role == DirectoryRole::kRoot) {
-    transaction_->get_session().hints.set_shared(node->get_address(),
-                                                 node->write_window_end_ns != 0);
+    convert_legacy_times(*node);
+    transaction_->get_session().hints.set_shared(node->get_address(), node->is_shared());
+    shared_period_id_ = node->is_shared() ? std::optional(node->change_time_ns) : std::nullopt;
+    has_subdirectory_count_ = node->subdirectory_count != kUnknownSubdirectoryCount;
   }
   co_return std::move(*node);
 }
@@ -242,12 +260,14 @@ Task<Status> Directory::set_entry(HashedName name, std::optional<EntryTarget> ta
     });
   }
 
-  bucket.rename_count += kind == ChangeKind::kRenameWithinDirectory ? 1 : 0;
+  if (shared_period_id_) {
+    record_shared_change(*this, *shared_period_id_, bucket);
+  }
   if (!schedule_contention_split(*this, bucket, hash, kind,
                                  /*is_overwrite=*/position.entry && target) &&
       kind != ChangeKind::kCreation) {
     const DirectoryNode root = CO_TRY(co_await read_root(LockMode::kShared));
-    const bool is_shared = root.write_window_end_ns != 0;
+    const bool is_shared = root.is_shared();
     if (is_shared || is_written_by_several_nodes(session, root)) {
       transaction_->return_after_commit(
           bucket.resource,

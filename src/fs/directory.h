@@ -7,8 +7,8 @@
 // hint is detected, and the index is then read again under its locks.
 //
 // The root page holds the times. A single writer locks it exclusively and updates them. When
-// several nodes write, one opens a write window, during which writers share the root's lock and
-// leave it unchanged, and stat reports the current time. See journal/directory-times.md.
+// several nodes write, one starts a shared period, during which writers share the root's lock and
+// leave their times in the buckets. See shared_period.h.
 
 #include <string_view>
 
@@ -22,6 +22,11 @@ struct DirectoryNode : DirectoryPage {
   ResourceId resource = 0;
 
   uint64_t get_address() const { return get_resource_address(resource); }
+  // Of the root: whether the directory is in a shared period.
+  bool is_shared() const { return sharing_state == kInSharedPeriod && has_children != 0; }
+  // Of a bucket: its changes in the last shared period in which it had any.
+  ChangeSummary get_changes() const { return {change_time_ns, modification_time_ns, change_count}; }
+  void set_changes(const ChangeSummary& changes);
   void store(Transaction& transaction) const;
   Result<EntryPosition> find_position(HashedName name) const;
   Result<std::vector<DirectoryEntry>> get_entries() const;
@@ -62,6 +67,9 @@ class Directory {
     return make_resource(ResourceClass::kListing, inode.directory_root_address);
   }
   Task<Status> upgrade_shared_root() const;
+  // Dismisses the nodes that are queued for the root or its upgrade lock. Otherwise each would take
+  // a turn of a round trip, only to find its work done.
+  void request_retries() const;
 
   Task<Result<DirectoryNode>> read_root(LockMode mode) const;
   Task<Result<DirectoryNode>> read_child(const DirectoryChild& child, LockMode mode) const;
@@ -82,7 +90,6 @@ class Directory {
 
   enum class ChangeKind : uint8_t {
     kCreation,  // The node is likely to rename the entry next, so it keeps the bucket's lock.
-    kRenameWithinDirectory,
     kOther,
   };
   // Adds or replaces the entry, or removes it if `target` is nullopt.
@@ -104,8 +111,8 @@ class Directory {
   bool owns_page(const DirectoryFields& fields) const;
 
   Transaction* transaction_;
-  // What prepare_change saw in the root page, for record_change.
-  mutable bool is_window_ending_ = false;
+  // What the root page held when it was last read.
+  mutable std::optional<int64_t> shared_period_id_;
   mutable bool has_subdirectory_count_ = true;
 };
 

@@ -37,7 +37,7 @@ class DirectoryHints {
     }
   }
 
-  // Whether the root page at `address` had an open write window when it was last read.
+  // Whether the root page at `address` was in a shared period when it was last read.
   bool is_shared(uint64_t address) const { return shared_roots_.contains(address); }
   void set_shared(uint64_t address, bool is_shared) {
     if (!is_shared) {

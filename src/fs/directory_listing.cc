@@ -208,7 +208,7 @@ class Scan {
     } else {
       CO_TRY(co_await scan_buckets(session, inode, root));
       // A large directory is not listed in a tight loop, and its first entry must not wait.
-      if (root.write_window_end_ns > get_wall_time_ns() && !is_directory_large() &&
+      if (root.is_shared() && !is_directory_large() &&
           !session.node.options.optimizations.disables_listing_pacing) {
         session.node.listing_pacer.record_scan(directory_, start_time);
       }

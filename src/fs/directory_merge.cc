@@ -2,6 +2,7 @@
 
 #include "base/counter.h"
 #include "fs/directory_structure.h"
+#include "fs/shared_period.h"
 
 namespace tandemfs {
 namespace {
@@ -16,8 +17,8 @@ using Path = std::vector<DirectoryNode>;
 using Children = std::vector<DirectoryChild>;
 
 // Extends the subtree `child` over the adjacent range of the empty bucket `removed`.
-Task<Status> absorb_range(const Directory& directory, DirectoryChild child,
-                          const DirectoryNode& removed) {
+Task<Status> absorb_range(const Directory& directory, const DirectoryNode& root,
+                          DirectoryChild child, const DirectoryNode& removed) {
   for (size_t depth = 0; depth < kMaxDirectoryDepth; ++depth) {
     DirectoryNode node = CO_TRY(co_await directory.read_child(child, LockMode::kExclusive));
     const bool is_after_removed = node.first_hash > removed.last_hash;
@@ -27,7 +28,10 @@ Task<Status> absorb_range(const Directory& directory, DirectoryChild child,
       children.front().first_hash = std::min(node.first_hash, removed.first_hash);
       node.items = encode_children(children);
     } else {
-      node.rename_count += removed.rename_count;
+      ChangeSummary changes{root.change_time_ns};
+      changes.add_changes(node.get_changes());
+      changes.add_changes(removed.get_changes());
+      node.set_changes(changes);
     }
     node.first_hash = std::min(node.first_hash, removed.first_hash);
     node.last_hash = std::max(node.last_hash, removed.last_hash);
@@ -58,8 +62,12 @@ Task<Status> collapse_index(const Directory& directory, Path& path, size_t level
   CO_TRY(
       co_await transaction.lock(get_listing_resource(directory.inode.id), LockMode::kSharedWrite));
   DirectoryNode node = CO_TRY(co_await directory.read_child(child, LockMode::kExclusive));
+  if (index.is_shared() && node.has_children == 0) {
+    ChangeSummary changes{index.change_time_ns};
+    changes.add_changes(node.get_changes());
+    end_shared_period(transaction, index, changes);
+  }
   index.has_children = node.has_children;
-  index.rename_count = node.rename_count;
   index.items = std::move(node.items);
   index.store(transaction);
   transaction.free_page(node.resource, node.get_address(), ChunkKind::kPages);
@@ -73,6 +81,9 @@ Task<Result<bool>> merge_bucket(const Directory& directory, Path& path) {
     co_return false;
   }
   Transaction& transaction = directory.get_transaction();
+  if (path.front().is_shared()) {  // No scan for the sum of the buckets' changes may span a merge.
+    CO_TRY(co_await transaction.lock(directory.get_root_upgrade_resource(), LockMode::kShared));
+  }
   const size_t parent_level = path.size() - 2;
   DirectoryNode& parent = path[parent_level];
   CO_TRY(co_await transaction.lock(parent.resource, LockMode::kExclusive));
@@ -84,7 +95,8 @@ Task<Result<bool>> merge_bucket(const Directory& directory, Path& path) {
   const size_t index = find_child_index(children, bucket.first_hash);
   children.erase(children.begin() + static_cast<ptrdiff_t>(index));
   children.front().first_hash = parent.first_hash;
-  CO_TRY(co_await absorb_range(directory, children[index == 0 ? 0 : index - 1], bucket));
+  CO_TRY(
+      co_await absorb_range(directory, path.front(), children[index == 0 ? 0 : index - 1], bucket));
   transaction.free_page(bucket.resource, bucket.get_address(), ChunkKind::kPages);
   if (children.size() == 1) {
     CO_TRY(co_await collapse_index(directory, path, parent_level, children.front()));
@@ -157,10 +169,10 @@ std::optional<int64_t> get_mergeable_change_time_ns(const Session& session,
                                                     const DirectoryNode& root) {
   const int64_t now_ns = get_wall_time_ns();
   if (root.last_writer != session.node.options.node_id + 1 &&
-      std::abs(now_ns - root.change_time_ns) < kQuietBucketAgeNs) {
+      (root.is_shared() || std::abs(now_ns - root.change_time_ns) < kQuietBucketAgeNs)) {
     return std::nullopt;
   }
-  return now_ns - (root.write_window_end_ns > now_ns ? kQuietSharedBucketAgeNs : kQuietBucketAgeNs);
+  return now_ns - (root.is_shared() ? kQuietSharedBucketAgeNs : kQuietBucketAgeNs);
 }
 
 Task<Status> require_empty_directory(const Directory& directory) {

@@ -27,7 +27,9 @@ Result<std::vector<DirectoryNode>> divide_node(const DirectoryNode& node, uint64
   blank.role = node.has_children != 0 ? DirectoryRole::kIndex : DirectoryRole::kBucket;
   blank.contention_time_ns = node.contention_time_ns;
   std::vector<DirectoryNode> parts(part_count, blank);
-  parts.front().rename_count = node.rename_count;
+  if (node.role == DirectoryRole::kBucket) {
+    parts.front().set_changes(node.get_changes());
+  }
   if (node.has_children != 0) {
     const Children children = TRY(node.get_children());
     for (size_t index = 0; index < part_count; ++index) {
@@ -93,7 +95,7 @@ class NewPages {
             TRY(store_parts(part, std::exchange(reused_page, 0), buckets_per_part, 0)));
         part.role = DirectoryRole::kIndex;
         part.has_children = 1;
-        part.rename_count = 0;
+        part.set_changes({});
       }
       part.resource = std::exchange(reused_page, 0);
       if (part.resource == 0) {
@@ -145,7 +147,6 @@ Task<Status> split_node(Transaction& transaction, DirectoryNode& parent, Directo
   transaction.run_after_commit([=] { (is_index ? index_split_count : split_count).add(); });
   if (adds_level) {
     parent.has_children = 1;
-    parent.rename_count = 0;
   } else {
     Children siblings = CO_TRY(parent.get_children());
     const auto index = static_cast<ptrdiff_t>(find_child_index(siblings, node.first_hash));
@@ -199,7 +200,7 @@ Task<Result<bool>> ensure_index_capacity(const Directory& directory,
     child_count = 1;
   }
   DirectoryNode& root = indexes.front();
-  const bool is_shared = root.write_window_end_ns != 0;
+  const bool is_shared = root.is_shared();
   Transaction& transaction = directory.get_transaction();
   if (is_shared && end == 1 && indexes.size() > 1 && indexes.size() < kMaxSharedIndexDepth) {
     CO_TRY(co_await split_node(transaction, indexes[1], indexes[1], kAddedLevelWays, cause));

@@ -24,7 +24,7 @@ Task<Result<std::optional<DirectoryNode>>> read_quiet_bucket(Transaction& transa
   const Directory directory = CO_TRY(co_await Directory::open(transaction, id));
   const DirectoryNode root = CO_TRY(co_await directory.read_root(LockMode::kShared));
   const int64_t now_ns = get_wall_time_ns();
-  if (root.write_window_end_ns > now_ns) {
+  if (root.is_shared()) {
     co_return std::nullopt;
   }
   DirectoryNode bucket = CO_TRY(co_await directory.find_bucket(hash, LockMode::kShared));

@@ -107,11 +107,6 @@ void hand_over_to_consumer(Transaction& transaction, const Inode& inode) {
   }
 }
 
-Directory::ChangeKind get_change_kind(bool is_one_directory) {
-  return is_one_directory ? Directory::ChangeKind::kRenameWithinDirectory
-                          : Directory::ChangeKind::kOther;
-}
-
 // Locks the source before the target's bucket, if that needs no message and may permit absorption.
 Task<Result<std::optional<Inode>>> load_source_early(EntryTarget entry,
                                                      const Directory& destination,
@@ -139,7 +134,7 @@ Task<Result<RenameResult>> finish_absorbed_rename(const Credentials& caller, con
   CO_TRY(check_permission(caller, to.inode, W_OK | X_OK));
   CO_TRY(check_complete(transaction, source.id));
   remove_link(transaction, source);
-  CO_TRY(co_await from.set_entry(source_name, std::nullopt, get_change_kind(is_one_directory)));
+  CO_TRY(co_await from.set_entry(source_name, std::nullopt, Directory::ChangeKind::kOther));
   CO_TRY(co_await from.record_change());
   if (!is_one_directory) {
     CO_TRY(co_await to.record_change());
@@ -243,10 +238,9 @@ Task<Result<RenameResult>> rename_entry(Transaction& transaction, const Credenti
     remove_link(transaction, *target);
   }
 
-  const auto kind = get_change_kind(is_one_directory);
   const auto new_source_entry = is_exchange ? target_entry : std::nullopt;
-  CO_TRY(co_await from.set_entry(source_name, new_source_entry, kind));
-  CO_TRY(co_await to.set_entry(target_name, source_entry, kind));
+  CO_TRY(co_await from.set_entry(source_name, new_source_entry, Directory::ChangeKind::kOther));
+  CO_TRY(co_await to.set_entry(target_name, source_entry, Directory::ChangeKind::kOther));
   const int from_change = count_directories(new_source_entry) - count_directories(source_entry);
   const int to_change = count_directories(source_entry) - count_directories(target_entry);
   if (is_one_directory) {

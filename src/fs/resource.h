@@ -20,7 +20,6 @@ enum class ResourceClass : uint8_t {
   kBucket,
   kFile,
   kRegion,
-  kWindowTime,
   kMerge,  // Outside the order: it is taken before any other lock, and by no transaction.
 };
 

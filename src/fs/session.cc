@@ -69,6 +69,17 @@ Task<> Session::write_back(ResourceId resource) {
   }
 }
 
+Task<> Session::wait_until_durable(uint64_t sequence) {
+  return journal->wait_until_durable(sequence);
+}
+
+std::optional<uint64_t> Session::validate_value(ResourceId resource, ByteSpan value) {
+  if (!is_valid_image(value, get_resource_address(resource), superblock.volume_id)) {
+    return std::nullopt;
+  }
+  return get_page_header(value).version;
+}
+
 bool Session::is_referenced(ResourceId resource) {
   return node.references.find_referenced_inode(resource).has_value();
 }

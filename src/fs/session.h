@@ -60,8 +60,6 @@ class Session final : LockOwner {
   DiscardQueue discards{*this};
   // For each directory with a merge in progress, further arguments of schedule_bucket_merge.
   std::map<InodeId, std::map<uint64_t, int64_t>> pending_merges;
-  // For each directory whose write window is being renewed, the wall time of its latest change.
-  std::map<InodeId, int64_t> pending_window_renewals;
   // Until when each directory, by inode number, is expected to consist mostly of empty buckets.
   std::map<uint64_t, Instant> sparse_directories;
   ReadAhead read_ahead;
@@ -79,6 +77,8 @@ class Session final : LockOwner {
   bool is_referenced(ResourceId resource) override;
   Task<bool> handle_broadcast(ResourceId resource, uint64_t argument) override;
   bool is_evicted_value_useful(ResourceId resource, const LockCache& cache) override;
+  std::optional<uint64_t> validate_value(ResourceId resource, ByteSpan value) override;
+  Task<> wait_until_durable(uint64_t sequence) override;
 };
 
 }  // namespace tandemfs

@@ -133,7 +133,7 @@ ReadyOrTask<Status> Transaction::lock(ResourceId resource, LockMode mode) {
   return locks_.back().guard ? Status() : make_error(kRestart);
 }
 
-// Only a root's holder asks for retries, usually because it has opened a write window.
+// Only a root's holder asks for retries, usually because it has started a shared period.
 tl::unexpected<Error> Transaction::retry_without_lock(ResourceId resource) {
   retry_count.add();
   session_.hints.set_shared(get_resource_address(resource), true);

@@ -56,6 +56,9 @@ class ClusterLockClient final : public LockClient, LockServerLink::Observer {
   Task<std::vector<uint16_t>> read_value_lengths(std::span<const ResourceId> resources) override {
     return table_.read_value_lengths(resources);
   }
+  Task<CollectedChanges> collect_changes(ResourceId resource, int64_t period_id) override {
+    return table_.collect_changes(resource, period_id);
+  }
   void notify_dereferenced(ResourceId resource) override { table_.notify_dereferenced(resource); }
   Task<> wait_until_sole_holder(ResourceId resource) override {
     return table_.wait_until_sole_holder(resource);

@@ -5,6 +5,7 @@
 #include <optional>
 #include <utility>
 
+#include "lock/change_summary.h"
 #include "lock/lock_types.h"
 #include "membership/view_tracker.h"
 
@@ -14,7 +15,7 @@ namespace tandemfs {
 // kShared nor kExclusive.
 struct LockCache {
   // The value block: at most 4 KiB, sent with a release and received with a grant. Null if
-  // unknown, in which case the disk is current.
+  // unknown or if the received one was invalid, in which case the disk is current.
   SharedBytes value;
   // Further pages under the lock, by address. They are never sent.
   std::map<uint64_t, SharedBytes> pages;
@@ -48,6 +49,10 @@ class LockOwner {
   virtual bool is_evicted_value_useful(ResourceId /*resource*/, const LockCache& /*cache*/) {
     return false;
   }
+  // Returns the version of a value block, or nullopt if it is damaged or of another resource.
+  virtual std::optional<uint64_t> validate_value(ResourceId resource, ByteSpan value) = 0;
+  // Makes the journal record `sequence`, of LockGuard::record_change, durable. Takes no lock.
+  virtual Task<> wait_until_durable(uint64_t sequence) = 0;
 };
 
 // A key for acquire_unless_overwritten, with which a holder tells a queue that it may no longer
@@ -105,6 +110,11 @@ class LockGuard {
   // content was. See LockClient::acquire_unless_overwritten.
   void record_overwrite(std::string key) const;
 
+  // Starts an empty change summary. Requires kExclusive.
+  void start_period(int64_t period_id) const;
+  // Adds a change that is in the journal record `sequence` to the summary. Sends nothing.
+  void record_change(ChangeSummary change, uint64_t sequence) const;
+
   // Waits until another node requests a conflicting mode, or a local request queues behind
   // this guard.
   Task<> wait_until_contended() const;
@@ -153,6 +163,11 @@ class LockClient {
   // Returns the length that such a snapshot would have for each resource, or 0 if the server cannot
   // tell at once. It costs one message for each shard, and revokes nothing.
   virtual Task<std::vector<uint16_t>> read_value_lengths(std::span<const ResourceId> resources) = 0;
+
+  // Returns a summary that includes every record_change of `period_id` that preceded the call on
+  // any node, unless it has a gap, and only durable ones. The caller has a guard of `resource`. It
+  // revokes nothing, and delays no holder.
+  virtual Task<CollectedChanges> collect_changes(ResourceId resource, int64_t period_id) = 0;
 
   // Reports that is_referenced has become false.
   virtual void notify_dereferenced(ResourceId resource) = 0;

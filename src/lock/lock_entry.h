@@ -53,6 +53,7 @@ class LockEntry : public boost::intrusive::list_base_hook<> {
   uint8_t waiting_writer_count = 0;           // Of the last grant.
 
   bool is_writing_back : 1 = false;
+  bool is_reporting_changes : 1 = false;
   bool is_evicted : 1 = false;  // To be returned when idle, unless it is used again first.
   bool returns_when_idle : 1 = false;
   bool is_return_deferred : 1 = false;
@@ -63,6 +64,10 @@ class LockEntry : public boost::intrusive::list_base_hook<> {
   bool accepts_exclusive : 1 = false;  // Of the outstanding request.
   bool was_contended : 1 = false;
   bool server_has_value : 1 = false;
+
+  ChangeSummary unreported_changes;
+  uint64_t last_change_sequence = 0;  // The journal record of the last of them.
+  uint64_t probe_id = 0;              // Of a probe that no report has started to answer, or 0.
 
   std::string overwritten_key;         // The latest under the current kExclusive grant.
   IntrusiveList<LocalWaiter> waiters;  // Those with a turn are first.

@@ -51,6 +51,18 @@ void LockGuard::record_overwrite(std::string key) const {
   entry_->overwritten_key = std::move(key);
 }
 
+void LockGuard::start_period(int64_t period_id) const {
+  CHECK(mode_ == LockMode::kExclusive);
+  entry_->table.start_period(*entry_, period_id);
+}
+
+void LockGuard::record_change(ChangeSummary change, uint64_t sequence) const {
+  CHECK(covers_value(mode_));
+  change.add_changes(entry_->unreported_changes);
+  entry_->unreported_changes = change;
+  entry_->last_change_sequence = sequence;
+}
+
 void LockGuard::return_with_next_request() const { entry_->table.defer_return(*entry_); }
 
 Task<> LockGuard::wait_until_contended() const { return wait_for_contention(*entry_); }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "lock/change_summary.h"
 #include "membership/view_record.h"
 
 namespace tandemfs {
@@ -27,11 +28,20 @@ bool has_valid_fields(LockFrameType type, LockMode mode, size_t tail_bytes) {
       return mode <= LockMode::kShared && tail_bytes <= kMaxValueBytes;
     case LockFrameType::kSoleHolderNotice:
     case LockFrameType::kAbsorption:
+    case LockFrameType::kInvalidValue:
       return tail_bytes == 0;
     case LockFrameType::kSoleHolderQuery:
     case LockFrameType::kSoleHolderReply:
     case LockFrameType::kSnapshotQuery:
+    case LockFrameType::kPeriodStart:
+    case LockFrameType::kSummaryProbe:
       return tail_bytes == sizeof(uint64_t);
+    case LockFrameType::kSummaryQuery:
+      return tail_bytes == sizeof(uint64_t) + sizeof(ChangeSummary::period_id);
+    case LockFrameType::kChanges:
+      return tail_bytes == sizeof(uint64_t) + sizeof(ChangeSummary);
+    case LockFrameType::kSummaryReply:
+      return tail_bytes == sizeof(uint64_t) + sizeof(CollectedChanges);
     case LockFrameType::kSnapshotReply:
     case LockFrameType::kLengthQuery:
     case LockFrameType::kLengthReply:
@@ -55,7 +65,9 @@ Result<ResourceFrame> decode_resource_frame(const Frame& frame) {
   if (is_broadcast_frame(type) || type == LockFrameType::kSoleHolderQuery ||
       type == LockFrameType::kSoleHolderReply || type == LockFrameType::kSnapshotQuery ||
       type == LockFrameType::kSnapshotReply || type == LockFrameType::kLengthQuery ||
-      type == LockFrameType::kLengthReply) {
+      type == LockFrameType::kLengthReply || type == LockFrameType::kSummaryQuery ||
+      type == LockFrameType::kSummaryReply || type == LockFrameType::kSummaryProbe ||
+      type == LockFrameType::kChanges) {
     decoded.query_id = *reader.read_struct<uint64_t>();
   }
   decoded.value = reader.get_remaining();

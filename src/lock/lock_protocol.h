@@ -69,6 +69,12 @@ enum class LockFrameType : uint16_t {
   kLengthReply,  // LockMessage, that query id, then a uint16_t for each resource.
   kOverwrite,   // From a kExclusive holder, before its release: LockMessage, then an overwrite key.
   kAbsorption,  // LockMessage. It answers a request that had that key, instead of a grant.
+  kInvalidValue,  // From a node: LockMessage. The server drops the value block that it has sent.
+  kPeriodStart,   // From a kExclusive holder: LockMessage, then an int64_t period id.
+  kSummaryQuery,  // From a holder: LockMessage, a query id, then the period id.
+  kSummaryProbe,  // To a holder: LockMessage, then a uint64_t probe id.
+  kChanges,       // From a holder: LockMessage, the probe id or 0, then ChangeSummary.
+  kSummaryReply,  // LockMessage, the node's latest answered query id, then CollectedChanges.
   // Each of these is a LockMessage and a BroadcastTail.
   kBroadcastQuery,   // From a node: its query id and the argument.
   kBroadcastNotice,  // To a holder: the broadcast's id and that argument.
@@ -117,7 +123,7 @@ struct ResourceFrame {
   LockFrameType type = LockFrameType::kRequest;
   LockMessage message;
   ByteSpan value;
-  uint64_t query_id = 0;
+  uint64_t query_id = 0;  // Or the probe id.
 };
 
 inline void send_lock_frame(Stream& stream, LockFrameType type, ByteSpan body = {},

@@ -2,6 +2,7 @@
 // the invariants.
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -17,6 +18,7 @@ Counter crossed_revocations("lock.client.crossed_revocations");
 Counter ignored_frames("lock.client.ignored_frames");
 Counter sent_queries("lock.client.sole_holder_queries");
 Counter length_queries("lock.client.length_queries");
+Counter invalid_values("lock.client.invalid_values");
 Counter snapshot_reads("lock.client.snapshot_reads");
 
 // Keeps `key` in `map` for its own lifetime.
@@ -163,10 +165,29 @@ Status NodeLockTable::handle_frame(const Stream& stream, const ResourceFrame& fr
     case LockFrameType::kSnapshotReply:
       handle_query_reply(LockFrameType::kSnapshotQuery, frame);
       return {};
+    case LockFrameType::kSummaryReply:
+      handle_query_reply(LockFrameType::kSummaryQuery, frame);
+      return {};
+    case LockFrameType::kSummaryProbe:
+      handle_probe(frame.message.resource, frame.query_id);
+      return {};
     default:
       return make_error(EPROTO, fmt::format("node frame type {} from a lock server",
                                             static_cast<int>(frame.type)));
   }
+}
+
+bool NodeLockTable::check_value(ResourceId resource, ByteSpan value) {
+  const std::optional<uint64_t> version = owner_.validate_value(resource, value);
+  if (version && value_versions_.record_version(resource, *version)) {
+    return true;
+  }
+  invalid_values.add();
+  spdlog::error(
+      "discarding the value block of lock {:#x}: {}", resource,
+      version ? fmt::format("version {} is stale", *version) : "its checksum or address is wrong");
+  send_message(LockFrameType::kInvalidValue, {resource});
+  return false;
 }
 
 Status NodeLockTable::handle_grant(const ResourceFrame& frame) {
@@ -180,13 +201,14 @@ Status NodeLockTable::handle_grant(const ResourceFrame& frame) {
   }
   const bool keeps_stale_value =
       is_bug_planted(PlantedBug::kKeepPageAfterRevocation) && entry->cache.value;
-  if (!frame.value.empty() && !keeps_stale_value) {
+  const bool has_value = !frame.value.empty() && check_value(message.resource, frame.value);
+  if (has_value && !keeps_stale_value) {
     entry->cache.value = share_bytes(Bytes(frame.value.begin(), frame.value.end()));
   }
   entry->accepts_exclusive = false;
   entry->mode = message.mode;
   entry->requested_mode = LockMode::kNone;
-  entry->server_has_value = !is_exclusive && !frame.value.empty();
+  entry->server_has_value = !is_exclusive && has_value;
   entry->is_sole_holder = is_exclusive && message.is_sole_holder != 0;
   entry->was_contended = message.was_contended != 0;
   entry->waiting_writer_count = message.waiting_writer_count;
@@ -238,8 +260,10 @@ void NodeLockTable::handle_notice(ResourceId resource) {
 void NodeLockTable::handle_query_reply(LockFrameType query_type, const ResourceFrame& reply) {
   const ResourceId resource = reply.message.resource;
   const auto& queries = get_shard(resource).queries;
+  const bool has_value = !reply.value.empty() && (query_type != LockFrameType::kSnapshotQuery ||
+                                                  check_value(resource, reply.value));
   const SharedBytes value =
-      reply.value.empty() ? nullptr : share_bytes({reply.value.begin(), reply.value.end()});
+      has_value ? share_bytes({reply.value.begin(), reply.value.end()}) : nullptr;
   const bool answers_earlier_queries =
       query_type != LockFrameType::kLengthQuery && query_type != LockFrameType::kBroadcastQuery;
   for (const auto& [key, query] : std::ranges::subrange(

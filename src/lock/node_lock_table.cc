@@ -159,6 +159,11 @@ void NodeLockTable::advance_entry(LockEntry& entry) {
       }
       break;
     }
+    if (!covers_value(*retained_mode) &&
+        (entry.is_reporting_changes || entry.unreported_changes.change_count > 0)) {
+      start_change_report(entry);
+      break;
+    }
     demote_entry(entry, *retained_mode);
     admit_waiters(entry);
   }
@@ -233,6 +238,8 @@ std::optional<LockMode> NodeLockTable::choose_demotion(const LockEntry& entry) {
 }
 
 void NodeLockTable::demote_entry(LockEntry& entry, LockMode retained_mode) {
+  // The next holder may read the disk.
+  CHECK(!owner_.is_dirty(entry.resource) || is_bug_planted(PlantedBug::kReleaseBeforeWriteHome));
   // The value of an evicted lock is usually cold, and one under a notice is about to be freed.
   // Either would only displace a hot value from the server.
   const bool is_value_useful =
@@ -240,7 +247,10 @@ void NodeLockTable::demote_entry(LockEntry& entry, LockMode retained_mode) {
       (entry.is_revoked() || entry.returns_when_idle ||
        (entry.is_evicted && owner_.is_evicted_value_useful(entry.resource, entry.cache)));
   ByteSpan value;
-  if (is_value_useful && covers_value(entry.mode) && entry.cache.value && !entry.server_has_value) {
+  // The check also records the version of a value that is not sent.
+  const bool has_valid_value = covers_value(entry.mode) && entry.cache.value &&
+                               check_value(entry.resource, *entry.cache.value);
+  if (is_value_useful && has_valid_value && !entry.server_has_value) {
     value = *entry.cache.value;
     CHECK(value.size() <= kMaxValueBytes);
     entry.server_has_value = true;

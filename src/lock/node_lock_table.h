@@ -7,6 +7,9 @@
 // - Every guard's mode is satisfied by the node's mode, and the guards are compatible.
 // - The node leaves kExclusive only while LockOwner::is_dirty is false. During write_back there
 //   is no guard and no request.
+// - The node keeps kShared until it has sent all changes of LockGuard::record_change.
+// - A value block is used or sent only if LockOwner::validate_value accepts it and the node has
+//   seen no later version.
 // - At most one request is outstanding for a resource. While it is, the node releases only in
 //   answer to a revocation, so a release never crosses a grant.
 // - The state changes whether or not a shard is attached to a connection. What could not be sent,
@@ -16,6 +19,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "lock/lock_entry.h"
+#include "lock/value_versions.h"
 #include "runtime/task_scope.h"
 
 namespace tandemfs {
@@ -31,6 +35,7 @@ class NodeLockTable {
   LockMode get_cached_mode(ResourceId resource) const;
   Task<SharedBytes> read_snapshot(ResourceId resource);
   Task<std::vector<uint16_t>> read_value_lengths(std::span<const ResourceId> resources);
+  Task<CollectedChanges> collect_changes(ResourceId resource, int64_t period_id);
   void notify_dereferenced(ResourceId resource);
   Task<> wait_until_sole_holder(ResourceId resource);
   Task<> broadcast(ResourceId resource, uint64_t argument);
@@ -49,9 +54,10 @@ class NodeLockTable {
   // Takes every step that the entry's state permits. May destroy the entry.
   void advance_entry(LockEntry& entry);
   void defer_return(LockEntry& entry);
+  void start_period(LockEntry& entry, int64_t period_id);
 
  private:
-  // A pending call of wait_until_sole_holder or read_snapshot, or a part of read_value_lengths.
+  // A pending call of run_query.
   struct Query {
     LockFrameType type = LockFrameType::kSoleHolderQuery;
     Bytes tail;  // The query id, and what follows it.
@@ -81,6 +87,13 @@ class NodeLockTable {
   Task<> write_back(LockEntry& entry);
   Task<> request_dereference(ResourceId resource);
 
+  void start_change_report(LockEntry& entry);
+  Task<> report_changes(LockEntry& entry);
+  void handle_probe(ResourceId resource, uint64_t probe_id);
+
+  // Logs an invalid or stale `value`, and tells the server to drop its copy.
+  bool check_value(ResourceId resource, ByteSpan value);
+
   void mark_recently_used(LockEntry& entry);
   Task<> evict_excess_locks();
 
@@ -106,6 +119,7 @@ class NodeLockTable {
   // The entries above kReference that are not evicted, least recently used first.
   boost::intrusive::list<LockEntry> lru_list_;
   std::vector<ResourceId> deferred_returns_;
+  ValueVersions value_versions_;
   WaitQueue eviction_wakeup_;
   TaskScope tasks_;
 };

@@ -3,26 +3,17 @@
 // The broadcasts of one shard. A broadcast ends when every other node that held its lock, in any
 // mode, has answered it or no longer holds the lock. See "Broadcasts" in docs/lock-protocol.md.
 
-#include <bitset>
-#include <functional>
 #include <map>
 
-#include "lock/lock_protocol.h"
+#include "lock/shard_callbacks.h"
 
 namespace tandemfs {
-
-using NodeSet = std::bitset<kMaxNodeCount>;
 
 class ServerBroadcasts {
  public:
   static constexpr size_t kMaxBroadcastCount = 65536;
 
-  // Returns the nodes that hold a resource in any mode, or nullopt while the shard is being
-  // rebuilt.
-  using HolderFunction = std::function<std::optional<NodeSet>(ResourceId)>;
-  // Sends a frame to a slot, unless that node is detached.
-  using SendFunction = std::function<void(uint32_t slot, LockFrameType, LockMessage, ByteSpan)>;
-
+  // `list_holders` returns the holders in any mode.
   ServerBroadcasts(uint32_t shard_epoch, HolderFunction list_holders, SendFunction send_frame);
 
   // Fails with EPROTO if kMaxBroadcastCount are pending.

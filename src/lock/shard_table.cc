@@ -63,6 +63,7 @@ void ShardTable::detach_nodes(const NodeSet& slots) {
     return;
   }
   file_locks_.drop_requests(slots);
+  change_summaries_.drop_queries(slots);
   const auto is_detached = [&](const auto& waiter) { return slots[waiter.slot]; };
   for (auto& [resource, queue] : queues_) {
     erase_matching(queue.requests, is_detached);
@@ -85,6 +86,7 @@ void ShardTable::erase_holds(const NodeSet& slots) {
     return;
   }
   nodes_with_holds_ &= ~slots;
+  change_summaries_.record_gaps(slots);
   boost::unordered::erase_if(holders_, [&](auto& element) {
     erase_matching(element.second, [&](const Holder& holder) { return slots[holder.slot]; });
     return element.second.empty();
@@ -118,6 +120,19 @@ Status ShardTable::handle_frame(uint32_t slot, const ResourceFrame& frame) {
       return {};
     case LockFrameType::kLengthQuery:
       send_lengths(slot, frame);
+      return {};
+    case LockFrameType::kInvalidValue:
+      context_.values.erase_value(message.resource);
+      return {};
+    case LockFrameType::kPeriodStart:
+      if (!is_exclusive_holder(slot, message.resource)) {
+        return make_state_error("period start without a hold", message.resource,
+                                LockMode::kExclusive);
+      }
+      [[fallthrough]];
+    case LockFrameType::kSummaryQuery:
+    case LockFrameType::kChanges:
+      change_summaries_.handle_frame(slot, frame);
       return {};
     default:
       return make_state_error("server frame type from a node", message.resource, message.mode);
@@ -170,6 +185,9 @@ Status ShardTable::handle_release(uint32_t slot, ResourceId resource, LockMode m
     }
     context_.values.store_value(resource, value);
   }
+  if (!covers_value(mode)) {
+    change_summaries_.handle_release(slot, resource);
+  }
   holder->mode = mode;
   // A voluntary release that crossed a revocation answers it too; the node ignores the revocation.
   holder->is_revoked = false;
@@ -186,9 +204,7 @@ Status ShardTable::handle_release(uint32_t slot, ResourceId resource, LockMode m
 
 // The holder's grant is the latest kExclusive one. Its release follows, and processes the queue.
 Status ShardTable::handle_overwrite(uint32_t slot, ResourceId resource, std::string_view key) {
-  const auto held = holders_.find(resource);
-  const Holder* holder = held == holders_.end() ? nullptr : find_holder(held->second, slot);
-  if (holder == nullptr || holder->mode != LockMode::kExclusive) {
+  if (!is_exclusive_holder(slot, resource)) {
     return make_state_error("overwrite without a hold", resource, LockMode::kExclusive);
   }
   const auto queued = queues_.find(resource);
@@ -244,6 +260,12 @@ bool ShardTable::has_exclusive_holder(const Holders& holders) {
   return std::ranges::count(holders, LockMode::kExclusive, &Holder::mode) != 0;
 }
 
+bool ShardTable::is_exclusive_holder(uint32_t slot, ResourceId resource) {
+  const auto held = holders_.find(resource);
+  const Holder* holder = held == holders_.end() ? nullptr : find_holder(held->second, slot);
+  return holder != nullptr && holder->mode == LockMode::kExclusive;
+}
+
 ShardTable::Holder& ShardTable::find_or_add_holder(Holders& holders, uint32_t slot) {
   if (Holder* holder = find_holder(holders, slot)) {
     return *holder;
@@ -252,14 +274,14 @@ ShardTable::Holder& ShardTable::find_or_add_holder(Holders& holders, uint32_t sl
   return holders.emplace_back(Holder{.slot = static_cast<uint16_t>(slot)});
 }
 
-std::optional<NodeSet> ShardTable::list_holders(ResourceId resource) const {
+std::optional<NodeSet> ShardTable::list_holders(LockMode required_mode, ResourceId resource) const {
   if (!is_open()) {
     return std::nullopt;
   }
   NodeSet slots;
   if (const auto held = holders_.find(resource); held != holders_.end()) {
     for (const Holder& holder : held->second) {
-      slots.set(holder.slot);
+      slots[holder.slot] = satisfies_mode(holder.mode, required_mode);
     }
   }
   return slots;
@@ -277,6 +299,7 @@ void ShardTable::process_all_queues() {
   if (is_open()) {
     file_locks_.process_all_requests();
     broadcasts_.advance_broadcasts();
+    change_summaries_.notify_shard_open();
   }
 }
 

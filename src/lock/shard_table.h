@@ -17,6 +17,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "lock/server_broadcasts.h"
+#include "lock/server_change_summaries.h"
 #include "lock/server_file_locks.h"
 #include "lock/status.h"
 #include "lock/value_cache.h"
@@ -95,11 +96,12 @@ class ShardTable {
   void handle_query(uint32_t slot, const ResourceFrame& frame);
 
   bool is_open() const;
-  std::optional<NodeSet> list_holders(ResourceId resource) const;
+  std::optional<NodeSet> list_holders(LockMode required_mode, ResourceId resource) const;
   static Holder* find_holder(Holders& holders, uint32_t slot);
   static bool is_grantable(const Holders& holders, uint32_t slot, LockMode mode);
   static bool has_exclusive_holder(const Holders& holders);
   Holder& find_or_add_holder(Holders& holders, uint32_t slot);
+  bool is_exclusive_holder(uint32_t slot, ResourceId resource);
   void erase_holds(const NodeSet& slots);
 
   void process_all_queues();
@@ -123,9 +125,13 @@ class ShardTable {
   std::array<Stream*, kMaxNodeCount> streams_{};  // Null unless reported on a live connection.
   boost::unordered_flat_map<ResourceId, Holders> holders_;  // No empty element.
   boost::unordered_flat_map<ResourceId, Queue> queues_;     // No empty element.
-  ServerBroadcasts broadcasts_{epoch_, std::bind_front(&ShardTable::list_holders, this),
-                               std::bind_front(&ShardTable::send_message, this)};
+  ServerBroadcasts broadcasts_{
+      epoch_, std::bind_front(&ShardTable::list_holders, this, LockMode::kReference),
+      std::bind_front(&ShardTable::send_message, this)};
   ServerFileLocks file_locks_{std::bind_front(&ShardTable::send_file_lock_reply, this)};
+  ServerChangeSummaries change_summaries_{
+      epoch_, std::bind_front(&ShardTable::list_holders, this, LockMode::kShared),
+      std::bind_front(&ShardTable::send_message, this)};
   // Direct-mapped majority-vote counters, which find the most revoked resources in fixed memory.
   std::array<ContendedResource, 16> contended_resources_{};
 };

@@ -36,6 +36,19 @@ TEST_F(DeliveryModelTest, WaitsSpreadOverManyBucketsSplitThem) {
   model.stop_and_verify();
 }
 
+TEST_F(DeliveryModelTest, PollersOfTheDirectoryTimeDoNotDelayWriters) {
+  const auto count_deliveries = [](uint32_t poller_count) {
+    DeliveryModel model({.node_count = 16, .round_trip_us = 1000, .poller_count = poller_count});
+    model.run_deliveries(1s);
+    const size_t delivery_count = model.run_deliveries(1s).size();
+    EXPECT_GE(model.get_stat_latencies().size(), 100 * poller_count);
+    model.stop_and_verify();
+    return delivery_count;
+  };
+  const size_t unpolled_count = count_deliveries(0);
+  EXPECT_GT(count_deliveries(16), unpolled_count * 9 / 10);
+}
+
 void expect_start_without_stall(DeliveryModel& model, Duration max_latency) {
   const std::vector<Duration> latencies = model.run_deliveries(700ms);
   ASSERT_GT(latencies.size(), 1000);
@@ -54,7 +67,7 @@ TEST_F(DeliveryModelTest, DirectoryThatOneNodeHasSplitInTwoBecomesParallelAtOnce
   expect_start_without_stall(model, /*max_latency=*/350ms);
 }
 
-// The windows have ended, and the nodes have returned their unused inodes.
+// The shared periods have ended, and the nodes have returned their unused inodes.
 TEST_F(DeliveryModelTest, IdleDirectoriesResumeWithoutATurnOfEachNode) {
   DeliveryModel model({.node_count = 32, .round_trip_us = 2000});
   model.run_deliveries(1s);
@@ -76,8 +89,8 @@ TEST_F(DeliveryModelTest, RootThatFillsInItsFirstTurnsBecomesParallelToo) {
   EXPECT_GT(model.run_deliveries(250ms).size(), 500);
 }
 
-// The first suspension spans the time in which a window is renewed, and the second outlasts it.
-TEST_F(DeliveryModelTest, LateRenewalOfAWriteWindowDelaysNoWriterForLong) {
+// The writers return around the end of the shared periods, and then well after it.
+TEST_F(DeliveryModelTest, EndOfASharedPeriodDelaysNoWriterForLong) {
   DeliveryModel model(
       {.node_count = 32, .mounts_per_node = 8, .threads_per_mount = 1, .round_trip_us = 6000});
   model.run_deliveries(3s);

@@ -23,7 +23,7 @@ std::string_view get_lock_kind(ResourceId resource) {
       {ResourceClass::kRoot, "root"},       {ResourceClass::kIndex, "index"},
       {ResourceClass::kBucket, "bucket"},   {ResourceClass::kFile, "file"},
       {ResourceClass::kRegion, "region"},   {ResourceClass::kPageCache, "page_cache"},
-      {ResourceClass::kWindowTime, "time"}, {ResourceClass::kMerge, "merge"}};
+      {ResourceClass::kMerge, "merge"}};
   const auto kind = kinds.find(get_class(resource));
   return kind == kinds.end() ? "other" : kind->second;
 }
@@ -48,8 +48,7 @@ Task<Status> LockLocator::locate_lock(ResourceId resource, LockLocation& locatio
   using enum ResourceClass;
   const ResourceClass resource_class = get_class(resource);
   uint64_t address = get_resource_address(resource);
-  if (resource_class == kRoot || resource_class == kIndex || resource_class == kBucket ||
-      resource_class == kWindowTime) {
+  if (resource_class == kRoot || resource_class == kIndex || resource_class == kBucket) {
     const DirectoryPage page = CO_TRY(co_await read_page<DirectoryPage>(address));
     address = page.inode_address;
   } else if (resource_class != kListing && resource_class != kDirectory &&

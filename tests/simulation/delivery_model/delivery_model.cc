@@ -96,12 +96,19 @@ DeliveryModel::DeliveryModel(const Options& options)
     ++running_task_count_;
     cluster_.spawn_client(node, read_raced_names(cluster_.get_file_system(node)));
   }
+  for (uint32_t index = 0; index < options_.poller_count; ++index) {
+    const uint32_t node = index % options_.node_count;
+    ++running_task_count_;
+    cluster_.spawn_client(node, poll_modification_time(cluster_.get_file_system(node)));
+  }
 }
 
 std::vector<Duration> DeliveryModel::run_deliveries(Duration duration) {
   latencies_.clear();
+  stat_latencies_.clear();
   simulator_.run_for(duration);
   std::ranges::sort(latencies_);
+  std::ranges::sort(stat_latencies_);
   return latencies_;
 }
 
@@ -216,6 +223,20 @@ Task<> DeliveryModel::read_raced_names(FileSystem& file_system) {
       CHECK(body.size() == file->size);
       file_system.drop_references(file->id, 1);
     }
+  }
+  --running_task_count_;
+}
+
+// Aborts if the time goes back.
+Task<> DeliveryModel::poll_modification_time(FileSystem& file_system) {
+  const InodeId delivered = co_await open_directory(file_system, "new");
+  for (int64_t previous_time_ns = 0; !is_stopping_;) {
+    co_await sleep_for(kReadInterval);
+    const Instant start_time = get_time();
+    const Attributes attributes = (co_await file_system.get_attributes(delivered)).value();
+    stat_latencies_.push_back(get_time() - start_time);
+    CHECK(attributes.modification_time_ns >= previous_time_ns);
+    previous_time_ns = attributes.modification_time_ns;
   }
   --running_task_count_;
 }

@@ -22,6 +22,7 @@ class DeliveryModel {
     uint32_t name_count = 0;
     uint32_t race_percent = 100;
     uint32_t readers_per_node = 0;
+    uint32_t poller_count = 0;
     uint32_t prefill_count = 0;
     // Renames as the preload library does: without the mount's lock and the target's lookup.
     bool uses_rename_ioctl = false;
@@ -39,6 +40,8 @@ class DeliveryModel {
   // No delivery starts within `duration`, and then all threads start one.
   // Every node lists tmp/ after `listing_delay`, which merges its buckets if they are quiet.
   void suspend_deliveries(Duration duration, std::optional<Duration> listing_delay = {});
+  // Returns the sorted latencies of the pollers' stats in the last run_deliveries.
+  const std::vector<Duration>& get_stat_latencies() const { return stat_latencies_; }
   // Ends the deliveries, and aborts unless the directories hold what they left.
   void stop_and_verify();
 
@@ -67,6 +70,7 @@ class DeliveryModel {
   std::string choose_target_name(uint64_t id);
   Task<> deliver_messages(FileSystem& file_system, Mount& mount);
   Task<> read_raced_names(FileSystem& file_system);
+  Task<> poll_modification_time(FileSystem& file_system);
   void record_rename(const std::string& name, uint64_t id, uint64_t first_concurrent_index);
   Task<> verify_deliveries(FileSystem& file_system);
 
@@ -82,6 +86,7 @@ class DeliveryModel {
   std::map<std::string, std::map<uint64_t, uint64_t>> possible_ids_;
   Duration resume_time_{};
   std::vector<Duration> latencies_;
+  std::vector<Duration> stat_latencies_;
 };
 
 }  // namespace tandemfs

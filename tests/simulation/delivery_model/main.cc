@@ -17,6 +17,12 @@ double get_percentile_ms(const std::vector<Duration>& latencies, size_t percent)
   return latency.count();
 }
 
+void print_latencies(std::string_view label, const std::vector<Duration>& latencies) {
+  fmt::print("{:>6}  {:10}  {:6.1f}  {:6.1f}  {:6.1f}\n", label, latencies.size(),
+             get_percentile_ms(latencies, 50), get_percentile_ms(latencies, 99),
+             get_percentile_ms(latencies, 100));
+}
+
 void print_counters_per_delivery(const std::map<std::string, uint64_t>& initial_values,
                                  size_t delivery_count) {
   for (const auto& [name, value] : Counter::get_all_values()) {
@@ -50,6 +56,7 @@ int run_program(int argc, char** argv) {
   app.add_option("--race-percent", options.race_percent, "The share of renames that use --names")
       ->check(CLI::Range(0, 100));
   app.add_option("--readers", options.readers_per_node, "Threads of each node that read --names");
+  app.add_option("--pollers", options.poller_count, "Threads in all that stat new/ in a loop");
   app.add_option("--prefill", options.prefill_count, "Entries that the directory has at the start");
   app.add_option("--duration", duration_seconds, "Simulated seconds");
   app.add_option("--idle", idle_seconds, "Then pause for this many seconds, and run again");
@@ -73,9 +80,10 @@ int run_program(int argc, char** argv) {
     }
     const auto counters = Counter::get_all_values();
     const std::vector<Duration> latencies = model.run_deliveries(std::chrono::seconds(1));
-    fmt::print("{:6}  {:10}  {:6.1f}  {:6.1f}  {:6.1f}\n", second, latencies.size(),
-               get_percentile_ms(latencies, 50), get_percentile_ms(latencies, 99),
-               get_percentile_ms(latencies, 100));
+    print_latencies(std::to_string(second), latencies);
+    if (const std::vector<Duration>& stats = model.get_stat_latencies(); !stats.empty()) {
+      print_latencies("stats", stats);
+    }
     if (prints_counters && second == last_second) {
       print_counters_per_delivery(counters, latencies.size());
     }

@@ -118,21 +118,24 @@ TEST_F(SharedDirectoryTest, OnlyListingsDuringWritesDelayTheNext) {
   EXPECT_EQ(list_and_get_delay(), 0ms);
 }
 
-TEST_F(SharedDirectoryTest, ModificationTimeSettlesASecondAfterARenewedWindow) {
-  const uint64_t initial_count = get_counter("fs.write_window_renewals");
-  int64_t last_change_time_ns = 0;
+TEST_F(SharedDirectoryTest, ModificationTimeIsThatOfTheLastChangeOfALongSharedPeriod) {
+  create_entries(20, S_IFREG | 0644, /*name_bytes=*/5);
+  const uint64_t ended_count = get_counter("fs.shared_periods_ended");
+  int64_t last_start_time_ns = 0;
+  int64_t last_return_time_ns = 0;
   change_on_all_nodes(300, [&](FileSystem& file_system, uint32_t node, size_t index) -> Task<> {
-    const std::string name = get_name(node, index);
-    EXPECT_TRUE(co_await file_system.create(caller, directory, name, {.mode = S_IFREG | 0644}));
-    last_change_time_ns = get_wall_time_ns();
     co_await sleep_for(10ms);
+    const std::string name = get_name(node, index);
+    last_start_time_ns = get_wall_time_ns();
+    EXPECT_TRUE(co_await file_system.create(caller, directory, name, {.mode = S_IFREG | 0644}));
+    last_return_time_ns = get_wall_time_ns();
   });
-  EXPECT_GT(get_counter("fs.write_window_renewals"), initial_count);
-  simulator.run_for(1s);
   const int64_t time_ns = get_attributes(0, directory).modification_time_ns;
-  EXPECT_GE(time_ns, last_change_time_ns);
-  EXPECT_LE(time_ns, last_change_time_ns + 1'000'000'000);
+  EXPECT_EQ(get_counter("fs.shared_periods_ended"), ended_count);
+  EXPECT_GE(time_ns, last_start_time_ns);
+  EXPECT_LE(time_ns, last_return_time_ns + int64_t{320} * kNodeCount);  // 1 ns for each change.
   simulator.run_for(1s);
+  EXPECT_EQ(get_counter("fs.shared_periods_ended"), ended_count + 1);
   EXPECT_EQ(get_attributes(1, directory).modification_time_ns, time_ns);
 }
 

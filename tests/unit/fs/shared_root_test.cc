@@ -82,20 +82,20 @@ TEST_F(SharedRootTest, UnknownSubdirectoryCountNeedsItsFeature) {
   EXPECT_EQ(read_required_features(), kFeatureUncountedSubdirectories);
 }
 
-// Just after the end of a window, a change leaves the root alone unless a stat has closed it.
+// The node is fenced just after the end of a shared period.
 TEST_F(SharedRootTest, ChangeAdvancesATimeThatAFencedNodeHasReported) {
-  const uint64_t window_count = get_counter("fs.write_windows_opened");
+  const uint64_t period_count = get_counter("fs.shared_periods_started");
   create_entries(10, S_IFREG | 0644);
-  ASSERT_GT(get_counter("fs.write_windows_opened"), window_count);
-  const uint64_t closed_count = get_counter("fs.write_windows_closed");
+  ASSERT_GT(get_counter("fs.shared_periods_started"), period_count);
+  const uint64_t ended_count = get_counter("fs.shared_periods_ended");
   int64_t reported_time_ns = 0;
-  while (get_counter("fs.write_windows_closed") == closed_count) {
+  while (get_counter("fs.shared_periods_ended") == ended_count) {
     simulator.run_for(1ms);
     reported_time_ns = get_attributes(0, directory).modification_time_ns;
   }
   expect_faults();
   simulator.get_network().reset_connections("node0", "block");
-  // This stat would close a reopened window before the creation could renew it.
+  // This stat would end a restored period while the creation runs.
   const auto read_times = [&]() -> Task<> {
     EXPECT_TRUE(co_await get_node(2).get_attributes(directory));
   };
@@ -104,13 +104,13 @@ TEST_F(SharedRootTest, ChangeAdvancesATimeThatAFencedNodeHasReported) {
   EXPECT_GT(get_attributes(1, directory).modification_time_ns, reported_time_ns);
 }
 
-// In a window, nodes report their own clocks, so a time could go back with only one writer.
-TEST_F(SharedRootTest, OneWriterAndManyReadersOpenNoWindow) {
+// In a shared period, each stat costs messages.
+TEST_F(SharedRootTest, OneWriterAndManyReadersStartNoSharedPeriod) {
   create_entries(10, S_IFREG | 0644);
   simulator.run_for(3s);
   create_file(1, directory, "earlier");
   simulator.run_for(3s);
-  const uint64_t window_count = get_counter("fs.write_windows_opened");
+  const uint64_t period_count = get_counter("fs.shared_periods_started");
   uint32_t reader_count = kNodeCount - 1;
   const auto poll_directory = [&](uint32_t node) -> Task<> {
     for (int index = 0; index < 200; ++index) {
@@ -127,11 +127,11 @@ TEST_F(SharedRootTest, OneWriterAndManyReadersOpenNoWindow) {
     simulator.run_for(2ms);
   }
   ASSERT_TRUE(simulator.run_until([&] { return reader_count == 0; }));
-  EXPECT_EQ(get_counter("fs.write_windows_opened"), window_count);
+  EXPECT_EQ(get_counter("fs.shared_periods_started"), period_count);
 }
 
-// Every writer of one page needs the root exclusively, whether or not a write window is open.
-TEST_F(SharedRootTest, WritersProceedAfterTheDirectoryShrinksToOnePageInAWindow) {
+// Every writer of one page needs the root exclusively.
+TEST_F(SharedRootTest, WritersProceedAfterTheDirectoryShrinksToOnePageInASharedPeriod) {
   // A failing rmdir merges the empty buckets before the first entry, so that is in the last one.
   std::string last_name = "0";
   const Superblock superblock = read_superblock();
@@ -140,9 +140,9 @@ TEST_F(SharedRootTest, WritersProceedAfterTheDirectoryShrinksToOnePageInAWindow)
     last_name = fmt::format("last-{}", ++index);
   }
   create_file(0, directory, last_name);
-  const uint64_t window_count = get_counter("fs.write_windows_opened");
+  const uint64_t period_count = get_counter("fs.shared_periods_started");
   create_entries(10, S_IFREG | 0644);
-  ASSERT_GT(get_counter("fs.write_windows_opened"), window_count);
+  ASSERT_GT(get_counter("fs.shared_periods_started"), period_count);
   const uint64_t merge_count = get_counter("fs.directory_merges");
   EXPECT_EQ(get_error(remove_directory(0, root, "directory")), ENOTEMPTY);
   ASSERT_GT(get_counter("fs.directory_merges"), merge_count);
@@ -195,12 +195,12 @@ TEST_F(SharedRootOnFullVolumeTest, SplitFailsIfItGetsOnlySomeOfItsPages) {
     EXPECT_EQ(get_error(created), ENOSPC);
     ++finished_count;
   };
-  const uint64_t window_count = get_counter("fs.write_windows_opened");
+  const uint64_t period_count = get_counter("fs.shared_periods_started");
   for (uint32_t node = 0; node < kNodeCount; ++node) {
     cluster.spawn_client(node, create_until_full(node));
   }
   simulator.run_for(30s);
-  EXPECT_GT(get_counter("fs.write_windows_opened"), window_count);
+  EXPECT_GT(get_counter("fs.shared_periods_started"), period_count);
   EXPECT_EQ(finished_count, kNodeCount);
 }
 

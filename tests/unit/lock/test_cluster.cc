@@ -47,6 +47,10 @@ Task<> TestOwner::write_back(ResourceId resource) {
   active_write_backs.erase(resource);
 }
 
+std::optional<uint64_t> TestOwner::validate_value(ResourceId /*resource*/, ByteSpan value) {
+  return value.size() == kMaxValueBytes ? ByteReader(value).read_struct<uint64_t>() : std::nullopt;
+}
+
 uint64_t TestOwner::read_version(ResourceId resource, const LockGuard& guard) {
   SharedBytes& value = guard.get_cache().value;
   if (!value) {

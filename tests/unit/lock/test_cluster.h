@@ -35,6 +35,12 @@ class TestOwner final : public LockOwner {
     dereference_requests.push_back(resource);
   }
 
+  // A valid value is a result of encode_version.
+  std::optional<uint64_t> validate_value(ResourceId resource, ByteSpan value) override;
+  Task<> wait_until_durable(uint64_t /*sequence*/) override {
+    co_await sleep_for(write_back_latency);
+  }
+
   // Reads from the value block if there is one, and fills it from the disk otherwise.
   uint64_t read_version(ResourceId resource, const LockGuard& guard);
   void write_version(ResourceId resource, const LockGuard& guard, uint64_t version);
