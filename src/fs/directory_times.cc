@@ -110,7 +110,9 @@ Task<Status> Directory::prepare_change() const {
     }
     return transaction_->lock(resource, LockMode::kExclusive);
   };
+  // A period may have started during the wait for the upgrade lock, whatever the hint says.
   if (!session.hints.is_shared(inode.directory_root_address) &&
+      transaction_->find_guard(get_root_upgrade_resource()) == nullptr &&
       session.locks->get_cached_mode(resource) != LockMode::kShared) {
     CO_TRY(co_await lock_unless_period_starts());
   }
