@@ -291,11 +291,14 @@ TEST_F(Checker, MtimeMustAdvanceAndThenBeStable) {
   add_stat({0, 30, 31}, 200);
   EXPECT_EQ(find_violated_rules(), Rules{"mtime (went back)"});
   records[0].back().value = 400;
-  add_stat({0, 5000, 5001}, 500);
-  add_stat({1, 6000, 6001}, 500);
+  const Rules unstable = {"mtime (changed in a quiet directory)"};
+  EXPECT_EQ(find_violated_rules(), unstable);
+  records[0].back().value = 300;
+  faults = "1 2 kill block";
+  add_stat({1, 6000, 6001}, 300);
   EXPECT_EQ(find_violated_rules(), Rules{});
-  add_stat({2, 7000, 7001}, 501);
-  EXPECT_EQ(find_violated_rules(), Rules{"mtime (changed in a quiet directory)"});
+  records[1].back().value = 301;
+  EXPECT_EQ(find_violated_rules(), unstable);
 }
 
 TEST_F(Checker, DetectsDirectoryCycleAndSpuriousErrorsOfAMove) {

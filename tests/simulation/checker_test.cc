@@ -421,8 +421,9 @@ TEST_F(CheckerTest, DirectoryTimeMustNotGoBack) {
 
 TEST_F(CheckerTest, QuietDirectoryTimeMustBeStable) {
   create(0, "a");
-  now += 2s;
   stat_root(1, 5);
+  fence_node(0);
+  kill_node(2);
   stat_root(1, 6);
   EXPECT_FALSE(check_directory_times(history, faults));
 }

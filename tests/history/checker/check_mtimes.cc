@@ -73,29 +73,17 @@ class MtimeChecker {
     } else if (outdated_stat_ != nullptr && !is_higher(&stat, outdated_stat_)) {
       report_violation("missed a change", {outdated_stat_, outdating_change_, &stat});
     }
-    const Time settle_time = history_.get_options().mtime_settle_time;
-    // Recovery may have to advance the mtime of any directory that a failed node was changing.
-    if (last_change_end_ + settle_time > stat.start ||
-        is_any_node_disturbed(stat.start - settle_time, stat.end)) {
+    if (last_change_end_ + 2 * history_.get_options().clock_error >= stat.start) {
       quiet_stat_ = nullptr;
       return;
     }
-    if (quiet_stat_ != nullptr && !is_any_node_disturbed(quiet_stat_->start, stat.end)) {
+    if (quiet_stat_ != nullptr) {
       ++verdict_.counts["directory stats in a quiet period"];
       if (quiet_stat_->value != stat.value) {
         differing_quiet_stats_.emplace_back(quiet_stat_, &stat);
       }
     }
     quiet_stat_ = &stat;
-  }
-
-  bool is_any_node_disturbed(Time start, Time end) const {
-    for (uint32_t node = 0; node < history_.get_node_count(); ++node) {
-      if (history_.find_disturbance(node, start, end)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   void report_violation(const char* description, std::initializer_list<const Operation*> evidence) {
@@ -113,9 +101,7 @@ class MtimeChecker {
   // Every later stat must exceed this one, which preceded the completed `outdating_change_`.
   const Operation* outdated_stat_ = nullptr;
   const Operation* outdating_change_ = nullptr;
-  // Creating the directory, before the first operation, is a change too.
-  Time last_change_end_ =
-      history_.get_operations().empty() ? 0 : history_.get_operations()[0].start;
+  Time last_change_end_ = 0;
   const Operation* quiet_stat_ = nullptr;
   std::vector<std::pair<const Operation*, const Operation*>> differing_quiet_stats_;
 };

@@ -17,8 +17,6 @@ struct CheckOptions {
   Time commit_window = kSecond;
   // A fault may still get its node fenced this long after its end.
   Time fence_delay = 2 * kSecond;
-  // A directory's mtime must be stable from this long after its last change.
-  Time mtime_settle_time = 3 * kSecond;
   // If not 0, the limit on a survivor's stall in an isolated fault of a node or lock server.
   Time max_stall = 0;
 };

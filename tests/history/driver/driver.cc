@@ -229,8 +229,8 @@ class FaultDriver {
   }
 
   Status inject_faults() {
-    // Only a period without faults shows whether a quiet directory's mtime is stable.
-    wait_for_duration(options_.check.mtime_settle_time + kSecond);
+    // The required counters must rise before a kill resets them.
+    wait_for_duration(4 * kSecond);
     cluster_.log_node_counters();
     wait_for_duration(kSecond);
     for (const Round& round : plan_faults(options_)) {

@@ -208,7 +208,7 @@ void run_racing_rename(Client& client, std::mt19937_64& random) {
 }
 
 void run_polled_burst(Client& client) {
-  // A window closes in each pause.
+  // The directory is idle between two bursts.
   constexpr Time kBurstDuration = 2 * kSecond;
   if (get_wall_time() / kBurstDuration % 2 == 0) {
     client.stat_directory(kPolledKeyBase);

@@ -28,7 +28,7 @@ inline constexpr uint32_t kMaxRacingRecorderCount = 8;
 void run_racing_rename(Client& client, std::mt19937_64& random);
 
 // Changes and polls one directory. Right after a racing rename, all recorders do so at about the
-// same time, which opens a write window.
+// same time, so that several nodes write the directory at once.
 void run_polled_burst(Client& client);
 
 // Lists one path of the tree until a move ends it, often enough for the kernel to cache its

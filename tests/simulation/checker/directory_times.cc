@@ -13,18 +13,17 @@ constexpr size_t kComparedStatCount = 16;
 struct DirectoryAccesses {
   std::vector<const Operation*> stats;
   std::vector<const Operation*> possible_changes;
+  bool is_permanent = false;
 };
 
 bool may_change_entries(const Operation& operation) {
-  return operation.is_mutation() && operation.directory != kNoFile && operation.error == 0;
+  return operation.is_mutation() && operation.directory != kNoFile && operation.error == 0 &&
+         !operation.has_opened_existing_file();
 }
 
 bool has_changed_entries(const Operation& operation, const FaultLog& faults) {
   if (!operation.return_time || faults.may_be_lost(operation)) {
     return false;
-  }
-  if (operation.type == OperationType::kOpenOrCreate) {
-    return !operation.has_opened_existing_file();
   }
   return operation.type != OperationType::kRename ||
          operation.renamed.target != operation.renamed.source;
@@ -42,11 +41,16 @@ class DirectoryTimeCheck {
     }
     const Duration advance(second.attributes.modification_time_ns -
                            first.attributes.modification_time_ns);
+    const bool has_other_attributes =
+        accesses_.is_permanent &&
+        (first.attributes.change_time_ns != second.attributes.change_time_ns ||
+         first.attributes.size != second.attributes.size);
+    if ((advance != Duration() || has_other_attributes) && is_quiet(first, second)) {
+      return advance != Duration() ? "changes in a quiet directory"
+                                   : "is stable, but not its ctime or size";
+    }
     if (advance == Duration()) {
       return has_change_between(first, second) ? "misses a change" : nullptr;
-    }
-    if (is_quiet(first, second)) {
-      return "changes in a quiet directory";
     }
     return advance < Duration() ? "goes back" : nullptr;
   }
@@ -71,21 +75,18 @@ class DirectoryTimeCheck {
   }
 
   // A crash may interrupt or undo the change.
-  Duration get_latest_effect_time(const Operation& change) const {
+  Timestamp get_latest_effect_time(const Operation& change) const {
     if (change.return_time && !faults_.may_be_lost(change)) {
-      return change.return_time->time;
+      return *change.return_time;
     }
     const NodeFailure* kill = faults_.find_next_kill(change.node, change.invoke_time);
-    return kill == nullptr ? Duration::max() : kill->timestamp.time;
+    return kill == nullptr ? Timestamp{UINT64_MAX} : kill->timestamp;
   }
 
   bool is_quiet(const Operation& first, const Operation& second) const {
-    // A slow clock measures the delay late.
-    const Duration settle_delay = kDirectoryTimeSettleDelay +
-                                  std::min(faults_.max_wall_clock_skew, kDirectoryTimeSettleDelay);
     return std::ranges::none_of(accesses_.possible_changes, [&](const Operation* change) {
       return change->invoke_time < *second.return_time &&
-             first.invoke_time.time - settle_delay < get_latest_effect_time(*change);
+             first.invoke_time < get_latest_effect_time(*change);
     });
   }
 
@@ -97,6 +98,10 @@ class DirectoryTimeCheck {
 
 Status check_directory_times(const History& history, const FaultLog& faults) {
   std::map<FileTag, DirectoryAccesses> directories;
+  directories[kRootTag].is_permanent = true;
+  for (const auto& [name, directory] : history.get_initial_directories()) {
+    directories[directory].is_permanent = true;
+  }
   for (const Operation& operation : history.get_operations()) {
     if (operation.type == OperationType::kGetAttributes && is_directory_tag(operation.file) &&
         operation.attributes.link_count > 0) {

@@ -136,7 +136,10 @@ Task<> run_large_directory_step(ClientSession& session) {
   workload.is_shrinking = entry_count > 0 && (workload.is_shrinking || entry_count >= peak_count);
   // The share of listings and renames falls with the size, so that the peak is reached.
   if (session.random.draw_below(peak_count) < 6) {
+    // As tar does, to detect a change during the listing.
+    co_await session.client.get_attributes(directory);
     co_await session.client.list(directory, 3ms);
+    co_await session.client.get_attributes(directory);
   } else if (entry_count > 0 && session.random.draw_below(peak_count + 500) < 150) {
     const Path source{directory, take_known_name(session)};
     const bool has_existing_target = entry_count > 1 && session.random.draw_chance(0.2);
