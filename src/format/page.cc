@@ -32,7 +32,7 @@ void seal_page(Bytes& image, uint64_t address, uint64_t version, uint64_t volume
 bool is_valid_image(ByteSpan image, uint64_t address, uint64_t volume_id) {
   const auto header = ByteReader(image).read_struct<PageHeader>();
   return header && header->address == address && header->image_bytes == image.size() &&
-         header->type >= PageType::kVersion1Region && header->type <= PageType::kRegion &&
+         header->type >= PageType::kVersion1Region && header->type <= PageType::kOrphanOverflow &&
          image.size() <= get_page_bytes(header->type) &&
          header->checksum == compute_page_checksum(image, volume_id);
 }

@@ -28,6 +28,7 @@ enum class PageType : uint16_t {
   kFreedPage,  // Header only. Replaces a 4 KiB page before its block is reused.
   kXattr,
   kRegion,
+  kOrphanOverflow,
 };
 
 struct PageHeader {
@@ -41,8 +42,8 @@ struct PageHeader {
 
 constexpr uint64_t get_page_bytes(PageType type) {
   const bool is_sector = type == PageType::kRegion || type == PageType::kVersion1Region ||
-                         type == PageType::kOrphans || type == PageType::kInode ||
-                         type == PageType::kFreedInode;
+                         type == PageType::kOrphans || type == PageType::kOrphanOverflow ||
+                         type == PageType::kInode || type == PageType::kFreedInode;
   return is_sector ? kSectorBytes : kBlockBytes;
 }
 

@@ -27,6 +27,7 @@ std::optional<ChunkKind> get_required_chunk_kind(PageType type) {
   switch (type) {
     case PageType::kInode:
     case PageType::kFreedInode:
+    case PageType::kOrphanOverflow:
       return ChunkKind::kInodes;
     case PageType::kExtentNode:
     case PageType::kDirectory:

@@ -102,6 +102,15 @@ struct Orphan {
   bool operator==(const Orphan&) const = default;
 };
 
-using OrphanPage = Page<PageType::kOrphans, ReservedFields, Orphan>;
+struct OrphanFields {
+  // In a table's first page and in overflow pages: the next older overflow page, or 0.
+  uint64_t overflow_address = 0;
+};
+
+using OrphanPage = Page<PageType::kOrphans, OrphanFields, Orphan>;
+// Extends an orphan table of which all pages have been written. It is allocated like an inode.
+using OrphanOverflowPage = Page<PageType::kOrphanOverflow, OrphanFields, Orphan>;
+// Bounds a node's memory, and the reads when it joins.
+inline constexpr size_t kMaxOrphanOverflowPageCount = 8192;
 
 }  // namespace tandemfs

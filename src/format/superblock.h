@@ -69,6 +69,7 @@ struct Superblock {
   uint64_t get_free_queue_address(uint32_t slot) const {
     return get_journal_header_address(slot) + 2 * kBlockBytes;
   }
+  uint64_t get_orphan_table_page_count() const { return orphan_table_bytes / kSectorBytes; }
   uint64_t get_orphan_page_address(uint32_t slot, uint64_t index) const {
     return get_journal_header_address(slot) + 3 * kBlockBytes + index * kSectorBytes;
   }

@@ -55,19 +55,13 @@ uint64_t count_claimed_units(const ClaimRequest& request) {
 }  // namespace
 
 Ledger::Ledger(const Superblock& superblock, uint32_t slot, const ReservationPage& reservation,
-               const FreeQueuePage& free_queue, std::vector<OrphanPage> orphan_pages)
-    : superblock_(superblock), slot_(slot), orphan_pages_(std::move(orphan_pages)) {
+               const FreeQueuePage& free_queue, OrphanTable orphan_table)
+    : orphans(std::move(orphan_table)), superblock_(superblock), slot_(slot) {
   for (const Run& run : reservation.items) {
     insert_run(available_[run.kind], run);
   }
   for (const Run& run : free_queue.items) {
     insert_run(queued_, run);
-  }
-  for (size_t index = 0; index < orphan_pages_.size(); ++index) {
-    orphan_count_ += orphan_pages_[index].items.size();
-    if (orphan_pages_[index].items.size() < OrphanPage::kCapacity) {
-      unfilled_orphan_pages_.insert(index);
-    }
   }
 }
 
@@ -151,27 +145,8 @@ std::vector<Run> Ledger::begin_drain() {
   return draining_;
 }
 
-size_t Ledger::get_orphan_capacity() const {
-  return superblock_.orphan_table_bytes / kSectorBytes * OrphanPage::kCapacity;
-}
-
-size_t Ledger::add_orphan(const Orphan& orphan) {
-  if (unfilled_orphan_pages_.empty()) {
-    unfilled_orphan_pages_.insert(orphan_pages_.size());
-    orphan_pages_.emplace_back();
-  }
-  const size_t index = *unfilled_orphan_pages_.begin();
-  orphan_pages_[index].items.push_back(orphan);
-  if (orphan_pages_[index].items.size() == OrphanPage::kCapacity) {
-    unfilled_orphan_pages_.erase(index);
-  }
-  ++orphan_count_;
-  on_orphan_added(index, orphan);
-  return index;
-}
-
 Bytes Ledger::encode_reservation() const {
-  ReservationPage page{{orphan_pages_.size()}, claimed_};
+  ReservationPage page{{orphans.get_slot_page_count()}, claimed_};
   for (const auto& runs : available_.values) {
     page.items.insert(page.items.end(), runs.begin(), runs.end());
   }
@@ -186,20 +161,17 @@ Bytes Ledger::encode_free_queue() const {
 
 void Ledger::apply_changes(std::vector<Claim>& claims, const LedgerChanges& changes,
                            const PageWriter& write_page) {
-  const size_t orphan_page_count = orphan_pages_.size();
-  const auto write_orphan_page = [&](size_t index) {
-    write_page(superblock_.get_orphan_page_address(slot_, index), orphan_pages_[index].encode());
-  };
+  const size_t orphan_page_count = orphans.get_slot_page_count();
+  if (changes.added_overflow_address) {
+    orphans.add_overflow_page(*changes.added_overflow_address, write_page);
+    orphan_removed.notify_all();
+  }
   if (changes.added_orphan) {
-    write_orphan_page(add_orphan(*changes.added_orphan));
+    on_orphan_added(orphans.add_orphan(*changes.added_orphan, write_page), *changes.added_orphan);
   }
   if (changes.removed_orphan) {
-    const auto& [index, orphan] = *changes.removed_orphan;
-    std::vector<Orphan>& orphans = orphan_pages_[index].items;
-    orphans.erase(std::ranges::find(orphans, orphan));
-    unfilled_orphan_pages_.insert(index);
-    --orphan_count_;
-    write_orphan_page(index);
+    orphans.remove_orphan(changes.removed_orphan->first, changes.removed_orphan->second,
+                          write_page);
     orphan_removed.notify_all();
   }
 
@@ -209,7 +181,8 @@ void Ledger::apply_changes(std::vector<Claim>& claims, const LedgerChanges& chan
   for (const Run& run : changes.reserved) {
     insert_run(available_[run.kind], run);
   }
-  if (has_used_claim || !changes.reserved.empty() || orphan_pages_.size() != orphan_page_count) {
+  if (has_used_claim || !changes.reserved.empty() ||
+      orphans.get_slot_page_count() != orphan_page_count) {
     write_page(superblock_.get_reservation_address(slot_), encode_reservation());
   }
 
@@ -222,7 +195,13 @@ void Ledger::apply_changes(std::vector<Claim>& claims, const LedgerChanges& chan
   if (!changes.returned.empty()) {
     free_queue_waiters.notify_all();
   }
-  if (!changes.freed.empty() || !changes.returned.empty()) {
+  // What does not fit follows in the transaction that drains the queue.
+  size_t freed_count = changes.freed.size();
+  for (; orphans.can_shrink() && freed_count < kMaxFreedRunCount && has_free_queue_capacity(1);
+       ++freed_count) {
+    insert_run(queued_, {orphans.remove_overflow_page(write_page), 1, ChunkKind::kInodes});
+  }
+  if (freed_count > 0 || !changes.returned.empty()) {
     write_page(superblock_.get_free_queue_address(slot_), encode_free_queue());
     free_queue_changed.notify_all();
   }

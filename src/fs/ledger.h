@@ -8,11 +8,11 @@
 
 #include <array>
 #include <functional>
-#include <set>
 
 #include "base/result.h"
 #include "format/space_pages.h"
 #include "format/superblock.h"
+#include "fs/orphan_table.h"
 #include "fs/resource.h"
 #include "runtime/wait.h"
 
@@ -44,6 +44,7 @@ struct LedgerChanges {
   std::vector<Run> returned;  // Runs of begin_drain that the bitmaps have taken back.
   std::optional<Orphan> added_orphan;
   std::optional<std::pair<size_t, Orphan>> removed_orphan;  // With its page index.
+  std::optional<uint64_t> added_overflow_address;  // Of a new overflow page of the orphan table.
 };
 
 // A transaction's wait for units. The reservation manager completes it.
@@ -64,10 +65,8 @@ class Ledger {
   // waits forever if they are scattered, because its own claims occupy the reservation.
   static constexpr size_t kMaxPageRunCount = 32;
 
-  using PageWriter = std::function<void(uint64_t address, Bytes image)>;
-
   Ledger(const Superblock& superblock, uint32_t slot, const ReservationPage& reservation,
-         const FreeQueuePage& free_queue, std::vector<OrphanPage> orphan_pages);
+         const FreeQueuePage& free_queue, OrphanTable orphan_table);
 
   static ResourceId get_resource(const Superblock& superblock, uint32_t slot) {
     return make_resource(ResourceClass::kLedger, superblock.get_journal_header_address(slot));
@@ -75,7 +74,8 @@ class Ledger {
   ResourceId get_resource() const { return get_resource(superblock_, slot_); }
 
   bool empty() const {
-    return count_reservation_runs() + get_queued_run_count() + orphan_count_ == 0;
+    return count_reservation_runs() + get_queued_run_count() + get_orphan_count() == 0 &&
+           !orphans.has_overflow_pages();
   }
 
   const std::vector<Run>& get_available_runs(ChunkKind kind) const { return available_[kind]; }
@@ -100,14 +100,14 @@ class Ledger {
   // Returns the queued runs, in address order. Later frees do not merge with them.
   std::vector<Run> begin_drain();
 
-  const std::vector<OrphanPage>& get_orphan_pages() const { return orphan_pages_; }
-  size_t get_orphan_count() const { return orphan_count_; }
-  size_t get_orphan_capacity() const;
+  size_t get_orphan_count() const { return orphans.size(); }
+  size_t get_orphan_capacity() const { return orphans.get_capacity(); }
 
   // Applies a transaction, which has checked the capacities, and emits the changed pages.
   void apply_changes(std::vector<Claim>& claims, const LedgerChanges& changes,
                      const PageWriter& write_page);
 
+  OrphanTable orphans;
   std::function<void(size_t page_index, Orphan)> on_orphan_added;
   IntrusiveList<ClaimRequest> claim_requests;
   // When each kind was last claimed.
@@ -118,11 +118,10 @@ class Ledger {
   WaitQueue free_queue_waiters;
   WaitQueue reservation_changed;
   WaitQueue free_queue_changed;
-  WaitQueue orphan_removed;
+  WaitQueue orphan_removed;  // Or the orphan table has grown.
 
  private:
   size_t count_reservation_runs() const;
-  size_t add_orphan(const Orphan& orphan);
   Bytes encode_reservation() const;
   Bytes encode_free_queue() const;
 
@@ -132,9 +131,6 @@ class Ledger {
   std::vector<Run> claimed_;
   std::vector<Run> queued_;  // Sorted by address.
   std::vector<Run> draining_;
-  std::vector<OrphanPage> orphan_pages_;
-  std::set<size_t> unfilled_orphan_pages_;
-  size_t orphan_count_ = 0;
 };
 
 }  // namespace tandemfs

@@ -15,6 +15,7 @@ using std::chrono::milliseconds;
 
 Counter freed_orphan_count("fs.orphans_freed");
 Counter early_orphan_count("fs.grace_periods_ended_by_full_table");
+Counter overflow_page_count("fs.orphan_overflow_pages_added");
 Counter drain_count("fs.free_queue_drains");
 
 // A drain costs a lock handoff for each region, so frees are batched.
@@ -26,7 +27,7 @@ constexpr size_t kSweepOrphanCount = 2048;
 constexpr Duration kSweepQuietTime = milliseconds(200);
 constexpr Duration kMaxSweepDelay = std::chrono::seconds(3);
 constexpr size_t kOrphansPerSweepStep = 32;
-constexpr Duration kDrainRetryDelay = std::chrono::seconds(1);
+constexpr Duration kRetryDelay = std::chrono::seconds(1);
 // The kernel forgets an inode that it unlinked itself well within this time.
 constexpr Duration kDereferenceTimeout = milliseconds(100);
 // Long enough for another node's kernel to forget an inode on request.
@@ -109,7 +110,7 @@ Task<Result<std::unique_ptr<Ledger>>> load_ledger(Session& session, uint32_t slo
   CO_TRY(decode(ByteSpan(pages).first(kBlockBytes), address, reservation));
   CO_TRY(decode(ByteSpan(pages).last(kBlockBytes), superblock.get_free_queue_address(slot),
                 free_queue));
-  if (reservation.orphan_page_count > superblock.orphan_table_bytes / kSectorBytes ||
+  if (reservation.orphan_page_count > superblock.get_orphan_table_page_count() ||
       !are_valid_runs(superblock, reservation.items) ||
       !are_valid_runs(superblock, free_queue.items)) {
     co_return report_corrupt_page(address);
@@ -124,8 +125,26 @@ Task<Result<std::unique_ptr<Ledger>>> load_ledger(Session& session, uint32_t slo
                     superblock.get_orphan_page_address(slot, index), orphan_pages[index]));
     }
   }
-  co_return std::make_unique<Ledger>(superblock, slot, reservation, free_queue,
-                                     std::move(orphan_pages));
+  // The chain starts with the newest page.
+  std::vector<uint64_t> overflow_addresses;
+  for (uint64_t next = orphan_pages.empty() ? 0 : orphan_pages.front().overflow_address; next != 0;
+       next = orphan_pages.back().overflow_address) {
+    if (reservation.orphan_page_count != superblock.get_orphan_table_page_count() ||
+        overflow_addresses.size() == kMaxOrphanOverflowPageCount ||
+        !is_unit_address(superblock, ChunkKind::kInodes, next)) {
+      co_return report_corrupt_page(superblock.get_orphan_page_address(slot, 0));
+    }
+    const Bytes sector = CO_TRY(co_await read_blocks(session, next, kSectorBytes));
+    OrphanOverflowPage page;
+    CO_TRY(decode(sector, next, page));
+    overflow_addresses.push_back(next);
+    orphan_pages.push_back({{page.overflow_address}, std::move(page.items)});
+  }
+  std::ranges::reverse(overflow_addresses);
+  std::ranges::reverse(std::span(orphan_pages).last(overflow_addresses.size()));
+  co_return std::make_unique<Ledger>(
+      superblock, slot, reservation, free_queue,
+      OrphanTable(superblock, slot, std::move(orphan_pages), std::move(overflow_addresses)));
 }
 
 LedgerService::LedgerService(Session& session, Ledger& ledger)
@@ -133,24 +152,53 @@ LedgerService::LedgerService(Session& session, Ledger& ledger)
   ledger.on_orphan_added = [this](size_t page_index, Orphan orphan) {
     scope_.spawn(collect_orphan(page_index, orphan));
   };
-  for (size_t index = 0; index < ledger.get_orphan_pages().size(); ++index) {
-    for (const Orphan& orphan : ledger.get_orphan_pages()[index].items) {
+  for (size_t index = 0; index < ledger.orphans.get_pages().size(); ++index) {
+    for (const Orphan& orphan : ledger.orphans.get_pages()[index].items) {
       ledger.on_orphan_added(index, orphan);
     }
   }
   scope_.spawn(sweep_orphans());
   scope_.spawn(drain_free_queue());
+  if (&ledger == session.ledger.get()) {
+    scope_.spawn(grow_orphan_table());
+  }
 }
 
 Task<> LedgerService::wait_for_grace_period() {
   const View& view = session_.node.membership->get_view_tracker().get_view();
   const Duration poll_interval = session_.node.options.cluster.lease / 4;
-  while (view.is_reclaim_paused != 0 &&
-         ledger_.get_orphan_count() < ledger_.get_orphan_capacity() * 3 / 4 &&
+  while (view.is_reclaim_paused != 0 && !ledger_.orphans.is_nearly_full() &&
          !co_await is_urgent_.wait(get_time() + poll_interval)) {
   }
   if (view.is_reclaim_paused != 0 && !is_urgent_.is_set()) {
     early_orphan_count.add();
+  }
+}
+
+template <typename T>
+Task<> LedgerService::wait_as_referenced(Task<T> wait) {
+  ++ledger_.orphans.referenced_count;
+  if (ledger_.orphans.needs_growth()) {
+    growth_needed_.notify_all();
+  }
+  co_await std::move(wait);
+  --ledger_.orphans.referenced_count;
+}
+
+Task<> LedgerService::grow_orphan_table() {
+  const auto body = [](Transaction& transaction) -> Task<Status> {
+    const uint64_t address = CO_TRY(transaction.allocate_unit(ChunkKind::kInodes));
+    transaction.ledger_changes.added_overflow_address = address;
+    co_return {};
+  };
+  for (;;) {
+    if (!ledger_.orphans.needs_growth()) {
+      co_await growth_needed_.wait();
+    } else if (co_await run_transaction(session_, body)) {
+      overflow_page_count.add();
+    } else {
+      co_await sleep_for(kRetryDelay);
+    }
   }
 }
 
@@ -162,14 +210,14 @@ Task<> LedgerService::collect_orphan(size_t page_index, Orphan orphan) {
   ReferenceTable& references = session_.node.references;
   if (!co_await references.wait_until_dereferenced(resource, get_time() + kDereferenceTimeout)) {
     session_.request_dereference(resource);
-    co_await references.wait_until_dereferenced(resource, Instant::max());
+    co_await wait_as_referenced(references.wait_until_dereferenced(resource, Instant::max()));
   }
   const View& view = session_.node.membership->get_view_tracker().get_view();
   for (uint32_t epoch = 0; epoch != view.epoch;) {
     epoch = view.epoch;
     next_orphan_wait_time_ = Instant::min();
     co_await wait_for_grace_period();
-    co_await session_.locks->wait_until_sole_holder(resource);
+    co_await wait_as_referenced(session_.locks->wait_until_sole_holder(resource));
     next_orphan_wait_time_ = Instant::min();
     if (!session_.node.options.optimizations.disables_orphan_batching) {
       has_unreferenced_orphans_.set();
@@ -194,7 +242,7 @@ Task<> LedgerService::collect_orphan(size_t page_index, Orphan orphan) {
 }
 
 Task<> LedgerService::sweep_orphans() {
-  const size_t max_count = std::min(kSweepOrphanCount, ledger_.get_orphan_capacity() / 4);
+  const size_t max_count = std::min(kSweepOrphanCount, ledger_.orphans.get_slot_capacity() / 4);
   while (co_await has_unreferenced_orphans_.wait()) {
     const Instant deadline = get_time() + kMaxSweepDelay;
     for (size_t count = 0; count < unreferenced_orphans_.size() &&
@@ -241,7 +289,7 @@ Task<> LedgerService::drain_free_queue() {
     ++finished_drain_count_;
     drain_finished_.notify_all();
     if (!status) {
-      co_await sleep_for(kDrainRetryDelay);
+      co_await sleep_for(kRetryDelay);
     }
   }
 }
@@ -292,6 +340,9 @@ Task<> LedgerService::release_all_space() {
 Task<> LedgerService::wait_until_empty() {
   while (ledger_.get_orphan_count() > 0) {
     co_await ledger_.orphan_removed.wait();
+  }
+  while (ledger_.orphans.has_overflow_pages() && ledger_.get_queued_run_count() > 0) {
+    co_await wait_for_drain();
   }
   co_await wait_for_drain();
 }

@@ -27,6 +27,10 @@ class LedgerService {
 
  private:
   Task<> collect_orphan(size_t page_index, Orphan orphan);
+  // Counts an orphan as referenced until `wait` ends.
+  template <typename T>
+  Task<> wait_as_referenced(Task<T> wait);
+  Task<> grow_orphan_table();
   Task<> wait_for_grace_period();
   Task<> sweep_orphans();
   Task<> drain_free_queue();
@@ -44,6 +48,7 @@ class LedgerService {
   uint64_t started_drain_count_ = 0;
   uint64_t finished_drain_count_ = 0;
   WaitQueue drain_finished_;
+  WaitQueue growth_needed_;
   TaskScope scope_;
 };
 

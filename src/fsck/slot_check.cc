@@ -15,10 +15,10 @@ void claim_reserved_runs(CheckContext& context, SpaceMap& space, std::span<const
   }
 }
 
-Task<Status> read_orphans(CheckContext& context, uint32_t slot, uint64_t page_count,
-                          std::vector<Orphan>& orphans) {
+Task<Status> read_orphans(CheckContext& context, SpaceMap& space, uint32_t slot,
+                          uint64_t page_count, std::vector<Orphan>& orphans) {
   const Superblock& superblock = context.superblock;
-  if (page_count > superblock.orphan_table_bytes / kSectorBytes) {
+  if (page_count > superblock.get_orphan_table_page_count()) {
     context.add_error("reservation {:#x} has orphan_page_count {}, more than the table holds",
                       superblock.get_reservation_address(slot), page_count);
     co_return Status();
@@ -28,12 +28,29 @@ Task<Status> read_orphans(CheckContext& context, uint32_t slot, uint64_t page_co
   for (uint64_t index = 0; index < page_count; ++index) {
     ranges.push_back({superblock.get_orphan_page_address(slot, index), kSectorBytes});
   }
-  co_return co_await read_ranges(context.device, ranges, [&](size_t index, ByteSpan page) {
+  uint64_t address = 0;
+  CO_TRY(co_await read_ranges(context.device, ranges, [&](size_t index, ByteSpan page) {
     if (const auto decoded =
             context.decode_page<OrphanPage>(page, ranges[index].address, "orphan page")) {
       orphans.insert(orphans.end(), decoded->items.begin(), decoded->items.end());
+      address = index == 0 ? decoded->overflow_address : address;
     }
-  });
+  }));
+  const UnitOwner owner{"orphan table", superblock.get_orphan_page_address(slot, 0)};
+  const size_t max_count =
+      page_count == superblock.get_orphan_table_page_count() ? kMaxOrphanOverflowPageCount : 0;
+  for (size_t count = 0; address != 0 && space.claim_run({address, 1, ChunkKind::kInodes}, owner);
+       ++count) {
+    if (count == max_count) {
+      context.add_error("orphan table {:#x} has more than {} overflow pages", owner.address, count);
+    }
+    const Bytes sector = CO_TRY(co_await context.device.read(address, kSectorBytes));
+    const auto page = space.decode_unit<OrphanOverflowPage>(sector, address, "orphan overflow page")
+                          .value_or(OrphanOverflowPage());
+    orphans.insert(orphans.end(), page.items.begin(), page.items.end());
+    address = page.overflow_address;
+  }
+  co_return Status();
 }
 
 }  // namespace
@@ -47,7 +64,7 @@ Task<Result<std::vector<Orphan>>> check_slots(CheckContext& context, SpaceMap& s
         reservation_owner.address, reservation_owner.description));
     if (reservation) {
       claim_reserved_runs(context, space, reservation->items, reservation_owner);
-      CO_TRY(co_await read_orphans(context, slot, reservation->orphan_page_count, orphans));
+      CO_TRY(co_await read_orphans(context, space, slot, reservation->orphan_page_count, orphans));
     }
     const UnitOwner queue_owner{"free queue", context.superblock.get_free_queue_address(slot)};
     const auto queue = CO_TRY(

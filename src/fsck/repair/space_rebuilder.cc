@@ -165,6 +165,10 @@ Task<Status> SpaceRebuilder::scan_run(Run run, const UnitVisitor& visit) {
     if (image ? !may_be_live(get_page_header(*image)) : !chunk.was_unit_in_use(address, run.kind)) {
       continue;
     }
+    if (image && get_page_header(*image).type == PageType::kOrphanOverflow) {
+      context_.write_image(address, encode_empty_page(PageType::kFreedInode));
+      continue;
+    }
     if (image && get_page_header(*image).version <= chunk.map.version_floor) {
       context_.write_image(address, {image->begin(), image->end()});  // Raises its version.
     }
@@ -250,17 +254,17 @@ void SpaceRebuilder::free_page(uint64_t address) {
 
 uint64_t SpaceRebuilder::get_orphan_capacity() const {
   const Superblock& superblock = context_.superblock;
-  return superblock.slot_count * (superblock.orphan_table_bytes / kSectorBytes) *
-         OrphanPage::kCapacity;
+  return superblock.slot_count * OrphanPage::kCapacity *
+         (superblock.get_orphan_table_page_count() + kMaxOrphanOverflowPageCount);
 }
 
 Task<Status> SpaceRebuilder::store(std::span<const Orphan> orphans) {
+  CO_TRY(store_ledgers(orphans));
   const uint64_t region_count = context_.superblock.get_region_count();
   for (uint64_t region = 0; region < region_count; ++region) {
     context_.options.on_progress("rebuilding bitmaps", region, region_count);
     CO_TRY(co_await store_region(region));
   }
-  store_ledgers(orphans);
   co_return Status();
 }
 
@@ -308,20 +312,34 @@ Task<Status> SpaceRebuilder::store_region(uint64_t region) {
 }
 
 // Any slot may hold an orphan: its node frees it, or another node that adopts the ledger.
-void SpaceRebuilder::store_ledgers(std::span<const Orphan> orphans) {
+Status SpaceRebuilder::store_ledgers(std::span<const Orphan> orphans) {
   const Superblock& superblock = context_.superblock;
+  const uint64_t table_page_count = superblock.get_orphan_table_page_count();
+  const auto take_page_items = [&] {
+    const auto items = orphans.first(std::min(orphans.size(), OrphanPage::kCapacity));
+    orphans = orphans.subspan(items.size());
+    return std::vector(items.begin(), items.end());
+  };
   for (uint32_t slot = 0; slot < superblock.slot_count; ++slot) {
+    const uint64_t remaining_capacity =
+        (superblock.slot_count - slot) * table_page_count * OrphanPage::kCapacity;
+    OrphanFields chain;
+    for (size_t count = 0;
+         count < kMaxOrphanOverflowPageCount && orphans.size() > remaining_capacity; ++count) {
+      const uint64_t address = TRY(allocate_unit(ChunkKind::kInodes));
+      context_.write_image(address, OrphanOverflowPage{chain, take_page_items()}.encode());
+      chain.overflow_address = address;
+    }
     uint64_t page_count = 0;
-    while (!orphans.empty() && page_count < superblock.orphan_table_bytes / kSectorBytes) {
-      const auto items = orphans.first(std::min(orphans.size(), OrphanPage::kCapacity));
+    while (!orphans.empty() && page_count < table_page_count) {
       context_.write_image(superblock.get_orphan_page_address(slot, page_count++),
-                           OrphanPage{{}, {items.begin(), items.end()}}.encode());
-      orphans = orphans.subspan(items.size());
+                           OrphanPage{std::exchange(chain, {}), take_page_items()}.encode());
     }
     context_.write_image(superblock.get_reservation_address(slot),
                          ReservationPage{{.orphan_page_count = page_count}}.encode());
     context_.write_image(superblock.get_free_queue_address(slot), FreeQueuePage().encode());
   }
+  return {};
 }
 
 }  // namespace tandemfs

@@ -76,7 +76,7 @@ class SpaceRebuilder {
   std::optional<uint64_t> find_free_unit(ChunkKind kind, bool may_convert);
   Task<Result<ChunkUsage>> store_chunk(uint64_t chunk);
   Task<Status> store_region(uint64_t region);
-  void store_ledgers(std::span<const Orphan> orphans);
+  Status store_ledgers(std::span<const Orphan> orphans);
 
   RepairContext& context_;
   std::vector<Chunk> chunks_;
