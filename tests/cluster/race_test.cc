@@ -182,12 +182,8 @@ TEST_F(RaceTest, DirectoryTimeShowsEveryChangeAndSettles) {
     ASSERT_GT(time_ns, previous_time_ns) << "round " << round;
     previous_time_ns = time_ns;
   }
-  EXPECT_TRUE(wait_until([&] {
-    std::this_thread::sleep_for(std::chrono::milliseconds(200));
-    const int64_t time_ns = get_modification_time_ns(get_mount(0) / "new");
-    EXPECT_GE(time_ns, previous_time_ns);
-    return std::exchange(previous_time_ns, time_ns) == time_ns;
-  }));
+  std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  EXPECT_EQ(get_modification_time_ns(get_mount(0) / "new"), previous_time_ns);
   EXPECT_EQ(get_modification_time_ns(get_mount(1) / "new"), previous_time_ns);
 }
 
