@@ -55,6 +55,8 @@ cluster stopped. The split still waited a whole turn at each level.
 
 ## Concurrent renames on a slow network
 
+The write windows named below have since been replaced by shared periods (`directory-times.md`).
+
 With 8 mounts on each of 64 nodes and a 3 ms round trip, all of those stayed below 100 a second for
 eight seconds, and 16 mounts never recovered. Every cause was one pattern: many nodes see the same
 reason to change a page that all writers hold, and each waits for something else while it has its

@@ -79,7 +79,7 @@ listing in 10 s still reads every bucket, to find those that can merge.
 
 **One merger.** With 64 nodes, every lister merged the same quiet buckets, and queued for their index
 with the root held: 4,945 merges in one run, and 1,770 s of long waits for index pages. Now only the
-directory's last writer merges, or anyone after 10 s without a change, and under a write window only
+directory's last writer merges, or anyone after 10 s without a change, and in a shared period only
 buckets that have been quiet for a minute. The next run had 484 merges and 113 s.
 
 ## Consumers that list without pause

@@ -23,7 +23,6 @@ A resource is a class and an address. The class is the high bits, so numeric ord
 | index | one index page | a split or merge below it |
 | bucket | one bucket, and so every present and absent name in its hash range | changing a name |
 | file | the inode, its extent nodes and its data | changing the file |
-| time | the last time that stat reported in a write window | each such stat, which waits for nothing while it holds it |
 | merge | nothing | the merges after a listing, which take it before any other lock |
 | space, ledger, region | allocation; taken by background tasks only | |
 
