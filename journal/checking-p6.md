@@ -35,9 +35,14 @@ of at least three leases, gives 27.
 | Planted: no restoration after a block-server restart | 6, first seed 44 |
 
 On the first implementation of P6, 7 of 600 seeds failed, all because `open` with `O_CREAT|O_TRUNC` gave EIO for
-a file with a lost write. The model was wrong twice. It required EIO from a descriptor whose open overlapped
-the fence (2 of 3,000 seeds). And it let no close return on a fenced node, although one without buffered writes
-need not wait (4 of 3,000).
+a file with a lost write. Where the model was wrong:
+
+| Error | Failed seeds |
+| --- | --- |
+| It required EIO from a descriptor whose open overlapped the fence | 2 of 3,000 |
+| It let no close return on a fenced node, although one without buffered writes need not wait | 4 of 3,000 |
+| The search then took a close for a read, and ordered it before the repetition of its writes | 16 of 4,000 |
+| A truncation that a crash had undone still forbade the repetition of another node's write | 1 of 3,000 |
 
 ## Real mounts
 
@@ -63,3 +68,4 @@ within 250 µs of an unsynced change's return.
 | 50 faults of all types, 4 nodes | Mode 1. Adjacent byte 1, with no fault: a store undid a punched hole in the same page |
 
 The second run also showed a wrong rule: `close` gives EIO, not ENOTCONN, if the node ends during a write-back.
+As a control, three recorders on one ext4 directory made 49,592 register calls with no violation.

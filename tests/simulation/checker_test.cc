@@ -334,6 +334,14 @@ TEST_F(CheckerTest, BufferedWriteMayBeRepeatedAfterPowerLossThatCrashFollows) {
   EXPECT_TRUE(is_linearizable());
 }
 
+TEST_F(CheckerTest, BufferedWriteMayBeRepeatedIfCrashUndoesConflictingChange) {
+  const FileTag file = lose_append();
+  kill_node(1);
+  lookup(2, "a", file, 0);
+  close(0, file);
+  EXPECT_TRUE(is_linearizable());
+}
+
 TEST_F(CheckerTest, LostWriteMustFailClose) {
   close(0, lose_append(), EIO);
   EXPECT_TRUE(is_linearizable());

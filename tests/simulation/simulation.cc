@@ -47,6 +47,10 @@ uint64_t get_early_orphan_count() {
   return Counter::get_all_values().at("fs.grace_periods_ended_by_full_table");
 }
 
+uint64_t get_invalid_value_count() {
+  return Counter::get_all_values().at("lock.client.invalid_values");
+}
+
 class Simulation {
  public:
   Simulation(const Scenario& scenario, bool is_verbose)
@@ -69,6 +73,7 @@ class Simulation {
 
   Result<uint64_t> run() {
     spdlog::info("{}", scenario_.describe());
+    const uint64_t invalid_value_count = get_invalid_value_count();
     const Status status = run_phases();
     record_full_orphan_tables();
     // A wrong result explains a later failure better than that failure does.
@@ -78,6 +83,10 @@ class Simulation {
     }
     if (!cluster_.get_errors().empty()) {
       return make_error(EIO, cluster_.get_errors().front());
+    }
+    // A node discards such a page, so no history shows it.
+    if (get_invalid_value_count() != invalid_value_count) {
+      return make_error(EPROTO, "a lock was granted with a stale or corrupt page");
     }
     TRY(status);
     return simulator_.get_trace_hash();

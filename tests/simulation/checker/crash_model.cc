@@ -94,7 +94,7 @@ uint64_t CrashModel::compute_hash(bool ignores_order) {
   for (const RolledBackChange& rolled_back : state_.rolled_back_changes) {
     hash += combine_hashes(
         hash_change(*rolled_back.change, ignores_order),
-        (rolled_back.is_inode_changed ? 2 : 1) + (rolled_back.is_content_changed ? 2 : 0));
+        (rolled_back.is_inode_changed ? 2 : 1) + 2 * rolled_back.content_change_count);
   }
   for (const auto& listing : state_.listings) {
     hash += listing->compute_hash();
@@ -184,7 +184,7 @@ void CrashModel::record_change(Change change, size_t undo_log_size, bool is_vola
     const Operation& write = *rolled_back.change->operation;
     if (write.node != operation.node) {
       rolled_back.is_inode_changed |= get_changed_files(change).contains(write.file);
-      rolled_back.is_content_changed |= changes_content(change, write);
+      rolled_back.content_change_count += changes_content(change, write) ? 1 : 0;
     }
   }
   if (is_volatile) {
@@ -262,6 +262,12 @@ bool CrashModel::roll_back_change(size_t volatile_index, const NodeFailure& fail
     store.set(key, previous);
   }
   update_listings(replaced_values);
+  for (RolledBackChange& rolled_back : state_.rolled_back_changes) {
+    const Operation& write = *rolled_back.change->operation;
+    if (write.node != failure.node && changes_content(*change, write)) {
+      --rolled_back.content_change_count;
+    }
+  }
   state_.rolled_back_changes.insert(state_.rolled_back_changes.begin(),
                                     {std::move(change), &failure});
   return true;
@@ -293,7 +299,8 @@ bool CrashModel::may_drop(const RolledBackChange& rolled_back) {
 
 bool CrashModel::repeat_change(size_t rolled_back_index) {
   auto& changes = state_.rolled_back_changes;
-  if (!is_next_to_repeat(rolled_back_index) || changes[rolled_back_index].is_content_changed) {
+  if (!is_next_to_repeat(rolled_back_index) ||
+      changes[rolled_back_index].content_change_count > 0) {
     return false;
   }
   Change change{.operation = changes[rolled_back_index].change->operation};

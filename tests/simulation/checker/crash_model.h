@@ -38,7 +38,7 @@ class CrashModel {
     const NodeFailure* failure = nullptr;
     // By another node, since the rollback.
     bool is_inode_changed = false;
-    bool is_content_changed = false;
+    uint32_t content_change_count = 0;  // Without those that are rolled back themselves.
 
     bool operator==(const RolledBackChange&) const = default;
   };
