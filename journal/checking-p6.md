@@ -68,4 +68,8 @@ within 250 µs of an unsynced change's return.
 | 50 faults of all types, 4 nodes | Mode 1. Adjacent byte 1, with no fault: a store undid a punched hole in the same page |
 
 The second run also showed a wrong rule: `close` gives EIO, not ENOTCONN, if the node ends during a write-back.
+
+The registers then found a deadlock without a fault, between a `pwrite` and a page fault on one node. It was noticed
+only because no later kill hit that node, so a call that hangs while its node delivers is now a violation.
+
 As a control, three recorders on one ext4 directory made 49,592 register calls with no violation.

@@ -331,6 +331,16 @@ TEST_F(Checker, StallCountsForSurvivorsOnly) {
   EXPECT_EQ(find_violated_rules(), Rules{"stall"});
 }
 
+TEST_F(Checker, KillDoesNotExcuseACallThatHungWhileItsNodeDelivered) {
+  faults = "60 61 kill node-0";
+  add_read({0, 1000, 60'000, ECONNABORTED}, 0, 1);
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  for (Time time_ms = 2000; time_ms < 30'000; time_ms += 1000) {
+    add_delivery({0, time_ms, time_ms + 1});
+  }
+  EXPECT_EQ(find_violated_rules(), Rules{"progress"});
+}
+
 TEST_F(Checker, LongPauseRequiresAFenceInTheServersLogs) {
   faults = "1 6 stop node-0\n";
   EXPECT_EQ(find_violated_rules(), Rules{"fenced"});

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "history/checker/checker.h"
 
@@ -71,6 +72,28 @@ class FaultChecker {
       if (std::ranges::none_of(faults_, is_cause)) {
         reported_session_end[operation.node] = operation.end;
         verdict_.add_violation(has_response ? "crash" : "progress", describe_operation(operation));
+      }
+    }
+  }
+
+  // A later kill of its node ends a deadlocked call, and must not excuse it.
+  void check_deadlocks() {
+    const Time max_second_count = std::max<Time>(20, 10 * options_.fence_delay / kSecond);
+    std::vector<std::set<Time>> delivery_seconds(history_.get_node_count());
+    for (const Operation& operation : history_.get_operations()) {
+      if (operation.kind == Kind::kDeliver && operation.is_successful()) {
+        delivery_seconds[operation.node].insert(operation.end / kSecond);
+      }
+    }
+    for (const Operation* operation : slow_operations_) {
+      const std::set<Time>& seconds = delivery_seconds[operation->node];
+      const Time second_count =
+          std::distance(seconds.lower_bound(operation->start / kSecond),
+                        seconds.lower_bound(get_response_time(*operation) / kSecond));
+      if (second_count > max_second_count) {
+        verdict_.add_violation(
+            "progress", fmt::format("{}\n    while its node delivered in {} different seconds",
+                                    describe_operation(*operation), second_count));
       }
     }
   }
@@ -189,6 +212,7 @@ void check_faults(const History& history, Verdict& verdict) {
     }
     checker.check_fences_are_observed();
     checker.check_interruptions();
+    checker.check_deadlocks();
   }
 }
 
