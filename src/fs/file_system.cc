@@ -8,6 +8,7 @@
 #include "fs/file_locks.h"
 #include "fs/file_space.h"
 #include "fs/inode_operations.h"
+#include "fs/move_watcher.h"
 #include "fs/name_operations.h"
 #include "fs/page_cache.h"
 #include "fs/region_table.h"
@@ -242,6 +243,7 @@ class ClusterFileSystem final : public FileSystem {
   FileLocks& get_file_locks() override { return file_locks_; }
   EntryLocks& get_entry_locks() override { return entry_locks_; }
   AttributeLocks& get_attribute_locks() override { return attribute_locks_; }
+  MoveWatcher& get_move_watcher() override { return move_watcher_; }
 
   std::unique_ptr<SizeSubscriber> create_size_subscriber(InodeId inode, KernelFile& kernel,
                                                          uint64_t kernel_inode_id) override {
@@ -307,6 +309,7 @@ class ClusterFileSystem final : public FileSystem {
   FileLocks file_locks_{supervisor_};
   EntryLocks entry_locks_{supervisor_};
   AttributeLocks attribute_locks_{supervisor_};
+  MoveWatcher move_watcher_{supervisor_};
   WriteBehind write_behind_{supervisor_};
 };
 

@@ -29,6 +29,7 @@ class EntryLocks;
 class FileLocks;
 class KernelFile;
 class KernelInode;
+class MoveWatcher;
 class PageCache;
 class SizeSubscriber;
 
@@ -146,6 +147,7 @@ class FileSystem {
   virtual FileLocks& get_file_locks() = 0;
   virtual EntryLocks& get_entry_locks() = 0;
   virtual AttributeLocks& get_attribute_locks() = 0;
+  virtual MoveWatcher& get_move_watcher() = 0;
   // Destroy these two before the filesystem.
   virtual std::unique_ptr<SizeSubscriber> create_size_subscriber(InodeId inode, KernelFile& kernel,
                                                                  uint64_t kernel_inode_id) = 0;

@@ -21,6 +21,7 @@ enum class ResourceClass : uint8_t {
   kFile,
   kRegion,
   kMerge,  // Outside the order: it is taken before any other lock, and by no transaction.
+  kMove,   // Outside the order; see move_watcher.h.
 };
 
 inline constexpr int kResourceClassShift = 56;

@@ -49,7 +49,10 @@ FuseAdapter::FuseAdapter(FileSystem& file_system, Notifier& notifier, size_t max
       entry_cache_(file_system.get_entry_locks(), nodes_, notifier),
       directory_attributes_(file_system),
       rename_guard_(file_system, nodes_, entry_cache_),
-      rename_channel_(file_system, nodes_) {
+      anonymous_rename_guard_(file_system, nodes_, notifier, requests_),
+      rename_channel_(file_system, nodes_),
+      dentry_mover_(nodes_, mount_root_),
+      move_follower_(file_system, nodes_, dentry_mover_) {
   entry_cache_.on_lock_lost =
       std::bind_front(&StaleWalkGuard::record_lost_entry, &stale_walk_guard_);
 }
@@ -92,7 +95,8 @@ void FuseAdapter::start_attribute_request(fuse_req_t request, NodeId node, Task<
 Task<Status> FuseAdapter::guard_path_request(pid_t thread_id, std::array<NodeId, 2> nodes,
                                              Task<Status> handler) {
   entry_cache_.confirm_reply(thread_id);
-  if (stale_walk_guard_.is_active() && !rename_guard_.is_restarted(thread_id)) {
+  if (stale_walk_guard_.is_active() && !rename_guard_.is_restarted(thread_id) &&
+      !dentry_mover_.is_helper(thread_id)) {
     return restart_after_stale_walk(thread_id, nodes, std::move(handler));
   }
   return handler;
@@ -130,6 +134,9 @@ Task<> FuseAdapter::serve_lookup(PendingRequest pending, NodeId parent, std::str
 Task<Status> FuseAdapter::look_up_entry(fuse_req_t request, const Credentials& caller,
                                         EntryName entry) {
   const pid_t thread_id = get_thread_id(request);
+  if (dentry_mover_.is_helper(thread_id)) {
+    co_return co_await look_up_for_mover(request, entry);
+  }
   CO_TRY(rename_guard_.begin_lookup(thread_id, entry));
   if (stale_walk_guard_.is_active() && !rename_guard_.is_restarted(thread_id) &&
       co_await stale_walk_guard_.must_restart(thread_id, entry.parent, /*is_lookup=*/true)) {
@@ -154,6 +161,13 @@ Task<Status> FuseAdapter::reply_to_lookup(fuse_req_t request, EntryName entry,
                                           const Attributes& attributes, Instant start_time) {
   const pid_t thread_id = get_thread_id(request);
   CO_TRY(co_await rename_guard_.check_lookup(thread_id, attributes.id));
+  const bool is_anonymous = rename_guard_.is_anonymous(thread_id);
+  if (is_anonymous && co_await anonymous_rename_guard_.must_restart(entry, attributes)) {
+    co_return make_error(ESTALE);
+  }
+  if (attributes.id.is_directory) {
+    co_await dentry_mover_.wait_for_result(attributes.id);
+  }
   fuse_entry_param parameters = add_entry(entry, attributes);
   if (attributes.id.is_directory) {
     parameters.entry_timeout =
@@ -164,6 +178,9 @@ Task<Status> FuseAdapter::reply_to_lookup(fuse_req_t request, EntryName entry,
   nodes_.get_node(parameters.ino).uncovered_thread_id = 0;
   reply_with_entry(request, parameters);
   rename_guard_.record_reply(thread_id, parameters.ino, attributes);
+  if (is_anonymous) {
+    anonymous_rename_guard_.record_reply(parameters.ino);
+  }
   co_return {};
 }
 
@@ -176,6 +193,9 @@ fuse_entry_param FuseAdapter::add_entry(EntryName entry, const Attributes& attri
   // stat does not show this value: with timeout 0 it always sends GETATTR.
   parameters.attr.st_nlink = std::max(attributes.link_count, 1U);
   kernel_sizes_.record_reply(parameters.ino, attributes.size);
+  if (attributes.id.is_directory) {
+    move_follower_.watch_node(nodes_.get_node(parameters.ino));
+  }
   invalidator_.enforce_node_limit();
   return parameters;
 }
@@ -188,8 +208,13 @@ void FuseAdapter::reply_with_entry(fuse_req_t request, const fuse_entry_param& p
 
 void FuseAdapter::forget_lookups(NodeId node, uint64_t count) {
   if (node != kRootNodeId && (node & RenameChannel::kControlBit) == 0) {
-    file_system_.drop_references(get_inode(node), count);
+    const InodeId inode = get_inode(node);
+    if (nodes_.get_node(node).lookup_count == count) {
+      anonymous_rename_guard_.record_removal(nodes_.get_node(node));
+    }
     nodes_.forget_lookups(node, count);
+    move_follower_.record_forget(inode);
+    file_system_.drop_references(inode, count);
     entry_cache_.record_forget(node);
   }
 }
@@ -201,7 +226,11 @@ Task<Status> FuseAdapter::get_attributes(fuse_req_t request, NodeId node) {
   if (get_inode(node).is_directory) {
     const auto reply = CO_TRY(co_await directory_attributes_.prepare_reply(get_thread_id(request),
                                                                            nodes_.get_node(node)));
-    co_return reply_with_attributes(request, reply.attributes, reply.timeout);
+    if (move_follower_.has_current_parent(nodes_.get_node(node), reply.attributes)) {
+      co_return reply_with_attributes(request, reply.attributes, reply.timeout);
+    }
+    CO_TRY(co_await wait_for_current_parent(get_thread_id(request), node));
+    co_return reply_with_attributes(request, reply.attributes);
   }
   const Attributes attributes = CO_TRY(co_await file_system_.get_attributes(get_inode(node)));
   co_await kernel_sizes_.prepare_attribute_reply(node, attributes.size);

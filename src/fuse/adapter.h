@@ -10,12 +10,14 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "fuse/anonymous_rename_guard.h"
 #include "fuse/cache_invalidator.h"
 #include "fuse/directory_attributes.h"
 #include "fuse/directory_handle.h"
 #include "fuse/entry_cache.h"
 #include "fuse/kernel_pages.h"
 #include "fuse/kernel_sizes.h"
+#include "fuse/move_follower.h"
 #include "fuse/rename_channel.h"
 #include "fuse/rename_guard.h"
 #include "fuse/stale_walk_guard.h"
@@ -95,6 +97,9 @@ class FuseAdapter {
   Task<Status> look_up_entry(fuse_req_t request, const Credentials& caller, EntryName entry);
   Task<Status> reply_to_lookup(fuse_req_t request, EntryName entry, const Attributes& attributes,
                                Instant start_time);
+  Task<Status> look_up_for_mover(fuse_req_t request, EntryName entry);
+  // Fails with ESTALE if the thread might otherwise follow an outdated "..".
+  Task<Status> wait_for_current_parent(pid_t thread_id, NodeId id);
   // Transfers the filesystem reference that came with `attributes` to a node.
   fuse_entry_param add_entry(EntryName entry, const Attributes& attributes);
   void reply_with_entry(fuse_req_t request, const fuse_entry_param& parameters);
@@ -109,7 +114,10 @@ class FuseAdapter {
   EntryCache entry_cache_;
   DirectoryAttributes directory_attributes_;
   RenameGuard rename_guard_;
+  AnonymousRenameGuard anonymous_rename_guard_;
   RenameChannel rename_channel_;
+  DentryMover dentry_mover_;
+  MoveFollower move_follower_;
   boost::unordered_flat_map<uint64_t, std::unique_ptr<DirectoryHandle>> directory_handles_;
   uint64_t next_directory_handle_ = 1;
   TaskScope requests_;

@@ -25,6 +25,28 @@ Result<RenameMode> convert_to_rename_mode(unsigned flags) {
   }
 }
 
+// Sets KernelNode::is_changing_name of the nodes of an entry during its lifetime.
+class NameChange : boost::noncopyable {
+ public:
+  NameChange(const NodeTable& nodes, EntryName entry)
+      : nodes_(nodes), ids_(nodes.find_nodes_of_entry(entry)) {
+    mark_nodes(true);
+  }
+  ~NameChange() { mark_nodes(false); }
+
+ private:
+  void mark_nodes(bool is_changing) {
+    for (const NodeId id : ids_) {
+      if (const KernelNode* node = nodes_.find_node(id)) {
+        node->is_changing_name = is_changing;
+      }
+    }
+  }
+
+  const NodeTable& nodes_;
+  std::vector<NodeId> ids_;
+};
+
 }  // namespace
 
 void FuseAdapter::start_directory_removal(fuse_req_t request, EntryName entry) {
@@ -36,6 +58,13 @@ void FuseAdapter::start_directory_removal(fuse_req_t request, EntryName entry) {
 void FuseAdapter::start_rename(fuse_req_t request, EntryName source, EntryName target,
                                unsigned flags) {
   const pid_t thread_id = get_thread_id(request);
+  if (dentry_mover_.is_helper(thread_id)) {
+    const Status status = dentry_mover_.accept_rename(source, target);
+    fuse_reply_err(request, status ? 0 : status.error().code);
+    return;
+  }
+  anonymous_rename_guard_.record_locked_parent(source.parent);
+  anonymous_rename_guard_.record_locked_parent(target.parent);
   const auto lookups = rename_guard_.get_rename_lookups(thread_id, source, target);
   start_path_request(request, {source.parent, target.parent},
                      rename_entry(request, source.parent, std::string(source.name), target.parent,
@@ -44,6 +73,7 @@ void FuseAdapter::start_rename(fuse_req_t request, EntryName source, EntryName t
 }
 
 Task<Status> FuseAdapter::unlink_file(fuse_req_t request, NodeId parent, std::string name) {
+  anonymous_rename_guard_.record_locked_parent(parent);
   const Credentials caller = get_credentials(request);
   co_return finish_removal(request, {parent, name},
                            co_await file_system_.unlink(caller, get_inode(parent), name));
@@ -52,10 +82,16 @@ Task<Status> FuseAdapter::unlink_file(fuse_req_t request, NodeId parent, std::st
 Task<Status> FuseAdapter::remove_directory(fuse_req_t request, NodeId parent, std::string name,
                                            bool may_restart) {
   const EntryName entry{parent, name};
+  const NameChange change(nodes_, entry);
+  anonymous_rename_guard_.record_locked_parent(parent);
   CO_TRY(co_await uncache_entries(get_thread_id(request), {&entry, 1}, may_restart));
   const Credentials caller = get_credentials(request);
-  co_return finish_removal(request, entry,
-                           co_await file_system_.remove_directory(caller, get_inode(parent), name));
+  const InodeId directory = nodes_.find_inode(entry);
+  const Status status = co_await file_system_.remove_directory(caller, get_inode(parent), name);
+  if (status) {
+    co_await move_follower_.announce_move(directory);
+  }
+  co_return finish_removal(request, entry, status);
 }
 
 Status FuseAdapter::finish_removal(fuse_req_t request, EntryName entry, Status status) {
@@ -105,6 +141,10 @@ Task<Result<RenameResult>> FuseAdapter::rename_on_volume(fuse_req_t request, Ent
   }
   const auto result = co_await file_system_.rename(caller, source_directory, source.name,
                                                    target_directory, target.name, mode);
+  if (result) {
+    co_await move_follower_.announce_move(result->source);
+    co_await move_follower_.announce_move(result->target.value_or(InodeId()));
+  }
   if (is_move) {
     rename_guard_.set_move_in_progress(false);
   }
@@ -119,6 +159,8 @@ Task<Status> FuseAdapter::rename_entry(fuse_req_t request, NodeId source_parent,
   const std::array entries = {EntryName{source_parent, source_name},
                               EntryName{target_parent, target_name}};
   const auto& [source, target] = entries;
+  const NameChange source_change(nodes_, source);
+  const NameChange target_change(nodes_, target);
   if (!lookups.has_regular_files) {
     CO_TRY(co_await uncache_entries(get_thread_id(request), entries, may_restart));
   }

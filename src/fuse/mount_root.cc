@@ -1,7 +1,9 @@
 #include "fuse/mount_root.h"
 
 #include <fcntl.h>
+#include <linux/openat2.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 
 namespace tandemfs {
@@ -18,6 +20,13 @@ dev_t get_device(const FileDescriptor& file) {
 }
 
 }  // namespace
+
+FileDescriptor resolve_path(const FileDescriptor& directory, const std::filesystem::path& path,
+                            uint64_t flags) {
+  const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_NO_SYMLINKS | flags};
+  return FileDescriptor(
+      static_cast<int>(syscall(SYS_openat2, directory.get(), path.c_str(), &how, sizeof(how))));
+}
 
 MountRoot::MountRoot(const std::filesystem::path& mount_point)
     : mount_point_(mount_point), device_(get_device(open_path(mount_point))) {}

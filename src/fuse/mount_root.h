@@ -6,6 +6,11 @@
 
 namespace tandemfs {
 
+// Returns an O_PATH descriptor, or an empty one. Follows no symbolic link. `flags` combines further
+// RESOLVE_ values of openat2.
+FileDescriptor resolve_path(const FileDescriptor& directory, const std::filesystem::path& path,
+                            uint64_t flags = 0);
+
 // Leads the daemon's helper threads to the root of one of its mounts. It keeps no descriptor, which
 // would make umount fail.
 class MountRoot {

@@ -129,6 +129,18 @@ void NodeTable::move_entry(EntryName source, EntryName target) {
   set_entry_names(moved, target);
 }
 
+void NodeTable::move_node(NodeId id, EntryName entry) {
+  if (find_node(id) == nullptr) {
+    return;
+  }
+  get_node(id).is_superseded = false;
+  set_entry_names({id}, entry);
+  for (const KernelNode& node :
+       boost::make_iterator_range(nodes_.get<ByName>().equal_range(entry))) {
+    node.is_superseded = node.is_retired = node.is_unhashed = node.id != id;
+  }
+}
+
 void NodeTable::exchange_entries(EntryName first, EntryName second) {
   const std::vector<NodeId> first_nodes = find_nodes_of_entry(first);
   set_entry_names(find_nodes_of_entry(second), first);
@@ -142,6 +154,12 @@ void NodeTable::append_nodes_of_inode(InodeId inode, std::vector<NodeId>& output
       output.push_back(node.id);
     }
   }
+}
+
+std::vector<NodeId> NodeTable::find_nodes_of_inode(InodeId inode) const {
+  std::vector<NodeId> ids;
+  append_nodes_of_inode(inode, ids);
+  return ids;
 }
 
 bool NodeTable::is_superseded_by_directory(const KernelNode& node) const {

@@ -6,7 +6,8 @@
 // success without sending RENAME. IDs are never reused.
 //
 // Names mirror the kernel's dentries, not the volume: they change as the dentries do after a
-// local rename or unlink, whichever inodes that operation found on the volume.
+// local rename or unlink, whichever inodes that operation found on the volume, and when
+// DentryMover moves one.
 
 #include <bit>
 #include <boost/multi_index/hashed_index.hpp>
@@ -55,9 +56,11 @@ struct KernelNode {
   // LOOKUP, 0 after each, and then the thread of the latest GETATTR.
   mutable std::optional<pid_t> uncovered_thread_id;
   mutable bool has_getattr_since_lookup = false;
-  mutable bool is_superseded = false;  // The latest lookup of its name returned another node.
-  mutable bool is_retired = false;     // No lookup returns it again.
-  mutable bool is_unhashed = false;    // An error has made the kernel drop its name since.
+  mutable bool is_superseded = false;     // The latest lookup of its name returned another node.
+  mutable bool is_retired = false;        // No lookup returns it again.
+  mutable bool is_unhashed = false;       // The kernel may have dropped its name since.
+  mutable bool is_changing_name = false;  // Its RENAME or RMDIR is unanswered.
+  mutable Instant last_restart_time = Instant::min();  // Of a call, for an outdated parent.
   // For EntryCache, of a directory's lookups.
   mutable uint32_t busy_lookup_count = 0;
   mutable Instant busy_start_time;
@@ -99,6 +102,9 @@ class NodeTable {
 
   void remove_entry(EntryName entry);
   void move_entry(EntryName source, EntryName target);
+  // The kernel has moved the dentry of `id`, if it still has one, and unhashed any other at
+  // `entry`.
+  void move_node(NodeId id, EntryName entry);
   void exchange_entries(EntryName first, EntryName second);
 
   // Whether the dentry of `ancestor` is that of `descendant` or one of its ancestors.
@@ -109,6 +115,7 @@ class NodeTable {
   void retire_node(NodeId id);
 
   void append_nodes_of_inode(InodeId inode, std::vector<NodeId>& output) const;
+  std::vector<NodeId> find_nodes_of_inode(InodeId inode) const;
   // Whether a later lookup of the node's name has returned a directory.
   bool is_superseded_by_directory(const KernelNode& node) const;
   // Returns the least recently used node, and marks it as the most recently used.

@@ -4,6 +4,7 @@
 #include <cstdio>
 
 #include "base/counter.h"
+#include "fuse/unreferenced_lookup.h"
 
 namespace tandemfs {
 namespace {
@@ -72,6 +73,18 @@ tl::unexpected<Error> RenameGuard::restart_lookup(pid_t thread_id) {
 bool RenameGuard::is_restarted(pid_t thread_id) const {
   const auto found = histories_.find(thread_id);
   return found != histories_.end() && found->second.is_restarted;
+}
+
+bool RenameGuard::is_anonymous(pid_t thread_id) const {
+  const auto found = histories_.find(thread_id);
+  return thread_id == 0 || (found != histories_.end() && found->second.is_anonymous);
+}
+
+bool RenameGuard::has_finished_walks(pid_t thread_id, const SystemCall& call) const {
+  const auto found = histories_.find(thread_id);
+  // The lookups may be those of an earlier call.
+  return found != histories_.end() && matches_last_lookups(call, found->second) &&
+         !has_directory_component(call, "..");
 }
 
 RenameGuard::RenameLookups RenameGuard::get_rename_lookups(pid_t thread_id, EntryName source,
@@ -273,14 +286,14 @@ Task<Status> RenameGuard::check_source_change(pid_t thread_id, const History& hi
     hidden_target_count.add();
     co_return make_error(ENOENT);
   }
-  // For a valid dentry, ESTALE would restart nothing and would detach the mounts below it.
-  if (!history.may_restart ||
-      nodes_.find_node(history.current.get_entry_name(), inode) != nullptr) {
+  histories_[thread_id].is_anonymous = true;
+  // For a valid dentry, ESTALE would detach the mounts below it.
+  const bool is_known_target = inode != history.previous.inode &&
+                               nodes_.find_node(history.current.get_entry_name(), inode) != nullptr;
+  if (!history.may_restart || history.is_anonymous || is_known_target) {
     co_return {};
   }
-  restarted_lookup_count.add();
-  record_restart(thread_id);
-  co_return make_error(ESTALE);
+  co_return restart_lookup(thread_id);
 }
 
 // Every rename and unlink sets the inode's change time. A file is checked by its inode, which needs
@@ -290,14 +303,10 @@ Task<bool> RenameGuard::has_changed(const Lookup& lookup) {
   if (parent == nullptr || nodes_.find_node(lookup.node) == nullptr) {
     co_return false;  // A call in progress would hold both.
   }
-  const Credentials root_credentials;
   Task<Result<Attributes>> operation =
-      lookup.inode.is_directory ? file_system_.lookup(root_credentials, parent->inode, lookup.name)
+      lookup.inode.is_directory ? look_up_unreferenced(file_system_, parent->inode, lookup.name)
                                 : file_system_.get_attributes(lookup.inode);
   const Result<Attributes> actual = co_await operation;
-  if (actual && lookup.inode.is_directory) {
-    file_system_.drop_references(actual->id, 1);
-  }
   co_return !actual || actual->id != lookup.inode ||
       actual->change_time_ns != lookup.change_time_ns;
 }

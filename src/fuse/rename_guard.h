@@ -15,8 +15,8 @@
 // - A source with a cached entry needs no lookup. The same checks then run for each such directory
 //   that could cause one of these errors; EntryCache lists them.
 //
-// The kernel restarts a call after one ESTALE and passes a second to the caller, so no call is
-// restarted twice. See journal/fuse-adapter.md.
+// The kernel restarts a call after one ESTALE and passes a second to the caller, so this class
+// restarts no call twice. See journal/fuse-adapter.md.
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
@@ -54,6 +54,10 @@ class RenameGuard {
   // Returns the error that restarts the call of the thread's current lookup.
   tl::unexpected<Error> restart_lookup(pid_t thread_id);
   bool is_restarted(pid_t thread_id) const;
+  // Whether the thread's lookups are left to AnonymousRenameGuard.
+  bool is_anonymous(pid_t thread_id) const;
+  // Whether `call` is a rename that has looked up both of its names.
+  bool has_finished_walks(pid_t thread_id, const SystemCall& call) const;
 
   // Brackets a RENAME between two directories, during which the kernel starts no other.
   void set_move_in_progress(bool is_in_progress) { is_move_in_progress_ = is_in_progress; }
@@ -82,6 +86,7 @@ class RenameGuard {
     bool is_repeated = false;  // `current` has been requested twice in a row.
     bool is_restarted = false;
     bool may_restart = true;
+    bool is_anonymous = false;  // An inspection has not identified the call.
     // ESTALE has only failed a revalidation, so the fresh lookup that follows needs it again.
     bool is_restart_pending = false;
     // The source and the target's parent of a rename that was restarted for their ancestry.

@@ -2,6 +2,7 @@
 
 #include "base/counter.h"
 #include "fuse/system_call.h"
+#include "fuse/unreferenced_lookup.h"
 
 namespace tandemfs {
 namespace {
@@ -33,7 +34,8 @@ Task<bool> StaleWalkGuard::must_restart(pid_t thread_id, NodeId directory, bool 
   }
   using enum SystemCall::Kind;
   const SystemCall::Kind kind = (co_await inspect_system_call(thread_id)).kind;
-  if (kind == kUnknown || kind == kNotRestartable || (kind == kCreation && is_lookup)) {
+  if (kind == kUnknown || kind == kBind || kind == kWithoutPath ||
+      (kind == kCreation && is_lookup)) {
     co_return false;
   }
   restart_count.add();
@@ -63,15 +65,9 @@ Task<bool> StaleWalkGuard::is_wrong(EntryCache::Entry entry) {
   if (parent == nullptr) {
     co_return false;
   }
-  const InodeId parent_inode = parent->inode;
-  const Credentials root_credentials;
   const Result<Attributes> child =
-      co_await file_system_.lookup(root_credentials, parent_inode, entry.name);
-  if (!child) {
-    co_return true;
-  }
-  file_system_.drop_references(child->id, 1);
-  co_return child->id != entry.inode;
+      co_await look_up_unreferenced(file_system_, parent->inode, entry.name);
+  co_return !child || child->id != entry.inode;
 }
 
 }  // namespace tandemfs

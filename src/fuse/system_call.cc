@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/aio_abi.h>
-#include <linux/openat2.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -17,6 +16,7 @@
 
 #include "base/counter.h"
 #include "fuse/blocking_call.h"
+#include "fuse/mount_root.h"
 #include "fuse/thread_files.h"
 
 namespace tandemfs {
@@ -57,17 +57,15 @@ std::optional<uint64_t> find_parent_inode_number(pid_t thread_id, int directory,
                                                  const std::filesystem::path& path) {
   const std::string relative_start =
       directory == AT_FDCWD ? "cwd" : fmt::format("fd/{}", directory);
-  const FileDescriptor start =
+  FileDescriptor parent =
       open_thread_file(thread_id, path.is_absolute() ? "root" : relative_start, O_PATH);
-  const std::filesystem::path parent_path = path.parent_path().relative_path();
-  const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_NO_SYMLINKS};
-  const FileDescriptor parent(
-      parent_path.empty() ? -1
-                          : static_cast<int>(syscall(SYS_openat2, start.get(), parent_path.c_str(),
-                                                     &how, sizeof(how))));
+  if (const std::filesystem::path parent_path = path.parent_path().relative_path();
+      !parent_path.empty()) {
+    parent = resolve_path(parent, parent_path);
+  }
   struct statx status{};
-  const int result = statx((parent_path.empty() ? start : parent).get(), "",
-                           AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status);
+  const int result =
+      statx(parent.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status);
   return result == 0 ? std::optional(status.stx_ino) : std::nullopt;
 }
 
@@ -149,6 +147,7 @@ SystemCall decode_system_call(pid_t thread_id, int64_t number, const Arguments& 
     case SYS_io_submit:
       return decode_io_submit(thread_id, arguments[1], arguments[2]);
     case SYS_bind:
+      return {Kind::kBind};
     case SYS_fstat:
     case SYS_fchdir:
     case SYS_fchmod:
@@ -158,11 +157,11 @@ SystemCall decode_system_call(pid_t thread_id, int64_t number, const Arguments& 
     case SYS_fsetxattr:
     case SYS_fremovexattr:
     case SYS_lseek:
-      return {Kind::kNotRestartable};
+      return {Kind::kWithoutPath};
     case SYS_newfstatat:
     case SYS_statx:
     case SYS_utimensat:
-      return {read_path(thread_id, arguments[1]).empty() ? Kind::kNotRestartable : Kind::kOther};
+      return {read_path(thread_id, arguments[1]).empty() ? Kind::kWithoutPath : Kind::kOther};
     default:
       return {Kind::kOther};
   }

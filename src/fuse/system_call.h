@@ -18,15 +18,16 @@ inline constexpr uint64_t kWriteFlagNoAppend = 0x20;  // RWF_NOAPPEND, of Linux 
 struct SystemCall {
   enum class Kind : uint8_t {
     // An io_uring worker, most calls of a 32-bit program, a thread outside the daemon's PID
-    // namespace, or one to
-    // which ptrace access is denied.
+    // namespace, or one to which ptrace access is denied.
     kUnknown,
     kOther,
     kRename,
     // mkdir, mknod, symlink and link, which pass on ESTALE from the lookup of the new name.
     kCreation,
-    kNotRestartable,  // bind, and calls that name an inode by its descriptor.
     kWrite,
+    // These two pass on ESTALE from their last request.
+    kBind,
+    kWithoutPath,  // It names an inode by its descriptor.
   };
 
   struct Name {

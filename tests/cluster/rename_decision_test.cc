@@ -133,6 +133,36 @@ class RenameDecisionTest : public ClusterTest {
     EXPECT_THAT(list_names(local / base), ElementsAre("first", "replaced", "second"));
   }
 
+  // Two callers on `local` and one on `remote` claim a file by RENAME_NOREPLACE. Its names recur.
+  void check_racing_claims(Renamer rename) {
+    const Path base = make_directory_name();
+    const std::array names = {"new/a", "cur/a", "cur/b", "new/b"};
+    create_directories(remote / base / "new");
+    create_directories(remote / base / "cur");
+    write_file(remote / base / names[0], "");
+    std::barrier step(3);
+    int results[3] = {};
+    run_in_parallel(3, [&](size_t thread) {
+      const Path directory = (thread == 0 ? remote : local) / base;
+      for (uint64_t round = 0; round < round_count; ++round) {
+        const Path source = directory / names[round % names.size()];
+        const Path target = directory / names[(round + 1) % names.size()];
+        step.arrive_and_wait();
+        results[thread] =
+            rename(AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str(), RENAME_NOREPLACE);
+        step.arrive_and_wait();
+        if (thread == 0) {
+          EXPECT_THAT(results, testing::UnorderedElementsAre(0, ENOENT, ENOENT))
+              << "round " << round;
+        }
+        if (thread == 0 && round % 7 == 0) {
+          EXPECT_EQ(unlink(target.c_str()), 0);
+          EXPECT_EQ(try_write_file(target, ""), 0);
+        }
+      }
+    });
+  }
+
   Path make_directory_name() { return std::to_string(next_directory_number_++); }
 
   const uint64_t round_count = select_size(500, 10000);
@@ -243,7 +273,7 @@ TEST_F(RenameDecisionTest, RandomMovesByDescriptorFailExactlyIfTheyFormACycle) {
       parents[moved] = target;
     }
   }
-  EXPECT_GT(query_counter("node-0", "fuse.restarted_lookups"), 0);
+  EXPECT_GT(query_counter("node-0", "fuse.dentries_moved_by_lookup"), 0);
 }
 
 // "d" is never inside "a", because "c" leaves "a" before "d" enters "c".
@@ -330,6 +360,17 @@ TEST_F(RenameDecisionTest, IoUringGetsNoSpuriousError) {
       rename_across_remote_changes(
           {.flags = RENAME_NOREPLACE, .has_bare_names = true, .rename = rename_with_io_uring}),
       ENOENT);
+  check_racing_claims(rename_with_io_uring);
+}
+
+TEST_F(RenameDecisionTest, CallerOutsideTheNodesPidNamespaceGetsNoSpuriousError) {
+  if (!can_create_pid_namespace()) {
+    GTEST_SKIP() << "cannot create a PID namespace";
+  }
+  const ContainedNode node(get_config_path(), get_directory() / "contained");
+  local = node.get_mount();
+  check_moves_with_former_descendant("moved", O_PATH, rename_directly);
+  check_racing_claims(rename_directly);
 }
 
 TEST_F(RenameDecisionTest, PlainDeliveryInspectsNoSystemCall) {

@@ -23,7 +23,7 @@ std::string_view get_lock_kind(ResourceId resource) {
       {ResourceClass::kRoot, "root"},       {ResourceClass::kIndex, "index"},
       {ResourceClass::kBucket, "bucket"},   {ResourceClass::kFile, "file"},
       {ResourceClass::kRegion, "region"},   {ResourceClass::kPageCache, "page_cache"},
-      {ResourceClass::kMerge, "merge"}};
+      {ResourceClass::kMerge, "merge"},     {ResourceClass::kMove, "move"}};
   const auto kind = kinds.find(get_class(resource));
   return kind == kinds.end() ? "other" : kind->second;
 }

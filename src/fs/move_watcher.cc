@@ -1,0 +1,118 @@
+#include "fs/move_watcher.h"
+
+#include "base/counter.h"
+#include "fs/inode.h"
+#include "fs/session_supervisor.h"
+
+namespace tandemfs {
+namespace {
+
+constexpr Duration kMoveLockTimeout = std::chrono::seconds(1);
+// After a rejoin, each watch costs lock requests and disk reads, which must not delay callers.
+constexpr Duration kResumeInterval = std::chrono::milliseconds(2);
+
+Counter timeout_count("fs.timed_out_move_announcements");
+
+ResourceId get_move_resource(InodeId directory) {
+  return make_resource(ResourceClass::kMove, get_inode_address(directory));
+}
+
+Task<> follow_and_release(const MoveWatcher::Follower& follower, InodeId directory,
+                          std::optional<LockGuard>& move_guard) {
+  co_await follower(directory);
+  move_guard.reset();
+}
+
+}  // namespace
+
+Task<> MoveWatcher::watch_directory(InodeId directory, const Follower& follower) {
+  bool has_started = false;
+  // It fails only on a node that fails every request.
+  std::ignore = co_await supervisor_.run_in_session([&](Session& session) {
+    return watch_in_session(session, directory, follower, std::exchange(has_started, true));
+  });
+}
+
+Task<Status> MoveWatcher::watch_in_session(Session& session, InodeId directory,
+                                           const Follower& follower, bool has_rejoined) {
+  if (has_rejoined) {
+    next_resume_time_ = std::max(next_resume_time_, get_time()) + kResumeInterval;
+    co_await sleep_until(next_resume_time_);
+  }
+  const ResourceId resource = get_inode_resource(directory);
+  LockGuard guard =
+      has_rejoined ? LockGuard() : session.locks->try_acquire(resource, LockMode::kShared);
+  std::optional<LockGuard> move_guard;
+  while (true) {
+    TaskScope follower_scope;
+    if (!guard) {
+      guard = co_await session.locks->acquire(resource, LockMode::kShared);
+      follower_scope.spawn(follow_and_release(follower, directory, move_guard));
+    }
+    co_await guard.wait_until_contended();
+    if (guard.is_revoked() && !move_guard) {
+      follower_scope.close();
+      move_guard = co_await run_with_timeout(
+          session.locks->acquire(get_move_resource(directory), LockMode::kShared),
+          kMoveLockTimeout);
+      if (move_guard) {
+        move_guard->return_when_idle();
+      }
+    }
+    guard = {};
+  }
+}
+
+Task<> MoveWatcher::announce_move(InodeId directory, const Follower& origin) {
+  if (!co_await run_with_timeout(wait_for_followers(directory, origin), kMoveLockTimeout)) {
+    timeout_count.add();
+  }
+}
+
+Task<> MoveWatcher::wait_for_followers(InodeId directory, const Follower& origin) {
+  TaskScope local_followers;
+  for (const Follower* follower : followers_) {
+    if (follower != &origin) {
+      local_followers.spawn((*follower)(directory));
+    }
+  }
+  std::ignore = co_await supervisor_.run_in_session([=](Session& session) -> Task<Status> {
+    if (const LockGuard guard =
+            session.locks->try_acquire(get_inode_resource(directory), LockMode::kShared);
+        guard && guard.is_sole_holder()) {
+      co_return {};
+    }
+    const LockGuard guard =
+        co_await session.locks->acquire(get_move_resource(directory), LockMode::kSharedWrite);
+    guard.return_when_idle();
+    co_return {};
+  });
+  co_await local_followers.join();
+}
+
+Task<> MoveWatcher::intercept_change(InodeId inode, std::function<Task<>()> before_change) {
+  bool has_started = supervisor_.find_session() == nullptr;
+  std::ignore = co_await supervisor_.run_in_session([&](Session& session) -> Task<Status> {
+    const LockGuard guard =
+        session.locks->try_acquire(get_inode_resource(inode), LockMode::kShared);
+    if (!std::exchange(has_started, true) && guard) {
+      co_await guard.wait_until_contended();
+    }
+    co_await before_change();
+    co_return {};
+  });
+}
+
+Task<Result<InodeId>> MoveWatcher::find_parent(InodeId directory) {
+  return supervisor_.run_operation([=](Transaction& transaction) -> Task<Result<InodeId>> {
+    const Inode inode = CO_TRY(co_await load_inode(transaction, directory, LockMode::kShared));
+    if (inode.link_count == 0) {
+      co_return make_error(ENOENT);
+    }
+    const Inode parent = CO_TRY(co_await load_linked_inode(
+        transaction, inode.parent_address, /*is_directory=*/true, LockMode::kShared));
+    co_return parent.id;
+  });
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,72 @@
+#pragma once
+
+// Keeps the dentries of directories where the directories are on the volume. The kernel derives
+// ".." and getcwd from them, and never asks.
+//
+// - Another mount's rename or rmdir waits until this one has followed (fs/move_watcher.h). That
+//   wait ends early if this node is fenced, or this mount is itself announcing a move.
+// - ".." is exact even then. The kernel first checks search permission, and that GETATTR is not
+//   answered until the dentry has the right parent.
+
+#include <map>
+
+#include "fs/file_system.h"
+#include "fs/move_watcher.h"
+#include "fuse/dentry_mover.h"
+
+namespace tandemfs {
+
+class MoveFollower {
+ public:
+  MoveFollower(FileSystem& file_system, NodeTable& nodes, DentryMover& mover);
+  MoveFollower(const MoveFollower&) = delete;
+  MoveFollower& operator=(const MoveFollower&) = delete;
+  ~MoveFollower();
+
+  // These follow each reply with a directory's entry, and each FORGET.
+  void watch_node(const KernelNode& node);
+  void record_forget(InodeId inode);
+
+  // Precedes the reply to this mount's RENAME or RMDIR of `inode`. Ignores a file.
+  Task<> announce_move(InodeId inode);
+
+  // Whether ".." of `node` is the parent in `attributes`.
+  bool has_current_parent(const KernelNode& node, const Attributes& attributes) const;
+  // Returns whether the dentry has got the right parent within `timeout`.
+  Task<bool> wait_for_current_parent(NodeId id, Duration timeout);
+
+ private:
+  struct Correction {
+    bool must_check_again = true;
+    Event is_finished;
+  };
+  struct PathComponent {
+    InodeId parent;
+    std::string name;
+    InodeId inode;
+  };
+
+  Task<> follow_directory(InodeId directory);
+  std::shared_ptr<Correction> start_correction(NodeId id);
+  Task<> run_correction(NodeId id, std::shared_ptr<Correction> correction);
+  Task<> restore_hashed_dentry(NodeId id);
+  // Returns whether nothing is left to do.
+  Task<Result<bool>> advance_correction(NodeId id);
+  Task<Status> move_dentry(NodeId id, std::span<const PathComponent> path);
+  Task<> unhash_dentry(NodeId id);
+
+  Task<Result<std::vector<PathComponent>>> find_path(InodeId directory);
+  Task<Result<std::string>> find_name(InodeId parent, InodeId directory);
+  Task<bool> has_name(InodeId parent, std::string name, InodeId directory);
+
+  FileSystem& file_system_;
+  NodeTable& nodes_;
+  DentryMover& mover_;
+  const MoveWatcher::Follower follower_;
+  size_t announcement_count_ = 0;
+  std::map<NodeId, std::shared_ptr<Correction>> corrections_;
+  std::map<InodeId, TaskScope> watches_;
+  TaskScope tasks_;
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,156 @@
+// ".." and getcwd in a directory that another mount has moved or removed.
+
+#include <atomic>
+#include <csignal>
+#include <thread>
+
+#include "cluster/hidden_callers.h"
+
+namespace tandemfs {
+namespace {
+
+using std::filesystem::create_directories;
+using std::filesystem::current_path;
+using testing::ElementsAre;
+
+void run_in_directory(const Path& directory, const std::function<void()>& function) {
+  run_in_parallel(1, [&](size_t) {
+    ASSERT_EQ(unshare(CLONE_FS), 0);
+    current_path(directory);
+    function();
+  });
+}
+
+// Returns 0 on failure.
+ino_t get_inode_number(const FileDescriptor& directory, const char* path) {
+  struct stat status{};
+  EXPECT_EQ(get_errno(fstatat(directory.get(), path, &status, 0)), 0);
+  return status.st_ino;
+}
+
+class MovedDirectoryTest : public ClusterTest {
+ protected:
+  void SetUp() override {
+    start_cluster({.node_count = 2, .lock_server_count = 1, .mounts_per_node = 2});
+    local = get_mount(0);
+    remote = get_mount(1);
+    other_mounts = {remote, local.string() + ".1"};
+    create_directories(local / "old/d/inner");
+    create_directories(local / "new");
+  }
+
+  Path local;
+  Path remote;
+  std::vector<Path> other_mounts;
+};
+
+TEST_F(MovedDirectoryTest, WorkingDirectoryFollowsItsMove) {
+  write_file(local / "old/f", "");
+  run_in_directory(local / "old/d", [&] {
+    for (const Path& mount : other_mounts) {
+      write_file(mount / "new/f", "");
+      ASSERT_EQ(try_rename(mount / "old/d", mount / "new/d"), 0);
+      EXPECT_EQ(current_path(), local / "new/d");
+      EXPECT_EQ(get_errno(unlink("../f")), 0);
+      EXPECT_THAT(list_names(local / "old"), ElementsAre("f"));
+      EXPECT_EQ(try_open(local / "old/d", O_PATH), ENOENT);
+      EXPECT_EQ(current_path(), local / "new/d");
+      ASSERT_EQ(try_rename(mount / "new/d", mount / "old/d"), 0);
+    }
+  });
+}
+
+TEST_F(MovedDirectoryTest, WorkingDirectoryFollowsEachChangeOfItsAncestors) {
+  run_in_directory(local / "old/d/inner", [&] {
+    const auto expect_path_after_rename = [&](const Path& source, const Path& target,
+                                              const Path& expected, unsigned flags = 0) {
+      ASSERT_EQ(try_rename(remote / source, remote / target, flags), 0);
+      EXPECT_EQ(current_path(), local / expected);
+      EXPECT_EQ(get_status("../..").st_ino, get_status(remote / expected / "../..").st_ino);
+    };
+    create_directories(remote / "unseen/parent");
+    expect_path_after_rename("old/d", "old/e", "old/e/inner");
+    expect_path_after_rename("old", "new", "new/e/inner", RENAME_EXCHANGE);
+    expect_path_after_rename("new/e", "unseen/parent/f", "unseen/parent/f/inner");
+    expect_path_after_rename("unseen/parent/f", "old", "old/inner");
+  });
+}
+
+TEST_F(MovedDirectoryTest, RemovedWorkingDirectoryHasNoPathAndKeepsItsLastParent) {
+  for (const Path& mount : other_mounts) {
+    for (const bool is_replaced : {false, true}) {
+      create_directories(local / "old/empty");
+      run_in_directory(local / "old/empty", [&] {
+        const FileDescriptor directory = open_file(".", O_DIRECTORY);
+        ASSERT_EQ(try_rename(mount / "old/empty", mount / "new/empty"), 0);
+        create_directories(mount / "other");
+        ASSERT_EQ(is_replaced ? try_rename(mount / "other", mount / "new/empty")
+                              : rmdir((mount / "new/empty").c_str()),
+                  0);
+        std::error_code error;
+        EXPECT_EQ(current_path(error), "");
+        EXPECT_EQ(error.value(), ENOENT);
+        EXPECT_EQ(try_open("file", O_CREAT), ENOENT);
+        EXPECT_EQ(get_inode_number(directory, ".."), get_status(mount / "new").st_ino);
+      });
+    }
+  }
+}
+
+TEST_F(MovedDirectoryTest, MountsMoveWithTheirDirectory) {
+  if (geteuid() != 0) {
+    GTEST_SKIP() << "mounting requires root";
+  }
+  run_in_parallel(1, [&](size_t) {
+    mount_private_tmpfs(local / "old/d/inner");
+    write_file(local / "old/d/inner/file", "data");
+    ASSERT_EQ(try_rename(remote / "old/d", remote / "new/d"), 0);
+    EXPECT_EQ(read_file(local / "new/d/inner/file"), "data");
+  });
+}
+
+// The directory and its parent change places, and the node learns of it only from the volume.
+TEST_F(MovedDirectoryTest, ParentIsCurrentAfterMovesWhileTheNodeWasFenced) {
+  run_in_directory(local / "old/d", [&] {
+    const FileDescriptor inner = open_file("inner", O_PATH);
+    pause_process("node-0");
+    EXPECT_EQ(try_rename(remote / "old/d/inner", remote / "new/outer"), 0);
+    EXPECT_EQ(try_rename(remote / "old/d", remote / "new/outer/d"), 0);
+    signal_process("node-0", SIGCONT);
+    EXPECT_EQ(get_status("..").st_ino, get_status(remote / "new/outer").st_ino);
+    EXPECT_EQ(get_inode_number(inner, ".."), get_status(remote / "new").st_ino);
+    EXPECT_EQ(current_path(), local / "new/outer/d");
+  });
+}
+
+// The kernel's rename mutex is hardly ever free, and each mount announces moves to the other.
+TEST_F(MovedDirectoryTest, ParentIsCurrentWhileBothMountsRenameAndWalk) {
+  create_directories(local / "old/e");
+  std::atomic<int> running_count = 2;
+  run_in_parallel(8, [&](size_t thread) {
+    const Path& mount = thread % 2 == 0 ? local : remote;
+    const Path& other = thread % 2 == 0 ? remote : local;
+    const Path name = thread % 2 == 0 ? "d" : "e";
+    std::array<Path, 2> parents = {"old", "new"};
+    if (thread >= 2) {
+      const Path file = std::to_string(thread);
+      for (write_file(mount / "old" / file, ""); running_count > 0;
+           std::swap(parents[0], parents[1])) {
+        EXPECT_EQ(try_rename(mount / parents[0] / file, mount / parents[1] / file), 0);
+        EXPECT_THAT(try_open(mount / parents[0] / name, O_DIRECTORY), testing::AnyOf(0, ENOENT));
+      }
+      return;
+    }
+    const FileDescriptor directory = open_file(mount / "old" / name, O_PATH);
+    for (uint64_t round = 0; round < select_size(100, 2000) && !HasFailure(); ++round) {
+      EXPECT_EQ(try_rename(other / parents[0] / name, other / parents[1] / name), 0);
+      EXPECT_EQ(get_inode_number(directory, ".."), get_status(other / parents[1]).st_ino);
+      std::swap(parents[0], parents[1]);
+    }
+    --running_count;
+  });
+  EXPECT_GT(query_counter("node-0", "fuse.dentries_moved_by_rename"), 0);
+}
+
+}  // namespace
+}  // namespace tandemfs
