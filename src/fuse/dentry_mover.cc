@@ -1,6 +1,7 @@
 #include "fuse/dentry_mover.h"
 
 #include <fcntl.h>
+#include <linux/openat2.h>
 
 #include <algorithm>
 #include <cstdio>
