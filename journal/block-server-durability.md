@@ -1,5 +1,8 @@
 # How the block server makes writes durable
 
+This is the history of the intent log under buffered I/O. `block-server-engine.md` replaced the page cache
+and the write-through mode, and `volume-ownership.md` the way in which the log identifies its image.
+
 ## Problem
 
 At 40,000 deliveries a second, 64 connections offer the server this load. Each FUA write should

@@ -1,1 +1,2 @@
-add_layer(block tandemfs_net)
+pkg_check_modules(liburing REQUIRED IMPORTED_TARGET liburing)
+add_layer(block tandemfs_net PkgConfig::liburing)

@@ -48,11 +48,10 @@ class ImageFile final : public BlockDevice {
                      image_->get_path().string(), owner->describe_owner());
       }
     }
-    log_ = TRY(open_log_file(*image_, FileAccess::kReadOnly));
-    if (!log_) {
-      return {};
+    log_ = TRY(open_initialized_log(*image_, FileAccess::kReadOnly));
+    if (log_) {
+      log_reader_ = TRY(LogReader::open(*log_, *image_));
     }
-    log_reader_ = TRY(LogReader::open(*log_, *image_));
     if (!log_reader_) {
       return {};
     }
@@ -104,7 +103,8 @@ class ImageFile final : public BlockDevice {
 
   Task<Status> discard(uint64_t offset, uint64_t length) override {
     CO_TRY(check_range(offset, length));
-    co_return image_->discard(offset, length);
+    CO_TRY(image_->discard(offset, length));
+    co_return Status();
   }
 
  private:

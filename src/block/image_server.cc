@@ -21,6 +21,8 @@ constexpr size_t kWorkerCount = 32;
 // The disk's queue depth for streamed writes, which a commit of the log may find ahead of it.
 constexpr size_t kStreamWorkerCount = 4;
 
+// A restart reads the log before it serves, which must take well under 1 s.
+constexpr uint64_t kMaxDefaultLogBytes = 512 * kMebibyte;
 constexpr std::chrono::milliseconds kOwnershipCheckInterval(100);
 
 // One event loop with the connections that were assigned to it.
@@ -71,7 +73,7 @@ class ThreadedImageServer final : public ImageServer {
   ~ThreadedImageServer() override { stop_threads(); }
 
   Status initialize(const BlockServerOptions& options) {
-    image_ = TRY(open_file(options.image_path, FileAccess::kReadWrite));
+    image_ = TRY(open_file(options.image_path, FileAccess::kDirect));
     if (image_->get_size() < kSectorBytes) {
       return make_error(EINVAL, options.image_path.string() + " is smaller than one sector");
     }
@@ -85,8 +87,7 @@ class ThreadedImageServer final : public ImageServer {
     if (!ownership_) {
       spdlog::warn("{} is not a tandemfs volume, and is served read-only",
                    options.image_path.string());
-      store_ = TRY(ImageStore::create(*image_, nullptr,
-                                      {.mode = DurabilityMode::kGroupSync, .is_read_only = true}));
+      store_ = TRY(ImageStore::create(*image_, nullptr, get_store_options(options)));
     } else if (Status status = open_store(options); !status) {
       std::ignore = ownership_->undo_acquisition();
       return status;
@@ -151,28 +152,29 @@ class ThreadedImageServer final : public ImageServer {
     return {};
   }
 
+  ImageStoreOptions get_store_options(const BlockServerOptions& options) const {
+    return {.cache_bytes = options.cache_bytes != 0 ? options.cache_bytes : kDefaultCacheBytes,
+            // Replies are held for flush_latency anyway, so a part of it goes to larger groups.
+            .min_commit_interval = options.flush_latency / 3,
+            .is_read_only = !ownership_};
+  }
+
   Status open_store(const BlockServerOptions& options) {
     const DurabilityMode mode = options.durability_mode.value_or(
         image_->get_kind() == FileKind::kDiskFile ? DurabilityMode::kIntentLog
                                                   : DurabilityMode::kGroupSync);
     TRY(check_log_present(*image_));
-    TRY(recover_image(*image_));
     if (mode == DurabilityMode::kIntentLog) {
-      if (image_->get_kind() == FileKind::kRawDevice) {
-        return make_error(EINVAL, "the intent log needs an image file, not a device");
-      }
-      const uint64_t log_bytes = options.log_bytes != 0
-                                     ? options.log_bytes
-                                     : std::min(image_->get_size() / 32, 2 * kGibibyte);
-      const std::filesystem::path log_path = get_log_path(options.image_path);
-      TRY(create_file(log_path, round_down(std::max(log_bytes, kMinLogBytes), kBlockBytes),
-                      Allocation::kReserved));
-      log_ = TRY(open_file(log_path, FileAccess::kDirect));
+      const uint64_t default_bytes = std::min(image_->get_size() / 32, kMaxDefaultLogBytes);
+      log_ = TRY(open_or_create_log_file(
+          *image_, options.log_bytes != 0 ? options.log_bytes : default_bytes));
+    } else {
+      TRY(recover_image(*image_));
+    }
+    if (log_) {
       log_->set_write_gate(&ownership_->get_lease());
     }
-    // Replies are held for flush_latency anyway, so part of it is spent on forming larger groups.
-    store_ = TRY(ImageStore::create(
-        *image_, log_.get(), {.mode = mode, .min_commit_interval = options.flush_latency / 3}));
+    store_ = TRY(ImageStore::create(*image_, log_.get(), get_store_options(options)));
     return {};
   }
 

@@ -33,6 +33,7 @@ Status run_block_server_command(const Arguments& arguments) {
       .polling_duration = settings.polling_duration,
       .durability_mode = settings.durability_mode,
       .log_bytes = settings.log_bytes,
+      .cache_bytes = settings.cache_bytes,
       .on_listening = [](const Endpoint&) { notify_readiness(); }};
   if (options.image_path.empty()) {
     return make_error(EINVAL, "missing IMAGE, or image in the configuration file");
@@ -61,7 +62,7 @@ void add_block_server_command(CLI::App& app, int& exit_code) {
   add_cluster_options(command, arguments.sources);
   add_setting_options(command, arguments.sources,
                       {"flush_latency", "polling", "state_directory", "durability_mode", "log_size",
-                       "metrics_address"});
+                       "cache_size", "metrics_address"});
   command
       .add_option("--listen", arguments.listen_address,
                   "Address to listen on (default: the block server's address)")

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "block/image_file.h"
+#include "block/storage/file.h"
 #include "cli/units.h"
 #include "net/event_loop.h"
 
@@ -62,13 +63,12 @@ Result<Superblock> format_image(MkfsOptions options) {
 }
 
 Result<Superblock> read_image_superblock(const std::filesystem::path& path) {
-  const auto device = TRY(open_image_file(path, ImageAccess::kReadOnly));
+  const auto image = TRY(open_file(path, FileAccess::kReadOnly));
   Bytes sector(kSectorBytes);
-  if (device->get_size() >= kSectorBytes) {
-    EventLoop loop(generate_cluster_key());
-    sector = TRY(add_image_context(path, loop.run(device->read(0, kSectorBytes))));
+  if (image->get_size() >= kSectorBytes) {
+    TRY(image->read(0, sector));
   }
-  return add_image_context(path, decode_superblock(sector, device->get_size()));
+  return add_image_context(path, decode_superblock(sector, image->get_size()));
 }
 
 }  // namespace tandemfs

@@ -19,6 +19,7 @@ struct MkfsOptions {
 // to the calling user.
 Result<Superblock> format_image(MkfsOptions options);
 
+// Ignores the intent log, so the size and the features may be outdated.
 Result<Superblock> read_image_superblock(const std::filesystem::path& path);
 
 // Prefixes the error of `result`, if any, with the image's path.

@@ -9,7 +9,7 @@
 #include <sstream>
 
 #include "base/text_file.h"
-#include "block/storage/log_format.h"
+#include "block/storage/block_cache.h"
 #include "cli/units.h"
 #include "fuse/mount.h"
 #include "net/endpoint.h"
@@ -98,24 +98,22 @@ Status parse_polling(std::string_view text, Settings& settings) {
 }
 
 const std::map<std::string_view, DurabilityMode> kDurabilityModes = {
-    {"group_sync", DurabilityMode::kGroupSync},
-    {"intent_log", DurabilityMode::kIntentLog},
-    {"write_through", DurabilityMode::kWriteThrough}};
+    {"group_sync", DurabilityMode::kGroupSync}, {"intent_log", DurabilityMode::kIntentLog}};
 
 Status parse_durability_mode(std::string_view text, Settings& settings) {
   const auto found = kDurabilityModes.find(text);
   if (found == kDurabilityModes.end()) {
-    return make_error(
-        EINVAL, fmt::format("expected intent_log, group_sync or write_through, not {:?}", text));
+    return make_error(EINVAL, fmt::format("expected intent_log or group_sync, not {:?}", text));
   }
   settings.durability_mode = found->second;
   return {};
 }
 
-Status parse_log_size(std::string_view text, Settings& settings) {
-  settings.log_bytes = TRY(parse_size(text));
-  if (settings.log_bytes < kMinLogBytes) {
-    return make_error(EINVAL, fmt::format("{} is below {}", text, format_size(kMinLogBytes)));
+template <uint64_t Settings::* Field, uint64_t MinBytes>
+Status parse_size_setting(std::string_view text, Settings& settings) {
+  settings.*Field = TRY(parse_size(text));
+  if (settings.*Field < MinBytes) {
+    return make_error(EINVAL, fmt::format("{} is below {}", text, format_size(MinBytes)));
   }
   return {};
 }
@@ -225,10 +223,12 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
     {"polling", "DURATION", "How long a process polls before it sleeps, such as 1ms (default: 0)",
      parse_polling},
     {"durability_mode", "MODE",
-     "intent_log, group_sync or write_through (default: intent_log for an image file on a disk)",
+     "intent_log or group_sync (default: intent_log for an image file on a disk)",
      parse_durability_mode},
-    {"log_size", "SIZE", "Size of the intent log (default: 1/32 of the image, from 16M to 2G)",
-     parse_log_size},
+    {"log_size", "SIZE", "Size of the intent log (default: 1/32 of the image, from 16M to 512M)",
+     parse_size_setting<&Settings::log_bytes, kMinLogBytes>},
+    {"cache_size", "SIZE", "Size of the block server's cache (default: 1G)",
+     parse_size_setting<&Settings::cache_bytes, kMinCacheBytes>},
     {"discard_delay", "DURATION",
      "Freed space is discarded after it has been unused for this long, or off (default: 10s)",
      parse_discard_delay},
@@ -362,6 +362,9 @@ std::string format_config_file(const Settings& settings) {
   }
   if (settings.log_bytes != 0) {
     table.insert("log_size", std::to_string(settings.log_bytes));
+  }
+  if (settings.cache_bytes != 0) {
+    table.insert("cache_size", std::to_string(settings.cache_bytes));
   }
   std::ostringstream text;
   text << toml::toml_formatter(table, toml::format_flags::allow_unicode_strings) << '\n';

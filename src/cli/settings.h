@@ -28,6 +28,7 @@ struct Settings {
   Duration polling_duration{};
   std::optional<DurabilityMode> durability_mode;  // The default depends on the image.
   uint64_t log_bytes = 0;                         // 0: depends on the image's size.
+  uint64_t cache_bytes = 0;                       // Of the block server; 0 selects its default.
   std::optional<Duration> discard_delay = kDefaultDiscardDelay;
   bool serves_metrics = true;
   std::optional<Endpoint> metrics_address;

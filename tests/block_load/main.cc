@@ -233,10 +233,8 @@ int main(int argc, char** argv) try {
   std::string mode = "log";
   uint64_t flush_latency_us = 1000;
   uint64_t polling_us = 0;
-  const std::map<std::string, DurabilityMode> modes = {
-      {"log", DurabilityMode::kIntentLog},
-      {"group-sync", DurabilityMode::kGroupSync},
-      {"write-through", DurabilityMode::kWriteThrough}};
+  const std::map<std::string, DurabilityMode> modes = {{"log", DurabilityMode::kIntentLog},
+                                                       {"group-sync", DurabilityMode::kGroupSync}};
 
   CLI::App app("Load generator for the block server");
   app.add_option("image", server.image_path, "Image to create and then delete")->required();
@@ -245,6 +243,7 @@ int main(int argc, char** argv) try {
   app.add_option("--polling-us", polling_us);
   app.add_option("--server-threads", server.thread_count);
   app.add_option("--log-bytes", server.log_bytes)->transform(CLI::AsSizeValue(false));
+  app.add_option("--cache-bytes", server.cache_bytes)->transform(CLI::AsSizeValue(false));
   for (int kind = 0; kind < kKindCount; ++kind) {
     app.add_option(fmt::format("--{}", kKindNames[kind]), load.rates[kind], "Requests a second");
   }

@@ -9,187 +9,121 @@ namespace tandemfs {
 namespace {
 
 using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
 
 Counter checkpoint_counter("block.storage.checkpoints");
 Counter slice_counter("block.storage.checkpoint_slices");
-Counter swept_byte_counter("block.storage.checkpoint_cost_bytes");
 
-// A commit may wait behind one slice: 0.1 ms for the smallest at 1.5 GB/s. Slices grow only when
-// the sweep falls behind its plan.
-constexpr uint64_t kMinSliceBytes = kExtentBytes;
-// A disk request costs about as much time as transferring this much.
-constexpr uint64_t kRequestCostBytes = 16 * kKibibyte;
-// Each sync flushes the disk's cache and writes file metadata, so it covers many slices.
-constexpr uint64_t kSyncBytes = 4 * kMebibyte;
-// A checkpoint starts at this fill level. The rest of the ring absorbs writes until it ends.
-constexpr double kStartFraction = 0.45;
-// The sweep plans to end when this part of the free ring is used.
+// A commit may wait behind one slice: 0.1 ms for the smallest at 1.5 GB/s, or 0.3 ms if its blocks
+// are scattered. Slices grow only when the sweep falls behind its plan.
+constexpr size_t kMinSliceBlockCount = 32;
+constexpr size_t kMaxSliceBlockCount = 256;
+// A checkpoint starts at these fill levels. The rest absorbs the writes until it ends.
+constexpr double kLogStartFraction = 0.45;
+constexpr double kCacheStartFraction = 0.5;
+// The sweep plans to end when this part of that rest is used.
 constexpr double kPlannedFraction = 0.8;
-// Under a light load, these bound the work of a replay.
+// Under a light load, these bound the time for which the image lags behind the log.
 constexpr auto kMaxStartInterval = 10s;
-constexpr auto kMaxSweepTime = 10s;
+constexpr auto kMaxSweepTime = 5s;
+constexpr auto kRetryInterval = 1s;
 
-// The disk's work to write the blocks of one extent, with a request for each run of them.
-uint64_t estimate_cost_bytes(uint32_t blocks) {
-  static_assert(kExtentBytes == 32 * kBlockBytes);
-  return std::min(std::popcount(blocks) * kBlockBytes +
-                      std::popcount(blocks & ~(blocks << 1)) * kRequestCostBytes,
-                  kExtentBytes);
-}
-
-// Spreads what remains of a sweep evenly over the log space, or the time, that remains for it.
+// Spreads a sweep evenly over the log space, the cache space or the time that it may use.
 class SweepPacer {
  public:
-  SweepPacer(const LogWriter& log, uint64_t tail_position)
-      : log_(log),
+  SweepPacer(const BlockCache& cache, const LogWriter& log)
+      : cache_(cache),
+        log_(log),
         start_position_(log.get_head_position()),
-        // A commit blocks when less than its group is free.
-        planned_log_bytes_(kPlannedFraction *
-                           (double(tail_position + log.get_ring_bytes() - start_position_) -
-                            double(kMaxLogGroupBytes))) {}
+        free_log_bytes_(log.get_tail_position() + log.get_ring_bytes() - start_position_) {}
 
-  // Returns the cost that the next slice should have, at most kSyncBytes.
-  uint64_t compute_due_bytes(uint64_t remaining_bytes) {
-    const double fraction =
-        std::max(double(log_.get_head_position() - start_position_) / planned_log_bytes_,
-                 std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time_) /
-                     kMaxSweepTime);
-    if (planned_log_bytes_ <= 0 || fraction >= 1 || remaining_bytes <= kMinSliceBytes) {
-      return kSyncBytes;
+  // Returns the fraction of the sweep that should be complete by now, at most 1.
+  double compute_due_fraction() const {
+    if (free_log_bytes_ <= kMaxLogGroupBytes) {
+      return 1;
     }
-    const double undue_bytes = std::max(double(remaining_bytes) - due_bytes_, 0.0);
-    due_bytes_ += undue_bytes * (fraction - fraction_) / (1 - fraction_);
-    fraction_ = fraction;
-    return std::min(static_cast<uint64_t>(due_bytes_), kSyncBytes);
-  }
-
-  void add_progress(uint64_t cost_bytes) {
-    due_bytes_ = std::max(due_bytes_ - double(cost_bytes), 0.0);
+    const double space_fraction =
+        std::max(double(log_.get_head_position() - start_position_) / double(free_log_bytes_),
+                 cache_.get_queued_fraction() / (1 - kCacheStartFraction));
+    const double time_fraction =
+        std::chrono::duration<double>(Clock::now() - start_time_) / kMaxSweepTime;
+    return std::min(std::max(space_fraction / kPlannedFraction, time_fraction), 1.0);
   }
 
  private:
+  const BlockCache& cache_;
   const LogWriter& log_;
   const uint64_t start_position_;
-  const double planned_log_bytes_;
-  const std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
-  double fraction_ = 0;  // Of the plan that has elapsed.
-  double due_bytes_ = 0;
+  const uint64_t free_log_bytes_;
+  const Clock::time_point start_time_ = Clock::now();
 };
 
 }  // namespace
 
-Checkpointer::Checkpointer(File& image, LogWriter& log, SyncGuard& sync_guard,
-                           std::function<void()> wait_for_writes)
-    : image_(image),
-      log_(log),
-      sync_guard_(sync_guard),
-      wait_for_writes_(std::move(wait_for_writes)),
-      thread_([this] { run_checkpoints(); }) {}
+Checkpointer::Checkpointer(BlockCache& cache, LogWriter& log)
+    : cache_(cache), log_(log), thread_([this] { run_checkpoints(); }) {}
 
-Checkpointer::~Checkpointer() { is_stopping_ = true; }
-
-void Checkpointer::mark_dirty(uint64_t offset, uint64_t length) {
-  const std::lock_guard lock(writes_mutex_);
-  new_writes_.push_back({offset, length});
+Status Checkpointer::get_status() const {
+  const std::lock_guard lock(status_mutex_);
+  return status_;
 }
 
-void Checkpointer::collect_writes() {
-  std::vector<Write> writes;
-  {
-    const std::lock_guard lock(writes_mutex_);
-    writes.swap(new_writes_);
-  }
-  for (const auto [offset, length] : writes) {
-    const uint64_t extent_offset = round_down(offset, kExtentBytes);
-    const uint64_t first_block = (offset - extent_offset) / kBlockBytes;
-    const uint64_t end_block = divide_rounding_up(offset + length - extent_offset, kBlockBytes);
-    uint32_t& blocks = dirty_blocks_[extent_offset];
-    const uint64_t old_cost = estimate_cost_bytes(blocks);
-    blocks |= (uint64_t{1} << end_block) - (uint64_t{1} << first_block);
-    const uint64_t cost_change = estimate_cost_bytes(blocks) - old_cost;  // Modulo 2^64.
-    total_cost_bytes_ += cost_change;
-    if (extent_offset >= sweep_begin_ && extent_offset < sweep_end_) {
-      sweep_cost_bytes_ += cost_change;
-    }
-  }
-}
-
-bool Checkpointer::sleep_briefly(Clock::duration duration) {
+bool Checkpointer::sleep_briefly(Duration duration) const {
   std::this_thread::sleep_for(duration);
-  collect_writes();
   return !is_stopping_;
 }
 
 void Checkpointer::run_checkpoints() {
   prctl(PR_SET_NAME, "block-writeback");
-  const auto start_bytes = static_cast<uint64_t>(kStartFraction * double(log_.get_ring_bytes()));
-  for (auto start_time = Clock::now(); sleep_briefly(10ms);) {
-    const uint64_t used_bytes = log_.get_head_position() - tail_position_;
-    if (used_bytes < (Clock::now() - start_time < kMaxStartInterval ? start_bytes : 1)) {
+  const auto start_bytes = static_cast<uint64_t>(kLogStartFraction * double(log_.get_ring_bytes()));
+  bool has_failed = false;
+  for (auto start_time = Clock::now(); sleep_briefly(5ms);) {
+    const uint64_t used_bytes = log_.get_head_position() - log_.get_tail_position();
+    const auto interval = Clock::now() - start_time;
+    const bool is_due = used_bytes >= (interval < kMaxStartInterval ? start_bytes : 1) ||
+                        cache_.get_queued_fraction() >= kCacheStartFraction;
+    if (has_failed ? interval < kRetryInterval : !is_due) {
       continue;
     }
     start_time = Clock::now();
-    if (const Status status = run_checkpoint(); !status) {
-      spdlog::error("checkpoint failed: {}", status.error().to_string());
-      sync_guard_.fail(status.error());
-      break;
+    const Status status = run_checkpoint();
+    if (!status && !has_failed) {
+      spdlog::error("checkpoint failed, and is retried: {}", status.error().to_string());
+    } else if (status && has_failed && !is_stopping_) {
+      spdlog::info("checkpoints have resumed");
     }
+    has_failed = !status;
+    const std::lock_guard lock(status_mutex_);
+    status_ = status;
   }
-  log_.cancel_space_waits();
-}
-
-Checkpointer::Slice Checkpointer::take_slice(uint64_t max_cost_bytes) {
-  collect_writes();
-  Slice slice{.begin = sweep_begin_, .end = sweep_begin_};
-  for (auto extent = dirty_blocks_.lower_bound(sweep_begin_);
-       extent != dirty_blocks_.end() && extent->first < sweep_end_ &&
-       slice.cost_bytes + estimate_cost_bytes(extent->second) <= max_cost_bytes;
-       extent = dirty_blocks_.erase(extent)) {
-    slice.begin = slice.cost_bytes == 0 ? extent->first : slice.begin;
-    slice.end = extent->first + kExtentBytes;
-    slice.cost_bytes += estimate_cost_bytes(extent->second);
-  }
-  sweep_begin_ = slice.end;
-  sweep_cost_bytes_ -= slice.cost_bytes;
-  total_cost_bytes_ -= slice.cost_bytes;
-  return slice;
 }
 
 Status Checkpointer::run_checkpoint() {
   const uint64_t start_position = log_.get_head_position();
-  wait_for_writes_();
-  collect_writes();
-  sweep_begin_ = 0;
-  sweep_end_ = dirty_blocks_.empty() ? 0 : dirty_blocks_.rbegin()->first + kExtentBytes;
-  sweep_cost_bytes_ = total_cost_bytes_;
-  SweepPacer pacer(log_, tail_position_);
-  Slice unsynced;
-  for (bool has_more = true; has_more;) {
-    uint64_t due_bytes = 0;
-    while ((due_bytes = pacer.compute_due_bytes(sweep_cost_bytes_)) < kMinSliceBytes) {
-      if (!sleep_briefly(200us)) {
-        return {};
+  const std::vector<uint64_t> offsets = cache_.take_queued_offsets();
+  const SweepPacer pacer(cache_, log_);
+  Status status;
+  for (size_t index = 0; index < offsets.size();) {
+    const auto due_index =
+        static_cast<size_t>(pacer.compute_due_fraction() * double(offsets.size()));
+    const size_t end_index =
+        std::min({due_index + kMinSliceBlockCount, index + kMaxSliceBlockCount, offsets.size()});
+    if (due_index < index && sleep_briefly(200us)) {
+      continue;
+    }
+    // The blocks have left the queue, so a stop must complete the sweep.
+    const auto slice =
+        std::span(offsets).subspan(index, (is_stopping_ ? offsets.size() : end_index) - index);
+    for (const Status& result : {log_.stamp_head_position(), cache_.write_back(slice)}) {
+      if (!result) {
+        status = result;
       }
     }
-    const Slice slice = take_slice(due_bytes);
-    pacer.add_progress(slice.cost_bytes);
-    has_more = slice.cost_bytes > 0;
-    unsynced = {.begin = unsynced.cost_bytes == 0 ? slice.begin : unsynced.begin,
-                .end = slice.end,
-                .cost_bytes = unsynced.cost_bytes + slice.cost_bytes};
+    index += slice.size();
     slice_counter.add();
-    swept_byte_counter.add(slice.cost_bytes);
-    if (unsynced.cost_bytes >= (has_more ? kSyncBytes : 1)) {
-      TRY(sync_guard_.run_sync(
-          [&] { return image_.sync_range(unsynced.begin, unsynced.end - unsynced.begin); }));
-      unsynced.cost_bytes = 0;
-    } else if (has_more) {
-      TRY(sync_guard_.run_sync(
-          [&] { return image_.write_back(slice.begin, slice.end - slice.begin); }));
-    }
   }
-  TRY(sync_guard_.run_sync([&] { return log_.advance_tail(start_position); }));
-  tail_position_ = start_position;
+  TRY(status);
+  TRY(log_.advance_tail(start_position));
   checkpoint_counter.add();
   return {};
 }

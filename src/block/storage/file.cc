@@ -6,18 +6,15 @@
 #include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/ioctl.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <sys/uio.h>
 #include <sys/vfs.h>
 
-#include <atomic>
-#include <boost/align/aligned_allocator.hpp>
-#include <mutex>
-#include <shared_mutex>
+#include <thread>
 
 #include "base/file_descriptor.h"
+#include "block/storage/write_ring.h"
 
 namespace tandemfs {
 namespace {
@@ -27,26 +24,17 @@ tl::unexpected<Error> make_file_error(std::string_view call, const std::filesyst
   return make_system_error(code, fmt::format("cannot {} {}", call, path.string()));
 }
 
-using AlignedBytes =
-    std::vector<uint8_t, boost::alignment::aligned_allocator<uint8_t, kBlockBytes>>;
-
 class SystemFile final : public File {
  public:
   SystemFile(std::filesystem::path path, FileDescriptor descriptor, FileKind kind, FileId id,
-             uint64_t device_number, uint64_t alignment, std::span<uint8_t> mapping)
+             uint64_t device_number, uint64_t alignment, uint64_t size)
       : path_(std::move(path)),
         descriptor_(std::move(descriptor)),
         kind_(kind),
         id_(id),
         device_number_(device_number),
         alignment_(alignment),
-        mapping_(mapping),
-        size_(mapping.size()) {}
-  ~SystemFile() override {
-    if (!mapping_.empty()) {
-      munmap(mapping_.data(), mapping_.size());
-    }
-  }
+        size_(size) {}
 
   const std::filesystem::path& get_path() const override { return path_; }
   FileKind get_kind() const override { return kind_; }
@@ -59,49 +47,27 @@ class SystemFile final : public File {
       return transfer("read", preadv2, offset, output, 0);
     }
     const uint64_t begin = round_down(offset, alignment_);
-    AlignedBytes buffer(round_up(offset + output.size(), alignment_) - begin);
-    TRY(transfer("read", preadv2, begin, buffer, 0));
-    std::memcpy(output.data(), &buffer[offset - begin], output.size());
+    const AlignedBuffer buffer(round_up(offset + output.size(), alignment_) - begin);
+    TRY(transfer("read", preadv2, begin, buffer.get_bytes(), 0));
+    std::memcpy(output.data(), &buffer.get_bytes()[offset - begin], output.size());
     return {};
   }
 
-  bool read_if_cached(uint64_t offset, std::span<uint8_t> output) override {
-    const iovec vector{output.data(), output.size()};
-    const int flags = kind_ == FileKind::kMemoryFile ? 0 : RWF_NOWAIT;  // tmpfs refuses the flag.
-    return alignment_ == 1 && preadv2(descriptor_.get(), &vector, 1, static_cast<off_t>(offset),
-                                      flags) == std::ssize(output);
-  }
-
-  Status write(uint64_t offset, ByteSpan data, Durability durability) override {
-    AlignedBytes buffer;
-    if (!is_aligned(offset, data)) {
-      const uint64_t begin = round_down(offset, alignment_);
-      buffer.resize(round_up(offset + data.size(), alignment_) - begin);
-      if (buffer.size() != data.size()) {
-        TRY(read(begin, buffer));
-      }
-      std::ranges::copy(data, &buffer[offset - begin]);
-      offset = begin;
-      data = buffer;
+  Result<bool> discard(uint64_t offset, uint64_t length) override {
+    const Status status = run_gated_write([&] {
+      return check_result(fallocate(descriptor_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                                    static_cast<off_t>(offset), static_cast<off_t>(length)),
+                          "deallocate in");
+    });
+    if (!status && status.error().code != EOPNOTSUPP) {
+      return tl::unexpected(status.error());
     }
-    return run_gated_write([&] {
-      return transfer("write", pwritev2, offset, data,
-                      durability != Durability::kVolatile ? RWF_DSYNC : 0);
-    });
-  }
-
-  Status discard(uint64_t offset, uint64_t length) override {
-    return run_gated_write([&] {
-      const int result = fallocate(descriptor_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                                   static_cast<off_t>(offset), static_cast<off_t>(length));
-      return check_result(result != 0 && errno == EOPNOTSUPP ? 0 : result, "deallocate in");
-    });
+    return status.has_value();
   }
 
   Status allocate_size(uint64_t size) override {
-    const std::lock_guard lock(mapping_mutex_);
+    const std::lock_guard lock(size_mutex_);
     const uint64_t present_size = lseek(descriptor_.get(), 0, SEEK_END);
-    TRY(extend_mapping(size));  // A file that cannot be mapped could not be opened again.
     if (size > present_size && (kind_ == FileKind::kRawDevice ||
                                 ftruncate(descriptor_.get(), static_cast<off_t>(size)) != 0)) {
       return make_error(ENOSPC, fmt::format("{} has {} bytes and cannot be extended to {}",
@@ -111,49 +77,50 @@ class SystemFile final : public File {
   }
 
   Status update_size() override {
-    const std::lock_guard lock(mapping_mutex_);
-    const size_t size = lseek(descriptor_.get(), 0, SEEK_END);
-    TRY(extend_mapping(size));
-    size_ = size;
+    const std::lock_guard lock(size_mutex_);
+    size_ = lseek(descriptor_.get(), 0, SEEK_END);
     return {};
   }
 
-  Status sync() override { return check_result(fdatasync(descriptor_.get()), "sync"); }
-
-  // Linux implements msync as an fdatasync of the range, however its pages were written.
-  Status sync_range(uint64_t offset, uint64_t length) override {
-    const std::shared_lock lock(mapping_mutex_);
-    const uint64_t begin = round_down(offset, sysconf(_SC_PAGESIZE));
-    const uint64_t end = std::min(offset + length, get_size());
-    return check_result(msync(mapping_.data() + begin, end - begin, MS_SYNC), "sync");
+ protected:
+  Status write_data(uint64_t offset, ByteSpan data, Durability durability) override {
+    if (is_aligned(offset, data)) {
+      return write_aligned(offset, data, durability);
+    }
+    const uint64_t begin = round_down(offset, alignment_);
+    const AlignedBuffer buffer(round_up(offset + data.size(), alignment_) - begin);
+    if (buffer.get_bytes().size() != data.size()) {
+      TRY(read(begin, buffer.get_bytes()));
+    }
+    std::ranges::copy(data, &buffer.get_bytes()[offset - begin]);
+    return write_aligned(begin, buffer.get_bytes(), durability);
   }
 
-  Status write_back(uint64_t offset, uint64_t length) override {
-    return check_result(
-        sync_file_range(descriptor_.get(), static_cast<off_t>(offset), static_cast<off_t>(length),
-                        SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER),
-        "write back");
+  void try_write_concurrently(std::span<RangeWrite> writes) override {
+    if (writes.size() < 2 || alignment_ == 1) {
+      return;
+    }
+    // io_uring hands a write that would block to a worker thread, which is paused together with
+    // this process and may then write after a takeover. write_data has no such delay.
+    const int flags = kind_ == FileKind::kRawDevice ? RWF_NOWAIT : 0;
+    std::ignore = run_gated_write([&] {
+      write_concurrently(descriptor_.get(), writes, flags);
+      return Status();
+    });
   }
 
-  void drop_cached_pages(uint64_t offset, uint64_t length) override {
-    posix_fadvise(descriptor_.get(), static_cast<off_t>(offset), static_cast<off_t>(length),
-                  POSIX_FADV_DONTNEED);
-  }
+  Status sync_data() override { return check_result(fdatasync(descriptor_.get()), "sync"); }
 
  private:
-  bool is_aligned(uint64_t offset, ByteSpan buffer) const {
-    return (offset | buffer.size() | reinterpret_cast<uintptr_t>(buffer.data())) % alignment_ == 0;
+  Status write_aligned(uint64_t offset, ByteSpan data, Durability durability) {
+    return run_gated_write([&] {
+      return transfer("write", pwritev2, offset, data,
+                      durability != Durability::kVolatile ? RWF_DSYNC : 0);
+    });
   }
 
-  // Requires mapping_mutex_.
-  Status extend_mapping(size_t size) {
-    size = std::max(size, mapping_.size());
-    void* const mapping = mremap(mapping_.data(), mapping_.size(), size, MREMAP_MAYMOVE);
-    if (mapping == MAP_FAILED) {
-      return make_file_error("map", path_);
-    }
-    mapping_ = {static_cast<uint8_t*>(mapping), size};
-    return {};
+  bool is_aligned(uint64_t offset, ByteSpan buffer) const {
+    return (offset | buffer.size() | reinterpret_cast<uintptr_t>(buffer.data())) % alignment_ == 0;
   }
 
   Status check_result(int result, std::string_view call) const {
@@ -186,9 +153,8 @@ class SystemFile final : public File {
   FileKind kind_;
   FileId id_;
   uint64_t device_number_;
-  uint64_t alignment_;          // That O_DIRECT requires, or 1.
-  std::span<uint8_t> mapping_;  // Inaccessible; it only gives msync its addresses.
-  std::shared_mutex mapping_mutex_;
+  uint64_t alignment_;  // That O_DIRECT requires, or 1.
+  std::mutex size_mutex_;
   std::atomic<uint64_t> size_;
 };
 
@@ -207,23 +173,11 @@ Status sync_parent_directory(const std::filesystem::path& path) {
   return {};
 }
 
-}  // namespace
-
-Result<std::unique_ptr<File>> open_file(const std::filesystem::path& path, FileAccess access) {
-  const bool is_read_only = access == FileAccess::kReadOnly;
-  struct statx attributes{};
-  if (statx(AT_FDCWD, path.c_str(), 0, STATX_TYPE | STATX_INO | STATX_BTIME, &attributes) != 0) {
-    return make_file_error("open", path);
-  }
-  const bool is_device = S_ISBLK(attributes.stx_mode);
-  if (!is_device && !S_ISREG(attributes.stx_mode)) {
-    return make_error(EINVAL, path.string() + " is neither a regular file nor a block device");
-  }
-  const bool is_direct = is_device || access == FileAccess::kDirect;
+Result<FileDescriptor> open_and_lock(const std::filesystem::path& path, bool is_read_only,
+                                     bool is_device) {
   // O_EXCL refuses a device that the kernel has mounted.
   FileDescriptor descriptor(open(path.c_str(), O_CLOEXEC | (is_read_only ? O_RDONLY : O_RDWR) |
-                                                   (is_device && !is_read_only ? O_EXCL : 0) |
-                                                   (is_direct ? O_DIRECT : 0)));
+                                                   (is_device && !is_read_only ? O_EXCL : 0)));
   if (!descriptor) {
     return make_file_error("open", path);
   }
@@ -233,30 +187,101 @@ Result<std::unique_ptr<File>> open_file(const std::filesystem::path& path, FileA
     }
     return make_file_error("lock", path);
   }
-  // Readahead would fill megabytes of page cache on the event loop that calls read_if_cached.
-  if (access == FileAccess::kReadWrite) {
-    posix_fadvise(descriptor.get(), 0, 0, POSIX_FADV_RANDOM);
+  return descriptor;
+}
+
+// Returns the alignment that the descriptor then requires, or 1 if it stays buffered.
+Result<uint64_t> enable_direct_io(int fd, FileKind kind, const struct statx& attributes,
+                                  const std::filesystem::path& path) {
+  if (kind == FileKind::kRawDevice) {
+    int sector_bytes = 0;
+    if (fcntl(fd, F_SETFL, O_DIRECT) != 0 || ioctl(fd, BLKSSZGET, &sector_bytes) != 0) {
+      return make_file_error("use direct I/O on", path);
+    }
+    if (std::cmp_greater(sector_bytes, kBlockBytes)) {
+      return make_error(EINVAL, fmt::format("{} has sectors of {} bytes, and the limit is {}",
+                                            path.string(), sector_bytes, kBlockBytes));
+    }
+    return sector_bytes;
   }
+  const uint64_t alignment =
+      (attributes.stx_mask & STATX_DIOALIGN) != 0 ? attributes.stx_dio_offset_align : kBlockBytes;
+  const bool is_usable = kind == FileKind::kDiskFile && alignment != 0 &&
+                         alignment <= kBlockBytes && attributes.stx_size % alignment == 0;
+  return is_usable && fcntl(fd, F_SETFL, O_DIRECT) == 0 ? alignment : 1;
+}
+
+}  // namespace
+
+Status File::write(uint64_t offset, ByteSpan data, Durability durability) {
+  const auto write_range = [&] { return write_data(offset, data, durability); };
+  return durability == Durability::kVolatile ? write_range() : run_sync(write_range);
+}
+
+Status File::write_ranges(std::span<RangeWrite> writes) {
+  try_write_concurrently(writes);
+  Status status;
+  for (RangeWrite& write : writes) {
+    Status result =
+        write.is_written ? Status() : write_data(write.offset, write.data, Durability::kVolatile);
+    write.is_written = result.has_value();
+    if (!result) {
+      status = std::move(result);
+    }
+  }
+  return status;
+}
+
+Status File::sync() {
+  return run_sync([this] { return sync_data(); });
+}
+
+// Linux reports a lost write once, to whichever sync of the open file sees it first. A sync that
+// returns 0 has therefore succeeded only if no earlier or concurrent one fails.
+Status File::run_sync(const std::function<Status()>& sync) {
+  const std::lock_guard lock(sync_mutex_);
+  TRY(get_sync_status());
+  if (const Status status = sync(); !status) {
+    sync_error_ = {EIO, status.error().to_string()};
+    has_sync_failed_ = true;
+  }
+  return get_sync_status();
+}
+
+Result<std::unique_ptr<File>> open_file(const std::filesystem::path& path, FileAccess access) {
+  const bool is_read_only = access == FileAccess::kReadOnly;
+  struct statx attributes{};
+  if (statx(AT_FDCWD, path.c_str(), 0,
+            STATX_TYPE | STATX_INO | STATX_BTIME | STATX_SIZE | STATX_DIOALIGN, &attributes) != 0) {
+    return make_file_error("open", path);
+  }
+  const bool is_device = S_ISBLK(attributes.stx_mode);
+  if (!is_device && !S_ISREG(attributes.stx_mode)) {
+    return make_error(EINVAL, path.string() + " is neither a regular file nor a block device");
+  }
+  // A killed process keeps its locks until its last asynchronous writes have completed.
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(1);
+  Result<FileDescriptor> result = open_and_lock(path, is_read_only, is_device);
+  while (!result && result.error().code == EBUSY && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+    result = open_and_lock(path, is_read_only, is_device);
+  }
+  FileDescriptor descriptor = TRY(std::move(result));
   const off_t size = lseek(descriptor.get(), 0, SEEK_END);
   if (size < 0) {
     return make_file_error("seek in", path);
-  }
-  void* mapping =
-      size == 0 ? nullptr : mmap(nullptr, size, PROT_NONE, MAP_SHARED, descriptor.get(), 0);
-  if (mapping == MAP_FAILED) {
-    return make_file_error("map", path);
   }
   const uint64_t birth_time_ns =
       attributes.stx_btime.tv_sec * 1'000'000'000 + attributes.stx_btime.tv_nsec;
   const FileId id = is_device ? FileId() : FileId{attributes.stx_ino, birth_time_ns};
   const FileKind kind = is_device ? FileKind::kRawDevice : get_regular_file_kind(descriptor.get());
-  int alignment = is_direct ? kBlockBytes : 1;
-  if (is_device && ioctl(descriptor.get(), BLKSSZGET, &alignment) != 0) {
-    return make_file_error("get the sector size of", path);
+  uint64_t alignment = 1;
+  if (is_device || access == FileAccess::kDirect) {
+    alignment = TRY(enable_direct_io(descriptor.get(), kind, attributes, path));
   }
   return std::make_unique<SystemFile>(path, std::move(descriptor), kind, id,
                                       makedev(attributes.stx_rdev_major, attributes.stx_rdev_minor),
-                                      alignment, std::span(static_cast<uint8_t*>(mapping), size));
+                                      alignment, size);
 }
 
 Status create_file(const std::filesystem::path& path, uint64_t size, Allocation allocation) {

@@ -3,8 +3,11 @@
 // The blocking file operations that the block server's storage relies on. Tests substitute a
 // file that loses unsynchronized writes.
 
+#include <array>
+#include <atomic>
 #include <filesystem>
 #include <functional>
+#include <mutex>
 
 #include "block/block_device.h"
 
@@ -20,6 +23,32 @@ struct FileId {
 
 enum class FileKind : uint8_t { kDiskFile, kMemoryFile, kRawDevice };
 
+struct alignas(kBlockBytes) AlignedBlock : std::array<uint8_t, kBlockBytes> {};
+
+// Uninitialized memory that direct I/O accepts.
+class AlignedBuffer {
+ public:
+  explicit AlignedBuffer(size_t size)
+      : blocks_(
+            std::make_unique_for_overwrite<AlignedBlock[]>(divide_rounding_up(size, kBlockBytes))),
+        size_(size) {}
+
+  AlignedBlock& get_block(size_t index) { return blocks_[index]; }
+  std::span<uint8_t> get_bytes() const {
+    return {reinterpret_cast<uint8_t*>(blocks_.get()), size_};
+  }
+
+ private:
+  std::unique_ptr<AlignedBlock[]> blocks_;
+  size_t size_;
+};
+
+struct RangeWrite {
+  uint64_t offset = 0;
+  ByteSpan data;
+  bool is_written = false;
+};
+
 // Decides whether and when a file may be changed. Thread-safe.
 class WriteGate {
  public:
@@ -27,7 +56,8 @@ class WriteGate {
   virtual Status run_write(const std::function<Status()>& write) = 0;
 };
 
-// Thread-safe. A concurrent read may see any part of a write.
+// Thread-safe. A concurrent read may see any part of a write. Concurrent writes must not share a
+// block, because a disk with larger sectors than 512 bytes needs a read-modify-write.
 class File {
  public:
   virtual ~File() = default;
@@ -43,37 +73,46 @@ class File {
   void set_write_gate(WriteGate* gate) { write_gate_ = gate; }
 
   virtual Status read(uint64_t offset, std::span<uint8_t> output) = 0;
-  // Returns false if the read would wait for the disk or fails.
-  virtual bool read_if_cached(uint64_t offset, std::span<uint8_t> output) = 0;
-  virtual Status write(uint64_t offset, ByteSpan data, Durability durability) = 0;
-  // Does nothing if the file cannot deallocate.
-  virtual Status discard(uint64_t offset, uint64_t length) = 0;
+  Status write(uint64_t offset, ByteSpan data, Durability durability);
+  // Attempts every one of these kVolatile writes, and sets is_written on those that succeed.
+  Status write_ranges(std::span<RangeWrite> writes);
+  // Returns false, and does nothing, if the file cannot deallocate.
+  virtual Result<bool> discard(uint64_t offset, uint64_t length) = 0;
   // Enlarges a regular file, sparsely. Fails with ENOSPC if the file stays smaller than `size`.
   virtual Status allocate_size(uint64_t /*size*/) { return make_error(ENOSPC); }
   // Makes get_size return the file's present size.
   virtual Status update_size() { return {}; }
 
-  // Makes the completed writes durable: all of them, or those to a range.
-  virtual Status sync() = 0;
-  virtual Status sync_range(uint64_t offset, uint64_t length) = 0;
-  // Writes a range's dirty pages, which shortens a later sync but promises no durability.
-  virtual Status write_back(uint64_t offset, uint64_t length) = 0;
-  // A hint, which affects only clean pages.
-  virtual void drop_cached_pages(uint64_t /*offset*/, uint64_t /*length*/) {}
+  // Makes the completed writes durable.
+  Status sync();
+  // Fails with EIO once a sync or a durable write has failed. So do all later ones.
+  Status get_sync_status() const {
+    return has_sync_failed_ ? Status(tl::unexpect, sync_error_) : Status();
+  }
 
  protected:
+  virtual Status write_data(uint64_t offset, ByteSpan data, Durability durability) = 0;
+  // May leave any of them unwritten, for write_data.
+  virtual void try_write_concurrently(std::span<RangeWrite> /*writes*/) {}
+  virtual Status sync_data() = 0;
+
   Status run_gated_write(const std::function<Status()>& write) {
     return write_gate_ != nullptr ? write_gate_->run_write(write) : write();
   }
 
  private:
+  Status run_sync(const std::function<Status()>& sync);
+
   WriteGate* write_gate_ = nullptr;
+  std::mutex sync_mutex_;
+  Error sync_error_;  // Constant once has_sync_failed_ is set.
+  std::atomic<bool> has_sync_failed_ = false;
 };
 
 enum class FileAccess : uint8_t {
   kReadOnly,   // Takes a shared flock.
-  kReadWrite,  // Takes an exclusive flock and disables readahead.
-  kDirect,     // As kReadWrite, with O_DIRECT.
+  kReadWrite,  // Takes an exclusive flock.
+  kDirect,     // As kReadWrite, with O_DIRECT unless the filesystem refuses it.
 };
 
 // Opens a regular file or a block device. Fails with EBUSY if its flock is held. A device is

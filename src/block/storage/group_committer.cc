@@ -33,9 +33,20 @@ uint64_t GroupCommitter::request_commit() {
   return commit_number;
 }
 
+void GroupCommitter::request_delayed_commit() {
+  if (has_delayed_request_) {
+    return;
+  }
+  const std::lock_guard lock(mutex_);
+  has_delayed_request_ = true;
+  if (is_idle_) {
+    request_arrived_.notify_one();
+  }
+}
+
 void GroupCommitter::call_after_commit(uint64_t commit_number, Callback callback) {
   std::unique_lock lock(mutex_);
-  if (status_ && !has_succeeded(commit_number)) {
+  if (commit_number > ended_number_) {
     (commit_number == next_commit_number_ ? next_callbacks_ : running_callbacks_)
         .push_back(std::move(callback));
     return;
@@ -53,29 +64,39 @@ Status GroupCommitter::run_commit() {
   return future.get();
 }
 
+bool GroupCommitter::wait_for_request(std::unique_lock<std::mutex>& lock) {
+  const auto is_urgent = [this] { return is_requested_ || is_stopping_; };
+  while (!request_arrived_.wait_for(lock, kMaxCommitDelay, is_urgent) && !has_delayed_request_) {
+    is_idle_ = true;
+    request_arrived_.wait(lock, [&] { return is_urgent() || has_delayed_request_; });
+    is_idle_ = false;
+  }
+  has_delayed_request_ = false;
+  return std::exchange(is_requested_, false) || !is_stopping_;
+}
+
 void GroupCommitter::run_commits() {
   prctl(PR_SET_NAME, "block-commit");
   prctl(PR_SET_TIMERSLACK, 1);  // The default of 50 us would lengthen every interval.
   std::vector<Callback> callbacks;
   while (true) {
     std::unique_lock lock(mutex_);
-    request_arrived_.wait(lock, [this] { return is_requested_ || is_stopping_; });
-    if (!std::exchange(is_requested_, false)) {
+    if (!wait_for_request(lock)) {
       return;
     }
     running_callbacks_.swap(next_callbacks_);
     const uint64_t commit_number = next_commit_number_++;
-    Status status = status_;
     lock.unlock();
 
     const auto start_time = std::chrono::steady_clock::now();
-    status = status.and_then(commit_);
+    const Status status = commit_();
     commit_counter.add();
     commit_time_counter.add((std::chrono::steady_clock::now() - start_time) /
                             std::chrono::microseconds(1));
 
     lock.lock();
     status_ = status;
+    ended_number_ = commit_number;
     if (status) {
       succeeded_number_ = commit_number;
     }

@@ -1,7 +1,8 @@
 #include "block/storage/log_file.h"
 
-#include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
+#include "block/storage/image_store.h"
 #include "block/storage/log_reader.h"
 
 namespace tandemfs {
@@ -12,20 +13,41 @@ std::filesystem::path get_log_path(const std::filesystem::path& image_path) {
   return (error ? image_path : target).string() + ".log";
 }
 
-Result<std::unique_ptr<File>> open_log_file(const File& image, FileAccess access) {
+Result<std::unique_ptr<File>> open_initialized_log(File& image, FileAccess access) {
   auto log = open_file(get_log_path(image.get_path()), access);
   if (!log && log.error().code == ENOENT) {
     return nullptr;
   }
+  if (log && !TRY(LogReader::open(**log, image))) {
+    return nullptr;
+  }
   return log;
+}
+
+Result<std::unique_ptr<File>> open_or_create_log_file(File& image, uint64_t log_bytes) {
+  if (image.get_kind() == FileKind::kRawDevice) {
+    return make_error(EINVAL, "the intent log needs an image file, not a device");
+  }
+  if (std::unique_ptr<File> log = TRY(open_initialized_log(image, FileAccess::kDirect))) {
+    return log;
+  }
+  const std::filesystem::path path = get_log_path(image.get_path());
+  TRY(remove_file(path));
+  const Status status = create_file(
+      path, round_down(std::max(log_bytes, kMinLogBytes), kBlockBytes), Allocation::kReserved);
+  if (!status && (status.error().code == ENOSPC || status.error().code == EDQUOT)) {
+    spdlog::warn("using group_sync until the next start: {}", status.error().to_string());
+    return nullptr;
+  }
+  TRY(status);
+  return open_file(path, FileAccess::kDirect);
 }
 
 Status check_log_present(File& image) {
   if (TRY(read_sector_struct<ImageStamp>(image, kImageStampOffset)).run_id == 0) {
     return {};
   }
-  const std::unique_ptr<File> log = TRY(open_log_file(image, FileAccess::kReadOnly));
-  if (log && TRY(LogReader::open(*log, image))) {
+  if (TRY(open_initialized_log(image, FileAccess::kReadOnly))) {
     return {};
   }
   return make_error(
@@ -35,12 +57,11 @@ Status check_log_present(File& image) {
 }
 
 Status recover_image(File& image) {
-  const std::unique_ptr<File> log = TRY(open_log_file(image, FileAccess::kReadWrite));
-  if (!log) {
-    return {};
+  constexpr uint64_t kRecoveryCacheBytes = 128 * kMebibyte;
+  if (const std::unique_ptr<File> log = TRY(open_initialized_log(image, FileAccess::kReadWrite))) {
+    TRY(TRY(ImageStore::create(image, log.get(), {.cache_bytes = kRecoveryCacheBytes}))->close());
   }
-  TRY(replay_log(*log, image));
-  return remove_file(log->get_path());
+  return remove_file(get_log_path(image.get_path()));
 }
 
 }  // namespace tandemfs

@@ -10,8 +10,12 @@ namespace tandemfs {
 // server runs and after one that did not stop cleanly.
 std::filesystem::path get_log_path(const std::filesystem::path& image_path);
 
-// Returns null if the image has no log.
-Result<std::unique_ptr<File>> open_log_file(const File& image, FileAccess access);
+// Returns null if the image has no log, or one without a header. Fails as LogReader::open does.
+Result<std::unique_ptr<File>> open_initialized_log(File& image, FileAccess access);
+
+// Opens the log of an unclean stop, whatever its size, or else creates one of about `log_bytes`.
+// Returns null if the filesystem has no space for it.
+Result<std::unique_ptr<File>> open_or_create_log_file(File& image, uint64_t log_bytes);
 
 // Fails with ENOENT if the stamp of `image`, which holds a volume, requires a log that is absent.
 Status check_log_present(File& image);

@@ -1,18 +1,66 @@
 #include "block/storage/log_reader.h"
 
-#include <spdlog/spdlog.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <boost/icl/interval_map.hpp>
 #include <boost/range/iterator_range.hpp>
-
-#include "base/counter.h"
-#include "block/storage/log_writer.h"
+#include <future>
+#include <map>
 
 namespace tandemfs {
 namespace {
 
-Counter replayed_record_counter("block.storage.replayed_records");
+// Reads groups at rising positions, with the disk working ahead of the caller.
+class GroupReader {
+ public:
+  explicit GroupReader(const LogReader& log) : log_(log) {}
+
+  // Returns no bytes unless a valid group starts at `position`. The next call invalidates them.
+  Result<ByteSpan> read_group(uint64_t position) {
+    chunks_.erase(chunks_.begin(), chunks_.lower_bound(round_down(position, kChunkBytes)));
+    ByteSpan bytes = TRY(read_chunk_from(position));
+    const auto header = *ByteReader(bytes).read_struct<LogGroupHeader>();
+    if (header.position != position || header.length < sizeof(LogGroupHeader) ||
+        header.length > kMaxLogGroupBytes) {
+      return ByteSpan();
+    }
+    if (bytes.size() < header.length) {
+      const ByteSpan next_bytes = TRY(read_chunk_from(position + bytes.size()));
+      joined_bytes_.assign(bytes.begin(), bytes.end());
+      append_bytes(joined_bytes_, next_bytes.first(header.length - bytes.size()));
+      bytes = joined_bytes_;
+    }
+    bytes = bytes.first(header.length);
+    return header.checksum == compute_group_checksum(log_.get_header(), bytes) ? bytes : ByteSpan();
+  }
+
+ private:
+  static constexpr uint64_t kChunkBytes = kMaxLogGroupBytes;
+  static constexpr uint64_t kReadAheadBytes = 4 * kChunkBytes;
+
+  Result<AlignedBuffer> read_chunk(uint64_t position) const {
+    AlignedBuffer buffer(kChunkBytes);
+    TRY(log_.read_ring(position, buffer.get_bytes()));
+    return buffer;
+  }
+
+  Result<ByteSpan> read_chunk_from(uint64_t position) {
+    const uint64_t begin = round_down(position, kChunkBytes);
+    for (uint64_t next = begin; next < begin + kReadAheadBytes; next += kChunkBytes) {
+      if (!chunks_.contains(next)) {
+        chunks_[next] = std::async(std::launch::async, &GroupReader::read_chunk, this, next);
+      }
+    }
+    return chunks_[begin].get().map([&](const AlignedBuffer& buffer) -> ByteSpan {
+      return buffer.get_bytes().subspan(position - begin);
+    });
+  }
+
+  const LogReader& log_;
+  std::map<uint64_t, std::shared_future<Result<AlignedBuffer>>> chunks_;  // By position.
+  Bytes joined_bytes_;
+};
 
 tl::unexpected<Error> make_mismatch_error(const File& log, const File& image) {
   return make_error(
@@ -54,7 +102,8 @@ Result<std::optional<LogReader>> LogReader::open(File& log, File& image) {
   auto header = std::bit_cast<LogHeader>(bytes);
   if (header.magic != kLogMagic || header.checksum != compute_header_checksum(header) ||
       header.version < kUnstampedLogVersion || header.version > kLogVersion ||
-      header.ring_bytes < kMaxLogGroupBytes || header.ring_bytes + kBlockBytes != log.get_size()) {
+      header.tail_position % kBlockBytes != 0 || header.ring_bytes < kMaxLogGroupBytes ||
+      header.ring_bytes + kBlockBytes != log.get_size()) {
     return make_error(EUCLEAN,
                       fmt::format("{} is not a valid intent log of version {} to {}",
                                   log.get_path().string(), kUnstampedLogVersion, kLogVersion));
@@ -68,22 +117,6 @@ Result<std::optional<LogReader>> LogReader::open(File& log, File& image) {
 
 Status LogReader::read_ring(uint64_t position, std::span<uint8_t> output) const {
   return transfer_ring_range(header_, position, output, std::bind_front(&File::read, log_));
-}
-
-Result<Bytes> LogReader::read_group(uint64_t position) const {
-  Bytes group(sizeof(LogGroupHeader));
-  TRY(read_ring(position, group));
-  const auto group_header = *ByteReader(group).read_struct<LogGroupHeader>();
-  if (group_header.position != position || group_header.length < sizeof(LogGroupHeader) ||
-      group_header.length > kMaxLogGroupBytes) {
-    return Bytes();
-  }
-  group.resize(group_header.length);
-  TRY(read_ring(position, group));
-  if (group_header.checksum != compute_group_checksum(header_, group)) {
-    group.clear();
-  }
-  return group;
 }
 
 Result<uint64_t> LogReader::visit_records(const RecordVisitor& visit) const {
@@ -124,12 +157,13 @@ Result<uint64_t> LogReader::visit_records(const RecordVisitor& visit) const {
 Result<uint64_t> LogReader::scan_records(const RawVisitor& visit) const {
   const auto stamp = TRY(read_sector_struct<ImageStamp>(*image_, kImageStampOffset));
   uint64_t position = header_.tail_position;
+  GroupReader group_reader(*this);
   while (true) {
-    const Bytes group = TRY(read_group(position));
+    const ByteSpan group = TRY(group_reader.read_group(position));
     if (group.empty()) {
       break;
     }
-    for (ByteReader reader(ByteSpan(group).subspan(sizeof(LogGroupHeader))); !reader.empty();) {
+    for (ByteReader reader(group.subspan(sizeof(LogGroupHeader))); !reader.empty();) {
       auto record = reader.read_struct<LogRecordHeader>();
       if (!record) {
         return make_corruption_error(position);
@@ -143,7 +177,8 @@ Result<uint64_t> LogReader::scan_records(const RawVisitor& visit) const {
       const bool is_revocation = (record->length & kRevocationFlag) != 0;
       record->length &= ~kRevocationFlag;
       const auto data = reader.read_bytes(is_revocation ? 0 : record->length);
-      if (!data || record->image_offset > header_.image_bytes ||
+      if (!data || (record->image_offset | record->length) % kSectorBytes != 0 ||
+          record->image_offset > header_.image_bytes ||
           record->length > header_.image_bytes - record->image_offset) {
         return make_corruption_error(position);
       }
@@ -153,7 +188,7 @@ Result<uint64_t> LogReader::scan_records(const RawVisitor& visit) const {
   }
   // A group is written only after its predecessor is durable, so a torn group has no successor.
   for (uint64_t distance = kBlockBytes; distance <= kMaxLogGroupBytes; distance += kBlockBytes) {
-    if (!TRY(read_group(position + distance)).empty()) {
+    if (!TRY(group_reader.read_group(position + distance)).empty()) {
       return make_corruption_error(position);
     }
   }
@@ -167,22 +202,6 @@ Result<uint64_t> LogReader::scan_records(const RawVisitor& visit) const {
 tl::unexpected<Error> LogReader::make_corruption_error(uint64_t position) const {
   return make_error(EUCLEAN, fmt::format("the intent log {} is corrupt at position {}",
                                          log_->get_path().string(), position));
-}
-
-Status replay_log(File& log, File& image) {
-  const std::optional<LogReader> reader = TRY(LogReader::open(log, image));
-  if (!reader) {
-    return {};
-  }
-  uint64_t record_count = 0;
-  const uint64_t head_position =
-      TRY(reader->visit_records([&](uint64_t image_offset, ByteSpan data, uint64_t) {
-        ++record_count;
-        return image.write(image_offset, data, Durability::kVolatile);
-      }));
-  spdlog::info("replayed {} writes from {}", record_count, log.get_path().string());
-  replayed_record_counter.add(record_count);
-  return TRY(LogWriter::resume(log, image, reader->get_header(), head_position))->detach_image();
 }
 
 }  // namespace tandemfs

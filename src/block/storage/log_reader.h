@@ -22,6 +22,13 @@ class LogReader {
   // image is an earlier or later copy. Returns the position at which the log ends.
   Result<uint64_t> visit_records(const RecordVisitor& visit) const;
 
+  // `data` is empty for a revocation.
+  using RawVisitor =
+      std::function<Status(const LogRecordHeader& record, ByteSpan data, uint64_t data_position)>;
+
+  // As visit_records, but in one pass: it visits every record, and may fail after some visits.
+  Result<uint64_t> scan_records(const RawVisitor& visit) const;
+
   const LogHeader& get_header() const { return header_; }
   Status read_ring(uint64_t position, std::span<uint8_t> output) const;
 
@@ -29,21 +36,11 @@ class LogReader {
   LogReader(File& log, File& image, const LogHeader& header)
       : log_(&log), image_(&image), header_(header) {}
 
-  // `data` is empty for a revocation.
-  using RawVisitor =
-      std::function<Status(const LogRecordHeader& record, ByteSpan data, uint64_t data_position)>;
-
-  Result<uint64_t> scan_records(const RawVisitor& visit) const;
-  // Returns no bytes unless a valid group starts at `position`.
-  Result<Bytes> read_group(uint64_t position) const;
   tl::unexpected<Error> make_corruption_error(uint64_t position) const;
 
   File* log_;
   File* image_;
   LogHeader header_;
 };
-
-// Makes `image` durable and complete by itself. Can be repeated after a crash.
-Status replay_log(File& log, File& image);
 
 }  // namespace tandemfs

@@ -9,6 +9,7 @@ namespace tandemfs {
 namespace {
 
 Counter logged_byte_counter("block.storage.logged_bytes");
+Counter full_buffer_counter("block.storage.full_buffer_waits");
 Counter full_log_counter("block.storage.full_log_waits");
 
 // The first write to a reserved block also needs two writes of the filesystem's metadata, which
@@ -40,11 +41,12 @@ Result<std::unique_ptr<LogWriter>> LogWriter::create(File& log, File& image, boo
 
 Result<std::unique_ptr<LogWriter>> LogWriter::resume(File& log, File& image,
                                                      const LogHeader& header,
-                                                     uint64_t head_position) {
+                                                     uint64_t head_position, bool pads_first_lap) {
   TRY(log.sync());  // A killed process may have written its last group without the flush.
-  std::unique_ptr<LogWriter> writer(new LogWriter(log, image, header, /*pads_first_lap=*/false));
+  std::unique_ptr<LogWriter> writer(new LogWriter(log, image, header, pads_first_lap));
   writer->head_position_ = head_position;
-  writer->durable_tail_position_ = header.tail_position;
+  writer->open_position_ = head_position;
+  writer->tail_position_ = header.tail_position;
   writer->stamp_ = TRY(read_sector_struct<ImageStamp>(image, kImageStampOffset));
   TRY(writer->attach_image());
   return writer;
@@ -66,24 +68,29 @@ Status LogWriter::detach_image() {
 
 // The two files match after a crash at any step.
 Status LogWriter::change_run_id(uint64_t run_id) {
-  TRY(image_.sync());
-  TRY(write_stamp());
+  TRY(stamp_and_sync_image());
   header_.run_ids = {stamp_.run_id, run_id};
   TRY(write_header());
   stamp_.run_id = run_id;
-  TRY(write_stamp());
+  TRY(stamp_and_sync_image());
   header_.run_ids = {run_id, run_id};
   return write_header();
 }
 
-std::optional<uint64_t> LogWriter::try_append(std::span<const Record> records) {
+bool LogWriter::try_append(std::span<const Record> records) {
   uint64_t record_bytes = 0;
   for (const Record& record : records) {
     record_bytes += sizeof(LogRecordHeader) + record.data.size();
   }
   const std::lock_guard lock(buffer_mutex_);
-  if (open_bytes_ + record_bytes > kMaxLogGroupBytes) {
-    return std::nullopt;
+  const uint64_t group_bytes = open_bytes_ + record_bytes;
+  if (group_bytes > kMaxLogGroupBytes) {
+    full_buffer_counter.add();
+    return false;
+  }
+  if (open_position_ + group_bytes > tail_position_ + ring_.ring_bytes) {
+    full_log_counter.add();
+    return false;
   }
   uint8_t* output = open_buffer_->data() + open_bytes_;
   for (const Record& record : records) {
@@ -91,42 +98,33 @@ std::optional<uint64_t> LogWriter::try_append(std::span<const Record> records) {
     output = copy_bytes(get_struct_bytes(LogRecordHeader{record.image_offset, length}), output);
     output = copy_bytes(record.data, output);
   }
-  return open_bytes_ += record_bytes;
+  open_bytes_.store(group_bytes, std::memory_order_relaxed);
+  return true;
 }
 
 Status LogWriter::commit() {
   LogGroupHeader header{.position = head_position_};
   {
     const std::lock_guard lock(buffer_mutex_);
-    header.length = std::exchange(open_bytes_, sizeof(LogGroupHeader));
+    header.length = open_bytes_.exchange(sizeof(LogGroupHeader));
+    if (header.length == sizeof(LogGroupHeader)) {
+      return {};
+    }
     open_buffer_.swap(committing_buffer_);
-  }
-  if (header.length == sizeof(LogGroupHeader)) {
-    return {};
+    open_position_ += round_up(header.length, kBlockBytes);
   }
   const std::span group(committing_buffer_->data(), round_up(header.length, kBlockBytes));
   copy_bytes(get_struct_bytes(header), group.data());
   header.checksum = compute_group_checksum(ring_, group.first(header.length));
   copy_bytes(get_struct_bytes(header), group.data());
 
-  const uint64_t end_position = header.position + group.size();
-  {
-    std::unique_lock lock(space_mutex_);
-    while (end_position - durable_tail_position_ > ring_.ring_bytes) {
-      if (are_space_waits_cancelled_) {
-        return make_error(EIO, "the intent log is full and checkpoints have stopped");
-      }
-      full_log_counter.add();
-      space_changed_.wait(lock);
-    }
-  }
   const ByteSpan padded_group(group.data(), pad_in_first_lap(header.position, group.size()));
   TRY(transfer_ring_range(ring_, header.position, padded_group,
                           [this](uint64_t offset, ByteSpan part) {
                             return log_.write(offset, part, Durability::kDurable);
                           }));
   logged_byte_counter.add(group.size());
-  head_position_ = end_position;
+  head_position_ = header.position + group.size();
   return {};
 }
 
@@ -142,34 +140,41 @@ uint64_t LogWriter::pad_in_first_lap(uint64_t position, uint64_t group_bytes) {
 
 Status LogWriter::write_stamp() {
   stamp_.head_position = head_position_;
-  ++stamp_.sync_count;
-  return write_sector_struct(image_, kImageStampOffset, stamp_, Durability::kDurable);
+  return write_sector_struct(image_, kImageStampOffset, stamp_, Durability::kVolatile);
 }
 
-Result<LogWriter::Record> LogWriter::sync_image() {
+Status LogWriter::stamp_head_position() {
   const std::lock_guard lock(header_mutex_);
-  TRY(write_stamp());
-  return Record{.image_offset = stamp_.sync_count, .flagged_length = kSyncCountFlag};
+  return write_stamp();
 }
 
-Status LogWriter::advance_tail(uint64_t position) {
-  {
-    const std::lock_guard lock(header_mutex_);
-    stamp_.tail_position = position;
-    TRY(write_stamp());
-    header_.tail_position = position;
-    TRY(write_header());
-  }
-  const std::lock_guard lock(space_mutex_);
-  durable_tail_position_ = position;
-  space_changed_.notify_one();
+// The log refers to a sync count only after the sync, so the stamp may be durable before the data.
+Status LogWriter::stamp_and_sync_image() {
+  started_sync_count_ = ++stamp_.sync_count;
+  TRY(write_stamp());
+  TRY(image_.sync());
+  completed_sync_count_ = stamp_.sync_count;
   return {};
 }
 
-void LogWriter::cancel_space_waits() {
-  const std::lock_guard lock(space_mutex_);
-  are_space_waits_cancelled_ = true;
-  space_changed_.notify_one();
+// Concurrent callers share a sync that starts after their calls.
+Result<LogWriter::Record> LogWriter::sync_image() {
+  const uint64_t earlier_sync_count = started_sync_count_;
+  const std::lock_guard lock(header_mutex_);
+  if (completed_sync_count_ <= earlier_sync_count) {
+    TRY(stamp_and_sync_image());
+  }
+  return Record{.image_offset = completed_sync_count_, .flagged_length = kSyncCountFlag};
+}
+
+Status LogWriter::advance_tail(uint64_t position) {
+  const std::lock_guard lock(header_mutex_);
+  stamp_.tail_position = position;
+  TRY(stamp_and_sync_image());
+  header_.tail_position = position;
+  TRY(write_header());
+  tail_position_ = position;
+  return {};
 }
 
 Status LogWriter::write_header() {

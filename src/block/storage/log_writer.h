@@ -3,7 +3,6 @@
 // Appends to the intent log. Records collect in one buffer while the previous group is written
 // from the other.
 
-#include <condition_variable>
 #include <mutex>
 
 #include "block/adaptive_mutex.h"
@@ -26,28 +25,30 @@ class LogWriter {
 
   // Continues a log that a LogReader has verified up to `head_position`.
   static Result<std::unique_ptr<LogWriter>> resume(File& log, File& image, const LogHeader& header,
-                                                   uint64_t head_position);
+                                                   uint64_t head_position, bool pads_first_lap);
 
-  // Buffers all of `records` and returns the size of the next group, or buffers none and returns
-  // nullopt if that group is full.
-  std::optional<uint64_t> try_append(std::span<const Record> records);
+  // Buffers all of `records`, or none and returns false if the next group or the ring is full.
+  bool try_append(std::span<const Record> records);
 
-  // Makes the appended records durable. Blocks while the ring is full.
+  // Makes the appended records durable.
   Status commit();
 
-  // Stamps the synced image, and returns the record which makes the log depend on that stamp.
+  // Syncs the image, and returns the record which makes the log depend on that sync.
   Result<Record> sync_image();
 
-  // Stamps the synced image, and durably releases the ring before `position`, a former head
+  // Call it before a write-back, after which an earlier copy of the log no longer fits the image.
+  Status stamp_head_position();
+
+  // Syncs the image, and durably releases the ring before `position`, a former head
   // position.
   Status advance_tail(uint64_t position);
 
   // Syncs the image, which holds every logged write, and marks it as complete without the log.
   Status detach_image();
 
-  // Fails a commit that waits, or would wait, for space in the ring.
-  void cancel_space_waits();
-
+  Status get_sync_status() const { return log_.get_sync_status(); }
+  uint64_t get_buffered_bytes() const { return open_bytes_; }
+  uint64_t get_tail_position() const { return tail_position_; }
   uint64_t get_ring_bytes() const { return ring_.ring_bytes; }
   // The end of the durable groups.
   uint64_t get_head_position() const { return head_position_; }
@@ -65,27 +66,27 @@ class LogWriter {
   Status change_run_id(uint64_t run_id);
   Status write_header();
   Status write_stamp();
+  Status stamp_and_sync_image();
 
   File& log_;
   File& image_;
   const LogHeader ring_;  // For the fields that never change.
   const bool pads_first_lap_;
   std::atomic<uint64_t> head_position_ = 0;
+  std::atomic<uint64_t> tail_position_ = 0;
   uint64_t padded_end_position_ = 0;
   std::unique_ptr<GroupBuffer> committing_buffer_ = std::make_unique<GroupBuffer>();
 
-  AdaptiveMutex buffer_mutex_;  // Guards the next two members.
+  AdaptiveMutex buffer_mutex_;  // Guards the changes of the next three members.
   std::unique_ptr<GroupBuffer> open_buffer_ = std::make_unique<GroupBuffer>();
-  uint64_t open_bytes_ = sizeof(LogGroupHeader);
+  std::atomic<uint64_t> open_bytes_ = sizeof(LogGroupHeader);
+  uint64_t open_position_ = 0;
 
-  std::mutex header_mutex_;  // Guards the next two members, also while they are written.
+  std::mutex header_mutex_;  // Guards the next three members, also while they are written.
   LogHeader header_;
   ImageStamp stamp_;
-
-  std::mutex space_mutex_;  // Guards the next two members.
-  uint64_t durable_tail_position_ = 0;
-  bool are_space_waits_cancelled_ = false;
-  std::condition_variable space_changed_;
+  uint64_t completed_sync_count_ = 0;
+  std::atomic<uint64_t> started_sync_count_ = 0;  // Equals stamp_.sync_count.
 };
 
 }  // namespace tandemfs

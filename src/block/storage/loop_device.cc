@@ -57,24 +57,17 @@ Task<Result<Bytes>> LoopDevice::read(uint64_t offset, uint64_t length) {
 }
 
 Task<Status> LoopDevice::write_streamed(uint64_t offset, ByteSpan data) {
-  CO_TRY(store_.check_writable(offset, data.size()));
   // The job reads the caller's data. Only the server's stop cancels this coroutine, and then waits.
   const auto completion = std::make_shared<std::promise<void>>();
   const struct JobGuard {
     std::future<void> completion;
     ~JobGuard() { completion.wait(); }
   } guard{completion->get_future()};
-  const auto sync_record = std::make_shared<LogWriter::Record>();
-  CO_TRY(co_await run_on_pool(
-      stream_workers_, [&store = store_, offset, data, completion, sync_record] {
-        Status status =
-            store.write_streamed(offset, data).map([&](auto record) { *sync_record = record; });
-        completion->set_value();
-        return status;
-      }));
-  while (!store_.try_revoke_records(offset, data.size(), *sync_record)) {
-    CO_TRY(co_await flush());
-  }
+  CO_TRY(co_await run_on_pool(stream_workers_, [&store = store_, offset, data, completion] {
+    Status status = store.write_streamed(offset, data);
+    completion->set_value();
+    return status;
+  }));
   co_return co_await flush();
 }
 
@@ -82,7 +75,7 @@ Task<Status> LoopDevice::write(uint64_t offset, ByteSpan data, Durability durabi
   if (durability == Durability::kVolatile) {
     return write_buffered(offset, data);
   }
-  if (durability == Durability::kStreamed && store_.get_mode() == DurabilityMode::kIntentLog) {
+  if (durability == Durability::kStreamed) {
     return write_streamed(offset, data);
   }
   return write_durably_by(offset, data, Instant::min());
@@ -90,11 +83,6 @@ Task<Status> LoopDevice::write(uint64_t offset, ByteSpan data, Durability durabi
 
 Task<Status> LoopDevice::write_durably_by(uint64_t offset, ByteSpan data, Instant due_time) {
   CO_TRY(co_await write_buffered(offset, data));
-  if (store_.get_mode() == DurabilityMode::kWriteThrough) {
-    co_return co_await run_on_worker([&store = store_, offset, length = data.size()] {
-      return store.sync_range(offset, length);
-    });
-  }
   const uint64_t commit_number = request_commit();
   if (get_time() < due_time) {
     co_await sleep_until(due_time);
@@ -106,37 +94,35 @@ Task<Status> LoopDevice::write_durably_by(uint64_t offset, ByteSpan data, Instan
   co_return co_await wait_for_commit(commit_number);
 }
 
-bool LoopDevice::is_block_cached(uint64_t boundary) {
-  const uint64_t block_end = round_up(boundary, kBlockBytes);
-  uint64_t& entry = partial_blocks_[block_end / kBlockBytes % partial_blocks_.size()];
-  if (entry != block_end && store_.is_cached(boundary - 1)) {
-    entry = block_end;
+Task<Status> LoopDevice::write_buffered(uint64_t offset, ByteSpan data) {
+  size_t done = 0;
+  if (served_ticket_count_ == issued_ticket_count_) {
+    done = CO_TRY(store_.write_some(offset, data));
   }
-  return entry == block_end;
+  if (done == data.size()) {
+    co_return Status();
+  }
+  // Only the server's stop cancels a write, so every ticket is served.
+  for (const uint64_t ticket = issued_ticket_count_++; ticket != served_ticket_count_;) {
+    co_await ticket_waiters_.wait();
+  }
+  const Status status = co_await write_as_space_allows(offset + done, data.subspan(done));
+  ++served_ticket_count_;
+  ticket_waiters_.notify_all();
+  co_return status;
 }
 
-Task<Status> LoopDevice::write_buffered(uint64_t offset, ByteSpan data) {
-  CO_TRY(store_.check_writable(offset, data.size()));
-  // To write part of an uncached block, the kernel would read it on this thread, and with the
-  // inode locked against all other writers.
-  for (const uint64_t boundary : {offset, offset + data.size()}) {
-    if (boundary % kBlockBytes != 0 && !is_block_cached(boundary)) {
-      CO_TRY(co_await read(boundary - kSectorBytes, kSectorBytes));
-    }
-  }
-  for (size_t done = 0; true;) {
-    // Waiters retry in FIFO order after each commit, and only until one finds the group full.
-    const uint64_t commit_number = store_.get_committer().get_next_commit_number();
-    if (commit_number != full_commit_number_) {
-      const size_t byte_count = CO_TRY(store_.write_some(offset + done, data.subspan(done)));
-      done += byte_count;
-      if (done == data.size()) {
-        co_return Status();
-      }
-      full_commit_number_ = commit_number;
-    }
+Task<Status> LoopDevice::write_as_space_allows(uint64_t offset, ByteSpan data) {
+  size_t done = CO_TRY(store_.write_some(offset, data));
+  while (done < data.size()) {
     CO_TRY(co_await flush());
+    const size_t length = CO_TRY(store_.write_some(offset + done, data.subspan(done)));
+    if (length == 0) {
+      co_await sleep_for(kSpacePollInterval);
+    }
+    done += length;
   }
+  co_return Status();
 }
 
 Task<Status> LoopDevice::flush() { co_return co_await wait_for_commit(request_commit()); }

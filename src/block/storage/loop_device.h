@@ -7,9 +7,9 @@
 
 namespace tandemfs {
 
-// One event loop's BlockDevice over a shared ImageStore. Writes and cached reads run on the loop,
-// other reads and discards on `workers`, and streamed writes on `stream_workers`. The loop must
-// outlive the store and the workers' jobs.
+// One event loop's BlockDevice over a shared ImageStore. Writes and cached reads copy memory on the
+// loop, other reads and discards on `workers`, and streamed writes on `stream_workers`. The loop
+// must outlive the store and the workers' jobs.
 class LoopDevice final : public BlockDevice {
  public:
   LoopDevice(EventLoop& loop, ImageStore& store, boost::asio::thread_pool& workers,
@@ -39,8 +39,7 @@ class LoopDevice final : public BlockDevice {
   }
   Task<Status> write_streamed(uint64_t offset, ByteSpan data);
   Task<Status> write_buffered(uint64_t offset, ByteSpan data);
-  // Whether writing a part of the block that ends at or after `boundary` needs no disk read.
-  bool is_block_cached(uint64_t boundary);
+  Task<Status> write_as_space_allows(uint64_t offset, ByteSpan data);
   uint64_t request_commit();
   Task<Status> wait_for_commit(uint64_t commit_number);
 
@@ -52,10 +51,11 @@ class LoopDevice final : public BlockDevice {
   // The commit that this loop last began to wait for. All its waiters share one wakeup.
   std::shared_ptr<Completion> commit_completion_;
   uint64_t awaited_commit_number_ = 0;
-  uint64_t full_commit_number_ = 0;  // The latest commit whose group this loop found full.
-  // A direct-mapped set of the end offsets of blocks that this loop has partly written. A journal
-  // record starts in the block in which its predecessor ended.
-  std::array<uint64_t, 251> partial_blocks_{};
+  // The writes that have found the cache or the log full, or such a write ahead of them, take
+  // turns.
+  uint64_t issued_ticket_count_ = 0;
+  uint64_t served_ticket_count_ = 0;
+  WaitQueue ticket_waiters_;
 };
 
 }  // namespace tandemfs

@@ -87,7 +87,7 @@ TEST_F(ImageStampTest, PowerLossAtAnyRequestLeavesAMatchingPair) {
   start_log();
   log_value(1);
   run_checkpoint(1);
-  EXPECT_EQ(crash_count, 9);
+  EXPECT_EQ(crash_count, 11);
 }
 
 TEST_F(ImageStampTest, CopyFromBeforeAWriteThatBypassedTheLogIsRefused) {

@@ -16,6 +16,7 @@ namespace tandemfs {
 namespace {
 
 constexpr uint64_t kImageBytes = 8 * kMebibyte;
+constexpr uint64_t kSmallCacheBytes = 4 * kMebibyte;
 constexpr uint64_t kDataOffset = kReservedAreaEnd;
 constexpr uint64_t kFirstSector = kDataOffset / kSectorBytes;
 constexpr uint64_t kSectorCount = kImageBytes / kSectorBytes;
@@ -26,12 +27,25 @@ Bytes create_sector(uint64_t index, uint64_t version) {
   return sector;
 }
 
+bool wait_until(const std::function<bool()>& condition) {
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::minutes(1);
+  while (std::chrono::steady_clock::now() < deadline) {
+    if (condition()) {
+      return true;
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  return false;
+}
+
 class ImageStoreTest : public testing::Test {
  protected:
   ImageStoreTest() { spdlog::set_level(spdlog::level::warn); }
 
   void open_store(DurabilityMode mode = DurabilityMode::kIntentLog) {
-    store = require_value(ImageStore::create(image, &log, {.mode = mode}));
+    store =
+        require_value(ImageStore::create(image, mode == DurabilityMode::kIntentLog ? &log : nullptr,
+                                         {.cache_bytes = kSmallCacheBytes}));
   }
 
   Status commit() { return store->get_committer().run_commit(); }
@@ -45,19 +59,12 @@ class ImageStoreTest : public testing::Test {
     return {};
   }
 
-  Status write_streamed(uint64_t offset, ByteSpan data) {
-    const auto sync_record = TRY(store->write_streamed(offset, data));
-    while (!store->try_revoke_records(offset, data.size(), sync_record)) {
-      TRY(commit());
-    }
-    return {};
-  }
-
-  static Result<Bytes> recover(Bytes image_content, Bytes log_content) {
+  static Result<Bytes> recover(Bytes image_content, Bytes log_content,
+                               uint64_t cache_bytes = kMinCacheBytes) {
     LossyDisk new_disk;
     LossyFile new_image(new_disk, "image", std::move(image_content));
     LossyFile new_log(new_disk, "log", std::move(log_content));
-    TRY(replay_log(new_log, new_image));
+    TRY(replay_log(new_log, new_image, cache_bytes));
     Random unused(0);
     return new_image.create_crash_content(unused, 0);
   }
@@ -65,7 +72,8 @@ class ImageStoreTest : public testing::Test {
   // The image after a power loss and a replay. The disk's mutex must be locked.
   Result<Bytes> recover_from_crash(double survival_probability) {
     return recover(image.create_crash_content(crash_random, survival_probability),
-                   log.create_crash_content(crash_random, survival_probability));
+                   log.create_crash_content(crash_random, survival_probability),
+                   crash_random.draw_chance(0.5) ? kMinCacheBytes : kMebibyte);
   }
 
   Bytes recover_without_unsynced_writes() {
@@ -75,8 +83,9 @@ class ImageStoreTest : public testing::Test {
 
   bool is_visible_content_durable() {
     const Bytes content = recover_without_unsynced_writes();
-    return std::ranges::equal(ByteSpan(content).subspan(kDataOffset),
-                              ByteSpan(image.get_visible_content()).subspan(kDataOffset));
+    Bytes visible(kImageBytes - kDataOffset);
+    require_value(store->read(kDataOffset, visible));
+    return std::ranges::equal(ByteSpan(content).subspan(kDataOffset), visible);
   }
 
   void set_request_hook(decltype(LossyDisk::on_request) hook) {
@@ -126,9 +135,8 @@ class CrashTest : public ImageStoreTest, public testing::WithParamInterface<Dura
       append_bytes(data, create_sector(index, versions[index]));
     }
     const uint64_t offset = first * kSectorBytes;
-    const bool is_streamed = store->get_mode() == DurabilityMode::kIntentLog &&
-                             offset >= kExtentBytes && random.draw_chance(0.1);
-    require_value(is_streamed ? write_streamed(offset, data) : write(offset, data));
+    const bool is_streamed = random.draw_chance(0.1);
+    require_value(is_streamed ? store->write_streamed(offset, data) : write(offset, data));
   }
 
   std::vector<uint64_t> versions = std::vector<uint64_t>(kSectorCount);
@@ -169,16 +177,55 @@ TEST_P(CrashTest, FailedCommitIsNeverFollowedBySuccess) {
   fail_next_sync_of(GetParam() == DurabilityMode::kIntentLog ? log : image);
   EXPECT_FALSE(commit());
   EXPECT_FALSE(commit());
-  EXPECT_FALSE(store->sync());
+  EXPECT_FALSE(store->close());
   EXPECT_FALSE(write(kDataOffset, block));
   EXPECT_FALSE(store->read(kDataOffset, block));
+}
+
+TEST_P(CrashTest, PlainWriteIsCommittedWithoutAFlush) {
+  open_store(GetParam());
+  const uint64_t commit_number = store->get_committer().get_next_commit_number();
+  ASSERT_TRUE(write(kDataOffset, Bytes(kSectorBytes, 1)));
+  ASSERT_TRUE(wait_until([&] { return store->get_committer().has_succeeded(commit_number); }));
+  EXPECT_TRUE(is_visible_content_durable());
+}
+
+TEST_P(CrashTest, WritesResumeWhenTheFilesystemHasSpaceAgain) {
+  open_store(GetParam());
+  image.set_allocated_bytes(kDataOffset);
+  const Bytes data(kImageBytes - kDataOffset, 1);
+  EXPECT_EQ(get_error_code(write(kDataOffset, data)), ENOSPC);
+  image.set_allocated_bytes(kImageBytes);
+  ASSERT_TRUE(wait_until([&] { return write(kDataOffset, data).has_value(); }));
+  ASSERT_TRUE(commit());
+  EXPECT_TRUE(is_visible_content_durable());
+}
+
+TEST_P(CrashTest, RewriteDoesNotWaitForTheSyncOfItsSectors) {
+  open_store(GetParam());
+  std::atomic<bool> is_syncing = false;
+  std::atomic<bool> is_rewritten = false;
+  set_request_hook([&](const File&, bool is_sync) {
+    if (is_sync) {
+      is_syncing = true;
+      EXPECT_TRUE(wait_until([&] { return is_rewritten.load(); }));
+    }
+    return Status();
+  });
+  const Bytes sector(kSectorBytes, 1);
+  EXPECT_TRUE(write(kDataOffset, sector));
+  store->get_committer().request_commit();
+  EXPECT_TRUE(wait_until([&] { return is_syncing.load(); }));
+  EXPECT_EQ(store->write_some(kDataOffset, sector), sector.size());
+  is_rewritten = true;
+  store.reset();
 }
 
 INSTANTIATE_TEST_SUITE_P(Modes, CrashTest,
                          testing::Values(DurabilityMode::kIntentLog, DurabilityMode::kGroupSync));
 
 TEST_F(ImageStoreTest, FailedCheckpointKeepsCommittedWritesInTheLog) {
-  open_store();
+  store = require_value(ImageStore::create(image, &log));
   fail_next_sync_of(image);
   uint8_t value = 1;
   const auto get_offset = [](uint64_t index) { return (1 + index % 7) * kMebibyte; };
@@ -211,9 +258,9 @@ TEST_F(ImageStoreTest, StreamedWriteRevokesOnlyEarlierRecordsOfItsRange) {
   open_store();
   const uint64_t logged_bytes = get_counter("block.storage.logged_bytes");
   require_value(write(kMebibyte, Bytes(3 * kBlockBytes, 1)));
-  require_value(write_streamed(kMebibyte + kBlockBytes, Bytes(kBlockBytes, 2)));
+  require_value(store->write_streamed(kMebibyte + kBlockBytes, Bytes(kBlockBytes, 2)));
   require_value(write(kMebibyte + kBlockBytes, Bytes(kSectorBytes, 3)));
-  require_value(write_streamed(2 * kMebibyte, Bytes(kMebibyte, 4)));
+  require_value(store->write_streamed(2 * kMebibyte, Bytes(kMebibyte, 4)));
   require_value(commit());
   EXPECT_TRUE(is_visible_content_durable());
   EXPECT_LT(get_counter("block.storage.logged_bytes") - logged_bytes, 8 * kBlockBytes);
@@ -238,6 +285,23 @@ TEST_F(ImageStoreTest, ZerosWrittenAfterADiscardAreDurable) {
   ASSERT_TRUE(write(kDataOffset, Bytes(kBlockBytes, 0)));
   ASSERT_TRUE(commit());
   EXPECT_EQ(recover_without_unsynced_writes()[kDataOffset], 0);
+}
+
+TEST_F(ImageStoreTest, OldLogIsRefusedAsSoonAsACheckpointHasWrittenLaterData) {
+  open_store();
+  const Bytes old_log = log.get_visible_content();
+  std::atomic<int> error_code = -1;
+  set_request_hook([&](const File&, bool) {
+    if (error_code == -1 && image.get_visible_content()[kDataOffset] == 1) {
+      error_code = get_error_code(recover(image.get_visible_content(), old_log));
+    }
+    return Status();
+  });
+  EXPECT_TRUE(write(kDataOffset, Bytes(kSectorBytes, 1)) && commit());
+  EXPECT_TRUE(write(kMebibyte, Bytes(kSmallCacheBytes, 2)));
+  EXPECT_TRUE(wait_until([&] { return error_code != -1; }));
+  EXPECT_EQ(error_code, EXDEV);
+  store.reset();
 }
 
 TEST_F(ImageStoreTest, CorruptionBeforeTheEndOfTheLogIsDetected) {
@@ -282,7 +346,7 @@ TEST(GroupCommitterTest, CallbackReportsItsOwnCommitWheneverItIsAdded) {
   EXPECT_EQ(second_error.wait_for(Duration::zero()), std::future_status::timeout);
   commit_allowed.release();
   EXPECT_EQ(second_error.get(), EIO);
-  EXPECT_EQ(get_error_future(committer.request_commit()).get(), EIO);
+  EXPECT_EQ(get_error_future(second_number).get(), EIO);
   EXPECT_EQ(get_error_future(first_number).get(), 0);
   EXPECT_TRUE(committer.has_succeeded(first_number));
   EXPECT_FALSE(committer.has_succeeded(second_number));
@@ -308,23 +372,41 @@ TEST_F(ImageStoreTest, WriteWithADueTimeStillWaitsForItsCommit) {
   store.reset();
 }
 
-TEST(SyncGuardTest, SyncFailsIfAConcurrentOneConsumedTheError) {
-  SyncGuard guard;
-  std::promise<void> first_started;
-  std::promise<void> second_ran;
-  const std::jthread first([&] {
-    EXPECT_FALSE(guard.run_sync([&] {
-      first_started.set_value();
-      second_ran.get_future().wait();
-      std::this_thread::sleep_for(std::chrono::milliseconds(50));
-      return Status(make_error(EIO));
-    }));
-  });
-  first_started.get_future().wait();
-  EXPECT_FALSE(guard.run_sync([&] {
-    second_ran.set_value();
-    return Status();
-  }));
+TEST_F(ImageStoreTest, SyncFailsIfAConcurrentDurableWriteConsumedTheError) {
+  std::future<Status> sync_status;
+  disk.on_request = [&, is_first = true](const File&, bool) mutable -> Status {
+    if (!std::exchange(is_first, false)) {
+      return {};
+    }
+    sync_status = std::async(std::launch::async, [this] { return image.sync(); });
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    return make_error(EIO);
+  };
+  EXPECT_FALSE(image.write(0, Bytes(kSectorBytes), Durability::kDurable));
+  EXPECT_FALSE(sync_status.get());
+}
+
+TEST_F(ImageStoreTest, FullFilesystemFailsWritesButAllowsARestartAndLosesNothing) {
+  open_store();
+  image.set_allocated_bytes(kDataOffset);
+  Bytes block(kBlockBytes, 1);
+  uint64_t end_offset = kDataOffset;
+  Status status;
+  while ((status = write(end_offset, block))) {
+    end_offset += kBlockBytes;
+  }
+  EXPECT_EQ(get_error_code(status), ENOSPC);
+  EXPECT_EQ(get_error_code(store->close()), ENOSPC);
+  store.reset();
+
+  open_store();
+  Bytes data(end_offset - kDataOffset);
+  ASSERT_TRUE(store->read(kDataOffset, data));
+  EXPECT_TRUE(data == Bytes(data.size(), 1));
+  image.set_allocated_bytes(kImageBytes);
+  ASSERT_TRUE(store->close());
+  EXPECT_TRUE(std::ranges::equal(
+      data, ByteSpan(image.get_visible_content()).subspan(kDataOffset, data.size())));
 }
 
 }  // namespace

@@ -16,6 +16,7 @@ struct LossyDisk {
   std::mutex mutex;
   // Called with `mutex` locked when a write or sync is in progress. An error fails it.
   std::function<Status(const File& file, bool is_sync)> on_request;
+  std::function<void()> after_read;  // Called with `mutex` unlocked.
 };
 
 class LossyFile final : public File {
@@ -34,6 +35,8 @@ class LossyFile final : public File {
     return content;
   }
   const Bytes& get_visible_content() const { return visible_; }
+  // Writes beyond this offset fail as on a full filesystem.
+  void set_allocated_bytes(uint64_t byte_count) { allocated_bytes_ = byte_count; }
   // A durable write by another host. Lock the disk's mutex first.
   void overwrite(uint64_t offset, ByteSpan data) {
     std::ranges::copy(data, &visible_[offset]);
@@ -47,33 +50,38 @@ class LossyFile final : public File {
   uint64_t get_size() const override { return visible_.size(); }
 
   Status read(uint64_t offset, std::span<uint8_t> output) override {
-    const std::lock_guard lock(disk_.mutex);
+    std::unique_lock lock(disk_.mutex);
     std::copy_n(&visible_[offset], output.size(), output.data());
+    lock.unlock();
+    if (disk_.after_read) {
+      disk_.after_read();
+    }
     return {};
   }
-  bool read_if_cached(uint64_t offset, std::span<uint8_t> output) override {
-    return read(offset, output).has_value();
+  Result<bool> discard(uint64_t offset, uint64_t length) override {
+    return write(offset, Bytes(length), Durability::kVolatile).map([] { return true; });
   }
 
-  Status write(uint64_t offset, ByteSpan data, Durability durability) override {
+ protected:
+  Status write_data(uint64_t offset, ByteSpan data, Durability durability) override {
     const std::lock_guard lock(disk_.mutex);
+    if (offset + data.size() > allocated_bytes_) {
+      return make_error(ENOSPC);
+    }
+    if (durability == Durability::kVolatile) {
+      TRY(notify(false));
+    }
     std::ranges::copy(data, &visible_[offset]);
     for (uint64_t done = 0; done < data.size(); done += kSectorBytes) {
       std::copy_n(&data[done], kSectorBytes,
                   unsynced_sectors_[offset + done].emplace_back().data());
     }
-    return durability == Durability::kDurable ? make_durable(offset, data.size()) : notify(false);
+    return durability == Durability::kVolatile ? Status() : make_durable(offset, data.size());
   }
-  Status discard(uint64_t offset, uint64_t length) override {
-    return write(offset, Bytes(length), Durability::kVolatile);
-  }
-
-  Status sync() override { return sync_range(0, get_size()); }
-  Status sync_range(uint64_t offset, uint64_t length) override {
+  Status sync_data() override {
     const std::lock_guard lock(disk_.mutex);
-    return make_durable(offset, length);
+    return make_durable(0, get_size());
   }
-  Status write_back(uint64_t /*offset*/, uint64_t /*length*/) override { return {}; }
 
  private:
   Status notify(bool is_sync) {
@@ -95,6 +103,7 @@ class LossyFile final : public File {
 
   LossyDisk& disk_;
   std::filesystem::path path_;
+  std::atomic<uint64_t> allocated_bytes_ = UINT64_MAX;
   Bytes visible_;
   Bytes durable_;
   std::map<uint64_t, std::vector<std::array<uint8_t, kSectorBytes>>> unsynced_sectors_;

@@ -7,7 +7,7 @@
 
 #include "base/check.h"
 #include "base/result.h"
-#include "block/storage/reserved_area.h"
+#include "block/storage/image_store.h"
 #include "counters.h"
 
 namespace tandemfs {
@@ -30,6 +30,11 @@ inline Bytes create_volume_content(uint64_t size) {
   Bytes content(size);
   std::ranges::copy(kVolumeSignature, content.begin());
   return content;
+}
+
+// Makes `image` complete by itself, as a restart and a clean stop do.
+inline Status replay_log(File& log, File& image, uint64_t cache_bytes = kMinCacheBytes) {
+  return TRY(ImageStore::create(image, &log, {.cache_bytes = cache_bytes}))->close();
 }
 
 // In /var/tmp, because /tmp may be a tmpfs without O_DIRECT.

@@ -79,6 +79,7 @@ TEST_F(SettingsTest, ErrorNamesLineAndCause) {
       {"mount_points = ['/a,/b']", "contains a comma"},
       {"durability_mode = 'fast'", "expected intent_log"},
       {"log_size = '1M'", "below 16 MiB"},
+      {"cache_size = '1M'", "below 16 MiB"},
       {"log_size = 'large'", "invalid size"},
       {"discard_delay = 'no'", "invalid duration"},
       {"metrics_address = '9100'", "expected HOST:PORT"},

@@ -1,0 +1,82 @@
+#pragma once
+
+// The block server's write-back cache of an image, in blocks with valid bits for their sectors, so
+// that no write needs a read.
+//
+// Invariants:
+// - A valid sector has its latest content in the cache, and any other sector on the disk.
+// - A block's shard is locked for each copy from or to it, together with the append to the log. So
+//   readers see it whole, and the log and the cache agree on the order of its writes.
+// - No lock is held during disk I/O. A read pins its offsets, so that whatever is written meanwhile
+//   is still cached when it merges. At most one write of a block is in flight, from a copy.
+
+#include "block/storage/cache_shard.h"
+#include "block/storage/log_writer.h"
+
+namespace tandemfs {
+
+inline constexpr uint64_t kMinCacheBytes = 16 * kMebibyte;
+inline constexpr uint64_t kDefaultCacheBytes = kGibibyte;
+
+// Thread-safe.
+class BlockCache {
+ public:
+  // `capacity_bytes` includes the index. Memory is committed when it is first used.
+  static Result<std::unique_ptr<BlockCache>> create(File& image, uint64_t capacity_bytes);
+  BlockCache(const BlockCache&) = delete;
+  BlockCache& operator=(const BlockCache&) = delete;
+  ~BlockCache();
+
+  // Returns false if the caller must use `read`.
+  bool read_if_cached(uint64_t offset, std::span<uint8_t> output);
+  // Writes a prefix of `data`, appends what that changes to `log` unless it is null, and queues its
+  // blocks for write-back. Returns its length, which is short if the cache or the log is full.
+  size_t write_some(uint64_t offset, ByteSpan data, LogWriter* log);
+
+  // Empties the write-back queue, and returns its block offsets in ascending order.
+  std::vector<uint64_t> take_queued_offsets();
+  // The queue's length as a fraction of the capacity, or 1 if a write has found the cache full
+  // since the queue was taken.
+  double get_queued_fraction() const;
+
+  // The remaining functions wait for the disk.
+
+  Status read(uint64_t offset, std::span<uint8_t> output);
+  // On success, the image has every earlier write to these blocks, but is not synced. A block whose
+  // write fails is queued again, and does not keep the others from being written.
+  Status write_back(std::span<const uint64_t> block_offsets);
+  Status write_back_all() { return write_back(take_queued_offsets()); }
+  // Writes a prefix of `data` to the image, without logging or keeping it, and returns its length.
+  Result<size_t> write_through_some(uint64_t offset, ByteSpan data);
+  // Forgets the sectors of a range, even dirty ones.
+  void invalidate_range(uint64_t offset, uint64_t length);
+
+ private:
+  struct Shard : CacheShard {
+    using CacheShard::CacheShard;
+
+    AdaptiveMutex mutex;  // Guards the shard.
+    std::vector<uint64_t> queued_offsets;
+  };
+
+  BlockCache(File& image, std::span<AlignedBlock> memory);
+
+  Shard& get_shard(uint64_t block_offset);
+  // Calls `visit(shard, part)` for each part of a range within one block, with the shard locked,
+  // until it returns false. Returns the length of the parts that it accepted.
+  template <typename Visitor>
+  uint64_t visit_blocks(uint64_t offset, uint64_t length, const Visitor& visit);
+  CachePage* get_writable_page(Shard& shard, uint64_t block_offset);
+  void queue_page(Shard& shard, CachePage& page);
+  Status read_batch(uint64_t offset, std::span<uint8_t> output, bool should_cache);
+  // Adds the blocks that another thread is writing to `busy_offsets`.
+  Status write_batch(std::span<const uint64_t> block_offsets, std::vector<uint64_t>& busy_offsets);
+
+  File& image_;
+  const std::span<AlignedBlock> memory_;
+  std::vector<std::unique_ptr<Shard>> shards_;
+  std::atomic<uint64_t> queued_count_ = 0;
+  std::atomic<bool> is_exhausted_ = false;
+};
+
+}  // namespace tandemfs

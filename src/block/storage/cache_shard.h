@@ -1,0 +1,65 @@
+#pragma once
+
+// The pages of one shard of the BlockCache, and their replacement by a segmented LRU. Most of what
+// nodes write, such as their journals, is never used again, and must not displace what is.
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+
+#include "block/storage/file.h"
+
+namespace tandemfs {
+
+// One bit for each sector of a block.
+using SectorMask = uint8_t;
+
+struct CachePage : boost::intrusive::list_base_hook<> {
+  uint64_t offset = 0;
+  AlignedBlock* data = nullptr;
+  SectorMask valid_sectors = 0;
+  SectorMask dirty_sectors = 0;
+  SectorMask logged_sectors = 0;  // Whose present content has been appended to the intent log.
+  bool is_queued = false;         // For write-back, since it became dirty.
+  bool is_being_written = false;
+  bool is_reused = false;
+
+  bool is_clean() const { return dirty_sectors == 0 && !is_being_written; }
+};
+
+// Not thread-safe.
+class CacheShard {
+ public:
+  explicit CacheShard(std::span<AlignedBlock> memory) : memory_(memory) {}
+
+  CachePage* find_page(uint64_t offset);
+  // Adds an empty page if there is none. Returns null if no page can be evicted for it.
+  CachePage* find_or_add_page(uint64_t offset);
+  // Call it after each use or change of a page. A clean one becomes the last to be evicted.
+  void touch_page(CachePage& page, bool is_reuse = false);
+  void remove_page(CachePage& page);
+
+  // The page of a pinned offset, present or future, is not evicted.
+  void pin_offset(uint64_t offset) { ++pin_counts_[offset]; }
+  void unpin_offset(uint64_t offset);
+  bool is_evictable(const CachePage& page) const {
+    return page.is_clean() && !pin_counts_.contains(page.offset);
+  }
+
+ private:
+  using PageList = boost::intrusive::list<CachePage>;
+
+  PageList& get_clean_list(bool is_reused) { return is_reused ? reused_pages_ : new_pages_; }
+  void unlink_page(CachePage& page);
+  bool evict_page(PageList& list);
+
+  const std::span<AlignedBlock> memory_;
+  std::deque<CachePage> pages_;  // Grows to one for each block of memory_.
+  std::vector<CachePage*> free_pages_;
+  boost::unordered_flat_map<uint64_t, CachePage*> pages_by_offset_;
+  boost::unordered_flat_map<uint64_t, uint32_t> pin_counts_;
+  // The clean pages, least recently used first.
+  PageList new_pages_;
+  PageList reused_pages_;
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,48 @@
+#include "block/storage/log_replay.h"
+
+#include "base/counter.h"
+
+namespace tandemfs {
+namespace {
+
+Counter replayed_record_counter("block.storage.replayed_records");
+Counter overflow_counter("block.storage.replays_beyond_cache");
+
+// A revoked record must not reach the image, so this takes the two passes of visit_records.
+Result<uint64_t> replay_with_write_back(const LogReader& reader, BlockCache& cache) {
+  overflow_counter.add();
+  for (const uint64_t offset : cache.take_queued_offsets()) {
+    cache.invalidate_range(offset, kBlockBytes);
+  }
+  return reader.visit_records([&](uint64_t offset, ByteSpan data, uint64_t) {
+    for (size_t done = cache.write_some(offset, data, nullptr); done < data.size();) {
+      // On a full filesystem, the blocks that can be written may make enough room.
+      Status status = cache.write_back_all();
+      const size_t length = cache.write_some(offset + done, data.subspan(done), nullptr);
+      if (length == 0 && !status) {
+        return status;
+      }
+      done += length;
+    }
+    return Status();
+  });
+}
+
+}  // namespace
+
+Result<uint64_t> load_log_into_cache(const LogReader& reader, BlockCache& cache) {
+  bool has_overflowed = false;
+  const uint64_t head_position =
+      TRY(reader.scan_records([&](const LogRecordHeader& record, ByteSpan data, uint64_t) {
+        replayed_record_counter.add();
+        if (data.empty()) {
+          cache.invalidate_range(record.image_offset, record.length);
+        } else if (!has_overflowed) {
+          has_overflowed = cache.write_some(record.image_offset, data, nullptr) < data.size();
+        }
+        return Status();
+      }));
+  return has_overflowed ? replay_with_write_back(reader, cache) : head_position;
+}
+
+}  // namespace tandemfs
