@@ -72,4 +72,5 @@ The second run also showed a wrong rule: `close` gives EIO, not ENOTCONN, if the
 The registers then found a deadlock without a fault, between a `pwrite` and a page fault on one node. It was noticed
 only because no later kill hit that node, so a call that hangs while its node delivers is now a violation.
 
+With the old directory times, 938 of 5,689 stats after a returned change violated the strict mtime rule.
 As a control, three recorders on one ext4 directory made 49,592 register calls with no violation.

@@ -289,7 +289,8 @@ TEST_F(Checker, MtimeMustAdvanceAndThenBeStable) {
   EXPECT_EQ(find_violated_rules(), Rules{"mtime (missed a change)"});
   records[2].back().value = 300;
   add_stat({0, 30, 31}, 200);
-  EXPECT_EQ(find_violated_rules(), Rules{"mtime (went back)"});
+  EXPECT_EQ(find_violated_rules(),
+            (Rules{"mtime (went back)", "mtime (changed in a quiet directory)"}));
   records[0].back().value = 400;
   const Rules unstable = {"mtime (changed in a quiet directory)"};
   EXPECT_EQ(find_violated_rules(), unstable);
