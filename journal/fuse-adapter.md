@@ -130,7 +130,7 @@ request for an open. Whoever has one direction can take the other.
 
 **What the kernel still decides.** Without `default_permissions` it checks no permission for
 following `..`, and the `fs.protected_*` sysctls have no effect.
-`RWF_APPEND` is not visible to the daemon. `link` from a name that is being replaced can give
+`link` from a name that is being replaced can give
 ENOENT, and `stat` can show 0 links, both as on ext4. A call that lacks permission and also names
 a missing path or the wrong file type gets the second error, where ext4 gives EACCES.
 

@@ -165,9 +165,11 @@ class ClusterFileSystem final : public FileSystem {
     });
   }
 
-  Task<Result<Bytes>> read(InodeId inode, uint64_t offset, uint64_t length) override {
-    return read_latency.measure(supervisor_.run_operation(
-        [=](Transaction& transaction) { return read_inode(transaction, inode, offset, length); }));
+  Task<Result<Bytes>> read(InodeId inode, uint64_t offset, uint64_t length,
+                           OpenFile file) override {
+    return read_latency.measure(supervisor_.run_operation([=](Transaction& transaction) {
+      return read_inode(transaction, inode, offset, length, file);
+    }));
   }
 
   Task<Result<WriteResult>> write(const Credentials& caller, InodeId inode,

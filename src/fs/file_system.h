@@ -125,7 +125,9 @@ class FileSystem {
   virtual Task<Result<bool>> is_ancestor(InodeId ancestor, InodeId directory) = 0;
 
   // Reads a regular file, or the target of a symbolic link. Returns fewer bytes only at the end.
-  virtual Task<Result<Bytes>> read(InodeId inode, uint64_t offset, uint64_t length) = 0;
+  // A fill of the page cache passes no `file`.
+  virtual Task<Result<Bytes>> read(InodeId inode, uint64_t offset, uint64_t length,
+                                   OpenFile file = {}) = 0;
   // Appends if `offset` is nullopt. Atomic up to 256 KiB, or Superblock::get_max_write_bytes if
   // that is less. Writes fewer bytes only if space is short or a later part of a longer write
   // fails.

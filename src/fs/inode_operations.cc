@@ -5,6 +5,7 @@
 #include "fs/directory.h"
 #include "fs/entry_lock.h"
 #include "fs/file_data.h"
+#include "fs/page_cache.h"
 #include "fs/permissions.h"
 #include "fs/xattr_operations.h"
 
@@ -136,10 +137,13 @@ Task<Status> check_inode_access(Transaction& transaction, const Credentials& cal
 }
 
 Task<Result<Bytes>> read_inode(Transaction& transaction, InodeId id, uint64_t offset,
-                               uint64_t length) {
+                               uint64_t length, OpenFile file) {
   const Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
   if (!S_ISLNK(inode.mode)) {
     CO_TRY(require_regular_file(inode));
+  }
+  if (inode.reads_need_page_lock != 0 && file.kernel_inode_id != 0) {
+    CO_TRY(co_await PageCache::prepare_read(transaction, id, file));
   }
   if (const SharedBytes content =
           transaction.get_session().prefetcher.find_content(inode, offset)) {

@@ -37,6 +37,15 @@ Task<Result<Inode>> read_current_inode(Session& session, InodeId id) {
   });
 }
 
+Task<Result<Inode>> require_page_lock_for_reads(Session& session, InodeId id) {
+  return run_transaction(session, [id](Transaction& transaction) -> Task<Result<Inode>> {
+    Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kExclusive));
+    inode.reads_need_page_lock = 1;
+    inode.store(transaction);
+    co_return inode;
+  });
+}
+
 Task<Status> wait_before_retry() {
   co_await sleep_for(kRetryInterval);
   co_return {};
@@ -102,10 +111,9 @@ std::span<PageCache* const> PageCache::find_caches(const LocalNode& node, InodeI
   return found == node.page_caches.end() ? std::span<PageCache* const>() : found->second;
 }
 
-PageCache* PageCache::find_cache(const LocalNode& node, const DataChange& change) {
-  const auto caches = find_caches(node, change.inode);
-  const auto found =
-      std::ranges::find(caches, change.file.kernel_inode_id, &PageCache::kernel_inode_id_);
+PageCache* PageCache::find_cache(const LocalNode& node, InodeId inode, OpenFile file) {
+  const auto caches = find_caches(node, inode);
+  const auto found = std::ranges::find(caches, file.kernel_inode_id, &PageCache::kernel_inode_id_);
   return found == caches.end() ? nullptr : *found;
 }
 
@@ -189,6 +197,10 @@ Task<Status> PageCache::hold_page_lock(Session& session) {
     // A failure to read the inode also fails each fill.
     if (const Result<Inode> inode = co_await read_current_inode(session, inode_)) {
       expected_change_count_ = confirmed_change_count_ = inode->data_change_count;
+      if (mode == LockMode::kExclusive && kernel_.has_asynchronous_unmap() &&
+          inode->reads_need_page_lock == 0) {
+        std::ignore = co_await require_page_lock_for_reads(session, inode_);
+      }
     }
     co_await session.node.membership->wait_for_lease();
     co_await kernel_.set_page_expiry(session.node.membership->get_lease_end());
@@ -299,7 +311,7 @@ Task<Status> PageCache::prepare_change(Transaction& transaction, const Inode& in
                                        ByteRange range) {
   const LocalNode& node = transaction.get_session().node;
   const DataChange& change = *transaction.data_change;
-  PageCache* cache = find_cache(node, change);
+  PageCache* cache = find_cache(node, change.inode, change.file);
   const bool is_known_elsewhere = !transaction.get_guard(inode.get_resource()).is_sole_holder() ||
                                   find_caches(node, inode.id).size() > (cache == nullptr ? 0 : 1);
   // A write-back must not wait for the lock whose release waits for it, in whichever mode.
@@ -307,12 +319,13 @@ Task<Status> PageCache::prepare_change(Transaction& transaction, const Inode& in
       cache != nullptr &&
       cache->page_mode_ >= (change.file.is_write_back ? LockMode::kShared : LockMode::kExclusive);
   if (is_known_elsewhere && !has_page_lock) {
-    // A truncation must not queue behind its own kernel inode, which it keeps from writing pages.
-    if (cache != nullptr && cache->is_acquiring_) {
+    // These two must not queue behind their own kernel inode, whose release would wait for them.
+    if (cache != nullptr && cache->is_acquiring_ &&
+        (change.file.blocks_write_back || change.file.is_write_back)) {
       co_return transaction.restart_after(wait_before_retry);
     }
     CO_TRY(co_await transaction.lock(get_page_resource(inode.id), LockMode::kSharedWrite));
-    cache = find_cache(node, change);
+    cache = find_cache(node, change.inode, change.file);
   }
   co_return cache == nullptr ? Status() : cache->prepare_own_change(transaction, inode, range);
 }
@@ -334,7 +347,7 @@ Status PageCache::prepare_own_change(Transaction& transaction, const Inode& inod
   if (page_mode_ != LockMode::kNone || inode.data_change_count == expected_change_count_) {
     change.coherent_change_count = inode.data_change_count + 1;
     transaction.run_after_commit([&change, &node = transaction.get_session().node] {
-      if (PageCache* cache = find_cache(node, change)) {
+      if (PageCache* cache = find_cache(node, change.inode, change.file)) {
         cache->expected_change_count_ = change.coherent_change_count;
       }
     });
@@ -353,11 +366,19 @@ Task<Status> PageCache::wait_until_dropped(ByteRange range) {
 }
 
 void PageCache::confirm_change(const LocalNode& node, const DataChange& change) {
-  if (PageCache* cache = find_cache(node, change)) {
+  if (PageCache* cache = find_cache(node, change.inode, change.file)) {
     const uint64_t count = change.coherent_change_count;
     cache->confirmed_change_count_ = std::max(cache->confirmed_change_count_, count);
     cache->expected_change_count_ = std::max(cache->expected_change_count_, count);
   }
+}
+
+Task<Status> PageCache::prepare_read(Transaction& transaction, InodeId inode, OpenFile file) {
+  const PageCache* cache = find_cache(transaction.get_session().node, inode, file);
+  if (cache != nullptr && cache->page_mode_ != LockMode::kNone) {
+    co_return {};
+  }
+  co_return co_await transaction.lock(get_page_resource(inode), LockMode::kShared);
 }
 
 bool PageCache::may_have_pages(const Session& session, InodeId inode) {

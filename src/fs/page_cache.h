@@ -39,6 +39,8 @@ class KernelInode {
   // Drops the pages. Waits for each read that fills one of them, and until each write-back that the
   // kernel has started has reached PageCache::run_write_back.
   virtual Task<> drop_pages(ByteRange range) = 0;
+  // Whether munmap can return before the write-back of its pages has reached the node.
+  virtual bool has_asynchronous_unmap() const = 0;
   // All pages are dropped at `expiry`, even if this process is paused.
   virtual Task<> set_page_expiry(Instant expiry) = 0;
 };
@@ -66,6 +68,8 @@ class PageCache {
   static Task<Status> prepare_change(Transaction& transaction, const Inode& inode, ByteRange range);
   // Follows a change that no fence can undo unnoticed.
   static void confirm_change(const LocalNode& node, const DataChange& change);
+  // Makes every other kernel inode of the cluster write its dirty pages.
+  static Task<Status> prepare_read(Transaction& transaction, InodeId inode, OpenFile file);
   // Whether a kernel inode of this node has pages of `inode`, or is about to.
   static bool may_have_pages(const Session& session, InodeId inode);
   // Follows the end of a session, and precedes whatever lets its locks be reassigned early. It
@@ -86,7 +90,7 @@ class PageCache {
   };
 
   static std::span<PageCache* const> find_caches(const LocalNode& node, InodeId inode);
-  static PageCache* find_cache(const LocalNode& node, const DataChange& change);
+  static PageCache* find_cache(const LocalNode& node, InodeId inode, OpenFile file);
 
   Task<> run_page_lock();
   Task<Status> hold_page_lock(Session& session);

@@ -62,7 +62,8 @@ Task<Status> read_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, ui
                        size_t length, bool fills_page_cache) {
   Task<Result<Bytes>> read =
       fills_page_cache ? adapter.get_kernel_pages().read_pages(node, offset, length)
-                       : adapter.get_file_system().read(adapter.get_inode(node), offset, length);
+                       : adapter.get_file_system().read(adapter.get_inode(node), offset, length,
+                                                        make_open_file(request, node, {}));
   const Bytes data = CO_TRY(co_await read);
   KernelSize& kernel_size = adapter.get_kernel_sizes().get_size(node);
   if (fills_page_cache && data.size() < length) {

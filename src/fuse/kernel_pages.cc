@@ -24,6 +24,7 @@ class KernelPages::CachedInode final : public KernelInode {
   PageCache& get_cache() { return *cache_; }
 
   Task<> drop_pages(ByteRange range) override { return pages_.drop_pages(node_, range); }
+  bool has_asynchronous_unmap() const override { return pages_.has_asynchronous_unmap_; }
   Task<> set_page_expiry(Instant expiry) override {
     return pages_.notifier_.set_page_expiry(node_, expiry);
   }

@@ -21,6 +21,8 @@ class KernelPages {
   ~KernelPages();
 
   void attach_to_session(fuse_session* session) { session_ = session; }
+  // See KernelInode::has_asynchronous_unmap.
+  void record_asynchronous_unmap() { has_asynchronous_unmap_ = true; }
 
   // The result is valid while the node is open.
   PageCache* find_cache(NodeId node);
@@ -50,6 +52,7 @@ class KernelPages {
   NodeTable& nodes_;
   Notifier& notifier_;
   fuse_session* session_ = nullptr;
+  bool has_asynchronous_unmap_ = false;
   uint64_t sent_marker_count_ = 0;
   uint64_t received_marker_count_ = 0;
   WaitQueue marker_received_;

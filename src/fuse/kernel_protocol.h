@@ -22,6 +22,9 @@ struct PruneNotification {
 // FUSE_DIRECT_IO_ALLOW_MMAP in the second word of the flags of INIT. Linux 6.6 has it.
 inline constexpr uint32_t kInitFlag2AllowMmap = 1U << (36 - 32);
 
+// Linux 6.16 has it, and is the first whose write-back of a page ends only with the reply.
+inline constexpr uint32_t kSynchronousWriteBackMinorVersion = 44;
+
 // FUSE_HAS_EXPIRE_ONLY in that word. Linux 6.5 has it, and late releases of 6.1.
 inline constexpr uint32_t kInitFlag2ExpireOnly = 1U << (35 - 32);
 

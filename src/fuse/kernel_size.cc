@@ -10,6 +10,9 @@ namespace {
 // Ends a cycle through the kernel's locks: i_rwsem or a page can be held by a call that waits for
 // the node whose change is being announced.
 constexpr Duration kKernelLockTimeout = std::chrono::seconds(1);
+// The kernel sets its size before it waits for pages, so a slow update may already have taken
+// effect.
+constexpr Duration kSizePollInterval = std::chrono::milliseconds(10);
 constexpr size_t kMaxRecentSizeCount = 64;
 
 Counter update_timeout_count("fuse.size_update_timeouts");
@@ -31,9 +34,13 @@ Task<> KernelSize::update_size() {
   const uint64_t update_count = request_update();
   const Instant deadline = get_time() + kKernelLockTimeout;
   while (finished_update_count_ < update_count && !is_changing_) {
-    if (!co_await state_changed_.wait_until(deadline)) {
+    if (get_time() >= deadline) {
       update_timeout_count.add();
       break;
+    }
+    if (!co_await state_changed_.wait_for(kSizePollInterval) &&
+        co_await has_current_size(deadline)) {
+      co_return;
     }
   }
   if (finished_update_count_ < update_count || has_update_failed_) {
@@ -41,6 +48,15 @@ Task<> KernelSize::update_size() {
       co_await raise_size(attributes->size);
     }
   }
+}
+
+Task<bool> KernelSize::has_current_size(Instant deadline) {
+  const Result<Attributes> attributes = co_await file_system_.get_attributes(node_.inode);
+  if (!attributes || node_.kernel_size != SizeBounds{attributes->size, attributes->size}) {
+    co_return false;
+  }
+  const Result<uint64_t> size = co_await read_kernel_size(deadline);
+  co_return size.has_value() && *size == attributes->size;
 }
 
 Task<> KernelSize::verify_size() {
@@ -66,16 +82,23 @@ Task<> KernelSize::raise_size(uint64_t size) {
   }
 }
 
-// A store takes no i_rwsem, so it may overtake a truncation. The update corrects that.
 Task<> KernelSize::store_size(uint64_t size) {
   add_possible_size(size);
   ++pending_store_count_;
-  BOOST_SCOPE_EXIT_ALL(&) {
-    --pending_store_count_;
-    request_update();
-  };
-  // The kernel raises its size before it waits for the last page.
-  co_await run_with_timeout(notifier_.extend_size(node_.id, size), kKernelLockTimeout);
+  const auto is_stored = std::make_shared<Event>();
+  tasks_.spawn(run_store(size, is_stored));
+  const Instant deadline = get_time() + kKernelLockTimeout;
+  while (!co_await is_stored->wait(get_time() + kSizePollInterval) && get_time() < deadline &&
+         (co_await read_kernel_size(deadline)).value_or(0) < size) {
+  }
+}
+
+// A store takes no i_rwsem, so it may overtake a truncation. The update corrects that.
+Task<> KernelSize::run_store(uint64_t size, std::shared_ptr<Event> is_stored) {
+  co_await notifier_.extend_size(node_.id, size);
+  --pending_store_count_;
+  request_update();
+  is_stored->set();
 }
 
 // The update sets the size and then waits for the fill's pages, so its end cannot be awaited.

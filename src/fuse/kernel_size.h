@@ -57,7 +57,9 @@ class KernelSize final : public KernelFile {
   bool may_be_rollback(uint64_t handle, uint64_t size) const;
 
  private:
+  Task<bool> has_current_size(Instant deadline);
   Task<> store_size(uint64_t size);
+  Task<> run_store(uint64_t size, std::shared_ptr<Event> is_stored);
   Task<Result<uint64_t>> read_kernel_size(Instant deadline);
   void end_change();
   void record_extension(uint64_t min_size);

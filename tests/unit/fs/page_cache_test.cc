@@ -48,11 +48,13 @@ class ModelKernel final : public KernelInode {
       unlock_page();
     }
   }
+  bool has_asynchronous_unmap() const override { return is_unmap_asynchronous; }
   Task<> set_page_expiry(Instant /*expiry*/) override { co_return; }
 
   bool has_page() const { return page_.has_value(); }
 
   Duration drop_latency = 100us;
+  bool is_unmap_asynchronous = false;
   int write_back_error = 0;
 
  private:
@@ -149,6 +151,28 @@ TEST_F(PageCacheTest, WritesThroughTheHoldersKernelInodeSurviveItsStores) {
   }
 }
 
+// A fill that waits for the write keeps asking for the page lock that the write needs.
+TEST_F(PageCacheTest, WriteThatLosesThePageLockFinishesDespiteTheFillsThatItDelays) {
+  ModelKernel& kernel = create_kernel(0);
+  const auto access_continuously = [&]() -> Task<> {
+    while (true) {
+      co_await kernel.access_page(/*is_store=*/!kernel.has_page() && generate_random() % 2 == 0);
+      co_await sleep_for(Duration(generate_random() % 400'000));
+    }
+  };
+  const auto write_remotely = [&]() -> Task<> {
+    EXPECT_TRUE(co_await get_node(1).write(caller, inode, 0, as_byte_span("r")));
+  };
+  cluster.spawn_client(0, access_continuously());
+  for (int round = 0; round < 100; ++round) {
+    cluster.spawn_client(1, write_remotely());
+    simulator.run_for(round * 50us);
+    auto local_write =
+        get_node(0).write(caller, inode, 1, as_byte_span("w"), {.kernel_inode_id = 1});
+    ASSERT_TRUE(run(0, run_with_timeout(std::move(local_write), 1s))) << "round " << round;
+  }
+}
+
 TEST_F(PageCacheTest, DirtyPageOfAFencedNodeNeverReplacesAnotherNodesWrite) {
   expect_faults();
   ModelKernel& kernel = create_kernel(0);
@@ -161,6 +185,15 @@ TEST_F(PageCacheTest, DirtyPageOfAFencedNodeNeverReplacesAnotherNodesWrite) {
     simulator.run_for(3s);
     EXPECT_EQ(kernel.write_back_error, has_remote_write ? EIO : 0);
     EXPECT_EQ(read(1, inode, 0, 1), "a");
+  }
+}
+
+TEST_F(PageCacheTest, RemoteReadFetchesTheDirtyPagesOfAKernelWithAsynchronousUnmap) {
+  ModelKernel& kernel = create_kernel(0);
+  kernel.is_unmap_asynchronous = true;
+  for (const uint8_t value : {1, 2}) {
+    run(0, kernel.access_page(true))->front() = value;
+    EXPECT_EQ(run(1, get_node(1).read(inode, 0, 1, {.kernel_inode_id = 9})).value(), Bytes{value});
   }
 }
 
