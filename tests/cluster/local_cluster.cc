@@ -15,8 +15,8 @@ namespace {
 // Runs when the test closes the script's standard input or dies. If the test hangs on a mount
 // instead, the timeout stops the cluster, which fails the pending system calls.
 constexpr const char* kCleanupScript = R"(
-timeout "$3" cat >/dev/null
-"$1" cluster down "$2" || exit
+timeout "${TANDEMFS_TEST_TIMEOUT:-$3}" cat >/dev/null
+[ ! -d "$2/run" ] || "$1" cluster down "$2" || exit
 [ -n "${TANDEMFS_TEST_KEEP_FILES+set}" ] || rm -rf --one-file-system "$2"
 )";
 

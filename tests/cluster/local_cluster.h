@@ -6,6 +6,7 @@
 // Environment:
 //   TANDEMFS_TEST_FULL_SIZE   if set, the tests use their full sizes.
 //   TANDEMFS_TEST_KEEP_FILES  if set, the image and logs are not deleted.
+//   TANDEMFS_TEST_TIMEOUT     seconds after which the cluster of a test that hangs is stopped.
 
 #include <gmock/gmock.h>
 

@@ -320,10 +320,14 @@ Operation OperationGenerator::generate_space_operation() {
                    choose_from({0, FALLOC_FL_KEEP_SIZE, FALLOC_FL_KEEP_SIZE});
   return {fmt::format("fallocate {} mode {:x} offset {} length {}", path.string(), mode, offset,
                       length),
-          [=](const Path& root) -> Outcome {
+          [=, reference = reference_](const Path& root) -> Outcome {
             const FileDescriptor file(open((root / path).c_str(), O_WRONLY | O_CLOEXEC));
             if (!file || fallocate(file.get(), mode, offset, length) != 0) {
               return {errno};
+            }
+            // ext4 of Linux 6.1 ignores a hole beyond the end, and so clears no set-ID bit.
+            if (root == reference && offset >= get_status(file).st_size) {
+              std::ignore = fallocate(file.get(), FALLOC_FL_KEEP_SIZE, offset, 1);
             }
             // Whether ext4 changes the times for a hole beyond the end depends on its version.
             const timespec times[] = {{0, UTIME_NOW}, {0, UTIME_NOW}};
