@@ -9,10 +9,10 @@ writes.
 ## What may be discarded
 
 Exactly what a node could overwrite with file data now, so the argument in `recovery.md` applies
-unchanged. That is the body of a free chunk, once its header is at home, and the free blocks of a data
-chunk. The region's lock is held until the reply.
+unchanged. That is the body of a free chunk, once its header is at home, and free blocks whose kind is
+data. The region's lock is held until the reply.
 
-A free unit in a chunk of inodes or pages is excluded. It holds a tombstone, and without that, replay
+A free unit in a block of inodes or pages is excluded. It holds a tombstone, and without that, replay
 would restore an older inode from another journal and write its data over the blocks' next owner.
 
 The simulator fills discarded ranges with garbage, and its scenarios use delays of 1 to 500 ms. 1,000

@@ -31,7 +31,8 @@ a node that holds its allocation group, stalls that node whenever a consumer fre
 **Chunks have one kind** (inodes, 4 KiB pages or file data), and change kind only when empty. Never
 converting a chunk is simpler, but a volume once filled with empty files could never hold data
 again. Waiting for a checkpoint of every journal needs a cluster-wide protocol. Instead the chunk
-header records the kind and a version floor, and replay consults it (`recovery.md`).
+header records the kind and a version floor, and replay consults it (`recovery.md`). This proved too
+coarse: a fragmented volume has no empty chunk. Version 2 converts single blocks (`block-conversion.md`).
 
 **Small writes and all overwrites go through the journal; large writes to holes go directly.** The
 options for making a small file durable:

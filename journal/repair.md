@@ -31,9 +31,11 @@ each valid page that is not a marker as live. Allocation state is recomputed, a 
 entries of the buckets that name it, and a file is the extents of the leaves that name it. A lost
 directory inode comes back in place from the owner fields of its pages.
 
-The kind of a chunk is stated twice. If the two statements conflict or are both lost, its content
-decides. Scanning whenever just one is lost was rejected: without the header's version floor, a
-stale page in an unwritten block would turn a chunk of file data into one of pages.
+The kind of a chunk is stated twice, and the header is trusted only if the summary confirms it. The
+kinds of a mixed chunk's blocks are stated once, so there the check must have found no contradiction.
+Any other chunk is read, and each block's content decides. Reading every mixed chunk would be simpler,
+but on an aged volume that is all of it. The first version scanned only if both statements were lost or in
+conflict, since a stale page would have turned a whole chunk of data into pages; now it takes one block.
 
 A directory with any structural damage is rebuilt whole. Patching its tree would save about 20 s and
 5 GiB for 20 million entries, at the cost of a second implementation of splits. Entries of lost
@@ -53,6 +55,12 @@ Records carry their journal's id and checksums, so they can be found without the
 danger is the remainder of an older journal, or a skipped record: both can hold a block that was
 overwritten later. Blocks of a damaged journal are therefore written only if the inode at home is
 older than the record, which is the rule of a live replay. Pages are protected by their versions.
+
+Replay omits the pages that a chunk header declares obsolete, so a repair never uses it. It writes what
+replay would, and then those omitted pages that are the newest use of their block, judged by the versions
+of all pages that lie in it or map it as data (`excluded_updates.h`). If the header is lost and the block has
+since been reused and freed again, nothing contradicts a stale inode, and a deleted file appears in
+`lost+found`. Its journaled data still overwrites no newer file.
 
 ## The superblock
 
@@ -81,7 +89,8 @@ The first 3,000 seeds gave 17 failures, and in none did the repair fail or leave
   They showed a real bug: a file whose ACL had been renamed kept the mask as its group permission.
 - Seven changed a chunk's kind or version floor behind a valid checksum, with its other statement
   destroyed or with open journals, whose replay believes the header. Files of that chunk were lost.
-  Nothing contradicts such a page, and storage does not produce one. Exempting those seeds from the
-  comparison would have exempted 28% of all, so the test zeroes such pages and compares every seed.
+  The test at first zeroed such pages, on the wrong ground that nothing contradicts them: the content
+  of the blocks does. It now leaves them.
 
-All 3,000 pass now.
+Each seed also runs on a volume whose metadata lies in converted blocks. There, 49 of about 670 repairs
+exceeded the redo log, which held the padding of every page. It now omits unchanged sectors. All 6,000 pass.

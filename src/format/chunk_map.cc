@@ -92,6 +92,33 @@ ChunkUsage ChunkMap::compute_usage() const {
           .spare_inode_count = spare_count};
 }
 
+std::vector<Run> ChunkMap::find_free_runs(ChunkKind kind, uint64_t max_unit_count,
+                                          size_t max_run_count) const {
+  const uint64_t unit_bytes = get_unit_bytes(kind);
+  std::vector<Run> runs;
+  allocated.visit_gaps([&](uint64_t start_address, uint64_t end_address) {
+    for (Run run{round_up(start_address, unit_bytes), 0, kind};
+         run.address + unit_bytes <= end_address && max_unit_count > 0;
+         run.address = run.get_end()) {
+      run.unit_count = static_cast<uint32_t>(
+          is_mixed() ? 1 : std::min(max_unit_count, (end_address - run.address) / unit_bytes));
+      if (get_block_kind(run.address) != kind) {
+        continue;
+      }
+      if (!runs.empty() && runs.back().get_end() == run.address) {
+        runs.back().unit_count += run.unit_count;
+      } else if (runs.size() < max_run_count) {
+        runs.push_back(run);
+      } else {
+        return false;
+      }
+      max_unit_count -= run.unit_count;
+    }
+    return max_unit_count > 0;
+  });
+  return runs;
+}
+
 bool ChunkMap::matches_kind(const Run& run) const {
   if (!is_mixed()) {
     return default_kind == run.kind;

@@ -98,6 +98,9 @@ class ChunkMap : public ChunkLayout {
     }
     return addresses;
   }
+  // The first free units of `kind`, up to either limit.
+  std::vector<Run> find_free_runs(ChunkKind kind, uint64_t max_unit_count = UINT64_MAX,
+                                  size_t max_run_count = SIZE_MAX) const;
   // Whether all blocks of `run` have its kind.
   bool matches_kind(const Run& run) const;
   bool is_free_unit(uint64_t address, ChunkKind kind) const {

@@ -33,6 +33,19 @@ class UnitBitmap {
   // The ascending addresses of the bits that are set here and not in `other`, which must have the
   // same number of bits.
   std::vector<uint64_t> list_difference(const UnitBitmap& other) const;
+  // Calls `visit(start_address, end_address)` for each maximal range outside the set, in ascending
+  // order, until it returns false.
+  template <typename Visitor>
+  void visit_gaps(Visitor visit) const {
+    const auto absent = ~bits_;
+    for (size_t start = absent.find_first(); start < absent.size();) {
+      const size_t end = std::min(bits_.find_next(start), bits_.size());
+      if (!visit(get_address(start), get_address(end))) {
+        return;
+      }
+      start = absent.find_next(end);
+    }
+  }
 
   void insert(const Run& run) { assign_bits(run, true); }
   void erase(const Run& run) { assign_bits(run, false); }

@@ -24,21 +24,14 @@ constexpr uint64_t kMaxNewMetadataBlockCount = 32;
 // Returns the parts of a chunk that may be discarded and are worth it.
 std::vector<DiskRange> find_discardable_ranges(const ChunkMap& map, uint64_t chunk_address,
                                                uint64_t chunk_bytes) {
-  const uint64_t end_address = chunk_address + chunk_bytes;
-  uint64_t start_address = chunk_address + kBlockBytes;
   if (map.default_kind == ChunkKind::kFree) {
-    return {{start_address, end_address - start_address}};
+    return {{chunk_address + kBlockBytes, chunk_bytes - kBlockBytes}};
   }
   std::vector<DiskRange> ranges;
-  if (map.default_kind != ChunkKind::kData && !map.is_mixed()) {
-    return ranges;
-  }
-  for (uint64_t address = start_address; address <= end_address; address += kBlockBytes) {
-    if (address == end_address || !map.is_free_unit(address, ChunkKind::kData)) {
-      if ((address - start_address) * kChunkBytesPerDiscardedByte >= chunk_bytes) {
-        ranges.push_back({start_address, address - start_address});
-      }
-      start_address = address + kBlockBytes;
+  for (const Run& run : map.find_free_runs(ChunkKind::kData)) {
+    if (const uint64_t length = run.get_end() - run.address;
+        length * kChunkBytesPerDiscardedByte >= chunk_bytes) {
+      ranges.push_back({run.address, length});
     }
   }
   return ranges;
@@ -119,25 +112,11 @@ uint64_t LockedRegion::reserve_units(size_t index, ChunkMap& map, ChunkKind kind
                                      uint64_t unit_count, size_t run_count) {
   const ChunkUsage old_usage = map.compute_usage();
   std::vector<Run>& runs = transaction_.ledger_changes.reserved;
-  const size_t old_run_count = runs.size();
   uint64_t reserved_count = 0;
-  for (uint64_t address = map.allocated.get_start_address();
-       address < map.allocated.get_end_address() && reserved_count < unit_count;
-       address += get_unit_bytes(kind)) {
-    if (!map.is_free_unit(address, kind)) {
-      continue;
-    }
-    if (runs.size() > old_run_count && runs.back().get_end() == address) {
-      ++runs.back().unit_count;
-    } else if (runs.size() < run_count) {
-      runs.push_back({address, 1, kind});
-    } else {
-      break;
-    }
-    ++reserved_count;
-  }
-  for (const Run& run : std::span(runs).subspan(old_run_count)) {
+  for (const Run& run : map.find_free_runs(kind, unit_count, run_count - runs.size())) {
     map.allocated.insert(run);
+    runs.push_back(run);
+    reserved_count += run.unit_count;
   }
   if (reserved_count > 0) {
     write_chunk(index, old_usage, map);
