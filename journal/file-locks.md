@@ -38,7 +38,8 @@ none to it (Linux 6.12). Only FLUSH carries the closing process's lock owner.
 | Release at RELEASE only | Wrong whenever the description has another reference: a child that inherited it keeps its parent's lock |
 | FLUSH only for files that are locked | `FOPEN_NOFLUSH` is fixed at open, before the first lock, and ENOSYS is for the whole mount |
 | Look for the descriptor in procfs on a conflict | Not built. It misses a closed duplicate and other PID namespaces |
-| FLUSH, except for a file created with `O_WRONLY\|O_CREAT\|O_EXCL` (chosen) | A delivery has no new request, and every other `close` has one. A lock on such a file ends at RELEASE. `O_APPEND` marks a new mbox, which gets FLUSH |
+| FLUSH, except for a file created with `O_WRONLY\|O_CREAT\|O_EXCL` | Used at first. It saved a delivery one request, and a lock on such a file ended only at RELEASE |
+| FLUSH for every file (chosen) | `close` has to wait for the receipt of its writes anyway |
 
 FLUSH has a cost that was not foreseen: a child process that closes an inherited descriptor waits for a
 paused daemon, which hung one existing test.
@@ -50,13 +51,24 @@ repeated. If the close was not the last one, its EAGAIN is that much later.
 The request does not say whether its owner is a process or a description. Each owner is released when the
 last handle through which it has locked is, which is right for both.
 
-## Fences
+## Unlock
 
-A fenced node redoes acknowledged writes unless another node has written the file. That is not enough under
-a lock: the next holder may have read the file and not yet written.
+An exclusive unlock first makes the node's acknowledged changes durable. Otherwise a write that preceded
+the unlock could vanish and return under the next holder. It costs one flush if anything was written. A
+shared unlock does the same for its own file. At first it missed that file's open write batch and dirty
+pages. [Lost file locks](lost-file-locks.md) covers fences and restarts.
 
-- Writes under a lock are never redone, and their descriptors fail from then on.
-- An exclusive unlock first makes the node's acknowledged changes durable. Otherwise a write that preceded
-  the unlock could vanish and return under the next holder. It costs one flush if anything was written.
-- Taking the locks again after a rejoin was rejected. Nothing shows that nobody held them meanwhile, and a
-  lock file's content does not change when it is used.
+## Many holders of one file
+
+A process with 16,000 shared flocks on one file needed quadratic time to exit. Each `close` copied the
+file's table of holders on the node, and the server compared each request with every holder, even a
+request that can conflict with nobody. The node now indexes owners by handle, and the server keeps the
+holders of exclusive ranges apart, so that a shared request examines only those. A holder costs 7 messages,
+comparisons and table visits from its lock to its release, whatever their number. An exclusive request for
+a byte range still examines the holders until it finds a conflict, as Linux does.
+
+## Directories
+
+`flock` on a directory is local to its mount. The system call uses `f_op->flock` if the file has one, and
+otherwise the kernel's own list (`fs/locks.c`). `fuse_dir_operations` in `fs/fuse/dir.c` has neither
+`flock` nor `lock` (Linux 6.12), so the node can neither pass the call on nor fail it.

@@ -23,6 +23,8 @@ struct BufferedWrite {
 
   InodeId inode;
   OpenFile file;
+  uint32_t thread_id = 0;
+  uint32_t uid = 0;
   InodeVersion base_version;  // Before the write.
   int64_t time_ns = 0;
   uint64_t offset = 0;

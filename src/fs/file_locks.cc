@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/scope_exit.hpp>
+#include <ranges>
 
 #include "base/counter.h"
 #include "fs/page_cache.h"
@@ -14,49 +15,53 @@ namespace tandemfs {
 namespace {
 
 constexpr Duration kClosingRetryInterval = std::chrono::milliseconds(1);
+constexpr size_t kMaxConcurrentReclaimCount = 1024;
 
 Counter lost_holder_count("fs.lost_file_lock_holders");
-Counter refused_write_count("fs.writes_refused_after_lock_loss");
+Counter reclaimed_holder_count("fs.reclaimed_file_lock_holders");
+Counter visited_holder_count("fs.file_lock_holders_visited_at_close");
 Counter discarded_write_count("fs.writes_discarded_after_lock_loss");
 
-FileLockKey make_key(const FileLockRequest& request) {
-  return {request.inode.number, request.inode.generation, request.kind};
+FileLockOwner get_owner(const FileLockRequest& request) {
+  return {request.inode, request.kind, request.lock.owner};
 }
 
 const RangeSet& get_held_ranges(const Session& session, const FileLockRequest& request) {
-  return session.locks->get_file_locks().get_ranges(make_key(request), request.lock.owner);
+  return session.locks->get_file_locks().get_ranges(get_owner(request).get_key(),
+                                                    request.lock.owner);
 }
 
-FileLockRequest make_unlock_request(InodeId inode, std::pair<FileLockKind, uint64_t> owner) {
-  return {.inode = inode, .kind = owner.first, .lock = {.owner = owner.second}};
+FileLockRequest make_unlock_request(const FileLockOwner& owner) {
+  return {.inode = owner.inode, .kind = owner.kind, .lock = {.owner = owner.id}};
 }
 
-// Ends the open write batches, and returns the last record that holds an acknowledged change.
-Task<uint64_t> commit_acknowledged_changes(Session& session) {
-  std::set<InodeId> batched_inodes;
-  for (const BufferedWrite& write : session.node.buffered_writes) {
-    if (write.sequence == BufferedWrite::kUncommittedSequence) {
-      batched_inodes.insert(write.inode);
-    }
-  }
-  for (const InodeId inode : batched_inodes) {
-    co_await session.locks->acquire(get_inode_resource(inode), LockMode::kShared);
-  }
-  co_return session.last_call_sequence;
+Task<Status> write_dirty_pages(Session& session, InodeId inode) {
+  return run_transaction(session, [inode](Transaction& transaction) {
+    return PageCache::write_dirty_pages(transaction, inode);
+  });
 }
 
 // An exclusive lock may protect other files, so it waits for the changes to all of them.
 Task<> make_changes_durable(Session& session, const FileLockRequest& request) {
   const InodeId inode = request.inode;
-  uint64_t sequence = 0;
-  if (get_held_ranges(session, request)
-          .find_segment(request.lock.range, FileLockType::kExclusive)) {
-    std::ignore = co_await run_transaction(session, [inode](Transaction& transaction) {
-      return PageCache::write_dirty_pages(transaction, inode);
-    });
-    sequence = co_await commit_acknowledged_changes(session);
+  const bool is_exclusive = get_held_ranges(session, request)
+                                .find_segment(request.lock.range, FileLockType::kExclusive)
+                                .has_value();
+  std::ignore = co_await write_dirty_pages(session, inode);
+  std::set<InodeId> batched_inodes;
+  for (const BufferedWrite& write : session.node.buffered_writes) {
+    if (write.sequence == BufferedWrite::kUncommittedSequence &&
+        (is_exclusive || write.inode == inode)) {
+      batched_inodes.insert(write.inode);
+    }
   }
-  sequence = std::max(sequence, session.journal->get_dirty_sequence(get_inode_resource(inode)));
+  // A request for the lock ends the batch.
+  for (const InodeId batched_inode : batched_inodes) {
+    co_await session.locks->acquire(get_inode_resource(batched_inode), LockMode::kShared);
+  }
+  const uint64_t sequence =
+      std::max(is_exclusive ? session.last_call_sequence : 0,
+               session.journal->get_dirty_sequence(get_inode_resource(inode)));
   if (sequence > session.journal->get_durable_sequence()) {
     co_await session.journal->wait_until_durable(sequence);
   }
@@ -71,71 +76,72 @@ Status convert_to_status(const FileLockMessage& reply) {
 
 }  // namespace
 
-FileLocks::FileLocks(SessionSupervisor& supervisor) : supervisor_(supervisor) {
-  supervisor.get_node().check_repeated_write =
-      std::bind_front(&FileLocks::check_repeated_write, this);
-}
-
-template <typename Work>
-std::invoke_result_t<Work&, Session&> FileLocks::run_in_session(Work work) {
-  return supervisor_.run_in_session([this, work](Session& session) {
-    follow_session(session);
-    return work(session);
-  });
-}
-
-void FileLocks::follow_session(const Session& session) {
-  if (std::exchange(journal_id_, session.journal->get_id()) == session.journal->get_id()) {
-    return;
-  }
-  for (auto& [inode, file] : files_) {
-    if (!file.holders.empty()) {
-      spdlog::warn("the file locks on inode {} were lost; their descriptors now fail with EIO",
-                   inode.number);
-    }
-    for (const auto& [owner, handles] : std::exchange(file.holders, {})) {
-      lost_holder_count.add();
-      file.lost_handles.insert(handles.begin(), handles.end());
-      file.former_holders[owner].insert(handles.begin(), handles.end());
-    }
-  }
-}
-
-bool FileLocks::is_lost(InodeId inode, OpenFile file) const {
-  const auto state = files_.find(inode);
-  return state != files_.end() &&
-         (state->second.lost_handles.contains(file.handle) ||
-          state->second.former_holders.contains({FileLockKind::kByteRange, file.lock_owner}));
-}
-
-Status FileLocks::check_writes_kept(InodeId inode, uint64_t handle) const {
-  if (is_lost(inode, {handle}) && inodes_with_lost_writes_.contains(inode)) {
-    return make_error(EIO);
-  }
-  return {};
+FileLocks::FileLocks(SessionSupervisor& supervisor)
+    : supervisor_(supervisor), lost_locks_(supervisor.get_node().lost_file_locks) {
+  LocalNode& node = supervisor.get_node();
+  node.reclaim_file_locks = std::bind_front(&FileLocks::reclaim_locks, this);
+  node.discard_write_of_former_holder =
+      std::bind_front(&FileLocks::discard_write_of_former_holder, this);
 }
 
 uint64_t FileLocks::create_handle() { return ++supervisor_.get_node().last_file_handle; }
 
-Status FileLocks::check_writer(Transaction& transaction, InodeId inode, OpenFile file) {
-  follow_session(transaction.get_session());
-  if (is_lost(inode, file)) {
-    refused_write_count.add();
-    return make_error(EIO);
+// holders_ does not change meanwhile, because the session serves no call yet.
+Task<> FileLocks::reclaim_locks(Session& session) {
+  TaskScope reclaims;
+  size_t reclaim_count = 0;
+  for (const auto& [owner, holder] : holders_) {
+    if (session.locks->get_file_locks().is_expired(owner.get_key(), owner.id) &&
+        !lost_locks_.contains(owner)) {
+      reclaims.spawn(reclaim_lock(session, owner));
+      if (++reclaim_count % kMaxConcurrentReclaimCount == 0) {
+        co_await reclaims.join();
+      }
+    }
   }
-  return {};
+  co_await reclaims.join();
 }
 
-Status FileLocks::check_repeated_write(Transaction& transaction, const BufferedWrite& write) {
-  follow_session(transaction.get_session());
-  if (!is_lost(write.inode, write.file)) {
-    return {};
+Task<> FileLocks::reclaim_lock(Session& session, FileLockOwner owner) {
+  const Result<FileLockMessage> reply =
+      co_await send_request(session, FileLockOperation::kReclaim, make_unlock_request(owner));
+  if (reply && reply->operation == FileLockOperation::kSuccess) {
+    reclaimed_holder_count.add();
+    co_return;
   }
-  if (!supervisor_.get_node().incomplete_inodes.contains(write.inode)) {
-    inodes_with_lost_writes_.insert(write.inode);
+  const Holder& holder = holders_.at(owner);
+  if (!lost_locks_.contains(owner.inode)) {
+    spdlog::warn(
+        "user {} lost a file lock on inode {}; all changes by its holders fail with EIO until they "
+        "unlock or close it",
+        holder.uid, owner.inode.number);
+  }
+  lost_holder_count.add();
+  lost_locks_.add_lock(owner, holder.handles, holder.uid);
+}
+
+Task<bool> FileLocks::discard_write_of_former_holder(const BufferedWrite& write) {
+  if (!co_await lost_locks_.is_write_by_former_holder({write.thread_id, write.uid, write.file})) {
+    co_return false;
   }
   discarded_write_count.add();
-  return make_error(EIO, "its file lock was lost");
+  if (supervisor_.get_node().incomplete_inodes.record_loss(write.inode, /*last_handle=*/0,
+                                                           write.file.handle)) {
+    spdlog::error("inode {} lost a write together with its writer's file lock", write.inode.number);
+    inodes_with_lost_writes_.insert(write.inode);
+  }
+  co_return true;
+}
+
+// Starts their write-back while it is still refused.
+Task<> FileLocks::discard_pages_of_former_holders(Session& session) {
+  const auto cached_inodes = session.node.page_caches | std::views::keys;
+  for (const InodeId inode : std::vector(cached_inodes.begin(), cached_inodes.end())) {
+    if (PageCache::may_have_pages(session, inode) &&
+        co_await lost_locks_.is_mapped_by_former_holder(inode)) {
+      std::ignore = co_await write_dirty_pages(session, inode);
+    }
+  }
 }
 
 Task<Result<FileLockMessage>> FileLocks::send_request(Session& session, FileLockOperation operation,
@@ -147,7 +153,7 @@ Task<Result<FileLockMessage>> FileLocks::send_request(Session& session, FileLock
   const Instant retry_deadline = get_time() + kCloseGracePeriod;
   while (true) {
     {
-      NodeFileLocks::Request pending(table, operation, make_key(request), request.lock);
+      NodeFileLocks::Request pending(table, operation, get_owner(request).get_key(), request.lock);
       while (!pending.get_reply() || !session.node.membership->has_lease()) {
         co_await pending.wait_for_reply();
         co_await session.node.membership->wait_for_lease();
@@ -157,6 +163,9 @@ Task<Result<FileLockMessage>> FileLocks::send_request(Session& session, FileLock
           (operation == FileLockOperation::kTry || operation == FileLockOperation::kWait)) {
         pending.accept_grant();
         record_grant(session, request);
+      } else if (reply.operation == FileLockOperation::kSuccess &&
+                 operation == FileLockOperation::kReclaim) {
+        pending.accept_grant();
       }
       if (reply.operation != FileLockOperation::kClosingConflict || get_time() >= retry_deadline) {
         co_return reply;
@@ -167,21 +176,39 @@ Task<Result<FileLockMessage>> FileLocks::send_request(Session& session, FileLock
 }
 
 void FileLocks::record_grant(Session& session, const FileLockRequest& request) {
-  File& file = files_[request.inode];
-  const OwnerId owner{request.kind, request.lock.owner};
-  file.holders[owner].insert(request.handle);
-  file.former_holders.erase(owner);
-  const InodeId inode = request.inode;
-  if (inodes_with_lost_writes_.erase(inode) != 0) {
-    session.node.incomplete_inodes.erase(inode);
+  Holder& holder = holders_[get_owner(request)];
+  holder.handles.insert(request.handle);
+  holder.uid = request.uid;
+  owners_by_handle_.emplace(request.handle, get_owner(request));
+  if (inodes_with_lost_writes_.erase(request.inode) != 0) {
+    session.node.incomplete_inodes.permit_changes_by_name(request.inode);
   }
+}
+
+void FileLocks::erase_holder(const FileLockOwner& owner) {
+  if (const auto holder = holders_.extract(owner)) {
+    for (const uint64_t handle : holder.mapped().handles) {
+      owners_by_handle_.erase({handle, owner});
+    }
+    lost_locks_.remove_lock(owner);
+  }
+}
+
+std::vector<FileLockOwner> FileLocks::list_owners(uint64_t handle) const {
+  std::vector<FileLockOwner> owners;
+  for (auto entry = owners_by_handle_.lower_bound({handle, {}});
+       entry != owners_by_handle_.end() && entry->first == handle; ++entry) {
+    visited_holder_count.add();
+    owners.push_back(entry->second);
+  }
+  return owners;
 }
 
 Task<Result<std::optional<FileLock>>> FileLocks::find_conflict(FileLockRequest request) {
   while (releasing_inodes_.contains(request.inode)) {
     co_await release_finished_.wait();
   }
-  const FileLockMessage reply = CO_TRY(co_await run_in_session(
+  const FileLockMessage reply = CO_TRY(co_await supervisor_.run_in_session(
       [&](Session& session) { return send_request(session, FileLockOperation::kTest, request); }));
   co_return reply.operation == FileLockOperation::kSuccess ? std::nullopt
                                                            : std::optional(reply.lock);
@@ -192,6 +219,7 @@ Task<Status> FileLocks::set_lock(FileLockRequest request, TaskScope* interruptio
   while (!is_unlock && releasing_inodes_.contains(request.inode)) {
     co_await release_finished_.wait();
   }
+  bool has_lost_writes = false;
   const auto apply_request = [&](Session& session) -> Task<Status> {
     const auto segment =
         get_held_ranges(session, request).find_segment(request.lock.range, FileLockType::kShared);
@@ -203,15 +231,18 @@ Task<Status> FileLocks::set_lock(FileLockRequest request, TaskScope* interruptio
     if (!is_unlock) {
       CO_TRY(co_await raise_lock(session, request, interruption));
     }
+    has_lost_writes |= lost_locks_.contains(get_owner(request)) &&
+                       inodes_with_lost_writes_.contains(request.inode);
     co_await lower_lock(session, request);
-    co_return check_writes_kept(request.inode, request.handle);
+    has_lost_writes |= session.node.incomplete_inodes.has_lost_write(request.inode, request.handle);
+    co_return is_unlock&& has_lost_writes ? make_error(EIO) : Status();
   };
-  co_return co_await run_in_session([&](Session& session) { return apply_request(session); });
+  co_return co_await supervisor_.run_in_session(apply_request);
 }
 
 Task<Status> FileLocks::raise_lock(Session& session, FileLockRequest request,
                                    TaskScope* interruption) {
-  if (is_lost(request.inode, {request.handle})) {
+  if (lost_locks_.contains(get_owner(request))) {
     co_return make_error(EIO);
   }
   const auto held = get_held_ranges(session, request).list_segments(request.lock.range);
@@ -227,8 +258,7 @@ Task<Status> FileLocks::raise_lock(Session& session, FileLockRequest request,
         CO_TRY(co_await send_request(session, FileLockOperation::kTry, request));
     const Status status = convert_to_status(reply);
     if (!status && is_conversion) {
-      co_await lower_lock(session,
-                          make_unlock_request(request.inode, {request.kind, request.lock.owner}));
+      co_await lower_lock(session, make_unlock_request(get_owner(request)));
     }
     if (status || interruption == nullptr) {
       co_return status;
@@ -251,70 +281,100 @@ Task<> FileLocks::lower_lock(Session& session, FileLockRequest request) {
       !get_held_ranges(session, request).find_segment(request.lock.range, next_type)) {
     co_return;
   }
+  const FileLockOwner owner = get_owner(request);
+  if (lost_locks_.contains(owner)) {
+    co_await discard_pages_of_former_holders(session);
+  }
   co_await make_changes_durable(session, request);
-  session.locks->get_file_locks().lower_lock(make_key(request), request.lock);
+  session.locks->get_file_locks().lower_lock(owner.get_key(), request.lock);
   if (get_held_ranges(session, request).empty()) {
-    files_[request.inode].holders.erase({request.kind, request.lock.owner});
-    erase_file_if_idle(request.inode);
+    erase_holder(owner);
   }
   // The reply shows that the server has applied the change.
   request.lock.type = FileLockType::kUnlocked;
   std::ignore = co_await send_request(session, FileLockOperation::kTest, request);
 }
 
-Task<Status> FileLocks::close_descriptor(InodeId inode, OpenFile file) {
+bool FileLocks::may_close_between_sessions(InodeId inode, OpenFile file) const {
+  const LocalNode& node = supervisor_.get_node();
+  return node.file_locks.has_locks() && !lost_locks_.contains_handle(file.handle) &&
+         !node.page_caches.contains(inode) &&
+         !supervisor_.has_buffered_writes([&](const BufferedWrite& write) {
+           return write.inode == inode || write.file.lock_owner == file.lock_owner;
+         });
+}
+
+Task<Status> FileLocks::close_descriptor(InodeId inode, Writer closer) {
+  const OpenFile file = closer.file;
+  const FileLockOwner process{inode, FileLockKind::kByteRange, file.lock_owner};
+  const auto next_owner = owners_by_handle_.lower_bound({file.handle, {}});
+  if (!holders_.contains(process) &&
+      (next_owner == owners_by_handle_.end() || next_owner->first != file.handle)) {
+    co_return {};
+  }
+  const auto marker = lost_locks_.closing_descriptors.emplace(closer.thread_id, file.handle);
+  BOOST_SCOPE_EXIT_ALL(&) { lost_locks_.closing_descriptors.erase(marker); };
   const auto apply_close = [&](Session& session) -> Task<Status> {
-    const OwnerId process{FileLockKind::kByteRange, file.lock_owner};
-    co_await lower_lock(session, make_unlock_request(inode, process));
-    files_[inode].former_holders.erase(process);
-    const HandlesByOwner holders = files_[inode].holders;
-    erase_file_if_idle(inode);
-    // If this is the last descriptor, the kernel reports that only after close has returned.
-    for (const auto& [owner, handles] : holders) {
-      if (handles.contains(file.handle)) {
-        const FileLockRequest request = make_unlock_request(inode, owner);
-        co_await make_changes_durable(session, request);
-        CO_TRY(co_await send_request(session, FileLockOperation::kAnnounceClose, request));
-      }
+    co_await lower_lock(session, make_unlock_request(process));
+    if (lost_locks_.contains_handle(file.handle)) {
+      co_await discard_pages_of_former_holders(session);
     }
-    co_return check_writes_kept(inode, file.handle);
+    // If this is the last descriptor, the kernel reports that only after close has returned.
+    for (const FileLockOwner& owner : list_owners(file.handle)) {
+      const FileLockRequest request = make_unlock_request(owner);
+      co_await make_changes_durable(session, request);
+      CO_TRY(co_await send_request(session, FileLockOperation::kAnnounceClose, request));
+    }
+    co_return {};
   };
-  co_return co_await run_in_session([&](Session& session) { return apply_close(session); });
+  if (Session* const session = supervisor_.find_session()) {
+    if (const auto status = co_await session->scope.run(apply_close(*session))) {
+      co_return *status;
+    }
+  }
+  // A child that has inherited the descriptor may be the one that starts the block server.
+  if (!holders_.contains(process) && may_close_between_sessions(inode, file)) {
+    co_return {};
+  }
+  co_return co_await supervisor_.run_in_session(apply_close);
+}
+
+std::vector<FileLockOwner> FileLocks::detach_handle(uint64_t handle) {
+  std::vector<FileLockOwner> owners = list_owners(handle);
+  std::erase_if(owners, [&](const FileLockOwner& owner) {
+    std::set<uint64_t>& handles = holders_.at(owner).handles;
+    if (handles.size() == 1) {
+      return false;
+    }
+    handles.erase(handle);
+    owners_by_handle_.erase({handle, owner});
+    return true;
+  });
+  return owners;
 }
 
 Task<Status> FileLocks::release_handle(InodeId inode, uint64_t handle) {
+  if (may_close_between_sessions(inode, {handle})) {
+    for (const FileLockOwner& owner : detach_handle(handle)) {
+      supervisor_.get_node().file_locks.lower_lock(owner.get_key(), {.owner = owner.id});
+      erase_holder(owner);
+    }
+    co_return {};
+  }
   const auto marker = releasing_inodes_.insert(inode);
   BOOST_SCOPE_EXIT_ALL(&) {
     releasing_inodes_.erase(marker);
     release_finished_.notify_all();
   };
   const auto apply_release = [&](Session& session) -> Task<Status> {
-    std::vector<OwnerId> released_owners;
-    for (auto& [owner, handles] : files_[inode].holders) {
-      if (handles.erase(handle) != 0 && handles.empty()) {
-        released_owners.push_back(owner);
-      }
+    for (const FileLockOwner& owner : detach_handle(handle)) {
+      // The caller's next change may already have arrived.
+      lost_locks_.remove_lock(owner);
+      co_await lower_lock(session, make_unlock_request(owner));
     }
-    for (const OwnerId& owner : released_owners) {
-      co_await lower_lock(session, make_unlock_request(inode, owner));
-    }
-    File& file = files_[inode];
-    file.lost_handles.erase(handle);
-    for (auto& [owner, handles] : file.former_holders) {
-      handles.erase(handle);
-    }
-    std::erase_if(file.former_holders, [](const auto& holder) { return holder.second.empty(); });
-    erase_file_if_idle(inode);
     co_return {};
   };
-  co_return co_await run_in_session([&](Session& session) { return apply_release(session); });
-}
-
-void FileLocks::erase_file_if_idle(InodeId inode) {
-  const File& file = files_.at(inode);
-  if (file.holders.empty() && file.lost_handles.empty()) {
-    files_.erase(inode);
-  }
+  co_return co_await supervisor_.run_in_session(apply_release);
 }
 
 }  // namespace tandemfs

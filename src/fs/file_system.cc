@@ -78,8 +78,8 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Result<Attributes>> set_attributes(const Credentials& caller, InodeId inode,
                                           AttributeChanges changes) override {
-    return set_attributes_latency.measure(
-        change_data(inode, changes.file, [=, &caller](Transaction& transaction) {
+    return set_attributes_latency.measure(change_data(
+        inode, make_writer(caller, changes.file), [=, &caller](Transaction& transaction) {
           return set_inode_attributes(transaction, caller, inode, changes);
         }));
   }
@@ -106,7 +106,7 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Status> set_xattr(const Credentials& caller, InodeId inode, std::string_view name,
                          std::optional<std::string_view> value, int flags) override {
-    return supervisor_.run_operation([=, &caller](Transaction& transaction) {
+    return run_change(caller, [=, &caller](Transaction& transaction) {
       return set_inode_xattr(transaction, caller, inode, name, value, flags);
     });
   }
@@ -114,7 +114,7 @@ class ClusterFileSystem final : public FileSystem {
   Task<Result<Attributes>> create(const Credentials& caller, InodeId directory,
                                   std::string_view name, NewInode inode) override {
     return create_latency.measure(
-        supervisor_.run_operation([=, &caller, inode = std::move(inode)](Transaction& transaction) {
+        run_change(caller, [=, &caller, inode = std::move(inode)](Transaction& transaction) {
           return create_inode(transaction, caller, directory, name, inode, std::nullopt);
         }));
   }
@@ -122,29 +122,30 @@ class ClusterFileSystem final : public FileSystem {
   Task<Result<Attributes>> open_or_create(const Credentials& caller, InodeId directory,
                                           std::string_view name, uint32_t mode,
                                           int open_flags) override {
-    return create_latency.measure(run_change(
-        {}, [=, &caller, inode = NewInode{S_IFREG | (mode & 07777)}](Transaction& transaction) {
+    return create_latency.measure(change_data(
+        {}, make_writer(caller),
+        [=, &caller, inode = NewInode{S_IFREG | (mode & 07777)}](Transaction& transaction) {
           return create_inode(transaction, caller, directory, name, inode, open_flags);
         }));
   }
 
   Task<Result<Attributes>> link(const Credentials& caller, InodeId inode, InodeId directory,
                                 std::string_view name) override {
-    return link_latency.measure(supervisor_.run_operation([=, &caller](Transaction& transaction) {
+    return link_latency.measure(run_change(caller, [=, &caller](Transaction& transaction) {
       return link_inode(transaction, caller, inode, directory, name);
     }));
   }
 
   Task<Status> unlink(const Credentials& caller, InodeId directory,
                       std::string_view name) override {
-    return unlink_latency.measure(supervisor_.run_operation([=, &caller](Transaction& transaction) {
+    return unlink_latency.measure(run_change(caller, [=, &caller](Transaction& transaction) {
       return remove_name(transaction, caller, directory, name, false);
     }));
   }
 
   Task<Status> remove_directory(const Credentials& caller, InodeId directory,
                                 std::string_view name) override {
-    return unlink_latency.measure(supervisor_.run_operation([=, &caller](Transaction& transaction) {
+    return unlink_latency.measure(run_change(caller, [=, &caller](Transaction& transaction) {
       return remove_name(transaction, caller, directory, name, true);
     }));
   }
@@ -153,10 +154,9 @@ class ClusterFileSystem final : public FileSystem {
                                     std::string_view source_name, InodeId target_directory,
                                     std::string_view target_name, RenameMode mode) override {
     const RenameRequest request{source_directory, source_name, target_directory, target_name, mode};
-    return rename_latency.measure(
-        supervisor_.run_operation([request, &caller](Transaction& transaction) {
-          return rename_entry(transaction, caller, request);
-        }));
+    return rename_latency.measure(run_change(caller, [request, &caller](Transaction& transaction) {
+      return rename_entry(transaction, caller, request);
+    }));
   }
 
   Task<Result<bool>> is_ancestor(InodeId ancestor, InodeId directory) override {
@@ -206,14 +206,17 @@ class ClusterFileSystem final : public FileSystem {
     }
     const uint64_t end_offset = offset + length;
     for (uint64_t next = offset; action != 0 && next < end_offset;) {
-      next = CO_TRY(co_await change_data(inode, file, [&](Transaction& transaction) {
-        return punch_inode_range(transaction, caller, inode, next, end_offset);
-      }));
+      next = CO_TRY(
+          co_await change_data(inode, make_writer(caller, file), [&](Transaction& transaction) {
+            return punch_inode_range(transaction, caller, inode, next, end_offset);
+          }));
     }
     for (uint64_t next = offset; action != FALLOC_FL_PUNCH_HOLE && next < end_offset;) {
-      next = CO_TRY(co_await change_data(inode, file, [&](Transaction& transaction) {
-        return allocate_inode_range(transaction, caller, inode, next, end_offset, mode != action);
-      }));
+      next = CO_TRY(
+          co_await change_data(inode, make_writer(caller, file), [&](Transaction& transaction) {
+            return allocate_inode_range(transaction, caller, inode, next, end_offset,
+                                        mode != action);
+          }));
     }
     co_return {};
   }
@@ -235,8 +238,7 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Status> sync(InodeId inode, OpenFile file) override {
     return sync_latency.measure(
-        supervisor_.run_operation([=, this](Transaction& transaction) -> Task<Status> {
-          CO_TRY(file_locks_.check_writer(transaction, inode, file));
+        supervisor_.run_operation([=](Transaction& transaction) -> Task<Status> {
           CO_TRY(co_await PageCache::write_dirty_pages(transaction, inode, file.kernel_inode_id));
           co_return co_await sync_inode(transaction, inode, file);
         }));
@@ -270,13 +272,23 @@ class ClusterFileSystem final : public FileSystem {
   }
 
  private:
-  // Runs an operation that may change the data or the size of a file.
+  // Runs an operation that changes no file data.
   template <typename Body>
-  std::invoke_result_t<Body&, Transaction&> run_change(OpenFile file, Body body) {
-    DataChange change{file};
+  std::invoke_result_t<Body&, Transaction&> run_change(const Credentials& caller, Body body) {
+    return supervisor_.run_operation(
+        [this, &caller, body = std::move(body)](Transaction& transaction) {
+          return node_.lost_file_locks.guard_change(make_writer(caller), {}, body(transaction));
+        });
+  }
+
+  // Runs an operation that may change the data or the size of a file: `inode`, if that is known.
+  template <typename Body>
+  std::invoke_result_t<Body&, Transaction&> change_data(InodeId inode, Writer writer, Body body) {
+    DataChange change{writer.file};
     auto result = co_await supervisor_.run_operation([&](Transaction& transaction) {
+      transaction.file_handle = writer.file.handle;
       transaction.data_change = &change;
-      return body(transaction);
+      return node_.lost_file_locks.guard_change(writer, inode, body(transaction));
     });
     if (result && change.needs_finishing()) {
       CO_TRY(co_await finish_data_change(supervisor_, change));
@@ -284,24 +296,17 @@ class ClusterFileSystem final : public FileSystem {
     co_return result;
   }
 
-  template <typename Body>
-  std::invoke_result_t<Body&, Transaction&> change_data(InodeId inode, OpenFile file, Body body) {
-    return run_change(file, [=, this](Transaction& transaction) {
-      transaction.file_handle = file.handle;
-      return file_locks_.guard_change(transaction, inode, file, body(transaction));
-    });
-  }
-
   Task<Result<WriteResult>> write_part(const Credentials& caller, InodeId inode,
                                        std::optional<uint64_t> offset, ByteSpan data,
                                        OpenFile file) {
-    // Whether a write under a file lock may be repeated after a fence depends on that lock.
+    // An unlock would wait for a batch's data and then for its record.
     if (write_behind_.is_candidate(offset, data.size()) && !file_locks_.has_lock_state(inode)) {
-      if (const auto accepted = co_await write_behind_.try_write(inode, offset, data, file)) {
+      if (const auto accepted =
+              co_await write_behind_.try_write(inode, offset, data, make_writer(caller, file))) {
         co_return *accepted;
       }
     }
-    co_return co_await change_data(inode, file, [&](Transaction& transaction) {
+    co_return co_await change_data(inode, make_writer(caller, file), [&](Transaction& transaction) {
       return write_inode(transaction, caller, inode, offset, data, file);
     });
   }

@@ -6,6 +6,7 @@
 // opened before the loss therefore fail for good, and so do rename and link until the content has
 // been discarded. A file that is opened later sees what every other node sees, and may be changed.
 
+#include <algorithm>
 #include <map>
 #include <set>
 
@@ -15,18 +16,18 @@ namespace tandemfs {
 
 class IncompleteInodes {
  public:
-  // `last_handle` is the newest OpenFile::handle, and `writer_handle` that of the lost write, or 0
-  // if it is unknown. Returns false if the loss was known.
+  // The handles up to `last_handle` fail from now on, and so does `writer_handle`, which is that of
+  // the lost write, or 0 if it is unknown. Returns false if the loss was known.
   bool record_loss(InodeId inode, uint64_t last_handle, uint64_t writer_handle) {
     const bool was_known = contains(inode);
     Loss& loss = losses_[inode];
-    loss.last_handle = last_handle;
+    loss.last_handle = std::max(loss.last_handle, last_handle);
     loss.is_discarded = false;
     loss.writer_handles.insert(writer_handle);
     return !was_known;
   }
-  // The file has been truncated to size 0.
-  void record_truncation(InodeId inode) {
+  // The file has been truncated to size 0, or a new holder of its lock has taken it over.
+  void permit_changes_by_name(InodeId inode) {
     if (const auto loss = losses_.find(inode); loss != losses_.end()) {
       loss->second.is_discarded = true;
     }
@@ -39,7 +40,9 @@ class IncompleteInodes {
   bool permits_change(InodeId inode, uint64_t handle) const {
     const auto loss = losses_.find(inode);
     return loss == losses_.end() ||
-           (handle == 0 ? loss->second.is_discarded : handle > loss->second.last_handle);
+           (handle == 0 ? loss->second.is_discarded
+                        : handle > loss->second.last_handle &&
+                              !loss->second.writer_handles.contains(handle));
   }
 
   // Whether a write through `handle`, or through any if it is 0, may be among the lost ones.

@@ -124,7 +124,7 @@ Task<Result<Attributes>> set_inode_attributes(Transaction& transaction, const Cr
   CO_TRY(co_await apply_attribute_changes(transaction, inode, changes));
   if (changes.size == 0) {
     transaction.run_after_commit([&node = transaction.get_session().node, id = inode.id] {
-      node.incomplete_inodes.record_truncation(id);
+      node.incomplete_inodes.permit_changes_by_name(id);
     });
   }
   co_return co_await collect_attributes(transaction, std::move(inode));
@@ -161,6 +161,8 @@ Task<Result<WriteResult>> write_inode(Transaction& transaction, const Credential
   CO_TRY(require_regular_file(inode));
   BufferedWrite write{.inode = id,
                       .file = file,
+                      .thread_id = caller.thread_id,
+                      .uid = caller.uid,
                       .base_version = inode.get_version(),
                       .offset = offset.value_or(inode.size)};
   const uint32_t cleared_bits = get_bits_cleared_by_write(caller, inode);
@@ -176,7 +178,6 @@ Task<Result<WriteResult>> write_inode(Transaction& transaction, const Credential
 }
 
 Task<Status> repeat_write(Transaction& transaction, const BufferedWrite& write) {
-  CO_TRY(transaction.get_session().node.check_repeated_write(transaction, write));
   transaction.file_handle = write.file.handle;
   Inode inode = CO_TRY(co_await load_complete_inode(transaction, write.inode));
   if (inode.get_version() != write.base_version) {

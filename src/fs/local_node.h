@@ -10,14 +10,16 @@
 #include "fs/file_system.h"
 #include "fs/incomplete_inodes.h"
 #include "fs/listing_pacer.h"
+#include "fs/lost_file_locks.h"
 #include "fs/reference_table.h"
+#include "lock/node_file_locks.h"
 #include "membership/membership_client.h"
 
 namespace tandemfs {
 
 class PageCache;
+class Session;
 class SizeSubscriber;
-class Transaction;
 
 // The state of a node that survives the loss of its admission.
 struct LocalNode {
@@ -29,8 +31,12 @@ struct LocalNode {
   ReferenceTable references;
   // Of the current journal, in commit order. It may still hold some that have been received.
   std::deque<BufferedWrite> buffered_writes;
-  // Fails if a buffered write that a fence has lost must not be repeated.
-  std::function<Status(Transaction&, const BufferedWrite&)> check_repeated_write;
+  NodeFileLocks file_locks;  // Between sessions. A session's lock client has them meanwhile.
+  LostFileLocks lost_file_locks;
+  // The steps of a rejoin that FileLocks provides. The second evaluates to false if the write may
+  // be repeated.
+  std::function<Task<>(Session&)> reclaim_file_locks;
+  std::function<Task<bool>(const BufferedWrite&)> discard_write_of_former_holder;
   IncompleteInodes incomplete_inodes;
   ListingPacer listing_pacer;
   uint64_t last_file_handle = 0;  // See OpenFile::handle.

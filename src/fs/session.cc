@@ -21,12 +21,16 @@ Session::Session(LocalNode& local_node, Network& network, std::unique_ptr<BlockC
                       node.options.cluster.lease * 3 / 4, admission, *device),
       locks(LockClient::create(network, node.options.cluster, node.membership->get_view_tracker(),
                                admission, *this, node.options.locks)) {
+  std::swap(node.file_locks, locks->get_file_locks());
   node.references.on_dereferenced = [this](ResourceId resource) {
     locks->notify_dereferenced(resource);
   };
 }
 
-Session::~Session() { close(); }
+Session::~Session() {
+  close();
+  std::swap(node.file_locks, locks->get_file_locks());
+}
 
 void Session::close() {
   // Cancelled transactions destroy their guards, which must no longer release anything.

@@ -131,9 +131,13 @@ bool SessionSupervisor::is_record_committed(uint64_t journal_id, uint64_t sequen
 }
 
 bool SessionSupervisor::has_buffered_writes(InodeId inode, uint64_t handle) const {
-  const auto is_match = [&](const BufferedWrite& write) {
+  return has_buffered_writes([&](const BufferedWrite& write) {
     return write.inode == inode && (handle == 0 || write.file.handle == handle);
-  };
+  });
+}
+
+bool SessionSupervisor::has_buffered_writes(
+    const std::function<bool(const BufferedWrite&)>& is_match) const {
   const uint64_t received_sequence = session_ && session_->journal
                                          ? session_->journal->get_received_sequence()
                                          : previous_tail_->received_sequence;
@@ -153,7 +157,8 @@ Task<> SessionSupervisor::supervise() {
     }
     co_await PageCache::wait_for_dropped_pages(node_);
     if (node_.membership) {
-      node_.membership->abandon((reason ? *reason : reason.error()).to_string());
+      node_.membership->abandon((reason ? *reason : reason.error()).to_string(),
+                                node_.file_locks.has_locks());
     }
     if (!reason) {
       if (node_.has_rejoined) {
@@ -253,6 +258,13 @@ Task<Result<Error>> SessionSupervisor::run_session() {
                                  std::bind_front(&SessionSupervisor::restore_journal, this));
   }
   const Registration admission = CO_TRY(co_await node_.membership->join());
+  if (!node_.membership->has_kept_file_locks()) {
+    node_.file_locks.expire_locks();
+  }
+  // The block server has restarted during the join. The failed connection would end the admission.
+  if (device->get_boot_id() != admission.boot_id) {
+    device = CO_TRY(co_await connect_to_array());
+  }
   session_ = std::make_unique<Session>(node_, network_, std::move(device), admission);
 
   SessionEnd end;
@@ -311,6 +323,9 @@ Task<> SessionSupervisor::repeat_lost_writes() {
   std::set<InodeId> resized_inodes;
   for (; !lost_writes_.empty(); lost_writes_.pop_front()) {
     const BufferedWrite& write = lost_writes_.front();
+    if (!node_.lost_file_locks.empty() && co_await node_.discard_write_of_former_holder(write)) {
+      continue;
+    }
     const auto body = [&](Transaction& transaction) { return repeat_write(transaction, write); };
     // A commit buffers the write again, and returns at once.
     Completion completion;
@@ -349,6 +364,9 @@ Task<Status> SessionSupervisor::open_session(Registration admission) {
       Ledger::get_resource(node_.superblock, slot), LockMode::kExclusive);
   session.ledger = CO_TRY(co_await load_ledger(session, slot));
   space_manager_ = std::make_unique<SpaceManager>(session);
+  if (session.locks->get_file_locks().has_locks()) {
+    co_await node_.reclaim_file_locks(session);
+  }
   co_await repeat_lost_writes();
   spdlog::info("node {} is serving with generation {}", slot, admission.generation);
   is_ready_ = true;

@@ -29,9 +29,10 @@ class SessionSupervisor {
 
   LocalNode& get_node() { return node_; }
   // Returns null while operations stall.
-  const Session* find_session() const { return is_ready_ ? session_.get() : nullptr; }
+  Session* find_session() const { return is_ready_ ? session_.get() : nullptr; }
   // Whether the array may lack a write to `inode` through `handle`, or through any if that is 0.
   bool has_buffered_writes(InodeId inode, uint64_t handle) const;
+  bool has_buffered_writes(const std::function<bool(const BufferedWrite&)>& is_match) const;
 
   // Runs `work(session)`, from the start in each new session, until it finishes.
   template <typename Work>

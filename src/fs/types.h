@@ -33,6 +33,7 @@ struct Credentials {
   // Called only before a denial: whether the kernel has permitted the access to `inode`, possibly
   // by groups or capabilities that the filesystem does not know. Null: never.
   std::function<bool(InodeId inode)> is_kernel_check_final;
+  uint32_t thread_id = 0;  // 0 if unknown.
 };
 
 // The route by which a caller changes a file, which decides which file locks and cached pages

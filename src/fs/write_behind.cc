@@ -41,7 +41,7 @@ uint64_t get_spare_page_count(const Inode& inode) { return 4 + 2 * uint64_t{inod
 struct WriteRequest : ListHook {
   std::optional<uint64_t> offset;
   ByteSpan data;
-  OpenFile file;
+  Writer writer;
   bool may_relocate = false;
   std::optional<WriteResult> result;
   bool is_declined = false;
@@ -115,7 +115,7 @@ class WriteBatch {
         requests_.empty() || PageCache::may_have_pages(session, inode_.id)) {
       co_return make_error(EAGAIN);
     }
-    change_.file = requests_.front().file;
+    change_.file = requests_.front().writer.file;
     const uint64_t offset = requests_.front().offset.value_or(inode_.size);
     const uint64_t end_offset = offset + requests_.front().data.size();
     if (offset > kMaxFileBytes - kMaxBatchBytes || end_offset <= segment_bytes_) {
@@ -247,15 +247,17 @@ class WriteBatch {
   bool accept_write(WriteRequest& request) {
     const uint64_t end_offset = end_offset_ + request.data.size();
     if (request.offset.value_or(std::max(inode_.size, end_offset_)) != end_offset_ ||
-        request.file != change_.file || (change_.must_announce_size && end_offset > inode_.size) ||
-        end_offset > limit_offset_ || !node_->membership->has_lease() ||
-        !claim_blocks(end_offset)) {
+        request.writer.file != change_.file ||
+        (change_.must_announce_size && end_offset > inode_.size) || end_offset > limit_offset_ ||
+        !node_->membership->has_lease() || !claim_blocks(end_offset)) {
       return false;
     }
     if (segment_write_bytes_ == 0) {
       segment_write_ =
           &node_->buffered_writes.emplace_back(BufferedWrite{.inode = inode_.id,
-                                                             .file = request.file,
+                                                             .file = request.writer.file,
+                                                             .thread_id = request.writer.thread_id,
+                                                             .uid = request.writer.uid,
                                                              .base_version = version_,
                                                              .offset = end_offset_,
                                                              .buffer = segment_,
@@ -353,16 +355,21 @@ uint64_t WriteBehind::extend_series(InodeId inode, uint64_t offset, uint64_t len
 
 Task<std::optional<WriteResult>> WriteBehind::try_write(InodeId inode,
                                                         std::optional<uint64_t> offset,
-                                                        ByteSpan data, OpenFile file) {
-  WriteRequest request{.offset = offset, .data = data, .file = file};
+                                                        ByteSpan data, Writer writer) {
+  WriteRequest request{.offset = offset, .data = data, .writer = writer};
   // Relocating scattered overwrites would fragment the file, and make each wait for a flush.
   request.may_relocate = offset &&
                          extend_series(inode, *offset, data.size()) >=
                              2 * get_segment_bytes(supervisor_.get_node().superblock) &&
                          get_time() >= relocation_retry_time_;
   const auto attempt = [&](Session& session) -> Task<Status> {
+    LostFileLocks& lost_locks = session.node.lost_file_locks;
+    if (!request.result && !lost_locks.empty() &&
+        co_await lost_locks.is_call_by_former_holder(writer)) {
+      co_return {};
+    }
     while (!request.result && !request.is_declined &&
-           session.node.incomplete_inodes.permits_change(inode, file.handle)) {
+           session.node.incomplete_inodes.permits_change(inode, writer.file.handle)) {
       std::erase_if(batches_, [](const auto& entry) { return entry.second.expired(); });
       if (!batches_.contains(inode)) {
         // A batch that declined would pass a contended lock on unused.

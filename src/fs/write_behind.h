@@ -32,7 +32,7 @@ class WriteBehind {
   // Like write_inode. Returns nullopt, having done nothing, if the write needs a transaction of
   // its own.
   Task<std::optional<WriteResult>> try_write(InodeId inode, std::optional<uint64_t> offset,
-                                             ByteSpan data, OpenFile file);
+                                             ByteSpan data, Writer writer);
 
   Task<> wait_for_batches();
 

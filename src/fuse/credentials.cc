@@ -45,7 +45,10 @@ Credentials get_credentials(fuse_req_t request) {
   const fuse_ctx& context = *fuse_req_ctx(request);
   const pid_t thread_id = context.pid;
   const uid_t uid = context.uid;
-  Credentials caller{.uid = uid, .gid = context.gid, .umask = context.umask};
+  Credentials caller{.uid = uid,
+                     .gid = context.gid,
+                     .umask = context.umask,
+                     .thread_id = static_cast<uint32_t>(thread_id)};
   caller.has_supplementary_group = [=](uint32_t gid) -> std::optional<bool> {
     if (const auto privileges = read_privileges(thread_id, uid)) {
       return std::ranges::count(privileges->supplementary_groups, gid) != 0;

@@ -11,6 +11,10 @@
 namespace tandemfs {
 namespace {
 
+LostFileLocks& get_lost_locks(FuseAdapter& adapter) {
+  return adapter.get_file_system().get_file_locks().get_lost_locks();
+}
+
 fuse_file_info make_direct_io_file(FuseAdapter& adapter) {
   fuse_file_info file{};
   file.fh = adapter.get_file_system().get_file_locks().create_handle();
@@ -55,16 +59,23 @@ Task<Status> open_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, in
     co_await kernel_size.verify_size();
   }
   is_open = fuse_reply_open(request, &file) == 0;
+  if (is_open) {
+    get_lost_locks(adapter).record_open(inode, make_writer(caller, {file.fh}), open_flags);
+  }
   co_return {};
 }
 
 Task<Status> read_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, uint64_t offset,
-                       size_t length, bool fills_page_cache) {
+                       size_t length, uint64_t handle, bool fills_page_cache) {
   Task<Result<Bytes>> read =
       fills_page_cache ? adapter.get_kernel_pages().read_pages(node, offset, length)
                        : adapter.get_file_system().read(adapter.get_inode(node), offset, length,
                                                         make_open_file(request, node, {}));
   const Bytes data = CO_TRY(co_await read);
+  // The reader believes that its lock excludes writers.
+  if (!fills_page_cache && get_lost_locks(adapter).contains_handle(handle)) {
+    co_return make_error(EIO);
+  }
   KernelSize& kernel_size = adapter.get_kernel_sizes().get_size(node);
   if (fills_page_cache && data.size() < length) {
     co_await kernel_size.prepare_short_fill(offset + data.size());
@@ -136,6 +147,7 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
     FuseAdapter& adapter = get_adapter(request);
     record_release(adapter, node, file->flags, file->fh);
     const InodeId inode = adapter.get_inode(node);
+    get_lost_locks(adapter).erase_page_users(inode, file->fh);
     if (adapter.get_file_system().get_file_locks().has_lock_state(inode)) {
       start_handler(release_locks, request, inode, file->fh);
     } else {
@@ -145,7 +157,10 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.read = [](fuse_req_t request, fuse_ino_t node, size_t length, off_t offset,
                        fuse_file_info* file) {
     // Only direct reads carry a lock owner.
-    start_handler(read_file, request, node, offset, length,
+    if (FuseAdapter& adapter = get_adapter(request); file->lock_owner == 0) {
+      get_lost_locks(adapter).record_page_read(adapter.get_inode(node), get_writer(request, *file));
+    }
+    start_handler(read_file, request, node, offset, length, file->fh,
                   /*fills_page_cache=*/file->lock_owner == 0);
   };
   operations.write = [](fuse_req_t request, fuse_ino_t node, const char* data, size_t length,
@@ -173,9 +188,11 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
 bool reply_with_created_file(FuseAdapter& adapter, fuse_req_t request,
                              const fuse_entry_param& entry, int open_flags) {
   const fuse_file_info file = make_direct_io_file(adapter);
+  const Writer opener = get_writer(request, file);
   if (fuse_reply_create(request, &entry, &file) != 0) {
     return false;
   }
+  get_lost_locks(adapter).record_open(adapter.get_inode(entry.ino), opener, open_flags);
   record_open(adapter, entry.ino, open_flags).record_opening_size(file.fh, entry.attr.st_size);
   return true;
 }

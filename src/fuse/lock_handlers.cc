@@ -4,6 +4,7 @@
 
 #include "base/counter.h"
 #include "fs/file_locks.h"
+#include "fuse/descriptor_inspector.h"
 #include "fuse/request.h"
 
 namespace tandemfs {
@@ -27,7 +28,8 @@ FileLockRequest make_range_request(fuse_req_t request, NodeId node, const fuse_f
           .lock = {.owner = file.lock_owner,
                    .range = {start, lock.l_len == 0 ? ByteRange::kMaxEnd : start + lock.l_len},
                    .process_id = static_cast<uint32_t>(lock.l_pid),
-                   .type = convert_to_lock_type(lock.l_type == F_RDLCK, lock.l_type == F_WRLCK)}};
+                   .type = convert_to_lock_type(lock.l_type == F_RDLCK, lock.l_type == F_WRLCK)},
+          .uid = fuse_req_ctx(request)->uid};
 }
 
 Task<Status> test_lock(FuseAdapter& adapter, fuse_req_t request, FileLockRequest lock_request) {
@@ -60,21 +62,32 @@ Task<Status> set_lock(FuseAdapter& adapter, fuse_req_t request, FileLockRequest 
 }
 
 Task<Status> close_descriptor(FuseAdapter& adapter, fuse_req_t request, InodeId inode,
-                              OpenFile file) {
+                              Writer closer) {
   FileLocks& locks = adapter.get_file_system().get_file_locks();
-  const Status flush_status = co_await adapter.get_file_system().flush(inode, file);
+  // It comes first, so that a rejoin which the flush waits for knows of the close.
   if (locks.has_lock_state(inode)) {
-    CO_TRY(co_await locks.close_descriptor(inode, file));
+    CO_TRY(co_await locks.close_descriptor(inode, closer));
   }
-  CO_TRY(flush_status);
+  CO_TRY(co_await adapter.get_file_system().flush(inode, closer.file));
   co_return reply_with_success(request);
 }
 
 }  // namespace
 
+Writer get_writer(fuse_req_t request, const fuse_file_info& file) {
+  return {static_cast<uint32_t>(get_thread_id(request)),
+          fuse_req_ctx(request)->uid,
+          {file.fh, file.lock_owner}};
+}
+
 void add_lock_operations(fuse_lowlevel_ops& operations) {
   operations.getlk = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file,
                         struct flock* lock) {
+    if (DescriptorInspector::is_inspecting_thread(get_thread_id(request))) {
+      const struct flock reply{.l_type = F_WRLCK, .l_start = static_cast<off_t>(file->fh)};
+      fuse_reply_lock(request, &reply);
+      return;
+    }
     start_handler(test_lock, request, make_range_request(request, node, *file, *lock));
   };
   operations.setlk = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file,
@@ -88,13 +101,18 @@ void add_lock_operations(fuse_lowlevel_ops& operations) {
     const FileLockRequest lock_request{.inode = get_adapter(request).get_inode(node),
                                        .handle = file->fh,
                                        .kind = FileLockKind::kFlock,
-                                       .lock = {.owner = file->lock_owner, .type = type}};
+                                       .lock = {.owner = file->lock_owner, .type = type},
+                                       .uid = fuse_req_ctx(request)->uid};
     start_handler(set_lock, request, lock_request, (operation & LOCK_NB) == 0);
   };
   operations.flush = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
     flush_count.add();
+    if (DescriptorInspector::is_inspecting_thread(get_thread_id(request))) {
+      fuse_reply_err(request, 0);
+      return;
+    }
     start_handler(close_descriptor, request, get_adapter(request).get_inode(node),
-                  OpenFile{file->fh, file->lock_owner});
+                  get_writer(request, *file));
   };
 }
 

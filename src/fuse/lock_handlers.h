@@ -4,7 +4,11 @@
 
 #include <fuse_lowlevel.h>
 
+#include "fs/lost_file_locks.h"
+
 namespace tandemfs {
+
+Writer get_writer(fuse_req_t request, const fuse_file_info& file);
 
 void add_lock_operations(fuse_lowlevel_ops& operations);
 

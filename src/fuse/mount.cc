@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "fs/file_locks.h"
+#include "fuse/descriptor_inspector.h"
 #include "fuse/session.h"
 
 namespace tandemfs {
@@ -73,6 +74,8 @@ class NodeProcess {
 
  private:
   Status mount_sessions(FileSystem& file_system) {
+    file_system.get_file_locks().get_lost_locks().set_process_inspector(
+        std::bind_front(&DescriptorInspector::inspect_process, &inspector_));
     for (size_t index = 0; index < notifiers_.size(); ++index) {
       const std::filesystem::path& mount_point = options_.mount_points[index];
       // Not earlier: while it is detached, programs write to the directory below it.
@@ -84,6 +87,7 @@ class NodeProcess {
       FuseSession& session = sessions_.emplace_back(loop_, file_system, *notifiers_[index],
                                                     mount_point, options_.max_node_count);
       TRY(session.mount());
+      TRY(inspector_.add_mount(mount_point));
     }
     return {};
   }
@@ -130,6 +134,7 @@ class NodeProcess {
   EventLoop& loop_;
   const Notifiers& notifiers_;
   const FuseOptions& options_;
+  DescriptorInspector inspector_;
   std::list<FuseSession> sessions_;
   TaskScope stoppable_;
 };

@@ -25,6 +25,7 @@ Counter replaced_connections("lock.server.replaced_connections");
 // Views may have been skipped, so another active generation also proves that the replay is done.
 bool has_been_recovered(NodeEntry previous, NodeEntry current) {
   return previous != current && previous.state != NodeState::kAbsent &&
+         previous.state != NodeState::kRejoining &&
          (current.state != NodeState::kRecovering ||
           is_bug_planted(PlantedBug::kRegrantBeforeReplay));
 }
@@ -93,10 +94,15 @@ void LockService::apply_latest_view() {
   NodeSet changed_nodes;
   NodeSet recovered_nodes;
   NodeSet present_nodes;
+  NodeSet rejoining_nodes;
+  NodeSet departed_nodes;
   for (uint32_t slot = 0; slot < kMaxNodeCount; ++slot) {
     changed_nodes[slot] = is_new_boot || view.nodes[slot] != applied_view_.nodes[slot];
     recovered_nodes[slot] = has_been_recovered(applied_view_.nodes[slot], view.nodes[slot]);
-    present_nodes[slot] = view.nodes[slot].state != NodeState::kAbsent;
+    departed_nodes[slot] = view.nodes[slot].state == NodeState::kAbsent &&
+                           applied_view_.nodes[slot].state != NodeState::kAbsent;
+    rejoining_nodes[slot] = view.nodes[slot].state == NodeState::kRejoining;
+    present_nodes[slot] = view.nodes[slot].state != NodeState::kAbsent && !rejoining_nodes[slot];
     if (changed_nodes[slot]) {
       sessions_[slot].connection_sequence = 0;
     }
@@ -118,10 +124,10 @@ void LockService::apply_latest_view() {
   detach_nodes(changed_nodes);
   for (uint32_t index = 0; index < kShardCount; ++index) {
     if (tables_[index]) {
-      tables_[index]->drop_nodes(recovered_nodes);
+      tables_[index]->drop_nodes(recovered_nodes, departed_nodes);
     } else if (owns_shard(view, index)) {
-      tables_[index] =
-          std::make_unique<ShardTable>(context_, index, view.shards[index].epoch, present_nodes);
+      tables_[index] = std::make_unique<ShardTable>(context_, index, view.shards[index].epoch,
+                                                    present_nodes, rejoining_nodes);
     }
   }
   applied_view_ = view;

@@ -40,7 +40,14 @@ Task<> NodeFileLocks::Request::wait_for_reply() {
 
 void NodeFileLocks::Request::accept_grant() {
   is_accepted_ = true;
-  table_.change_ranges(message_.key, message_.lock, &RangeSet::raise_type);
+  const FileLockKey key = message_.key;
+  if (message_.operation != FileLockOperation::kReclaim) {
+    table_.change_ranges(key, message_.lock, &RangeSet::raise_type);
+    return;
+  }
+  table_.shards_[key.get_shard_index()].holders.at({key, message_.lock.owner}).is_expired = false;
+  // The restored record is stronger if the server missed an unlock.
+  table_.publish_range(key, message_.lock.owner, {});
 }
 
 void NodeFileLocks::Request::send_with_new_id() {
@@ -53,11 +60,27 @@ void NodeFileLocks::Request::send_with_new_id() {
   table_.send_message(message_);
 }
 
-const RangeSet& NodeFileLocks::get_ranges(FileLockKey key, uint64_t owner) const {
-  static const RangeSet kNoRanges;
+const NodeFileLocks::Holder& NodeFileLocks::get_holder(FileLockKey key, uint64_t owner) const {
+  static const Holder kNoHolder;
   const auto& holders = shards_[key.get_shard_index()].holders;
   const auto holder = holders.find({key, owner});
-  return holder == holders.end() ? kNoRanges : holder->second.ranges;
+  return holder == holders.end() ? kNoHolder : holder->second;
+}
+
+const RangeSet& NodeFileLocks::get_ranges(FileLockKey key, uint64_t owner) const {
+  return get_holder(key, owner).ranges;
+}
+
+bool NodeFileLocks::is_expired(FileLockKey key, uint64_t owner) const {
+  return get_holder(key, owner).is_expired;
+}
+
+void NodeFileLocks::expire_locks() {
+  for (Shard& shard : shards_) {
+    for (auto& [owner, holder] : shard.holders) {
+      holder.is_expired = true;
+    }
+  }
 }
 
 void NodeFileLocks::lower_lock(FileLockKey key, const FileLock& lock) {
@@ -117,7 +140,7 @@ bool NodeFileLocks::attach_shard(uint32_t shard_index, Stream& stream, uint32_t 
   shard.epoch = epoch;
   for (const auto& [owner, holder] : shard.holders) {
     for (const auto& [range, type] : holder.ranges.list_segments({})) {
-      if (type != FileLockType::kUnlocked) {
+      if (type != FileLockType::kUnlocked && !holder.is_expired) {
         send_message({.key = owner.first,
                       .lock = {owner.second, range, holder.process_id, type},
                       .operation = FileLockOperation::kReport});

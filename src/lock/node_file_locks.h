@@ -1,6 +1,7 @@
 #pragma once
 
-// The file locks that one admission of a node holds or has requested.
+// The file locks that a node holds or has requested. The table moves from each admission to the
+// next, with no request outstanding.
 //
 // Invariants:
 // - The node's record of an owner is never stronger than the server's. It rises only when a grant
@@ -9,6 +10,7 @@
 //   under a new id, and a reply to the old id is ignored.
 // - The state changes whether or not a shard is attached. The next report supersedes whatever
 //   could not be sent.
+// - An expired owner is not reported, and must request no lock, until a kReclaim has succeeded.
 
 #include "lock/range_set.h"
 #include "runtime/wait.h"
@@ -28,7 +30,7 @@ class NodeFileLocks {
     // A reply is withdrawn if the request has to be sent again, so test it after every suspension.
     const std::optional<FileLockMessage>& get_reply() const { return reply_; }
     Task<> wait_for_reply();
-    // Requires kSuccess as the reply to kTry or kWait.
+    // Requires kSuccess as the reply to kTry, kWait or kReclaim.
     void accept_grant();
 
    private:
@@ -44,12 +46,17 @@ class NodeFileLocks {
   };
 
   const RangeSet& get_ranges(FileLockKey key, uint64_t owner) const;
+  bool has_locks() const { return range_count_ > 0; }
   bool has_range_capacity() const { return range_count_ < kMaxFileLockCount; }
   bool has_request_capacity() const { return request_count_ < kMaxFileLockRequestCount; }
 
   // Lowers the owner's range to the type of `lock`. The server has applied that by the time it
   // answers a later request.
   void lower_lock(FileLockKey key, const FileLock& lock);
+
+  // The node has been absent from a view, so other nodes may have been granted its locks.
+  void expire_locks();
+  bool is_expired(FileLockKey key, uint64_t owner) const;
 
   // Returns false if the shard is already attached to `stream` in `epoch`. Otherwise sends its
   // holds, which the shard's report and then repeat_requests must follow.
@@ -67,6 +74,7 @@ class NodeFileLocks {
   struct Holder {
     RangeSet ranges;
     uint32_t process_id = 0;
+    bool is_expired = false;
   };
   struct Shard {
     Stream* stream = nullptr;
@@ -75,6 +83,7 @@ class NodeFileLocks {
     std::map<std::pair<OwnerId, uint64_t>, Request*> requests;  // By owner and request id.
   };
 
+  const Holder& get_holder(FileLockKey key, uint64_t owner) const;
   void change_ranges(FileLockKey key, const FileLock& lock,
                      void (RangeSet::*change)(ByteRange, FileLockType));
   // Makes the server's record of the owner's `range` equal to the node's.

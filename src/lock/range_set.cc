@@ -12,6 +12,7 @@ void RangeSet::set_type(ByteRange range, FileLockType type) {
   for (; next != segments_.end() && next->second.range.start <= range.end;
        next = segments_.erase(next)) {
     const auto [old_range, old_type] = next->second;
+    exclusive_count_ -= old_type == FileLockType::kExclusive ? 1 : 0;
     if (old_type == type) {
       merged = {std::min(merged.start, old_range.start), std::max(merged.end, old_range.end)};
       continue;
@@ -28,6 +29,7 @@ void RangeSet::set_type(ByteRange range, FileLockType type) {
   }
   for (const Segment& segment : remainders) {
     segments_.emplace(segment.range.end, segment);
+    exclusive_count_ += segment.type == FileLockType::kExclusive ? 1 : 0;
   }
 }
 

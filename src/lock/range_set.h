@@ -17,6 +17,7 @@ class RangeSet {
 
   bool empty() const { return segments_.empty(); }
   size_t size() const { return segments_.size(); }
+  bool has_exclusive_segment() const { return exclusive_count_ > 0; }
 
   void set_type(ByteRange range, FileLockType type);
   void raise_type(ByteRange range, FileLockType min_type);
@@ -29,6 +30,7 @@ class RangeSet {
 
  private:
   std::map<uint64_t, Segment> segments_;  // By end offset. Disjoint, and none is kUnlocked.
+  size_t exclusive_count_ = 0;
 };
 
 }  // namespace tandemfs

@@ -1,19 +1,72 @@
 #include "lock/server_file_locks.h"
 
+#include <algorithm>
 #include <set>
 
 #include "base/counter.h"
+#include "base/planted_bug.h"
 
 namespace tandemfs {
 namespace {
 
 Counter blocked_request_count("lock.server.file_lock_waits");
 Counter deadlock_count("lock.server.file_lock_deadlocks");
+Counter comparison_count("lock.server.file_lock_comparisons");
 
 }  // namespace
 
-Status ServerFileLocks::handle_message(uint32_t slot, const FileLockMessage& message,
-                                       bool is_shard_open) {
+ServerFileLocks::Holder ServerFileLocks::HolderTable::take_holder(OwnerId owner) {
+  for (auto* holders : {&exclusive_holders_, &shared_holders_}) {
+    if (auto entry = holders->extract(owner)) {
+      return std::move(entry.mapped());
+    }
+  }
+  return {};
+}
+
+void ServerFileLocks::HolderTable::put_holder(OwnerId owner, Holder holder) {
+  if (!holder.ranges.empty()) {
+    auto& holders = holder.ranges.has_exclusive_segment() ? exclusive_holders_ : shared_holders_;
+    holders.emplace(owner, std::move(holder));
+  }
+}
+
+std::vector<ServerFileLocks::OwnerId> ServerFileLocks::HolderTable::list_owners(
+    const Slots& slots) const {
+  std::vector<OwnerId> owners;
+  for (const auto* holders : {&exclusive_holders_, &shared_holders_}) {
+    for (const auto& [owner, holder] : *holders) {
+      if (slots[owner.first]) {
+        owners.push_back(owner);
+      }
+    }
+  }
+  return owners;
+}
+
+void ServerFileLocks::HolderTable::visit_conflicts(const Request& request,
+                                                   const ConflictVisitor& visitor) const {
+  const FileLock& lock = request.message.lock;
+  if (lock.type == FileLockType::kUnlocked) {
+    return;
+  }
+  const bool is_shared = lock.type == FileLockType::kShared;
+  const auto visit_holder = [&](const auto& entry) {
+    comparison_count.add();
+    const auto& [owner, holder] = entry;
+    const auto conflict =
+        owner == request.get_owner()
+            ? std::nullopt
+            : holder.ranges.find_segment(
+                  lock.range, is_shared ? FileLockType::kExclusive : FileLockType::kShared);
+    return !conflict || visitor(owner, holder, *conflict);
+  };
+  if (std::ranges::all_of(exclusive_holders_, visit_holder) && !is_shared) {
+    std::ignore = std::ranges::all_of(shared_holders_, visit_holder);
+  }
+}
+
+Status ServerFileLocks::handle_message(uint32_t slot, const FileLockMessage& message) {
   if (message.operation == FileLockOperation::kReport ||
       message.operation >= FileLockOperation::kSuccess) {
     return make_error(EPROTO, "unexpected file lock operation from a node");
@@ -24,38 +77,57 @@ Status ServerFileLocks::handle_message(uint32_t slot, const FileLockMessage& mes
   File& file = files_[message.key];
   Request request{slot, message};
   if (message.operation == FileLockOperation::kRetain) {
-    change_ranges(file, slot, message.lock, &RangeSet::lower_type);
+    change_holder(file, request.get_owner(), [&](Holder& holder) {
+      holder.ranges.lower_type(message.lock.range, message.lock.type);
+    });
     erase_requests(file, [&](Request& queued) {
       return (queued.get_owner() == request.get_owner() &&
               queued.message.lock.type != FileLockType::kUnlocked &&
               queued.message.lock.range.overlaps(message.lock.range)) ||
-             (is_shard_open && answer_request(file, queued));
+             (is_open() && answer_request(file, queued));
     });
-  } else if (!is_shard_open || !answer_request(file, request)) {
+  } else if (message.operation == FileLockOperation::kReclaim) {
+    answer_reclaim(file, request);
+  } else if (!is_open() || !answer_request(file, request)) {
     file.requests.push_back(request);
     ++item_counts_[slot];
   }
-  if (file.holders.empty() && file.requests.empty()) {
+  if (file.is_idle()) {
     files_.erase(message.key);
   }
   return {};
 }
 
 void ServerFileLocks::replace_holds(uint32_t slot, std::span<const FileLockMessage> holds) {
-  drop_holds(Slots().set(slot));
-  for (const FileLockMessage& hold : holds) {
-    change_ranges(files_[hold.key], slot, hold.lock, &RangeSet::raise_type);
+  if (readmitted_nodes_[slot]) {
+    expire_holds(Slots().set(slot));
   }
+  for (auto& [key, file] : files_) {
+    for (const OwnerId& owner : file.holders.list_owners(Slots().set(slot))) {
+      change_holder(file, owner, [](Holder& holder) { holder = {}; });
+    }
+  }
+  for (const FileLockMessage& hold : holds) {
+    raise_lock(files_[hold.key], slot, hold.lock);
+  }
+  unreported_nodes_.reset(slot);
+  erase_idle_files();
 }
 
-void ServerFileLocks::drop_holds(const Slots& slots) {
-  for (auto& [key, file] : files_) {
-    std::erase_if(file.holders, [&](const auto& entry) {
-      const uint32_t slot = entry.first.first;
-      item_counts_[slot] -= slots[slot] ? entry.second.ranges.size() : 0;
-      return slots[slot];
-    });
+void ServerFileLocks::expire_holds(const Slots& slots) {
+  for (auto& entry : files_) {
+    File& file = entry.second;
+    for (const OwnerId& owner : file.expired_holders.list_owners(slots)) {
+      file.expired_holders.take_holder(owner);
+    }
+    for (const OwnerId& owner : file.holders.list_owners(slots)) {
+      change_holder(file, owner, [&](Holder& holder) {
+        file.expired_holders.put_holder(owner, std::exchange(holder, {}));
+      });
+    }
   }
+  unreported_nodes_ &= ~slots;
+  readmitted_nodes_ &= ~slots;
   erase_idle_files();
 }
 
@@ -66,7 +138,14 @@ void ServerFileLocks::drop_requests(const Slots& slots) {
   erase_idle_files();
 }
 
+bool ServerFileLocks::is_open() const {
+  return unreported_nodes_.none() || is_bug_planted(PlantedBug::kGrantBeforeAllReports);
+}
+
 void ServerFileLocks::process_all_requests() {
+  if (!is_open()) {
+    return;
+  }
   for (auto& entry : files_) {
     erase_requests(entry.second,
                    [&](Request& request) { return answer_request(entry.second, request); });
@@ -75,23 +154,25 @@ void ServerFileLocks::process_all_requests() {
 }
 
 void ServerFileLocks::erase_idle_files() {
-  std::erase_if(files_, [](const auto& entry) {
-    return entry.second.holders.empty() && entry.second.requests.empty();
-  });
+  std::erase_if(files_, [](const auto& entry) { return entry.second.is_idle(); });
 }
 
-void ServerFileLocks::change_ranges(File& file, uint32_t slot, const FileLock& lock,
-                                    void (RangeSet::*change)(ByteRange, FileLockType)) {
-  Holder& holder = file.holders[{slot, lock.owner}];
-  item_counts_[slot] -= holder.ranges.size();
-  (holder.ranges.*change)(lock.range, lock.type);
-  item_counts_[slot] += holder.ranges.size();
-  if (lock.process_id != 0) {
-    holder.process_id = lock.process_id;
-  }
-  if (holder.ranges.empty()) {
-    file.holders.erase({slot, lock.owner});
-  }
+void ServerFileLocks::change_holder(File& file, OwnerId owner,
+                                    const std::function<void(Holder&)>& change) {
+  Holder holder = file.holders.take_holder(owner);
+  item_counts_[owner.first] -= holder.ranges.size();
+  change(holder);
+  item_counts_[owner.first] += holder.ranges.size();
+  file.holders.put_holder(owner, std::move(holder));
+}
+
+void ServerFileLocks::raise_lock(File& file, uint32_t slot, const FileLock& lock) {
+  change_holder(file, {slot, lock.owner}, [&](Holder& holder) {
+    holder.ranges.raise_type(lock.range, lock.type);
+    if (lock.process_id != 0) {
+      holder.process_id = lock.process_id;
+    }
+  });
 }
 
 void ServerFileLocks::erase_requests(File& file, const std::function<bool(Request&)>& predicate) {
@@ -105,16 +186,28 @@ void ServerFileLocks::erase_requests(File& file, const std::function<bool(Reques
   }
 }
 
-std::optional<RangeSet::Segment> ServerFileLocks::find_conflict(const Request& request,
-                                                                OwnerId owner,
-                                                                const Holder& holder) {
-  const FileLock& lock = request.message.lock;
-  if (owner == request.get_owner() || lock.type == FileLockType::kUnlocked) {
-    return std::nullopt;
+void ServerFileLocks::erase_expired_conflicts(File& file, const Request& request) {
+  std::vector<OwnerId> owners;
+  file.expired_holders.visit_conflicts(request,
+                                       [&](OwnerId owner, const Holder&, RangeSet::Segment) {
+                                         owners.push_back(owner);
+                                         return true;
+                                       });
+  for (const OwnerId& owner : owners) {
+    file.expired_holders.take_holder(owner);
   }
-  return holder.ranges.find_segment(lock.range, lock.type == FileLockType::kShared
-                                                    ? FileLockType::kExclusive
-                                                    : FileLockType::kShared);
+}
+
+void ServerFileLocks::answer_reclaim(File& file, const Request& request) {
+  const OwnerId owner = request.get_owner();
+  FileLockMessage reply = request.message;
+  reply.operation = FileLockOperation::kConflict;
+  if (file.expired_holders.contains(owner)) {
+    change_holder(file, owner,
+                  [&](Holder& holder) { holder = file.expired_holders.take_holder(owner); });
+    reply.operation = FileLockOperation::kSuccess;
+  }
+  send_reply_(request.slot, reply);
 }
 
 // Whether an owner that `request` waits for waits, directly or not, for the request's owner.
@@ -127,16 +220,16 @@ bool ServerFileLocks::closes_cycle(const File& file, const Request& request) {
   while (!unvisited.empty() && !awaited_owners.contains(request.get_owner())) {
     const Request& current = *unvisited.back();
     unvisited.pop_back();
-    for (const auto& [owner, holder] : file.holders) {
-      if (!find_conflict(current, owner, holder) || !awaited_owners.insert(owner).second) {
-        continue;
-      }
-      for (const Request& queued : file.requests) {
-        if (queued.is_blocked && queued.get_owner() == owner) {
-          unvisited.push_back(&queued);
+    file.holders.visit_conflicts(current, [&](OwnerId owner, const Holder&, RangeSet::Segment) {
+      if (awaited_owners.insert(owner).second) {
+        for (const Request& queued : file.requests) {
+          if (queued.is_blocked && queued.get_owner() == owner) {
+            unvisited.push_back(&queued);
+          }
         }
       }
-    }
+      return true;
+    });
   }
   return awaited_owners.contains(request.get_owner());
 }
@@ -145,18 +238,17 @@ bool ServerFileLocks::answer_request(File& file, Request& request) {
   const FileLockOperation operation = request.message.operation;
   FileLockMessage reply = request.message;
   reply.operation = FileLockOperation::kSuccess;
-  for (const auto& [owner, holder] : file.holders) {
-    if (const auto conflict = find_conflict(request, owner, holder)) {
-      // A process ID means nothing on another node.
-      reply.lock = {.owner = request.message.lock.owner,
-                    .range = conflict->range,
-                    .process_id = owner.first == request.slot ? holder.process_id : 0,
-                    .type = conflict->type};
-      reply.operation = get_time() < holder.close_deadline ? FileLockOperation::kClosingConflict
-                                                           : FileLockOperation::kConflict;
-      break;
-    }
-  }
+  file.holders.visit_conflicts(
+      request, [&](OwnerId owner, const Holder& holder, RangeSet::Segment conflict) {
+        // A process ID means nothing on another node.
+        reply.lock = {.owner = request.message.lock.owner,
+                      .range = conflict.range,
+                      .process_id = owner.first == request.slot ? holder.process_id : 0,
+                      .type = conflict.type};
+        reply.operation = get_time() < holder.close_deadline ? FileLockOperation::kClosingConflict
+                                                             : FileLockOperation::kConflict;
+        return false;
+      });
   if (reply.operation != FileLockOperation::kSuccess) {
     if (operation == FileLockOperation::kWait) {
       if (request.is_blocked || !closes_cycle(file, request)) {
@@ -167,11 +259,13 @@ bool ServerFileLocks::answer_request(File& file, Request& request) {
       reply.operation = FileLockOperation::kDeadlock;
     }
   } else if (operation == FileLockOperation::kAnnounceClose) {
-    if (const auto holder = file.holders.find(request.get_owner()); holder != file.holders.end()) {
-      holder->second.close_deadline = get_time() + kCloseGracePeriod;
+    change_holder(file, request.get_owner(),
+                  [](Holder& holder) { holder.close_deadline = get_time() + kCloseGracePeriod; });
+  } else {
+    erase_expired_conflicts(file, request);
+    if (operation != FileLockOperation::kTest) {
+      raise_lock(file, request.slot, request.message.lock);
     }
-  } else if (operation != FileLockOperation::kTest) {
-    change_ranges(file, request.slot, request.message.lock, &RangeSet::raise_type);
   }
   send_reply_(request.slot, reply);
   return true;

@@ -30,11 +30,13 @@ tl::unexpected<Error> make_state_error(std::string_view problem, ResourceId reso
 }  // namespace
 
 ShardTable::ShardTable(ShardContext& context, uint32_t shard_index, uint32_t epoch,
-                       NodeSet unreported_nodes)
+                       NodeSet unreported_nodes, NodeSet rejoining_nodes)
     : context_(context),
       shard_index_(shard_index),
       epoch_(epoch),
-      unreported_nodes_(unreported_nodes) {}
+      unreported_nodes_(unreported_nodes),
+      file_locks_(std::bind_front(&ShardTable::send_file_lock_reply, this),
+                  unreported_nodes | rejoining_nodes) {}
 
 void ShardTable::apply_report(uint32_t slot, Stream& stream, std::span<const ReportedHold> holds,
                               std::span<const FileLockMessage> file_locks) {
@@ -74,9 +76,10 @@ void ShardTable::detach_nodes(const NodeSet& slots) {
   process_all_queues();
 }
 
-void ShardTable::drop_nodes(const NodeSet& slots) {
+void ShardTable::drop_nodes(const NodeSet& slots, const NodeSet& absent_slots) {
   erase_holds(slots);
-  file_locks_.drop_holds(slots);
+  file_locks_.end_admissions(slots);
+  file_locks_.expire_holds(absent_slots);
   unreported_nodes_ &= ~slots;
   process_all_queues();
 }
@@ -143,7 +146,7 @@ Status ShardTable::handle_file_lock_message(uint32_t slot, const FileLockMessage
   if (streams_[slot] == nullptr) {
     return make_error(EPROTO, "file lock message before the shard's report");
   }
-  return file_locks_.handle_message(slot, message, is_open());
+  return file_locks_.handle_message(slot, message);
 }
 
 Status ShardTable::handle_request(ResourceId resource, Request request) {

@@ -33,8 +33,10 @@ struct ShardContext {
 
 class ShardTable {
  public:
-  // `unreported_nodes` are the slots that may hold locks from an earlier epoch.
-  ShardTable(ShardContext& context, uint32_t shard_index, uint32_t epoch, NodeSet unreported_nodes);
+  // `unreported_nodes` are the slots that may hold locks from an earlier epoch, and
+  // `rejoining_nodes` those that may hold only file locks.
+  ShardTable(ShardContext& context, uint32_t shard_index, uint32_t epoch, NodeSet unreported_nodes,
+             NodeSet rejoining_nodes);
   ShardTable(const ShardTable&) = delete;
   ShardTable& operator=(const ShardTable&) = delete;
   ~ShardTable() { context_.values.erase_shard(shard_index_); }
@@ -49,8 +51,9 @@ class ShardTable {
   Status handle_file_lock_message(uint32_t slot, const FileLockMessage& message);
   // Drops the requests and queries of the nodes, and keeps their holds.
   void detach_nodes(const NodeSet& slots);
-  // Drops the holds of detached nodes whose journals need no replay.
-  void drop_nodes(const NodeSet& slots);
+  // Drops the holds of detached nodes whose journals need no replay. Only the file locks of
+  // `absent_slots` expire.
+  void drop_nodes(const NodeSet& slots, const NodeSet& absent_slots);
 
   void halve_contention_counts() {
     for (ContendedResource& resource : contended_resources_) {
@@ -128,7 +131,7 @@ class ShardTable {
   ServerBroadcasts broadcasts_{
       epoch_, std::bind_front(&ShardTable::list_holders, this, LockMode::kReference),
       std::bind_front(&ShardTable::send_message, this)};
-  ServerFileLocks file_locks_{std::bind_front(&ShardTable::send_file_lock_reply, this)};
+  ServerFileLocks file_locks_;
   ServerChangeSummaries change_summaries_{
       epoch_, std::bind_front(&ShardTable::list_holders, this, LockMode::kShared),
       std::bind_front(&ShardTable::send_message, this)};

@@ -57,7 +57,10 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
     co_return *admission_;
   }
 
-  void abandon(std::string_view reason) override {
+  bool has_kept_file_locks() const override { return keeps_file_locks_; }
+
+  void abandon(std::string_view reason, bool holds_file_locks) override {
+    keeps_file_locks_ = holds_file_locks && !is_absent();
     abandonment_reason_ = FixedText<160>(reason);
     ++join_count_;
     set_state(PeerState::kIdleNode);
@@ -96,6 +99,8 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   ViewTracker& get_view_tracker() override { return views_; }
 
  private:
+  bool is_absent() const { return views_.get_view().nodes[node_id_].state == NodeState::kAbsent; }
+
   // Enters a state that has no admission.
   void set_state(PeerState state) {
     state_ = state;
@@ -122,6 +127,10 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
       if (std::exchange(coordinator_instance, instance) != instance) {
         request_heartbeats();
       }
+      if (keeps_file_locks_ && is_absent()) {
+        keeps_file_locks_ = false;
+        request_heartbeats();
+      }
     }
   }
 
@@ -144,6 +153,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
             .instance = instance_,
             .id = node_id_,
             .join_count = join_count_,
+            .keeps_file_locks = keeps_file_locks_ ? 1U : 0U,
             .geometry = geometry_,
             .durable_record = durable_record_,
             .abandonment_reason = abandonment_reason_};
@@ -235,6 +245,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   ViewTracker views_;
   PeerState state_ = PeerState::kIdleNode;
   uint32_t join_count_ = 0;
+  bool keeps_file_locks_ = false;
   KnownGeometry geometry_;
   RecordVersion durable_record_;
   FixedText<160> abandonment_reason_;

@@ -30,10 +30,13 @@ class MembershipClient {
   // refusal: EACCES for a wrong key, EEXIST if a live process has this node id, EINVAL for a
   // configuration that differs from the coordinator's.
   virtual Task<Result<Registration>> join() = 0;
+  // After an abandonment with file locks and a join: whether no view since the previous admission
+  // has shown the node absent, so that none of its file locks can have been reassigned.
+  virtual bool has_kept_file_locks() const = 0;
 
   // Abandons the admission, under which the caller must already have stopped answering, so that
   // the coordinator recovers the node without a lease wait. It logs `reason`.
-  virtual void abandon(std::string_view reason) = 0;
+  virtual void abandon(std::string_view reason, bool holds_file_locks) = 0;
 
   // Abandons the admission after the caller has closed its journal and stopped answering, so
   // that its locks are reassigned without a lease wait or a replay.

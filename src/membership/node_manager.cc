@@ -12,6 +12,8 @@
 // 4. After a block-server restart, nobody is admitted until all earlier leases have ended and all
 //    journals have been replayed. Before that replay, each node that can be reached within its
 //    lease restores the records that the block server had only received.
+// 5. A node that asks to keep its file locks is admitted only if no view since its last admission
+//    has shown it absent, not even one that a power loss has reverted.
 //
 // All progress is in the view record. A successor repeats an unfinished recovery from the fence.
 
@@ -99,9 +101,11 @@ NodeManager::NodeManager(ServerContext& context, ViewPublisher& publisher,
       slots_[node_id].lease_end = now + lease_wait;
     }
     slots_[node_id].reclaim_pause_end = now + context_.timing.max_reclaim_pause;
+    slots_[node_id].rejoin_deadline = now + context_.timing.lease;
+    slots_[node_id].final_rejoin_deadline = slots_[node_id].reclaim_pause_end;
   }
   if (!predecessor.record || predecessor.record->view.boot_id != draft_.view.boot_id) {
-    void_admissions(predecessor.record);
+    void_admissions(predecessor);
   }
   if (draft_.view.needs_full_replay != 0) {
     scope_.spawn(recover_volume(find_full_replay_reason(predecessor.record)));
@@ -109,26 +113,51 @@ NodeManager::NodeManager(ServerContext& context, ViewPublisher& publisher,
   scope_.spawn(history_.write_entries());
 }
 
-void NodeManager::void_admissions(const std::optional<ViewRecord>& previous) {
+void NodeManager::void_admissions(const Predecessor& predecessor) {
+  const std::optional<ViewRecord>& previous = predecessor.record;
+  draft_.join_tokens = read_join_tokens(predecessor.block);
   for (uint32_t node_id = 0; node_id < context_.slot_count; ++node_id) {
-    const bool is_absent = draft_.view.nodes[node_id].state == NodeState::kAbsent;
-    if (!is_absent) {
+    NodeEntry& entry = draft_.view.nodes[node_id];
+    const bool was_present =
+        previous ? entry.state != NodeState::kAbsent : draft_.join_tokens[node_id] != 0;
+    if (previous && was_present) {
       slots_[node_id].stale_join_token = draft_.join_tokens[node_id];
     }
-    if (!previous || !is_absent) {
+    if (!previous || was_present) {
       draft_.has_recent_failure[node_id] = 1;
       draft_.has_stale_leases = 1;
+    }
+    entry = {was_present ? NodeState::kRejoining : NodeState::kAbsent};
+    if (!was_present) {
+      draft_.join_tokens[node_id] = 0;
     }
   }
   // A block that was corrupted without a restart of the block server has fenced nobody.
   draft_.has_unfenced_nodes = previous ? 0 : 1;
-  draft_.view.nodes = {};
   draft_.view.needs_full_replay = 1;
+}
+
+bool NodeManager::has_reserved_file_locks(const Heartbeat& heartbeat) const {
+  const uint32_t token = draft_.join_tokens[heartbeat.id];
+  return draft_.view.nodes[heartbeat.id].state == NodeState::kRejoining &&
+         (token == heartbeat.get_join_token() || heartbeat.has_abandoned(token));
+}
+
+bool NodeManager::may_admit(const Heartbeat& heartbeat) const {
+  const NodeState state = draft_.view.nodes[heartbeat.id].state;
+  return heartbeat.keeps_file_locks != 0
+             ? has_reserved_file_locks(heartbeat)
+             : state == NodeState::kAbsent || state == NodeState::kRejoining;
 }
 
 void NodeManager::handle_heartbeat(const Heartbeat& heartbeat) {
   const uint32_t node_id = heartbeat.id;
   Slot& slot = slots_[node_id];
+  slot.has_abandoned_with_file_locks =
+      heartbeat.keeps_file_locks != 0 && heartbeat.has_abandoned(draft_.join_tokens[node_id]);
+  if (slot.has_abandoned_with_file_locks || has_reserved_file_locks(heartbeat)) {
+    slot.rejoin_deadline = get_listening_time() + context_.timing.lease;
+  }
   if (draft_.view.needs_full_replay != 0) {
     if (slot.stale_join_token && heartbeat.has_abandoned(*slot.stale_join_token)) {
       slot.lease_end = {};
@@ -152,8 +181,7 @@ void NodeManager::handle_heartbeat(const Heartbeat& heartbeat) {
     abandonment_counter.add();
     start_transition(node_id, recover_node(node_id, "it abandoned its admission: " +
                                                         heartbeat.abandonment_reason.to_string()));
-  } else if (draft_.view.nodes[node_id].state == NodeState::kAbsent &&
-             heartbeat.state == PeerState::kJoining) {
+  } else if (heartbeat.state == PeerState::kJoining && may_admit(heartbeat)) {
     start_transition(node_id, admit_node(heartbeat));
   }
 }
@@ -218,6 +246,11 @@ void NodeManager::check_deadlines() {
     } else if (state == NodeState::kRecovering) {
       resumed_recovery_counter.add();
       start_transition(node_id, recover_node(node_id, "its recovery was interrupted"));
+    } else if (state == NodeState::kRejoining &&
+               now >= std::min(slots_[node_id].rejoin_deadline,
+                               slots_[node_id].final_rejoin_deadline)) {
+      spdlog::warn("node {} has not rejoined in time, and loses its file locks", node_id);
+      start_transition(node_id, release_file_locks(node_id));
     } else {
       update_reclaim_pause(node_id, now);
     }
@@ -274,6 +307,7 @@ Task<> NodeManager::admit_node(Heartbeat heartbeat) {
 Task<> NodeManager::remove_node(uint32_t node_id) {
   const Registration next = co_await fence_slot(node_id);
   draft_.view.nodes[node_id] = {NodeState::kAbsent, next.generation};
+  draft_.join_tokens[node_id] = 0;
   draft_.has_recent_failure[node_id] = 0;
   co_await publisher_.commit_draft();
   departure_counter.add();
@@ -289,10 +323,27 @@ Task<> NodeManager::recover_node(uint32_t node_id, std::string reason) {
                                    .reason = FixedText<256>(reason)});
   draft_.has_recent_failure[node_id] = 1;
   const uint32_t replayer = co_await replay_until_complete(node_id);
-  draft_.view.nodes[node_id].state = NodeState::kAbsent;
-  slots_[node_id].reclaim_pause_end = get_listening_time() + context_.timing.max_reclaim_pause;
-  co_await publisher_.commit_draft();
+  Slot& slot = slots_[node_id];
+  slot.reclaim_pause_end = get_listening_time() + context_.timing.max_reclaim_pause;
+  if (slot.has_abandoned_with_file_locks) {
+    slot.final_rejoin_deadline = get_listening_time() + context_.timing.lease;
+    draft_.view.nodes[node_id].state = NodeState::kRejoining;
+    co_await publisher_.commit_draft();
+  } else {
+    co_await release_file_locks(node_id);
+  }
   report.finish(replayer);
+}
+
+Task<> NodeManager::release_file_locks(uint32_t node_id) {
+  draft_.join_tokens[node_id] = 0;
+  co_await publisher_.commit_draft();
+  // A failed flush fails the connection, which ends the term.
+  while (!co_await context_.array.flush()) {
+    co_await sleep_for(context_.timing.record_interval);
+  }
+  draft_.view.nodes[node_id].state = NodeState::kAbsent;
+  co_await publisher_.commit_draft();
 }
 
 Task<> NodeManager::recover_volume(const char* reason) {
@@ -322,6 +373,7 @@ Task<> NodeManager::recover_volume(const char* reason) {
   full_replay_counter.add();
   for (Slot& slot : slots_) {
     slot.reclaim_pause_end = get_listening_time() + context_.timing.max_reclaim_pause;
+    slot.final_rejoin_deadline = slot.reclaim_pause_end;
   }
   draft_.view.needs_full_replay = 0;
   publisher_.request_write();

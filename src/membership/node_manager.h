@@ -34,9 +34,16 @@ class NodeManager {
     // The join token of an admission from before the block server's restart.
     std::optional<uint32_t> stale_join_token;
     Duration reclaim_pause_end{};
+    bool has_abandoned_with_file_locks = false;
+    // A rejoining node keeps its file locks until the earlier of these. Heartbeats renew the first.
+    Duration rejoin_deadline{};
+    Duration final_rejoin_deadline{};
   };
 
-  void void_admissions(const std::optional<ViewRecord>& previous);
+  void void_admissions(const Predecessor& predecessor);
+  // Whether the sender of `heartbeat` is the process whose file locks its rejoining slot holds.
+  bool has_reserved_file_locks(const Heartbeat& heartbeat) const;
+  bool may_admit(const Heartbeat& heartbeat) const;
   void start_transition(uint32_t node_id, Task<> transition);
   Task<> run_transition(uint32_t node_id, Task<> transition);
   void admit_waiting_nodes();
@@ -44,6 +51,8 @@ class NodeManager {
   Task<> admit_node(Heartbeat heartbeat);
   Task<> remove_node(uint32_t node_id);
   Task<> recover_node(uint32_t node_id, std::string reason);
+  // Makes a node absent that holds only file locks, which the lock servers may then reassign.
+  Task<> release_file_locks(uint32_t node_id);
   // `reason` is null if no node has lost its admission.
   Task<> recover_volume(const char* reason);
   Task<> restore_journals();

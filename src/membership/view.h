@@ -28,6 +28,7 @@ enum class NodeState : uint32_t {
   kAbsent,      // Holds no lock, and its journal needs no replay.
   kActive,      // Admitted with `generation`.
   kRecovering,  // Expelled. Its locks stay held until its journal has been replayed.
+  kRejoining,   // Its admission has ended, and it is expected back. Only its file locks stay held.
 };
 
 struct NodeEntry {
@@ -48,7 +49,7 @@ struct ShardEntry {
 // The cluster's membership. The coordinator publishes each view by compare-and-write before it
 // tells anyone, so any process may forward a view and any process may adopt a newer one.
 struct View {
-  uint64_t boot_id = 0;  // Of the block server. A change voids all locks and admissions.
+  uint64_t boot_id = 0;  // Of the block server. A change voids all admissions and cluster locks.
   uint32_t epoch = 0;
   uint32_t coordinator = 0;
   // Nonzero from a block-server restart until all journals have been replayed.

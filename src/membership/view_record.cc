@@ -52,14 +52,20 @@ std::optional<ViewRecord> decode_view_record(ByteSpan block, uint64_t volume_id)
   return record;
 }
 
+std::array<uint32_t, kMaxNodeCount> read_join_tokens(ByteSpan block) {
+  return ByteReader(block.subspan(sizeof(uint64_t)))
+      .read_struct<ViewRecord>()
+      .value_or(ViewRecord{})
+      .join_tokens;
+}
+
 bool is_valid_view(const View& view, uint64_t lock_server_count) {
   return lock_server_count <= kMaxLockServerCount && view.coordinator < lock_server_count &&
          std::ranges::all_of(
              view.shards,
              [&](const ShardEntry& shard) { return shard.lock_server < lock_server_count; }) &&
          std::ranges::all_of(
-             view.nodes,
-             [](const NodeEntry& node) { return node.state <= NodeState::kRecovering; });
+             view.nodes, [](const NodeEntry& node) { return node.state <= NodeState::kRejoining; });
 }
 
 void assign_shards(View& view, const View& previous) {

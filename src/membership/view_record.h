@@ -23,7 +23,8 @@ struct ViewRecord {
   // Nonzero if the coordinator is about to exit, so that a successor does not wait for a timeout.
   uint8_t has_resigned = 0;
   View view;
-  // For each active node, Heartbeat::get_join_token of its admission.
+  // Heartbeat::get_join_token of each node's latest admission. It is durably 0 before the file
+  // locks of an expelled node are reassigned.
   std::array<uint32_t, kMaxNodeCount> join_tokens{};
   // Nonzero for each node for which View::is_reclaim_paused is set.
   std::array<uint8_t, kMaxNodeCount> has_recent_failure{};
@@ -41,6 +42,9 @@ Bytes encode_view_record(const ViewRecord& record, uint64_t volume_id);
 
 // Returns an empty record for a block of zeros, and nullopt for a torn or corrupt block.
 std::optional<ViewRecord> decode_view_record(ByteSpan block, uint64_t volume_id);
+
+// Ignores the checksum: each sector of a torn block is at least as new as the last flush.
+std::array<uint32_t, kMaxNodeCount> read_join_tokens(ByteSpan block);
 
 // Whether every state in `view` is known and every lock-server id is below `lock_server_count`.
 bool is_valid_view(const View& view, uint64_t lock_server_count);

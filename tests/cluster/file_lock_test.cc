@@ -104,17 +104,13 @@ TEST_F(FileLockTest, DescriptionLocksEndWithTheLastClose) {
   }
 }
 
-TEST_F(FileLockTest, LockOnADeliveryFileEndsAndItsCloseSendsNoFlush) {
-  constexpr int kDeliveryFlags = O_WRONLY | O_CREAT | O_EXCL;
-  const auto count_flushes = [&] { return query_counter("node-0", "fuse.flushes"); };
-  const uint64_t flush_count = count_flushes();
-  FileDescriptor file = open_file(get_mount(0) / "new", kDeliveryFlags);
+TEST_F(FileLockTest, LockOnADeliveryFileEndsWithTheCloseOfAnyDuplicate) {
+  const FileDescriptor file = open_file(get_mount(0) / "new", O_WRONLY | O_CREAT | O_EXCL);
   ASSERT_EQ(set_lock(file, F_SETLK, F_WRLCK), 0);
   const FileDescriptor remote = open_file(get_mount(1) / "new", O_RDWR);
   EXPECT_EQ(set_lock(remote, F_SETLK, F_WRLCK), EAGAIN);
-  file = FileDescriptor();
-  EXPECT_EQ(set_lock(remote, F_SETLKW, F_WRLCK), 0);
-  EXPECT_EQ(count_flushes(), flush_count);
+  ASSERT_EQ(close(dup(file.get())), 0);
+  EXPECT_EQ(set_lock(remote, F_SETLK, F_WRLCK), 0);
 }
 
 TEST_F(FileLockTest, SignalInterruptsAWaitAndDeadlockIsReported) {
@@ -155,7 +151,7 @@ TEST_F(FileLockTest, CounterStaysExactWhileALockServerFails) {
 }
 
 TEST_F(FileLockTest, FencedHolderLosesItsLockAndCannotWrite) {
-  const FileDescriptor holder = open_on(0);
+  FileDescriptor holder = open_on(0);
   ASSERT_EQ(flock(holder.get(), LOCK_EX), 0);
   {
     const FileDescriptor successor = open_on(1);
@@ -164,11 +160,14 @@ TEST_F(FileLockTest, FencedHolderLosesItsLockAndCannotWrite) {
     signal_process("node-0", SIGCONT);
     EXPECT_EQ(try_write(holder, "refused"), EIO);
     EXPECT_EQ(get_errno(ftruncate(holder.get(), 0)), EIO);
-    EXPECT_EQ(get_errno(fsync(holder.get())), EIO);
+    EXPECT_EQ(get_errno(fsync(holder.get())), 0) << "no write has been discarded";
+    EXPECT_THROW(read_contents(holder), std::system_error);
     EXPECT_EQ(read_contents(successor), "00000000");
   }
   const FileDescriptor reopened = open_on(0);
   EXPECT_EQ(flock(reopened.get(), LOCK_EX), 0);
+  EXPECT_EQ(try_write(reopened, "refused"), EIO);
+  holder = FileDescriptor();
   EXPECT_EQ(try_write(reopened, "accepted"), 0);
 }
 

@@ -13,7 +13,7 @@ namespace {
 using namespace std::chrono_literals;
 using enum FileLockType;
 
-// An open file description of one process.
+// An open file description of one process, whose only thread has its lock owner as its ID.
 struct Descriptor {
   uint32_t node = 0;
   OpenFile file;
@@ -33,6 +33,10 @@ class FileLockTest : public FileSystemTest {
     inode = create_file(0, root, "file", "initial");
     ASSERT_TRUE(lookup(1, root, "file"));
     ASSERT_TRUE(lookup(2, root, "file"));
+    for (uint32_t node = 0; node < 3; ++node) {
+      get_locks(node).get_lost_locks().set_process_inspector(
+          std::bind_front(&FileLockTest::inspect_process, this, node));
+    }
   }
   void TearDown() override {
     FileSystemTest::TearDown();
@@ -43,7 +47,14 @@ class FileLockTest : public FileSystemTest {
 
   FileLocks& get_locks(uint32_t node) { return get_node(node).get_file_locks(); }
   Descriptor open(uint32_t node, uint64_t owner) {
-    return {node, {get_locks(node).create_handle(), owner}};
+    const uint64_t handle = get_locks(node).create_handle();
+    open_handles[{node, owner}].insert(handle);
+    return {node, {handle, owner}};
+  }
+  Task<std::optional<ProcessSnapshot>> inspect_process(uint32_t node, uint32_t thread_id,
+                                                       std::set<uint64_t> /*inode_numbers*/) {
+    co_await sleep_for(1ms);
+    co_return ProcessSnapshot{{thread_id}, open_handles[{node, thread_id}]};
   }
   FileLockRequest make_request(Descriptor descriptor, FileLockType type, ByteRange range) const {
     return {inode, descriptor.file.handle, kind, {descriptor.file.lock_owner, range, 77, type}};
@@ -68,14 +79,30 @@ class FileLockTest : public FileSystemTest {
                get_locks(descriptor.node).find_conflict(make_request(descriptor, type, range)))
         .value();
   }
-  int write_through(Descriptor descriptor, std::string_view content) {
-    return get_error(run(
-        descriptor.node,
-        get_node(descriptor.node).write(caller, inode, 0, as_byte_span(content), descriptor.file)));
+  Task<int> write_as_owner(Descriptor descriptor, InodeId target, uint64_t offset,
+                           std::string content) {
+    const Credentials writer{.thread_id = static_cast<uint32_t>(descriptor.file.lock_owner)};
+    co_return get_error(co_await get_node(descriptor.node)
+                            .write(writer, target, offset, as_byte_span(content), descriptor.file));
   }
-  int close(Descriptor descriptor) {
-    return get_error(
-        run(descriptor.node, get_locks(descriptor.node).close_descriptor(inode, descriptor.file)));
+  int write_through(Descriptor descriptor, const std::string& content) {
+    return run(descriptor.node, write_as_owner(descriptor, inode, 0, content));
+  }
+  Task<int> close_as_owner(Descriptor descriptor) {
+    const auto thread_id = static_cast<uint32_t>(descriptor.file.lock_owner);
+    open_handles[{descriptor.node, thread_id}].erase(descriptor.file.handle);
+    EXPECT_TRUE(co_await get_locks(descriptor.node)
+                    .close_descriptor(inode, {thread_id, 0, descriptor.file}));
+    co_return get_error(co_await get_node(descriptor.node).flush(inode, descriptor.file));
+  }
+  int close(Descriptor descriptor) { return run(descriptor.node, close_as_owner(descriptor)); }
+  // The result is set when `call` has returned on node 0.
+  const std::optional<int>& start_call(Task<int> call) {
+    std::optional<int>& error = pending_locks.emplace_back().error;
+    cluster.spawn_client(0, [](Task<int> task, std::optional<int>& output) -> Task<> {
+      output = co_await task;
+    }(std::move(call), error));
+    return error;
   }
   void release(Descriptor descriptor) {
     ASSERT_TRUE(run(descriptor.node,
@@ -86,8 +113,19 @@ class FileLockTest : public FileSystemTest {
     simulator.get_network().isolate("node0");
     simulator.run_for(3s);
   }
+  void take_lock_from_isolated_node() {
+    isolate_first_node();
+    const Descriptor successor = open(1, 1);
+    ASSERT_EQ(try_lock(successor, kExclusive), 0);
+    ASSERT_EQ(try_lock(successor, kUnlocked), 0);
+  }
+  void heal_network() {
+    simulator.get_network().heal_all();
+    simulator.run_for(3s);
+  }
 
   InodeId inode;
+  std::map<std::pair<uint32_t, uint64_t>, std::set<uint64_t>> open_handles;  // By node and owner.
   FileLockKind kind = FileLockKind::kByteRange;
   std::deque<PendingLock> pending_locks;
 };
@@ -107,6 +145,7 @@ TEST(RangeSetTest, MatchesAnArrayOfBytes) {
       expected[offset] =
           raises ? std::max(expected[offset], type) : std::min(expected[offset], type);
     }
+    ASSERT_EQ(ranges.has_exclusive_segment(), std::ranges::max(expected) == kExclusive);
     std::optional<FileLockType> previous_type;
     for (const auto& segment : ranges.list_segments({0, kByteCount})) {
       ASSERT_NE(std::exchange(previous_type, segment.type), segment.type);
@@ -285,16 +324,10 @@ TEST_F(FileLockTest, FencedHolderCannotWriteAndItsWriteIsNotRedone) {
 TEST_F(FileLockTest, WriteThatStallsAcrossTheFenceFailsThroughEveryDescriptorOfTheHolder) {
   const Descriptor holder = open(0, 1);
   ASSERT_EQ(try_lock(holder, kExclusive), 0);
-  expect_faults();
   simulator.get_network().isolate("node0");
-  std::optional<int> error;
-  cluster.spawn_client(
-      0, [](Task<Result<WriteResult>> write, std::optional<int>& output) -> Task<> {
-        output = get_error(co_await write);
-      }(get_node(0).write(caller, inode, 0, as_byte_span("refused"), open(0, 1).file), error));
-  simulator.run_for(3s);
-  simulator.get_network().heal_all();
-  simulator.run_for(3s);
+  const auto& error = start_call(write_as_owner(open(0, 1), inode, 0, "refused"));
+  take_lock_from_isolated_node();
+  heal_network();
   EXPECT_EQ(error, EIO);
   EXPECT_EQ(get_error(set_attributes(0, inode, {.size = 0, .file = holder.file})), EIO);
   EXPECT_EQ(read(1, inode), "initial");
@@ -317,6 +350,209 @@ TEST_F(FileLockTest, WaiterKeepsWaitingAcrossItsOwnFence) {
   simulator.run_for(50ms);
   EXPECT_EQ(waiter.error, 0);
   EXPECT_EQ(write_through(descriptor, "written"), 0);
+}
+
+TEST_F(FileLockTest, SharedUnlockEndsAnOpenBatchOfTheFile) {
+  expect_faults();
+  inode = create_file(0, root, "large");
+  const Descriptor holder = open(0, 1);
+  const std::string part(64 * kKibibyte, 'x');
+  uint64_t size = 0;
+  for (const uint64_t initial_bytes = get_counter("fs.write_batch_bytes");
+       get_counter("fs.write_batch_bytes") == initial_bytes; size += part.size()) {
+    ASSERT_EQ(run(0, write_as_owner(holder, inode, size, part)), 0);
+  }
+  ASSERT_EQ(try_lock(holder, kShared), 0);
+  ASSERT_EQ(try_lock(holder, kUnlocked), 0);
+  isolate_first_node();
+  EXPECT_EQ(lookup(1, root, "large").value().size, size);
+}
+
+TEST_F(FileLockTest, RejoinRepeatsOnlyTheBufferedWritesOfUnrelatedProcesses) {
+  kind = FileLockKind::kFlock;
+  std::vector<InodeId> files;
+  for (const char* name : {"holder", "closing holder", "unrelated"}) {
+    files.push_back(create_file(0, root, name, "old"));
+    ASSERT_TRUE(sync(0, files.back()));
+  }
+  // The owner of a flock is the description, which no write names.
+  const std::array holders = {open(0, 1), open(0, 2)};
+  for (const Descriptor holder : holders) {
+    ASSERT_EQ(try_lock({0, {holder.file.handle, 100 + holder.file.handle}}, kShared), 0);
+  }
+  const std::array writers = {open(0, 1), open(0, 2), open(0, 3)};
+  for (size_t index = 0; index < files.size(); ++index) {
+    ASSERT_EQ(run(0, write_as_owner(writers[index], files[index], 0, "new")), 0);
+  }
+  take_lock_from_isolated_node();
+  const auto& close_error = start_call(close_as_owner(holders[1]));
+  heal_network();
+  EXPECT_EQ(close_error, 0);
+  for (size_t index = 0; index < files.size(); ++index) {
+    const bool is_holder = index < holders.size();
+    EXPECT_EQ(read(0, files[index]), is_holder ? "old" : "new");
+    EXPECT_EQ(get_error(run(0, get_node(0).flush(files[index], writers[index].file))),
+              is_holder ? EIO : 0);
+  }
+}
+
+TEST_F(FileLockTest, RenameThatStallsAcrossTheFenceFailsOnlyForTheHolder) {
+  create_file(1, root, "other");
+  ASSERT_EQ(try_lock(open(0, 1), kShared), 0);
+  const auto rename_as_thread = [this](uint32_t thread_id, std::string name) -> Task<int> {
+    const Credentials thread{.thread_id = thread_id};
+    co_return get_error(
+        co_await get_node(0).rename(thread, root, name, root, name + ".new", RenameMode::kReplace));
+  };
+  simulator.get_network().isolate("node0");
+  const auto& holder_error = start_call(rename_as_thread(1, "file"));
+  const auto& unrelated_error = start_call(rename_as_thread(2, "other"));
+  take_lock_from_isolated_node();
+  heal_network();
+  EXPECT_EQ(holder_error, EIO);
+  EXPECT_EQ(unrelated_error, 0);
+  EXPECT_TRUE(lookup(1, root, "file"));
+}
+
+TEST_F(FileLockTest, LossEndsWithTheUnlockOfTheLastRange) {
+  const Descriptor holder = open(0, 1);
+  ASSERT_EQ(try_lock(holder, kExclusive, {0, 10}), 0);
+  take_lock_from_isolated_node();
+  heal_network();
+  ASSERT_EQ(try_lock(open(1, 1), kExclusive, {0, 10}), 0);
+  EXPECT_EQ(try_lock(holder, kUnlocked, {0, 5}), 0);
+  EXPECT_EQ(write_through(holder, "refused"), EIO);
+  EXPECT_EQ(try_lock(holder, kUnlocked, {5, 10}), 0);
+  EXPECT_EQ(write_through(holder, "written"), 0);
+  EXPECT_EQ(try_lock(holder, kShared), EAGAIN);
+}
+
+TEST_F(FileLockTest, UnlockReportsALostWrite) {
+  const Descriptor holder = open(0, 1);
+  ASSERT_EQ(try_lock(holder, kExclusive), 0);
+  ASSERT_EQ(write_through(open(0, 1), "dropped"), 0);
+  take_lock_from_isolated_node();
+  heal_network();
+  EXPECT_EQ(try_lock(holder, kUnlocked), EIO);
+  EXPECT_FALSE(get_locks(0).has_lock_state(inode));
+  EXPECT_EQ(read(1, inode), "initial");
+}
+
+TEST_F(FileLockTest, FenceCostsOnlyTheLocksThatAnotherNodeFoundFree) {
+  const std::array holders = {open(0, 1), open(0, 2), open(0, 3), open(0, 4)};
+  for (uint64_t index = 0; index < holders.size(); ++index) {
+    ASSERT_EQ(try_lock(holders[index], index == 1 ? kShared : kExclusive, {index, index + 1}), 0);
+  }
+  ASSERT_EQ(write_through(holders[0], "written"), 0);
+  isolate_first_node();
+  const Descriptor other = open(1, 1);
+  ASSERT_EQ(try_lock(other, kShared, {1, 3}), 0);
+  ASSERT_FALSE(find_conflict(other, kShared, {3, 4}));
+  ASSERT_EQ(close(other), 0);
+  for (int fence_count = 1; fence_count <= 2; ++fence_count) {
+    heal_network();
+    EXPECT_EQ(read(1, inode), "written");
+    for (uint64_t index = 0; index < holders.size(); ++index) {
+      const bool is_kept = index < 2;
+      EXPECT_EQ(write_through(holders[index], "written"), is_kept ? 0 : EIO);
+      EXPECT_EQ(find_conflict(other, kExclusive, {index, index + 1}).has_value(), is_kept);
+    }
+    isolate_first_node();
+  }
+}
+
+TEST_F(FileLockTest, RestartsDoNotRestoreALockThatWasReassigned) {
+  const Descriptor holder = open(0, 1);
+  ASSERT_EQ(try_lock(holder, kExclusive), 0);
+  const PendingLock& successor = start_lock(open(1, 1), kExclusive);
+  expect_faults();
+  simulator.get_network().isolate("node0");
+  ASSERT_TRUE(simulator.run_until([&] { return successor.error == 0; }));
+  for (const HostId host : {kBlockServerHost, {Role::kLockServer, 0}, {Role::kLockServer, 1}}) {
+    cluster.kill_process(host, KillMode::kHost);
+  }
+  cluster.get_disk().lose_power();
+  simulator.get_network().heal_all();
+  mount_all_nodes();
+  EXPECT_EQ(write_through(holder, "refused"), EIO);
+}
+
+TEST_F(FileLockTest, LocksOfANodeThatDiedWithTheBlockServerAreReleased) {
+  expect_faults();
+  ASSERT_EQ(try_lock(open(0, 1), kExclusive), 0);
+  const PendingLock& waiter = start_lock(open(1, 1), kExclusive);
+  cluster.kill_process({Role::kNode, 0});
+  cluster.kill_process(kBlockServerHost);
+  cluster.start_process(kBlockServerHost);
+  simulator.run_for(3s);
+  EXPECT_EQ(waiter.error, 0);
+}
+
+TEST_F(FileLockTest, LocksSurviveALongOutageOfAllLockServers) {
+  expect_faults();
+  const Descriptor holder = open(0, 1);
+  ASSERT_EQ(try_lock(holder, kExclusive), 0);
+  const PendingLock& waiter = start_lock(open(1, 1), kShared);
+  const uint64_t rejoin_count = get_counter("fs.rejoins");
+  cluster.kill_process({Role::kLockServer, 0});
+  cluster.kill_process({Role::kLockServer, 1});
+  simulator.run_for(20s);
+  cluster.start_all_processes();
+  simulator.run_for(5s);
+  EXPECT_GT(get_counter("fs.rejoins"), rejoin_count);
+  EXPECT_EQ(waiter.error, std::nullopt);
+  EXPECT_EQ(write_through(holder, "written"), 0);
+}
+
+TEST_F(FileLockTest, LiveNodeThatCannotRejoinLosesItsLocks) {
+  expect_faults();
+  const Descriptor holder = open(0, 1);
+  ASSERT_EQ(try_lock(holder, kExclusive), 0);
+  const PendingLock& waiter = start_lock(open(1, 1), kShared);
+  simulator.get_network().reset_connections("node0", "block");
+  simulator.get_network().partition("node0", "block");
+  simulator.run_for(5s);
+  EXPECT_EQ(waiter.error, 0);
+  heal_network();
+  EXPECT_EQ(write_through(holder, "refused"), EIO);
+}
+
+TEST_F(FileLockTest, CloseOfAFlockDoesNotWaitForTheBlockServer) {
+  expect_faults();
+  kind = FileLockKind::kFlock;
+  const Descriptor holder = open(0, 1);
+  ASSERT_EQ(try_lock(holder, kExclusive), 0);
+  cluster.kill_process(kBlockServerHost);
+  simulator.run_for(3s);
+  EXPECT_EQ(close(holder), 0);
+  release(holder);
+  cluster.start_process(kBlockServerHost);
+  EXPECT_EQ(try_lock(open(1, 1), kExclusive), 0);
+}
+
+TEST_F(FileLockTest, WorkForManySharedFlocksIsLinear) {
+  constexpr uint64_t kHolderCount = 16'000;
+  kind = FileLockKind::kFlock;
+  const auto count_steps = [] {
+    return get_counter("lock.server.file_lock_comparisons") +
+           get_counter("lock.client.file_lock_messages") +
+           get_counter("fs.file_lock_holders_visited_at_close");
+  };
+  const uint64_t initial_step_count = count_steps();
+  std::vector<Descriptor> holders;
+  for (uint64_t index = 0; index < kHolderCount; ++index) {
+    holders.push_back(open(0, 1));
+    ASSERT_EQ(try_lock({0, {holders.back().file.handle, 2 + index}}, kShared), 0);
+  }
+  const PendingLock& waiter = start_lock(open(1, 1), kExclusive);
+  for (const Descriptor holder : holders) {
+    ASSERT_EQ(waiter.error, std::nullopt);
+    ASSERT_EQ(close(holder), 0);
+    release(holder);
+  }
+  simulator.run_for(50ms);
+  EXPECT_EQ(waiter.error, 0);
+  EXPECT_LE(count_steps() - initial_step_count, 8 * kHolderCount);
 }
 
 // What the threads of one owner know that it holds.
@@ -371,6 +607,32 @@ class RandomFileLockTest : public FileLockTest, public testing::WithParamInterfa
     }
   }
 
+  // Runs two threads for each owner while `inject_fault` is called with each step.
+  void run_threads(int step_count, const std::function<void(int)>& inject_fault) {
+    std::vector<Descriptor> descriptors;
+    for (uint32_t index = 0; index < owners.size(); ++index) {
+      descriptors.push_back(open(index % 3, index + 1));
+      cluster.spawn_client(index % 3, run_thread(descriptors.back(), owners[index]));
+      cluster.spawn_client(index % 3, run_thread(descriptors.back(), owners[index]));
+    }
+    for (int step = 0; step < step_count; ++step) {
+      simulator.run_for(random.draw_duration(50ms, 200ms));
+      inject_fault(step);
+    }
+    is_stopping = true;
+    ASSERT_TRUE(simulator.run_until([this] { return stopped_count == 2 * owners.size(); }));
+    for (const Descriptor descriptor : descriptors) {
+      EXPECT_EQ(close(descriptor), 0);
+    }
+    EXPECT_EQ(try_lock(open(2, 99), kExclusive), 0);
+    EXPECT_THAT(outcome_counts,
+                testing::UnorderedElementsAre(testing::Key(0), testing::Key(EINTR),
+                                              testing::Key(EAGAIN), testing::Key(EDEADLK)));
+  }
+  HostId draw_lock_server() {
+    return {Role::kLockServer, static_cast<uint32_t>(random.draw_below(2))};
+  }
+
   Random random{GetParam()};
   std::array<KnownLocks, 4> owners;
   std::map<int, uint64_t> outcome_counts;
@@ -379,15 +641,8 @@ class RandomFileLockTest : public FileLockTest, public testing::WithParamInterfa
 };
 
 TEST_P(RandomFileLockTest, ThreadsThatShareOwnersKeepExclusionAndLeakNothing) {
-  std::vector<Descriptor> descriptors;
-  for (uint32_t index = 0; index < owners.size(); ++index) {
-    descriptors.push_back(open(index % 3, index + 1));
-    cluster.spawn_client(index % 3, run_thread(descriptors.back(), owners[index]));
-    cluster.spawn_client(index % 3, run_thread(descriptors.back(), owners[index]));
-  }
-  for (int step = 0; step < 30; ++step) {
-    simulator.run_for(random.draw_duration(50ms, 200ms));
-    const HostId server{Role::kLockServer, static_cast<uint32_t>(random.draw_below(2))};
+  run_threads(30, [this](int step) {
+    const HostId server = draw_lock_server();
     if (step == 10) {
       cluster.kill_process(server);
       simulator.run_for(3s);
@@ -395,16 +650,35 @@ TEST_P(RandomFileLockTest, ThreadsThatShareOwnersKeepExclusionAndLeakNothing) {
     } else {
       simulator.get_network().reset_connections(fmt::format("node{}", step % 3), server.get_name());
     }
-  }
-  is_stopping = true;
-  ASSERT_TRUE(simulator.run_until([this] { return stopped_count == 2 * owners.size(); }));
-  for (const Descriptor descriptor : descriptors) {
-    EXPECT_EQ(close(descriptor), 0);
-  }
-  EXPECT_EQ(try_lock(open(2, 99), kExclusive), 0);
-  EXPECT_THAT(outcome_counts,
-              testing::UnorderedElementsAre(testing::Key(0), testing::Key(EINTR),
-                                            testing::Key(EAGAIN), testing::Key(EDEADLK)));
+  });
+}
+
+TEST_P(RandomFileLockTest, BlockServerRestartsCostNoLock) {
+  expect_faults();
+  const uint64_t lost_holder_count = get_counter("fs.lost_file_lock_holders");
+  const auto draw_kill_mode = [this] {
+    return random.draw_chance(0.5) ? KillMode::kHost : KillMode::kProcess;
+  };
+  const auto kill_random_lock_server = [&] {
+    if (random.draw_chance(0.4)) {
+      cluster.kill_process(draw_lock_server(), draw_kill_mode());
+    }
+  };
+  run_threads(8, [&](int /*step*/) {
+    kill_random_lock_server();
+    const KillMode mode = draw_kill_mode();
+    cluster.kill_process(kBlockServerHost, mode);
+    if (mode == KillMode::kHost) {
+      cluster.get_disk().lose_power();
+    }
+    simulator.run_for(random.draw_duration({}, random.draw_chance(0.3) ? 15s : 100ms));
+    cluster.start_process(kBlockServerHost);
+    simulator.run_for(random.draw_duration({}, 300ms));
+    kill_random_lock_server();
+    simulator.run_for(random.draw_duration({}, random.draw_chance(0.5) ? 4s : 100ms));
+    cluster.start_all_processes();
+  });
+  EXPECT_EQ(get_counter("fs.lost_file_lock_holders"), lost_holder_count);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomFileLockTest, testing::Range<uint64_t>(0, 8));

@@ -220,6 +220,7 @@ class RandomSchedule {
         std::erase_if(reference_ids_, [&](const auto& item) { return item.first.second == slot; });
         break;
       case NodeState::kAbsent:
+      case NodeState::kRejoining:
         cluster_.admit_node(slot);
         start_workers(slot);
         break;

@@ -60,7 +60,7 @@ void CheckedDisk::check_view(const View& view) {
   for (uint32_t node_id = 0; node_id < kSlotCount; ++node_id) {
     const NodeEntry& entry = view.nodes[node_id];
     if (view.needs_full_replay != 0) {
-      if (entry.state != NodeState::kAbsent) {
+      if (entry.state != NodeState::kAbsent && entry.state != NodeState::kRejoining) {
         add_violation(fmt::format("node {} is in a view that needs a full replay", node_id));
       }
       continue;

@@ -1,0 +1,139 @@
+#include "fuse/descriptor_inspector.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+
+#include <csignal>
+
+#include "base/counter.h"
+#include "base/file_descriptor.h"
+#include "fuse/blocking_call.h"
+#include "fuse/thread_files.h"
+
+namespace tandemfs {
+namespace {
+
+constexpr ptrdiff_t kMaxRunningInspectionCount = 4;
+// A thread outlives its inspection while the close of a duplicate waits for the kernel's inode
+// lock, which a caller that awaits an inspection may hold. Beyond this count, handles stay unknown.
+constexpr size_t kMaxThreadCount = 256;
+
+Counter inspection_count("fuse.descriptor_inspections");
+std::counting_semaphore<> inspection_slots(kMaxRunningInspectionCount);
+std::atomic<size_t> thread_count;
+
+// It is thread-local, so that the descriptors are closed after the result has been delivered.
+struct Duplicates {
+  Duplicates() { ++thread_count; }
+  Duplicates(const Duplicates&) = delete;
+  Duplicates& operator=(const Duplicates&) = delete;
+  ~Duplicates() {
+    descriptors.clear();
+    --thread_count;
+  }
+
+  std::vector<FileDescriptor> descriptors;
+};
+
+struct FileSet {
+  std::set<dev_t> devices;
+  std::set<uint64_t> inode_numbers;
+};
+
+// Returns the device and the inode number from the kernel's cache, whatever the filesystem.
+std::optional<std::pair<dev_t, uint64_t>> identify_file(int directory, const std::string& path) {
+  struct statx status{};
+  if (statx(directory, path.c_str(), AT_STATX_DONT_SYNC | AT_EMPTY_PATH, STATX_INO, &status) != 0) {
+    return std::nullopt;
+  }
+  return std::pair(makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino);
+}
+
+bool contains_file(const FileSet& files, int directory, const std::string& path) {
+  const auto file = identify_file(directory, path);
+  return file && files.devices.contains(file->first) && files.inode_numbers.contains(file->second);
+}
+
+// Throws filesystem_error.
+std::set<uint32_t> list_numbers(const std::filesystem::path& directory) {
+  std::set<uint32_t> numbers;
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    numbers.insert(std::stoul(entry.path().filename()));
+  }
+  return numbers;
+}
+
+// pidfd_open accepts only the leader, which usually has the lowest ID.
+FileDescriptor open_process(const std::set<uint32_t>& thread_ids) {
+  for (const uint32_t thread_id : thread_ids) {
+    if (FileDescriptor process{static_cast<int>(syscall(SYS_pidfd_open, thread_id, 0))}) {
+      return process;
+    }
+  }
+  return FileDescriptor();
+}
+
+// Throws filesystem_error.
+std::optional<ProcessSnapshot> read_snapshot(uint32_t thread_id, const FileSet& files) {
+  if (!open_thread_file(static_cast<pid_t>(thread_id), "fd")) {
+    return std::nullopt;
+  }
+  thread_local Duplicates duplicates;
+  // Before Linux 5.9 the thread shares the descriptors of the node.
+  const bool may_duplicate = thread_count <= kMaxThreadCount &&
+                             close_range(STDERR_FILENO + 1, UINT_MAX, CLOSE_RANGE_UNSHARE) == 0;
+  const std::filesystem::path directory = fmt::format("/proc/{}", thread_id);
+  const std::set<uint32_t> descriptors = list_numbers(directory / "fd");
+  ProcessSnapshot snapshot{.thread_ids = list_numbers(directory / "task"),
+                           .has_descriptors = !descriptors.empty()};
+  const FileDescriptor process =
+      may_duplicate ? open_process(snapshot.thread_ids) : FileDescriptor();
+  for (const uint32_t descriptor : descriptors) {
+    const std::string path = directory / "fd" / std::to_string(descriptor);
+    if (!contains_file(files, AT_FDCWD, path)) {
+      continue;
+    }
+    const auto duplicate = static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), descriptor, 0));
+    duplicates.descriptors.emplace_back(duplicate);
+    struct flock lock{.l_type = F_WRLCK};
+    if (contains_file(files, duplicate, "") && fcntl(duplicate, F_GETLK, &lock) == 0) {
+      snapshot.handles.insert(lock.l_start);
+    } else if (contains_file(files, AT_FDCWD, path)) {
+      snapshot.has_unknown_handle = true;
+    }
+  }
+  return snapshot;
+}
+
+}  // namespace
+
+Status DescriptorInspector::add_mount(const std::filesystem::path& mount_point) {
+  const auto root = identify_file(AT_FDCWD, mount_point);
+  if (!root) {
+    return make_system_error(errno, fmt::format("cannot stat {}", mount_point.string()));
+  }
+  devices_.insert(root->first);
+  return {};
+}
+
+Task<std::optional<ProcessSnapshot>> DescriptorInspector::inspect_process(
+    uint32_t thread_id, std::set<uint64_t> inode_numbers) const {
+  inspection_count.add();
+  auto inspect = [thread_id, files = FileSet{devices_, std::move(inode_numbers)}] {
+    try {
+      return read_snapshot(thread_id, files);
+    } catch (const std::filesystem::filesystem_error&) {
+      return std::optional<ProcessSnapshot>();
+    }
+  };
+  co_return (co_await run_blocking_call(inspection_slots, Instant::max(), std::move(inspect)))
+      .value_or(std::nullopt);
+}
+
+bool DescriptorInspector::is_inspecting_thread(pid_t thread_id) {
+  return thread_count > 0 && tgkill(getpid(), thread_id, 0) == 0;
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,286 @@
+// What a fence, or a restart of the block server, does to the holders of file locks on real mounts.
+
+#include <sys/file.h>
+#include <sys/ioctl.h>
+#include <sys/xattr.h>
+
+#include <csignal>
+#include <deque>
+#include <fstream>
+#include <future>
+
+#include "clients/shared_mappings.h"
+#include "cluster/hidden_callers.h"
+#include "fuse/rename_ioctl_protocol.h"
+
+namespace tandemfs {
+namespace {
+
+using testing::Each;
+using testing::Pair;
+
+// `command` is F_SETLK, F_OFD_SETLK or kFlockCommand.
+constexpr int kFlockCommand = -1;
+int try_lock(const FileDescriptor& file, int command, int16_t type) {
+  struct flock lock{.l_type = type};
+  const std::map<int16_t, int> operations = {
+      {F_RDLCK, LOCK_SH}, {F_WRLCK, LOCK_EX}, {F_UNLCK, LOCK_UN}};
+  return get_errno(command == kFlockCommand ? flock(file.get(), operations.at(type) | LOCK_NB)
+                                            : fcntl(file.get(), command, &lock));
+}
+
+int rename_by_ioctl(const Path& directory) {
+  const FileDescriptor control = open_file(directory / kControlName, O_WRONLY);
+  RenameIoctl arguments{.target_control_number = get_status(control).st_ino,
+                        .source_name = "journal",
+                        .target_name = "moved"};
+  get_status(directory / "journal");  // See kNeedsStat.
+  const int result = ioctl(control.get(), kRenameIoctlCommand, &arguments);
+  EXPECT_LE(result, kRenamed);
+  return get_errno(result);
+}
+
+// Returns the errno of each kind of change. Requires "journal", "first", "second" and "directory".
+std::map<std::string, int> try_all_changes(const Path& mount) {
+  const Path journal = mount / "journal";
+  const FileDescriptor file = open_file(journal, O_WRONLY);
+  return {{"write", try_write(file, "stale")},
+          {"large write", try_write(file, std::string(kMebibyte, 'x'))},
+          {"ftruncate", get_errno(ftruncate(file.get(), 1))},
+          {"truncate", get_errno(truncate(journal.c_str(), 2))},
+          {"O_TRUNC", try_open(journal, O_WRONLY | O_TRUNC)},
+          {"fallocate", get_errno(fallocate(file.get(), 0, 0, 8192))},
+          {"chmod", get_errno(chmod(journal.c_str(), 0600))},
+          {"utimensat", get_errno(utimensat(AT_FDCWD, journal.c_str(), nullptr, 0))},
+          {"setxattr", get_errno(setxattr(journal.c_str(), "user.key", "v", 1, 0))},
+          {"removexattr", get_errno(removexattr(journal.c_str(), "user.key"))},
+          {"O_CREAT", try_open(mount / "created", O_WRONLY | O_CREAT)},
+          {"O_EXCL", try_open(mount / "exclusive", O_WRONLY | O_CREAT | O_EXCL)},
+          {"mkdir", get_errno(mkdir((mount / "subdirectory").c_str(), 0755))},
+          {"mkfifo", get_errno(mkfifo((mount / "fifo").c_str(), 0644))},
+          {"symlink", get_errno(symlink("journal", (mount / "symlink").c_str()))},
+          {"link", get_errno(link(journal.c_str(), (mount / "link").c_str()))},
+          {"rename", try_rename(mount / "first", mount / "renamed")},
+          {"unlink", get_errno(unlink((mount / "second").c_str()))},
+          {"rmdir", get_errno(rmdir((mount / "directory").c_str()))},
+          {"rename ioctl", rename_by_ioctl(mount)}};
+}
+
+// Searches the descendants of this thread, nearest first.
+pid_t find_daemon(const ContainedNode& node) {
+  std::string command;
+  for (const std::string& word : make_tandemfs_command({"mount", node.get_mount()})) {
+    command += word + '\0';
+  }
+  for (std::deque<pid_t> ids = {gettid()};; ids.pop_front()) {
+    const std::string id = std::to_string(ids.at(0));
+    if (read_file(Path("/proc") / id / "cmdline").starts_with(command)) {
+      return ids.front();
+    }
+    std::ifstream children(Path("/proc") / id / "task" / id / "children");
+    ids.insert(ids.end(), std::istream_iterator<pid_t>(children), {});
+  }
+}
+
+class LostFileLockTest : public ClusterTest {
+ protected:
+  void SetUp() override {
+    start_cluster({.node_count = 2, .lock_server_count = 2, .mounts_per_node = 2});
+    for (const char* name : {"lock", "journal", "first", "second"}) {
+      write_file(get_mount(1) / name, "valid");
+    }
+    std::filesystem::create_directory(get_mount(1) / "directory");
+  }
+
+  FileDescriptor open_on(size_t node, const char* name = "lock", int flags = O_RDWR) {
+    return open_file(get_mount(node) / name, flags);
+  }
+  // Leaves node 0 paused.
+  void take_lock_from_paused_node() {
+    pause_process("node-0");
+    wait_for_lock_on_second_node();
+  }
+  void wait_for_lock_on_second_node() {
+    const FileDescriptor successor = open_on(1);
+    for (const int command : {kFlockCommand, F_OFD_SETLK}) {
+      EXPECT_TRUE(wait_until([&] { return try_lock(successor, command, F_WRLCK) == 0; }));
+    }
+  }
+  void resume_node() { signal_process("node-0", SIGCONT); }
+  void lose_lock() {
+    take_lock_from_paused_node();
+    resume_node();
+  }
+
+  // Runs `script` in mount 0 until it runs `sh -c "$SUSPEND"`. wait_for_exit resumes it.
+  std::unique_ptr<Subprocess> start_script(const std::string& script) {
+    const Path marker = get_directory() / "suspended";
+    auto process = std::make_unique<Subprocess>(
+        CommandLine{"env", "-C", get_mount(0), "MARKER=" + marker.string(),
+                    "SUSPEND=touch \"$MARKER\"; cat", "sh", "-c", script});
+    EXPECT_TRUE(wait_until([&] { return std::filesystem::remove(marker); }));
+    return process;
+  }
+};
+
+class LockKindTest : public LostFileLockTest,
+                     public testing::WithParamInterface<std::tuple<int, int16_t>> {};
+
+TEST_P(LockKindTest, EveryChangeOfEveryThreadFailsOnEveryMountUntilTheLockEnds) {
+  const auto [command, type] = GetParam();
+  FileDescriptor holder = open_on(0);
+  ASSERT_EQ(try_lock(holder, command, type), 0);
+  EXPECT_EQ(try_write_file(get_mount(0) / "journal", "valid"), 0);
+  EXPECT_EQ(query_counter("node-0", "fuse.descriptor_inspections"), 0);
+  lose_lock();
+  EXPECT_THAT(try_all_changes(get_mount(0)), Each(Pair(testing::_, EIO)));
+  EXPECT_THAT(std::async(std::launch::async, try_all_changes, get_mount(0) += ".1").get(),
+              Each(Pair(testing::_, EIO)));
+  EXPECT_EQ(try_lock(holder, command, F_WRLCK), EIO);
+  EXPECT_EQ(read_file(get_mount(0) / "journal"), "valid");
+  if (type == F_WRLCK) {
+    holder = FileDescriptor();
+  } else {
+    EXPECT_EQ(try_lock(holder, command, F_UNLCK), 0);
+    EXPECT_EQ(try_lock(holder, command, type), 0);
+  }
+  EXPECT_THAT(try_all_changes(get_mount(0)), Each(Pair(testing::_, 0)));
+}
+
+INSTANTIATE_TEST_SUITE_P(LostFileLock, LockKindTest,
+                         testing::Combine(testing::Values(kFlockCommand, F_SETLK, F_OFD_SETLK),
+                                          testing::Values(F_RDLCK, F_WRLCK)));
+
+TEST_F(LostFileLockTest, InheritedDescriptorsCountAndOtherOpensOfTheLockFileDoNot) {
+  if (geteuid() != 0) {
+    GTEST_SKIP() << "duplicating another process's descriptor requires root";
+  }
+  const auto command = start_script(
+      R"(flock -s lock sh -c 'sh -c "$SUSPEND"; rm journal; echo $?'; rm first; echo $?)");
+  const auto shell = start_script(
+      R"(exec 9<lock; flock -s 9; sh -c "$SUSPEND"; rm journal; echo $?; true >journal; echo $?
+         exec 9<&-; rm second; echo $?)");
+  const auto unrelated =
+      start_script(R"(exec 9>>lock; sh -c "$SUSPEND"; echo data >&9 && rmdir directory; echo $?)");
+  lose_lock();
+  EXPECT_EQ(unrelated->wait_for_exit().output, "0\n");
+  EXPECT_EQ(command->wait_for_exit().output, "1\n0\n");
+  EXPECT_THAT(shell->wait_for_exit().output, testing::MatchesRegex("1\n[12]\n0\n"));
+  EXPECT_EQ(read_file(get_mount(1) / "journal"), "valid");
+}
+
+TEST_F(LostFileLockTest, BufferedWritesAndWaitingCallsFail) {
+  const FileDescriptor holder = open_on(0);
+  FileDescriptor buffered = open_on(0, "journal", O_WRONLY);
+  const FileDescriptor waiting = open_on(0, "first", O_WRONLY);
+  ASSERT_EQ(flock(holder.get(), LOCK_EX), 0);
+  ASSERT_EQ(fchmod(buffered.get(), 0600), 0);
+  ASSERT_EQ(fsync(buffered.get()), 0);
+  ASSERT_EQ(try_write(buffered, "stale"), 0);
+  take_lock_from_paused_node();
+  auto write_error = std::async(std::launch::async, [&] { return try_write(waiting, "stale"); });
+  // The node may have committed the write before it was paused.
+  const std::string content = read_file(get_mount(1) / "journal");
+  resume_node();
+  EXPECT_EQ(write_error.get(), EIO);
+  EXPECT_EQ(get_errno(close(buffered.release())), content == "valid" ? EIO : 0);
+  EXPECT_EQ(read_file(get_mount(0) / "journal"), content);
+  EXPECT_EQ(read_file(get_mount(0) / "first"), "valid");
+}
+
+TEST_F(LostFileLockTest, StoresToAMappingAreDiscardedUntilTheLockEnds) {
+  if (!supports_shared_mappings(get_mount(0))) {
+    GTEST_SKIP() << "shared mappings need Linux 6.6";
+  }
+  FileDescriptor holder = open_on(0);
+  ASSERT_EQ(flock(holder.get(), LOCK_EX), 0);
+  auto* const page = static_cast<char*>(
+      mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED, open_on(0, "journal").get(), 0));
+  ASSERT_EQ(page[0], 'v');
+  lose_lock();
+  ASSERT_EQ(try_write(holder, "stale"), EIO);
+  page[0] = '1';
+  EXPECT_EQ(get_errno(msync(page, 1, MS_SYNC)), EIO);
+  page[1] = '2';
+  holder = FileDescriptor();
+  EXPECT_EQ(get_errno(msync(page, 1, MS_SYNC)), EIO);
+  munmap(page, 1);
+  EXPECT_EQ(read_file(get_mount(1) / "journal"), "valid");
+}
+
+TEST_F(LostFileLockTest, LockThatOnlyAMappingKeepsCountsUntilMunmap) {
+  FileDescriptor holder = open_on(0, "lock", O_RDONLY);
+  ASSERT_EQ(flock(holder.get(), LOCK_EX), 0);
+  auto* const page = static_cast<char*>(mmap(nullptr, 1, PROT_READ, MAP_PRIVATE, holder.get(), 0));
+  ASSERT_EQ(page[0], 'v');
+  holder = FileDescriptor();
+  lose_lock();
+  EXPECT_EQ(try_write_file(get_mount(0) / "journal", "stale"), EIO);
+  munmap(page, 1);
+  EXPECT_EQ(try_write_file(get_mount(0) / "journal", "later"), 0);
+}
+
+TEST_F(LostFileLockTest, CallersOutsideThePidNamespaceAreToldApartByUser) {
+  if (!can_create_pid_namespace()) {
+    GTEST_SKIP() << "creating a PID namespace requires root";
+  }
+  const User owner{5001, 6001};
+  ASSERT_EQ(chmod(get_mount(1).c_str(), 0777), 0);
+  const ContainedNode node(get_config_path(), get_directory() / "contained");
+  const auto try_create = [&](const User& user) {
+    int error = 0;
+    run_as_user(user,
+                [&] { error = try_write_file(node.get_mount() / std::to_string(user.uid), "x"); });
+    return error;
+  };
+  FileDescriptor holder = open_file(node.get_mount() / "lock", O_RDONLY);
+  run_as_user(owner, [&] { ASSERT_EQ(flock(holder.get(), LOCK_EX), 0); });
+  const pid_t daemon_id = find_daemon(node);
+  ASSERT_EQ(kill(daemon_id, SIGSTOP), 0);
+  wait_for_lock_on_second_node();
+  ASSERT_EQ(kill(daemon_id, SIGCONT), 0);
+  EXPECT_EQ(try_create(owner), EIO);
+  EXPECT_EQ(try_create({5002, 6001}), 0);
+  holder = FileDescriptor();
+  EXPECT_EQ(try_create(owner), 0);
+}
+
+TEST_F(LostFileLockTest, LockThatNobodyRequestedSurvivesAFence) {
+  const FileDescriptor holder = open_on(0);
+  ASSERT_EQ(flock(holder.get(), LOCK_EX), 0);
+  pause_process("node-0");
+  EXPECT_TRUE(wait_until_node_is_absent(0));
+  resume_node();
+  EXPECT_THAT(try_all_changes(get_mount(0)), Each(Pair(testing::_, 0)));
+  EXPECT_EQ(try_lock(open_on(1), kFlockCommand, F_RDLCK), EAGAIN);
+  EXPECT_EQ(query_counter("node-0", "fs.reclaimed_file_lock_holders"), 1);
+}
+
+TEST_F(LostFileLockTest, BlockServerRestartCostsNoLock) {
+  const FileDescriptor holder = open_on(0);
+  const FileDescriptor competitor = open_on(1);
+  ASSERT_EQ(flock(holder.get(), LOCK_EX), 0);
+  ASSERT_EQ(try_lock(holder, F_OFD_SETLK, F_RDLCK), 0);
+  auto waiter = std::async(std::launch::async, [&] { return flock(competitor.get(), LOCK_EX); });
+  const std::vector<std::vector<std::string>> victim_sets = {
+      {}, {"block"}, {"block", "lock-0"}, {"block", "lock-1"}, {"block", "lock-0", "lock-1"}};
+  for (const auto& victims : victim_sets) {
+    SCOPED_TRACE(testing::PrintToString(victims));
+    if (victims.empty()) {
+      signal_process("block", SIGTERM);
+      wait_for_process_exit("block");
+    }
+    kill_processes(victims);
+    // Its child process closes the locked descriptor while the block server is down.
+    restart_processes();
+    EXPECT_EQ(try_lock(competitor, F_OFD_SETLK, F_WRLCK), EAGAIN);
+    EXPECT_EQ(try_write(holder, "valid"), 0);
+    EXPECT_EQ(fsync(holder.get()), 0);
+    EXPECT_EQ(waiter.wait_for(std::chrono::seconds(0)), std::future_status::timeout);
+  }
+  EXPECT_EQ(flock(holder.get(), LOCK_UN), 0);
+  EXPECT_EQ(waiter.get(), 0);
+}
+
+}  // namespace
+}  // namespace tandemfs
