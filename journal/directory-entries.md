@@ -10,7 +10,8 @@ Kernel behavior was read in `fs/fuse/dir.c` and `fs/namei.c` of Linux 6.12, and 
 
 ## Gain
 
-`--enable directory_entries` gives the right columns. FUSE requests, which do not depend on load:
+These figures predate [permission checks in the kernel](kernel-permissions.md), which also permit entries
+below private directories. FUSE requests, which do not depend on load:
 
 | For each delivery or entry | Not cached | Cached |
 | --- | --- | --- |
@@ -80,7 +81,7 @@ paused or suspended machine's can outlive it by the rest of their timeout. The n
 apart afterwards, so after each rejoin `StaleWalkGuard` restarts the calls below an entry that has become
 wrong. Its first version made `mkdirat` fail with ESTALE: `mkdir`, `mknod`, `symlink` and `link` are not
 restarted for an error of their last lookup, only of the request after it. The guard cannot reach a call that
-sends no restartable request, or one that procfs does not identify. `docs/guarantees.md` lists that gap.
+sends no restartable request, or one that procfs does not identify.
 
 ## Renames without a lookup of the source
 
@@ -101,17 +102,15 @@ without caching, a directory was renamed onto another dentry of itself, and the 
 `RandomMovesByDescriptorFailExactlyIfTheyFormACycle` found a third: the guard skipped an ancestor that the
 thread had just looked up, although that lookup was an earlier `open(O_PATH)`.
 
-The two-phase rename waits in the lookups of its walk, so it turns caching off. So does a caller outside the
-daemon's PID namespace, which can neither confirm a reply nor be restarted.
+A caller outside the daemon's PID namespace turns caching off, because it can neither confirm a reply nor be restarted.
 
-## Why it is off by default
+## Why it is the default
 
-It was the default at first. One hazard stayed open: when a whole machine is paused past its lease, jiffies
+It was optional for a time, because of one hazard: when a whole machine is paused past its lease, jiffies
 stop with it, so its kernel can follow a stale entry for up to 100 ms after it resumes. The node restarts
-most such calls, but not those that lookups alone decide, `bind`, or io_uring and 32-bit calls. That breaks
-the promise of freshness, however rarely, and virtual machines are paused in practice. The price of closing
-it is small. On 64 nodes the cache gave 12,208, 13,856 and 14,805 deliveries a second against 11,140, 13,247
-and 14,285, and a Maildir of mode 0700 keeps half of its lookups anyway.
+most such calls, but not those that lookups alone decide, `bind`, or io_uring and 32-bit calls. Permission
+checks in the kernel made the cache necessary: without it a delivery takes 31 to 55 requests. A clock that stops
+defeats the lease itself too, so the design assumes that none does.
 
 ## What remains
 
@@ -121,10 +120,8 @@ switching and waking alone, and no function of the node exceeds 2%. These were r
 
 | Option | Would save | Why not |
 | --- | --- | --- |
-| Entries below private directories | 3.4 of 11.3 in `cp -a`; 6 in a Maildir of mode 0700 | `open(O_PATH)` would pass the parent unchecked, and the descriptor lasts |
-| The same, until a caller without permission looks the parent up | The same | A process that changes its user keeps its working directory, without a request |
 | READDIRPLUS | Nothing | A file's entry and attributes have timeout 0, so it is looked up again |
-| Cached attributes | 1.2 of 2.9 in `stat` | Not built. The shortest timeout is a tick, so each file would need a lock and a notification |
+| Cached attributes of files | 1.2 of 2.9 in `stat` | Not built. The shortest timeout is a tick, so each file would need a lock and a notification |
 | No FLUSH for `O_RDONLY` | 0.9 of 7.3 in `grep -r` | `close` would not release a read lock; see `file-locks.md` |
 | ENOSYS for OPENDIR | 0.2 of 1.1 in `find` | It is the check of read permission, and the kernel would then cache listings |
 | ENOSYS for GETXATTR | 2.1 of 7.7 in `ls -l` | It is for the whole mount, which has ACLs |

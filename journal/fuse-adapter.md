@@ -10,7 +10,8 @@ can invalidate nothing. Each result must still be one that a local disk could gi
 
 **No kernel caching.** Timeouts are 0, opens use direct I/O, and the filesystem checks permissions.
 A delivery from `tmp/` to `new/` cost 11 requests (measured: 55,006 for 5,000 deliveries). Busy
-directories have since become the exception: [directory-entries.md](directory-entries.md).
+directories have since become the exception: [directory-entries.md](directory-entries.md). The kernel
+now checks permissions too: [kernel-permissions.md](kernel-permissions.md).
 
 **A node ID for each name.** The table mirrors the kernel's dentries. The first design moved only
 the node whose inode matched the rename's result. But the kernel moves the dentry that it looked up,
@@ -43,10 +44,9 @@ unchanged. That adds two operations on cached locks to a delivery, and no reques
 
 Names alone do not identify the target in `renameat(a, "f", b, "f")`. The first version left that
 case open, and could mistake the source for the target of an earlier call's lookup. The inspection
-now also takes the inode number of each parent that needs no lookup, by `statx` of `/proc/TID/fd/N`
-or `cwd` with `AT_STATX_DONT_SYNC`, which sends no request. An io_uring worker or a 32-bit program
-(stack pointer and program counter below 4 GiB in `/proc/TID/syscall`), and any caller of a daemon
-without ptrace access, gets one ESTALE instead. That settles one race in a call, not two. A race
+now also takes the inode number of each parent, by repeating the walk from `/proc/TID/fd/N`, `cwd` or
+`root`. If a symbolic link prevents that, the call gets ESTALE instead. So do an io_uring worker and
+any caller of a daemon without ptrace access. The renames of 32-bit x86 programs are decoded. A race
 test of 3,000 rounds never met this window; the test that does stalls the target's lookup on a lock.
 
 **Callers that the node's PID namespace does not contain** cannot be served exactly. Containers on
@@ -58,7 +58,19 @@ mount time, in `fs/fuse/dev.c`). Take LOOKUP(s), a remote change, and LOOKUP(t):
   `do_renameat2` returns EEXIST for a positive target before it calls the filesystem.
 - Both send the same bytes: `fuse_lookup_init` passes the parent and the name, and no lookup flag.
 - ESTALE is the only reply that suits both, and `retry_estale` honours it once in a call. Without
-  thread IDs the node cannot tell whether a call has had it, and would fail innocent calls.
+  thread IDs the node cannot tell whether a call has had it.
+
+`AnonymousRenameGuard` therefore gives ESTALE as rarely as it can.
+
+| Option | Verdict |
+| --- | --- |
+| Hold the source's lock until the rename is sent | Deadlocks with a remote rename that holds the target's bucket |
+| A further lock, below the buckets, that each removal takes | A round trip for every consumer's `unlink`, in every deployment |
+| ESTALE once for each target, and only while the parent of a vanished source has stayed locked since before that change (chosen) | An entry invalidation needs the parent's `i_rwsem`, so its completion proves that no rename is between its lookups |
+
+In 500 three-way claims, every loser got ENOENT. A call that meets two such races fails with ESTALE and
+changes nothing. So can a `link` or `mkdir` onto an existing name after one, because `filename_create`
+passes the error on.
 
 The rename ioctl of [concurrent-renames.md](concurrent-renames.md) needs no such inference.
 
@@ -101,36 +113,23 @@ exited. A watchdog process covers the case that both are killed.
 invalidation would take the hot directory's lock each time. `FUSE_NOTIFY_PRUNE` (protocol 7.45)
 takes none and ignores nodes that are in use. With a limit of 1,000 nodes, 20,000 deliveries and
 3,000 new directories pruned 22,007 nodes and invalidated no entry. Entry invalidation remains for
-older kernels and for nodes that survive pruning. It spares open files, directories with known
-children, and directories for which `chdir` has asked. It cannot see that an idle directory is a
-mount point, and would detach that mount.
+older kernels and for nodes that survive pruning. It spares open files and directories.
 
 **Pages and file locks** have their own entries: [page-cache.md](page-cache.md) and
 [file-locks.md](file-locks.md).
 
-**FIFOs and sockets.** The kernel opens and connects to them without a request.
-`default_permissions` would check them, but doubles the requests of a delivery, and EACCES for every
-lookup would break `stat`. A caller who may not use the file therefore gets a separate node ID:
-another kernel inode, with another pipe and no listener. That holds for every route. procfs is read
-only to turn an evident `open` or `connect` into EACCES.
+**FIFOs and sockets.** The kernel opens and connects to them without a request, and checks their
+permissions itself. Before `default_permissions`, a caller without permission got a separate kernel
+inode, with another pipe. That could not enforce one direction, because `/proc/self/fd/N` reopens the
+inode without a lookup.
 
-Permission for one direction of a FIFO cannot be enforced. A pipe belongs to one kernel inode
-(`fifo_open`), `/proc/self/fd/N` reopens that inode without a lookup, and `fuse_permission` sends no
-request for an open. Whoever has one direction can take the other.
-
-| Option | Verdict |
-| --- | --- |
-| Give such a caller the real inode (first design) | Any user can write to another's FIFO of the default mode 0644 |
-| Only for a plain `open` in the permitted direction (`one_way_fifos`) | Closes `O_PATH`, io_uring and unknown callers, but not the reopening |
-| Relay between two pipes in the node | Not built: it reads ahead of the reader, and changes when `open` blocks or fails |
-| Require both permissions of all but the owner (chosen) | No route remains, and a refused caller gets a clear error |
+**File handles** hold only a node ID and a generation (`fuse_get_dentry`). IDs began at 2 on each
+mount, so a handle opened another file after a restart. They now begin at a random 62-bit number.
 
 **Several mounts.** Each mount point has its own connection, node table and notifier on the one
 `FileSystem`. To each other they are remote nodes, so nothing above changes.
 
-**What the kernel still decides.** Without `default_permissions` it checks no permission for
-following `..`, and the `fs.protected_*` sysctls have no effect.
-`link` from a name that is being replaced can give
+**What the kernel still decides.** `link` from a name that is being replaced can give
 ENOENT, and `stat` can show 0 links, both as on ext4. A call that lacks permission and also names
 a missing path or the wrong file type gets the second error, where ext4 gives EACCES.
 

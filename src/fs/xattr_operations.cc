@@ -146,7 +146,7 @@ Task<Status> set_inode_xattr(Transaction& transaction, const Credentials& caller
   Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kExclusive));
   if (is_acl_name(name)) {
     const XattrChange change = CO_TRY(plan_acl_change(caller, inode, name, value.value_or("")));
-    co_return co_await apply_xattr_change(transaction, inode, std::move(change));
+    co_return co_await apply_xattr_change(transaction, inode, change);
   }
   // The kernel sends this before a truncation or chown has passed its permission check, and
   // ignores exactly this error. Those operations remove the capabilities if they succeed.

@@ -1,6 +1,5 @@
 #include "fuse/adapter.h"
 
-#include <linux/fuse.h>
 #include <unistd.h>
 
 #include <climits>

@@ -7,6 +7,7 @@
 // operation that may have committed cannot answer EINTR.
 
 #include <fuse_lowlevel.h>
+#include <linux/fuse.h>
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
@@ -21,8 +22,6 @@
 #include "fuse/rename_channel.h"
 #include "fuse/rename_guard.h"
 #include "fuse/stale_walk_guard.h"
-
-struct fuse_init_in;
 
 namespace tandemfs {
 

@@ -1,0 +1,48 @@
+# Directories that another mount moves
+
+## Problem
+
+A process worked in `old/d`, and another node moved that to `new/d`. `unlink("../f")` then removed
+`old/f`, and `getcwd` gave the old path and later ENOENT. `follow_dotdot` (`fs/namei.c`) and `getcwd`
+(`fs/d_path.c`) read the dentries and send no request, and no notification moves a dentry.
+
+## Moving the dentry
+
+| Option | Verdict |
+| --- | --- |
+| Invalidate the old entry | An unhashed dentry keeps its parent |
+| One node ID for each directory | The dentry moves only when somebody looks up the new name, and that caller gets ESTALE during any local rename between directories |
+| ESTALE for every use of a moved directory | Safe, but a local disk gives no error. It remains the last resort |
+| A helper thread looks up the new name (chosen) | Mounts move too. `__d_unalias` (`fs/dcache.c`) only tries the rename mutex, which deliveries hold nearly always |
+| The helper renames, and the node only pretends to (chosen if the lookup fails) | Queues for the mutex. Fails for a mount point |
+
+## When
+
+`..` needs search permission, so the kernel first sends GETATTR for the directory that it leaves.
+Cached attributes end before a move. The reply waits until the dentry has the right parent, which
+makes `..` exact also after a fence.
+
+`getcwd` has no such request, so the rename has to wait for the other mounts.
+
+| Option | Verdict |
+| --- | --- |
+| One lock that every node holds | A paused node would delay every move |
+| A lock for each directory that a kernel knows | A further lock request for each component of a cold path |
+| Take that lock only when the directory's inode lock is revoked (chosen) | No message unless the inode changes. Costs a coroutine for each known directory |
+
+The first version left a removed working directory its path on Linux 6.1 under emulation. It skipped
+a dentry that was marked as possibly unhashed.
+
+## What the kernel forces
+
+- A rename holds its mount's rename mutex until it returns (`lock_rename` in `do_renameat2`). Two mounts
+  that move directories at once would wait for each other, so they give up after 5 ms, and `getcwd`
+  is late until both have returned. It is also late while a node is paused or fenced.
+- A revalidation of the old name that is in progress during the move unhashes the dentry, wherever
+  it is by then (`lookup_fast`). That detaches mounts below it, and `getcwd` gives ENOENT until the
+  helper repeats its lookup 50 ms later.
+- A name has one hashed dentry. If a process enters the new name before the mount has followed, and
+  another uses the old dentry, `getcwd` gives the former ENOENT. Its `..` is right.
+- The helper needs a path to the mount. If the mount point has been covered, moved or detached, calls
+  in a moved directory fail with ESTALE. So do those in a directory that was moved and then removed
+  before the mount could follow, because no lookup can return it.
