@@ -44,6 +44,14 @@ The host stole CPU time in the first round of all rows but the first two, which 
 the first row and the restart differ by more than the noise. On tmpfs one thread now makes all writes, and each
 byte is copied twice more.
 
+The gain shows on a large volume. One image with 2 million entries was served by each engine in turn, to 64
+nodes with `--prefill 2000000 --race-percent 2`. Each run began with nothing of it in the page cache.
+
+| Deliveries/s, and p99 | Buffered | Direct |
+| --- | --- | --- |
+| 10 s, after 4 s of warm-up | 10,445 (10,298 to 10,753), 37 ms | 14,093 (13,807 to 14,363), 28 ms |
+| 6 s, with the image's clean pages dropped each second | 4,195 (4,113 to 4,539), 131 ms | 14,053 (13,789 to 14,299), 28 ms |
+
 ## The intent log against writes in place
 
 | Deliveries/s, direct I/O | `intent_log` | `group_sync` |
@@ -59,7 +67,9 @@ handoff to every request; a real LUN was not measured.
 ## Targets that are missed
 
 - **80 µs of CPU time for a delivery.** We expected the inode lock and the page cache to take a third of the
-  time with them, and the total did not move.
+  time with them, and the total did not move. In one profile with 24 nodes on a busy machine, the event loops had
+  78% of it, commits 12% and write-back 10%. `epoll_wait` was 31% and sending 15%, against 10% for the
+  loops' writes to the cache and the log. So the next step is fewer wakeups.
 - **Bodies reach the disk once.** Only streamed writes do. With mail sizes the disk writes 103 kB (98 to 104)
   for a mean body of 50 KiB. A node writes a small body to its journal and then in place, and the log doubles
   both.
