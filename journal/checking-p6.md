@@ -72,5 +72,8 @@ The second run also showed a wrong rule: `close` gives EIO, not ENOTCONN, if the
 The registers then found a deadlock without a fault, between a `pwrite` and a page fault on one node. It was noticed
 only because no later kill hit that node, so a call that hangs while its node delivers is now a violation.
 
+One violation of `file-lock` was really errno 512, which the log's byte truncated to success: a node that got
+SIGTERM answered its lock waiters with EINTR, and the kernel passed on ERESTARTSYS.
+
 With the old directory times, 938 of 5,689 stats after a returned change violated the strict mtime rule.
 As a control, three recorders on one ext4 directory made 49,592 register calls with no violation.

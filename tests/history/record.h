@@ -132,7 +132,7 @@ struct Record {
   Kind kind = Kind::kNone;
   uint8_t source = 0;
   uint8_t target = 0;
-  uint8_t error = 0;  // An errno value.
+  uint8_t error = 0;  // An errno value; 255 for any greater one.
   uint64_t key = 0;
   uint64_t value = 0;
 };

@@ -51,7 +51,7 @@ Record Client::record_call(uint64_t log_index, Record record, const Call& call) 
   if (record.duration_us == kNoResponse || !status) {
     set_response_time(record);
   }
-  record.error = status ? 0 : status.error().code;
+  record.error = status ? 0 : std::min<int>(status.error().code, UINT8_MAX);
   log_.write_record(log_index, record);
   if (bench::is_mount_failure(record.error)) {
     has_mount_failed_ = true;
