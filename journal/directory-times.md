@@ -2,86 +2,103 @@
 
 ## Problem
 
-Mail readers poll a directory's mtime, so a stat that starts after a change must show a new value,
-the value must not go back, and a quiet directory's must be stable. If every change updates one
-page, that page's lock moves for each delivery and a directory takes at most one change for each
-flush time, about 800 a second.
+Mail readers poll a directory's mtime, and tar and rsync compare it. A stat that starts after a change
+must show a new value, the value must not go back, and it must be stable once the last change has
+returned. If every change updates one page, that page's lock moves for each delivery, and a directory
+takes about 800 changes a second.
+
+## The first design: write windows
+
+The root stored the end of a one-second window. Within it, writers left no time, and stat reported the
+current time, kept monotonic by the value block of a further lock. Writers renewed the window every
+0.7 s, which revoked all of them.
+
+We had accepted that the time advanced for up to a second after a burst, and both checkers allowed it.
+That was wrong: after two nodes had each created 300 files, tar reported "file changed as we read it" in
+15 of 15 runs. Without its allowance, the simulator's checker failed 14 of 20 contended seeds. The first
+stat of a window was also up to a second in the future.
 
 ## Options
 
-All four were worked through on paper; only the last was built.
-
-| Option | Cost of a stat on a busy directory | Problem |
-| --- | --- | --- |
-| A time in each bucket; stat takes the maximum | A lock for each bucket: 32,000 for 2 million entries | Too slow |
-| Writers keep a local time; stat asks them all | 128 messages with 64 writers | A crashed writer's time is lost, so mtime goes back |
-| Report the current time while a writer is registered, and store it when the last goes idle | None | Needs a registration protocol and its recovery. Two stats after one create differ |
-| A write window in the root page (chosen) | None | Keeps advancing for up to a second after a burst from several nodes |
-
-## The write window
-
-Without contention the root page is locked exclusively and holds the exact time, as on a local disk.
-That covers every directory of one page, and any directory with one writer.
-
-When writers of a directory with several buckets keep waiting for the root, one stores the end of a
-window, a second ahead, in the root. While a window is open, writers hold the root shared and do not
-change it, and stat reports the current time, [strictly increasing](#skewed-clocks). A change in the last
-300 ms starts a renewal; see below.
-
-The end is on the opener's wall clock. A node whose clock is more than a quarter of a second behind
-the opener's treats the window as ended. At first the end was derived from the stored time; the
-simulator showed why that fails after a clock has run ahead (`simulation.md`).
-
-A stat that finds the end passed closes the window under the exclusive lock and sets the mtime to
-the window's limit: its end, or 1 ms after the stored time if that is later. That is later than every time reported in the window, on any node and with any clock. The
-first idea was to skip this step and just report the earlier of the current time and the end. A
-node with a fast clock would then report the end, a node with a slow clock would go on writing in
-the window, and the poller would miss those changes.
-
-The window is journaled like any page, so a crash needs no recovery step.
-
-## Renewal
-
-At first a writer that found the window ending asked for the root exclusively. If the cluster had
-stalled for 250 ms, all writers did, and their queue outlasted the next window
-(`hot-directories.md`). A window is valid until it is closed, so writers now carry on under the shared
-lock until 100 ms after its end, and renew it in the background. A renewal takes the root's upgrade
-lock, reads the root again, and dates the new window from the change that caused it, so a late one
-does not prolong the time until the mtime is stable. It is durable before any stat sees it.
-
-A renewal still revokes every writer, for 30 to 100 ms on a saturated machine with 64 nodes. Two ways
-to avoid that were rejected on paper:
-
-| Option | Problem |
-| --- | --- |
-| Writers never renew; a stat closes the window | A stat during a burst stalls all writers anyway, and after an hour's burst without a stat the mtime is an hour early |
-| The end is the value block of a lock that writers do not hold | A lock server's failure loses it, and then no time is known to be later than all reported ones |
-
-## Skewed clocks
-
-At first each node reported its own clock within a window, so a stat on a second node could be earlier
-by the difference of their clocks. The simulator's checker allowed that only while several nodes wrote.
-Seed 407281 found one writer whose readers had opened a window, and its fix left a second such case: stats
-that queue to close an ended window look like writers, and the one writer extends it.
-
-Narrowing when a window opens cannot keep the promise. If neither stats nor writers send a message, two
-stats around one change are ordered by their clocks alone. So the stats must communicate.
+A node can crash just after a change has returned. A later stat must tell that from a crash without a
+change. So either the writer sends a message before the change, or its journal record holds the evidence.
 
 | Option | Verdict |
 | --- | --- |
-| Each stat waits out a bound on the clock error | On paper: needs a common clock in the lease protocol, and a wait of more than a round trip |
-| Shared holders write the last time to the lock server | On paper: the last release wins, not the latest time |
-| The last reported time is the value block of a lock that only stats take, exclusively | Built. No writer takes that lock |
+| Each stat revokes the writers and stores the time in the root | Built. One poller costs 39% to 57% of the deliveries, and 64 cost 98% |
+| Writers hold a token that a stat revokes, and request it again in parallel with their journal write | On paper: a crash between the two leaves a change without a new time |
+| A page for each directory and node | On paper: allocation and repair for up to 256 further pages in each directory |
+| A time in each bucket; stat takes the maximum | On paper: a writer with a slow clock must know every reported time, which needs a second round for each stat, and a scan before the first write after a restart |
+| A time and a count in each bucket; stat reads them all | On paper: 32,000 pages for 2 million entries |
+| Writers keep a time and a count in memory; stat asks them | On paper: a crashed writer's are lost |
+| The last two together: memory is a cache of the buckets (chosen) | Below |
 
-A stat reports its clock, or 1 ns more than the value if that is later, and returns the lock. That is one
-round trip. A queue of 64 polling nodes would take 64, so stats use the absorption of `one-name.md`: a time
-that another node chose during my call is as good as my own, and I read it as a snapshot.
+## The shared period
 
-A lock server may lose a value. Nothing then bounds the earlier reports but the window's limit, so the stat
-stores that limit in the root, at the cost of one renewal, and reports it. The first stat of a directory
-cannot tell that nothing was lost, so it too is up to a second ahead. A flag in the root would avoid that, for a
-format change and a renewal in each polled burst. Times that only count up from the last renewal would never
-be ahead, but would be up to 0.9 s before the change, which is worse for a program that compares with a date.
+The mtime is the latest time in any bucket, plus 1 ns for each change in the period. The count makes each
+change advance it, whatever its node's clock is and without knowledge of what any stat has reported.
+Splits and merges keep the sum. The fields were unused in buckets, so a change writes no further byte.
 
-On the earlier code, the time goes back in four `WindowTimeTest` cases. 2,000 seeds pass with no
-tolerance for skew in the checker.
+The lock server keeps the same sum for the root's lock, and a stat makes it probe the holders. Nothing is
+revoked. A holder reports only durable changes, so a reported time can always be computed again from the
+buckets. That scan is needed only when a failure has left a gap in the server's sum.
+
+- **The scan does not stop writers.** The sums before and after it show how many changes were concurrent.
+  Counting those twice is harmless, because they overlap the stat. With none, the result is exact. Merges
+  would move counts across the scan's position, so they wait for it.
+- **The count would put the time in the future**, by 3.5 s after a day at 40,000 changes a second. It
+  therefore saturates at a million, where a stat starts a new period, and a stat waits out the remaining
+  lead of at most 1 ms.
+- **A period needs no renewal.** The node that started it queries the sum every 0.4 s, and ends the period
+  when the server has seen no change for that long. No wall clock takes part in that decision.
+
+## Measurements
+
+`simulate-deliveries --request 50 --duration 4 --round-trip R --pollers N`, 64 nodes, seed 1: deliveries a second in
+seconds 3 and 4, and in parentheses the median stat in ms. A poller sleeps 0.5 ms between stats. All rows
+wait for the array's receipt of a create.
+
+| Round trip | Design | No poller | 1 poller | 64 pollers |
+| --- | --- | --- | --- | --- |
+| 0.2 ms | Write windows | 32,022 | 31,942 (0.2) | 32,028 (0.7) |
+| | **Shared period** | 32,229 | 32,391 (5.8) | 32,272 (5.8) |
+| | Without an interval between rounds | 32,229 | 32,279 (1.6) | 32,273 (2.2) |
+| | Each stat ends the period | 32,229 | 19,514 | 726 |
+| 2 ms | Write windows | 6,292 | 6,390 (2.0) | 6,337 (7.8) |
+| | **Shared period** | 6,621 | 6,719 (6.9) | 6,536 (12.1) |
+| | Without an interval between rounds | 6,621 | 6,611 (7.0) | 6,699 (9.3) |
+| | Each stat ends the period | 6,621 | 2,863 | 114 |
+
+The variants are in `experiments/directory_times`. CPU time is free in the model. Without the interval, 64
+pollers cause 47,000 probes a second, and as many answers, on one lock server that can handle 100,000 to
+175,000 messages. With it they cause 10,000.
+
+`bench/polled-directory N` on real mounts, with pollers that never sleep:
+
+| Set-up | No poller | 1 poller | A poller on each node |
+| --- | --- | --- | --- |
+| 64 nodes, one run | 13,746 and 13,666 | 13,303 | 12,839 |
+| The same with write windows, one run with some CPU steal | 10,883 and 12,490 | 10,240 | 7,580 |
+| 8 nodes, busy machine, median of 3 | 3,087 | 2,977 | 2,862 |
+
+Two further runs of each 64-node row had so much CPU steal that they gave 1,900 to 6,100 in any column.
+
+tar now fails in none of 15 runs, and 1,600 seeds pass the strict checker with 11,040 scans.
+
+## What it costs
+
+A stat of a directory in a shared period is slower than before, as the table shows. It also waits for the
+recovery of any failed node that holds the root, since that node's journal may have a change: 2.0 to 2.2 s
+after a kill, where the old stat took 12 ms. In those two runs, with 500,000 entries in about 12,000 buckets, the
+scan added about 0.1 s to the stat, and the longest delivery was 2.0 to 2.1 s, as before.
+
+The design has no clock heuristics, but it is not less code: the probes are a new part of the lock protocol.
+
+## What went wrong on the way
+
+- A query that arrived while its shard was being rebuilt was never answered. The directed test of a lock
+  server's restart found it.
+- `DirectoryThatOneNodeHasSplitInTwoBecomesParallelAtOnce` failed with 359 ms against 350. A trace of the grants
+  showed an older defect: a writer that had waited for the upgrade lock trusted its hint from before the
+  wait, and asked for a root exclusively that had become shared. It now reads the root first. Over 40 seeds the
+  longest delivery fell from a median of 239 ms to 223, and from at most 443 to 356. Write windows had 234 and 681.

@@ -43,3 +43,20 @@ eight requests outstanding on each of 64 connections, and 7 to 14 µs with one. 
 batched case, OpenSSL had 35% of the server thread's samples and the kernel 25%. The largest lock
 function was the value lookup, at 2%. System calls and encryption of values, not the tables, are
 what to reduce next.
+
+## Validating value blocks
+
+A page from the disk was checked, and one from a grant was not, so a defect in a lock server's memory
+could have been journaled as the truth. The lock client now checks each value on both sides of a handoff.
+That also covers the readers of a lock's cache that use no transaction.
+
+The checksum and the address need no reference. The version does:
+
+| Reference | Verdict |
+| --- | --- |
+| The page on the disk | Exact, but that read is what the value block saves |
+| A version that the server stores beside the value | A server that keeps a stale value keeps its version too |
+| The last version that this node received or released (chosen) | Independent of the server, and costs no message. It misses a stale page whose successor the node has not seen, or has forgotten |
+
+The first node that detects a bad value makes the server drop it, which protects the nodes that could not.
+A length query returns no page, so a listing still trusts the server that a bucket is empty.

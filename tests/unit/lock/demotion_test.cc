@@ -1,3 +1,6 @@
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
 #include "lock_fixture.h"
 
 namespace tandemfs {
@@ -8,7 +11,11 @@ TEST(DemotionDeathTest, DirtyLockDoesNotLeaveTheNode) {
   TestCluster cluster;
   cluster.read_version(0, kResource);
   cluster.nodes[0]->owner.journal[kResource] = 1;
-  EXPECT_DEATH(cluster.write_version(1, kResource, 2), "is_dirty");
+  const auto revoke_lock = [&] {
+    spdlog::set_default_logger(spdlog::stderr_logger_st("death_test"));
+    cluster.write_version(1, kResource, 2);
+  };
+  EXPECT_DEATH(revoke_lock(), "is_dirty");
 }
 
 }  // namespace
