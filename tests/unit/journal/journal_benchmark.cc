@@ -42,9 +42,8 @@ class JournalBenchmark {
       : device_(device), trim_journals_(std::move(trim_journals)) {}
 
   Task<> run_scenarios() {
-    const Instant start = get_time();
-    superblock_ = (co_await format_volume(device_, {})).value();
-    fmt::print("mkfs of {} bytes: {:.1f} ms\n", kImageBytes, get_milliseconds_since(start));
+    const Bytes sector = (co_await device_.read(0, kSectorBytes)).value();
+    superblock_ = decode_superblock(sector, device_.get_size()).value();
     co_await time_replay("256 closed journals", std::nullopt);
 
     co_await fill_journal(0, 700, true);
@@ -162,6 +161,13 @@ Task<> run_client(Network& network, Endpoint endpoint, ClusterKey key) {
   co_await benchmark.run_scenarios();
 }
 
+Task<> time_mkfs(std::filesystem::path image_path) {
+  const Instant start = get_time();
+  const auto device = open_image_file(image_path, ImageAccess::kExclusive).value();
+  CHECK(co_await format_volume(*device, {}));
+  fmt::print("mkfs of {} bytes: {:.1f} ms\n", kImageBytes, get_milliseconds_since(start));
+}
+
 void run_benchmark(const std::filesystem::path& image_path) {
   spdlog::set_level(spdlog::level::debug);
   std::promise<Endpoint> endpoint;
@@ -171,8 +177,9 @@ void run_benchmark(const std::filesystem::path& image_path) {
       .key = generate_cluster_key(),
       .flush_latency = 1ms,
       .on_listening = [&](const Endpoint& bound) { endpoint.set_value(bound); }};
-  const std::jthread server([&] { CHECK(run_block_server(options)); });
   EventLoop loop(options.key);
+  loop.run(time_mkfs(image_path));
+  const std::jthread server([&] { CHECK(run_block_server(options)); });
   loop.run(run_client(loop, endpoint.get_future().get(), options.key));
   CHECK(std::raise(SIGTERM) == 0);
 }
