@@ -88,7 +88,6 @@ service imap-login {{
 
 mmap_disable = {mmap_disable}
 mail_fsync = always
-dotlock_use_excl = no
 )";
 
 // The shell is process 1 of the namespace, so all others die when its standard input closes.

@@ -3,10 +3,12 @@
 // its parity, and changes the flags of the others.
 
 #include <fmt/format.h>
+#include <sys/syscall.h>
 
 #include <atomic>
 #include <csignal>
 #include <fstream>
+#include <future>
 #include <mutex>
 #include <regex>
 #include <thread>
@@ -40,7 +42,27 @@ std::string make_body(uint64_t id) {
   return body;
 }
 
-enum class Fault { kKill, kPause };
+// Whether a process is in fdatasync(2) of a transaction log below `mount`, whose lock it then
+// holds.
+bool is_index_sync_pending(const Path& mount) {
+  return std::ranges::any_of(list_names("/proc"), [&](const std::string& name) {
+    const Path process = Path("/proc") / name;
+    if (std::string program; !(std::ifstream(process / "comm") >> program) || program != "imap") {
+      return false;
+    }
+    int64_t call_number = 0;
+    int descriptor = 0;
+    std::ifstream(process / "syscall") >> call_number >> std::hex >> descriptor;
+    if (call_number != SYS_fdatasync) {
+      return false;
+    }
+    std::error_code error;
+    const std::string path = read_symlink(process / "fd" / std::to_string(descriptor), error);
+    return path.starts_with(mount.string() + "/") && path.ends_with("dovecot.index.log");
+  });
+}
+
+enum class Fault { kKill, kPause, kBlockServerRestart };
 
 // What an IMAP client remembers across connections.
 struct ClientState {
@@ -50,8 +72,9 @@ struct ClientState {
 
 class MailTest : public ClusterTest, public testing::WithParamInterface<MailServer::Kind> {
  protected:
+  static void SetUpTestSuite() { enter_private_network(); }
+
   void SetUp() override {
-    enter_private_network();
     start_cluster({.node_count = kNodeCount, .volume_size = "8G"});
     if (GetParam() == kDovecot && !supports_shared_mappings(get_mount(0))) {
       GTEST_SKIP() << "shared mappings need Linux 6.6";
@@ -77,7 +100,7 @@ class MailTest : public ClusterTest, public testing::WithParamInterface<MailServ
     ClusterTest::TearDown();
   }
 
-  // The faults come at equal intervals, and hit nodes 0, 2 and 1 in turn.
+  // The faults come at equal intervals. kKill and kPause hit nodes 0, 2 and 1 in turn.
   void exchange_mail(uint64_t message_count, Fault fault = {}, uint64_t fault_count = 0) {
     fetch_counts_.resize(message_count);
     queue_ids_.resize(message_count);
@@ -96,6 +119,43 @@ class MailTest : public ClusterTest, public testing::WithParamInterface<MailServ
     });
     check_fetch_counts();
     check_server_logs(fault);
+  }
+
+  // One session adds new messages to the index, and its node is fenced while it syncs the log.
+  // The session loses its lock if `takes_log_lock`.
+  void fence_node_during_index_sync(bool takes_log_lock) {
+    constexpr size_t kNode = kFirstDovecotNode;
+    fault_phases_[kNode] += 2;
+    ImapClient client(servers_[kNode].get_port(), get_user(0));
+    EXPECT_EQ(client.select_inbox(), uid_validities_[0]);
+    ImapClient other_client(servers_.back().get_port(), get_user(0));
+    EXPECT_EQ(other_client.select_inbox(), uid_validities_[0]);
+    const Path maildir = get_mount(kNode) / "mail" / get_user(0) / "Maildir";
+    std::jthread session([&](const std::stop_token& stop_token) {
+      try {
+        while (!stop_token.stop_requested()) {
+          write_file(maildir / "new" / std::to_string(next_id_++), make_body(1));
+          client.list_uids();
+        }
+      } catch (const std::runtime_error& error) {
+        fmt::print("the session has ended: {}\n", error.what());
+      }
+    });
+    std::future<void> fence = std::async(std::launch::async, [&] {
+      pause_node_when(kNode, [&] { return is_index_sync_pending(get_mount(kNode)); });
+      if (takes_log_lock) {
+        const Path log = get_mount(0) / "mail" / get_user(0) / "Maildir/dovecot.index.log";
+        EXPECT_EQ(lockf(open_file(log, O_RDWR).get(), F_LOCK, 0), 0);
+      }
+      resume_node_once_fenced(kNode);
+    });
+    while (fence.wait_for(100ms) != std::future_status::ready) {
+      other_client.list_uids();
+    }
+    fence.get();
+    session = {};
+    EXPECT_EQ(other_client.list_uids().size(), list_names(maildir / "cur").size());
+    check_server_logs(Fault::kPause);
   }
 
  private:
@@ -180,16 +240,29 @@ class MailTest : public ClusterTest, public testing::WithParamInterface<MailServ
   void inject_faults(Fault fault, uint64_t fault_count) {
     for (uint64_t index = 0; index < fault_count && !HasFailure(); ++index) {
       wait_for_fetched_count(queue_ids_.size() * (index + 1) / (fault_count + 1));
-      const size_t node = index * 2 % 3;
-      ++fault_phases_[node];
-      fault == Fault::kKill ? kill_and_restart_node(node) : pause_node_until_fenced(node);
-      ++fault_phases_[node];
+      inject_fault(fault, index);
     }
     wait_for_fetched_count(queue_ids_.size());
     EXPECT_TRUE(wait_until([&] {
       return HasFailure() || (servers_[0].is_queue_empty() && servers_[1].is_queue_empty());
     }));
     has_delivery_ended_ = true;
+  }
+
+  void inject_fault(Fault fault, uint64_t index) {
+    if (fault == Fault::kBlockServerRestart) {
+      restart_block_server(index % 2 == 0 ? SIGKILL : SIGTERM);
+      return;
+    }
+    const size_t node = index * 2 % 3;
+    ++fault_phases_[node];
+    if (fault == Fault::kKill) {
+      kill_and_restart_node(node);
+    } else {
+      pause_process(fmt::format("node-{}", node));
+      resume_node_once_fenced(node);
+    }
+    ++fault_phases_[node];
   }
 
   // Postfix runs on with a disconnected mount. Dovecot dies with its node, as with its machine.
@@ -206,12 +279,30 @@ class MailTest : public ClusterTest, public testing::WithParamInterface<MailServ
     }
   }
 
-  void pause_node_until_fenced(size_t node) {
+  // The pause starts at an instant at which `condition` holds.
+  void pause_node_when(size_t node, const std::function<bool()>& condition) {
     const std::string name = fmt::format("node-{}", node);
-    pause_process(name);
+    EXPECT_TRUE(wait_until([&] {
+      pause_process(name);
+      const bool is_met = condition();
+      if (!is_met) {
+        signal_process(name, SIGCONT);
+      }
+      return is_met;
+    }));
+  }
+
+  void resume_node_once_fenced(size_t node) {
     EXPECT_TRUE(wait_until_node_is_absent(node));
-    signal_process(name, SIGCONT);
+    signal_process(fmt::format("node-{}", node), SIGCONT);
     get_free_bytes(get_mount(node));  // Waits for the rejoin.
+  }
+
+  // No node is in a fault phase, so no client and no log may show an error.
+  void restart_block_server(int signal_number) {
+    signal_process("block", signal_number);
+    wait_for_process_exit("block");
+    restart_processes();
   }
 
   // Dovecot would override them, but only after 2 minutes.
@@ -255,17 +346,13 @@ class MailTest : public ClusterTest, public testing::WithParamInterface<MailServ
       const bool is_dovecot = node >= kFirstDovecotNode;
       const bool may_log_errors = fault_phases_[node] > 0 && (fault == Fault::kKill || is_dovecot);
       std::string forbidden_pattern =
-          "status=bounced|[Pp]anic|[Cc]orrupt|[Bb]roken|fsck|reappeared|under us|overridden";
+          "status=bounced|[Pp]anic|[Cc]orrupt|[Bb]roken|fsck|reappeared|under us|overridden|"
+          "synchronization error";
       if (!may_log_errors) {
         forbidden_pattern += "|status=deferred|(local|virtual)[^ ]* warning:|Error|[Ff]atal";
       }
       const auto is_allowed = Not(ContainsRegex(forbidden_pattern));
       for (const std::string& line : servers_[node].read_log_lines()) {
-        // After a failed write, a session continues on a private copy of the index, to which it can
-        // apply that write twice.
-        if (may_log_errors && line.find("(in-memory index)") != std::string::npos) {
-          continue;
-        }
         ASSERT_THAT(line, is_allowed) << "in the log of " << servers_[node].get_host_name();
       }
     }
@@ -291,6 +378,17 @@ TEST_P(MailTest, EachMessageIsFetchedOnceWhileNodesAreKilled) {
 
 TEST_P(MailTest, EachMessageIsFetchedOnceWhileNodesArePaused) {
   exchange_mail(select_size(600, 10'000), Fault::kPause, select_size(3, 30));
+}
+
+TEST_P(MailTest, IndexStaysConsistentWhenItsNodeIsFencedDuringASync) {
+  exchange_mail(400);  // Enough for Dovecot to write dovecot.index.
+  for (uint64_t round = 0; round < select_size(3, 30) && !HasFailure(); ++round) {
+    fence_node_during_index_sync(/*takes_log_lock=*/round % 3 != 0);
+  }
+}
+
+TEST_P(MailTest, NoCallFailsWhileTheBlockServerRestarts) {
+  exchange_mail(select_size(600, 10'000), Fault::kBlockServerRestart, select_size(4, 30));
 }
 
 INSTANTIATE_TEST_SUITE_P(Dovecot, MailTest, testing::Values(kDovecot, kDovecotWithoutMmap),
