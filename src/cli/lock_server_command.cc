@@ -2,6 +2,7 @@
 
 #include "cli/commands.h"
 #include "cli/daemon.h"
+#include "cli/power_fence_command.h"
 #include "lock/lock_server.h"
 
 namespace tandemfs {
@@ -22,6 +23,9 @@ Status run_lock_server_command(const Arguments& arguments) {
                       fmt::format("--id {} is out of range: the lock servers have ids 0 to {}",
                                   arguments.server_id, settings.cluster.lock_servers.size() - 1));
   }
+  if (!settings.power_fence_command.empty()) {
+    TRY(validate_power_fence_command(settings.power_fence_command));
+  }
   const ClusterKey key = TRY(load_cluster_key(settings));
   return run_as_daemon(settings, MetricsPortOffset::kLockServer, arguments.server_id, [&] {
     raise_server_priority(settings);
@@ -29,7 +33,13 @@ Status run_lock_server_command(const Arguments& arguments) {
     loop.set_polling_duration(settings.polling_duration);
     LockServerOptions options = arguments.options;
     options.wait_for_stop_request = [&loop] { return wait_for_stop_signal(loop); };
-    return loop.run(run_lock_server(loop, settings.cluster, arguments.server_id, options));
+    ClusterConfig config = settings.cluster;
+    if (!settings.power_fence_command.empty()) {
+      config.power_fence.power_off = [&](uint32_t node_id) {
+        return run_power_fence_command(loop, settings.power_fence_command, node_id);
+      };
+    }
+    return loop.run(run_lock_server(loop, config, arguments.server_id, options));
   });
 }
 
@@ -43,7 +53,8 @@ void add_lock_server_command(CLI::App& app, int& exit_code) {
       ->required();
   arguments.options.on_listening = notify_readiness;
   add_cluster_options(command, arguments.sources);
-  add_setting_options(command, arguments.sources, {"polling", "metrics_address"});
+  add_setting_options(command, arguments.sources,
+                      {"power_fence_command", "power_fence_timeout", "polling", "metrics_address"});
   add_size_option(command, "--cache-size", arguments.options.max_value_bytes,
                   "Memory for cached page images (default: 512M)");
 }

@@ -87,6 +87,23 @@ Status parse_lease(std::string_view text, Settings& settings) {
   return {};
 }
 
+Status parse_power_fence_command(std::string_view text, Settings& settings) {
+  settings.power_fence_command = split_list(text);
+  if (!text.empty() && !settings.power_fence_command[0].starts_with('/')) {
+    return make_error(EINVAL, fmt::format("expected the absolute path of a program, not {:?}",
+                                          settings.power_fence_command[0]));
+  }
+  return {};
+}
+
+Status parse_power_fence_timeout(std::string_view text, Settings& settings) {
+  settings.cluster.power_fence.timeout = TRY(parse_duration(text));
+  if (settings.cluster.power_fence.timeout == Duration::zero()) {
+    return make_error(EINVAL, "the timeout must not be 0");
+  }
+  return {};
+}
+
 Status parse_flush_latency(std::string_view text, Settings& settings) {
   settings.flush_latency = TRY(parse_duration(text));
   return {};
@@ -214,6 +231,11 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
     {"lock_servers", "HOST:PORT,...", "Addresses of the lock servers, in order of id",
      parse_lock_servers},
     {"lease", "DURATION", "Lease of a node; equal on all processes (default: 2s)", parse_lease},
+    {"power_fence_command", "PROGRAM,ARGUMENT,...",
+     "Powers off the machine of an expired node, whose id is appended (default: none)",
+     parse_power_fence_command},
+    {"power_fence_timeout", "DURATION", "Timeout of one run of that command (default: 60s)",
+     parse_power_fence_timeout},
     {"image", "FILE", "Image file or raw device", parse_path<&Settings::image>},
     {"state_directory", "DIRECTORY", "Ignored; the volume holds the block server's state",
      parse_path<&Settings::state_directory>},
@@ -365,6 +387,13 @@ std::string format_config_file(const Settings& settings) {
   }
   if (settings.cache_bytes != 0) {
     table.insert("cache_size", std::to_string(settings.cache_bytes));
+  }
+  if (!settings.power_fence_command.empty()) {
+    toml::array command;
+    command.insert(command.cend(), settings.power_fence_command.begin(),
+                   settings.power_fence_command.end());
+    table.insert("power_fence_command", command);
+    table.insert("power_fence_timeout", format_duration(settings.cluster.power_fence.timeout));
   }
   std::ostringstream text;
   text << toml::toml_formatter(table, toml::format_flags::allow_unicode_strings) << '\n';

@@ -17,6 +17,7 @@ struct ServerContext {
   ViewTracker& views;
   PeerTable& peers;
   const bool& is_handing_over;
+  const PowerFence& power_fence;
 };
 
 // The view record that a new coordinator replaces with its first compare-and-write.

@@ -246,7 +246,8 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
                           .array = **array,
                           .views = views_,
                           .peers = peers_,
-                          .is_handing_over = is_handing_over_};
+                          .is_handing_over = is_handing_over_,
+                          .power_fence = config_.power_fence};
     co_return co_await run_terms(context);
   }
 

@@ -14,6 +14,7 @@
 //    lease restores the records that the block server had only received.
 // 5. A node that asks to keep its file locks is admitted only if no view since its last admission
 //    has shown it absent, not even one that a power loss has reverted.
+// 6. No lock of an expelled node is reassigned before PowerFencer::fence_node has returned for it.
 //
 // All progress is in the view record. A successor repeats an unfinished recovery from the fence.
 
@@ -151,6 +152,7 @@ bool NodeManager::may_admit(const Heartbeat& heartbeat) const {
 }
 
 void NodeManager::handle_heartbeat(const Heartbeat& heartbeat) {
+  power_fencer_.handle_heartbeat(heartbeat);
   const uint32_t node_id = heartbeat.id;
   Slot& slot = slots_[node_id];
   slot.has_abandoned_with_file_locks =
@@ -323,6 +325,7 @@ Task<> NodeManager::recover_node(uint32_t node_id, std::string reason) {
                                    .reason = FixedText<256>(reason)});
   draft_.has_recent_failure[node_id] = 1;
   const uint32_t replayer = co_await replay_until_complete(node_id);
+  co_await power_fencer_.fence_node(node_id);
   Slot& slot = slots_[node_id];
   slot.reclaim_pause_end = get_listening_time() + context_.timing.max_reclaim_pause;
   if (slot.has_abandoned_with_file_locks) {
@@ -367,6 +370,7 @@ Task<> NodeManager::recover_volume(const char* reason) {
   co_await restore_journals();
   draft_.has_stale_leases = 0;
   const uint32_t replayer = co_await replay_until_complete(std::nullopt);
+  co_await power_fence_former_members();
   if (report) {
     report->finish(replayer);
   }
@@ -393,6 +397,16 @@ Task<> NodeManager::restore_journals() {
   });
   spdlog::info("the nodes restored their journals, and their leases ended, in {} ms",
                to_milliseconds(get_time() - start_time));
+}
+
+Task<> NodeManager::power_fence_former_members() {
+  TaskScope fence_scope;
+  for (uint32_t node_id = 0; node_id < context_.slot_count; ++node_id) {
+    if (draft_.view.nodes[node_id].state != NodeState::kAbsent) {
+      fence_scope.spawn(power_fencer_.fence_node(node_id));
+    }
+  }
+  co_await fence_scope.join();
 }
 
 Task<uint32_t> NodeManager::replay_until_complete(std::optional<uint32_t> node_id) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "membership/power_fencer.h"
 #include "membership/recovery_history.h"
 #include "membership/replay_dispatcher.h"
 #include "membership/view_publisher.h"
@@ -56,6 +57,7 @@ class NodeManager {
   // `reason` is null if no node has lost its admission.
   Task<> recover_volume(const char* reason);
   Task<> restore_journals();
+  Task<> power_fence_former_members();
   // Evaluates to the id of the replayer.
   Task<uint32_t> replay_until_complete(std::optional<uint32_t> node_id);
   Task<Registration> fence_slot(uint32_t slot);
@@ -69,6 +71,7 @@ class NodeManager {
   ReplayDispatcher& dispatcher_;
   ViewRecord& draft_;
   std::array<Slot, kMaxNodeCount> slots_;
+  PowerFencer power_fencer_{context_, publisher_};
   RecoveryHistory history_;
   TaskScope scope_;
 };

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "block/block_client.h"
+#include "membership/power_fence.h"
 
 namespace tandemfs {
 
@@ -22,6 +23,7 @@ struct ClusterConfig {
   Endpoint block_server;
   std::vector<Endpoint> lock_servers;  // The index is the lock server's id.
   Duration lease = std::chrono::seconds(2);
+  PowerFence power_fence;  // Of a lock server.
 };
 
 enum class NodeState : uint32_t {

@@ -25,7 +25,8 @@ ProcessState get_process_state(const std::filesystem::path& pid_path);
 void signal_process(const std::filesystem::path& pid_path, int signal_number);
 
 // Starts `arguments`, whose first element is searched in PATH, in a new session. Its output is
-// appended to `log_path`. It inherits no descriptor except `inherited_fd`, if that is not -1.
+// appended to `log_path`, or to this process's standard error if that is empty. It inherits no
+// other descriptor except `inherited_fd`, if that is not -1.
 Result<pid_t> spawn_process(std::vector<std::string> arguments,
                             const std::filesystem::path& log_path, int inherited_fd = -1);
 

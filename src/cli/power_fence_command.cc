@@ -1,0 +1,75 @@
+#include "cli/power_fence_command.h"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <future>
+#include <thread>
+
+#include "base/file_descriptor.h"
+#include "cli/local/process.h"
+
+namespace tandemfs {
+namespace {
+
+// Blocks until the command has exited. Kills it once the peer of `socket` is closed.
+Status run_until_cancelled(const std::vector<std::string>& command, int socket) {
+  // The command must not inherit a server's real-time priority.
+  const sched_param parameters{};
+  sched_setscheduler(0, SCHED_OTHER, &parameters);
+  const pid_t pid = TRY(spawn_process(command, /*log_path=*/{}));
+  const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
+  std::array<pollfd, 2> events{{{process.get(), POLLIN, 0}, {socket, POLLIN, 0}}};
+  TEMP_FAILURE_RETRY(poll(events.data(), events.size(), -1));
+  if (events[0].revents == 0) {
+    kill(-pid, SIGKILL);
+  }
+  siginfo_t exit_info{};
+  TEMP_FAILURE_RETRY(waitid(P_PID, pid, &exit_info, WEXITED | WNOWAIT));
+  const std::string exit_description = reap_child(pid);
+  if (exit_info.si_code != CLD_EXITED || exit_info.si_status != 0) {
+    return make_error(EIO, fmt::format("{:?} {}", command[0], exit_description));
+  }
+  return {};
+}
+
+}  // namespace
+
+Status validate_power_fence_command(const std::vector<std::string>& command) {
+  std::error_code error;
+  if (!std::filesystem::is_regular_file(command.at(0), error) ||
+      access(command[0].c_str(), X_OK) != 0) {
+    return make_error(
+        EINVAL, fmt::format("power_fence_command: {:?} is not an executable file", command[0]));
+  }
+  return {};
+}
+
+// posix_spawn waits for the program's disk, and waitpid for a killed process that is in a system
+// call, so both run on another thread. Each side signals the other by closing its socket.
+Task<Status> run_power_fence_command(EventLoop& loop, std::vector<std::string> command,
+                                     uint32_t node_id) {
+  command.push_back(std::to_string(node_id));
+  std::array<int, 2> sockets{};
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
+    co_return make_system_error(errno, "cannot create a socket pair");
+  }
+  const FileDescriptor loop_socket(sockets[0]);
+  const std::unique_ptr<Poller::Watcher> watcher = loop.watch_input(loop_socket.get());
+  std::promise<Status> promise;
+  std::future<Status> result = promise.get_future();
+  std::thread([command = std::move(command), thread_socket = FileDescriptor(sockets[1]),
+               promise = std::move(promise)]() mutable {
+    promise.set_value(run_until_cancelled(command, thread_socket.get()));
+  }).detach();
+  while (result.wait_for(Duration::zero()) != std::future_status::ready) {
+    co_await watcher->wait_for_event();
+  }
+  co_return result.get();
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,85 @@
+// A lease ends by its holder's clock. A machine that is stopped together with its clock therefore
+// resumes with a lease that the coordinator has seen expire, and answers from its caches. The
+// array's fence rejects only its writes.
+//
+// Invariant: fence_node returns only if the machine has been powered off since the expulsion, or is
+// known to answer nothing under that admission. No progress is recorded: the node keeps its locks
+// until fence_node returns, so a successor calls it again.
+
+#include "membership/power_fencer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
+#include "runtime/task_scope.h"
+
+namespace tandemfs {
+namespace {
+
+Counter success_counter("membership.power_fences");
+Counter failure_counter("membership.power_fence_failures");
+
+}  // namespace
+
+void PowerFencer::handle_heartbeat(const Heartbeat& heartbeat) {
+  NodeReport& report = reports_[heartbeat.id];
+  const uint32_t join_token = publisher_.get_draft().join_tokens[heartbeat.id];
+  if (heartbeat.has_abandoned(join_token) ||
+      (heartbeat.state == PeerState::kLeaving && heartbeat.get_join_token() == join_token)) {
+    report.abandoned_join_token = join_token;
+  }
+  if (heartbeat.state != PeerState::kMember) {
+    report.unadmitted_view_version = std::max(
+        report.unadmitted_view_version, ViewVersion(heartbeat.view_boot_id, heartbeat.view_epoch));
+  }
+}
+
+// A node id names one machine. A restarted process that knows the expulsion shows that this machine
+// runs, which a delayed heartbeat from before the admission does not.
+bool PowerFencer::has_ended_admission(uint32_t node_id, ViewVersion expulsion_version) const {
+  const NodeReport& report = reports_[node_id];
+  return report.abandoned_join_token == publisher_.get_draft().join_tokens[node_id] ||
+         report.unadmitted_view_version >= expulsion_version;
+}
+
+Task<> PowerFencer::fence_node(uint32_t node_id) {
+  if (!context_.power_fence.power_off) {
+    co_return;
+  }
+  const MembershipTiming& timing = context_.timing;
+  const View& view = publisher_.get_written_record().view;
+  const ViewVersion expulsion_version(view.boot_id, view.epoch);
+  // A running process reports that view within the first delay.
+  Instant attempt_time = get_time() + timing.recent_heartbeat_age;
+  while (!has_ended_admission(node_id, expulsion_version)) {
+    // A successor may already have readmitted the node.
+    if (get_time() < attempt_time || !publisher_.has_lease()) {
+      co_await sleep_for(timing.tick_interval);
+      continue;
+    }
+    const Status status = co_await power_off_node(node_id);
+    if (status) {
+      co_return;
+    }
+    failure_counter.add();
+    spdlog::error("power fence of node {} failed; its locks stay held, retrying in {} ms: {}",
+                  node_id, to_milliseconds(timing.planned_change_scale),
+                  status.error().to_string());
+    attempt_time = get_time() + timing.planned_change_scale;
+  }
+}
+
+Task<Status> PowerFencer::power_off_node(uint32_t node_id) {
+  const PowerFence& fence = context_.power_fence;
+  spdlog::warn("powering off node {}, which has not confirmed the end of its admission", node_id);
+  const Instant start_time = get_time();
+  const std::optional<Status> status =
+      co_await run_with_timeout(fence.power_off(node_id), fence.timeout);
+  CO_TRY(status.value_or(
+      make_error(ETIMEDOUT, fmt::format("timed out after {} ms", to_milliseconds(fence.timeout)))));
+  success_counter.add();
+  spdlog::info("powered off node {} in {} ms", node_id, to_milliseconds(get_time() - start_time));
+  co_return Status();
+}
+
+}  // namespace tandemfs

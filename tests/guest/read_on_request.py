@@ -1,0 +1,64 @@
+"""Usage: read_on_request.py MOUNT_COMMAND...
+
+Runs in the guest of GuestNode. Mounts a node, and makes the calls in READS for each line on
+/dev/ttyS2. Answers with two JSON objects: the results within EARLY_TIMEOUT_SECONDS, and then all.
+"""
+
+import json
+import os
+import subprocess
+import sys
+import time
+import tty
+from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
+from threading import Thread
+
+MOUNT_POINT = Path("/run/tandemfs")
+EARLY_TIMEOUT_SECONDS = 2
+READS = {
+    "pread": lambda descriptor: os.pread(descriptor, 100, 0).decode(),
+    "fstat": lambda descriptor: os.fstat(descriptor).st_size,
+    "open": lambda _: (MOUNT_POINT / "replaced").read_text(),
+    "lookup_created": lambda _: (MOUNT_POINT / "created").exists(),
+    "lookup_removed": lambda _: (MOUNT_POINT / "removed").exists(),
+    "directory_mode": lambda _: oct((MOUNT_POINT / "directory").stat().st_mode),
+    "readdir": lambda _: sorted(os.listdir(MOUNT_POINT)),
+}
+
+
+def mount_node(command):
+    subprocess.run(["ip", "address", "add", "10.0.2.15/24", "dev", "eth0"], check=True)
+    subprocess.run(["ip", "link", "set", "eth0", "up"], check=True)
+    MOUNT_POINT.mkdir()
+    node = subprocess.Popen([*command, MOUNT_POINT])
+    while not MOUNT_POINT.is_mount():
+        if node.poll() is not None:
+            sys.exit(f"the node exited with status {node.returncode}")
+        time.sleep(0.1)
+
+
+def keep_directory_cached():
+    while True:
+        (MOUNT_POINT / "directory").stat()
+        time.sleep(0.002)
+
+
+def serve_requests(port):
+    Thread(target=keep_directory_cached, daemon=True).start()
+    descriptor = os.open(MOUNT_POINT / "overwritten", os.O_RDONLY)
+    port.write(b"ready\n")
+    # Concurrent, so that no call starts only after another has waited for the node's rejoin.
+    with ThreadPoolExecutor(len(READS)) as executor:
+        while port.readline():
+            calls = {executor.submit(read, descriptor): name for name, read in READS.items()}
+            for timeout in (EARLY_TIMEOUT_SECONDS, None):
+                results = {calls[call]: call.result() for call in wait(calls, timeout).done}
+                port.write(json.dumps(results).encode() + b"\n")
+
+
+if __name__ == "__main__":
+    mount_node(sys.argv[1:])
+    with open("/dev/ttyS2", "r+b", buffering=0) as serial_port:
+        tty.setraw(serial_port)
+        serve_requests(serial_port)

@@ -1,0 +1,145 @@
+// A whole machine stops past its lease: its kernel, its node and the node's callers.
+
+#include <fmt/format.h>
+
+#include <future>
+
+#include "guest/guest_node.h"
+
+namespace tandemfs {
+namespace {
+
+using namespace std::chrono_literals;
+using enum GuestNode::Clock;
+
+constexpr uint32_t kGuestNodeId = 1;
+
+constexpr const char* kResultsBeforeChange = R"({
+  "pread": "old", "fstat": 3, "open": "old", "lookup_created": false, "lookup_removed": true,
+  "directory_mode": "0o40700", "readdir": ["directory", "overwritten", "removed", "replaced"]})";
+constexpr const char* kResultsAfterChange = R"({
+  "pread": "newer", "fstat": 5, "open": "newer", "lookup_created": true, "lookup_removed": false,
+  "directory_mode": "0o40750", "readdir": ["created", "directory", "overwritten", "replaced"]})";
+
+// Usage: power-off DIRECTORY NODE_ID
+constexpr const char* kPowerOffScript = R"sh(#!/bin/sh -e
+cd "$1"
+echo "$2" >>fenced-node-ids
+test -e power-switch-is-reachable
+kill -KILL "$(cat qemu.pid)" || true
+tail --pid "$(cat qemu.pid)" --sleep-interval 0.05 --follow /dev/null
+)sh";
+
+class StoppedMachineTest : public ClusterTest {
+ protected:
+  void TearDown() override {
+    guest_.reset();
+    ClusterTest::TearDown();
+  }
+
+  // On return the guest's node caches all files.
+  void start_cluster_and_guest(const std::string& settings = "") {
+    // The lease is long enough for an emulated node on a busy host.
+    write_file(get_config_path(), "lease = '5s'\n" + settings);
+    start_cluster({.node_count = 1, .lock_server_count = 1, .volume_size = "8G"});
+    for (const char* name : {"overwritten", "replaced", "removed"}) {
+      write_file(get_mount(0) / name, "old");
+    }
+    ASSERT_EQ(mkdir((get_mount(0) / "directory").c_str(), 0700), 0);
+    guest_ = std::make_unique<GuestNode>(get_directory(), get_config_path(), kGuestNodeId);
+    guest_->wait_for_mount();
+    EXPECT_EQ(read_in_guest(), nlohmann::json::parse(kResultsBeforeChange));
+  }
+
+  nlohmann::json read_in_guest() {
+    guest_->request_reads();
+    guest_->receive_read_results();
+    return guest_->receive_read_results();
+  }
+
+  // Waits for the locks of the guest's node.
+  void change_files() const {
+    write_range(open_file(get_mount(0) / "overwritten", O_WRONLY), 0, "newer");
+    write_file(get_mount(0) / "created", "newer");
+    write_file(get_mount(0) / "removed", "newer");
+    std::filesystem::rename(get_mount(0) / "removed", get_mount(0) / "replaced");
+    EXPECT_EQ(chmod((get_mount(0) / "directory").c_str(), 0750), 0);
+  }
+
+  // Returns the results of the calls that finish while the network link is down, when only the
+  // node's clock can tell it that its lease has ended.
+  nlohmann::json read_after_stop_and_change(GuestNode::Clock clock) {
+    guest_->set_network_link(false);
+    guest_->stop_machine(clock);
+    change_files();
+    guest_->request_reads();
+    guest_->resume_machine();
+    nlohmann::json results = guest_->receive_read_results();
+    guest_->set_network_link(true);
+    return results;
+  }
+
+  std::unique_ptr<GuestNode> guest_;
+};
+
+TEST_F(StoppedMachineTest, FirstReadsAreFreshIfTheClockAdvances) {
+  start_cluster_and_guest();
+  EXPECT_EQ(read_after_stop_and_change(kAdvancing), nlohmann::json::object());
+  EXPECT_EQ(guest_->receive_read_results(), nlohmann::json::parse(kResultsAfterChange));
+}
+
+// The control for the other tests: their lookups would be answered from the node's cache.
+TEST_F(StoppedMachineTest, FrozenClockExtendsTheLeaseWithoutAPowerFence) {
+  start_cluster_and_guest();
+  nlohmann::json expected_results = nlohmann::json::parse(kResultsBeforeChange);
+  // File data comes from the block server.
+  expected_results.erase("pread");
+  expected_results.erase("open");
+  EXPECT_EQ(read_after_stop_and_change(kFrozen), expected_results);
+  guest_->receive_read_results();
+
+  ASSERT_TRUE(wait_until([&] { return query_status().at("nodes").size() == 2; }));
+  EXPECT_EQ(read_in_guest(), nlohmann::json::parse(kResultsAfterChange));
+}
+
+class PowerFencedMachineTest : public StoppedMachineTest {
+ protected:
+  void SetUp() override {
+    const Path script = get_directory() / "power-off";
+    write_range(open_file(script, O_WRONLY | O_CREAT, 0755), 0, kPowerOffScript);
+    start_cluster_and_guest(fmt::format("power_fence_command = [{:?}, {:?}]\n", script.string(),
+                                        get_directory().string()));
+    guest_->stop_machine(kFrozen);
+  }
+
+  void expect_change_only_after_power_off() {
+    std::future<bool> had_guest_exited = std::async(std::launch::async, [&] {
+      change_files();
+      return guest_->has_exited();
+    });
+    EXPECT_TRUE(wait_until(
+        [&] { return query_counter("lock-0", "membership.power_fence_failures") >= 2; }));
+    EXPECT_EQ(had_guest_exited.wait_for(0s), std::future_status::timeout);
+    EXPECT_THAT(read_log("lock-0"),
+                testing::ContainsRegex("power fence of node 1 failed.* exited with status 1"));
+
+    write_file(get_directory() / "power-switch-is-reachable", "");
+    EXPECT_TRUE(had_guest_exited.get());
+    EXPECT_THAT(read_file(get_directory() / "fenced-node-ids"), testing::MatchesRegex("(1\n)+"));
+  }
+};
+
+TEST_F(PowerFencedMachineTest, FrozenMachineIsOffBeforeItsLocksAreReassigned) {
+  expect_change_only_after_power_off();
+}
+
+TEST_F(PowerFencedMachineTest, FrozenMachineIsOffBeforeARestartedBlockServerIsUsed) {
+  kill_processes({"block"});
+  // `cluster up` may wait for node 0.
+  std::future<void> restart = std::async(std::launch::async, [&] { restart_processes(); });
+  expect_change_only_after_power_off();
+  restart.get();
+}
+
+}  // namespace
+}  // namespace tandemfs
