@@ -36,12 +36,13 @@ have no added latency.
 | | Buffered | Direct |
 | --- | --- | --- |
 | Restart after the 20 s, until it serves | 5.5 s (3.4 to 7.1) | 0.24 s (0.12 to 0.39) |
+| Longest stall in `bench/block-server-restart DIRECTORY 64 2`, with its 0.5 s of downtime | 5.9 s (5.9 to 7.4) | 2.0 s (2.0 to 2.1) |
 | Server CPU time for a delivery | 480 µs (449 to 535) | 485 µs (485 to 488) |
 | Disk writes for a delivery of 4 KiB | 31 kB | 32 kB |
 | Writing 1 GiB in calls of 1 MiB | 796 MiB/s (752 to 806) | 739 MiB/s (646 to 766) |
 
-The host stole CPU time in the first round of all rows but the first two, which gives most of the minima. Only
-the first row and the restart differ by more than the noise. On tmpfs one thread now makes all writes, and each
+The host stole CPU time in one round, which gives most of the minima. Only
+the first row, the restart and the stall differ by more than the noise. On tmpfs one thread now makes all writes, and each
 byte is copied twice more.
 
 The gain shows on a large volume. One image with 2 million entries was served by each engine in turn, to 64
