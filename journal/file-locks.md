@@ -56,7 +56,13 @@ last handle through which it has locked is, which is right for both.
 An exclusive unlock first makes the node's acknowledged changes durable. Otherwise a write that preceded
 the unlock could vanish and return under the next holder. It costs one flush if anything was written. A
 shared unlock does the same for its own file. At first it missed that file's open write batch and dirty
-pages. [Lost file locks](lost-file-locks.md) covers fences and restarts.
+pages.
+
+The node can get dirty pages only by dropping all pages. Doing that at every shared unlock took a query of
+SQLite in WAL mode from 0.3 ms to 3.9 ms, because each reader locks a range of the mapped index. A shared
+unlock therefore does it only if it leaves the owner no lock on the file, and the query takes 0.36 ms.
+
+[Lost file locks](lost-file-locks.md) covers fences and restarts.
 
 ## Many holders of one file
 
@@ -66,6 +72,11 @@ request that can conflict with nobody. The node now indexes owners by handle, an
 holders of exclusive ranges apart, so that a shared request examines only those. A holder costs 7 messages,
 comparisons and table visits from its lock to its release, whatever their number. An exclusive request for
 a byte range still examines the holders until it finds a conflict, as Linux does.
+
+| Exit with this many locks, single runs on a loaded machine | Before | After |
+| --- | --- | --- |
+| 4,000 | 2.98 s | 0.22 s |
+| 16,000 | Locking and exit took over 150 s | 1.77 s |
 
 ## Directories
 

@@ -35,6 +35,12 @@ FileLockRequest make_unlock_request(const FileLockOwner& owner) {
   return {.inode = owner.inode, .kind = owner.kind, .lock = {.owner = owner.id}};
 }
 
+bool releases_all_ranges(const RangeSet& held_ranges, const FileLock& lock) {
+  return lock.type == FileLockType::kUnlocked &&
+         !held_ranges.find_segment({0, lock.range.start}, FileLockType::kShared) &&
+         !held_ranges.find_segment({lock.range.end}, FileLockType::kShared);
+}
+
 Task<Status> write_dirty_pages(Session& session, InodeId inode) {
   return run_transaction(session, [inode](Transaction& transaction) {
     return PageCache::write_dirty_pages(transaction, inode);
@@ -47,7 +53,10 @@ Task<> make_changes_durable(Session& session, const FileLockRequest& request) {
   const bool is_exclusive = get_held_ranges(session, request)
                                 .find_segment(request.lock.range, FileLockType::kExclusive)
                                 .has_value();
-  std::ignore = co_await write_dirty_pages(session, inode);
+  // This drops the pages, and SQLite's readers release one of two shared ranges for each query.
+  if (is_exclusive || releases_all_ranges(get_held_ranges(session, request), request.lock)) {
+    std::ignore = co_await write_dirty_pages(session, inode);
+  }
   std::set<InodeId> batched_inodes;
   for (const BufferedWrite& write : session.node.buffered_writes) {
     if (write.sequence == BufferedWrite::kUncommittedSequence &&
@@ -266,7 +275,7 @@ Task<Status> FileLocks::raise_lock(Session& session, FileLockRequest request,
   }
   const auto wait_for_grant = [&]() -> Task<Result<FileLockMessage>> {
     co_return (co_await waits_.run(send_request(session, FileLockOperation::kWait, request)))
-        .value_or(make_error(EINTR));
+        .value_or(make_error(ENOTCONN));
   };
   const FileLockMessage reply =
       CO_TRY((co_await interruption->run(wait_for_grant())).value_or(make_error(EINTR)));
@@ -297,6 +306,7 @@ Task<> FileLocks::lower_lock(Session& session, FileLockRequest request) {
 
 bool FileLocks::may_close_between_sessions(InodeId inode, OpenFile file) const {
   const LocalNode& node = supervisor_.get_node();
+  // node.file_locks is empty while a session exists.
   return node.file_locks.has_locks() && !lost_locks_.contains_handle(file.handle) &&
          !node.page_caches.contains(inode) &&
          !supervisor_.has_buffered_writes([&](const BufferedWrite& write) {

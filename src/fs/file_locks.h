@@ -58,7 +58,8 @@ class FileLocks {
 
   LostFileLocks& get_lost_locks() { return lost_locks_; }
 
-  // Fails the waiting calls of set_lock, and later ones, with EINTR.
+  // Fails the waiting calls of set_lock, and later ones, with ENOTCONN. The kernel would turn EINTR
+  // into ERESTARTSYS, which reaches a caller that has no pending signal.
   void cancel_waits() { waits_.close(); }
 
  private:

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <thread>
 
+#include "clients/shared_mappings.h"
 #include "cluster/local_cluster.h"
 
 namespace tandemfs {
@@ -130,6 +131,35 @@ TEST_F(FileLockTest, SignalInterruptsAWaitAndDeadlockIsReported) {
   EXPECT_EQ(error, EINTR);
   EXPECT_EQ(set_lock(first, F_SETLK, F_UNLCK), 0);
   EXPECT_TRUE(wait_until([&] { return set_lock(first, F_SETLK, F_WRLCK, 0, 1) == 0; }));
+}
+
+TEST_F(FileLockTest, ShutdownFailsAWaitWithEnotconn) {
+  const FileDescriptor holder = open_on(1);
+  ASSERT_EQ(flock(holder.get(), LOCK_EX), 0);
+  std::thread waiter([&] {
+    const FileDescriptor file = open_on(0);
+    EXPECT_EQ(get_errno(flock(file.get(), LOCK_EX)), ENOTCONN);
+  });
+  EXPECT_TRUE(wait_until([&] { return count_waits() == 1; }));
+  signal_process("node-0", SIGTERM);
+  waiter.join();
+  wait_for_process_exit("node-0");
+  restart_processes();
+}
+
+TEST_F(FileLockTest, StoresBeforeASharedUnlockSurviveTheNode) {
+  if (!supports_shared_mappings(get_mount(0))) {
+    GTEST_SKIP() << "shared mappings need Linux 6.6";
+  }
+  const FileDescriptor file = open_on(0);
+  ASSERT_EQ(flock(file.get(), LOCK_SH), 0);
+  auto* const page = static_cast<char*>(mmap(nullptr, 1, PROT_WRITE, MAP_SHARED, file.get(), 0));
+  page[0] = '1';
+  ASSERT_EQ(flock(file.get(), LOCK_UN), 0);
+  kill_processes({"node-0"});
+  munmap(page, 1);
+  EXPECT_EQ(read_file(get_mount(1) / "file"), "10000000");
+  restart_processes();
 }
 
 TEST_F(FileLockTest, CounterStaysExactWhileALockServerFails) {

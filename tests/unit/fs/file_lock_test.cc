@@ -427,6 +427,21 @@ TEST_F(FileLockTest, LossEndsWithTheUnlockOfTheLastRange) {
   EXPECT_EQ(try_lock(holder, kShared), EAGAIN);
 }
 
+TEST_F(FileLockTest, FormerHolderCannotStartAWriteBatch) {
+  const Descriptor holder = open(0, 1);
+  ASSERT_EQ(try_lock(holder, kExclusive), 0);
+  take_lock_from_isolated_node();
+  heal_network();
+  caller.thread_id = 2;
+  const InodeId large = create_file(0, root, "large");
+  const std::string part(64 * kKibibyte, 'x');
+  simulator.run_for(1s);
+  const uint64_t batched_bytes = get_counter("fs.write_batch_bytes");
+  EXPECT_EQ(run(0, write_as_owner(open(0, 1), large, kMebibyte, part)), EIO);
+  EXPECT_EQ(run(0, write_as_owner(open(0, 2), large, kMebibyte, part)), 0);
+  EXPECT_EQ(get_counter("fs.write_batch_bytes"), batched_bytes + part.size());
+}
+
 TEST_F(FileLockTest, UnlockReportsALostWrite) {
   const Descriptor holder = open(0, 1);
   ASSERT_EQ(try_lock(holder, kExclusive), 0);
