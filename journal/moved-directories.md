@@ -22,6 +22,12 @@ A process worked in `old/d`, and another node moved that to `new/d`. `unlink("..
 Cached attributes end before a move. The reply waits until the dentry has the right parent, which
 makes `..` exact also after a fence.
 
+The caller may hold a kernel lock that the helper needs, so it gets one ESTALE if the helper is blocked.
+A rename without `..` or a symbolic link does not wait at all. At first the history checker saw renames
+fail with ESTALE, 4 times in 170 faults. The guess that a stall had used up the timeout was wrong: with
+30 s, they failed after 30 s. Identifying the call repeated its walk, which blocked on the rename's own
+locks, so the rename waited for a helper that needed its mutex. That walk is now a separate step.
+
 `getcwd` has no such request, so the rename has to wait for the other mounts.
 
 | Option | Verdict |

@@ -292,6 +292,7 @@ Task<Status> FuseAdapter::link_inode(fuse_req_t request, NodeId node, NodeId par
 
 Task<Status> FuseAdapter::read_link(fuse_req_t request, NodeId node) {
   const Bytes target = CO_TRY(co_await file_system_.read(get_inode(node), 0, PATH_MAX - 1));
+  rename_guard_.record_symbolic_link(get_thread_id(request));
   fuse_reply_buf(request, reinterpret_cast<const char*>(target.data()), target.size());
   co_return {};
 }

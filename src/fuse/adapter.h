@@ -117,6 +117,7 @@ class FuseAdapter {
   RenameChannel rename_channel_;
   DentryMover dentry_mover_;
   MoveFollower move_follower_;
+  Instant last_parent_restart_time_ = Instant::min();  // By wait_for_current_parent.
   boost::unordered_flat_map<uint64_t, std::unique_ptr<DirectoryHandle>> directory_handles_;
   uint64_t next_directory_handle_ = 1;
   TaskScope requests_;

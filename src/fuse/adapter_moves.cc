@@ -11,31 +11,29 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// After this time the caller is suspected of holding a kernel lock that the helper needs.
-constexpr Duration kInspectionDelay = 5ms;
-// ESTALE makes it release that lock and start again. A second ESTALE would fail its call.
+// After this time the caller is suspected of holding a kernel lock that the helper needs. ESTALE
+// makes it release that lock and start again. A second ESTALE would fail its call.
 constexpr Duration kRestartDelay = 200ms;
 constexpr Duration kFailureDelay = 10s;
 
 }  // namespace
 
 Task<Status> FuseAdapter::wait_for_current_parent(pid_t thread_id, NodeId id) {
-  const bool is_own_thread = thread_id != 0 && tgkill(getpid(), thread_id, 0) == 0;
-  if (is_own_thread || co_await move_follower_.wait_for_current_parent(id, kInspectionDelay)) {
-    co_return {};
+  if (thread_id != 0 && tgkill(getpid(), thread_id, 0) == 0) {
+    co_return {};  // It is a helper thread.
   }
   const SystemCall call = co_await inspect_system_call(thread_id);
   if (call.kind == SystemCall::Kind::kWithoutPath ||
-      rename_guard_.has_finished_walks(thread_id, call)) {
+      rename_guard_.is_rename_without_parent_step(thread_id, call)) {
     co_return {};
   }
-  const KernelNode& node = nodes_.get_node(id);
-  const bool is_restarted = get_time() - kRestartDelay < node.last_restart_time;
+  const bool is_restarted = thread_id != 0 ? rename_guard_.is_restarted(thread_id)
+                                           : get_time() - kRestartDelay < last_parent_restart_time_;
   if (co_await move_follower_.wait_for_current_parent(
           id, is_restarted ? kFailureDelay : kRestartDelay)) {
     co_return {};
   }
-  node.last_restart_time = get_time();
+  last_parent_restart_time_ = get_time();
   rename_guard_.record_restart(thread_id);
   co_return make_error(ESTALE);
 }

@@ -17,6 +17,7 @@ constexpr int kMaxStepCount = 256;
 constexpr Duration kRetryInterval = 1ms;
 // Two mounts that announce moves at once hold the kernel locks that each other's helpers need.
 constexpr Duration kCrossedMoveTimeout = 5ms;
+constexpr Duration kHelperPollInterval = 10ms;
 constexpr Duration kReplyProcessingTime = 50ms;
 constexpr size_t kScanEntryCount = 2048;
 
@@ -60,13 +61,15 @@ bool MoveFollower::has_current_parent(const KernelNode& node, const Attributes& 
 }
 
 Task<bool> MoveFollower::wait_for_current_parent(NodeId id, Duration timeout) {
-  const Instant deadline = get_time() + timeout;
   const KernelNode& node = nodes_.get_node(id);
-  for (int attempt = 0; attempt < kMaxFailureCount && get_time() < deadline; ++attempt) {
+  for (int attempt = 0; attempt < kMaxFailureCount && timeout > Duration::zero(); ++attempt) {
     const Result<Attributes> attributes = co_await file_system_.get_inode_fields(node.inode);
     if (attributes && !has_current_parent(node, *attributes)) {
       const std::shared_ptr<Correction> correction = start_correction(id);
-      co_await correction->is_finished.wait(deadline);
+      while (timeout > Duration::zero() &&
+             !co_await correction->is_finished.wait(get_time() + kHelperPollInterval)) {
+        timeout -= mover_.is_active() ? kHelperPollInterval : Duration::zero();
+      }
     }
     if (attributes && has_current_parent(node, *attributes)) {
       co_return true;

@@ -32,7 +32,8 @@ class MoveFollower {
 
   // Whether ".." of `node` is the parent in `attributes`.
   bool has_current_parent(const KernelNode& node, const Attributes& attributes) const;
-  // Returns whether the dentry has got the right parent within `timeout`.
+  // Returns whether the dentry has got the right parent before the helper has been busy for
+  // `timeout`. Waits for the volume do not count.
   Task<bool> wait_for_current_parent(NodeId id, Duration timeout);
 
  private:

@@ -60,7 +60,6 @@ struct KernelNode {
   mutable bool is_retired = false;        // No lookup returns it again.
   mutable bool is_unhashed = false;       // The kernel may have dropped its name since.
   mutable bool is_changing_name = false;  // Its RENAME or RMDIR is unanswered.
-  mutable Instant last_restart_time = Instant::min();  // Of a call, for an outdated parent.
   // For EntryCache, of a directory's lookups.
   mutable uint32_t busy_lookup_count = 0;
   mutable Instant busy_start_time;

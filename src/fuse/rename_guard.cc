@@ -80,11 +80,10 @@ bool RenameGuard::is_anonymous(pid_t thread_id) const {
   return thread_id == 0 || (found != histories_.end() && found->second.is_anonymous);
 }
 
-bool RenameGuard::has_finished_walks(pid_t thread_id, const SystemCall& call) const {
+bool RenameGuard::is_rename_without_parent_step(pid_t thread_id, const SystemCall& call) const {
   const auto found = histories_.find(thread_id);
-  // The lookups may be those of an earlier call.
-  return found != histories_.end() && matches_last_lookups(call, found->second) &&
-         !has_directory_component(call, "..");
+  return call.kind == SystemCall::Kind::kRename && !has_directory_component(call, "..") &&
+         (found == histories_.end() || !found->second.has_symbolic_link);
 }
 
 RenameGuard::RenameLookups RenameGuard::get_rename_lookups(pid_t thread_id, EntryName source,
@@ -270,7 +269,10 @@ Task<Status> RenameGuard::check_source_change(pid_t thread_id, const History& hi
   if (!has_source_changed) {
     co_return {};
   }
-  const SystemCall call = co_await inspect_system_call(thread_id);
+  SystemCall call = co_await inspect_system_call(thread_id);
+  if (matches_last_lookups(call, history) && call.source.path.filename() == history.current.name) {
+    co_await resolve_parent(thread_id, call.source);
+  }
   const bool is_match = matches_last_lookups(call, history);
   if (call.kind != SystemCall::Kind::kUnknown &&
       (!is_match || (call.flags & RENAME_EXCHANGE) != 0)) {
@@ -286,7 +288,7 @@ Task<Status> RenameGuard::check_source_change(pid_t thread_id, const History& hi
     hidden_target_count.add();
     co_return make_error(ENOENT);
   }
-  histories_[thread_id].is_anonymous = true;
+  histories_[thread_id].is_anonymous = call.kind == SystemCall::Kind::kUnknown;
   // For a valid dentry, ESTALE would detach the mounts below it.
   const bool is_known_target = inode != history.previous.inode &&
                                nodes_.find_node(history.current.get_entry_name(), inode) != nullptr;

@@ -53,11 +53,13 @@ class RenameGuard {
   void record_restart(pid_t thread_id, NodeId target_parent = 0);
   // Returns the error that restarts the call of the thread's current lookup.
   tl::unexpected<Error> restart_lookup(pid_t thread_id);
+  // Follows each READLINK.
+  void record_symbolic_link(pid_t thread_id) { histories_[thread_id].has_symbolic_link = true; }
   bool is_restarted(pid_t thread_id) const;
   // Whether the thread's lookups are left to AnonymousRenameGuard.
   bool is_anonymous(pid_t thread_id) const;
-  // Whether `call` is a rename that has looked up both of its names.
-  bool has_finished_walks(pid_t thread_id, const SystemCall& call) const;
+  // Whether `call` is a rename whose walks have no "..", and no symbolic link that might.
+  bool is_rename_without_parent_step(pid_t thread_id, const SystemCall& call) const;
 
   // Brackets a RENAME between two directories, during which the kernel starts no other.
   void set_move_in_progress(bool is_in_progress) { is_move_in_progress_ = is_in_progress; }
@@ -86,6 +88,7 @@ class RenameGuard {
     bool is_repeated = false;  // `current` has been requested twice in a row.
     bool is_restarted = false;
     bool may_restart = true;
+    bool has_symbolic_link = false;
     bool is_anonymous = false;  // An inspection has not identified the call.
     // ESTALE has only failed a revalidation, so the fresh lookup that follows needs it again.
     bool is_restart_pending = false;

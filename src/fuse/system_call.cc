@@ -29,6 +29,8 @@ constexpr Duration kPollInterval = std::chrono::microseconds(100);
 constexpr Duration kInspectionTimeout = std::chrono::seconds(1);
 // A thread that has queued a request runs until it is next scheduled, at the latest.
 constexpr int kMaxAttemptCount = 1000;
+// A walk can block on a lock that the inspected thread holds.
+constexpr Duration kWalkTimeout = std::chrono::milliseconds(250);
 constexpr ptrdiff_t kMaxInspectionThreadCount = 16;
 constexpr uint64_t kMaxControlBlockCount = 4096;
 constexpr uint64_t kWriteFlagMask = kWriteFlagAppend | kWriteFlagNoAppend;
@@ -81,12 +83,11 @@ SystemCall decode_rename(pid_t thread_id, const Arguments& arguments) {
                   static_cast<uint32_t>(arguments[4]),
                   {read_path(thread_id, arguments[1])},
                   {read_path(thread_id, arguments[3])}};
-  const bool has_equal_names = call.source.path.filename() == call.target.path.filename();
   for (const auto& [name, directory] :
        {std::pair{&call.source, arguments[0]}, {&call.target, arguments[2]}}) {
-    if (has_equal_names || !has_named_parent(name->path)) {
-      name->parent_inode_number =
-          find_parent_inode_number(thread_id, static_cast<int>(directory), name->path);
+    name->directory = static_cast<int>(directory);
+    if (!has_named_parent(name->path)) {
+      name->parent_inode_number = find_parent_inode_number(thread_id, name->directory, name->path);
     }
   }
   return call;
@@ -209,6 +210,13 @@ Task<SystemCall> inspect_system_call(pid_t thread_id) {
       co_await run_blocking_call(inspection_thread_slots, get_time() + kInspectionTimeout,
                                  std::bind_front(read_system_call, thread_id));
   co_return call.value_or(SystemCall());
+}
+
+Task<> resolve_parent(pid_t thread_id, SystemCall::Name& name) {
+  const auto number = co_await run_blocking_call(
+      inspection_thread_slots, get_time() + kWalkTimeout,
+      std::bind_front(find_parent_inode_number, thread_id, name.directory, name.path));
+  name.parent_inode_number = number.value_or(std::nullopt);
 }
 
 }  // namespace tandemfs

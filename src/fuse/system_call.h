@@ -32,9 +32,9 @@ struct SystemCall {
 
   struct Name {
     std::filesystem::path path;  // Without trailing slashes.
-    // Determined only if the kernel reaches the parent without a lookup, or both last components
-    // are equal.
+    // Set if the kernel reaches the parent without a lookup, and by resolve_parent.
     std::optional<uint64_t> parent_inode_number;
+    int directory = 0;  // The descriptor from which `path` starts.
   };
 
   Kind kind = Kind::kUnknown;
@@ -45,5 +45,7 @@ struct SystemCall {
 
 // Requires that the thread is waiting, or about to wait, for an unanswered request.
 Task<SystemCall> inspect_system_call(pid_t thread_id);
+// Repeats the thread's walk, which sends requests. Leaves the number unset on failure.
+Task<> resolve_parent(pid_t thread_id, SystemCall::Name& name);
 
 }  // namespace tandemfs
