@@ -77,3 +77,13 @@ SIGTERM answered its lock waiters with EINTR, and the kernel passed on ERESTARTS
 
 With the old directory times, 938 of 5,689 stats after a returned change violated the strict mtime rule.
 As a control, three recorders on one ext4 directory made 49,592 register calls with no violation.
+
+## Runs with the strict rules
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| 08582bc | 800 contended seeds | No failure |
+| 52dc3d9 | The 18 planted bugs | Each detected; the ignored lease last, at seed 458 |
+| 480ad9f, 1a2a594, 7e8ae8a | 8,000, 6,000 and 3,000 seeds | No failure |
+| 480ad9f | 170 faults on real mounts | 4 directory moves gave ESTALE (`moved-directories.md`) |
+| fe7dea3 | 210 faults on real mounts | No violation |
