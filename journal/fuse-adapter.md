@@ -72,6 +72,9 @@ In 500 three-way claims, every loser got ENOENT. A call that meets two such race
 changes nothing. So can a `link` or `mkdir` onto an existing name after one, because `filename_create`
 passes the error on.
 
+On Linux 6.1, 8 of 500 claims by io_uring still gave EEXIST. `fuse_rename_common` keeps the dentries there
+after ENOENT, so the guard took a revalidation for a fresh lookup, and its one ESTALE restarted nothing.
+
 The rename ioctl of [concurrent-renames.md](concurrent-renames.md) needs no such inference.
 
 **Directory moves over a stale dentry tree.** `lock_rename` finds ancestors among dentries, so after

@@ -25,6 +25,14 @@ Result<RenameMode> convert_to_rename_mode(unsigned flags) {
   }
 }
 
+// Follows ENOENT for a removal or rename, after which Linux 6.12 unhashes the dentry and 6.1 does
+// not. For a file, the FORGET that follows an unhashing shows the difference.
+void record_missing_entry(NodeTable& nodes, EntryName entry) {
+  if (nodes.find_inode(entry).is_directory) {
+    nodes.mark_unhashed(entry);
+  }
+}
+
 // Sets KernelNode::is_changing_name of the nodes of an entry during its lifetime.
 class NameChange : boost::noncopyable {
  public:
@@ -100,7 +108,7 @@ Status FuseAdapter::finish_removal(fuse_req_t request, EntryName entry, Status s
     return reply_with_success(request);
   }
   if (status.error().code == ENOENT) {
-    nodes_.mark_unhashed(entry);
+    record_missing_entry(nodes_, entry);
   }
   return status;
 }
@@ -167,8 +175,8 @@ Task<Status> FuseAdapter::rename_entry(fuse_req_t request, NodeId source_parent,
   const Result<RenameResult> result = co_await rename_on_volume(request, source, target, mode);
   if (!result) {
     if (result.error().code == ENOENT) {
-      nodes_.mark_unhashed(source);
-      nodes_.mark_unhashed(target);
+      record_missing_entry(nodes_, source);
+      record_missing_entry(nodes_, target);
     }
     co_return tl::unexpected(result.error());
   }
