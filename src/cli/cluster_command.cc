@@ -12,7 +12,7 @@ void add_up_command(CLI::App& cluster, int& exit_code) {
       ->required();
   add_setting_options(
       command, options.sources,
-      {"nodes", "mounts_per_node", "flush_latency", "lease", "disable", "polling",
+      {"nodes", "mounts_per_node", "flush_latency", "lease", "disable", "enable", "polling",
        "durability_mode", "log_size", "cache_size", "discard_delay", "metrics_address"});
   command
       .add_option("--lock-servers", options.lock_server_count,

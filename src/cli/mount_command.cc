@@ -48,7 +48,8 @@ void add_mount_command(CLI::App& app, int& exit_code) {
       ->check(CLI::Range(0U, kMaxNodeCount - 1))
       ->required();
   add_cluster_options(command, arguments.sources);
-  add_setting_options(command, arguments.sources, {"polling", "discard_delay", "metrics_address"});
+  add_setting_options(command, arguments.sources,
+                      {"enable", "polling", "discard_delay", "metrics_address"});
 }
 
 }  // namespace tandemfs

@@ -20,6 +20,10 @@ class JournalRepairTest : public RepairTest {
       ASSERT_TRUE(sync(0, create_file(0, directory, std::to_string(index), "delivered")));
     }
     stop_by_power_loss();
+    // The coordinator's periodic flush may have made their writes in place durable.
+    for (int index = 0; index < 10; ++index) {
+      zero_page({get_address("/empty/" + std::to_string(index)), PageType::kInode});
+    }
   }
 
   // Returns the address of the record that holds image number `index` of the page at
