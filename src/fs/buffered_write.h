@@ -1,7 +1,7 @@
 #pragma once
 
 // A write to an open file is the only change that returns before the array has received its record.
-// The node keeps it until then. If a fence loses the record, the node repeats the write, provided
+// The node keeps it. If a fence loses the record, the node repeats the write, provided
 // that no other node has changed the inode meanwhile.
 
 #include "base/bytes.h"

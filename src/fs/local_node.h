@@ -29,7 +29,7 @@ struct LocalNode {
   uint64_t allocatable_chunk_count = 0;
   std::unique_ptr<MembershipClient> membership;
   ReferenceTable references;
-  // Of the current journal, in commit order. It may still hold some that have been received.
+  // Of the current journal, in commit order. Each stays at least until it is durable.
   std::deque<BufferedWrite> buffered_writes;
   NodeFileLocks file_locks;  // Between sessions. A session's lock client has them meanwhile.
   LostFileLocks lost_file_locks;

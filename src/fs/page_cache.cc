@@ -307,6 +307,17 @@ Task<Result<WriteResult>> PageCache::run_write_back(Task<Result<WriteResult>> wr
   co_return co_await write;
 }
 
+bool PageCache::report_lost_stores(uint64_t handle, std::span<const uint64_t> writer_handles) {
+  IncompleteInodes& incomplete_inodes = supervisor_.get_node().incomplete_inodes;
+  if (!incomplete_inodes.has_lost_write(inode_, handle)) {
+    return false;
+  }
+  for (const uint64_t writer_handle : writer_handles) {
+    incomplete_inodes.record_loss(inode_, /*last_handle=*/0, writer_handle);
+  }
+  return true;
+}
+
 Task<Status> PageCache::prepare_change(Transaction& transaction, const Inode& inode,
                                        ByteRange range) {
   const LocalNode& node = transaction.get_session().node;

@@ -62,6 +62,9 @@ class PageCache {
   Task<> prepare_for_dirty_pages();
   // Runs the write of dirty pages, which the page lock waits for.
   Task<Result<WriteResult>> run_write_back(Task<Result<WriteResult>> write);
+  // Follows a failed write-back through `handle`. If that handle has lost a write, makes the fsync
+  // and close of each of `writer_handles` fail too, and returns true.
+  bool report_lost_stores(uint64_t handle, std::span<const uint64_t> writer_handles);
 
   // The part of prepare_data_change for pages. Fails with EIO for dirty pages that outlived their
   // lock, if the file has changed since.

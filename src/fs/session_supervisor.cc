@@ -131,19 +131,30 @@ bool SessionSupervisor::is_record_committed(uint64_t journal_id, uint64_t sequen
 }
 
 bool SessionSupervisor::has_buffered_writes(InodeId inode, uint64_t handle) const {
-  return has_buffered_writes([&](const BufferedWrite& write) {
+  const auto is_match = [&](const BufferedWrite& write) {
     return write.inode == inode && (handle == 0 || write.file.handle == handle);
-  });
+  };
+  if (is_ready_ && node_.membership->has_lease()) {
+    return has_buffered_writes(is_match);
+  }
+  // The node may have missed the restoration of records that had been received.
+  return has_writes_after(session_ && session_->journal ? session_->journal->get_durable_sequence()
+                                                        : previous_tail_->durable_sequence,
+                          is_match);
 }
 
 bool SessionSupervisor::has_buffered_writes(
     const std::function<bool(const BufferedWrite&)>& is_match) const {
-  const uint64_t received_sequence = session_ && session_->journal
-                                         ? session_->journal->get_received_sequence()
-                                         : previous_tail_->received_sequence;
+  return has_writes_after(session_ && session_->journal ? session_->journal->get_received_sequence()
+                                                        : previous_tail_->received_sequence,
+                          is_match);
+}
+
+bool SessionSupervisor::has_writes_after(
+    uint64_t sequence, const std::function<bool(const BufferedWrite&)>& is_match) const {
   return std::ranges::any_of(lost_writes_, is_match) ||
          std::ranges::any_of(node_.buffered_writes, [&](const BufferedWrite& write) {
-           return write.sequence > received_sequence && is_match(write);
+           return write.sequence > sequence && is_match(write);
          });
 }
 

@@ -86,6 +86,8 @@ class SessionSupervisor {
   // Fails with EIO once the node has been refused for good.
   Task<Status> wait_for_state_change();
   bool is_record_committed(uint64_t journal_id, uint64_t sequence) const;
+  bool has_writes_after(uint64_t sequence,
+                        const std::function<bool(const BufferedWrite&)>& is_match) const;
 
   Task<> supervise();
   // Fails unless `device` holds the volume of the earlier sessions, with their durable records.

@@ -471,7 +471,7 @@ void Transaction::hide_until_received(uint64_t sequence) {
 
 void Transaction::keep_buffered_write(uint64_t sequence) {
   std::deque<BufferedWrite>& writes = session_.node.buffered_writes;
-  while (!writes.empty() && writes.front().sequence <= session_.journal->get_received_sequence()) {
+  while (!writes.empty() && writes.front().sequence <= session_.journal->get_durable_sequence()) {
     writes.pop_front();
   }
   if (buffered_write_) {

@@ -22,13 +22,13 @@ fuse_file_info make_direct_io_file(FuseAdapter& adapter) {
   return file;
 }
 
-KernelSize& record_open(FuseAdapter& adapter, NodeId node, int open_flags) {
-  adapter.get_kernel_pages().record_open(node, open_flags);
+KernelSize& record_open(FuseAdapter& adapter, NodeId node, int open_flags, uint64_t handle) {
+  adapter.get_kernel_pages().record_open(node, open_flags, handle);
   return adapter.get_kernel_sizes().record_open(node);
 }
 
-void record_release(FuseAdapter& adapter, NodeId node, int open_flags, uint64_t handle) {
-  adapter.get_kernel_pages().record_release(node, open_flags);
+void record_release(FuseAdapter& adapter, NodeId node, uint64_t handle) {
+  adapter.get_kernel_pages().record_release(node, handle);
   adapter.get_kernel_sizes().record_release(node, handle);
 }
 
@@ -38,11 +38,11 @@ Task<Status> open_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, in
   const InodeId inode = adapter.get_inode(node);
   CO_TRY(co_await file_system.check_access(caller, inode, get_access_mask(open_flags)));
   const fuse_file_info file = make_direct_io_file(adapter);
-  KernelSize& kernel_size = record_open(adapter, node, open_flags);
+  KernelSize& kernel_size = record_open(adapter, node, open_flags, file.fh);
   bool is_open = false;
   BOOST_SCOPE_EXIT_ALL(&) {
     if (!is_open) {
-      record_release(adapter, node, open_flags, file.fh);
+      record_release(adapter, node, file.fh);
     }
   };
   if (PageCache* cache = adapter.get_kernel_pages().find_cache(node);
@@ -145,7 +145,7 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   };
   operations.release = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
     FuseAdapter& adapter = get_adapter(request);
-    record_release(adapter, node, file->flags, file->fh);
+    record_release(adapter, node, file->fh);
     const InodeId inode = adapter.get_inode(node);
     get_lost_locks(adapter).erase_page_users(inode, file->fh);
     if (adapter.get_file_system().get_file_locks().has_lock_state(inode)) {
@@ -193,7 +193,8 @@ bool reply_with_created_file(FuseAdapter& adapter, fuse_req_t request,
     return false;
   }
   get_lost_locks(adapter).record_open(adapter.get_inode(entry.ino), opener, open_flags);
-  record_open(adapter, entry.ino, open_flags).record_opening_size(file.fh, entry.attr.st_size);
+  record_open(adapter, entry.ino, open_flags, file.fh)
+      .record_opening_size(file.fh, entry.attr.st_size);
   return true;
 }
 

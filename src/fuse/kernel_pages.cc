@@ -8,8 +8,6 @@ namespace {
 // Elapses only once the daemon has stopped reading requests.
 constexpr Duration kMarkerTimeout = std::chrono::seconds(1);
 
-bool is_read_write(int open_flags) { return (open_flags & O_ACCMODE) == O_RDWR; }
-
 }  // namespace
 
 class KernelPages::CachedInode final : public KernelInode {
@@ -59,7 +57,7 @@ Task<Result<Bytes>> KernelPages::read_pages(NodeId node, uint64_t offset, uint64
   }
   const KernelNode& kernel_node = nodes_.get_node(node);
   co_return co_await find_or_create_cache(node).run_fill(
-      round_to_pages({offset, offset + length}), kernel_node.read_write_open_count != 0,
+      round_to_pages({offset, offset + length}), !kernel_node.read_write_handles.empty(),
       file_system_.read(kernel_node.inode, offset, length));
 }
 
@@ -75,8 +73,15 @@ Task<> KernelPages::sync_dirty_pages() {
 
 Task<Status> KernelPages::write_pages(Credentials caller, NodeId node, uint64_t offset,
                                       ByteSpan data, OpenFile file) {
-  CO_TRY(co_await find_or_create_cache(node).run_write_back(
-      write_within_file(std::move(caller), nodes_.get_node(node).inode, offset, data, file)));
+  const KernelNode& kernel_node = nodes_.get_node(node);
+  PageCache& cache = find_or_create_cache(node);
+  const Result<WriteResult> result = co_await cache.run_write_back(
+      write_within_file(std::move(caller), kernel_node.inode, offset, data, file));
+  const auto& handles = kernel_node.read_write_handles;
+  if (!result &&
+      !cache.report_lost_stores(file.handle, std::vector(handles.begin(), handles.end()))) {
+    co_return tl::unexpected(result.error());
+  }
   co_return {};
 }
 
@@ -111,15 +116,17 @@ void KernelPages::record_marker() {
   marker_received_.notify_all();
 }
 
-void KernelPages::record_open(NodeId node, int open_flags) {
+void KernelPages::record_open(NodeId node, int open_flags, uint64_t handle) {
   const KernelNode& kernel_node = nodes_.get_node(node);
   ++kernel_node.open_count;
-  kernel_node.read_write_open_count += is_read_write(open_flags) ? 1 : 0;
+  if ((open_flags & O_ACCMODE) == O_RDWR) {
+    kernel_node.read_write_handles.insert(handle);
+  }
 }
 
-void KernelPages::record_release(NodeId node, int open_flags) {
+void KernelPages::record_release(NodeId node, uint64_t handle) {
   const KernelNode& kernel_node = nodes_.get_node(node);
-  kernel_node.read_write_open_count -= is_read_write(open_flags) ? 1 : 0;
+  kernel_node.read_write_handles.erase(handle);
   if (--kernel_node.open_count == 0) {
     inodes_.erase(node);
   }

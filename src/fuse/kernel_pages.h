@@ -28,7 +28,8 @@ class KernelPages {
   PageCache* find_cache(NodeId node);
   // Serves a READ that fills the page cache.
   Task<Result<Bytes>> read_pages(NodeId node, uint64_t offset, uint64_t length);
-  // Serves a WRITE of dirty pages.
+  // Serves a WRITE of dirty pages. It succeeds if a fence has lost them: the kernel would give the
+  // error to any next caller, even a reader. The writers get it from fsync and close.
   Task<Status> write_pages(Credentials caller, NodeId node, uint64_t offset, ByteSpan data,
                            OpenFile file);
   // Handles NOTIFY_REPLY.
@@ -37,8 +38,8 @@ class KernelPages {
   // Makes the pages that mappings have dirtied durable.
   Task<> sync_dirty_pages();
 
-  void record_open(NodeId node, int open_flags);
-  void record_release(NodeId node, int open_flags);
+  void record_open(NodeId node, int open_flags, uint64_t handle);
+  void record_release(NodeId node, uint64_t handle);
 
  private:
   class CachedInode;

@@ -10,6 +10,7 @@
 // DentryMover moves one.
 
 #include <bit>
+#include <boost/container/flat_set.hpp>
 #include <boost/multi_index/hashed_index.hpp>
 #include <boost/multi_index/key.hpp>
 #include <boost/multi_index/sequenced_index.hpp>
@@ -50,7 +51,7 @@ struct KernelNode {
   // The dentry's parent. Unlike `parent`, it remains when the dentry loses its name.
   mutable NodeId dentry_parent = 0;
   mutable uint32_t open_count = 0;
-  mutable uint32_t read_write_open_count = 0;
+  mutable boost::container::flat_set<uint64_t> read_write_handles;
   mutable uint32_t child_count = 0;
   // A mount on the node needs a LOOKUP, and hides it from GETATTR. This is unset before the first
   // LOOKUP, 0 after each, and then the thread of the latest GETATTR.

@@ -221,6 +221,24 @@ TEST_F(SharedMappingTest, InterruptedWriteBackDoesNotReplaceASingleRemoteWrite) 
   EXPECT_EQ(read_contents(remote), "new.");
 }
 
+TEST_F(SharedMappingTest, LostStoresFailEveryWriterAndNoReader) {
+  create_file("old.");
+  const FileDescriptor reader = open_on(0, O_RDONLY);
+  const std::array writers = {open_on(0), open_on(0)};
+  const Mapping first(writers[0], 4);
+  const Mapping second(writers[1], 4);
+  first.store(2, "?");
+  second.store(3, "!");
+  pause_process("node-0");
+  write_range(open_on(1), 0, "new");
+  signal_process("node-0", SIGCONT);
+  EXPECT_EQ(read_contents(reader), "new.");
+  for (const FileDescriptor& writer : writers) {
+    EXPECT_EQ(get_errno(close(dup(writer.get()))), EIO);
+  }
+  EXPECT_EQ(get_errno(close(dup(reader.get()))), 0);
+}
+
 TEST_F(SharedMappingTest, FileThatLostAStoreIsNotPublishedAfterItIsUnmapped) {
   const FileDescriptor remote = open_on(1);
   {

@@ -168,5 +168,20 @@ TEST_F(ReturnedCallTest, NodeThatMissesTheRestorationFails) {
   EXPECT_EQ(read_path(1, root, "lock"), "second");
 }
 
+TEST_F(ReturnedCallTest, CloseDoesNotConfirmAWriteThatAPausedNodeCouldNotRestore) {
+  const InodeId file = create_shared_file("file");
+  const OpenFile handle = open_handle();
+  ASSERT_TRUE(run(0, get_node(0).write(caller, file, 0, as_byte_span("lost"), handle)));
+  ASSERT_TRUE(set_attributes(0, file, {.mode = 0600}));
+  get_process(0).pause();
+  restart_block_server_with_loss();
+  ASSERT_EQ(read(1, file), "head");
+  std::optional<int> close_result;
+  start_call(0, get_node(0).flush(file, handle), close_result);
+  get_process(0).resume();
+  simulator.run_for(10s);
+  EXPECT_EQ(close_result, std::nullopt);
+}
+
 }  // namespace
 }  // namespace tandemfs
