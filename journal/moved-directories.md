@@ -28,6 +28,10 @@ fail with ESTALE, 4 times in 170 faults. The guess that a stall had used up the 
 30 s, they failed after 30 s. Identifying the call repeated its walk, which blocked on the rename's own
 locks, so the rename waited for a helper that needed its mutex. That walk is now a separate step.
 
+Fixed timeouts of 200 ms for that restart, and of a second for the rename's wait, expired under emulation,
+and `..` failed with ESTALE. Time now counts only while the helper waits for a kernel lock, no rename
+proceeds and the node has no request to work on.
+
 `getcwd` has no such request, so the rename has to wait for the other mounts.
 
 | Option | Verdict |

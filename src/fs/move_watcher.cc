@@ -8,6 +8,8 @@ namespace tandemfs {
 namespace {
 
 constexpr Duration kMoveLockTimeout = std::chrono::seconds(1);
+// It only ends a deadlock. A failed node is recovered, and a slow one answers, long before.
+constexpr Duration kAnnouncementTimeout = std::chrono::seconds(60);
 // After a rejoin, each watch costs lock requests and disk reads, which must not delay callers.
 constexpr Duration kResumeInterval = std::chrono::milliseconds(2);
 
@@ -64,7 +66,7 @@ Task<Status> MoveWatcher::watch_in_session(Session& session, InodeId directory,
 }
 
 Task<> MoveWatcher::announce_move(InodeId directory, const Follower& origin) {
-  if (!co_await run_with_timeout(wait_for_followers(directory, origin), kMoveLockTimeout)) {
+  if (!co_await run_with_timeout(wait_for_followers(directory, origin), kAnnouncementTimeout)) {
     timeout_count.add();
   }
 }

@@ -36,7 +36,7 @@ class MoveWatcher {
   // each rejoin.
   Task<> watch_directory(InodeId directory, const Follower& follower);
   // Follows a rename or removal through the mount of `origin`. Waits for the other mounts of all
-  // nodes, up to a second.
+  // nodes.
   Task<> announce_move(InodeId directory, const Follower& origin);
 
   // Calls `before_change`, and returns, when a change of `inode` is about to begin or may have

@@ -56,6 +56,8 @@ class FuseAdapter {
   void start_lookup(fuse_req_t request, NodeId parent, std::string name);
   void start_directory_removal(fuse_req_t request, EntryName entry);
   void start_rename(fuse_req_t request, EntryName source, EntryName target, unsigned flags);
+  // Runs a part of a request that may never finish unless another caller proceeds.
+  Task<Status> wait_for_other_caller(Task<Status> wait);
   Task<> wait_for_requests() { return requests_.join(); }
 
   // Each handler replies if and only if it succeeds.
@@ -97,6 +99,7 @@ class FuseAdapter {
   Task<Status> reply_to_lookup(fuse_req_t request, EntryName entry, const Attributes& attributes,
                                Instant start_time);
   Task<Status> look_up_for_mover(fuse_req_t request, EntryName entry);
+  Task<> close_on_deadlock(TaskScope& scope, Duration delay);
   // Fails with ESTALE if the thread might otherwise follow an outdated "..".
   Task<Status> wait_for_current_parent(pid_t thread_id, NodeId id);
   // Transfers the filesystem reference that came with `attributes` to a node.
@@ -117,6 +120,8 @@ class FuseAdapter {
   RenameChannel rename_channel_;
   DentryMover dentry_mover_;
   MoveFollower move_follower_;
+  size_t dependent_request_count_ = 0;  // In wait_for_other_caller.
+  uint64_t rename_count_ = 0;
   Instant last_parent_restart_time_ = Instant::min();  // By wait_for_current_parent.
   boost::unordered_flat_map<uint64_t, std::unique_ptr<DirectoryHandle>> directory_handles_;
   uint64_t next_directory_handle_ = 1;

@@ -1,5 +1,6 @@
 // The part of FuseAdapter that serves requests on directories which another mount has moved.
 
+#include <boost/scope_exit.hpp>
 #include <csignal>
 
 #include "fuse/adapter.h"
@@ -11,12 +12,34 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// After this time the caller is suspected of holding a kernel lock that the helper needs. ESTALE
-// makes it release that lock and start again. A second ESTALE would fail its call.
+// ESTALE ends a deadlock: the caller releases its kernel locks and starts again. A second ESTALE
+// would fail its call, and so needs more evidence.
 constexpr Duration kRestartDelay = 200ms;
 constexpr Duration kFailureDelay = 10s;
+constexpr Duration kDeadlockPollInterval = 10ms;
 
 }  // namespace
+
+Task<Status> FuseAdapter::wait_for_other_caller(Task<Status> wait) {
+  ++dependent_request_count_;
+  BOOST_SCOPE_EXIT_ALL(&) { --dependent_request_count_; };
+  co_return co_await wait;
+}
+
+// Counts only the time for which the helper waits for a kernel lock, no rename gets the mutex, and
+// the node is working on no request whose reply could release the lock.
+Task<> FuseAdapter::close_on_deadlock(TaskScope& scope, Duration delay) {
+  for (Duration blocked_time{}; blocked_time < delay;) {
+    const uint64_t previous_rename_count = rename_count_;
+    co_await sleep_for(kDeadlockPollInterval);
+    if (rename_count_ != previous_rename_count || !dentry_mover_.is_helper_blocked()) {
+      blocked_time = {};
+    } else if (requests_.get_task_count() == dependent_request_count_) {
+      blocked_time += kDeadlockPollInterval;
+    }
+  }
+  scope.close();
+}
 
 Task<Status> FuseAdapter::wait_for_current_parent(pid_t thread_id, NodeId id) {
   if (thread_id != 0 && tgkill(getpid(), thread_id, 0) == 0) {
@@ -28,9 +51,13 @@ Task<Status> FuseAdapter::wait_for_current_parent(pid_t thread_id, NodeId id) {
     co_return {};
   }
   const bool is_restarted = thread_id != 0 ? rename_guard_.is_restarted(thread_id)
-                                           : get_time() - kRestartDelay < last_parent_restart_time_;
-  if (co_await move_follower_.wait_for_current_parent(
-          id, is_restarted ? kFailureDelay : kRestartDelay)) {
+                                           : get_time() - kFailureDelay < last_parent_restart_time_;
+  TaskScope wait_scope;
+  TaskScope detector_scope;
+  detector_scope.spawn(close_on_deadlock(wait_scope, is_restarted ? kFailureDelay : kRestartDelay));
+  const std::optional<Status> status =
+      co_await wait_scope.run(wait_for_other_caller(move_follower_.wait_for_current_parent(id)));
+  if (status && *status) {
     co_return {};
   }
   last_parent_restart_time_ = get_time();

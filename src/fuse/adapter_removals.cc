@@ -66,6 +66,7 @@ void FuseAdapter::start_directory_removal(fuse_req_t request, EntryName entry) {
 void FuseAdapter::start_rename(fuse_req_t request, EntryName source, EntryName target,
                                unsigned flags) {
   const pid_t thread_id = get_thread_id(request);
+  ++rename_count_;
   if (dentry_mover_.is_helper(thread_id)) {
     const Status status = dentry_mover_.accept_rename(source, target);
     fuse_reply_err(request, status ? 0 : status.error().code);

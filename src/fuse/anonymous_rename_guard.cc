@@ -54,7 +54,8 @@ Task<> AnonymousRenameGuard::watch_source(KernelNode source, Watch& watch) {
     const uint64_t number = add_suspect(source);
     const Instant deadline = get_time() + kIdleProbeTimeout;
     while (suspects_.contains({source.parent, number}) && get_time() < deadline &&
-           (co_await suspects_removed_.wait_for(kBusyProbeTimeout) || requests_.is_idle())) {
+           (co_await suspects_removed_.wait_for(kBusyProbeTimeout) ||
+            requests_.get_task_count() == 0)) {
     }
   });
 }

@@ -10,6 +10,7 @@
 #include "base/counter.h"
 #include "fuse/blocking_call.h"
 #include "fuse/mount.h"
+#include "fuse/thread_files.h"
 
 namespace tandemfs {
 namespace {
@@ -89,6 +90,12 @@ Task<Status> DentryMover::run_move(Move move) {
   active_.reset();
   move_finished_.notify_all();
   co_return error == 0 ? Status() : make_error(error);
+}
+
+bool DentryMover::is_helper_blocked() const {
+  const std::string status =
+      read_thread_file(active_ ? active_->helper->thread_id.load() : 0, "status");
+  return find_status_value(status, "State").starts_with('D');
 }
 
 bool DentryMover::is_helper(pid_t thread_id) const {

@@ -37,7 +37,8 @@ class DentryMover {
   // Moves run one at a time.
   Task<Status> run_move(Move move);
 
-  bool is_active() const { return active_.has_value(); }
+  // Whether the helper is waiting for a kernel lock.
+  bool is_helper_blocked() const;
   bool is_helper(pid_t thread_id) const;
   // Returns the node that answers the helper's lookup whatever the volume holds, 0 for ENOENT, or
   // nullopt if the volume decides.

@@ -56,8 +56,8 @@ Task<Status> set_lock(FuseAdapter& adapter, fuse_req_t request, FileLockRequest 
         request, [](fuse_req_t, void* scope) { static_cast<TaskScope*>(scope)->close(); },
         &interruption);
   }
-  CO_TRY(co_await adapter.get_file_system().get_file_locks().set_lock(
-      lock_request, is_blocking ? &interruption : nullptr));
+  CO_TRY(co_await adapter.wait_for_other_caller(adapter.get_file_system().get_file_locks().set_lock(
+      lock_request, is_blocking ? &interruption : nullptr)));
   co_return reply_with_success(request);
 }
 

@@ -17,7 +17,6 @@ constexpr int kMaxStepCount = 256;
 constexpr Duration kRetryInterval = 1ms;
 // Two mounts that announce moves at once hold the kernel locks that each other's helpers need.
 constexpr Duration kCrossedMoveTimeout = 5ms;
-constexpr Duration kHelperPollInterval = 10ms;
 constexpr Duration kReplyProcessingTime = 50ms;
 constexpr size_t kScanEntryCount = 2048;
 
@@ -60,22 +59,27 @@ bool MoveFollower::has_current_parent(const KernelNode& node, const Attributes& 
   return node.parent == 0 || parent == nullptr || parent->inode.number == attributes.parent_number;
 }
 
-Task<bool> MoveFollower::wait_for_current_parent(NodeId id, Duration timeout) {
+Task<Status> MoveFollower::wait_for_current_parent(NodeId id) {
   const KernelNode& node = nodes_.get_node(id);
-  for (int attempt = 0; attempt < kMaxFailureCount && timeout > Duration::zero(); ++attempt) {
-    const Result<Attributes> attributes = co_await file_system_.get_inode_fields(node.inode);
-    if (attributes && !has_current_parent(node, *attributes)) {
+  int64_t change_time_ns = 0;
+  for (int error_count = 0; error_count < kMaxFailureCount;) {
+    const Attributes attributes = CO_TRY(co_await file_system_.get_inode_fields(node.inode));
+    if (std::exchange(change_time_ns, attributes.change_time_ns) != attributes.change_time_ns) {
+      error_count = 0;  // A further move explains the failures.
+    }
+    if (!has_current_parent(node, attributes)) {
       const std::shared_ptr<Correction> correction = start_correction(id);
-      while (timeout > Duration::zero() &&
-             !co_await correction->is_finished.wait(get_time() + kHelperPollInterval)) {
-        timeout -= mover_.is_active() ? kHelperPollInterval : Duration::zero();
+      co_await correction->is_finished.wait();
+      error_count += correction->error_count == kMaxFailureCount ? 1 : 0;
+      if (attributes.link_count == 0) {
+        error_count = kMaxFailureCount;
       }
     }
-    if (attributes && has_current_parent(node, *attributes)) {
-      co_return true;
+    if (has_current_parent(node, attributes)) {
+      co_return {};
     }
   }
-  co_return false;
+  co_return make_error(ESTALE);
 }
 
 Task<> MoveFollower::follow_directory(InodeId directory) {
@@ -98,16 +102,16 @@ std::shared_ptr<MoveFollower::Correction> MoveFollower::start_correction(NodeId 
 }
 
 Task<> MoveFollower::run_correction(NodeId id, std::shared_ptr<Correction> correction) {
-  int error_count = 0;
   for (int step = 0; std::exchange(correction->must_check_again, false); ++step) {
-    if (step == kMaxStepCount || error_count == kMaxFailureCount) {
+    if (step == kMaxStepCount || correction->error_count == kMaxFailureCount) {
       failure_count.add();
       break;
     }
     const Result<bool> is_correct = co_await advance_correction(id);
     correction->must_check_again |= !is_correct.value_or(false);
     if (!is_correct) {
-      co_await sleep_for(++error_count * kRetryInterval);
+      correction->error_count += is_correct.error().code != EAGAIN ? 1 : 0;
+      co_await sleep_for((1 + correction->error_count) * kRetryInterval);
     }
   }
   corrections_.erase(id);
@@ -173,6 +177,9 @@ Task<Status> MoveFollower::move_dentry(NodeId id, std::span<const PathComponent>
   if (!status && status.error().code == ESTALE) {
     move.method = Method::kRename;
     status = co_await mover_.run_move(move);
+  }
+  if (!status && status.error().code == EBUSY) {
+    status = make_error(EAGAIN);  // A mount point has to wait until a lookup gets the locks.
   }
   if (const KernelNode* node = nodes_.find_node(id);
       node != nullptr && node->get_entry_name() != before.get_entry_name()) {

@@ -32,13 +32,13 @@ class MoveFollower {
 
   // Whether ".." of `node` is the parent in `attributes`.
   bool has_current_parent(const KernelNode& node, const Attributes& attributes) const;
-  // Returns whether the dentry has got the right parent before the helper has been busy for
-  // `timeout`. Waits for the volume do not count.
-  Task<bool> wait_for_current_parent(NodeId id, Duration timeout);
+  // Fails if the dentry cannot be moved.
+  Task<Status> wait_for_current_parent(NodeId id);
 
  private:
   struct Correction {
     bool must_check_again = true;
+    int error_count = 0;  // Without those that only contention has caused.
     Event is_finished;
   };
   struct PathComponent {

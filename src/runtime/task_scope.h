@@ -20,7 +20,7 @@ class TaskScope {
 
   // Waits until every spawned task has finished.
   Task<> join();
-  bool is_idle() const { return spawned_count_ == 0; }
+  size_t get_task_count() const { return spawned_count_; }
 
   // Destroys all tasks of the scope, and discards those that are added later.
   void close();
