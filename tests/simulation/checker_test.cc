@@ -153,6 +153,19 @@ TEST_F(CheckerTest, InterruptedRenameLeavesOneName) {
   EXPECT_FALSE(is_linearizable());
 }
 
+TEST_F(CheckerTest, InterruptedWriteIsShortOnlyAtABlockBoundaryOfAFullVolume) {
+  const FileTag file = create(1, "a");
+  append(1, file, 1);
+  invoke({.type = OperationType::kWrite, .file = file, .is_append = true, .length = 10'000});
+  kill_node(0);
+  lookup(1, "a", file, 8192);
+  EXPECT_FALSE(is_linearizable());
+  faults.may_run_out_of_space = true;
+  EXPECT_TRUE(is_linearizable());
+  history.get_operation(history.get_operations().size() - 1).attributes.size = 8193;
+  EXPECT_FALSE(is_linearizable());
+}
+
 TEST_F(CheckerTest, AbsorbingRenameReportsExactlyTheFileBeforeTheAbsorbedOne) {
   const FileTag replaced = create(0, "name");
   const FileTag absorbed = create(1, "a");

@@ -88,6 +88,8 @@ struct Operation {
   Attributes attributes;
   RenameResult renamed;
   uint64_t byte_count = 0;
+  // Set by the search for an interrupted write that a full volume may have shortened.
+  std::optional<uint64_t> max_block_count;
   uint64_t end_offset = 0;
   uint64_t checksum = 0;
   std::vector<ListedName> listed_names;

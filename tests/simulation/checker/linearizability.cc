@@ -40,10 +40,11 @@ struct HistoryEvent {
   const Operation* operation = nullptr;
   const NodeFailure* failure = nullptr;
   bool prefers_skip = false;
+  std::vector<Operation> short_writes;  // Alternatives to `operation`.
 };
 
 struct Step {
-  enum class Type : uint8_t { kEvent, kSkipEvent, kRollBack, kRepeat, kDrop };
+  enum class Type : uint8_t { kEvent, kSkipEvent, kShortWrite, kRollBack, kRepeat, kDrop };
 
   Type type;
   size_t event_index = 0;
@@ -170,6 +171,19 @@ class Search {
   // one.
   void ignore_order() { ignores_order_ = true; }
 
+  // Also lets an interrupted write end at a block boundary, as on a full volume.
+  void permit_short_writes() {
+    for (HistoryEvent& event : events_) {
+      const Operation* write = event.operation;
+      if (write == nullptr || write->type != OperationType::kWrite || write->return_time) {
+        continue;
+      }
+      for (uint64_t index = 0; index * kBlockBytes < write->length; ++index) {
+        event.short_writes.emplace_back(*write).max_block_count = index + 1;
+      }
+    }
+  }
+
   // The files that were in use at the furthest point that the search reached.
   std::set<FileTag> get_blocking_files() const {
     std::set<FileTag> files;
@@ -266,6 +280,9 @@ class Search {
         steps.insert(event.prefers_skip ? steps.begin() : steps.end(),
                      {Step::Type::kSkipEvent, index});
       }
+      for (size_t write_index = 0; write_index < event.short_writes.size(); ++write_index) {
+        steps.push_back({Step::Type::kShortWrite, index, write_index});
+      }
       if (frontier.is_in_failure) {
         return steps;
       }
@@ -306,8 +323,12 @@ class Search {
         return model_.drop_change(step.change_index);
       case Step::Type::kEvent:
       case Step::Type::kSkipEvent:
+      case Step::Type::kShortWrite:
         std::erase(frontier.pending, step.event_index);
         advance_frontier(frontier);
+        if (step.type == Step::Type::kShortWrite) {
+          return model_.apply_operation(events_[step.event_index].short_writes[step.change_index]);
+        }
         return step.type == Step::Type::kSkipEvent || apply_event(events_[step.event_index]);
     }
     return false;
@@ -354,7 +375,7 @@ class Search {
   }
 
   const History& history_;
-  const std::vector<HistoryEvent> events_;
+  std::vector<HistoryEvent> events_;
   CrashModel model_;
   std::optional<std::set<FileTag>> lossy_files_;
   bool prefers_rollback_ = false;
@@ -420,7 +441,17 @@ Status check_linearizability(const History& history, const FaultLog& faults) {
       }
       return Search(history, operations, faults, std::move(model));
     };
-    TRY(search_for_order(make_search, faults));
+    const auto make_search_with_short_writes = [&] {
+      Search search = make_search();
+      search.permit_short_writes();
+      return search;
+    };
+    // Short writes multiply the states, so they are tried last.
+    if (Status status = search_for_order(make_search, faults);
+        !status &&
+        !(faults.may_run_out_of_space && search_for_order(make_search_with_short_writes, faults))) {
+      return status;
+    }
   }
   return {};
 }

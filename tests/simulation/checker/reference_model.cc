@@ -352,7 +352,10 @@ class OperationCheck {
   // A write may be short only if the volume is full.
   bool apply_write() {
     const uint64_t offset = operation_.is_append ? get_size(operation_.file) : operation_.offset;
-    const uint64_t length = operation_.return_time ? operation_.byte_count : operation_.length;
+    uint64_t length = operation_.return_time ? operation_.byte_count : operation_.length;
+    if (operation_.max_block_count) {
+      length = std::min(length, *operation_.max_block_count * kBlockBytes - offset % kBlockBytes);
+    }
     set(Field::kContent, operation_.file,
         model_.contents_.write(get(Field::kContent, operation_.file), offset, length,
                                operation_.data_seed));
