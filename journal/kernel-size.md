@@ -34,6 +34,11 @@ needs no ordering of notices. That costs the writer a flush.
 The update cannot be awaited while a local change holds `i_rwsem`, because that change may be announcing itself to
 the first node. A store covers growth then, and the update follows.
 
+The history checker later found a stale `stat` of a file that was not open, twice in 650 faults. While a
+local truncation is in progress, Linux 7.3 replaces a larger size in a GETATTR reply with its own. So a store
+precedes such a reply for closed files too. It also found that the control directory can get a GETATTR whatever
+its timeout. The node had refused that, which ended all size updates of about 1 mount in 100.
+
 ## Which writes are appends
 
 `fuse_write_flags` sends the descriptor's flags, not the call's. At the true end of the file both readings agree,

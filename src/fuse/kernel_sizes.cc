@@ -34,6 +34,8 @@ void KernelSizes::record_reply(NodeId node, uint64_t size) {
 Task<> KernelSizes::prepare_attribute_reply(NodeId node, uint64_t size) {
   if (KernelSize* kernel_size = find_size(node)) {
     co_await kernel_size->raise_size(size);
+  } else if (size > nodes_.get_node(node).kernel_size.min) {
+    co_await notifier_.extend_size(node, size);
   }
   record_reply(node, size);
 }

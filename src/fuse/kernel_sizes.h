@@ -26,7 +26,8 @@ class KernelSizes {
 
   // The kernel may take `size` from a reply.
   void record_reply(NodeId node, uint64_t size);
-  // Precedes the reply to GETATTR. stat returns its size even if the kernel does not keep it.
+  // Precedes the reply to GETATTR. While another call holds the inode's i_rwsem, Linux 7.3 gives
+  // stat no size above its own.
   Task<> prepare_attribute_reply(NodeId node, uint64_t size);
   // Serves SETATTR. The reply must follow without a suspension.
   Task<Result<Attributes>> set_attributes(const Credentials& caller, NodeId node,

@@ -79,6 +79,9 @@ void add_name_operations(fuse_lowlevel_ops& operations) {
 
 void add_attribute_operations(fuse_lowlevel_ops& operations) {
   operations.getattr = [](fuse_req_t request, fuse_ino_t node, fuse_file_info*) {
+    if (SizeChannel::answer_attribute_request(request, node)) {
+      return;
+    }
     FuseAdapter& adapter = get_adapter(request);
     adapter.start_attribute_request(request, node, adapter.get_attributes(request, node));
   };

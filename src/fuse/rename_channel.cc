@@ -28,15 +28,19 @@ bool write_reply(int device, const fuse_in_header& request, int error, void* bod
   return writev(device, parts, 2) >= 0;
 }
 
+fuse_attr make_control_attributes(const fuse_in_header& request) {
+  return {.ino = request.nodeid & ~RenameChannel::kControlBit,
+          .mode = S_IFREG | 0222,
+          .nlink = 1,
+          .uid = request.uid,
+          .gid = request.gid};
+}
+
 void reply_with_control_entry(int device, const fuse_in_header& request) {
   fuse_entry_out entry{.nodeid = request.nodeid | RenameChannel::kControlBit,
                        .entry_valid = kControlTimeoutSeconds,
                        .attr_valid = kControlTimeoutSeconds,
-                       .attr = {.ino = request.nodeid,
-                                .mode = S_IFREG | 0222,
-                                .nlink = 1,
-                                .uid = request.uid,
-                                .gid = request.gid}};
+                       .attr = make_control_attributes(request)};
   write_reply(device, request, 0, &entry, sizeof(entry));
 }
 
@@ -62,8 +66,15 @@ bool RenameChannel::answer_control_request(int device, ByteSpan request) {
   if ((node & kControlBit) == 0 || header.opcode == FUSE_IOCTL || header.opcode == FUSE_FORGET) {
     return false;
   }
-  if (header.opcode == FUSE_OPEN &&
-      (reader.read_struct<fuse_open_in>()->flags & O_ACCMODE) == O_WRONLY) {
+  if (header.opcode == FUSE_GETATTR) {
+    if (node == kControlBit) {
+      return false;  // It belongs to SizeChannel.
+    }
+    fuse_attr_out reply{.attr_valid = kControlTimeoutSeconds,
+                        .attr = make_control_attributes(header)};
+    write_reply(device, header, 0, &reply, sizeof(reply));
+  } else if (header.opcode == FUSE_OPEN &&
+             (reader.read_struct<fuse_open_in>()->flags & O_ACCMODE) == O_WRONLY) {
     fuse_open_out file{.fh = next_handle_++,
                        .open_flags = FOPEN_DIRECT_IO | FOPEN_KEEP_CACHE | FOPEN_NOFLUSH};
     if (write_reply(device, header, 0, &file, sizeof(file))) {

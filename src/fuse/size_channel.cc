@@ -24,6 +24,15 @@ std::counting_semaphore<> thread_slots(kMaxThreadCount);
 
 Counter size_update_count("fuse.size_updates");
 
+struct stat make_directory_attributes() {
+  struct stat attributes{};
+  attributes.st_mode = S_IFDIR | S_IXUSR;
+  attributes.st_nlink = 1;
+  attributes.st_uid = geteuid();
+  attributes.st_gid = getegid();
+  return attributes;
+}
+
 }  // namespace
 
 SizeChannel::SizeChannel(FileSystem& file_system, const NodeTable& nodes)
@@ -96,16 +105,20 @@ bool SizeChannel::answer_lookup(fuse_req_t request, NodeId parent, std::string_v
   if (parent != kRootNodeId || name != directory_name_) {
     return false;
   }
-  // The attributes outlast the entry, so the kernel never sends GETATTR.
-  fuse_entry_param entry{.ino = kDirectoryId,
-                         .attr_timeout = 2 * kDirectoryTimeoutSeconds,
-                         .entry_timeout = kDirectoryTimeoutSeconds};
-  entry.attr.st_mode = S_IFDIR | S_IXUSR;
-  entry.attr.st_nlink = 1;
-  entry.attr.st_uid = fuse_req_ctx(request)->uid;
-  entry.attr.st_gid = fuse_req_ctx(request)->gid;
+  // The kernel may ignore a timeout for these attributes, so only GETATTR gives one.
+  const fuse_entry_param entry{.ino = kDirectoryId,
+                               .attr = make_directory_attributes(),
+                               .entry_timeout = kDirectoryTimeoutSeconds};
   fuse_reply_entry(request, &entry);
   return true;
+}
+
+bool SizeChannel::answer_attribute_request(fuse_req_t request, NodeId node) {
+  if (node == kDirectoryId) {
+    const struct stat attributes = make_directory_attributes();
+    fuse_reply_attr(request, &attributes, kDirectoryTimeoutSeconds);
+  }
+  return node == kDirectoryId;
 }
 
 void SizeChannel::reply_with_file(fuse_req_t request, std::string_view name) {

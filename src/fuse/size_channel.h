@@ -37,6 +37,8 @@ class SizeChannel {
   }
   // Replies and returns true if the lookup is of the control directory or within it.
   bool answer_lookup(fuse_req_t request, NodeId parent, std::string_view name);
+  // The same for GETATTR.
+  static bool answer_attribute_request(fuse_req_t request, NodeId node);
 
  private:
   using PathFunction = std::function<Result<uint64_t>(int directory, const char* path)>;

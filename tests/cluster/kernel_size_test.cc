@@ -8,6 +8,7 @@
 #include <csignal>
 #include <future>
 #include <map>
+#include <thread>
 
 #include "cluster/hidden_callers.h"
 #include "cluster/mapping_fixture.h"
@@ -315,6 +316,20 @@ TEST_P(WriteFlagTest, NoAppendFlagOverridesTheDescriptor) {
 
 INSTANTIATE_TEST_SUITE_P(Calls, WriteFlagTest, testing::Values("pwritev2", "io_submit", "io_uring"),
                          [](const auto& test) { return test.param; });
+
+TEST_F(KernelSizeTest, StatOfAClosedFileIsFreshDuringALocalTruncation) {
+  for (int round = 0; round < 300; ++round) {
+    const Path local = get_mount(0) / std::to_string(round);
+    const Path remote = get_mount(1) / std::to_string(round);
+    write_file(local, "");
+    const std::jthread truncator([&] {
+      std::this_thread::sleep_for(std::chrono::microseconds(10 * round));
+      EXPECT_EQ(truncate(local.c_str(), 1), 0);
+    });
+    ASSERT_EQ(truncate(remote.c_str(), 2), 0);
+    ASSERT_THAT(get_status(local).st_size, testing::AnyOf(1, 2)) << "round " << round;
+  }
+}
 
 }  // namespace
 }  // namespace tandemfs
