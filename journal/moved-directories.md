@@ -40,6 +40,10 @@ proceeds and the node has no request to work on.
 | A lock for each directory that a kernel knows | A further lock request for each component of a cold path |
 | Take that lock only when the directory's inode lock is revoked (chosen) | No message unless the inode changes. Costs a coroutine for each known directory |
 
+At first a watch kept the revoked inode lock until the move lock was granted. An earlier announcement could
+be waiting for a rename that needed that inode, and racing moves stalled in steps of the 1 s timeout. The
+watch now only sends its request first.
+
 The first version left a removed working directory its path on Linux 6.1 under emulation. It skipped
 a dentry that was marked as possibly unhashed.
 
@@ -53,6 +57,6 @@ a dentry that was marked as possibly unhashed.
   helper repeats its lookup 50 ms later.
 - A name has one hashed dentry. If a process enters the new name before the mount has followed, and
   another uses the old dentry, `getcwd` gives the former ENOENT. Its `..` is right.
-- The helper needs a path to the mount. If the mount point has been covered, moved or detached, calls
-  in a moved directory fail with ESTALE. So do those in a directory that was moved and then removed
+- The helper needs a path to the mount. If neither the mount point nor a bind mount in its namespace is left,
+  calls in a moved directory fail with ESTALE. So do those in a directory that was moved and then removed
   before the mount could follow, because no lookup can return it.

@@ -7,7 +7,9 @@
 namespace tandemfs {
 namespace {
 
-constexpr Duration kMoveLockTimeout = std::chrono::seconds(1);
+// The request need only reach its server before the announcement, which follows a commit. Waiting
+// for the grant could close a cycle with an earlier announcement.
+constexpr Duration kMoveLockHeadStart = std::chrono::milliseconds(5);
 // It only ends a deadlock. A failed node is recovered, and a slow one answers, long before.
 constexpr Duration kAnnouncementTimeout = std::chrono::seconds(60);
 // After a rejoin, each watch costs lock requests and disk reads, which must not delay callers.
@@ -19,10 +21,17 @@ ResourceId get_move_resource(InodeId directory) {
   return make_resource(ResourceClass::kMove, get_inode_address(directory));
 }
 
+Task<> hold_move_lock(LockClient& locks, InodeId directory, WaitQueue& granted) {
+  const LockGuard guard = co_await locks.acquire(get_move_resource(directory), LockMode::kShared);
+  guard.return_when_idle();
+  granted.notify_all();
+  co_await sleep_until(Instant::max());
+}
+
 Task<> follow_and_release(const MoveWatcher::Follower& follower, InodeId directory,
-                          std::optional<LockGuard>& move_guard) {
+                          std::optional<TaskScope>& move_lock_scope) {
   co_await follower(directory);
-  move_guard.reset();
+  move_lock_scope.reset();
 }
 
 }  // namespace
@@ -44,22 +53,19 @@ Task<Status> MoveWatcher::watch_in_session(Session& session, InodeId directory,
   const ResourceId resource = get_inode_resource(directory);
   LockGuard guard =
       has_rejoined ? LockGuard() : session.locks->try_acquire(resource, LockMode::kShared);
-  std::optional<LockGuard> move_guard;
+  WaitQueue granted;
+  std::optional<TaskScope> move_lock_scope;
   while (true) {
     TaskScope follower_scope;
     if (!guard) {
       guard = co_await session.locks->acquire(resource, LockMode::kShared);
-      follower_scope.spawn(follow_and_release(follower, directory, move_guard));
+      follower_scope.spawn(follow_and_release(follower, directory, move_lock_scope));
     }
     co_await guard.wait_until_contended();
-    if (guard.is_revoked() && !move_guard) {
+    if (guard.is_revoked() && !move_lock_scope) {
       follower_scope.close();
-      move_guard = co_await run_with_timeout(
-          session.locks->acquire(get_move_resource(directory), LockMode::kShared),
-          kMoveLockTimeout);
-      if (move_guard) {
-        move_guard->return_when_idle();
-      }
+      move_lock_scope.emplace().spawn(hold_move_lock(*session.locks, directory, granted));
+      co_await granted.wait_for(kMoveLockHeadStart);
     }
     guard = {};
   }

@@ -4,10 +4,10 @@
 // (fuse/move_follower.h).
 //
 // A watch keeps a shared guard on the directory's inode lock, which a lookup has cached anyway, so
-// it costs no message. When that lock is revoked, the watch first takes the directory's move lock
-// shared, and keeps it until it has checked the changed inode. The node that has committed a move
-// then takes the move lock in kSharedWrite. Each wait for a move lock has a timeout, so that lock
-// is outside the lock order. See journal/moved-directories.md.
+// it costs no message. When that lock is revoked, the watch first requests the directory's move
+// lock shared, and keeps it until it has checked the changed inode. The node that has committed a
+// move then takes the move lock in kSharedWrite. No other lock stays held for its grant, so that
+// lock is outside the lock order. See journal/moved-directories.md.
 
 #include <functional>
 #include <list>

@@ -171,7 +171,8 @@ Task<Status> FuseAdapter::reply_to_lookup(fuse_req_t request, EntryName entry,
     co_await dentry_mover_.wait_for_result(attributes.id);
   }
   fuse_entry_param parameters = add_entry(entry, attributes);
-  if (attributes.id.is_directory) {
+  // A valid second dentry would answer the lookup by which DentryMover replaces it.
+  if (attributes.id.is_directory && nodes_.find_nodes_of_inode(attributes.id).size() == 1) {
     parameters.entry_timeout =
         std::chrono::duration<double>(
             entry_cache_.choose_timeout(thread_id, parameters.ino, attributes, start_time))

@@ -60,7 +60,8 @@ class NameChange : boost::noncopyable {
 void FuseAdapter::start_directory_removal(fuse_req_t request, EntryName entry) {
   const bool may_restart = !rename_guard_.is_restarted(get_thread_id(request));
   start_path_request(request, {entry.parent},
-                     remove_directory(request, entry.parent, std::string(entry.name), may_restart));
+                     move_follower_.run_local_change(remove_directory(
+                         request, entry.parent, std::string(entry.name), may_restart)));
 }
 
 void FuseAdapter::start_rename(fuse_req_t request, EntryName source, EntryName target,
@@ -75,10 +76,13 @@ void FuseAdapter::start_rename(fuse_req_t request, EntryName source, EntryName t
   anonymous_rename_guard_.record_locked_parent(source.parent);
   anonymous_rename_guard_.record_locked_parent(target.parent);
   const auto lookups = rename_guard_.get_rename_lookups(thread_id, source, target);
-  start_path_request(request, {source.parent, target.parent},
-                     rename_entry(request, source.parent, std::string(source.name), target.parent,
-                                  std::string(target.name), flags, lookups,
-                                  !rename_guard_.is_restarted(thread_id)));
+  Task<Status> handler = rename_entry(request, source.parent, std::string(source.name),
+                                      target.parent, std::string(target.name), flags, lookups,
+                                      !rename_guard_.is_restarted(thread_id));
+  if (!lookups.has_regular_files) {
+    handler = move_follower_.run_local_change(std::move(handler));
+  }
+  start_path_request(request, {source.parent, target.parent}, std::move(handler));
 }
 
 Task<Status> FuseAdapter::unlink_file(fuse_req_t request, NodeId parent, std::string name) {

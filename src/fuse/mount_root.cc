@@ -2,9 +2,13 @@
 
 #include <fcntl.h>
 #include <linux/openat2.h>
+#include <mntent.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
+
+#include <climits>
+#include <memory>
 
 namespace tandemfs {
 namespace {
@@ -29,11 +33,38 @@ FileDescriptor resolve_path(const FileDescriptor& directory, const std::filesyst
 }
 
 MountRoot::MountRoot(const std::filesystem::path& mount_point)
-    : mount_point_(mount_point), device_(get_device(open_path(mount_point))) {}
+    : mount_point_(mount_point),
+      device_(get_device(open_path(mount_point))),
+      handle_(sizeof(file_handle) + MAX_HANDLE_SZ) {
+  auto* const handle = reinterpret_cast<file_handle*>(handle_.data());
+  handle->handle_bytes = MAX_HANDLE_SZ;
+  int mount_id = 0;
+  name_to_handle_at(AT_FDCWD, mount_point.c_str(), handle, &mount_id, 0);
+}
 
 FileDescriptor MountRoot::open_root() const {
   FileDescriptor root = open_path(mount_point_);
-  return get_device(root) == device_ ? std::move(root) : FileDescriptor();
+  return get_device(root) == device_ ? std::move(root) : open_through_bind_mount();
+}
+
+FileDescriptor MountRoot::open_through_bind_mount() const {
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "re"),
+                                                    endmntent);
+  mntent entry{};
+  char buffer[4 * PATH_MAX];
+  while (table && getmntent_r(table.get(), &entry, buffer, sizeof(buffer)) != nullptr) {
+    if (std::string_view(entry.mnt_type) != "fuse.tandemfs" ||
+        get_device(open_path(entry.mnt_dir)) != device_) {
+      continue;
+    }
+    const FileDescriptor mount(open(entry.mnt_dir, O_DIRECTORY | O_CLOEXEC));
+    if (get_device(mount) == device_) {
+      Bytes handle = handle_;
+      return FileDescriptor(open_by_handle_at(
+          mount.get(), reinterpret_cast<file_handle*>(handle.data()), O_PATH | O_CLOEXEC));
+    }
+  }
+  return FileDescriptor();
 }
 
 }  // namespace tandemfs

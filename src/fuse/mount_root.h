@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "base/bytes.h"
 #include "base/file_descriptor.h"
 
 namespace tandemfs {
@@ -19,12 +20,16 @@ class MountRoot {
   // Requires a canonical `mount_point`, whose walk sends no request, and the topmost mount on it.
   explicit MountRoot(const std::filesystem::path& mount_point);
 
-  // Returns an O_PATH descriptor, which is empty if the mount point no longer leads to the mount.
+  // Returns an O_PATH descriptor, which is empty if neither the mount point nor a bind mount in the
+  // daemon's namespace leads to the filesystem.
   FileDescriptor open_root() const;
 
  private:
+  FileDescriptor open_through_bind_mount() const;
+
   std::filesystem::path mount_point_;
   dev_t device_ = 0;
+  Bytes handle_;  // A struct file_handle of the root.
 };
 
 }  // namespace tandemfs

@@ -15,7 +15,7 @@ using Method = DentryMover::Method;
 constexpr int kMaxFailureCount = 10;
 constexpr int kMaxStepCount = 256;
 constexpr Duration kRetryInterval = 1ms;
-// Two mounts that announce moves at once hold the kernel locks that each other's helpers need.
+// Two mounts that move directories at once hold the kernel locks that each other's helpers need.
 constexpr Duration kCrossedMoveTimeout = 5ms;
 constexpr Duration kReplyProcessingTime = 50ms;
 constexpr size_t kScanEntryCount = 2048;
@@ -46,10 +46,17 @@ void MoveFollower::record_forget(InodeId inode) {
   }
 }
 
+Task<Status> MoveFollower::run_local_change(Task<Status> handler) {
+  ++local_change_count_;
+  BOOST_SCOPE_EXIT_ALL(&) { --local_change_count_; };
+  co_return co_await handler;
+}
+
+// It counts as a local change also if the kernel had looked up a file.
 Task<> MoveFollower::announce_move(InodeId inode) {
   if (inode.is_directory) {
-    ++announcement_count_;
-    BOOST_SCOPE_EXIT_ALL(&) { --announcement_count_; };
+    ++local_change_count_;
+    BOOST_SCOPE_EXIT_ALL(&) { --local_change_count_; };
     co_await file_system_.get_move_watcher().announce_move(inode, follower_);
   }
 }
@@ -86,7 +93,7 @@ Task<> MoveFollower::follow_directory(InodeId directory) {
   for (const NodeId id : nodes_.find_nodes_of_inode(directory)) {
     const std::shared_ptr<Correction> correction = start_correction(id);
     while (!co_await correction->is_finished.wait(get_time() + kCrossedMoveTimeout) &&
-           announcement_count_ == 0) {
+           local_change_count_ == 0) {
     }
   }
 }

@@ -4,7 +4,7 @@
 // ".." and getcwd from them, and never asks.
 //
 // - Another mount's rename or rmdir waits until this one has followed (fs/move_watcher.h). That
-//   wait ends early if this node is fenced, or this mount is itself announcing a move.
+//   wait ends early if this node is fenced, or this mount is itself moving or removing a directory.
 // - ".." is exact even then. The kernel first checks search permission, and that GETATTR is not
 //   answered until the dentry has the right parent.
 
@@ -27,6 +27,8 @@ class MoveFollower {
   void watch_node(const KernelNode& node);
   void record_forget(InodeId inode);
 
+  // Runs the handler of a RENAME or RMDIR that may concern a directory.
+  Task<Status> run_local_change(Task<Status> handler);
   // Precedes the reply to this mount's RENAME or RMDIR of `inode`. Ignores a file.
   Task<> announce_move(InodeId inode);
 
@@ -64,7 +66,7 @@ class MoveFollower {
   NodeTable& nodes_;
   DentryMover& mover_;
   const MoveWatcher::Follower follower_;
-  size_t announcement_count_ = 0;
+  size_t local_change_count_ = 0;
   std::map<NodeId, std::shared_ptr<Correction>> corrections_;
   std::map<InodeId, TaskScope> watches_;
   TaskScope tasks_;

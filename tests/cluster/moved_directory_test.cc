@@ -109,6 +109,40 @@ TEST_F(MovedDirectoryTest, MountsMoveWithTheirDirectory) {
   });
 }
 
+TEST_F(MovedDirectoryTest, DirectoryMovesBelowABindMountThatOutlivesTheMountPoint) {
+  if (geteuid() != 0) {
+    GTEST_SKIP() << "mounting requires root";
+  }
+  const Path bound = get_directory() / "bound";
+  create_directories(bound);
+  ASSERT_EQ(mount((local / "old").c_str(), bound.c_str(), nullptr, MS_BIND, nullptr), 0);
+  EXPECT_EQ(umount2(local.c_str(), MNT_DETACH), 0);
+  {
+    const FileDescriptor inner = open_file(bound / "d/inner", O_PATH);
+    EXPECT_EQ(try_rename(remote / "old/d/inner", remote / "old/moved"), 0);
+    EXPECT_EQ(get_inode_number(inner, ".."), get_status(remote / "old").st_ino);
+  }
+  EXPECT_EQ(mount(bound.c_str(), local.c_str(), nullptr, MS_BIND, nullptr),
+            0);  // For the teardown.
+  EXPECT_EQ(umount2(bound.c_str(), MNT_DETACH), 0);
+}
+
+TEST_F(MovedDirectoryTest, WorkingDirectoryGetsItsPathAlthoughAThreadPollsTheNewName) {
+  const std::jthread poller([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      EXPECT_THAT(try_open(local / "new/d", O_PATH), testing::AnyOf(0, ENOENT));
+    }
+  });
+  run_in_directory(local / "old/d", [&] {
+    for (uint64_t round = 0; round < select_size(100, 2000); ++round) {
+      ASSERT_EQ(try_rename(remote / "old/d", remote / "new/d"), 0);
+      std::error_code error;
+      ASSERT_TRUE(wait_until([&] { return current_path(error) == local / "new/d"; })) << round;
+      ASSERT_EQ(try_rename(remote / "new/d", remote / "old/d"), 0);
+    }
+  });
+}
+
 // The directory and its parent change places, and the node learns of it only from the volume.
 TEST_F(MovedDirectoryTest, ParentIsCurrentAfterMovesWhileTheNodeWasFenced) {
   run_in_directory(local / "old/d", [&] {
