@@ -116,3 +116,6 @@ tombstones (`kConvertWithoutTombstones`) 15. `ConvertedBlockTest` has the states
 
 One wrong guess: decoding a header now checks that its floors are below its version, and a reservation read
 back a header that it had just changed, whose version was still 0. The simulator gave EIO in 16 of 100 seeds.
+
+One assumption of version 1 survived until seed 316273, about the 150,000th: adjacent units had one kind. A punched
+hole therefore merged freed data into the run of a freed extent node beside it, and that run could never be returned.

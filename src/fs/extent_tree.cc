@@ -167,7 +167,7 @@ Task<Status> edit_tree(Transaction& transaction, Inode& inode, LeafEdit edit) {
 void free_blocks(Transaction& transaction, const Extent& part) {
   std::vector<Run>& runs = transaction.ledger_changes.freed;
   if (const auto previous = std::ranges::find(runs, part.address, &Run::get_end);
-      previous != runs.end()) {
+      previous != runs.end() && previous->kind == ChunkKind::kData) {
     previous->unit_count += part.block_count;
   } else {
     transaction.free_run({part.address, part.block_count, ChunkKind::kData});

@@ -483,7 +483,7 @@ class RingJournal final : public Journal {
   // The last records that are to be received and to be durable as soon as possible.
   uint64_t receipt_target_ = 0;
   uint64_t durability_target_ = 0;
-  uint64_t commit_count_ = 0;  // Of records with ends_commit.
+  uint64_t commit_count_ = 0;   // Of records with ends_commit.
   std::deque<Record> records_;  // Those after durable_.
   uint64_t undurable_bytes_ = 0;
 

@@ -54,9 +54,10 @@ bool use_path(const Path& path, std::chrono::milliseconds duration) {
 void wait_for_entry_expiry() { std::this_thread::sleep_for(120ms); }
 
 // On return, a timeout has just begun for each component of `path`.
-void cache_path(const Path& path) {
+// On return, a timeout of about `duration`, or of 100 ms if that is less, has just begun.
+void cache_path(const Path& path, std::chrono::milliseconds duration = 20ms) {
   ASSERT_TRUE(wait_until([&] {
-    use_path(path, 20ms);
+    use_path(path, duration);
     wait_for_entry_expiry();
     return use_path(path, 0ms) && is_cached(path);
   })) << path;
@@ -182,7 +183,7 @@ TEST_F(EntryCacheTest, NextLookupNeedsTheParentsCurrentSearchPermission) {
     const Path base = create_tree({"mode/inner", "acl/inner", "moved", "private"});
     const auto expect_denial = [&](const Path& cached, const Path& denied, auto change) {
       ASSERT_EQ(try_stat_as_user(local / base / cached), 0);
-      cache_path(local / base / cached);
+      cache_path(local / base / cached, 100ms);
       change();
       EXPECT_EQ(try_stat_as_user(local / base / denied), EACCES) << denied;
     };
@@ -204,7 +205,7 @@ TEST_F(EntryCacheTest, NoMountSeesAnOldNameAfterAnotherHasSeenTheNewOne) {
   for (uint64_t round = 0; round < select_size(30, 600); ++round) {
     const Path base = create_tree({"old"});
     const Path& mount = changing_mounts[round % changing_mounts.size()];
-    cache_path(local / base / "old");
+    cache_path(local / base / "old", 5ms);
     const std::jthread walker = start_walker({local / base / "old"});
     run_in_parallel(2, [&](size_t index) {
       if (index == 0) {
@@ -269,7 +270,7 @@ TEST_F(EntryCacheTest, TimeoutThatStartsLateDoesNotOutlastARename) {
   CPU_SET(sched_getcpu(), &one_cpu);
   for (uint64_t round = 0; round < select_size(8, 100); ++round) {
     const Path base = create_tree({"old"});
-    cache_path(local / base / "old");
+    cache_path(local / base / "old", 50ms);
     const FileDescriptor parent = open_file(local / base, O_PATH);
     wait_for_entry_expiry();
     pause_process("node-0");
@@ -300,7 +301,7 @@ TEST_F(EntryCacheTest, PausedNodeFollowsNoEntryPastItsLease) {
   const Path base = create_tree({"old/inner"});
   write_file(local / base / "old/file", "");
   const FileDescriptor inner = open_file(local / base / "old/inner", O_DIRECTORY);
-  cache_path(local / base / "old/inner");
+  cache_path(local / base / "old/inner", 100ms);
   pause_process("node-0");
   const auto start_call = [](auto call) { return std::async(std::launch::async, call); };
   // The node cannot tell these walks from walks after its lease, with jiffies that were late.
@@ -320,12 +321,14 @@ TEST_F(EntryCacheTest, PausedNodeFollowsNoEntryPastItsLease) {
   ASSERT_EQ(try_rename(remote / base / "old", remote / base / "new"), 0);
   EXPECT_FALSE(is_cached(old_path));
   auto later_result = start_call([&] { return try_open(old_path, O_PATH); });
+  auto later_stat_result = start_call([&] { return try_stat(old_path / "inner"); });
   signal_process("node-0", SIGCONT);
   EXPECT_EQ(file_result.get(), ENOENT);
   EXPECT_EQ(creation_result.get(), ENOENT);
   EXPECT_EQ(mkdir_result.get(), ENOENT);
   EXPECT_EQ(directory_result.get(), ENOENT);
   EXPECT_EQ(later_result.get(), ENOENT);
+  EXPECT_EQ(later_stat_result.get(), ENOENT);
   EXPECT_GT(descriptor_result.get(), 0);
   EXPECT_EQ(relative_result.get(), 0);
   EXPECT_GT(query_counter("node-0", "fuse.restarted_stale_walks"), 0);
@@ -376,13 +379,13 @@ TEST_F(EntryCacheTest, CachedDirectoryMovesIntoAFormerDescendant) {
     EXPECT_EQ(std::async(std::launch::async, move_outer).get(), EINVAL);
     ASSERT_EQ(try_rename(remote / base / "outer/inner", remote / base / "inner"), 0);
     if (variant == kIoUring) {
-      cache_path(outer);
+      cache_path(outer, 100ms);
       EXPECT_EQ(run_with_io_uring([&](io_uring_sqe* entry) {
                   io_uring_prep_mkdirat(entry, inner.get(), "made", 0755);
                 }),
                 0);
     }
-    cache_path(outer);
+    cache_path(outer, 100ms);
     // With kReverseExchange, this thread's latest lookup looks like that of a source.
     if (variant == kReverseExchange) {
       wait_for_entry_expiry();

@@ -154,16 +154,17 @@ TEST_F(PageCacheTest, WritesThroughTheHoldersKernelInodeSurviveItsStores) {
 // A fill that waits for the write keeps asking for the page lock that the write needs.
 TEST_F(PageCacheTest, WriteThatLosesThePageLockFinishesDespiteTheFillsThatItDelays) {
   ModelKernel& kernel = create_kernel(0);
-  const auto access_continuously = [&]() -> Task<> {
+  // It outlives this function, and so captures nothing.
+  const auto access_continuously = [](ModelKernel& user) -> Task<> {
     while (true) {
-      co_await kernel.access_page(/*is_store=*/!kernel.has_page() && generate_random() % 2 == 0);
+      co_await user.access_page(/*is_store=*/!user.has_page() && generate_random() % 2 == 0);
       co_await sleep_for(Duration(generate_random() % 400'000));
     }
   };
   const auto write_remotely = [&]() -> Task<> {
     EXPECT_TRUE(co_await get_node(1).write(caller, inode, 0, as_byte_span("r")));
   };
-  cluster.spawn_client(0, access_continuously());
+  cluster.spawn_client(0, access_continuously(kernel));
   for (int round = 0; round < 100; ++round) {
     cluster.spawn_client(1, write_remotely());
     simulator.run_for(round * 50us);
