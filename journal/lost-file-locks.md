@@ -33,7 +33,7 @@ a torn record too.
 | Seeds that failed | Cause | Fix |
 | --- | --- | --- |
 | At least 4 of 8 | After a second restart during a join, the node used its connection to the earlier boot, and abandoned the new admission at once | It connects again if the boot id differs |
-| 4 of 600 | With all lock servers down for over 9/8 of a lease, every node abandons its admission | A node that abandons with file locks also becomes rejoining, for one lease |
+| 4 of 600 | With all lock servers down for over 9/8 of a lease, every node abandons its admission | A node that abandons with file locks also becomes rejoining, for half a lease. A whole one stalled the waiters for 3.8 s when it was cut off from the array |
 
 All 600 seeds then passed. The real test hung instead: the child that was to start the block server closed
 its inherited descriptor of the locked file, and that close waited for a session. A script under `flock 9`

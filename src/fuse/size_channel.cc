@@ -46,9 +46,10 @@ void SizeChannel::attach_to_mount(fuse_session* session, const MountRoot& root) 
   root_ = root;
 }
 
-Task<Result<uint64_t>> SizeChannel::call_with_path(NodeId node, char name_prefix, Instant deadline,
+Task<Result<uint64_t>> SizeChannel::call_with_path(NodeId node, Instant deadline,
                                                    PathFunction function) {
-  const std::string name = fmt::format("{}{}", name_prefix, node);
+  // The thread of a cancelled call may still look its name up, so no name is used twice.
+  const std::string name = std::to_string(++entry_count_);
   entries_[name] = node;
   BOOST_SCOPE_EXIT_ALL(&) { entries_.erase(name); };
   auto call = [function = std::move(function), root = root_, path = directory_name_ + '/' + name] {
@@ -74,7 +75,7 @@ Task<bool> SizeChannel::request_attributes(NodeId node) {
     return 0;
   };
   while (true) {
-    const Result<uint64_t> result = co_await call_with_path(node, 's', Instant::max(), set_time);
+    const Result<uint64_t> result = co_await call_with_path(node, Instant::max(), set_time);
     if (result || result.error().code != kInodeMissing) {
       if (!result && !std::exchange(has_logged_failure_, true)) {
         spdlog::warn("cannot update the kernel's file sizes through the mount point: {}",
@@ -87,14 +88,13 @@ Task<bool> SizeChannel::request_attributes(NodeId node) {
 }
 
 Task<Result<uint64_t>> SizeChannel::read_kernel_size(NodeId node, Instant deadline) {
-  return call_with_path(
-      node, 'r', deadline, [](int directory, const char* path) -> Result<uint64_t> {
-        struct statx status{};
-        if (statx(directory, path, AT_STATX_DONT_SYNC, STATX_SIZE, &status) != 0) {
-          return make_error(errno);
-        }
-        return status.stx_size;
-      });
+  return call_with_path(node, deadline, [](int directory, const char* path) -> Result<uint64_t> {
+    struct statx status{};
+    if (statx(directory, path, AT_STATX_DONT_SYNC, STATX_SIZE, &status) != 0) {
+      return make_error(errno);
+    }
+    return status.stx_size;
+  });
 }
 
 bool SizeChannel::answer_lookup(fuse_req_t request, NodeId parent, std::string_view name) {

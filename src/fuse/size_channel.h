@@ -26,8 +26,7 @@ class SizeChannel {
 
   void attach_to_mount(fuse_session* session, const MountRoot& root);
 
-  // These two require that `node` is open until they end, and that no call of the same
-  // function is in progress for it.
+  // These two require that `node` is open until they end.
   // Causes the SETATTR, and returns whether the kernel has applied its reply.
   Task<bool> request_attributes(NodeId node);
   Task<Result<uint64_t>> read_kernel_size(NodeId node, Instant deadline);
@@ -44,8 +43,7 @@ class SizeChannel {
   using PathFunction = std::function<Result<uint64_t>(int directory, const char* path)>;
 
   // Fails with ETIMEDOUT at `deadline`.
-  Task<Result<uint64_t>> call_with_path(NodeId node, char name_prefix, Instant deadline,
-                                        PathFunction function);
+  Task<Result<uint64_t>> call_with_path(NodeId node, Instant deadline, PathFunction function);
   void reply_with_file(fuse_req_t request, std::string_view name);
 
   FileSystem& file_system_;
@@ -55,6 +53,7 @@ class SizeChannel {
   fuse_session* session_ = nullptr;
   MountRoot root_;
   std::map<std::string, NodeId, std::less<>> entries_;
+  uint64_t entry_count_ = 0;
   bool has_logged_failure_ = false;
 };
 

@@ -329,7 +329,8 @@ Task<> NodeManager::recover_node(uint32_t node_id, std::string reason) {
   Slot& slot = slots_[node_id];
   slot.reclaim_pause_end = get_listening_time() + context_.timing.max_reclaim_pause;
   if (slot.has_abandoned_with_file_locks) {
-    slot.final_rejoin_deadline = get_listening_time() + context_.timing.lease;
+    // Its waiters have already stalled for most of a lease if it is cut off from the array.
+    slot.final_rejoin_deadline = get_listening_time() + context_.timing.peer_timeout;
     draft_.view.nodes[node_id].state = NodeState::kRejoining;
     co_await publisher_.commit_draft();
   } else {
