@@ -58,6 +58,9 @@ void Socket::Watcher::handle_events(uint32_t events) {
 Socket::Socket(Poller& poller, FileDescriptor descriptor, std::function<void()> flush_owner)
     : poller_(poller), descriptor_(std::move(descriptor)), flush_owner_(std::move(flush_owner)) {
   set_socket_option(descriptor_.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  // Exponential backoff would turn a packet loss of 1.5 s, which fences nobody, into a stall of 3
+  // s.
+  set_socket_option(descriptor_.get(), IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
   set_socket_option(descriptor_.get(), SOL_SOCKET, SO_KEEPALIVE, 1);
   set_socket_option(descriptor_.get(), IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   set_socket_option(descriptor_.get(), IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
