@@ -167,6 +167,13 @@ class Search {
   // Does so at `failure` alone.
   void prefer_rollback_at(const NodeFailure& failure) { lossy_failure_ = &failure; }
 
+  // Tries first that each interrupted operation had no effect.
+  void prefer_skips() {
+    for (HistoryEvent& event : events_) {
+      event.prefers_skip = true;
+    }
+  }
+
   // Visits only one order of the volatile changes that lead to a state, and so may miss the valid
   // one.
   void ignore_order() { ignores_order_ = true; }
@@ -420,7 +427,10 @@ Status search_for_order(const std::function<Search()>& make_search, const FaultL
       return {};
     }
   }
-  return make_search().run(kMaxStateCount);
+  // So is an interrupted operation whose absence shows that late.
+  Search search = make_search();
+  search.prefer_skips();
+  return search.run(kMaxAttemptStateCount) ? Status() : make_search().run(kMaxStateCount);
 }
 
 }  // namespace
