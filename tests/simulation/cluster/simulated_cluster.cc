@@ -258,10 +258,17 @@ void SimulatedCluster::handle_fatal_error(SimulatedProcess& process, uint32_t no
 bool SimulatedCluster::may_lose_records(uint32_t node_id) const {
   const std::vector<Duration>& times = disk_.get_power_loss_times();
   const auto power_loss_time = std::ranges::lower_bound(times, nodes_[node_id].admission_time);
-  return nodes_[node_id].admission && power_loss_time != times.end() &&
+  Duration loss_time = power_loss_time == times.end() ? Duration::max() : *power_loss_time;
+  // A kill cancels writes in progress, which a later write's reply may already have confirmed.
+  for (const Impairment& impairment : fault_log_.impairments) {
+    if (impairment.is_block_server_restart && impairment.start >= nodes_[node_id].admission_time) {
+      loss_time = std::min(loss_time, impairment.start);
+    }
+  }
+  return nodes_[node_id].admission && loss_time != Duration::max() &&
          std::ranges::any_of(fault_log_.impairments, [&](const Impairment& impairment) {
            return !impairment.is_block_server_restart &&
-                  impairment.affects(node_id, *power_loss_time, simulator_.get_elapsed_time());
+                  impairment.affects(node_id, loss_time, simulator_.get_elapsed_time());
          });
 }
 
