@@ -13,9 +13,10 @@ namespace {
 Counter recv_count("net.recv_calls");
 Counter send_count("net.send_calls");
 
-// Leases detect failures. Keepalive only frees the connections of peers that lost power.
+// Unbounded backoff turns a packet loss of 1.5 s, which fences nobody, into a stall of 3 s.
 constexpr int kTcpMaxRtoOption = 44;       // TCP_RTO_MAX_MS, of Linux 6.15.
 constexpr int kMaxRtoMilliseconds = 1000;  // The least that it accepts.
+// Leases detect failures. Keepalive only frees the connections of peers that lost power.
 constexpr int kKeepaliveIdleSeconds = 60;
 constexpr int kKeepaliveIntervalSeconds = 10;
 
@@ -60,8 +61,6 @@ void Socket::Watcher::handle_events(uint32_t events) {
 Socket::Socket(Poller& poller, FileDescriptor descriptor, std::function<void()> flush_owner)
     : poller_(poller), descriptor_(std::move(descriptor)), flush_owner_(std::move(flush_owner)) {
   set_socket_option(descriptor_.get(), IPPROTO_TCP, TCP_NODELAY, 1);
-  // Exponential backoff would turn a packet loss of 1.5 s, which fences nobody, into a stall of 3
-  // s.
   set_socket_option(descriptor_.get(), IPPROTO_TCP, kTcpMaxRtoOption, kMaxRtoMilliseconds);
   set_socket_option(descriptor_.get(), SOL_SOCKET, SO_KEEPALIVE, 1);
   set_socket_option(descriptor_.get(), IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
