@@ -206,3 +206,43 @@ flags. The rule `space` counts inodes, and leaves blocks to fsck.
 
 One change of behavior followed c3941dc: 48ff9ce, by which an overwrite splits no sibling buckets. It had no second reader. The
 four history tests, 2,000 seeds and 100 contended seeds pass on it.
+
+## Returned means done
+
+A fourth reviewer, who wrote no product code, checked the promises above and the new one that a returned call stays
+done. Five commits, from 4bffec1 on, got 315,000 seeds and 5,930 faults on one machine, and three runs on separate machines.
+
+| Found by | Bug | Fix |
+| --- | --- | --- |
+| Rule `stall`, up to 7.2 s | Racing directory moves deadlocked until timeouts of 1 s expired, also without a fault. No test of the suite passed `--max-stall`. | 63005b3 |
+| Rule `linearizable (size)` | During a truncation, Linux 7.3 replaces a larger size in a GETATTR reply with its own, so `stat` missed another node's change. A directed load gave 37 stale sizes in 3,757, and none after the fix. | ad8bc0d |
+| Rule `errno` | `pread` got the EIO of another thread's lost stores to a mapping. | 6626822 |
+| Seed 208641 | A resumed node confirmed a `close` whose writes were lost, just before its fatal error. | 6626822 |
+| Seeds 316273 and 354681 | Hole punching merged freed data into the run of an adjacent extent node, which corrupted the free queue. | 94796a9 |
+| A warning in the nodes' logs | Updates of the kernel's file size failed with EPERM, and later with ENOENT. The causes were only read from the code; neither recurred. | ad8bc0d, c478709 |
+| Rule `stall`, up to 3.8 s | A node that was cut off from the array kept its file locks for a lease after its timeout. | c478709 |
+| Rule `stall`, up to 3.3 s | A packet loss of 1.8 s fenced nobody, and TCP's backoff prolonged it. Linear timeouts for thin streams did not help. | 2082aaf, from Linux 6.15 |
+
+Four more seeds were errors of the simulator's checker. The reviewer wrote these changes.
+
+| Seeds | Change | As strict as before? |
+| --- | --- | --- |
+| 222654, 233714 | An interrupted write may end at a block boundary on a full volume | Weaker only there, where a write that returns may be short too. |
+| 441963 | One more attempt of the search first skips every interrupted operation | Yes. The model and the limits are unchanged. |
+| 507095 | A kill of the block server, like a power loss, excuses the fatal error of an absent node | Weaker, and what `docs/guarantees.md` promises. |
+
+### On the final code
+
+On 6ebb8a9, whose product code is that of 2082aaf, with Linux 7.3. No run found a violation, and the seven seeds above pass.
+
+| Run | Faults | Logged steps | Longest isolated stall: node; lock server |
+| --- | --- | --- | --- |
+| Simulator from seed 600001: 40,000 seeds, 1,000 contended, 24 with 256 nodes | | | |
+| `tandemfs-history run`, twelve runs, with the seeds 1011, 1014, 1110 and 2017, which had failed | 1,300 | 20.3 million | 2.82 s; 1.60 s |
+| Ten machines with three volumes, `--clock-error 0.003 --max-stall 3` | 61, of which 28 are power losses at the array | 4.8 million | 2.51 s; 1.27 s |
+
+After the last power loss, 2,990 messages of mail sizes were whole and fsck was clean. The virtual machines keep
+direct writes in a power loss, so they cannot reveal a missing sync after one. Two of the volumes, one for each
+`durability_mode`, therefore had a block server that was refused `O_DIRECT`.
+
+Each of the earlier five commits failed one to three new seeds in 30,000 to 100,000, so rarer failures may remain.
