@@ -36,7 +36,8 @@ the first node. A store covers growth then, and the update follows.
 
 The history checker later found a stale `stat` of a file that was not open, twice in 650 faults. While a
 local truncation is in progress, Linux 7.3 replaces a larger size in a GETATTR reply with its own. So a store
-precedes such a reply for closed files too. It also found that the control directory can get a GETATTR whatever
+precedes such a reply for closed files too. The first fix omitted it once the SETATTR had been answered, although the
+kernel applies that reply later; its test then failed under load. It also found that the control directory can get a GETATTR whatever
 its timeout. The node had refused that, which ended all size updates of about 1 mount in 100.
 
 ## Which writes are appends

@@ -64,7 +64,9 @@ Task<Result<Attributes>> KernelSizes::set_attributes(const Credentials& caller, 
   if (KernelSize* kernel_size = find_size(node)) {
     kernel_size->end_attribute_change(attributes ? std::optional(attributes->size) : std::nullopt);
   } else if (attributes) {
-    nodes_.get_node(node).kernel_size = {attributes->size, attributes->size};
+    // Until the caller has processed the reply, a stat can still find the kernel's old size.
+    SizeBounds& bounds = nodes_.get_node(node).kernel_size;
+    bounds = {std::min(bounds.min, attributes->size), attributes->size};
   }
   co_return attributes;
 }
