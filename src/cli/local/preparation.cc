@@ -21,6 +21,13 @@ constexpr uint16_t kFirstPort = 12000;
 constexpr uint16_t kPortCount = 20000;
 constexpr int kMaxPortAttemptCount = 100;
 
+// A port is free from its selection until its server starts, and while that server is dead. Another
+// cluster could select it then, so each has its own address in 127.0.0.0/8.
+std::string generate_loopback_host(EventLoop& loop) {
+  const auto generate_octet = [&] { return 1 + loop.generate_random() % 254; };
+  return fmt::format("127.{}.{}.{}", generate_octet(), generate_octet(), generate_octet());
+}
+
 // Keeps each address that can be listened on, and replaces the others with free loopback ports.
 Status assign_free_ports(ClusterConfig& config) {
   EventLoop loop(generate_cluster_key());
@@ -28,13 +35,13 @@ Status assign_free_ports(ClusterConfig& config) {
   for (Endpoint& endpoint : config.lock_servers) {
     endpoints.push_back(&endpoint);
   }
+  const std::string host = generate_loopback_host(loop);
   std::vector<std::unique_ptr<Listener>> reservations;
   for (Endpoint* endpoint : endpoints) {
     Result<std::unique_ptr<Listener>> listener =
         endpoint->port == 0 ? make_error(EINVAL) : loop.listen(*endpoint);
     for (int attempt = 0; !listener && attempt < kMaxPortAttemptCount; ++attempt) {
-      *endpoint = {"127.0.0.1",
-                   static_cast<uint16_t>(kFirstPort + loop.generate_random() % kPortCount)};
+      *endpoint = {host, static_cast<uint16_t>(kFirstPort + loop.generate_random() % kPortCount)};
       listener = loop.listen(*endpoint);
     }
     reservations.push_back(TRY(std::move(listener)));
