@@ -1,0 +1,2 @@
+pkg_check_modules(liburing REQUIRED IMPORTED_TARGET liburing)
+add_test_program(known_bugs tandemfs_cluster_fixture PkgConfig::liburing)
