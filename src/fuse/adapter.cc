@@ -29,10 +29,9 @@ Task<> reply_on_failure(PendingRequest pending, Task<Status> handler) {
   }
 }
 
-Status reply_with_attributes(fuse_req_t request, const Attributes& attributes,
-                             Duration timeout = {}) {
+Status reply_with_attributes(fuse_req_t request, const Attributes& attributes) {
   const struct stat converted = convert_to_stat(attributes);
-  fuse_reply_attr(request, &converted, std::chrono::duration<double>(timeout).count());
+  fuse_reply_attr(request, &converted, kNoCaching);
   return {};
 }
 
@@ -44,23 +43,19 @@ FuseAdapter::FuseAdapter(FileSystem& file_system, Notifier& notifier, size_t max
       invalidator_(nodes_, notifier, mount_root_, max_node_count),
       kernel_pages_(file_system, nodes_, notifier),
       kernel_sizes_(file_system, nodes_, notifier),
-      stale_walk_guard_(file_system, nodes_),
-      entry_cache_(file_system.get_entry_locks(), nodes_, notifier),
+      acl_invalidator_(file_system),
       directory_attributes_(file_system),
-      rename_guard_(file_system, nodes_, entry_cache_),
+      rename_guard_(file_system, nodes_),
       anonymous_rename_guard_(file_system, nodes_, notifier, requests_),
       rename_channel_(file_system, nodes_),
       dentry_mover_(nodes_, mount_root_),
-      move_follower_(file_system, nodes_, dentry_mover_) {
-  entry_cache_.on_lock_lost =
-      std::bind_front(&StaleWalkGuard::record_lost_entry, &stale_walk_guard_);
-}
+      move_follower_(file_system, nodes_, dentry_mover_) {}
 
 void FuseAdapter::attach_to_mount(fuse_session* session, const MountRoot& root) {
   mount_root_ = root;
   kernel_pages_.attach_to_session(session);
   kernel_sizes_.get_channel().attach_to_mount(session, root);
-  directory_attributes_.enable_caching(session);
+  acl_invalidator_.attach_to_session(session);
 }
 
 void FuseAdapter::use_kernel_features(const fuse_init_in& init) {
@@ -70,9 +65,6 @@ void FuseAdapter::use_kernel_features(const fuse_init_in& init) {
   if (init.minor >= kPruneMinorVersion) {
     invalidator_.enable_pruning();
   }
-  if ((init.flags2 & kInitFlag2ExpireOnly) != 0) {
-    entry_cache_.enable_caching();
-  }
 }
 
 void FuseAdapter::start_request(fuse_req_t request, Task<Status> handler) {
@@ -80,13 +72,7 @@ void FuseAdapter::start_request(fuse_req_t request, Task<Status> handler) {
   requests_.spawn(reply_on_failure(PendingRequest(request), std::move(handler)));
 }
 
-void FuseAdapter::start_path_request(fuse_req_t request, std::array<NodeId, 2> nodes,
-                                     Task<Status> handler) {
-  start_request(request, guard_path_request(get_thread_id(request), nodes, std::move(handler)));
-}
-
 void FuseAdapter::start_attribute_request(fuse_req_t request, NodeId node, Task<Status> handler) {
-  handler = guard_path_request(get_thread_id(request), {node}, std::move(handler));
   if (get_inode(node).is_directory) {
     requests_.spawn(reply_on_failure(PendingRequest(request), std::move(handler)));
   } else {
@@ -94,32 +80,7 @@ void FuseAdapter::start_attribute_request(fuse_req_t request, NodeId node, Task<
   }
 }
 
-Task<Status> FuseAdapter::guard_path_request(pid_t thread_id, std::array<NodeId, 2> nodes,
-                                             Task<Status> handler) {
-  entry_cache_.confirm_reply(thread_id);
-  if (stale_walk_guard_.is_active() && !rename_guard_.is_restarted(thread_id) &&
-      !dentry_mover_.is_helper(thread_id)) {
-    return restart_after_stale_walk(thread_id, nodes, std::move(handler));
-  }
-  return handler;
-}
-
-// The request for a file follows its LOOKUP, which has been checked.
-Task<Status> FuseAdapter::restart_after_stale_walk(pid_t thread_id, std::array<NodeId, 2> nodes,
-                                                   Task<Status> handler) {
-  for (const NodeId id : nodes) {
-    const KernelNode* const node = nodes_.find_node(id);
-    if (node != nullptr && node->inode.is_directory &&
-        co_await stale_walk_guard_.must_restart(thread_id, id, /*is_lookup=*/false)) {
-      rename_guard_.record_restart(thread_id, nodes.back());
-      co_return make_error(ESTALE);
-    }
-  }
-  co_return co_await handler;
-}
-
 void FuseAdapter::start_lookup(fuse_req_t request, NodeId parent, std::string name) {
-  entry_cache_.confirm_reply(get_thread_id(request));
   requests_.spawn(serve_lookup(PendingRequest(request), parent, std::move(name)));
 }
 
@@ -140,19 +101,13 @@ Task<Status> FuseAdapter::look_up_entry(fuse_req_t request, const Credentials& c
     co_return co_await look_up_for_mover(request, entry);
   }
   CO_TRY(rename_guard_.begin_lookup(thread_id, entry));
-  if (stale_walk_guard_.is_active() && !rename_guard_.is_restarted(thread_id) &&
-      co_await stale_walk_guard_.must_restart(thread_id, entry.parent, /*is_lookup=*/true)) {
-    rename_guard_.record_restart(thread_id, entry.parent);
-    co_return rename_guard_.restart_lookup(thread_id);
-  }
-  const Instant start_time = get_time();
   const Result<Attributes> attributes =
       co_await file_system_.lookup(caller, get_inode(entry.parent), entry.name);
   if (!attributes) {
     CO_TRY(co_await rename_guard_.check_lookup(thread_id, std::nullopt));
     co_return tl::unexpected(attributes.error());
   }
-  const Status status = co_await reply_to_lookup(request, entry, *attributes, start_time);
+  const Status status = co_await reply_to_lookup(request, entry, *attributes);
   if (!status) {
     file_system_.drop_references(attributes->id, 1);
   }
@@ -160,7 +115,7 @@ Task<Status> FuseAdapter::look_up_entry(fuse_req_t request, const Credentials& c
 }
 
 Task<Status> FuseAdapter::reply_to_lookup(fuse_req_t request, EntryName entry,
-                                          const Attributes& attributes, Instant start_time) {
+                                          const Attributes& attributes) {
   const pid_t thread_id = get_thread_id(request);
   CO_TRY(co_await rename_guard_.check_lookup(thread_id, attributes.id));
   const bool is_anonymous = rename_guard_.is_anonymous(thread_id);
@@ -170,14 +125,7 @@ Task<Status> FuseAdapter::reply_to_lookup(fuse_req_t request, EntryName entry,
   if (attributes.id.is_directory) {
     co_await dentry_mover_.wait_for_result(attributes.id);
   }
-  fuse_entry_param parameters = add_entry(entry, attributes);
-  // A valid second dentry would answer the lookup by which DentryMover replaces it.
-  if (attributes.id.is_directory && nodes_.find_nodes_of_inode(attributes.id).size() == 1) {
-    parameters.entry_timeout =
-        std::chrono::duration<double>(
-            entry_cache_.choose_timeout(thread_id, parameters.ino, attributes, start_time))
-            .count();
-  }
+  const fuse_entry_param parameters = add_entry(entry, attributes);
   nodes_.get_node(parameters.ino).uncovered_thread_id = 0;
   reply_with_entry(request, parameters);
   rename_guard_.record_reply(thread_id, parameters.ino, attributes);
@@ -214,11 +162,11 @@ void FuseAdapter::forget_lookups(NodeId node, uint64_t count) {
     const InodeId inode = get_inode(node);
     if (nodes_.get_node(node).lookup_count == count) {
       anonymous_rename_guard_.record_removal(nodes_.get_node(node));
+      acl_invalidator_.record_removal(node);
     }
     nodes_.forget_lookups(node, count);
     move_follower_.record_forget(inode);
     file_system_.drop_references(inode, count);
-    entry_cache_.record_forget(node);
   }
 }
 
@@ -227,13 +175,12 @@ Task<Status> FuseAdapter::get_attributes(fuse_req_t request, NodeId node) {
     thread_id = get_thread_id(request);
   }
   if (get_inode(node).is_directory) {
-    const auto reply = CO_TRY(co_await directory_attributes_.prepare_reply(get_thread_id(request),
-                                                                           nodes_.get_node(node)));
-    if (move_follower_.has_current_parent(nodes_.get_node(node), reply.attributes)) {
-      co_return reply_with_attributes(request, reply.attributes, reply.timeout);
+    const Attributes attributes = CO_TRY(
+        co_await directory_attributes_.get_attributes(get_thread_id(request), get_inode(node)));
+    if (!move_follower_.has_current_parent(nodes_.get_node(node), attributes)) {
+      CO_TRY(co_await wait_for_current_parent(get_thread_id(request), node));
     }
-    CO_TRY(co_await wait_for_current_parent(get_thread_id(request), node));
-    co_return reply_with_attributes(request, reply.attributes);
+    co_return reply_with_attributes(request, attributes);
   }
   const Attributes attributes = CO_TRY(co_await file_system_.get_attributes(get_inode(node)));
   co_await kernel_sizes_.prepare_attribute_reply(node, attributes.size);

@@ -2,26 +2,25 @@
 
 // Serves FUSE requests from a FileSystem, each as a coroutine on the event loop.
 //
-// Only directories are cached (entry_cache.h, directory_attributes.h), and every open uses direct
-// I/O. Permissions are checked twice (credentials.h). Interrupts are ignored, because an
-// operation that may have committed cannot answer EINTR.
+// Every entry and every attribute reply has timeout 0, and every open uses direct I/O. Permissions
+// are checked twice (credentials.h). Interrupts are ignored, because an operation that may have
+// committed cannot answer EINTR.
 
 #include <fuse_lowlevel.h>
 #include <linux/fuse.h>
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "fuse/acl_invalidator.h"
 #include "fuse/anonymous_rename_guard.h"
 #include "fuse/cache_invalidator.h"
 #include "fuse/directory_attributes.h"
 #include "fuse/directory_handle.h"
-#include "fuse/entry_cache.h"
 #include "fuse/kernel_pages.h"
 #include "fuse/kernel_sizes.h"
 #include "fuse/move_follower.h"
 #include "fuse/rename_channel.h"
 #include "fuse/rename_guard.h"
-#include "fuse/stale_walk_guard.h"
 
 namespace tandemfs {
 
@@ -44,14 +43,13 @@ class FuseAdapter {
   InodeId get_inode(NodeId node) const { return nodes_.get_node(node).inode; }
   RenameChannel& get_rename_channel() { return rename_channel_; }
   CacheInvalidator& get_cache_invalidator() { return invalidator_; }
+  AclInvalidator& get_acl_invalidator() { return acl_invalidator_; }
   KernelPages& get_kernel_pages() { return kernel_pages_; }
   KernelSizes& get_kernel_sizes() { return kernel_sizes_; }
 
   // Runs `handler`, and replies with its error if it fails.
   void start_request(fuse_req_t request, Task<Status> handler);
-  // For a request that can be the first after a path walk to `nodes`.
-  void start_path_request(fuse_req_t request, std::array<NodeId, 2> nodes, Task<Status> handler);
-  // For such a request that can also be part of a permission check, in the middle of a walk.
+  // For a request that can be part of a permission check, in the middle of a path walk.
   void start_attribute_request(fuse_req_t request, NodeId node, Task<Status> handler);
   void start_lookup(fuse_req_t request, NodeId parent, std::string name);
   void start_directory_removal(fuse_req_t request, EntryName entry);
@@ -78,26 +76,18 @@ class FuseAdapter {
   void release_directory(NodeId node, uint64_t handle);
 
  private:
-  Task<Status> guard_path_request(pid_t thread_id, std::array<NodeId, 2> nodes,
-                                  Task<Status> handler);
-  Task<Status> restart_after_stale_walk(pid_t thread_id, std::array<NodeId, 2> nodes,
-                                        Task<Status> handler);
-  Task<Status> uncache_entries(pid_t thread_id, std::span<const EntryName> entries,
-                               bool may_restart);
-  Task<Status> remove_directory(fuse_req_t request, NodeId parent, std::string name,
-                                bool may_restart);
+  Task<Status> remove_directory(fuse_req_t request, NodeId parent, std::string name);
   Status finish_removal(fuse_req_t request, EntryName entry, Status status);
   Task<Status> rename_entry(fuse_req_t request, NodeId source_parent, std::string source_name,
                             NodeId target_parent, std::string target_name, unsigned flags,
-                            RenameGuard::RenameLookups lookups, bool may_restart);
+                            RenameGuard::RenameLookups lookups);
   Task<Result<RenameResult>> rename_on_volume(fuse_req_t request, EntryName source,
                                               EntryName target, RenameMode mode);
   Task<> serve_lookup(PendingRequest pending, NodeId parent, std::string name);
   // These two reply if and only if they succeed, and the second then takes over the reference that
   // came with `attributes`.
   Task<Status> look_up_entry(fuse_req_t request, const Credentials& caller, EntryName entry);
-  Task<Status> reply_to_lookup(fuse_req_t request, EntryName entry, const Attributes& attributes,
-                               Instant start_time);
+  Task<Status> reply_to_lookup(fuse_req_t request, EntryName entry, const Attributes& attributes);
   Task<Status> look_up_for_mover(fuse_req_t request, EntryName entry);
   Task<> close_on_deadlock(TaskScope& scope, Duration delay);
   // Fails with ESTALE if the thread might otherwise follow an outdated "..".
@@ -112,8 +102,7 @@ class FuseAdapter {
   CacheInvalidator invalidator_;
   KernelPages kernel_pages_;
   KernelSizes kernel_sizes_;
-  StaleWalkGuard stale_walk_guard_;
-  EntryCache entry_cache_;
+  AclInvalidator acl_invalidator_;
   DirectoryAttributes directory_attributes_;
   RenameGuard rename_guard_;
   AnonymousRenameGuard anonymous_rename_guard_;

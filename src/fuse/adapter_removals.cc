@@ -2,15 +2,12 @@
 
 #include <cstdio>
 
-#include "base/counter.h"
 #include "fuse/adapter.h"
 #include "fuse/conversions.h"
 #include "fuse/request.h"
 
 namespace tandemfs {
 namespace {
-
-Counter restarted_change_count("fuse.restarted_changes_of_cached_entries");
 
 Result<RenameMode> convert_to_rename_mode(unsigned flags) {
   switch (flags) {
@@ -58,10 +55,8 @@ class NameChange : boost::noncopyable {
 }  // namespace
 
 void FuseAdapter::start_directory_removal(fuse_req_t request, EntryName entry) {
-  const bool may_restart = !rename_guard_.is_restarted(get_thread_id(request));
-  start_path_request(request, {entry.parent},
-                     move_follower_.run_local_change(remove_directory(
-                         request, entry.parent, std::string(entry.name), may_restart)));
+  start_request(request, move_follower_.run_local_change(
+                             remove_directory(request, entry.parent, std::string(entry.name))));
 }
 
 void FuseAdapter::start_rename(fuse_req_t request, EntryName source, EntryName target,
@@ -77,12 +72,11 @@ void FuseAdapter::start_rename(fuse_req_t request, EntryName source, EntryName t
   anonymous_rename_guard_.record_locked_parent(target.parent);
   const auto lookups = rename_guard_.get_rename_lookups(thread_id, source, target);
   Task<Status> handler = rename_entry(request, source.parent, std::string(source.name),
-                                      target.parent, std::string(target.name), flags, lookups,
-                                      !rename_guard_.is_restarted(thread_id));
+                                      target.parent, std::string(target.name), flags, lookups);
   if (!lookups.has_regular_files) {
     handler = move_follower_.run_local_change(std::move(handler));
   }
-  start_path_request(request, {source.parent, target.parent}, std::move(handler));
+  start_request(request, std::move(handler));
 }
 
 Task<Status> FuseAdapter::unlink_file(fuse_req_t request, NodeId parent, std::string name) {
@@ -92,12 +86,10 @@ Task<Status> FuseAdapter::unlink_file(fuse_req_t request, NodeId parent, std::st
                            co_await file_system_.unlink(caller, get_inode(parent), name));
 }
 
-Task<Status> FuseAdapter::remove_directory(fuse_req_t request, NodeId parent, std::string name,
-                                           bool may_restart) {
+Task<Status> FuseAdapter::remove_directory(fuse_req_t request, NodeId parent, std::string name) {
   const EntryName entry{parent, name};
   const NameChange change(nodes_, entry);
   anonymous_rename_guard_.record_locked_parent(parent);
-  CO_TRY(co_await uncache_entries(get_thread_id(request), {&entry, 1}, may_restart));
   const Credentials caller = get_credentials(request);
   const InodeId directory = nodes_.find_inode(entry);
   const Status status = co_await file_system_.remove_directory(caller, get_inode(parent), name);
@@ -116,29 +108,6 @@ Status FuseAdapter::finish_removal(fuse_req_t request, EntryName entry, Status s
     record_missing_entry(nodes_, entry);
   }
   return status;
-}
-
-// Other threads follow a cached entry until the kernel has processed the reply to its removal or
-// rename, and the caller's i_rwsem blocks an invalidation. Instead of waiting for the timeout, the
-// call is restarted, and its lookup of the entry is answered without one. A caller that RenameGuard
-// cannot identify keeps its only restart for that class.
-Task<Status> FuseAdapter::uncache_entries(pid_t thread_id, std::span<const EntryName> entries,
-                                          bool may_restart) {
-  bool was_cached = false;
-  for (const EntryName entry : entries) {
-    was_cached = entry_cache_.stop_caching(entry) || was_cached;
-  }
-  const bool is_rename = entries.size() > 1;
-  if (was_cached && may_restart && thread_id != 0 &&
-      (!is_rename || (co_await inspect_system_call(thread_id)).kind == SystemCall::Kind::kRename)) {
-    restarted_change_count.add();
-    rename_guard_.record_restart(thread_id, entries.back().parent);
-    co_return make_error(ESTALE);
-  }
-  for (const EntryName entry : entries) {
-    co_await entry_cache_.wait_for_release(entry);
-  }
-  co_return {};
 }
 
 Task<Result<RenameResult>> FuseAdapter::rename_on_volume(fuse_req_t request, EntryName source,
@@ -167,16 +136,12 @@ Task<Result<RenameResult>> FuseAdapter::rename_on_volume(fuse_req_t request, Ent
 Task<Status> FuseAdapter::rename_entry(fuse_req_t request, NodeId source_parent,
                                        std::string source_name, NodeId target_parent,
                                        std::string target_name, unsigned flags,
-                                       RenameGuard::RenameLookups lookups, bool may_restart) {
+                                       RenameGuard::RenameLookups lookups) {
   const RenameMode mode = CO_TRY(convert_to_rename_mode(flags));
-  const std::array entries = {EntryName{source_parent, source_name},
-                              EntryName{target_parent, target_name}};
-  const auto& [source, target] = entries;
+  const EntryName source{source_parent, source_name};
+  const EntryName target{target_parent, target_name};
   const NameChange source_change(nodes_, source);
   const NameChange target_change(nodes_, target);
-  if (!lookups.has_regular_files) {
-    CO_TRY(co_await uncache_entries(get_thread_id(request), entries, may_restart));
-  }
   const Result<RenameResult> result = co_await rename_on_volume(request, source, target, mode);
   if (!result) {
     if (result.error().code == ENOENT) {
@@ -184,11 +149,6 @@ Task<Status> FuseAdapter::rename_entry(fuse_req_t request, NodeId source_parent,
       record_missing_entry(nodes_, target);
     }
     co_return tl::unexpected(result.error());
-  }
-  if (!lookups.has_regular_files) {
-    // The locks of an outdated dentry may have been requested meanwhile.
-    entry_cache_.stop_caching(source);
-    entry_cache_.stop_caching(target);
   }
   // The kernel moves the dentries that it looked up, even if the rename found other inodes. The
   // next lookup then returns another node ID, which replaces the dentry.

@@ -13,7 +13,7 @@ constexpr Duration kRetryInterval = std::chrono::milliseconds(500);
 
 std::counting_semaphore<> remount_thread_slots(1);
 
-// A remount that changes no option has the effect of pruning every node. It needs CAP_SYS_ADMIN.
+// A remount that changes no option drops every unused dentry. It needs CAP_SYS_ADMIN.
 int drop_unused_dentries(const MountRoot& root) {
   const FileDescriptor context(
       fspick(root.open_root().get(), "", FSPICK_EMPTY_PATH | FSPICK_CLOEXEC));
@@ -47,9 +47,9 @@ Task<> CacheInvalidator::run_evictions() {
     co_await sleep_for(kBatchDelay);
     has_evictions_.reset();
     const std::vector<InodeId> inodes = std::exchange(unlinked_inodes_, {});
-    co_await evict_nodes(find_nodes(inodes), EvictionReason::kUnlinked);
+    co_await evict_unlinked_nodes(find_nodes(inodes));
     retried_inodes_.insert(retried_inodes_.end(), inodes.begin(), inodes.end());
-    co_await evict_nodes(select_excess_nodes(), EvictionReason::kNodeLimit);
+    co_await evict_excess_nodes();
   }
 }
 
@@ -70,31 +70,48 @@ Task<> CacheInvalidator::retry_unlinked_inodes() {
 
 // Pruning comes first because an entry invalidation competes with creates and renames for the
 // parent directory's i_rwsem.
-Task<> CacheInvalidator::evict_nodes(std::vector<NodeId> ids, EvictionReason reason) {
-  if (can_prune_ && !ids.empty()) {
-    co_await notifier_.prune_nodes(ids);
-    co_await sleep_for(kBatchDelay);
-  } else if (reason == EvictionReason::kNodeLimit && std::ranges::any_of(ids, [&](NodeId id) {
-               return nodes_.get_node(id).inode.is_directory;
-             })) {
-    co_await run_blocking_call(remount_thread_slots, Instant::max(),
-                               std::bind_front(drop_unused_dentries, root_));
-    co_await sleep_for(kBatchDelay);
+Task<> CacheInvalidator::evict_unlinked_nodes(std::vector<NodeId> ids) {
+  co_await prune_nodes(ids);
+  co_await invalidate_entries(std::move(ids));
+}
+
+// These inodes still have their names. The node cannot tell whether one is a working directory or a
+// mount point, which an entry invalidation would break.
+Task<> CacheInvalidator::evict_excess_nodes() {
+  std::vector<NodeId> ids = select_excess_nodes();
+  co_await prune_nodes(ids);
+  const auto is_remaining_directory = [&](NodeId id) {
+    const KernelNode* const node = nodes_.find_node(id);
+    return node != nullptr && node->inode.is_directory;
+  };
+  // The dentry of a missing name has no node to prune, and keeps its directory in use.
+  if (can_prune_ ? std::ranges::none_of(ids, is_remaining_directory) : ids.empty()) {
+    co_return;
   }
-  for (const NodeId id : ids) {
-    const KernelNode* node = nodes_.find_node(id);
-    if (node != nullptr && can_invalidate_entry(*node, reason)) {
-      co_await notifier_.invalidate_entry(node->parent, node->name);
-    }
+  const std::optional<int> result = co_await run_blocking_call(
+      remount_thread_slots, Instant::max(), std::bind_front(drop_unused_dentries, root_));
+  co_await sleep_for(kBatchDelay);
+  if (result != 0 && !can_prune_) {
+    std::erase_if(ids, is_remaining_directory);
+    co_await invalidate_entries(std::move(ids));
   }
 }
 
-bool CacheInvalidator::can_invalidate_entry(const KernelNode& node, EvictionReason reason) const {
-  // The node cannot tell whether a directory is a working directory or a mount point, which an
-  // invalidation would break.
-  const bool is_needed =
-      node.open_count != 0 || (reason == EvictionReason::kNodeLimit && node.inode.is_directory);
-  return !is_needed && node.parent != 0 && !nodes_.is_superseded_by_directory(node);
+Task<> CacheInvalidator::prune_nodes(std::span<const NodeId> ids) {
+  if (can_prune_ && !ids.empty()) {
+    co_await notifier_.prune_nodes(ids);
+    co_await sleep_for(kBatchDelay);
+  }
+}
+
+Task<> CacheInvalidator::invalidate_entries(std::vector<NodeId> ids) {
+  for (const NodeId id : ids) {
+    const KernelNode* const node = nodes_.find_node(id);
+    if (node != nullptr && node->open_count == 0 && node->parent != 0 &&
+        !nodes_.is_superseded_by_directory(*node)) {
+      co_await notifier_.invalidate_entry(node->parent, node->name);
+    }
+  }
 }
 
 std::vector<NodeId> CacheInvalidator::find_nodes(const std::vector<InodeId>& inodes) const {

@@ -24,14 +24,14 @@ class CacheInvalidator {
   void evict_unlinked_inode(InodeId inode);
 
  private:
-  enum class EvictionReason { kUnlinked, kNodeLimit };
-
   Task<> run_evictions();
   Task<> retry_unlinked_inodes();
-  Task<> evict_nodes(std::vector<NodeId> ids, EvictionReason reason);
+  Task<> evict_unlinked_nodes(std::vector<NodeId> ids);
+  Task<> evict_excess_nodes();
+  Task<> prune_nodes(std::span<const NodeId> ids);
+  Task<> invalidate_entries(std::vector<NodeId> ids);
   std::vector<NodeId> find_nodes(const std::vector<InodeId>& inodes) const;
   std::vector<NodeId> select_excess_nodes();
-  bool can_invalidate_entry(const KernelNode& node, EvictionReason reason) const;
 
   NodeTable& nodes_;
   Notifier& notifier_;

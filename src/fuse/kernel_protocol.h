@@ -25,9 +25,6 @@ inline constexpr uint32_t kInitFlag2AllowMmap = 1U << (36 - 32);
 // Linux 6.16 has it, and is the first whose write-back of a page ends only with the reply.
 inline constexpr uint32_t kSynchronousWriteBackMinorVersion = 44;
 
-// FUSE_HAS_EXPIRE_ONLY in that word. Linux 6.5 has it, and late releases of 6.1.
-inline constexpr uint32_t kInitFlag2ExpireOnly = 1U << (35 - 32);
-
 // FUSE_SETXATTR_ACL_KILL_SGID, as session.cc passes it through libfuse in the flags of SETXATTR:
 // the caller, who sets an ACL, is not in the file's group.
 inline constexpr int kSetxattrFlagClearSetgid = 1 << 30;

@@ -83,7 +83,6 @@ const KernelNode& NodeTable::add_lookup(EntryName entry, InodeId inode) {
     by_use.relocate(by_use.end(), by_use.iterator_to(*existing));
     ++existing->lookup_count;
     existing->is_unhashed = false;
-    existing->has_getattr_since_lookup = false;
     return *existing;
   }
   adjust_child_count(entry.parent, 1);

@@ -56,15 +56,10 @@ struct KernelNode {
   // A mount on the node needs a LOOKUP, and hides it from GETATTR. This is unset before the first
   // LOOKUP, 0 after each, and then the thread of the latest GETATTR.
   mutable std::optional<pid_t> uncovered_thread_id;
-  mutable bool has_getattr_since_lookup = false;
   mutable bool is_superseded = false;     // The latest lookup of its name returned another node.
   mutable bool is_retired = false;        // No lookup returns it again.
   mutable bool is_unhashed = false;       // The kernel may have dropped its name since.
   mutable bool is_changing_name = false;  // Its RENAME or RMDIR is unanswered.
-  // For EntryCache, of a directory's lookups.
-  mutable uint32_t busy_lookup_count = 0;
-  mutable Instant busy_start_time;
-  mutable Instant last_lookup_time;
 
   EntryName get_entry_name() const { return {parent, name}; }
   uint64_t get_inode_number() const { return inode.number; }

@@ -47,22 +47,20 @@ void add_name_operations(fuse_lowlevel_ops& operations) {
   };
   operations.mknod = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
                         dev_t device_number) {
-    start_path_handler(&FuseAdapter::create_inode, request, parent, name,
-                       NewInode{.mode = mode, .device_number = device_number});
+    start_handler(&FuseAdapter::create_inode, request, parent, name,
+                  NewInode{.mode = mode, .device_number = device_number});
   };
   operations.mkdir = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode) {
-    start_path_handler(&FuseAdapter::create_inode, request, parent, name,
-                       NewInode{.mode = S_IFDIR | mode});
+    start_handler(&FuseAdapter::create_inode, request, parent, name,
+                  NewInode{.mode = S_IFDIR | mode});
   };
   operations.symlink = [](fuse_req_t request, const char* target, fuse_ino_t parent,
                           const char* name) {
-    start_path_handler(&FuseAdapter::create_inode, request, parent, name,
-                       NewInode{.mode = S_IFLNK | ACCESSPERMS, .symlink_target = target});
+    start_handler(&FuseAdapter::create_inode, request, parent, name,
+                  NewInode{.mode = S_IFLNK | ACCESSPERMS, .symlink_target = target});
   };
   operations.link = [](fuse_req_t request, fuse_ino_t node, fuse_ino_t parent, const char* name) {
-    FuseAdapter& adapter = get_adapter(request);
-    adapter.start_path_request(request, {adapter.get_nodes().get_node(node).dentry_parent, parent},
-                               adapter.link_inode(request, node, parent, name));
+    start_handler(&FuseAdapter::link_inode, request, node, parent, name);
   };
   operations.unlink = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
     start_handler(&FuseAdapter::unlink_file, request, parent, name);
@@ -89,7 +87,7 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
                           fuse_file_info* file) {
     AttributeChanges changes = convert_to_attribute_changes(*values, field_mask, file != nullptr);
     changes.file = make_open_file(request, node, file != nullptr ? *file : fuse_file_info{});
-    start_path_handler(&FuseAdapter::set_attributes, request, node, changes);
+    start_handler(&FuseAdapter::set_attributes, request, node, changes);
   };
   operations.readlink = [](fuse_req_t request, fuse_ino_t node) {
     start_handler(&FuseAdapter::read_link, request, node);
@@ -101,7 +99,7 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
 
 void add_directory_operations(fuse_lowlevel_ops& operations) {
   operations.opendir = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
-    start_path_handler(&FuseAdapter::open_directory, request, node, file->flags);
+    start_handler(&FuseAdapter::open_directory, request, node, file->flags);
   };
   operations.readdir = [](fuse_req_t request, fuse_ino_t, size_t max_bytes, off_t cookie,
                           fuse_file_info* file) {

@@ -153,9 +153,8 @@ void add_rename_ioctl(fuse_lowlevel_ops& operations) {
     }
     std::memcpy(&arguments, input, sizeof(arguments));
     FuseAdapter& adapter = get_adapter(request);
-    adapter.start_path_request(
-        request, {node & ~RenameChannel::kControlBit, arguments.target_control_number},
-        adapter.get_rename_channel().rename_file(request, node, arguments));
+    adapter.start_request(request,
+                          adapter.get_rename_channel().rename_file(request, node, arguments));
   };
 }
 

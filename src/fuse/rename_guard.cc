@@ -11,7 +11,6 @@ namespace {
 
 // A thread's history outlives the thread if its last request was a lookup.
 constexpr size_t kMaxHistoryCount = 65536;
-constexpr Duration kDrainTimeout = std::chrono::seconds(1);
 
 Counter renewed_directory_count("fuse.renewed_directories");
 Counter hidden_target_count("fuse.hidden_rename_targets");
@@ -53,13 +52,10 @@ void RenameGuard::record_reply(pid_t thread_id, NodeId node, const Attributes& a
   }
 }
 
-void RenameGuard::record_restart(pid_t thread_id, NodeId target_parent) {
+void RenameGuard::record_restart(pid_t thread_id) {
   History& history = histories_[thread_id];
   history.is_restarted = true;
   history.may_restart = false;
-  if (target_parent != 0) {
-    history.restarted_parent = target_parent;
-  }
 }
 
 tl::unexpected<Error> RenameGuard::restart_lookup(pid_t thread_id) {
@@ -108,16 +104,7 @@ Task<Status> RenameGuard::check_lookup(pid_t thread_id, std::optional<InodeId> i
   }
   // A fresh lookup that finds nothing is the last lookup of its call.
   const bool is_last = !inode && found->second.is_repeated;
-  const NodeId parent = found->second.current.parent;
   CO_TRY(co_await check_history(thread_id, found->second, inode));
-  if (thread_id != 0) {
-    for (EntryCache::Entry& ancestor : entry_cache_.list_doubtful_ancestors(parent)) {
-      CO_TRY(co_await check_cached_ancestor(thread_id, std::move(ancestor)));
-    }
-    if (inode && !entry_cache_.list_unprotected_entries().empty()) {
-      CO_TRY(co_await check_unprotected_sources(thread_id, histories_[thread_id], *inode));
-    }
-  }
   if (is_last) {
     histories_[thread_id].may_restart = true;
   }
@@ -139,57 +126,6 @@ Task<Status> RenameGuard::check_history(pid_t thread_id, History history,
   }
   if (inode) {
     CO_TRY(co_await check_source_change(thread_id, history, *inode));
-  }
-  co_return {};
-}
-
-// The thread's latest lookup of `ancestor` proves nothing, because it may be of an earlier call.
-Task<Status> RenameGuard::check_cached_ancestor(pid_t thread_id, EntryCache::Entry ancestor) {
-  History history = histories_[thread_id];
-  const NodeId parent = history.current.parent;
-  // A call that has been restarted for this ancestor has retired it.
-  const KernelNode* const node = nodes_.find_node(ancestor.node);
-  if (node == nullptr || node->is_retired || !co_await is_stale_ancestor(ancestor.node, parent)) {
-    co_return {};
-  }
-  history.previous = Lookup::from_cached_entry(ancestor);
-  const SystemCall call = co_await inspect_system_call(thread_id);
-  // An exchange does not look up a cached target either.
-  const SystemCall reversed_call{call.kind, call.flags, call.target, call.source};
-  const bool is_match =
-      matches_last_lookups(call, history) ||
-      ((call.flags & RENAME_EXCHANGE) != 0 && matches_last_lookups(reversed_call, history));
-  if (call.kind == SystemCall::Kind::kUnknown) {
-    // mkdir would pass ESTALE on. Only a rename blocks the invalidation of the ancestor's entry.
-    if (!history.may_restart || co_await entry_cache_.drain_entry(ancestor.node, kDrainTimeout)) {
-      co_return {};
-    }
-  } else if (!is_match) {
-    co_return {};
-  }
-  renewed_directory_count.add();
-  nodes_.retire_node(ancestor.node);
-  histories_[thread_id].restarted_parent = parent;
-  co_return restart_lookup(thread_id);
-}
-
-// Repeats the checks of a target's lookup as if the source's lookup had been sent.
-Task<Status> RenameGuard::check_unprotected_sources(pid_t thread_id, History history,
-                                                    InodeId inode) {
-  const std::vector<EntryCache::Entry> sources = entry_cache_.list_unprotected_entries();
-  const SystemCall call = co_await inspect_system_call(thread_id);
-  for (const EntryCache::Entry& source : sources) {
-    if (source.node == history.current.parent ||
-        (call.kind != SystemCall::Kind::kUnknown && call.source.path.filename() != source.name)) {
-      continue;
-    }
-    history.previous = Lookup::from_cached_entry(source);
-    if (inode.is_directory) {
-      History parent_history = history;
-      parent_history.previous.node = 0;
-      co_await retire_if_stale_ancestor(thread_id, parent_history, inode);
-    }
-    CO_TRY(co_await check_source_change(thread_id, history, inode));
   }
   co_return {};
 }

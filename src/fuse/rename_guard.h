@@ -12,8 +12,6 @@
 // - EEXIST, EISDIR and ENOTDIR follow from the two lookups together. If the source has changed
 //   since its lookup, the target is reported as absent. If the lookup cannot be identified as a
 //   rename's target, the call is restarted, which is correct for every system call.
-// - A source with a cached entry needs no lookup. The same checks then run for each such directory
-//   that could cause one of these errors; EntryCache lists them.
 //
 // The kernel restarts a call after one ESTALE and passes a second to the caller, so this class
 // restarts no call twice. See journal/fuse-adapter.md.
@@ -21,7 +19,6 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "fs/file_system.h"
-#include "fuse/entry_cache.h"
 #include "fuse/node_table.h"
 #include "fuse/system_call.h"
 
@@ -36,8 +33,8 @@ class RenameGuard {
     bool has_regular_files = false;
   };
 
-  RenameGuard(FileSystem& file_system, NodeTable& nodes, EntryCache& entry_cache)
-      : file_system_(file_system), nodes_(nodes), entry_cache_(entry_cache) {}
+  RenameGuard(FileSystem& file_system, NodeTable& nodes)
+      : file_system_(file_system), nodes_(nodes) {}
 
   // Every lookup calls these in order. `inode` is nullopt if the name is absent. The first two fail
   // with the error that must replace the reply.
@@ -48,11 +45,8 @@ class RenameGuard {
   // Call it before record_other_request.
   RenameLookups get_rename_lookups(pid_t thread_id, EntryName source, EntryName target) const;
   void record_other_request(pid_t thread_id) { histories_.erase(thread_id); }
-  // Another request than a lookup has been answered with ESTALE. A RENAME names its target's
-  // parent.
-  void record_restart(pid_t thread_id, NodeId target_parent = 0);
-  // Returns the error that restarts the call of the thread's current lookup.
-  tl::unexpected<Error> restart_lookup(pid_t thread_id);
+  // Another request than a lookup has been answered with ESTALE.
+  void record_restart(pid_t thread_id);
   // Follows each READLINK.
   void record_symbolic_link(pid_t thread_id) { histories_[thread_id].has_symbolic_link = true; }
   bool is_restarted(pid_t thread_id) const;
@@ -73,9 +67,6 @@ class RenameGuard {
     uint32_t mode = 0;
     int64_t change_time_ns = 0;
 
-    static Lookup from_cached_entry(const EntryCache::Entry& entry) {
-      return {entry.parent, entry.name, entry.node, entry.inode, S_IFDIR, entry.change_time_ns};
-    }
     EntryName get_entry_name() const { return {parent, name}; }
   };
 
@@ -98,8 +89,8 @@ class RenameGuard {
   };
 
   Task<Status> check_history(pid_t thread_id, History history, std::optional<InodeId> inode);
-  Task<Status> check_cached_ancestor(pid_t thread_id, EntryCache::Entry ancestor);
-  Task<Status> check_unprotected_sources(pid_t thread_id, History history, InodeId inode);
+  // Returns the error that restarts the call of the thread's current lookup.
+  tl::unexpected<Error> restart_lookup(pid_t thread_id);
   Task<bool> is_stale_ancestor(NodeId ancestor, NodeId descendant);
   Task<> retire_if_stale_ancestor(pid_t thread_id, const History& history, InodeId directory);
   Task<Status> check_source_ancestry(pid_t thread_id, const History& history);
@@ -109,7 +100,6 @@ class RenameGuard {
 
   FileSystem& file_system_;
   NodeTable& nodes_;
-  EntryCache& entry_cache_;
   boost::unordered_flat_map<pid_t, History> histories_;
   bool is_move_in_progress_ = false;
 };

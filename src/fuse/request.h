@@ -24,16 +24,6 @@ void start_handler(Handler handler, fuse_req_t request, Arguments&&... arguments
       request, std::invoke(handler, adapter, request, std::forward<Arguments>(arguments)...));
 }
 
-// For a request on `node` that can be the first after a path walk.
-template <typename Handler, typename... Arguments>
-void start_path_handler(Handler handler, fuse_req_t request, NodeId node,
-                        Arguments&&... arguments) {
-  FuseAdapter& adapter = get_adapter(request);
-  adapter.start_path_request(
-      request, {node},
-      std::invoke(handler, adapter, request, node, std::forward<Arguments>(arguments)...));
-}
-
 inline Status reply_with_success(fuse_req_t request) {
   fuse_reply_err(request, 0);
   return {};

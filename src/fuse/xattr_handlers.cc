@@ -61,18 +61,21 @@ void add_xattr_operations(fuse_lowlevel_ops& operations) {
                            size_t buffer_bytes) {
     read_count.add();
     FuseAdapter& adapter = get_adapter(request);
+    if (name == kAccessAclName || name == kDefaultAclName) {
+      adapter.get_acl_invalidator().watch_node(adapter.get_nodes().get_node(node));
+    }
     adapter.start_attribute_request(request, node,
                                     get_xattr(adapter, request, node, name, buffer_bytes));
   };
   operations.listxattr = [](fuse_req_t request, fuse_ino_t node, size_t buffer_bytes) {
-    start_path_handler(list_xattrs, request, node, buffer_bytes);
+    start_handler(list_xattrs, request, node, buffer_bytes);
   };
   operations.setxattr = [](fuse_req_t request, fuse_ino_t node, const char* name, const char* value,
                            size_t value_bytes, int flags) {
-    start_path_handler(set_xattr, request, node, name, std::string(value, value_bytes), flags);
+    start_handler(set_xattr, request, node, name, std::string(value, value_bytes), flags);
   };
   operations.removexattr = [](fuse_req_t request, fuse_ino_t node, const char* name) {
-    start_path_handler(set_xattr, request, node, name, std::nullopt, 0);
+    start_handler(set_xattr, request, node, name, std::nullopt, 0);
   };
 }
 

@@ -12,7 +12,7 @@ add_test_program(history_checker tandemfs_history)
 # Twelve faults are one of each type.
 add_test(NAME history.EachFaultType
          COMMAND tandemfs-history run --faults 12 --nodes 4 --rate 250 --require-counters
-                 fs.absorbed_renames,fs.rename_target_fetches,fs.contended_entry_locks)
+                 fs.absorbed_renames,fs.rename_target_fetches)
 # Faults that fence a node which survives, so that nothing that has returned may be undone.
 add_test(NAME history.FencedSurvivors
          COMMAND tandemfs-history run --faults 10 --nodes 3 --rate 250 --fault-types

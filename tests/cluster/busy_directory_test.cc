@@ -1,9 +1,10 @@
-// Directory entries that the kernel follows without a request.
+// Changes of directories that another mount uses at a high rate.
 
 #include <linux/openat2.h>
 #include <sched.h>
 #include <sys/mount.h>
 #include <sys/syscall.h>
+#include <sys/xattr.h>
 
 #include <csignal>
 #include <future>
@@ -33,37 +34,21 @@ int try_stat_as_user(const Path& path) {
 }
 
 // Whether the kernel resolves `path` without a request.
-bool is_cached(const Path& path, int directory = AT_FDCWD) {
+bool is_cached(const Path& path) {
   const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_CACHED};
   return static_cast<bool>(FileDescriptor(
-      static_cast<int>(syscall(SYS_openat2, directory, path.c_str(), &how, sizeof(how)))));
+      static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof(how)))));
 }
 
-// Calls stat for `duration`, and returns whether `path` was cached after any call.
-bool use_path(const Path& path, std::chrono::milliseconds duration) {
-  bool was_cached = false;
+// Calls stat for `duration`.
+void use_path(const Path& path, std::chrono::milliseconds duration = 20ms) {
   const auto deadline = std::chrono::steady_clock::now() + duration;
   for (int count = 0; count < 20 || std::chrono::steady_clock::now() < deadline; ++count) {
-    EXPECT_EQ(try_stat(path), 0) << path;
-    was_cached = was_cached || is_cached(path);
+    ASSERT_EQ(try_stat(path), 0) << path;
+    ASSERT_FALSE(is_cached(path / ".")) << path;
   }
-  return was_cached;
 }
 
-// is_cached cannot show this, because it also needs the attributes of each parent.
-void wait_for_entry_expiry() { std::this_thread::sleep_for(120ms); }
-
-// On return, a timeout has just begun for each component of `path`.
-// On return, a timeout of about `duration`, or of 100 ms if that is less, has just begun.
-void cache_path(const Path& path, std::chrono::milliseconds duration = 20ms) {
-  ASSERT_TRUE(wait_until([&] {
-    use_path(path, duration);
-    wait_for_entry_expiry();
-    return use_path(path, 0ms) && is_cached(path);
-  })) << path;
-}
-
-// Keeps paths busy, so that their entries are cached whenever that is possible.
 std::jthread start_walker(std::vector<Path> paths) {
   return std::jthread([paths = std::move(paths)](const std::stop_token& stop) {
     while (!stop.stop_requested()) {
@@ -74,7 +59,7 @@ std::jthread start_walker(std::vector<Path> paths) {
   });
 }
 
-class EntryCacheTest : public ClusterTest {
+class BusyDirectoryTest : public ClusterTest {
  protected:
   void SetUp() override {
     start_cluster({.node_count = 3, .mounts_per_node = 2});
@@ -89,11 +74,6 @@ class EntryCacheTest : public ClusterTest {
     }));
   }
 
-  void TearDown() override {
-    source_parent = FileDescriptor();
-    ClusterTest::TearDown();
-  }
-
   // Creates a directory with these subdirectories, and returns its path relative to a mount.
   Path create_tree(const std::vector<Path>& directories) {
     const Path base = std::to_string(next_tree_number_++);
@@ -103,26 +83,24 @@ class EntryCacheTest : public ClusterTest {
     return base;
   }
 
-  // Pauses node 2, caches `cached`, and starts to rename "from/source" to "to/target". The target's
+  // Pauses node 2, and starts to rename "from/source" to "to/target". The target's
   // lookup waits for node 2, while the kernel holds the i_rwsem of both parents.
-  std::future<int> start_stalled_rename(const Path& base, const Path& cached) {
-    source_parent = open_file(local / base / "from", O_PATH);
+  std::future<int> start_stalled_rename(const Path& base) {
+    FileDescriptor source_parent = open_file(local / base / "from", O_PATH);
     FileDescriptor target_parent = open_file(local / base / "to", O_PATH);
     const FileDescriptor remote_target_parent = open_file(get_mount(2) / base / "to", O_PATH);
-    use_path(local / base / cached, 100ms);
+    use_path(local / base / "from/source", 100ms);
     // Last and without a path walk, so that node 2 holds this directory's root page and no other.
     EXPECT_EQ(get_errno(mknodat(remote_target_parent.get(), "other", S_IFREG | 0644, 0)), 0);
     pause_process("node-2");
-    wait_for_entry_expiry();  // All entries then get a new timeout together.
-    use_path(local / base / cached, 0ms);
-    auto result = std::async(std::launch::async, [this, to = std::move(target_parent)] {
-      return get_errno(renameat(source_parent.get(), "source", to.get(), "target"));
-    });
+    auto result = std::async(std::launch::async,
+                             [from = std::move(source_parent), to = std::move(target_parent)] {
+                               return get_errno(renameat(from.get(), "source", to.get(), "target"));
+                             });
     EXPECT_EQ(result.wait_for(30ms), std::future_status::timeout);
     return result;
   }
 
-  FileDescriptor source_parent;
   Path local;
   Path remote;
   std::vector<Path> changing_mounts;
@@ -131,59 +109,53 @@ class EntryCacheTest : public ClusterTest {
   int next_tree_number_ = 0;
 };
 
-TEST_F(EntryCacheTest, OnlyBusyDirectoriesAreCachedAndSkipNoPermissionCheck) {
-  run_checked_command(
-      {"sh", "-c", R"(cd "$0" && mkdir -p a/b && touch a/b/file && mv a c && rm -r c)", local});
-  EXPECT_EQ(query_counter("node-0", "fs.entry_lock_requests"), 0);
-
+TEST_F(BusyDirectoryTest, KernelCachesNoEntryAndSkipsNoPermissionCheck) {
   const Path base = local / create_tree({"public/inner", "private/inner", "acl/inner"});
   write_file(base / "public/file", "");
   ASSERT_EQ(chmod((base / "private").c_str(), 0750), 0);
   run_checked_command({"setfacl", "-m", "u:1000:r", base / "acl"});
-  cache_path(base / "public/inner");
-  EXPECT_FALSE(use_path(base / "public/file", 50ms));
+  use_path(base / "public/inner");
+  use_path(base / "public/file", 50ms);
   for (const char* name : {"private/inner", "acl/inner"}) {
-    cache_path(base / name);
+    use_path(base / name);
     run_as_user(kUser, [&] { EXPECT_EQ(try_open(base / name, O_PATH), EACCES) << name; });
   }
 }
 
-TEST_F(EntryCacheTest, NextLookupSeesEveryChangeOfACachedName) {
+TEST_F(BusyDirectoryTest, NextLookupSeesEveryChangeOfAName) {
   for (const Path& mount : changing_mounts) {
     SCOPED_TRACE(mount);
     const Path base = create_tree({"moved/inner", "removed", "replaced", "source", "a/in_a", "b"});
     const Path here = local / base;
     const Path there = mount / base;
 
-    cache_path(here / "moved/inner");
+    use_path(here / "moved/inner");
     ASSERT_EQ(try_rename(there / "moved", there / "b/moved"), 0);
     EXPECT_EQ(try_stat(here / "moved/inner"), ENOENT);
 
-    cache_path(here / "removed");
+    use_path(here / "removed");
     ASSERT_EQ(get_errno(rmdir((there / "removed").c_str())), 0);
     EXPECT_EQ(try_open(here / "removed", O_PATH), ENOENT);
 
     const ino_t source_number = get_status(there / "source").st_ino;
-    cache_path(here / "replaced");
+    use_path(here / "replaced");
     ASSERT_EQ(try_rename(there / "source", there / "replaced"), 0);
     EXPECT_EQ(get_status(here / "replaced").st_ino, source_number);
 
-    cache_path(here / "a/in_a");
+    use_path(here / "a/in_a");
     ASSERT_EQ(try_rename(there / "b", there / "a", RENAME_EXCHANGE), 0);
     EXPECT_EQ(try_stat(here / "a/in_a"), ENOENT);
     EXPECT_EQ(try_stat(here / "b/in_a"), 0);
   }
-  EXPECT_GT(query_counter("node-0", "fuse.expired_entries"), 0);
-  EXPECT_GT(query_counter("node-0", "fuse.restarted_changes_of_cached_entries"), 0);
 }
 
-TEST_F(EntryCacheTest, NextLookupNeedsTheParentsCurrentSearchPermission) {
+TEST_F(BusyDirectoryTest, NextLookupNeedsTheParentsCurrentSearchPermission) {
   for (const Path& mount : changing_mounts) {
     SCOPED_TRACE(mount);
     const Path base = create_tree({"mode/inner", "acl/inner", "moved", "private"});
-    const auto expect_denial = [&](const Path& cached, const Path& denied, auto change) {
-      ASSERT_EQ(try_stat_as_user(local / base / cached), 0);
-      cache_path(local / base / cached, 100ms);
+    const auto expect_denial = [&](const Path& used, const Path& denied, auto change) {
+      ASSERT_EQ(try_stat_as_user(local / base / used), 0);
+      use_path(local / base / used, 100ms);
       change();
       EXPECT_EQ(try_stat_as_user(local / base / denied), EACCES) << denied;
     };
@@ -201,11 +173,11 @@ TEST_F(EntryCacheTest, NextLookupNeedsTheParentsCurrentSearchPermission) {
   }
 }
 
-TEST_F(EntryCacheTest, NoMountSeesAnOldNameAfterAnotherHasSeenTheNewOne) {
+TEST_F(BusyDirectoryTest, NoMountSeesAnOldNameAfterAnotherHasSeenTheNewOne) {
   for (uint64_t round = 0; round < select_size(30, 600); ++round) {
     const Path base = create_tree({"old"});
     const Path& mount = changing_mounts[round % changing_mounts.size()];
-    cache_path(local / base / "old", 5ms);
+    use_path(local / base / "old", 5ms);
     const std::jthread walker = start_walker({local / base / "old"});
     run_in_parallel(2, [&](size_t index) {
       if (index == 0) {
@@ -219,17 +191,14 @@ TEST_F(EntryCacheTest, NoMountSeesAnOldNameAfterAnotherHasSeenTheNewOne) {
   }
 }
 
-// Each rename holds the i_rwsem that the other's invalidation needs.
-TEST_F(EntryCacheTest, CrossedRenamesOfCachedDirectoriesFinish) {
+TEST_F(BusyDirectoryTest, CrossedRenamesOfDirectoriesFinish) {
   for (uint64_t round = 0; round < select_size(15, 300); ++round) {
     const Path base = create_tree({"a/inner", "b/inner", "target"});
     const std::array mounts = {local / base, remote / base};
     const std::vector<Path> paths = {mounts[0] / "a/inner", mounts[0] / "b/inner",
                                      mounts[1] / "a/inner", mounts[1] / "b/inner"};
     const std::array walkers = {start_walker(paths), start_walker(paths)};
-    ASSERT_TRUE(wait_until([&] {
-      return std::ranges::all_of(paths, [](const Path& path) { return is_cached(path); });
-    }));
+    use_path(paths.front());
     run_in_parallel(2, [&](size_t index) {
       const char* const name = index == 0 ? "a" : "b";
       EXPECT_EQ(try_rename(mounts[index] / name, mounts[index] / "target" / name), 0);
@@ -238,73 +207,13 @@ TEST_F(EntryCacheTest, CrossedRenamesOfCachedDirectoriesFinish) {
   }
 }
 
-TEST_F(EntryCacheTest, ChangeFinishesAlthoughTheLastCallerSendsNoFurtherRequest) {
-  for (const bool is_spinning : {false, true}) {
-    const Path base = create_tree({"old"});
-    std::atomic<bool> is_renamed = false;
-    const FileDescriptor parent = open_file(local / base, O_PATH);
-    uint64_t confirmation_count = 0;
-    ASSERT_TRUE(wait_until([&] {
-      cache_path(local / base / "old");
-      wait_for_entry_expiry();
-      confirmation_count = query_counter("node-0", "fuse.replies_confirmed_by_procfs");
-      const FileDescriptor directory(openat(parent.get(), "old", O_PATH | O_CLOEXEC));
-      return is_cached("old", parent.get());
-    }));
-    const std::jthread renamer([&] {
-      EXPECT_EQ(try_rename(remote / base / "old", remote / base / "new"), 0);
-      is_renamed = true;
-      is_renamed.notify_all();
-    });
-    while (is_spinning && !is_renamed) {
-    }
-    is_renamed.wait(false);
-    EXPECT_EQ(try_stat(local / base / "old"), ENOENT);
-    EXPECT_EQ(query_counter("node-0", "fuse.replies_confirmed_by_procfs"), confirmation_count + 1);
-  }
-}
-
-// The caller has idle priority on a busy CPU, so it starts the timeout long after the reply.
-TEST_F(EntryCacheTest, TimeoutThatStartsLateDoesNotOutlastARename) {
-  cpu_set_t one_cpu{};
-  CPU_SET(sched_getcpu(), &one_cpu);
-  for (uint64_t round = 0; round < select_size(8, 100); ++round) {
-    const Path base = create_tree({"old"});
-    cache_path(local / base / "old", 50ms);
-    const FileDescriptor parent = open_file(local / base, O_PATH);
-    wait_for_entry_expiry();
-    pause_process("node-0");
-    std::jthread caller([&] {
-      const sched_param priority{};
-      EXPECT_EQ(sched_setaffinity(0, sizeof(one_cpu), &one_cpu), 0);
-      EXPECT_EQ(sched_setscheduler(0, SCHED_IDLE, &priority), 0);
-      const FileDescriptor directory(openat(parent.get(), "old", O_PATH | O_CLOEXEC));
-    });
-    std::this_thread::sleep_for(10ms);
-    const auto occupy_cpu = [&] {
-      EXPECT_EQ(sched_setaffinity(0, sizeof(one_cpu), &one_cpu), 0);
-      for (const auto end = std::chrono::steady_clock::now() + 100ms;
-           std::chrono::steady_clock::now() < end;) {
-      }
-    };
-    const std::array competitors = {std::jthread(occupy_cpu), std::jthread(occupy_cpu)};
-    std::this_thread::sleep_for(2ms);
-    signal_process("node-0", SIGCONT);
-    std::this_thread::sleep_for(2ms);
-    ASSERT_EQ(try_rename(remote / base / "old", remote / base / "new"), 0);
-    caller.join();
-    ASSERT_EQ(try_open(local / base / "old", O_PATH), ENOENT) << "round " << round;
-  }
-}
-
-TEST_F(EntryCacheTest, PausedNodeFollowsNoEntryPastItsLease) {
+TEST_F(BusyDirectoryTest, PausedNodeFollowsNoEntryPastItsLease) {
   const Path base = create_tree({"old/inner"});
   write_file(local / base / "old/file", "");
   const FileDescriptor inner = open_file(local / base / "old/inner", O_DIRECTORY);
-  cache_path(local / base / "old/inner", 100ms);
+  use_path(local / base / "old/inner", 100ms);
   pause_process("node-0");
   const auto start_call = [](auto call) { return std::async(std::launch::async, call); };
-  // The node cannot tell these walks from walks after its lease, with jiffies that were late.
   const Path old_path = local / base / "old";
   auto file_result = start_call([&] { return try_stat(old_path / "file"); });
   auto creation_result = start_call([&] { return try_open(old_path / "created", O_CREAT); });
@@ -331,19 +240,18 @@ TEST_F(EntryCacheTest, PausedNodeFollowsNoEntryPastItsLease) {
   EXPECT_EQ(later_stat_result.get(), ENOENT);
   EXPECT_GT(descriptor_result.get(), 0);
   EXPECT_EQ(relative_result.get(), 0);
-  EXPECT_GT(query_counter("node-0", "fuse.restarted_stale_walks"), 0);
-  cache_path(local / base / "new/inner");
+  use_path(local / base / "new/inner");
 }
 
-TEST_F(EntryCacheTest, InvalidationKeepsMountsAndWorkingDirectories) {
+TEST_F(BusyDirectoryTest, RemoteChmodKeepsMountsAndWorkingDirectories) {
   const Path base = create_tree({"outer/mounted", "outer/working"});
   const Path outer = local / base / "outer";
   run_in_parallel(1, [&](size_t) {
     mount_private_tmpfs(outer / "mounted");
     write_file(outer / "mounted/file", "data");
     ASSERT_EQ(chdir((outer / "working").c_str()), 0);
-    cache_path(outer / "mounted");
-    cache_path(outer / "working");
+    use_path(outer / "mounted");
+    use_path(outer / "working");
     ASSERT_EQ(chmod((remote / base / "outer").c_str(), 0700), 0);
     EXPECT_EQ(std::filesystem::current_path(), outer / "working");
     EXPECT_EQ(read_file(outer / "mounted/file"), "data");
@@ -351,8 +259,8 @@ TEST_F(EntryCacheTest, InvalidationKeepsMountsAndWorkingDirectories) {
   });
 }
 
-// The kernel looks up neither the cached directory nor the way to the descriptor.
-TEST_F(EntryCacheTest, CachedDirectoryMovesIntoAFormerDescendant) {
+// The kernel does not look up the descriptor's path.
+TEST_F(BusyDirectoryTest, DirectoryMovesIntoAFormerDescendant) {
   enum Variant { kAbsentTarget, kKnownTarget, kExchange, kReverseExchange, kIoUring };
   for (const Variant variant :
        {kAbsentTarget, kKnownTarget, kExchange, kReverseExchange, kIoUring}) {
@@ -375,20 +283,19 @@ TEST_F(EntryCacheTest, CachedDirectoryMovesIntoAFormerDescendant) {
                            : renameat2(AT_FDCWD, outer.c_str(), inner.get(), name,
                                        variant == kExchange ? RENAME_EXCHANGE : 0));
     };
-    cache_path(outer);
+    use_path(outer);
     EXPECT_EQ(std::async(std::launch::async, move_outer).get(), EINVAL);
     ASSERT_EQ(try_rename(remote / base / "outer/inner", remote / base / "inner"), 0);
     if (variant == kIoUring) {
-      cache_path(outer, 100ms);
+      use_path(outer, 100ms);
       EXPECT_EQ(run_with_io_uring([&](io_uring_sqe* entry) {
                   io_uring_prep_mkdirat(entry, inner.get(), "made", 0755);
                 }),
                 0);
     }
-    cache_path(outer, 100ms);
+    use_path(outer, 100ms);
     // With kReverseExchange, this thread's latest lookup looks like that of a source.
     if (variant == kReverseExchange) {
-      wait_for_entry_expiry();
       ASSERT_EQ(try_open(outer, O_PATH), 0);
       EXPECT_EQ(move_outer(), 0);
     } else {
@@ -398,7 +305,7 @@ TEST_F(EntryCacheTest, CachedDirectoryMovesIntoAFormerDescendant) {
 }
 
 // Directory N is named "N". Each parent is given by its path or by an outdated descriptor.
-TEST_F(EntryCacheTest, RandomMovesOfCachedDirectoriesFailExactlyIfTheyFormACycle) {
+TEST_F(BusyDirectoryTest, RandomMovesOfDirectoriesFailExactlyIfTheyFormACycle) {
   constexpr size_t kDirectoryCount = 6;  // Number 0 is the root.
   const std::array mounts = {local, changing_mounts[1], remote};
   std::array<size_t, kDirectoryCount> parents{};
@@ -465,15 +372,14 @@ TEST_F(EntryCacheTest, RandomMovesOfCachedDirectoriesFailExactlyIfTheyFormACycle
       }
     }
   }
-  EXPECT_GT(query_counter("node-0", "fuse.cached_entry_replies"), 0);
 }
 
-TEST_F(EntryCacheTest, NextStatSeesEveryChangeOfCachedAttributes) {
+TEST_F(BusyDirectoryTest, NextStatSeesEveryChangeOfAttributes) {
   for (const Path& mount : changing_mounts) {
     SCOPED_TRACE(mount);
     const Path base = create_tree({"inner"});
     const auto get_status_after = [&](auto change) {
-      cache_path(local / base / "inner");
+      use_path(local / base / "inner");
       EXPECT_EQ(change((mount / base).c_str()), 0);
       return get_status(local / base);
     };
@@ -487,21 +393,11 @@ TEST_F(EntryCacheTest, NextStatSeesEveryChangeOfCachedAttributes) {
     EXPECT_EQ(get_status_after([](const char* path) { return chmod(path, 0777); }).st_mode,
               S_IFDIR | 0777);
   }
-  EXPECT_GT(query_counter("node-0", "fuse.cached_attribute_replies"), 0);
 }
 
-TEST_F(EntryCacheTest, ChangeWaitsForTheTimeoutIfTheInvalidationIsBlocked) {
-  const Path base = create_tree({"from/source", "from/child", "to"});
-  std::future<int> result = start_stalled_rename(base, "from/child");
-  ASSERT_EQ(chmod((remote / base / "from").c_str(), 0700), 0);
-  EXPECT_FALSE(is_cached("child", source_parent.get()));
-  signal_process("node-2", SIGCONT);
-  EXPECT_EQ(result.get(), 0);
-}
-
-TEST_F(EntryCacheTest, RenameNeverFailsOnATargetThatAppearedAfterItsCachedSourceVanished) {
+TEST_F(BusyDirectoryTest, RenameNeverFailsOnATargetThatAppearedAfterItsSourceVanished) {
   const Path base = create_tree({"from/source", "to"});
-  std::future<int> result = start_stalled_rename(base, "from/source");
+  std::future<int> result = start_stalled_rename(base);
   EXPECT_EQ(get_errno(rmdir((remote / base / "from/source").c_str())), 0);
   pause_process("node-0");
   signal_process("node-2", SIGCONT);
@@ -509,6 +405,72 @@ TEST_F(EntryCacheTest, RenameNeverFailsOnATargetThatAppearedAfterItsCachedSource
   write_file(remote / base / "to/target", "");
   signal_process("node-0", SIGCONT);
   EXPECT_EQ(result.get(), ENOENT);
+}
+
+TEST_F(BusyDirectoryTest, PathsLeadToTheExchangedDirectoriesDuringDeliveries) {
+  const Path base = create_tree({"box/tmp", "box/new", "archive"});
+  std::vector<std::jthread> deliverers(8);
+  for (size_t index = 0; index < deliverers.size(); ++index) {
+    deliverers[index] = std::jthread([&,
+                                      name = std::to_string(index)](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        ASSERT_EQ(try_open(local / base / "box/tmp" / name, O_CREAT), 0);
+        ASSERT_EQ(try_rename(local / base / "box/tmp" / name, local / base / "box/new" / name), 0);
+      }
+    });
+  }
+  for (uint64_t round = 0; round < select_size(15, 300) && !HasFailure(); ++round) {
+    const Path archived = base / "archive" / std::to_string(round);
+    create_directories(remote / archived);
+    const ino_t new_number = get_status(remote / archived).st_ino;
+    const ino_t old_number = get_status(remote / base / "box/new").st_ino;
+    std::this_thread::sleep_for(150ms);
+    ASSERT_EQ(try_rename(remote / base / "box/new", remote / archived, RENAME_EXCHANGE), 0);
+    EXPECT_EQ(get_status(local / archived).st_ino, old_number);
+    EXPECT_EQ(get_status(local / base / "box/new").st_ino, new_number);
+  }
+}
+
+// The reply to the lookup of mkdir has no current link count, size or time.
+TEST_F(BusyDirectoryTest, StatIsStableDuringLookups) {
+  const Path directory = remote / create_tree({"a", "b"});
+  const int64_t expected_time_ns = get_modification_time_ns(directory);
+  const std::jthread creator([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      ASSERT_EQ(get_errno(mkdir(directory.c_str(), 0755)), EEXIST);
+    }
+  });
+  const auto deadline = std::chrono::steady_clock::now() + 3s;
+  run_in_parallel(2, [&](size_t) {
+    while (std::chrono::steady_clock::now() < deadline) {
+      ASSERT_EQ(get_status(directory).st_nlink, 4);
+      ASSERT_EQ(get_modification_time_ns(directory), expected_time_ns);
+    }
+  });
+}
+
+TEST_F(BusyDirectoryTest, DescriptorSeesEveryChangeOfAnAcl) {
+  const auto read_acl = [](const FileDescriptor& file, const char* name) {
+    std::string value(256, '\0');
+    value.resize(std::max<ssize_t>(0, fgetxattr(file.get(), name, value.data(), value.size())));
+    return value;
+  };
+  for (const Path& mount : changing_mounts) {
+    const Path base = create_tree({"directory"});
+    write_file(local / base / "file", "");
+    for (const auto& [path, name, prefix] :
+         {std::tuple{base / "file", "system.posix_acl_access", "u:"},
+          {base / "directory", "system.posix_acl_default", "d:u:"}}) {
+      const FileDescriptor file = open_file(local / path, O_RDONLY);
+      for (const int uid : {1000, 1001, 1002}) {
+        const std::string old_value = read_acl(file, name);
+        run_checked_command({"setfacl", "-m", prefix + std::to_string(uid) + ":r", mount / path});
+        const std::string new_value = read_acl(file, name);
+        EXPECT_NE(new_value, old_value) << mount / path;
+        EXPECT_EQ(new_value, read_acl(open_file(get_mount(2) / path, O_RDONLY), name));
+      }
+    }
+  }
 }
 
 }  // namespace

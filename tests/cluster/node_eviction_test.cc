@@ -1,0 +1,57 @@
+// The limit on the number of inodes that a mount's kernel holds.
+
+#include "cluster/hidden_callers.h"
+
+namespace tandemfs {
+namespace {
+
+constexpr uint64_t kMaxNodeCount = 4096;
+constexpr uint64_t kExcessCount = 200;
+constexpr uint64_t kThreadCount = 8;
+
+class NodeEvictionTest : public ClusterTest {
+ protected:
+  void SetUp() override { start_cluster({.node_count = 1, .lock_server_count = 1}); }
+
+  void create_inodes_until_eviction(const std::function<void(const Path&)>& create_inode) {
+    run_in_parallel(kThreadCount, [&](size_t thread) {
+      const Path parent = get_mount(0) / std::to_string(thread);
+      std::filesystem::create_directory(parent);
+      for (uint64_t index = 0; index < (kMaxNodeCount + kExcessCount) / kThreadCount; ++index) {
+        create_inode(parent / std::to_string(index));
+      }
+    });
+    EXPECT_TRUE(
+        wait_until([&] { return query_counter("node-0", "fuse.removed_nodes") >= kExcessCount; }));
+  }
+};
+
+TEST_F(NodeEvictionTest, EvictsDirectoriesWithAFailedLookup) {
+  if (geteuid() != 0) {
+    GTEST_SKIP() << "dropping the dentry of a missing name requires root";
+  }
+  create_inodes_until_eviction([](const Path& path) {
+    EXPECT_EQ(get_errno(mkdir(path.c_str(), 0755)), 0);
+    EXPECT_EQ(try_open(path / "missing", O_PATH), ENOENT);
+  });
+}
+
+TEST_F(NodeEvictionTest, KeepsABindMountOnAFile) {
+  if (geteuid() != 0) {
+    GTEST_SKIP() << "mounting requires root";
+  }
+  const Path source = get_directory() / "private/source";
+  const Path covered = get_mount(0) / "covered";
+  std::filesystem::create_directory(source.parent_path());
+  write_file(covered, "covered");
+  run_in_parallel(1, [&](size_t) {
+    mount_private_tmpfs(source.parent_path());
+    write_file(source, "mounted");
+    ASSERT_EQ(mount(source.c_str(), covered.c_str(), nullptr, MS_BIND, nullptr), 0);
+    create_inodes_until_eviction([](const Path& path) { EXPECT_EQ(try_open(path, O_CREAT), 0); });
+    EXPECT_EQ(read_file(covered), "mounted");
+  });
+}
+
+}  // namespace
+}  // namespace tandemfs
