@@ -43,7 +43,7 @@ struct FileLock {
 
 enum class FileLockOperation : uint16_t {
   // From a node, without a reply.
-  kReport,  // A held lock, as part of the shard's next report.
+  kReport,  // Part of the shard's next report: a held lock, or with kUnlocked an expired owner.
   kRetain,  // Weakens the owner's range to the type, and drops its requests that overlap the range.
   // From a node, with a reply.
   kTest,
@@ -65,6 +65,7 @@ struct FileLockMessage {
   uint32_t shard_epoch = 0;
   FileLockOperation operation = FileLockOperation::kReport;
   uint16_t padding = 0;
+  uint64_t age_ns = 0;  // How long ago the node first sent the request. It orders the waiters.
 };
 
 // Limits on the disjoint ranges that one node holds, and on its outstanding requests.
@@ -81,8 +82,9 @@ inline Result<FileLockMessage> decode_file_lock_frame(const Frame& frame) {
   if (!message || !reader.empty() || message->operation > FileLockOperation::kDeadlock ||
       message->lock.type > FileLockType::kExclusive ||
       message->lock.range.start >= message->lock.range.end ||
-      message->lock.range.end > ByteRange::kMaxEnd) {
-    return make_error(EPROTO, "file lock frame has an invalid length, operation, type or range");
+      message->lock.range.end > ByteRange::kMaxEnd || message->age_ns > INT64_MAX / 2) {
+    return make_error(EPROTO,
+                      "file lock frame has an invalid length, operation, type, range or age");
   }
   return *message;
 }

@@ -54,6 +54,7 @@ void NodeFileLocks::Request::send_with_new_id() {
   auto& requests = table_.shards_[message_.key.get_shard_index()].requests;
   const OwnerId owner{message_.key, message_.lock.owner};
   repeated_request_count.add(requests.erase({owner, message_.request_id}));
+  message_.age_ns = (get_time() - start_time_).count();
   message_.request_id = ++table_.last_request_id_;
   requests.emplace(std::pair(owner, message_.request_id), this);
   reply_.reset();
@@ -139,8 +140,13 @@ bool NodeFileLocks::attach_shard(uint32_t shard_index, Stream& stream, uint32_t 
   shard.stream = &stream;
   shard.epoch = epoch;
   for (const auto& [owner, holder] : shard.holders) {
+    if (holder.is_expired) {
+      send_message(
+          {.key = owner.first, .lock = {owner.second}, .operation = FileLockOperation::kReport});
+      continue;
+    }
     for (const auto& [range, type] : holder.ranges.list_segments({})) {
-      if (type != FileLockType::kUnlocked && !holder.is_expired) {
+      if (type != FileLockType::kUnlocked) {
         send_message({.key = owner.first,
                       .lock = {owner.second, range, holder.process_id, type},
                       .operation = FileLockOperation::kReport});

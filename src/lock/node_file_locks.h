@@ -10,7 +10,8 @@
 //   under a new id, and a reply to the old id is ignored.
 // - The state changes whether or not a shard is attached. The next report supersedes whatever
 //   could not be sent.
-// - An expired owner is not reported, and must request no lock, until a kReclaim has succeeded.
+// - An expired owner is reported without ranges, and must request no lock, until a kReclaim has
+//   succeeded.
 
 #include "lock/range_set.h"
 #include "runtime/wait.h"
@@ -40,6 +41,7 @@ class NodeFileLocks {
 
     NodeFileLocks& table_;
     FileLockMessage message_;
+    Instant start_time_ = get_time();
     std::optional<FileLockMessage> reply_;
     bool is_accepted_ = false;
     WaitQueue reply_waiters_;

@@ -11,58 +11,76 @@ namespace {
 
 Counter blocked_request_count("lock.server.file_lock_waits");
 Counter deadlock_count("lock.server.file_lock_deadlocks");
-Counter comparison_count("lock.server.file_lock_comparisons");
+
+bool are_conflicting(FileLockType held_type, FileLockType requested_type) {
+  return requested_type != FileLockType::kUnlocked &&
+         std::max(held_type, requested_type) == FileLockType::kExclusive;
+}
 
 }  // namespace
 
-ServerFileLocks::Holder ServerFileLocks::HolderTable::take_holder(OwnerId owner) {
-  for (auto* holders : {&exclusive_holders_, &shared_holders_}) {
-    if (auto entry = holders->extract(owner)) {
-      return std::move(entry.mapped());
+void ServerFileLocks::HolderTable::change_holder(OwnerId owner, ByteRange range,
+                                                 const HolderChange& change) {
+  Holder& holder = holders_[owner];
+  // Includes the adjacent segments, which a change can merge or leave as remainders.
+  const auto update_indexes = [&](void (SegmentIndex::*update)(const SegmentIndex::Entry&)) {
+    ByteRange remainder{std::max<uint64_t>(range.start, 1) - 1, range.end + 1};
+    while (const auto segment = holder.ranges.find_segment(remainder, FileLockType::kShared)) {
+      (indexes_[segment->type].*update)({segment->range.start, segment->range.end, owner});
+      remainder.start = segment->range.end;
     }
+  };
+  update_indexes(&SegmentIndex::erase);
+  change(holder);
+  update_indexes(&SegmentIndex::insert);
+  if (holder.ranges.empty()) {
+    holders_.erase(owner);
   }
-  return {};
 }
 
-void ServerFileLocks::HolderTable::put_holder(OwnerId owner, Holder holder) {
-  if (!holder.ranges.empty()) {
-    auto& holders = holder.ranges.has_exclusive_segment() ? exclusive_holders_ : shared_holders_;
-    holders.emplace(owner, std::move(holder));
-  }
+ServerFileLocks::Holder ServerFileLocks::HolderTable::take_holder(OwnerId owner) {
+  Holder result;
+  change_holder(owner, {}, [&](Holder& holder) { std::swap(holder, result); });
+  return result;
 }
 
 std::vector<ServerFileLocks::OwnerId> ServerFileLocks::HolderTable::list_owners(
     const Slots& slots) const {
   std::vector<OwnerId> owners;
-  for (const auto* holders : {&exclusive_holders_, &shared_holders_}) {
-    for (const auto& [owner, holder] : *holders) {
-      if (slots[owner.first]) {
-        owners.push_back(owner);
-      }
+  for (const auto& [owner, holder] : holders_) {
+    if (slots[owner.first]) {
+      owners.push_back(owner);
     }
   }
   return owners;
 }
 
-void ServerFileLocks::HolderTable::visit_conflicts(const Request& request,
-                                                   const ConflictVisitor& visitor) const {
+std::optional<ServerFileLocks::Conflict> ServerFileLocks::HolderTable::find_conflict(
+    const Request& request) const {
   const FileLock& lock = request.message.lock;
-  if (lock.type == FileLockType::kUnlocked) {
-    return;
+  for (const auto& [type, index] : indexes_) {
+    if (!are_conflicting(type, lock.type)) {
+      continue;
+    }
+    if (const auto entry = index.find_overlap(lock.range, request.get_owner())) {
+      return Conflict{entry->owner, {entry->get_range(), type}};
+    }
   }
-  const bool is_shared = lock.type == FileLockType::kShared;
-  const auto visit_holder = [&](const auto& entry) {
-    comparison_count.add();
-    const auto& [owner, holder] = entry;
-    const auto conflict =
-        owner == request.get_owner()
-            ? std::nullopt
-            : holder.ranges.find_segment(
-                  lock.range, is_shared ? FileLockType::kExclusive : FileLockType::kShared);
-    return !conflict || visitor(owner, holder, *conflict);
-  };
-  if (std::ranges::all_of(exclusive_holders_, visit_holder) && !is_shared) {
-    std::ignore = std::ranges::all_of(shared_holders_, visit_holder);
+  return std::nullopt;
+}
+
+bool ServerFileLocks::HolderTable::has_conflict(OwnerId owner, const FileLock& lock) const {
+  const FileLockType min_type =
+      lock.type == FileLockType::kShared ? FileLockType::kExclusive : FileLockType::kShared;
+  return contains(owner) && holders_.at(owner).ranges.find_segment(lock.range, min_type);
+}
+
+void ServerFileLocks::HolderTable::visit_new_conflicts(const FileLock& lock, uint64_t search_id,
+                                                       const SegmentIndex::Visitor& visitor) const {
+  for (const auto& [type, index] : indexes_) {
+    if (are_conflicting(type, lock.type)) {
+      index.visit_new_overlaps(lock.range, search_id, visitor);
+    }
   }
 }
 
@@ -75,21 +93,24 @@ Status ServerFileLocks::handle_message(uint32_t slot, const FileLockMessage& mes
     return make_error(EPROTO, "the node exceeds its limit of file locks and requests");
   }
   File& file = files_[message.key];
-  Request request{slot, message};
+  Request request{slot, message, get_time() - Duration(message.age_ns)};
   if (message.operation == FileLockOperation::kRetain) {
-    change_holder(file, request.get_owner(), [&](Holder& holder) {
+    change_holder(file, request.get_owner(), message.lock.range, [&](Holder& holder) {
       holder.ranges.lower_type(message.lock.range, message.lock.type);
     });
     erase_requests(file, [&](Request& queued) {
-      return (queued.get_owner() == request.get_owner() &&
-              queued.message.lock.type != FileLockType::kUnlocked &&
-              queued.message.lock.range.overlaps(message.lock.range)) ||
-             (is_open() && answer_request(file, queued));
+      const FileLock& lock = queued.message.lock;
+      return lock.range.overlaps(message.lock.range) &&
+             ((queued.get_owner() == request.get_owner() && lock.type != FileLockType::kUnlocked) ||
+              (is_open() && answer_request(file, queued)));
     });
   } else if (message.operation == FileLockOperation::kReclaim) {
     answer_reclaim(file, request);
   } else if (!is_open() || !answer_request(file, request)) {
-    file.requests.push_back(request);
+    const auto predecessor = std::find_if(
+        file.requests.rbegin(), file.requests.rend(),
+        [&](const Request& queued) { return queued.arrival_time <= request.arrival_time; });
+    file.requests.insert(predecessor.base(), request);
     ++item_counts_[slot];
   }
   if (file.is_idle()) {
@@ -99,35 +120,36 @@ Status ServerFileLocks::handle_message(uint32_t slot, const FileLockMessage& mes
 }
 
 void ServerFileLocks::replace_holds(uint32_t slot, std::span<const FileLockMessage> holds) {
-  if (readmitted_nodes_[slot]) {
-    expire_holds(Slots().set(slot));
-  }
-  for (auto& [key, file] : files_) {
-    for (const OwnerId& owner : file.holders.list_owners(Slots().set(slot))) {
-      change_holder(file, owner, [](Holder& holder) { holder = {}; });
+  expire_holds(Slots().set(slot));
+  std::set<std::pair<FileLockKey, uint64_t>> reclaimable_owners;
+  for (const FileLockMessage& hold : holds) {
+    if (hold.lock.type == FileLockType::kUnlocked) {
+      reclaimable_owners.emplace(hold.key, hold.lock.owner);
+    } else {
+      raise_lock(files_[hold.key], slot, hold.lock);
     }
   }
-  for (const FileLockMessage& hold : holds) {
-    raise_lock(files_[hold.key], slot, hold.lock);
+  for (auto& [key, file] : files_) {
+    for (const OwnerId& owner : file.expired_holders.list_owners(Slots().set(slot))) {
+      if (!reclaimable_owners.contains({key, owner.second})) {
+        file.expired_holders.take_holder(owner);
+      }
+    }
   }
-  unreported_nodes_.reset(slot);
   erase_idle_files();
 }
 
 void ServerFileLocks::expire_holds(const Slots& slots) {
   for (auto& entry : files_) {
     File& file = entry.second;
-    for (const OwnerId& owner : file.expired_holders.list_owners(slots)) {
-      file.expired_holders.take_holder(owner);
-    }
     for (const OwnerId& owner : file.holders.list_owners(slots)) {
-      change_holder(file, owner, [&](Holder& holder) {
-        file.expired_holders.put_holder(owner, std::exchange(holder, {}));
+      change_holder(file, owner, {}, [&](Holder& holder) {
+        file.expired_holders.change_holder(
+            owner, {}, [&](Holder& expired) { expired = std::exchange(holder, {}); });
       });
     }
   }
   unreported_nodes_ &= ~slots;
-  readmitted_nodes_ &= ~slots;
   erase_idle_files();
 }
 
@@ -157,17 +179,17 @@ void ServerFileLocks::erase_idle_files() {
   std::erase_if(files_, [](const auto& entry) { return entry.second.is_idle(); });
 }
 
-void ServerFileLocks::change_holder(File& file, OwnerId owner,
-                                    const std::function<void(Holder&)>& change) {
-  Holder holder = file.holders.take_holder(owner);
-  item_counts_[owner.first] -= holder.ranges.size();
-  change(holder);
-  item_counts_[owner.first] += holder.ranges.size();
-  file.holders.put_holder(owner, std::move(holder));
+void ServerFileLocks::change_holder(File& file, OwnerId owner, ByteRange range,
+                                    const HolderChange& change) {
+  file.holders.change_holder(owner, range, [&](Holder& holder) {
+    item_counts_[owner.first] -= holder.ranges.size();
+    change(holder);
+    item_counts_[owner.first] += holder.ranges.size();
+  });
 }
 
 void ServerFileLocks::raise_lock(File& file, uint32_t slot, const FileLock& lock) {
-  change_holder(file, {slot, lock.owner}, [&](Holder& holder) {
+  change_holder(file, {slot, lock.owner}, lock.range, [&](Holder& holder) {
     holder.ranges.raise_type(lock.range, lock.type);
     if (lock.process_id != 0) {
       holder.process_id = lock.process_id;
@@ -187,14 +209,8 @@ void ServerFileLocks::erase_requests(File& file, const std::function<bool(Reques
 }
 
 void ServerFileLocks::erase_expired_conflicts(File& file, const Request& request) {
-  std::vector<OwnerId> owners;
-  file.expired_holders.visit_conflicts(request,
-                                       [&](OwnerId owner, const Holder&, RangeSet::Segment) {
-                                         owners.push_back(owner);
-                                         return true;
-                                       });
-  for (const OwnerId& owner : owners) {
-    file.expired_holders.take_holder(owner);
+  while (const std::optional<Conflict> conflict = file.expired_holders.find_conflict(request)) {
+    file.expired_holders.take_holder(conflict->owner);
   }
 }
 
@@ -203,64 +219,110 @@ void ServerFileLocks::answer_reclaim(File& file, const Request& request) {
   FileLockMessage reply = request.message;
   reply.operation = FileLockOperation::kConflict;
   if (file.expired_holders.contains(owner)) {
-    change_holder(file, owner,
+    change_holder(file, owner, {},
                   [&](Holder& holder) { holder = file.expired_holders.take_holder(owner); });
     reply.operation = FileLockOperation::kSuccess;
   }
   send_reply_(request.slot, reply);
 }
 
-// Whether an owner that `request` waits for waits, directly or not, for the request's owner.
-bool ServerFileLocks::closes_cycle(const File& file, const Request& request) {
-  if (!file.holders.contains(request.get_owner())) {
+// Takes the files in turn, and lets the event loop poll the network before each search.
+Task<> ServerFileLocks::search_for_deadlocks() {
+  while (!unsearched_files_.empty()) {
+    for (auto key = unsearched_files_.begin(); key != unsearched_files_.end();) {
+      co_await sleep_for(Duration::zero());
+      key = search_next_request(*key) ? std::next(key) : unsearched_files_.erase(key);
+    }
+  }
+}
+
+bool ServerFileLocks::search_next_request(FileLockKey key) {
+  const auto entry = files_.find(key);
+  if (entry == files_.end()) {
     return false;
   }
-  std::set<OwnerId> awaited_owners;
-  std::vector<const Request*> unvisited = {&request};
-  while (!unvisited.empty() && !awaited_owners.contains(request.get_owner())) {
-    const Request& current = *unvisited.back();
-    unvisited.pop_back();
-    file.holders.visit_conflicts(current, [&](OwnerId owner, const Holder&, RangeSet::Segment) {
-      if (awaited_owners.insert(owner).second) {
-        for (const Request& queued : file.requests) {
-          if (queued.is_blocked && queued.get_owner() == owner) {
-            unvisited.push_back(&queued);
-          }
-        }
-      }
-      return true;
-    });
+  File& file = entry->second;
+  const auto request =
+      std::ranges::find(file.requests, RequestState::kAwaitingDeadlockSearch, &Request::state);
+  if (request == file.requests.end()) {
+    return false;
   }
-  return awaited_owners.contains(request.get_owner());
+  if (closes_cycle(file, *request)) {
+    deadlock_count.add();
+    request->message.operation = FileLockOperation::kDeadlock;
+    send_reply_(request->slot, request->message);
+    --item_counts_[request->slot];
+    file.requests.erase(request);
+  } else {
+    request->state = RequestState::kBlocked;
+  }
+  return true;
+}
+
+// Whether an owner that `request` waits for waits, directly or not, for the request's owner. Visits
+// each segment and each blocked request at most once.
+bool ServerFileLocks::closes_cycle(const File& file, const Request& request) {
+  std::multimap<OwnerId, const FileLock*> unreached_locks;
+  for (const Request& queued : file.requests) {
+    if (queued.state == RequestState::kBlocked && queued.get_owner() != request.get_owner()) {
+      unreached_locks.emplace(queued.get_owner(), &queued.message.lock);
+    }
+  }
+  std::vector<const FileLock*> awaited_locks;
+  const SegmentIndex::Visitor add_awaited_locks = [&](const SegmentIndex::Entry& entry) {
+    while (const auto lock = unreached_locks.extract(entry.owner)) {
+      awaited_locks.push_back(lock.mapped());
+    }
+  };
+  file.holders.visit_new_conflicts(request.message.lock, ++last_search_id_, add_awaited_locks);
+  while (!awaited_locks.empty()) {
+    const FileLock& lock = *awaited_locks.back();
+    awaited_locks.pop_back();
+    if (file.holders.has_conflict(request.get_owner(), lock)) {
+      return true;
+    }
+    file.holders.visit_new_conflicts(lock, last_search_id_, add_awaited_locks);
+  }
+  return false;
+}
+
+void ServerFileLocks::block_request(const File& file, Request& request) {
+  blocked_request_count.add();
+  if (!file.holders.contains(request.get_owner())) {
+    request.state = RequestState::kBlocked;
+    return;
+  }
+  request.state = RequestState::kAwaitingDeadlockSearch;
+  if (unsearched_files_.empty()) {
+    search_scope_.spawn(search_for_deadlocks());
+  }
+  unsearched_files_.insert(request.message.key);
 }
 
 bool ServerFileLocks::answer_request(File& file, Request& request) {
   const FileLockOperation operation = request.message.operation;
   FileLockMessage reply = request.message;
   reply.operation = FileLockOperation::kSuccess;
-  file.holders.visit_conflicts(
-      request, [&](OwnerId owner, const Holder& holder, RangeSet::Segment conflict) {
-        // A process ID means nothing on another node.
-        reply.lock = {.owner = request.message.lock.owner,
-                      .range = conflict.range,
-                      .process_id = owner.first == request.slot ? holder.process_id : 0,
-                      .type = conflict.type};
-        reply.operation = get_time() < holder.close_deadline ? FileLockOperation::kClosingConflict
-                                                             : FileLockOperation::kConflict;
-        return false;
-      });
-  if (reply.operation != FileLockOperation::kSuccess) {
-    if (operation == FileLockOperation::kWait) {
-      if (request.is_blocked || !closes_cycle(file, request)) {
-        blocked_request_count.add(std::exchange(request.is_blocked, true) ? 0 : 1);
-        return false;
-      }
-      deadlock_count.add();
-      reply.operation = FileLockOperation::kDeadlock;
+  const std::optional<Conflict> conflict = file.holders.find_conflict(request);
+  if (conflict && operation == FileLockOperation::kWait) {
+    if (request.state == RequestState::kNew) {
+      block_request(file, request);
     }
+    return false;
+  }
+  if (conflict) {
+    const Holder& holder = file.holders.get_holder(conflict->owner);
+    // A process ID means nothing on another node.
+    reply.lock = {.owner = request.message.lock.owner,
+                  .range = conflict->segment.range,
+                  .process_id = conflict->owner.first == request.slot ? holder.process_id : 0,
+                  .type = conflict->segment.type};
+    reply.operation = get_time() < holder.close_deadline ? FileLockOperation::kClosingConflict
+                                                         : FileLockOperation::kConflict;
   } else if (operation == FileLockOperation::kAnnounceClose) {
-    change_holder(file, request.get_owner(),
-                  [](Holder& holder) { holder.close_deadline = get_time() + kCloseGracePeriod; });
+    if (file.holders.contains(request.get_owner())) {
+      file.holders.get_holder(request.get_owner()).close_deadline = get_time() + kCloseGracePeriod;
+    }
   } else {
     erase_expired_conflicts(file, request);
     if (operation != FileLockOperation::kTest) {

@@ -14,12 +14,18 @@
 //   held its locks throughout, as far as anybody can tell, and kReclaim restores them.
 //
 // As on Linux, a request conflicts only with held locks. Waiters are served in arrival order.
+//
+// Users choose the number of holders and waiters, and the server's thread also renews leases. No
+// step therefore compares every request with every holder, and deadlock searches run one at a time.
 
 #include <bitset>
 #include <functional>
 #include <list>
+#include <set>
 
 #include "lock/range_set.h"
+#include "lock/segment_index.h"
+#include "runtime/task_scope.h"
 
 namespace tandemfs {
 
@@ -35,9 +41,6 @@ class ServerFileLocks {
   // Fails with EPROTO for a server's operation, and for a node that exceeds its limits.
   Status handle_message(uint32_t slot, const FileLockMessage& message);
 
-  // The holds of `slots` stay until expire_holds, or until they expire at the slot's next report.
-  void end_admissions(const Slots& slots) { readmitted_nodes_ |= slots; }
-
   // These three answer no request until process_all_requests.
   void replace_holds(uint32_t slot, std::span<const FileLockMessage> holds);
   void expire_holds(const Slots& slots);
@@ -45,53 +48,66 @@ class ServerFileLocks {
   void process_all_requests();
 
  private:
-  using OwnerId = std::pair<uint32_t, uint64_t>;  // Slot and owner.
+  using OwnerId = SegmentIndex::OwnerId;
 
   struct Holder {
     RangeSet ranges;
     uint32_t process_id = 0;
     Instant close_deadline = Instant::min();
   };
+  enum class RequestState : uint8_t { kNew, kAwaitingDeadlockSearch, kBlocked };
   struct Request {
     uint32_t slot = 0;
     FileLockMessage message;
-    bool is_blocked = false;
+    Instant arrival_time;
+    RequestState state = RequestState::kNew;
 
     OwnerId get_owner() const { return {slot, message.lock.owner}; }
   };
-  // The holders of one file. A shared request examines only those that have an exclusive range.
+  struct Conflict {
+    OwnerId owner;
+    RangeSet::Segment segment;
+  };
+  using HolderChange = std::function<void(Holder&)>;
+
+  // The holders of one file.
   class HolderTable {
    public:
-    // Returns false to end the search.
-    using ConflictVisitor = std::function<bool(OwnerId, const Holder&, RangeSet::Segment)>;
-
-    bool empty() const { return shared_holders_.empty() && exclusive_holders_.empty(); }
-    bool contains(OwnerId owner) const {
-      return shared_holders_.contains(owner) || exclusive_holders_.contains(owner);
-    }
-    // Returns a holder without ranges if `owner` has none, and put_holder ignores such a holder.
+    bool empty() const { return holders_.empty(); }
+    bool contains(OwnerId owner) const { return holders_.contains(owner); }
+    Holder& get_holder(OwnerId owner) { return holders_.at(owner); }
+    // `change` may alter only the bytes of `range`. A holder without ranges is not kept.
+    void change_holder(OwnerId owner, ByteRange range, const HolderChange& change);
     Holder take_holder(OwnerId owner);
-    void put_holder(OwnerId owner, Holder holder);
     std::vector<OwnerId> list_owners(const Slots& slots) const;
-    void visit_conflicts(const Request& request, const ConflictVisitor& visitor) const;
+    std::optional<Conflict> find_conflict(const Request& request) const;
+    // Whether a segment of `owner` excludes `lock`.
+    bool has_conflict(OwnerId owner, const FileLock& lock) const;
+    // As SegmentIndex::visit_new_overlaps, for the segments of any owner that exclude `lock`.
+    void visit_new_conflicts(const FileLock& lock, uint64_t search_id,
+                             const SegmentIndex::Visitor& visitor) const;
 
    private:
-    std::map<OwnerId, Holder> shared_holders_;
-    std::map<OwnerId, Holder> exclusive_holders_;
+    std::map<OwnerId, Holder> holders_;
+    std::map<FileLockType, SegmentIndex, std::greater<>> indexes_;
   };
   struct File {
     HolderTable holders;
-    HolderTable expired_holders;  // Only those of each slot's latest admission that has ended.
-    std::list<Request> requests;
+    HolderTable expired_holders;
+    std::list<Request> requests;  // By arrival time.
 
     bool is_idle() const { return holders.empty() && expired_holders.empty() && requests.empty(); }
   };
 
-  static bool closes_cycle(const File& file, const Request& request);
   static void erase_expired_conflicts(File& file, const Request& request);
 
   bool is_open() const;
-  void change_holder(File& file, OwnerId owner, const std::function<void(Holder&)>& change);
+  void change_holder(File& file, OwnerId owner, ByteRange range, const HolderChange& change);
+  void block_request(const File& file, Request& request);
+  Task<> search_for_deadlocks();
+  // Returns false if no request of the file awaits a search.
+  bool search_next_request(FileLockKey key);
+  bool closes_cycle(const File& file, const Request& request);
   void raise_lock(File& file, uint32_t slot, const FileLock& lock);
   void answer_reclaim(File& file, const Request& request);
   void erase_requests(File& file, const std::function<bool(Request&)>& predicate);
@@ -101,10 +117,13 @@ class ServerFileLocks {
 
   ReplySender send_reply_;
   Slots unreported_nodes_;
-  Slots readmitted_nodes_;  // Their next report is the first of a new admission.
   std::map<FileLockKey, File> files_;
   // The ranges and requests of each slot that has had any.
   std::map<uint32_t, size_t> item_counts_;
+  // Includes each file with a request that awaits a search. search_for_deadlocks runs unless empty.
+  std::set<FileLockKey> unsearched_files_;
+  uint64_t last_search_id_ = 0;
+  TaskScope search_scope_;
 };
 
 }  // namespace tandemfs

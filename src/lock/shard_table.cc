@@ -78,7 +78,6 @@ void ShardTable::detach_nodes(const NodeSet& slots) {
 
 void ShardTable::drop_nodes(const NodeSet& slots, const NodeSet& absent_slots) {
   erase_holds(slots);
-  file_locks_.end_admissions(slots);
   file_locks_.expire_holds(absent_slots);
   unreported_nodes_ &= ~slots;
   process_all_queues();
