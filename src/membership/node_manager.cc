@@ -144,6 +144,34 @@ bool NodeManager::has_reserved_file_locks(const Heartbeat& heartbeat) const {
          (token == heartbeat.get_join_token() || heartbeat.has_abandoned(token));
 }
 
+bool NodeManager::has_abandoned_with_file_locks(const Heartbeat& heartbeat) const {
+  return heartbeat.keeps_file_locks != 0 &&
+         heartbeat.has_abandoned(draft_.join_tokens[heartbeat.id]);
+}
+
+// The peer table outlives a term, and tells processes with one node id apart.
+bool NodeManager::may_keep_file_locks(uint32_t node_id) {
+  return std::ranges::any_of(context_.peers.get_peers(), [&](const auto& entry) {
+    const Peer& peer = entry.second;
+    return peer.is_node() && peer.heartbeat.id == node_id &&
+           has_abandoned_with_file_locks(peer.heartbeat);
+  });
+}
+
+bool NodeManager::are_servers_available() {
+  return publisher_.has_lease() && draft_.view.needs_full_replay == 0 &&
+         std::ranges::all_of(draft_.view.lock_server_instances, [this](uint64_t instance) {
+           return instance == 0 || instance == context_.instance ||
+                  context_.peers.is_lock_server_responsive(instance);
+         });
+}
+
+bool NodeManager::has_missed_rejoin_deadline(const Slot& slot, Duration now) const {
+  return now >= slot.rejoin_deadline ||
+         now >=
+             std::max(slot.final_rejoin_deadline, last_server_fault_time_ + context_.timing.lease);
+}
+
 bool NodeManager::may_admit(const Heartbeat& heartbeat) const {
   const NodeState state = draft_.view.nodes[heartbeat.id].state;
   return heartbeat.keeps_file_locks != 0
@@ -155,9 +183,7 @@ void NodeManager::handle_heartbeat(const Heartbeat& heartbeat) {
   power_fencer_.handle_heartbeat(heartbeat);
   const uint32_t node_id = heartbeat.id;
   Slot& slot = slots_[node_id];
-  slot.has_abandoned_with_file_locks =
-      heartbeat.keeps_file_locks != 0 && heartbeat.has_abandoned(draft_.join_tokens[node_id]);
-  if (slot.has_abandoned_with_file_locks || has_reserved_file_locks(heartbeat)) {
+  if (has_abandoned_with_file_locks(heartbeat) || has_reserved_file_locks(heartbeat)) {
     slot.rejoin_deadline = get_listening_time() + context_.timing.lease;
   }
   if (draft_.view.needs_full_replay != 0) {
@@ -233,10 +259,13 @@ std::string NodeManager::describe_lease_expiry(uint32_t node_id) {
 }
 
 void NodeManager::check_deadlines() {
+  const Duration now = get_listening_time();
+  if (!are_servers_available()) {
+    last_server_fault_time_ = now;
+  }
   if (!publisher_.has_lease() || draft_.view.needs_full_replay != 0) {
     return;
   }
-  const Duration now = get_listening_time();
   for (uint32_t node_id = 0; node_id < context_.slot_count; ++node_id) {
     if (slots_[node_id].is_busy) {
       continue;
@@ -248,9 +277,7 @@ void NodeManager::check_deadlines() {
     } else if (state == NodeState::kRecovering) {
       resumed_recovery_counter.add();
       start_transition(node_id, recover_node(node_id, "its recovery was interrupted"));
-    } else if (state == NodeState::kRejoining &&
-               now >= std::min(slots_[node_id].rejoin_deadline,
-                               slots_[node_id].final_rejoin_deadline)) {
+    } else if (state == NodeState::kRejoining && has_missed_rejoin_deadline(slots_[node_id], now)) {
       spdlog::warn("node {} has not rejoined in time, and loses its file locks", node_id);
       start_transition(node_id, release_file_locks(node_id));
     } else {
@@ -326,9 +353,13 @@ Task<> NodeManager::recover_node(uint32_t node_id, std::string reason) {
   draft_.has_recent_failure[node_id] = 1;
   const uint32_t replayer = co_await replay_until_complete(node_id);
   co_await power_fencer_.fence_node(node_id);
+  // A live node may not yet have connected to a server that has just started.
+  while (get_listening_time() < context_.timing.peer_timeout && !may_keep_file_locks(node_id)) {
+    co_await sleep_for(context_.timing.tick_interval);
+  }
   Slot& slot = slots_[node_id];
   slot.reclaim_pause_end = get_listening_time() + context_.timing.max_reclaim_pause;
-  if (slot.has_abandoned_with_file_locks) {
+  if (may_keep_file_locks(node_id)) {
     // Its waiters have already stalled for most of a lease if it is cut off from the array.
     slot.final_rejoin_deadline = get_listening_time() + context_.timing.peer_timeout;
     draft_.view.nodes[node_id].state = NodeState::kRejoining;

@@ -35,8 +35,8 @@ class NodeManager {
     // The join token of an admission from before the block server's restart.
     std::optional<uint32_t> stale_join_token;
     Duration reclaim_pause_end{};
-    bool has_abandoned_with_file_locks = false;
     // A rejoining node keeps its file locks until the earlier of these. Heartbeats renew the first.
+    // The second applies only once the servers have been available for a lease.
     Duration rejoin_deadline{};
     Duration final_rejoin_deadline{};
   };
@@ -44,6 +44,12 @@ class NodeManager {
   void void_admissions(const Predecessor& predecessor);
   // Whether the sender of `heartbeat` is the process whose file locks its rejoining slot holds.
   bool has_reserved_file_locks(const Heartbeat& heartbeat) const;
+  bool has_abandoned_with_file_locks(const Heartbeat& heartbeat) const;
+  // Whether the process of the slot's last admission has asked to keep its file locks.
+  bool may_keep_file_locks(uint32_t node_id);
+  // Whether the block server and the lock servers of the view allow a node to rejoin.
+  bool are_servers_available();
+  bool has_missed_rejoin_deadline(const Slot& slot, Duration now) const;
   bool may_admit(const Heartbeat& heartbeat) const;
   void start_transition(uint32_t node_id, Task<> transition);
   Task<> run_transition(uint32_t node_id, Task<> transition);
@@ -71,6 +77,7 @@ class NodeManager {
   ReplayDispatcher& dispatcher_;
   ViewRecord& draft_;
   std::array<Slot, kMaxNodeCount> slots_;
+  Duration last_server_fault_time_ = get_listening_time();
   PowerFencer power_fencer_{context_, publisher_};
   RecoveryHistory history_;
   TaskScope scope_;
