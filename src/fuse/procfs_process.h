@@ -1,0 +1,22 @@
+#pragma once
+
+// The processes that procfs shows to the node.
+
+#include <filesystem>
+#include <memory>
+
+#include "fs/caller_process.h"
+
+namespace tandemfs {
+
+// Returns the numeric names in a directory of procfs. Empty on failure.
+std::set<uint32_t> list_numeric_names(const std::filesystem::path& directory);
+
+// Omits the node's own process.
+std::set<uint32_t> list_process_ids();
+
+// Returns null if the thread has exited or is not visible. Call it before reading the files of
+// procfs that decide whether to kill the process.
+std::shared_ptr<CallerProcess> open_process(uint32_t thread_id);
+
+}  // namespace tandemfs
