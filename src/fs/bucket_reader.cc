@@ -16,7 +16,7 @@ constexpr size_t kMaxSparseDirectoryCount = 4096;
 constexpr Duration kSparseStateLifetime = std::chrono::seconds(10);
 constexpr size_t kEmptyBucketBytes = sizeof(PageHeader) + sizeof(DirectoryFields);
 
-// The window grows by one with each bucket, so the first entries do not queue behind the rest.
+// The window grows by one with each bucket, so the first buckets do not queue behind the rest.
 constexpr size_t kInitialWindowSize = 32;
 // 2 MiB of pages. The scan runs at full speed while no bucket takes over 5 ms.
 constexpr size_t kMaxWindowSize = 512;

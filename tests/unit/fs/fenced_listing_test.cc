@@ -1,3 +1,5 @@
+#include <dirent.h>
+
 #include <ranges>
 
 #include "counters.h"
@@ -11,22 +13,16 @@ using namespace std::chrono_literals;
 
 uint64_t get_resumed_count() { return get_counter("fs.listings_resumed"); }
 
-// Node 0 is fenced after its reader has received the first entries of a large directory.
-class FencedListingTest : public FileSystemTest {
+// Node 0 lists a large directory in the background, while node 1 changes it.
+class LargeListingTest : public FileSystemTest {
  protected:
   static constexpr uint64_t kFileCount = 24'000;
 
   void SetUp() override {
     FileSystemTest::SetUp();
-    expect_faults();
     for (uint64_t index = 0; index < kFileCount; ++index) {
       add_file(make_name());
     }
-  }
-
-  void TearDown() override {
-    EXPECT_GT(get_resumed_count(), initial_resumed_count_);
-    FileSystemTest::TearDown();
   }
 
   // Long names make many buckets, and so a long scan.
@@ -42,39 +38,28 @@ class FencedListingTest : public FileSystemTest {
     files[target] = files.extract(source).mapped();
   }
 
-  // Returns the names that the reader has received.
-  std::vector<std::string> start_listing_and_fence(size_t entry_count) {
+  void start_listing() {
     const Scheduler::Activation activation(get_process(0));
-    listing_ = get_node(0).open_listing(root);
-    listed_names_.clear();
-    cookie_ = 0;
-    while (listed_names_.size() < entry_count && read_batch()) {
-    }
-    simulator.get_network().isolate("node0");
-    return listed_names_;
+    listed_names_.reset();
+    reader_scope_.spawn(read_listing());
   }
 
-  std::vector<std::string> finish_listing() {
-    simulator.run_for(3s);
-    simulator.get_network().heal_all();
-    const Scheduler::Activation activation(get_process(0));
-    while (read_batch()) {
-    }
-    listing_.reset();
-    std::ranges::sort(listed_names_);
-    return listed_names_;
+  std::vector<std::string> wait_for_listing() {
+    EXPECT_TRUE(simulator.run_until([this] { return !is_listing(); }));
+    return listed_names_.value();
   }
+
+  bool is_listing() const { return !listed_names_; }
 
   std::vector<std::string> get_current_names() const {
     const auto names = std::views::keys(files);
     return {names.begin(), names.end()};
   }
 
-  // Returns names that sort last in hash order, which no reader gets before the scan ends.
-  std::vector<std::string> find_late_names(size_t count) {
-    const std::vector<ListedEntry> entries = list(1, root);
+  std::vector<std::string> list_in_hash_order() {
     std::vector<std::string> names;
-    for (const ListedEntry& entry : std::span(entries).last(count)) {
+    const std::vector<ListedEntry> entries = list(1, root);
+    for (const ListedEntry& entry : std::span(entries).subspan(2)) {
       names.push_back(entry.name);
     }
     return names;
@@ -83,35 +68,90 @@ class FencedListingTest : public FileSystemTest {
   std::map<std::string, InodeId> files;
 
  private:
-  bool read_batch() {
-    const std::vector<ListedEntry> batch = run(0, listing_->read_entries(cookie_, 10)).value();
-    for (const ListedEntry& entry : batch) {
-      EXPECT_GT(entry.cookie, std::exchange(cookie_, entry.cookie));
-      if (entry.name != "." && entry.name != "..") {
-        listed_names_.push_back(entry.name);
+  Task<> read_listing() {
+    const auto listing = get_node(0).open_listing(root);
+    std::vector<std::string> names;
+    for (uint64_t cookie = 0;;) {
+      const auto batch = (co_await listing->read_entries(cookie, 10)).value();
+      if (batch.empty()) {
+        break;
+      }
+      for (const ListedEntry& entry : batch) {
+        EXPECT_GT(entry.cookie, std::exchange(cookie, entry.cookie));
+        if (entry.type != DT_DIR) {
+          names.push_back(entry.name);
+        }
       }
     }
-    return !batch.empty();
+    std::ranges::sort(names);
+    listed_names_ = std::move(names);
   }
 
-  uint64_t initial_resumed_count_ = get_resumed_count();
   uint64_t name_count_ = 0;
-  std::unique_ptr<DirectoryListing> listing_;
-  std::vector<std::string> listed_names_;
-  uint64_t cookie_ = 0;
+  std::optional<std::vector<std::string>> listed_names_;
+  TaskScope reader_scope_;
 };
 
-void replace_name(std::vector<std::string>& names, const std::string& from, const std::string& to) {
-  *std::ranges::find(names, from) = to;
-  std::ranges::sort(names);
+TEST_F(LargeListingTest, ShowsNamesThatDeliveriesReplace) {
+  const std::vector<std::string> names = list_in_hash_order();
+  const InodeId temporary_directory = create_directory(1, root, "tmp");
+  for (int round = 0; round < 8; ++round) {
+    start_listing();
+    for (size_t index = 0; is_listing(); ++index) {
+      drop_reference(1, create(1, temporary_directory, "message").value().id);
+      ASSERT_TRUE(rename(1, temporary_directory, "message", root, names[index * 37 % 1000]));
+    }
+    EXPECT_TRUE(wait_for_listing() == get_current_names()) << "round " << round;
+  }
+}
+
+// Node 0 is fenced in the middle of its scan.
+class FencedListingTest : public LargeListingTest {
+ protected:
+  // Also selects the names that sort first and last in hash order.
+  void start_listing_and_fence() {
+    expect_faults();
+    const std::vector<std::string> names = list_in_hash_order();
+    early.assign(names.begin(), names.begin() + 10);
+    late.assign(names.end() - 10, names.end());
+    // A rejoin empties the node's cache, so the scan must fetch every bucket.
+    simulator.get_network().isolate("node0");
+    simulator.run_for(3s);
+    simulator.get_network().heal_all();
+    get_attributes(0, root);
+    const auto get_snapshot_count = [] { return get_counter("lock.client.snapshot_reads"); };
+    const uint64_t initial_count = get_snapshot_count();
+    start_listing();
+    // The directory has over 1,300 buckets, and the scan reads at most 512 ahead.
+    EXPECT_TRUE(simulator.run_until([&] { return get_snapshot_count() > initial_count + 600; }));
+    EXPECT_TRUE(is_listing());
+    simulator.get_network().isolate("node0");
+  }
+
+  std::vector<std::string> finish_listing() {
+    const uint64_t resumed_count = get_resumed_count();
+    simulator.run_for(3s);
+    simulator.get_network().heal_all();
+    std::vector<std::string> names = wait_for_listing();
+    EXPECT_GT(get_resumed_count(), resumed_count);
+    return names;
+  }
+
+  std::vector<std::string> early;
+  std::vector<std::string> late;
+};
+
+TEST_F(FencedListingTest, ShowsALateNameThatAnEarlyFileReplaces) {
+  start_listing_and_fence();
+  move_file(early[0], late[0]);
+  EXPECT_TRUE(std::ranges::binary_search(finish_listing(), late[0]));
 }
 
 TEST_F(FencedListingTest, ShowsOneNameOfEachRename) {
-  const std::vector<std::string> late = find_late_names(10);
   const std::vector<std::string> first_entry = {list(1, root)[2].name};
   // The first name in hash order is free, so that a rename can move an entry behind the reader.
   move_file(first_entry[0], make_name());
-  const std::vector<std::string> early = start_listing_and_fence(12);
+  start_listing_and_fence();
 
   const std::string moved_name = make_name();
   move_file(early[0], moved_name);
@@ -126,10 +166,7 @@ TEST_F(FencedListingTest, ShowsOneNameOfEachRename) {
   ASSERT_TRUE(rename(1, root, early[4], root, late[2], RenameMode::kExchange));
   ASSERT_TRUE(rename(1, root, early[5], root, early[6], RenameMode::kExchange));
 
-  std::vector<std::string> expected = get_current_names();
-  replace_name(expected, moved_name, early[0]);
-  replace_name(expected, chain_name, early[2]);
-  EXPECT_TRUE(finish_listing() == expected);
+  EXPECT_TRUE(finish_listing() == get_current_names());
 }
 
 // The renames use a small pool of names, so they form chains and cycles across the reader's
@@ -137,8 +174,8 @@ TEST_F(FencedListingTest, ShowsOneNameOfEachRename) {
 TEST_F(FencedListingTest, RandomRenamesKeepTheNumberOfNames) {
   Random random(1);
   for (int round = 0; round < 8; ++round) {
-    std::vector<std::string> pool = find_late_names(10);
-    const std::vector<std::string> early = start_listing_and_fence(10);
+    start_listing_and_fence();
+    std::vector<std::string> pool = late;
     pool.insert(pool.end(), early.begin(), early.end());
     std::generate_n(std::back_inserter(pool), 5, [this] { return make_name(); });
     for (int step = 0; step < 40; ++step) {
@@ -150,24 +187,16 @@ TEST_F(FencedListingTest, RandomRenamesKeepTheNumberOfNames) {
         ASSERT_TRUE(rename(1, root, source, root, target, RenameMode::kExchange));
       }
     }
-    std::vector<std::string> listed = finish_listing();
-    EXPECT_EQ(listed.size(), kFileCount) << "round " << round;
-    EXPECT_EQ(std::ranges::adjacent_find(listed), listed.end());
-    std::vector<std::string> expected = get_current_names();
-    for (const std::string& name : pool) {
-      std::erase(listed, name);
-      std::erase(expected, name);
-    }
-    EXPECT_TRUE(listed == expected) << "round " << round;
+    EXPECT_TRUE(finish_listing() == get_current_names()) << "round " << round;
   }
 }
 
 TEST_F(FencedListingTest, RemovedHardLinkIsNotTakenForARename) {
   const std::string linked_name = list(1, root)[30].name;
-  const std::string second_name = find_late_names(1).front();
+  const std::string second_name = list_in_hash_order().back();
   ASSERT_TRUE(unlink(1, root, second_name));
   ASSERT_TRUE(link(1, files.at(linked_name), root, second_name));
-  start_listing_and_fence(20);
+  start_listing_and_fence();
   ASSERT_TRUE(unlink(1, root, linked_name));
   files.erase(linked_name);
   EXPECT_TRUE(finish_listing() == get_current_names());
