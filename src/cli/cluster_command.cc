@@ -10,10 +10,10 @@ void add_up_command(CLI::App& cluster, int& exit_code) {
   ClusterUpOptions& options = bind_command(command, exit_code, start_local_cluster);
   command.add_option("DIR", options.directory, "Holds the image, mounts, logs and pid files")
       ->required();
-  add_setting_options(
-      command, options.sources,
-      {"nodes", "mounts_per_node", "flush_latency", "lease", "disable", "enable", "polling",
-       "durability_mode", "log_size", "cache_size", "discard_delay", "metrics_address"});
+  add_setting_options(command, options.sources,
+                      {"nodes", "mounts_per_node", "flush_latency", "lease", "disable", "enable",
+                       "polling", "durability_mode", "log_size", "cache_size", "discard_delay",
+                       "metrics_address", "shared_mappings"});
   command
       .add_option("--lock-servers", options.lock_server_count,
                   "Number of lock servers (default: 3)")

@@ -17,6 +17,7 @@ Status run_mount_command(const Arguments& arguments) {
   TRY(require_lock_servers(settings));
   FuseOptions fuse_options{.mount_points = settings.mount_points,
                            .polling_duration = settings.polling_duration,
+                           .allows_shared_mappings = settings.allows_shared_mappings,
                            .on_mounted = notify_readiness};
   if (!arguments.mount_points.empty()) {
     fuse_options.mount_points = {arguments.mount_points.begin(), arguments.mount_points.end()};
@@ -49,7 +50,7 @@ void add_mount_command(CLI::App& app, int& exit_code) {
       ->required();
   add_cluster_options(command, arguments.sources);
   add_setting_options(command, arguments.sources,
-                      {"enable", "polling", "discard_delay", "metrics_address"});
+                      {"enable", "polling", "discard_delay", "metrics_address", "shared_mappings"});
 }
 
 }  // namespace tandemfs

@@ -56,6 +56,14 @@ Status parse_mount_points(std::string_view text, Settings& settings) {
   return {};
 }
 
+Status parse_shared_mappings(std::string_view text, Settings& settings) {
+  if (text != "off" && text != "unsafe") {
+    return make_error(EINVAL, fmt::format("expected off or unsafe, not {:?}", text));
+  }
+  settings.allows_shared_mappings = text == "unsafe";
+  return {};
+}
+
 Status parse_block_server(std::string_view text, Settings& settings) {
   settings.cluster.block_server = TRY(parse_server_address(text));
   return {};
@@ -240,6 +248,9 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
     {"state_directory", "DIRECTORY", "Ignored; the volume holds the block server's state",
      parse_path<&Settings::state_directory>},
     {"mount_points", "DIRECTORY,...", "The mount points", parse_mount_points},
+    {"shared_mappings", "MODE",
+     "off, or unsafe to permit mmap with MAP_SHARED, which can lose stores (default: off)",
+     parse_shared_mappings},
     {"flush_latency", "DURATION", "Least duration of a durable write, such as 1ms (default: 0)",
      parse_flush_latency},
     {"polling", "DURATION", "How long a process polls before it sleeps, such as 1ms (default: 0)",
@@ -381,6 +392,9 @@ std::string format_config_file(const Settings& settings) {
     if (settings.durability_mode == mode) {
       table.insert("durability_mode", name);
     }
+  }
+  if (settings.allows_shared_mappings) {
+    table.insert("shared_mappings", "unsafe");
   }
   if (settings.log_bytes != 0) {
     table.insert("log_size", std::to_string(settings.log_bytes));

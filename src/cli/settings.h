@@ -22,6 +22,7 @@ struct Settings {
   std::filesystem::path image;                      // Of the block server.
   std::filesystem::path state_directory;            // Of the block server.
   std::vector<std::filesystem::path> mount_points;  // Of a node.
+  bool allows_shared_mappings = false;              // See FuseOptions.
   // Of a lock server. It excludes a machine whose clock was frozen, and has no default because it
   // depends on the site. Set it if nodes are virtual machines. See journal/power-fence.md.
   std::vector<std::string> power_fence_command;

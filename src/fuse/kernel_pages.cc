@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <ranges>
+
 namespace tandemfs {
 namespace {
 
@@ -43,6 +45,11 @@ PageCache* KernelPages::find_cache(NodeId node) {
   return found == inodes_.end() ? nullptr : &found->second->get_cache();
 }
 
+std::vector<NodeId> KernelPages::list_cached_nodes() const {
+  const auto nodes = std::views::keys(inodes_);
+  return {nodes.begin(), nodes.end()};
+}
+
 PageCache& KernelPages::find_or_create_cache(NodeId node) {
   std::unique_ptr<CachedInode>& inode = inodes_[node];
   if (!inode) {
@@ -52,9 +59,6 @@ PageCache& KernelPages::find_or_create_cache(NodeId node) {
 }
 
 Task<Result<Bytes>> KernelPages::read_pages(NodeId node, uint64_t offset, uint64_t length) {
-  if (!notifier_.is_running()) {
-    co_return make_error(EIO);
-  }
   const KernelNode& kernel_node = nodes_.get_node(node);
   co_return co_await find_or_create_cache(node).run_fill(
       round_to_pages({offset, offset + length}), !kernel_node.read_write_handles.empty(),
@@ -119,7 +123,7 @@ void KernelPages::record_marker() {
 void KernelPages::record_open(NodeId node, int open_flags, uint64_t handle) {
   const KernelNode& kernel_node = nodes_.get_node(node);
   ++kernel_node.open_count;
-  if ((open_flags & O_ACCMODE) == O_RDWR) {
+  if (has_shared_mappings_ && (open_flags & O_ACCMODE) == O_RDWR) {
     kernel_node.read_write_handles.insert(handle);
   }
 }

@@ -21,11 +21,15 @@ class KernelPages {
   ~KernelPages();
 
   void attach_to_session(fuse_session* session) { session_ = session; }
+  // Without shared mappings, no page is ever dirty.
+  void enable_shared_mappings() { has_shared_mappings_ = true; }
+  bool has_shared_mappings() const { return has_shared_mappings_; }
   // See KernelInode::has_asynchronous_unmap.
   void record_asynchronous_unmap() { has_asynchronous_unmap_ = true; }
 
   // The result is valid while the node is open.
   PageCache* find_cache(NodeId node);
+  std::vector<NodeId> list_cached_nodes() const;
   // Serves a READ that fills the page cache.
   Task<Result<Bytes>> read_pages(NodeId node, uint64_t offset, uint64_t length);
   // Serves a WRITE of dirty pages. It succeeds if a fence has lost them: the kernel would give the
@@ -53,6 +57,7 @@ class KernelPages {
   NodeTable& nodes_;
   Notifier& notifier_;
   fuse_session* session_ = nullptr;
+  bool has_shared_mappings_ = false;
   bool has_asynchronous_unmap_ = false;
   uint64_t sent_marker_count_ = 0;
   uint64_t received_marker_count_ = 0;

@@ -35,7 +35,7 @@ class NodeProcess {
     signal_scope.spawn(stop_on_signal());
     TaskScope notifier_scope;
     for (const std::unique_ptr<Notifier>& notifier : notifiers_) {
-      notifier_scope.spawn(notifier->receive_completions(loop_));
+      notifier_scope.spawn(stop_on_notifier_exit(*notifier));
     }
     mount_options.on_inode_unlinked = [this](InodeId inode) {
       for (FuseSession& session : sessions_) {
@@ -46,7 +46,7 @@ class NodeProcess {
     const uint32_t node_id = mount_options.node_id;
     auto joined = co_await stoppable_.run(FileSystem::mount(loop_, std::move(mount_options)));
     if (!joined) {
-      co_return {};
+      co_return notifier_status_;
     }
     const std::unique_ptr<FileSystem> file_system = CO_TRY(std::move(*joined));
 
@@ -60,6 +60,11 @@ class NodeProcess {
       status = (co_await stoppable_.run(serve_until_unmounted())).value_or(Status());
     }
     signal_scope.close();
+    if (!notifier_status_) {
+      // Requests may be waiting for the notifier, so the node is recovered as after a crash.
+      sessions_.clear();
+      co_return notifier_status_;
+    }
     const bool has_left =
         (co_await run_with_timeout(leave_cluster(*file_system), options_.unmount_timeout))
             .has_value();
@@ -84,15 +89,15 @@ class NodeProcess {
             errno, fmt::format("cannot remove the disconnected mount; run: fusermount3 -u -z {}",
                                mount_point.string()));
       }
-      FuseSession& session = sessions_.emplace_back(loop_, file_system, *notifiers_[index],
-                                                    mount_point, options_.max_node_count);
+      FuseSession& session =
+          sessions_.emplace_back(loop_, file_system, *notifiers_[index], mount_point, options_);
       TRY(session.mount());
       TRY(inspector_.add_mount(mount_point));
     }
     return {};
   }
 
-  // Returns when the first connection ends.
+  // Returns when the first connection has ended and the others have written their dirty pages.
   Task<Status> serve_until_unmounted() {
     Status status;
     Event has_ended;
@@ -105,7 +110,13 @@ class NodeProcess {
       scope.spawn(serve_session(session));
     }
     co_await has_ended.wait();
+    co_await run_with_timeout(sync_dirty_pages(), options_.unmount_timeout);
     co_return status;
+  }
+
+  Task<> stop_on_notifier_exit(Notifier& notifier) {
+    notifier_status_ = tl::unexpected(co_await notifier.receive_completions(loop_));
+    stoppable_.close();
   }
 
   Task<> stop_on_signal() {
@@ -136,6 +147,7 @@ class NodeProcess {
   const FuseOptions& options_;
   DescriptorInspector inspector_;
   std::list<FuseSession> sessions_;
+  Status notifier_status_;  // An error once a notifier process has exited.
   TaskScope stoppable_;
 };
 

@@ -23,6 +23,9 @@ struct FuseOptions {
   // a crash.
   Duration unmount_timeout = std::chrono::seconds(10);
   Duration polling_duration{};  // See EventLoop::set_polling_duration.
+  // If false, mmap with MAP_SHARED fails with ENODEV. The kernel drops even a page that a read has
+  // pinned, and writes dirty pages one by one, so shared mappings can lose stores.
+  bool allows_shared_mappings = false;
   // Called once, when every mount point is mounted.
   std::function<void()> on_mounted = [] {};
 };

@@ -1,9 +1,9 @@
 #include "fuse/notifier.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <linux/fuse.h>
 #include <poll.h>
-#include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
@@ -12,6 +12,7 @@
 
 #include <boost/scope_exit.hpp>
 #include <csignal>
+#include <future>
 #include <thread>
 
 #include "base/check.h"
@@ -25,6 +26,7 @@ namespace {
 constexpr size_t kMaxPrunedNodeCount = 1024;
 constexpr size_t kMaxNotificationBytes = 16 * kKibibyte;
 constexpr Duration kFullQueueRetryInterval = std::chrono::milliseconds(5);
+constexpr Duration kRequestPollInterval = std::chrono::milliseconds(1);
 
 Counter pruned_node_count("fuse.pruned_nodes");
 Counter invalidated_entry_count("fuse.invalidated_entries");
@@ -51,8 +53,7 @@ void wait_for_hangup(int socket) {
   }
 }
 
-void fail_requests_after_daemon_exit(int socket, int device) {
-  wait_for_hangup(socket);
+void fail_requests(int device) {
   Bytes request(kRequestBufferBytes);
   while (read(device, request.data(), request.size()) > 0 || errno == ENOENT) {
     const auto header = *ByteReader(request).read_struct<fuse_in_header>();
@@ -60,6 +61,11 @@ void fail_requests_after_daemon_exit(int socket, int device) {
     // The kernel rejects a reply to FORGET, which needs none.
     std::ignore = write(device, &reply, sizeof(reply));
   }
+}
+
+void fail_requests_after_daemon_exit(int socket, int device) {
+  wait_for_hangup(socket);
+  fail_requests(device);
 }
 
 // A notifier that is killed while the kernel makes it wait cannot exit, and keeps the connection
@@ -194,13 +200,11 @@ Task<bool> Notifier::run_page_command(PageCommand command) {
   PendingCommand& pending = pending_commands_[command.id];
   BOOST_SCOPE_EXIT_ALL(&) { pending_commands_.erase(command.id); };
   co_await send_message(page_socket_, get_struct_bytes(command));
-  if (is_running_) {
-    co_await pending.is_complete.wait();
-  }
+  co_await pending.is_complete.wait();
   co_return pending.has_expired_entry;
 }
 
-Task<> Notifier::receive_completions(EventLoop& loop) {
+Task<Error> Notifier::receive_completions(EventLoop& loop) {
   const auto watcher = loop.watch_input(page_socket_.get());
   while (true) {
     PageCompletion completion;
@@ -216,13 +220,20 @@ Task<> Notifier::receive_completions(EventLoop& loop) {
       pending->second.is_complete.set();
     }
   }
-  spdlog::error(
-      "FUSE notifier process {} has exited; until this node is remounted, mmap and exec fail, "
-      "and files unlinked on other nodes may keep their space",
-      process_id_);
   is_running_ = false;
-  for (auto& [id, pending] : pending_commands_) {
-    pending.is_complete.set();
+  co_return Error{ECHILD, fmt::format("FUSE notifier process {} has exited, so the kernel's caches "
+                                      "can no longer be invalidated",
+                                      process_id_)};
+}
+
+void Notifier::drop_pages_synchronously(int session_device, std::span<const NodeId> nodes) {
+  const auto result = std::async(std::launch::async, [&] {
+    for (const NodeId node : nodes) {
+      drop_kernel_pages(session_device, node, 0, 0);
+    }
+  });
+  while (result.wait_for(kRequestPollInterval) != std::future_status::ready) {
+    fail_requests(session_device);
   }
 }
 

@@ -38,9 +38,12 @@ class Notifier : boost::noncopyable {
   Status attach_to_session(int session_device);
 
   // Must run for expire_entry, drop_pages and extend_size to return. Returns if the child has
-  // exited.
-  Task<> receive_completions(EventLoop& loop);
+  // exited. Those calls then never return, so the daemon must stop.
+  Task<Error> receive_completions(EventLoop& loop);
   bool is_running() const { return is_running_; }
+  // Drops the pages of `nodes` in place of a child that has exited, and fails every request
+  // meanwhile. Requires that `session_device` is nonblocking and has no unanswered request.
+  static void drop_pages_synchronously(int session_device, std::span<const NodeId> nodes);
 
   // These two return once the notification is queued.
   // Drops those of `nodes` that nothing uses, without a kernel lock. Requires FUSE 7.45.

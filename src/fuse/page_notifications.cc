@@ -31,15 +31,6 @@ bool write_notification(int device, int32_t code, Arguments arguments, iovec dat
   return writev(device, parts.data(), parts.size()) >= 0;
 }
 
-void drop_pages(int device, NodeId node, uint64_t offset, uint64_t length) {
-  // A length of 0 extends to the end of the file.
-  write_notification(device, FUSE_NOTIFY_INVAL_INODE,
-                     fuse_notify_inval_inode_out{
-                         .ino = node,
-                         .off = static_cast<int64_t>(offset),
-                         .len = offset + length > INT64_MAX ? 0 : static_cast<int64_t>(length)});
-}
-
 // Only a store raises the kernel's size. It does so before it copies the data, which is made to
 // fail with EFAULT: the byte could otherwise overwrite one that a mapping has just changed.
 void extend_size(int device, NodeId node, uint64_t size) {
@@ -59,7 +50,7 @@ bool expire_entry(int device, NodeId parent, char* name, uint32_t name_bytes) {
 void run_command(int socket, int device, PageCommand command) {
   PageCompletion completion{command.id};
   if (command.kind == PageCommand::Kind::kDropPages) {
-    drop_pages(device, command.node, command.offset, command.length);
+    drop_kernel_pages(device, command.node, command.offset, command.length);
   } else if (command.kind == PageCommand::Kind::kExtendSize) {
     extend_size(device, command.node, command.length);
   } else if (expire_entry(device, command.node, command.name, command.length)) {
@@ -121,6 +112,15 @@ class ExpiryTimer {
 
 }  // namespace
 
+void drop_kernel_pages(int device, NodeId node, uint64_t offset, uint64_t length) {
+  // A length of 0 extends to the end of the file.
+  write_notification(device, FUSE_NOTIFY_INVAL_INODE,
+                     fuse_notify_inval_inode_out{
+                         .ino = node,
+                         .off = static_cast<int64_t>(offset),
+                         .len = offset + length > INT64_MAX ? 0 : static_cast<int64_t>(length)});
+}
+
 void serve_page_commands(int socket, int device) {
   ExpiryTimer timer;
   ThreadGroup threads;
@@ -128,7 +128,7 @@ void serve_page_commands(int socket, int device) {
     std::array events = {pollfd{socket, POLLIN}, pollfd{timer.get_descriptor(), POLLIN}};
     poll(events.data(), events.size(), -1);
     if (events[1].revents != 0) {
-      threads.start_thread(drop_pages, device, timer.take_expired_node(), 0, 0);
+      threads.start_thread(drop_kernel_pages, device, timer.take_expired_node(), 0, 0);
     } else if (events[0].revents != 0) {
       PageCommand command;
       if (recv(socket, &command, sizeof(command), 0) != sizeof(command)) {
@@ -143,7 +143,7 @@ void serve_page_commands(int socket, int device) {
   }
   // The daemon has exited, and its mappings must not go on showing their pages.
   for (const NodeId node : timer.list_nodes()) {
-    drop_pages(device, node, 0, 0);
+    drop_kernel_pages(device, node, 0, 0);
   }
 }
 

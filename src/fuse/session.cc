@@ -30,11 +30,13 @@ Counter wakeup_count("fuse.wakeups");
 // Set while libfuse processes INIT, which it answers before it returns.
 thread_local bool is_answering_init = false;
 
-ssize_t write_reply(int device, iovec* parts, int part_count, void* /*user_data*/) {
+ssize_t write_reply(int device, iovec* parts, int part_count, void* user_data) {
   if (is_answering_init && part_count == 2) {
     auto* reply = static_cast<fuse_init_out*>(parts[1].iov_base);
     reply->flags |= kAddedInitFlags;
-    reply->flags2 |= kInitFlag2AllowMmap;
+    if (static_cast<FuseAdapter*>(user_data)->get_kernel_pages().has_shared_mappings()) {
+      reply->flags2 |= kInitFlag2AllowMmap;
+    }
   }
   return writev(device, parts, part_count);
 }
@@ -70,15 +72,20 @@ class YieldAwaiter : public std::suspend_always {
 }  // namespace
 
 FuseSession::FuseSession(EventLoop& loop, FileSystem& file_system, Notifier& notifier,
-                         std::filesystem::path mount_point, size_t max_node_count)
+                         std::filesystem::path mount_point, const FuseOptions& options)
     : loop_(loop),
       notifier_(notifier),
       mount_point_(std::move(mount_point)),
-      adapter_(std::in_place, file_system, notifier, max_node_count) {}
+      allows_shared_mappings_(options.allows_shared_mappings),
+      adapter_(std::in_place, file_system, notifier, options.max_node_count) {}
 
 FuseSession::~FuseSession() {
+  const std::vector<NodeId> cached_nodes = adapter_->get_kernel_pages().list_cached_nodes();
   adapter_.reset();
   if (session_ != nullptr) {
+    if (!notifier_.is_running()) {
+      Notifier::drop_pages_synchronously(fuse_session_fd(session_), cached_nodes);
+    }
     fuse_session_unmount(session_);
     fuse_session_destroy(session_);
   }
@@ -153,6 +160,9 @@ void FuseSession::process_request(std::span<uint8_t> request) {
     const ByteSpan body = request.subspan(sizeof(fuse_in_header));
     std::memcpy(&init, body.data(), std::min(body.size(), sizeof(init)));
     has_extended_setxattr_ = (init.flags & FUSE_SETXATTR_EXT) != 0;
+    if (allows_shared_mappings_ && (init.flags2 & kInitFlag2AllowMmap) != 0) {
+      adapter_->get_kernel_pages().enable_shared_mappings();
+    }
     adapter_->use_kernel_features(init);
   } else if (opcode == FUSE_SETXATTR && has_extended_setxattr_) {
     request = shorten_setxattr_request(request);

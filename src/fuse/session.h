@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "fuse/adapter.h"
+#include "fuse/mount.h"
 #include "net/event_loop.h"
 
 namespace tandemfs {
@@ -12,7 +13,7 @@ namespace tandemfs {
 class FuseSession : boost::noncopyable {
  public:
   FuseSession(EventLoop& loop, FileSystem& file_system, Notifier& notifier,
-              std::filesystem::path mount_point, size_t max_node_count);
+              std::filesystem::path mount_point, const FuseOptions& options);
   ~FuseSession();
 
   Status mount();
@@ -27,6 +28,7 @@ class FuseSession : boost::noncopyable {
   EventLoop& loop_;
   Notifier& notifier_;
   std::filesystem::path mount_point_;
+  bool allows_shared_mappings_;
   std::optional<FuseAdapter> adapter_;
   fuse_session* session_ = nullptr;
   bool has_extended_setxattr_ = false;

@@ -93,7 +93,21 @@ TEST_F(ProgramsTest, PythonMbox) { check_python_mailbox("mbox"); }
 
 TEST_F(ProgramsTest, SqliteFromTwoNodes) { check_sqlite("DELETE"); }
 
+// The upgrade step of CHANGELOG.md, for a database whose last commit is only in its WAL.
+TEST_F(ProgramsTest, SqliteWriteAheadLogIsRefusedUntilTheDatabaseIsConverted) {
+  run_script(0, R"(sqlite3 ~/database '.dbconfig no_ckpt_on_close on' 'PRAGMA journal_mode = WAL;
+    CREATE TABLE messages(id); INSERT INTO messages VALUES (7)'
+    test -s ~/database-wal; cp ~/database* .)");
+  EXPECT_THAT(run_script(1, "! sqlite3 database 'INSERT INTO messages VALUES (8)' 2>&1"),
+              testing::HasSubstr("disk I/O error"));
+  run_script(1, "sqlite3 database 'PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = DELETE'");
+  EXPECT_EQ(run_script(2, "sqlite3 database 'PRAGMA integrity_check; SELECT id FROM messages'"),
+            "ok\n7\n");
+}
+
 TEST_F(ProgramsTest, SqliteWithAWriteAheadLog) {
+  stop_cluster();
+  start_cluster({.node_count = 3, .allows_shared_mappings = true});
   if (!supports_shared_mappings(get_mount(0))) {
     GTEST_SKIP() << "shared mappings need Linux 6.6";
   }

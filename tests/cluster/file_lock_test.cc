@@ -52,7 +52,7 @@ class ChildProcess {
 class FileLockTest : public ClusterTest {
  protected:
   void SetUp() override {
-    start_cluster({.node_count = 2, .lock_server_count = 2});
+    start_cluster({.node_count = 2, .lock_server_count = 2, .allows_shared_mappings = true});
     write_file(get_mount(0) / "file", "00000000");
   }
   FileDescriptor open_on(size_t node) { return open_file(get_mount(node) / "file", O_RDWR); }

@@ -112,10 +112,14 @@ void ClusterTest::check_logs() const {
 
 void ClusterTest::start_cluster(const ClusterShape& shape) {
   shape_ = shape;
-  run_checked_command(make_tandemfs_command(
+  CommandLine command = make_tandemfs_command(
       {"cluster", "up", directory_, "--nodes", std::to_string(shape.node_count), "--lock-servers",
        std::to_string(shape.lock_server_count), "--size", shape.volume_size, "--mounts-per-node",
-       std::to_string(shape.mounts_per_node)}));
+       std::to_string(shape.mounts_per_node)});
+  if (shape.allows_shared_mappings) {
+    command.emplace_back("--shared-mappings=unsafe");
+  }
+  run_checked_command(command);
 }
 
 void ClusterTest::restart_processes() {

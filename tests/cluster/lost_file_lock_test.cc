@@ -85,7 +85,10 @@ pid_t find_daemon(const ContainedNode& node) {
 class LostFileLockTest : public ClusterTest {
  protected:
   void SetUp() override {
-    start_cluster({.node_count = 2, .lock_server_count = 2, .mounts_per_node = 2});
+    start_cluster({.node_count = 2,
+                   .lock_server_count = 2,
+                   .mounts_per_node = 2,
+                   .allows_shared_mappings = true});
     for (const char* name : {"lock", "journal", "first", "second"}) {
       write_file(get_mount(1) / name, "valid");
     }

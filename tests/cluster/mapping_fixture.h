@@ -30,6 +30,12 @@ class Mapping {
 
   char* get_address() const { return address_; }
   std::string load(size_t offset, size_t length) const { return {address_ + offset, length}; }
+  // Returns nullopt where `load` would raise SIGBUS.
+  std::optional<std::string> try_load(size_t offset, size_t length) const {
+    const FileDescriptor copy(memfd_create("copy", MFD_CLOEXEC));
+    return try_write(copy, {address_ + offset, length}) == 0 ? std::optional(read_contents(copy))
+                                                             : std::nullopt;
+  }
   void store(size_t offset, std::string_view data) const {
     std::ranges::copy(data, address_ + offset);
   }
@@ -58,6 +64,11 @@ class PageCacheTest : public ClusterTest {
   FileDescriptor open_on(size_t node, int flags = O_RDWR, const std::string& name = "file") {
     return open_file(get_mount(node) / name, flags);
   }
+  pid_t get_notifier_id(const std::string& process_name) const {
+    const std::string daemon =
+        std::to_string(std::stoi(read_file(get_directory() / "run" / (process_name + ".pid"))));
+    return std::stoi(read_file("/proc/" + daemon + "/task/" + daemon + "/children"));
+  }
   void create_file(std::string_view content) { write_file(get_mount(0) / "file", content); }
 };
 
@@ -69,7 +80,7 @@ class SharedMappingTest : public PageCacheTest {
     if (strverscmp(system.release, "6.6") < 0) {
       GTEST_SKIP() << "shared mappings need Linux 6.6";
     }
-    PageCacheTest::SetUp();
+    start_cluster({.node_count = 2, .lock_server_count = 1, .allows_shared_mappings = true});
     create_file(std::string(kPageBytes, '\0'));
   }
 };

@@ -28,6 +28,14 @@ void run_race(uint64_t round, const std::function<void()>& first,
   });
 }
 
+TEST_F(PageCacheTest, SharedMappingsAreRefusedByDefault) {
+  create_file("data");
+  const FileDescriptor file = open_on(0);
+  EXPECT_EQ(mmap(nullptr, 4, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0), MAP_FAILED);
+  EXPECT_EQ(errno, ENODEV);
+  EXPECT_EQ(Mapping(file, 4, PROT_READ | PROT_WRITE, MAP_PRIVATE).load(0, 4), "data");
+}
+
 TEST_F(PageCacheTest, SendfileAndPrivateMappingsSeeEachRemoteChangeAtOnce) {
   std::string content = "first";
   create_file(content);
@@ -88,6 +96,17 @@ TEST_F(PageCacheTest, KernelOfAPausedNodeServesNoStalePage) {
   signal_process("node-1", SIGCONT);
   EXPECT_EQ(sent.get(), "new");
   EXPECT_EQ(loaded.get(), "new");
+}
+
+TEST_F(PageCacheTest, NodeDropsItsPagesAndExitsWhenItsNotifierIsKilled) {
+  create_file("old");
+  const Mapping mapping(open_on(1, O_RDONLY), 3, PROT_READ, MAP_PRIVATE);
+  ASSERT_EQ(mapping.try_load(0, 3), "old");
+  ASSERT_EQ(kill(get_notifier_id("node-1"), SIGKILL), 0);
+  write_range(open_on(0), 0, "new");
+  ASSERT_EQ(mapping.try_load(0, 3), std::nullopt);
+  wait_for_process_exit("node-1");
+  EXPECT_THAT(read_log("node-1"), testing::HasSubstr("FUSE notifier process"));
 }
 
 TEST_F(PageCacheTest, AppendsThatAlternateBetweenNodesLeaveTheOffsetAtTheEnd) {
@@ -311,9 +330,7 @@ TEST_F(PageCacheTest, PrivateMappingSeesWritesThroughItsOwnDescriptor) {
 }
 
 TEST_F(SharedMappingTest, CallersReturnWhenTheDaemonAndItsBlockedNotifierAreKilled) {
-  const std::string daemon =
-      std::to_string(std::stoi(read_file(get_directory() / "run/node-0.pid")));
-  const pid_t notifier = std::stoi(read_file("/proc/" + daemon + "/task/" + daemon + "/children"));
+  const pid_t notifier = get_notifier_id("node-0");
   const FileDescriptor remote = open_on(1);
   const Mapping mapping(open_on(0), kPageBytes);
   mapping.store(0, "dirty");
@@ -332,6 +349,19 @@ TEST_F(SharedMappingTest, DirtyPagesAreWrittenWhenTheNodeStops) {
   const Mapping mapping(open_on(0), kPageBytes);
   mapping.store(0, "kept");
   signal_process("node-0", SIGTERM);
+  wait_for_process_exit("node-0");
+  EXPECT_EQ(read_range(open_on(1), 0, 4), "kept");
+}
+
+TEST_F(SharedMappingTest, DirtyPagesAreWrittenWhenAnotherMountOfTheNodeIsUnmounted) {
+  stop_cluster();
+  start_cluster({.node_count = 2,
+                 .lock_server_count = 1,
+                 .mounts_per_node = 2,
+                 .allows_shared_mappings = true});
+  const Mapping mapping(open_on(0), kPageBytes);
+  mapping.store(0, "kept");
+  ASSERT_TRUE(wait_until([&] { return umount((get_mount(0).string() + ".1").c_str()) == 0; }));
   wait_for_process_exit("node-0");
   EXPECT_EQ(read_range(open_on(1), 0, 4), "kept");
 }

@@ -75,7 +75,9 @@ class MailTest : public ClusterTest, public testing::WithParamInterface<MailServ
   static void SetUpTestSuite() { enter_private_network(); }
 
   void SetUp() override {
-    start_cluster({.node_count = kNodeCount, .volume_size = "8G"});
+    start_cluster({.node_count = kNodeCount,
+                   .volume_size = "8G",
+                   .allows_shared_mappings = GetParam() == kDovecot});
     if (GetParam() == kDovecot && !supports_shared_mappings(get_mount(0))) {
       GTEST_SKIP() << "shared mappings need Linux 6.6";
     }

@@ -81,6 +81,7 @@ TEST_F(SettingsTest, ErrorNamesLineAndCause) {
       {"log_size = '1M'", "below 16 MiB"},
       {"cache_size = '1M'", "below 16 MiB"},
       {"log_size = 'large'", "invalid size"},
+      {"shared_mappings = 'on'", "expected off or unsafe"},
       {"discard_delay = 'no'", "invalid duration"},
       {"metrics_address = '9100'", "expected HOST:PORT"},
       {"nodes = 257", "from 1 to 256"}};
