@@ -3,9 +3,22 @@
 
 #include "bench/command.h"
 #include "cli/commands.h"
+#include "cli/units.h"
 
 namespace tandemfs {
 namespace {
+
+void read_integers_as_decimal(CLI::App& command) {
+  for (CLI::Option* const option : command.get_options()) {
+    const std::string type = option->get_type_name();
+    if (type.starts_with("UINT") || type.starts_with("SIZE")) {
+      option->transform(strip_leading_zeros);
+    }
+  }
+  for (CLI::App* const subcommand : command.get_subcommands(/*filter=*/nullptr)) {
+    read_integers_as_decimal(*subcommand);
+  }
+}
 
 int run_command_line(int argument_count, char** arguments) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("tandemfs"));
@@ -26,6 +39,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_fsck_command(app, exit_code);
   add_bench_command(app, exit_code);
   add_cluster_command(app, exit_code);
+  read_integers_as_decimal(app);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {

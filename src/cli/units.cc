@@ -8,6 +8,7 @@
 #include <boost/algorithm/string/trim.hpp>
 #include <charconv>
 #include <cmath>
+#include <regex>
 
 namespace tandemfs {
 namespace {
@@ -47,9 +48,13 @@ std::string format_duration(Duration duration) {
   return fmt::format("{}{}", duration / unit.length, unit.suffix);
 }
 
+std::string strip_leading_zeros(const std::string& text) {
+  return std::regex_replace(text, std::regex(R"(^[\s+]*0+(?=\d))"), "");
+}
+
 Result<uint64_t> parse_size(std::string_view text) {
   try {
-    std::string digits(text);
+    std::string digits = strip_leading_zeros(std::string(text));
     const CLI::AsSizeValue convert_to_bytes(/*kb_is_1000=*/false);
     convert_to_bytes(digits);
     return std::stoll(digits);
