@@ -96,8 +96,7 @@ int get_access_mask(int open_flags) {
     return X_OK;
   }
   const int access_mode = open_flags & O_ACCMODE;
-  const bool is_writing = access_mode != O_RDONLY || (open_flags & O_TRUNC) != 0;
-  return (access_mode != O_WRONLY ? R_OK : 0) | (is_writing ? W_OK : 0);
+  return (access_mode != O_WRONLY ? R_OK : 0) | (access_mode != O_RDONLY ? W_OK : 0);
 }
 
 }  // namespace tandemfs

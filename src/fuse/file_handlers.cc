@@ -49,15 +49,7 @@ Task<Status> open_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, in
       cache != nullptr && (open_flags & O_ACCMODE) == O_RDWR) {
     co_await cache->prepare_for_dirty_pages();
   }
-  if ((open_flags & O_TRUNC) != 0) {
-    const AttributeChanges truncation{.size = 0,
-                                      .modification_time_ns = AttributeChanges::kCurrentTime,
-                                      .file = make_open_file(request, node, file)};
-    CO_TRY(co_await file_system.set_attributes(caller, inode, truncation));
-    kernel_size.record_opening_size(file.fh, 0);
-  } else {
-    co_await kernel_size.verify_size();
-  }
+  co_await kernel_size.verify_size();
   is_open = fuse_reply_open(request, &file) == 0;
   if (is_open) {
     get_lost_locks(adapter).record_open(inode, make_writer(caller, {file.fh}), open_flags);
