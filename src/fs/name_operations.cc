@@ -114,13 +114,17 @@ Task<Result<Inode>> insert_new_inode(const Credentials& caller, const Directory&
 }
 
 Task<Result<Attributes>> open_existing_file(Transaction& transaction, const Credentials& caller,
-                                            EntryTarget target, int open_flags) {
+                                            const Inode& directory, EntryTarget target,
+                                            int open_flags) {
   if (target.type != S_IFREG >> 12) {
     co_return make_error(target.is_directory() ? EISDIR : EEXIST);
   }
   const bool is_truncating = (open_flags & O_TRUNC) != 0;
   const Inode inode = CO_TRY(co_await load_entry_target(
       transaction, target, is_truncating ? LockMode::kExclusive : LockMode::kShared));
+  if ((directory.mode & S_ISVTX) != 0 && inode.uid != caller.uid && inode.uid != directory.uid) {
+    co_return make_error(EEXIST);  // The kernel's setting fs.protected_regular decides.
+  }
   const int access_mode = open_flags & O_ACCMODE;
   CO_TRY(check_permission(
       caller, inode, (access_mode != O_WRONLY ? R_OK : 0) | (access_mode != O_RDONLY ? W_OK : 0)));
@@ -185,7 +189,8 @@ Task<Result<Attributes>> create_inode(Transaction& transaction, const Credential
   const auto existing = CO_TRY(co_await directory.find_entry(
       hashed_name, has_inode ? LockMode::kExclusive : LockMode::kShared));
   if (existing && open_flags) {
-    co_return co_await open_existing_file(transaction, caller, *existing, *open_flags);
+    co_return co_await open_existing_file(transaction, caller, directory.inode, *existing,
+                                          *open_flags);
   }
   if (existing) {
     co_return make_error(EEXIST);

@@ -39,12 +39,17 @@ bool is_allowed_by_acl(const Credentials& caller, const Acl& acl, uint32_t mode,
 
 }  // namespace
 
-// An unknown membership never grants access.
+std::optional<bool> find_root_capability(const Credentials& caller, int capability) {
+  if (caller.uid != 0 || !caller.has_capability) {
+    return caller.uid == 0;
+  }
+  return caller.has_capability(capability);
+}
+
+// An unknown membership or capability never grants access.
 Status check_permission(const Credentials& caller, const Inode& inode, int mask) {
   bool is_allowed = grants_access(inode.mode, mask);
-  if (caller.uid == 0) {
-    is_allowed = (mask & X_OK) == 0 || S_ISDIR(inode.mode) || (inode.mode & 0111) != 0;
-  } else if (caller.uid == inode.uid) {
+  if (caller.uid == inode.uid) {
     is_allowed = grants_access(inode.mode >> 6, mask);
   } else if (!inode.access_acl.empty() && (inode.mode & S_IRWXG) != 0) {
     // Linux ignores an ACL whose mask is empty.
@@ -53,8 +58,10 @@ Status check_permission(const Credentials& caller, const Inode& inode, int mask)
              find_membership(caller, inode.gid).value_or(is_allowed)) {
     is_allowed = !is_allowed;
   }
-  is_allowed =
-      is_allowed || (caller.is_kernel_check_final && caller.is_kernel_check_final(inode.id));
+  const bool can_override = (mask & X_OK) == 0 || S_ISDIR(inode.mode) || (inode.mode & 0111) != 0;
+  is_allowed = is_allowed ||
+               (caller.is_kernel_check_final && caller.is_kernel_check_final(inode.id)) ||
+               (can_override && find_root_capability(caller, CAP_DAC_OVERRIDE).value_or(false));
   return is_allowed ? Status() : make_error(EACCES);
 }
 
@@ -100,7 +107,8 @@ uint32_t get_bits_cleared_by_chown(const Credentials& caller, const InodeFields&
 }
 
 uint32_t get_bits_cleared_by_write(const Credentials& caller, const InodeFields& inode) {
-  return caller.uid == 0 ? 0 : get_bits_cleared_by_chown(caller, inode);
+  const uint32_t bits = get_bits_cleared_by_chown(caller, inode);
+  return bits != 0 && find_root_capability(caller, CAP_FSETID).value_or(false) ? 0 : bits;
 }
 
 }  // namespace tandemfs

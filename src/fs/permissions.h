@@ -1,10 +1,16 @@
 #pragma once
 
-// POSIX permission rules, with access ACLs. User 0 has every privilege.
+// POSIX permission rules, with access ACLs. A rule that only repeats a check of the kernel gives
+// user 0 every privilege. The others require the capability.
+
+#include <linux/capability.h>
 
 #include "fs/inode.h"
 
 namespace tandemfs {
+
+// Whether the caller is user 0 and has `capability`. Returns nullopt if that is unknown.
+std::optional<bool> find_root_capability(const Credentials& caller, int capability);
 
 // Unknown groups count as membership: the kernel has applied the rules that call this.
 bool is_group_member(const Credentials& caller, uint32_t gid);

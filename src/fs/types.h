@@ -34,6 +34,9 @@ struct Credentials {
   // by groups or capabilities that the filesystem does not know. Null: never.
   std::function<bool(InodeId inode)> is_kernel_check_final;
   uint32_t thread_id = 0;  // 0 if unknown.
+  // Whether user 0 has a CAP_ value in the node's user namespace, or nullopt if that is unknown.
+  // Null: it has all.
+  std::function<std::optional<bool>(int capability)> has_capability;
 };
 
 // The route by which a caller changes a file, which decides which file locks and cached pages

@@ -1,5 +1,7 @@
 #include "fuse/credentials.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <iterator>
 #include <sstream>
@@ -16,7 +18,7 @@ Counter group_lookup_count("fuse.supplementary_group_lookups");
 
 struct Privileges {
   std::vector<uint32_t> supplementary_groups;
-  bool has_capabilities = false;
+  uint64_t capability_mask = 0;  // In the thread's own user namespace.
 };
 
 std::vector<uint32_t> parse_ids(std::string_view text) {
@@ -36,7 +38,15 @@ std::optional<Privileges> read_privileges(pid_t thread_id, uid_t uid) {
   }
   return Privileges{
       parse_ids(find_status_value(status, "Groups")),
-      find_status_value(status, "CapEff").find_first_not_of('0') != std::string_view::npos};
+      std::strtoull(std::string(find_status_value(status, "CapEff")).c_str(), nullptr, 16)};
+}
+
+bool is_in_own_user_namespace(pid_t thread_id) {
+  struct stat own{};
+  struct stat other{};
+  return stat("/proc/self/ns/user", &own) == 0 &&
+         fstat(open_thread_file(thread_id, "ns/user").get(), &other) == 0 &&
+         own.st_ino == other.st_ino;
 }
 
 }  // namespace
@@ -57,7 +67,14 @@ Credentials get_credentials(fuse_req_t request) {
   };
   caller.is_kernel_check_final = [=](InodeId) {
     const auto privileges = read_privileges(thread_id, uid);
-    return !privileges || privileges->has_capabilities;
+    return !privileges || privileges->capability_mask != 0;
+  };
+  caller.has_capability = [=](int capability) -> std::optional<bool> {
+    if (const auto privileges = read_privileges(thread_id, uid)) {
+      return (privileges->capability_mask >> capability & 1) != 0 &&
+             is_in_own_user_namespace(thread_id);
+    }
+    return std::nullopt;
   };
   return caller;
 }

@@ -1,0 +1,66 @@
+// Checks that only the node makes, because the kernel has not seen the file or leaves them to it.
+
+#include <sys/xattr.h>
+
+#include <barrier>
+
+#include "cluster/capabilities.h"
+#include "cluster/local_cluster.h"
+
+namespace tandemfs {
+namespace {
+
+const User kOwner{5001, 6001};
+
+class CapabilityTest : public ClusterTest {
+ protected:
+  void SetUp() override {
+    if (geteuid() != 0) {
+      GTEST_SKIP() << "changing the user ID requires root";
+    }
+    start_cluster({.node_count = 2});
+  }
+};
+
+TEST_F(CapabilityTest, RacingCreateOpensNoPrivateFileOfAnotherUser) {
+  ASSERT_EQ(chmod(get_mount(0).c_str(), 0777), 0);
+  std::barrier step(2);
+  const auto open_files = [&](size_t node, int flags, int loser_error) {
+    for (int round = 0; round < 500; ++round) {
+      const Path path = get_mount(node) / std::to_string(round);
+      step.arrive_and_wait();
+      const FileDescriptor file(open(path.c_str(), O_CREAT | O_RDWR | flags, 0600));
+      if (file) {
+        EXPECT_EQ(get_status(file).st_uid, geteuid());
+      } else {
+        EXPECT_EQ(errno, loser_error);
+      }
+    }
+  };
+  run_in_parallel(2, [&](size_t node) {
+    if (node == 0) {
+      run_without_capabilities([&] { open_files(node, O_TRUNC, EACCES); });
+    } else {
+      run_as_user(kOwner, [&] { open_files(node, O_EXCL, EEXIST); });
+    }
+  });
+}
+
+TEST_F(CapabilityTest, WriteKeepsSetIdBitsOnlyWithTheCapability) {
+  const FileDescriptor file = open_file(get_mount(0) / "program", O_CREAT | O_WRONLY);
+  ASSERT_EQ(fchmod(file.get(), 06755), 0);
+  ASSERT_EQ(try_write(file, "x"), 0);
+  EXPECT_EQ(get_status(file).st_mode & ALLPERMS, 06755);
+  run_without_capabilities([&] { ASSERT_EQ(try_write(file, "x"), 0); });
+  EXPECT_EQ(get_status(file).st_mode & ALLPERMS, 0755);
+}
+
+TEST_F(CapabilityTest, TrustedAttributesAreListedOnlyWithTheCapability) {
+  const FileDescriptor file = open_file(get_mount(0) / "file", O_CREAT | O_WRONLY);
+  ASSERT_EQ(fsetxattr(file.get(), "trusted.name", "", 0, 0), 0);
+  EXPECT_GT(flistxattr(file.get(), nullptr, 0), 0);
+  run_without_capabilities([&] { EXPECT_EQ(flistxattr(file.get(), nullptr, 0), 0); });
+}
+
+}  // namespace
+}  // namespace tandemfs
