@@ -11,58 +11,41 @@
 namespace tandemfs {
 namespace {
 
-class ImageFile final : public BlockDevice {
+class ImageFile final : public OfflineImage {
  public:
   explicit ImageFile(std::unique_ptr<File> image) : image_(std::move(image)) {}
   ~ImageFile() override {
     if (!ownership_) {
       return;
     }
-    if (const Status status = image_->sync().and_then([this] { return ownership_->release(); });
-        !status) {
+    const Status status = preparation_status_
+                              ? image_->sync().and_then([this] { return ownership_->release(); })
+                              : ownership_->undo_acquisition();
+    if (!status) {
       spdlog::error("cannot release the volume: {}", status.error().to_string());
     }
   }
 
-  Status acquire_and_recover() {
-    auto ownership = TRY(VolumeOwnership::acquire(*image_));
-    if (Status status = recover_image(*image_); !status || !ownership) {
-      std::ignore = ownership && ownership->undo_acquisition();
+  Status initialize(ImageAccess access) {
+    const std::optional<OwnerRecord> owner = TRY(read_owner_record(*image_));
+    if (access != ImageAccess::kReadOnly) {
+      ownership_ = TRY(VolumeOwnership::acquire(*image_));
+    } else if (owner && classify_owner(*owner, OwnerRecord::create_local(*image_)) ==
+                            OwnerStatus::kForeign) {
+      spdlog::warn("{} has not been released on {}; results are invalid if it is in use there",
+                   image_->get_path().string(), owner->describe_owner());
+    }
+    Status status = (owner ? check_log_present(*image_) : Status()).and_then([this] {
+      return load_intact_log();
+    });
+    if (status || access != ImageAccess::kSalvage || !ownership_ ||
+        (status.error().code != ENOENT && status.error().code != EUCLEAN)) {
       return status;
     }
-    ownership_ = std::move(ownership);
-    if (TRY(read_sector_struct<ImageStamp>(*image_, kImageStampOffset)).run_id == 0) {
-      return {};
-    }
-    spdlog::warn("the intent log of {} is missing; its writes are lost",
-                 image_->get_path().string());
-    return write_sector_struct(*image_, kImageStampOffset, ImageStamp(), Durability::kDurable);
+    return load_damaged_log();
   }
 
-  // Indexes the intent log, so that reads return what its replay would leave.
-  Status load_overlay() {
-    if (const std::optional<OwnerRecord> owner = TRY(read_owner_record(*image_))) {
-      TRY(check_log_present(*image_));
-      if (classify_owner(*owner, OwnerRecord::create_local(*image_)) == OwnerStatus::kForeign) {
-        spdlog::warn("{} has not been released on {}; results are invalid if it is in use there",
-                     image_->get_path().string(), owner->describe_owner());
-      }
-    }
-    log_ = TRY(open_initialized_log(*image_, FileAccess::kReadOnly));
-    if (log_) {
-      log_reader_ = TRY(LogReader::open(*log_, *image_));
-    }
-    if (!log_reader_) {
-      return {};
-    }
-    TRY(log_reader_->visit_records([this](uint64_t offset, ByteSpan data, uint64_t position) {
-      for (uint64_t done = 0; done < data.size(); done += kSectorBytes) {
-        log_positions_[offset + done] = position + done;
-      }
-      return Status();
-    }));
-    return {};
-  }
+  const std::string& get_log_damage() const override { return log_damage_; }
 
   uint64_t get_size() const override { return round_down(image_->get_size(), kSectorBytes); }
 
@@ -81,12 +64,7 @@ class ImageFile final : public BlockDevice {
   Task<Status> write(uint64_t offset, ByteSpan data, Durability durability) override {
     CO_TRY(check_range(offset, data.size()));
     const uint64_t end = offset + data.size();
-    // The image is about to become a volume, whose reserved area must not hold other data.
-    if (!ownership_ && get_size() >= kReservedAreaEnd &&
-        !std::exchange(is_reserved_area_erased_, true)) {
-      CO_TRY(image_->write(kReservedAreaBegin, Bytes(kReservedAreaEnd - kReservedAreaBegin),
-                           Durability::kDurable));
-    }
+    CO_TRY(prepare_for_writes());
     if (offset >= kReservedAreaEnd || end <= kReservedAreaBegin) {
       co_return image_->write(offset, data, durability);
     }
@@ -99,15 +77,85 @@ class ImageFile final : public BlockDevice {
     co_return Status();
   }
 
-  Task<Status> flush() override { co_return image_->sync(); }
+  Task<Status> flush() override {
+    CO_TRY(prepare_for_writes());
+    co_return image_->sync();
+  }
 
   Task<Status> discard(uint64_t offset, uint64_t length) override {
     CO_TRY(check_range(offset, length));
+    CO_TRY(prepare_for_writes());
     CO_TRY(image_->discard(offset, length));
     co_return Status();
   }
 
  private:
+  Status load_intact_log() {
+    log_ = TRY(open_initialized_log(*image_, FileAccess::kReadOnly));
+    if (log_) {
+      log_reader_ = TRY(LogReader::open(*log_, *image_));
+    }
+    return index_log();
+  }
+
+  Status load_damaged_log() {
+    const std::filesystem::path log_path = get_log_path(image_->get_path());
+    auto log = open_file(log_path, FileAccess::kReadOnly);
+    if (!log && log.error().code == ENOENT) {
+      log_damage_ =
+          fmt::format("the intent log {} is missing; its writes are lost", log_path.string());
+      return {};
+    }
+    log_ = TRY(std::move(log));
+    log_reader_ = TRY(LogReader::open_damaged(*log_, *image_));
+    TRY(index_log());
+    log_damage_ = fmt::format(
+        "the intent log {} is corrupt, and is kept as {}; its intact groups hold {} sectors, and "
+        "the writes of any others are lost",
+        log_path.string(), choose_damaged_log_path(*image_).string(), log_positions_.size());
+    return {};
+  }
+
+  // Makes reads return what the replay of the log would leave.
+  Status index_log() {
+    if (!log_reader_) {
+      return {};
+    }
+    TRY(log_reader_->visit_records([this](uint64_t offset, ByteSpan data, uint64_t position) {
+      for (uint64_t done = 0; done < data.size(); done += kSectorBytes) {
+        log_positions_[offset + done] = position + done;
+      }
+      return Status();
+    }));
+    return {};
+  }
+
+  Status prepare_for_writes() {
+    if (!preparation_status_) {
+      preparation_status_ = apply_log().and_then([this] { return erase_foreign_reserved_area(); });
+    }
+    return *preparation_status_;
+  }
+
+  Status apply_log() {
+    if (!log_damage_.empty()) {
+      TRY(salvage_image(*image_, log_reader_));
+    }
+    log_positions_.clear();
+    log_reader_.reset();
+    log_.reset();
+    return recover_image(*image_);
+  }
+
+  // An image without an owner is about to become a volume.
+  Status erase_foreign_reserved_area() {
+    if (ownership_ || get_size() < kReservedAreaEnd) {
+      return {};
+    }
+    return image_->write(kReservedAreaBegin, Bytes(kReservedAreaEnd - kReservedAreaBegin),
+                         Durability::kDurable);
+  }
+
   Status check_range(uint64_t offset, uint64_t length) const {
     if ((offset | length) % kSectorBytes != 0 || offset > get_size() ||
         length > get_size() - offset) {
@@ -121,7 +169,8 @@ class ImageFile final : public BlockDevice {
 
   std::unique_ptr<File> image_;
   std::unique_ptr<VolumeOwnership> ownership_;
-  bool is_reserved_area_erased_ = false;
+  std::optional<Status> preparation_status_;  // nullopt until the first change.
+  std::string log_damage_;
   std::unique_ptr<File> log_;
   std::optional<LogReader> log_reader_;
   boost::unordered_flat_map<uint64_t, uint64_t> log_positions_;  // By the sector's image offset.
@@ -129,15 +178,11 @@ class ImageFile final : public BlockDevice {
 
 }  // namespace
 
-Result<std::unique_ptr<BlockDevice>> open_image_file(const std::filesystem::path& path,
-                                                     ImageAccess access) {
-  if (access == ImageAccess::kExclusive) {
-    auto device = std::make_unique<ImageFile>(TRY(open_file(path, FileAccess::kReadWrite)));
-    TRY(device->acquire_and_recover());
-    return device;
-  }
-  auto device = std::make_unique<ImageFile>(TRY(open_file(path, FileAccess::kReadOnly)));
-  TRY(device->load_overlay());
+Result<std::unique_ptr<OfflineImage>> open_image_file(const std::filesystem::path& path,
+                                                      ImageAccess access) {
+  auto device = std::make_unique<ImageFile>(TRY(open_file(
+      path, access == ImageAccess::kReadOnly ? FileAccess::kReadOnly : FileAccess::kReadWrite)));
+  TRY(device->initialize(access));
   return device;
 }
 
@@ -150,8 +195,13 @@ Status take_over_image(const std::filesystem::path& path) {
 }
 
 Status create_image_file(const std::filesystem::path& path, uint64_t size_bytes) {
-  TRY(create_file(path, size_bytes, Allocation::kSparse));
-  return remove_file(get_log_path(path));  // It would belong to a deleted image.
+  if (const std::filesystem::path log_path = get_log_path(path); exists(log_path)) {
+    return make_error(
+        EEXIST,
+        fmt::format("{} is the intent log of an earlier image; move it to that image, or delete it",
+                    log_path.string()));
+  }
+  return create_file(path, size_bytes, Allocation::kSparse);
 }
 
 }  // namespace tandemfs

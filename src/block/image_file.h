@@ -9,22 +9,33 @@
 
 namespace tandemfs {
 
-enum class ImageAccess : uint8_t { kReadOnly, kExclusive };
+enum class ImageAccess : uint8_t {
+  kReadOnly,
+  kExclusive,
+  kSalvage,  // As kExclusive, but accepts an intent log that is missing or corrupt.
+};
+
+class OfflineImage : public BlockDevice {
+ public:
+  // Describes the damage that ImageAccess::kSalvage has accepted. Empty if there is none.
+  virtual const std::string& get_log_damage() const = 0;
+};
 
 // The device's calls block and never suspend. It includes the writes that a block server which
-// did not stop cleanly left in its intent log: kReadOnly overlays them and changes no file, and
-// kExclusive applies them. Fails with EBUSY while a block server or mkfs has the image open.
+// did not stop cleanly left in its intent log. Fails with EBUSY while a block server or mkfs has
+// the image open.
 //
 // kExclusive owns the volume until the device is destroyed, and so also fails with EBUSY if another
-// host owns it. Its writes skip the reserved area. It accepts an image whose log is lost.
-Result<std::unique_ptr<BlockDevice>> open_image_file(const std::filesystem::path& path,
-                                                     ImageAccess access);
+// host owns it. The first write, flush or discard applies the log. A device that is destroyed
+// before one leaves every byte of both files as it was. Writes skip the reserved area.
+Result<std::unique_ptr<OfflineImage>> open_image_file(const std::filesystem::path& path,
+                                                      ImageAccess access);
 
 // Makes this host the owner of the volume, as if its own block server had been killed. Returns once
 // the previous owner can no longer write or acknowledge anything.
 Status take_over_image(const std::filesystem::path& path);
 
-// Creates a sparse image of `size_bytes`. Fails with EEXIST if `path` exists.
+// Creates a sparse image of `size_bytes`. Fails with EEXIST if `path` or its intent log exists.
 Status create_image_file(const std::filesystem::path& path, uint64_t size_bytes);
 
 }  // namespace tandemfs

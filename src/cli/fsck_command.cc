@@ -21,6 +21,7 @@ constexpr std::chrono::seconds kProgressInterval(2);
 struct Arguments {
   std::string image_path;
   bool should_repair = false;
+  bool should_salvage_log = false;
   RepairOptions options;
 };
 
@@ -41,8 +42,11 @@ Result<RepairReport> check_or_repair_image(Arguments arguments) {
     std::fflush(stdout);  // A repetition after an interruption does not print it again.
   };
   const std::string& path = arguments.image_path;
-  const auto device = TRY(open_image_file(
-      path, arguments.should_repair ? ImageAccess::kExclusive : ImageAccess::kReadOnly));
+  const ImageAccess repair_access =
+      arguments.should_salvage_log ? ImageAccess::kSalvage : ImageAccess::kExclusive;
+  const auto device =
+      TRY(open_image_file(path, arguments.should_repair ? repair_access : ImageAccess::kReadOnly));
+  arguments.options.device_damage = device->get_log_damage();
   EventLoop loop(generate_cluster_key());
   if (arguments.should_repair) {
     return add_image_context(path, loop.run(repair_volume(*device, arguments.options)));
@@ -90,6 +94,10 @@ void add_fsck_command(CLI::App& app, int& exit_code) {
       .add_flag(
           "--restore-superblock", arguments->options.restores_missing_superblock,
           "Restore the superblock from a copy even if the image no longer looks like a volume")
+      ->needs(repair);
+  command
+      .add_flag("--salvage-log", arguments->should_salvage_log,
+                "Apply what is intact of a corrupt or missing intent log, and give up the rest")
       ->needs(repair);
   command.footer(
       "Exit codes: 0 clean, 1 repaired, 4 inconsistent, 8 could not check or repair, 16 usage "

@@ -30,7 +30,7 @@ Task<Status> require_blank_device(BlockDevice& device) {
 
 Result<Superblock> format_existing_image(const MkfsOptions& options) {
   EventLoop loop(generate_cluster_key());
-  const auto device = TRY(open_image_file(options.image_path, ImageAccess::kExclusive));
+  const auto device = TRY(open_image_file(options.image_path, ImageAccess::kSalvage));
   if (!options.should_overwrite) {
     TRY(add_image_context(options.image_path, loop.run(require_blank_device(*device))));
   }

@@ -75,14 +75,22 @@ class VolumeGrower {
   }
 
  private:
+  // After a restore, the new chunks may hold the pages of another history. A repair ignores a chunk
+  // whose header is invalid, or older than a region page in which it is free.
   Task<Status> write_region_pages(uint64_t chunk_count) {
     std::vector<DiskWrite> writes;
+    for (uint64_t chunk = superblock_.chunk_count;
+         chunk < std::min(chunk_count, superblock_.get_region_count() * kChunksPerRegion);
+         ++chunk) {
+      writes.push_back(
+          {superblock_.get_chunk_address(chunk), kBlockBytes, share_bytes(Bytes(kSectorBytes))});
+    }
     for (uint64_t region = superblock_.get_region_count(); region * kChunksPerRegion < chunk_count;
          ++region) {
       RegionPage page;
       page.items.resize(count_region_chunks(chunk_count, region));
       Bytes image = page.encode();
-      seal_page(image, superblock_.get_region_address(region), kInitialPageVersion,
+      seal_page(image, superblock_.get_region_address(region), device_.get_boot_id(),
                 superblock_.volume_id);
       writes.push_back(make_page_write(share_bytes(std::move(image))));
     }
@@ -170,6 +178,9 @@ Task<Result<Superblock>> grow_volume(Network& network, const ClusterConfig& conf
 Task<Status> refresh_geometry(Session& session) {
   LocalNode& node = session.node;
   CO_TRY(co_await require_current_format(session));
+  // Free space may hold valid pages from before a restore of the volume. Replay must prefer every
+  // new page to them, so versions continue from the block server's start time.
+  session.highest_version = std::max(session.highest_version, session.device->get_boot_id());
   const Superblock superblock = CO_TRY(co_await read_superblock(*session.device));
   if (superblock.chunk_count != node.allocatable_chunk_count) {
     // The superblock can be visible and not yet durable.

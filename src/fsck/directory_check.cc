@@ -222,6 +222,8 @@ class DirectoryChecker {
     InodeState* inode = inodes_.find_inode(entry.inode_address);
     if (inode == nullptr) {
       add_entry_error(reference, entry, "refers to no valid inode");
+      context_.report.inconsistent_chunks.insert(
+          context_.superblock.get_chunk_index(entry.inode_address));
       return;
     }
     inode->name_count += inode->name_count < UINT16_MAX ? 1 : 0;

@@ -13,6 +13,7 @@ class OverlayDevice final : public BlockDevice {
   using Sectors = std::map<uint64_t, std::array<uint8_t, kSectorBytes>>;  // By offset.
 
   explicit OverlayDevice(BlockDevice& base) : base_(base) {}
+  OverlayDevice(const OverlayDevice&) = delete;
 
   uint64_t get_size() const override { return base_.get_size(); }
   Task<Result<Bytes>> read(uint64_t offset, uint64_t length) override;

@@ -16,3 +16,7 @@ set_source_files_properties(
 set_source_files_properties(
   concurrent_rename_test.cc rename_ioctl_test.cc
   PROPERTIES COMPILE_DEFINITIONS TANDEMFS_PRELOAD_LIBRARY="$<TARGET_FILE:tandemfs-preload>")
+set_source_files_properties(
+  backup_test.cc
+  PROPERTIES COMPILE_DEFINITIONS
+             TANDEMFS_BACKUP_DOCUMENT="${PROJECT_SOURCE_DIR}/docs/repair-and-backup.md")

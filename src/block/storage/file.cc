@@ -164,15 +164,6 @@ FileKind get_regular_file_kind(int fd) {
   return file_system.f_type == TMPFS_MAGIC ? FileKind::kMemoryFile : FileKind::kDiskFile;
 }
 
-Status sync_parent_directory(const std::filesystem::path& path) {
-  const auto directory = path.has_parent_path() ? path.parent_path() : ".";
-  const FileDescriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!descriptor || fsync(descriptor.get()) != 0) {
-    return make_file_error("sync", directory);
-  }
-  return {};
-}
-
 Result<FileDescriptor> open_and_lock(const std::filesystem::path& path, bool is_read_only,
                                      bool is_device) {
   // O_EXCL refuses a device that the kernel has mounted.
@@ -282,6 +273,15 @@ Result<std::unique_ptr<File>> open_file(const std::filesystem::path& path, FileA
   return std::make_unique<SystemFile>(path, std::move(descriptor), kind, id,
                                       makedev(attributes.stx_rdev_major, attributes.stx_rdev_minor),
                                       alignment, size);
+}
+
+Status sync_parent_directory(const std::filesystem::path& path) {
+  const auto directory = path.has_parent_path() ? path.parent_path() : ".";
+  const FileDescriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!descriptor || fsync(descriptor.get()) != 0) {
+    return make_file_error("sync", directory);
+  }
+  return {};
 }
 
 Status create_file(const std::filesystem::path& path, uint64_t size, Allocation allocation) {

@@ -119,6 +119,8 @@ enum class FileAccess : uint8_t {
 // always opened with O_DIRECT, because other hosts may write it.
 Result<std::unique_ptr<File>> open_file(const std::filesystem::path& path, FileAccess access);
 
+Status sync_parent_directory(const std::filesystem::path& path);
+
 enum class Allocation : uint8_t { kSparse, kReserved };
 
 // Durably creates a file of zeros with mode 0600. Fails with EEXIST if `path` exists.

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/file_descriptor.h"
 #include "block/storage/image_store.h"
-#include "block/storage/log_reader.h"
 
 namespace tandemfs {
 
@@ -50,10 +50,14 @@ Status check_log_present(File& image) {
   if (TRY(open_initialized_log(image, FileAccess::kReadOnly))) {
     return {};
   }
-  return make_error(
-      ENOENT, fmt::format("{} is incomplete without its intent log {}; restore that "
-                          "file, or run fsck --repair to give up its writes",
-                          image.get_path().string(), get_log_path(image.get_path()).string()));
+  const std::filesystem::path log_path = get_log_path(image.get_path());
+  if (exists(log_path)) {
+    return make_log_damage_error(log_path, "has no header");
+  }
+  return make_error(ENOENT,
+                    fmt::format("{} is incomplete without its intent log {}; restore that file, or "
+                                "run fsck --repair --salvage-log to give up its writes",
+                                image.get_path().string(), log_path.string()));
 }
 
 Status recover_image(File& image) {
@@ -62,6 +66,32 @@ Status recover_image(File& image) {
     TRY(TRY(ImageStore::create(image, log.get(), {.cache_bytes = kRecoveryCacheBytes}))->close());
   }
   return remove_file(get_log_path(image.get_path()));
+}
+
+std::filesystem::path choose_damaged_log_path(const File& image) {
+  const std::string base_path = get_log_path(image.get_path()).string() + ".damaged";
+  std::filesystem::path path = base_path;
+  for (int number = 1; exists(path); ++number) {
+    path = fmt::format("{}.{}", base_path, number);
+  }
+  return path;
+}
+
+Status salvage_image(File& image, const std::optional<LogReader>& reader) {
+  if (reader) {
+    TRY(reader->visit_records([&](uint64_t offset, ByteSpan data, uint64_t) {
+      return image.write(offset, data, Durability::kVolatile);
+    }));
+    TRY(image.sync());
+  }
+  TRY(write_sector_struct(image, kImageStampOffset, ImageStamp(), Durability::kDurable));
+  const std::filesystem::path log_path = get_log_path(image.get_path());
+  std::error_code error;
+  rename(log_path, choose_damaged_log_path(image), error);
+  if (error && error.value() != ENOENT) {
+    return make_system_error(error.value(), "cannot rename " + log_path.string());
+  }
+  return sync_parent_directory(log_path);
 }
 
 }  // namespace tandemfs

@@ -2,7 +2,7 @@
 
 // The file of the intent log, which lies beside its image.
 
-#include "block/storage/file.h"
+#include "block/storage/log_reader.h"
 
 namespace tandemfs {
 
@@ -17,10 +17,18 @@ Result<std::unique_ptr<File>> open_initialized_log(File& image, FileAccess acces
 // Returns null if the filesystem has no space for it.
 Result<std::unique_ptr<File>> open_or_create_log_file(File& image, uint64_t log_bytes);
 
-// Fails with ENOENT if the stamp of `image`, which holds a volume, requires a log that is absent.
+// Fails with ENOENT if the stamp of `image`, which holds a volume, requires a log that is absent,
+// and with EUCLEAN if that log has no valid header.
 Status check_log_present(File& image);
 
 // Replays and removes the image's log, if it has one.
 Status recover_image(File& image);
+
+// IMAGE.log.damaged, with a number appended if that exists.
+std::filesystem::path choose_damaged_log_path(const File& image);
+
+// Makes an image complete without its missing or corrupt log. Writes the records of `reader`, and
+// renames the log to choose_damaged_log_path.
+Status salvage_image(File& image, const std::optional<LogReader>& reader);
 
 }  // namespace tandemfs

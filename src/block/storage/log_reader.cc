@@ -6,7 +6,7 @@
 #include <boost/icl/interval_map.hpp>
 #include <boost/range/iterator_range.hpp>
 #include <future>
-#include <map>
+#include <set>
 
 namespace tandemfs {
 namespace {
@@ -65,8 +65,8 @@ class GroupReader {
 tl::unexpected<Error> make_mismatch_error(const File& log, const File& image) {
   return make_error(
       EXDEV, fmt::format("the intent log {} belongs to another image than {}, or to an earlier or "
-                         "later state of it; restore that image, or delete the log to discard its "
-                         "writes",
+                         "later state of it; restore that image, or move the log away to give up "
+                         "its writes",
                          log.get_path().string(), image.get_path().string()));
 }
 
@@ -89,7 +89,18 @@ Result<bool> belongs_to_image(const LogHeader& header, const File& log, File& im
   return std::ranges::count(header.run_ids, compute_checksum(sector, 0)) > 0;
 }
 
+bool has_valid_checksum(const LogHeader& header) {
+  return header.magic == kLogMagic && header.checksum == compute_header_checksum(header);
+}
+
 }  // namespace
+
+tl::unexpected<Error> make_log_damage_error(const std::filesystem::path& log_path,
+                                            std::string_view damage) {
+  return make_error(EUCLEAN, fmt::format("the intent log {} {}; restore that file, or run fsck "
+                                         "--repair --salvage-log to apply what is intact",
+                                         log_path.string(), damage));
+}
 
 Result<std::optional<LogReader>> LogReader::open(File& log, File& image) {
   std::array<uint8_t, sizeof(LogHeader)> bytes{};
@@ -100,19 +111,74 @@ Result<std::optional<LogReader>> LogReader::open(File& log, File& image) {
     return std::nullopt;
   }
   auto header = std::bit_cast<LogHeader>(bytes);
-  if (header.magic != kLogMagic || header.checksum != compute_header_checksum(header) ||
-      header.version < kUnstampedLogVersion || header.version > kLogVersion ||
-      header.tail_position % kBlockBytes != 0 || header.ring_bytes < kMaxLogGroupBytes ||
+  if (!has_valid_checksum(header)) {
+    return make_log_damage_error(log.get_path(), "has a corrupt header");
+  }
+  if (header.version < kUnstampedLogVersion || header.version > kLogVersion) {
+    return make_error(
+        ENOTSUP, fmt::format("{} is not an intent log of version {} to {}", log.get_path().string(),
+                             kUnstampedLogVersion, kLogVersion));
+  }
+  if (header.tail_position % kBlockBytes != 0 || header.ring_bytes < kMaxLogGroupBytes ||
       header.ring_bytes + kBlockBytes != log.get_size()) {
-    return make_error(EUCLEAN,
-                      fmt::format("{} is not a valid intent log of version {} to {}",
-                                  log.get_path().string(), kUnstampedLogVersion, kLogVersion));
+    return make_error(EINVAL,
+                      fmt::format("the intent log {} has {} bytes, but its header has a size of {} "
+                                  "and tail_position {}; restore its size with truncate",
+                                  log.get_path().string(), log.get_size(),
+                                  header.ring_bytes + kBlockBytes, header.tail_position));
   }
   if (!TRY(belongs_to_image(header, log, image))) {
     return make_mismatch_error(log, image);
   }
   header.image_bytes = image.get_size();  // It may have been extended since the log was created.
   return LogReader(log, image, header);
+}
+
+Result<std::optional<LogReader>> LogReader::open_damaged(File& log, File& image) {
+  const auto stamp = TRY(read_sector_struct<ImageStamp>(image, kImageStampOffset));
+  if (log.get_size() < kBlockBytes + kMaxLogGroupBytes) {
+    return std::nullopt;
+  }
+  const auto stored = TRY(read_sector_struct<LogHeader>(log, 0));
+  const bool has_header = has_valid_checksum(stored);
+  LogReader reader(log, image,
+                   {.log_id = has_header ? stored.log_id : stamp.log_id,
+                    .ring_bytes = round_down(log.get_size(), kBlockBytes) - kBlockBytes,
+                    .image_bytes = image.get_size()});
+  const std::map<uint64_t, uint64_t> groups = TRY(reader.find_valid_groups());
+  uint64_t tail_position = has_header ? stored.tail_position : stamp.tail_position;
+  auto group = groups.lower_bound(tail_position);
+  // The stamp's tail can be durable before the checkpoint's other writes.
+  while (!has_header && group != groups.begin() && std::prev(group)->second == tail_position) {
+    tail_position = (--group)->first;
+  }
+  for (; group != groups.end(); ++group) {
+    reader.salvaged_positions_.push_back(group->first);
+  }
+  return reader.salvaged_positions_.empty() ? std::nullopt : std::optional(std::move(reader));
+}
+
+Result<std::map<uint64_t, uint64_t>> LogReader::find_valid_groups() const {
+  std::set<uint64_t> positions;
+  const AlignedBuffer buffer(kMaxLogGroupBytes);
+  for (uint64_t start = 0; start < header_.ring_bytes; start += kMaxLogGroupBytes) {
+    TRY(read_ring(start, buffer.get_bytes()));
+    for (uint64_t offset = 0; offset < kMaxLogGroupBytes; offset += kBlockBytes) {
+      const auto header =
+          *ByteReader(buffer.get_bytes().subspan(offset)).read_struct<LogGroupHeader>();
+      if (header.position % header_.ring_bytes == start + offset) {
+        positions.insert(header.position);
+      }
+    }
+  }
+  std::map<uint64_t, uint64_t> groups;
+  GroupReader group_reader(*this);
+  for (const uint64_t position : positions) {
+    if (const ByteSpan group = TRY(group_reader.read_group(position)); !group.empty()) {
+      groups[position] = position + round_up(group.size(), kBlockBytes);
+    }
+  }
+  return groups;
 }
 
 Status LogReader::read_ring(uint64_t position, std::span<uint8_t> output) const {
@@ -154,36 +220,53 @@ Result<uint64_t> LogReader::visit_records(const RecordVisitor& visit) const {
       });
 }
 
+Status LogReader::visit_group(uint64_t position, ByteSpan group, const ImageStamp& stamp,
+                              const RawVisitor& visit) const {
+  for (ByteReader reader(group.subspan(sizeof(LogGroupHeader))); !reader.empty();) {
+    auto record = reader.read_struct<LogRecordHeader>();
+    if (!record) {
+      return make_corruption_error(position);
+    }
+    if (record->length == kSyncCountFlag) {
+      if (stamp.sync_count < record->image_offset) {
+        return make_mismatch_error(*log_, *image_);
+      }
+      continue;
+    }
+    const bool is_revocation = (record->length & kRevocationFlag) != 0;
+    record->length &= ~kRevocationFlag;
+    const auto data = reader.read_bytes(is_revocation ? 0 : record->length);
+    if (!data || (record->image_offset | record->length) % kSectorBytes != 0 ||
+        record->image_offset > header_.image_bytes ||
+        record->length > header_.image_bytes - record->image_offset) {
+      return make_corruption_error(position);
+    }
+    TRY(visit(*record, *data, position + (data->data() - group.data())));
+  }
+  return {};
+}
+
 Result<uint64_t> LogReader::scan_records(const RawVisitor& visit) const {
   const auto stamp = TRY(read_sector_struct<ImageStamp>(*image_, kImageStampOffset));
   uint64_t position = header_.tail_position;
   GroupReader group_reader(*this);
+  if (!salvaged_positions_.empty()) {
+    for (const uint64_t group_position : salvaged_positions_) {
+      const ByteSpan group = TRY(group_reader.read_group(group_position));
+      if (group.empty()) {
+        return make_corruption_error(group_position);
+      }
+      TRY(visit_group(group_position, group, stamp, visit));
+      position = group_position + round_up(group.size(), kBlockBytes);
+    }
+    return position;
+  }
   while (true) {
     const ByteSpan group = TRY(group_reader.read_group(position));
     if (group.empty()) {
       break;
     }
-    for (ByteReader reader(group.subspan(sizeof(LogGroupHeader))); !reader.empty();) {
-      auto record = reader.read_struct<LogRecordHeader>();
-      if (!record) {
-        return make_corruption_error(position);
-      }
-      if (record->length == kSyncCountFlag) {
-        if (stamp.sync_count < record->image_offset) {
-          return make_mismatch_error(*log_, *image_);
-        }
-        continue;
-      }
-      const bool is_revocation = (record->length & kRevocationFlag) != 0;
-      record->length &= ~kRevocationFlag;
-      const auto data = reader.read_bytes(is_revocation ? 0 : record->length);
-      if (!data || (record->image_offset | record->length) % kSectorBytes != 0 ||
-          record->image_offset > header_.image_bytes ||
-          record->length > header_.image_bytes - record->image_offset) {
-        return make_corruption_error(position);
-      }
-      TRY(visit(*record, *data, position + (data->data() - group.data())));
-    }
+    TRY(visit_group(position, group, stamp, visit));
     position += round_up(group.size(), kBlockBytes);
   }
   // A group is written only after its predecessor is durable, so a torn group has no successor.
@@ -200,8 +283,8 @@ Result<uint64_t> LogReader::scan_records(const RawVisitor& visit) const {
 }
 
 tl::unexpected<Error> LogReader::make_corruption_error(uint64_t position) const {
-  return make_error(EUCLEAN, fmt::format("the intent log {} is corrupt at position {}",
-                                         log_->get_path().string(), position));
+  return make_log_damage_error(log_->get_path(),
+                               fmt::format("is corrupt at position {}", position));
 }
 
 }  // namespace tandemfs

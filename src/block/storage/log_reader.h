@@ -3,16 +3,25 @@
 // Reads the intent log that a block server left when it did not stop cleanly.
 
 #include <functional>
+#include <map>
 
 #include "block/storage/log_format.h"
 
 namespace tandemfs {
+
+// An EUCLEAN error that names the remedy. `damage` completes "the intent log".
+tl::unexpected<Error> make_log_damage_error(const std::filesystem::path& log_path,
+                                            std::string_view damage);
 
 class LogReader {
  public:
   // Returns nullopt if the log was never initialized. Fails with EXDEV if it belongs to another
   // image, and with EUCLEAN if its header is invalid.
   static Result<std::optional<LogReader>> open(File& log, File& image);
+
+  // For a log that is refused with EUCLEAN. The reader visits every intact group that the image
+  // needs. Returns nullopt if there is none.
+  static Result<std::optional<LogReader>> open_damaged(File& log, File& image);
 
   using RecordVisitor =
       std::function<Status(uint64_t image_offset, ByteSpan data, uint64_t data_position)>;
@@ -36,11 +45,16 @@ class LogReader {
   LogReader(File& log, File& image, const LogHeader& header)
       : log_(&log), image_(&image), header_(header) {}
 
+  // By position, the end position of each valid group in the ring.
+  Result<std::map<uint64_t, uint64_t>> find_valid_groups() const;
+  Status visit_group(uint64_t position, ByteSpan group, const ImageStamp& stamp,
+                     const RawVisitor& visit) const;
   tl::unexpected<Error> make_corruption_error(uint64_t position) const;
 
   File* log_;
   File* image_;
   LogHeader header_;
+  std::vector<uint64_t> salvaged_positions_;  // Ascending. Empty except after open_damaged.
 };
 
 }  // namespace tandemfs

@@ -48,6 +48,9 @@ bool OwnerRecord::is_released() const {
 }
 
 std::string OwnerRecord::describe_owner() const {
+  if (!is_valid()) {
+    return "an unknown host (the owner record is corrupt)";
+  }
   const std::string_view host(host_name.data(), strnlen(host_name.data(), host_name.size()));
   return device_number == 0 ? fmt::format("host {:?}, as an image file", host)
                             : fmt::format("host {:?}, as device {}:{}", host, major(device_number),
@@ -59,7 +62,7 @@ OwnerStatus classify_owner(const OwnerRecord& record, const OwnerRecord& local) 
     return OwnerStatus::kAbsent;
   }
   if (!record.is_valid()) {
-    return OwnerStatus::kUnproven;
+    return OwnerStatus::kForeign;
   }
   if (record.kernel_boot_id == local.kernel_boot_id && local.kernel_boot_id.front() != 0) {
     if (record.device_number != local.device_number) {

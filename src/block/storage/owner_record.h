@@ -40,8 +40,8 @@ struct OwnerRecord {
 // What a process that holds the image's flock can conclude from the record.
 enum class OwnerStatus : uint8_t {
   kAbsent,    // It has released the volume, or held the same flock and so has exited.
-  kUnproven,  // The record is corrupt, or from an earlier boot of this host or a clone of it.
-  kForeign,   // It used another host or device, and may be running.
+  kUnproven,  // The record is from an earlier boot of this host or a clone of it.
+  kForeign,   // It may be running: it used another host or device, or the record is corrupt.
 };
 
 OwnerStatus classify_owner(const OwnerRecord& record, const OwnerRecord& local);

@@ -36,6 +36,21 @@ LevelContents pack_children(std::span<const DirectoryChild> children) {
   return contents;
 }
 
+// By the address of each leaf whose hash range overlaps others, the highest version of those.
+std::map<uint64_t, uint64_t> find_overlapping_leaves(std::vector<PageSummary> pages) {
+  std::erase_if(pages, [](const PageSummary& page) { return !page.is_leaf; });
+  std::ranges::sort(pages, {}, &PageSummary::first_hash);
+  std::map<uint64_t, uint64_t> versions;
+  for (auto page = pages.begin(); page != pages.end(); ++page) {
+    for (auto other = page + 1; other != pages.end() && other->first_hash <= page->last_hash;
+         ++other) {
+      versions[page->address] = std::max(versions[page->address], other->version);
+      versions[other->address] = std::max(versions[other->address], page->version);
+    }
+  }
+  return versions;
+}
+
 }  // namespace
 
 Task<Status> DirectoryTrees::claim_trees(std::span<const DirectoryRecord> directories) {
@@ -43,8 +58,10 @@ Task<Status> DirectoryTrees::claim_trees(std::span<const DirectoryRecord> direct
     context_.options.on_progress("checking directory trees", trees_.size(), directories.size());
     DirectoryTree& tree = trees_.emplace_back(DirectoryTree{directory});
     CO_TRY(co_await walk_subtree(tree, {directory.root_address}));
+    tree.is_broken |=
+        list_owned_pages(tree).size() > tree.leaf_addresses.size() + tree.index_addresses.size();
     if (tree.is_broken) {
-      collect_surviving_pages(tree);
+      CO_TRY(co_await collect_surviving_pages(tree));
     }
   }
   co_return Status();
@@ -107,20 +124,38 @@ Task<Status> DirectoryTrees::salvage_entries(DirectoryTree& tree, PageReference 
   co_return Status();
 }
 
-void DirectoryTrees::collect_surviving_pages(DirectoryTree& tree) {
+std::vector<PageSummary> DirectoryTrees::list_owned_pages(const DirectoryTree& tree) const {
   std::vector<PageSummary> pages;
   std::ranges::copy_if(pages_.get_owned_pages(tree.address), std::back_inserter(pages),
                        [&](const PageSummary& page) {
                          return page.type == PageType::kDirectory &&
                                 page.owner_generation == tree.generation;
                        });
+  return pages;
+}
+
+Task<Status> DirectoryTrees::collect_surviving_pages(DirectoryTree& tree) {
+  std::vector<PageSummary> pages = list_owned_pages(tree);
+  const std::map<uint64_t, uint64_t> overlapping_versions = find_overlapping_leaves(pages);
   std::ranges::sort(pages, std::greater(), &PageSummary::version);
   tree.leaf_addresses.clear();
   tree.index_addresses.clear();
   for (const PageSummary& page : pages) {
     space_.claim_run({page.address, 1, ChunkKind::kPages});
-    (page.is_leaf ? tree.leaf_addresses : tree.index_addresses).push_back(page.address);
+    const auto overlap = overlapping_versions.find(page.address);
+    if (overlap == overlapping_versions.end()) {
+      (page.is_leaf ? tree.leaf_addresses : tree.index_addresses).push_back(page.address);
+      continue;
+    }
+    tree.index_addresses.push_back(page.address);
+    const auto leaf = CO_TRY(co_await context_.read_valid_page<DirectoryPage>(page.address));
+    auto& entries =
+        page.version > overlap->second ? tree.superseding_entries : tree.salvaged_entries;
+    for (const DirectoryEntry& entry : decode_valid_entries(leaf)) {
+      entries.push_back({entry.hash, std::string(entry.name), 0, entry.type, entry.inode_address});
+    }
   }
+  co_return Status();
 }
 
 std::vector<DirectoryEntry> DirectoryTrees::decode_valid_entries(const DirectoryPage& page) const {

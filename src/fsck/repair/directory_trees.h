@@ -1,7 +1,8 @@
 #pragma once
 
 // The page structure of directories. A tree with any damage is built anew from the entries of all
-// its surviving buckets, so the loss of a root or index page loses no name.
+// its surviving buckets, so the loss of a root or index page loses no name. A live page that the
+// root does not reach is damage too: one of the two is an earlier version.
 
 #include <deque>
 
@@ -21,8 +22,10 @@ struct OwnedEntry {
 
 struct DirectoryTree : DirectoryRecord {
   std::vector<uint64_t> leaf_addresses;   // Newest first if the tree is broken.
-  std::vector<uint64_t> index_addresses;  // With the root, unless that is a leaf.
-  // Entries of corrupt pages whose names match their hashes. The other fields are unverified.
+  std::vector<uint64_t> index_addresses;  // All other pages, including overlapping leaves.
+  // Entries of leaves whose hash ranges overlap only those of older leaves.
+  std::vector<OwnedEntry> superseding_entries;
+  // Entries of those older leaves, and entries of corrupt pages whose names match their hashes.
   std::vector<OwnedEntry> salvaged_entries;
   bool is_broken = false;
   bool has_changed = false;
@@ -57,7 +60,8 @@ class DirectoryTrees {
 
   Task<Status> walk_subtree(DirectoryTree& tree, PageReference reference);
   Task<Status> salvage_entries(DirectoryTree& tree, PageReference reference);
-  void collect_surviving_pages(DirectoryTree& tree);
+  std::vector<PageSummary> list_owned_pages(const DirectoryTree& tree) const;
+  Task<Status> collect_surviving_pages(DirectoryTree& tree);
   std::vector<DirectoryEntry> decode_valid_entries(const DirectoryPage& page) const;
   Result<std::vector<DirectoryChild>> write_level(const DirectoryTree& tree, DirectoryRole role,
                                                   std::span<std::pair<uint64_t, Bytes>> contents);

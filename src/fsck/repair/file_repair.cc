@@ -35,10 +35,16 @@ std::vector<Extent> merge_extents(std::vector<Extent> extents) {
 
 Task<Result<std::optional<DamagedFile>>> FileRepairer::claim_blocks(uint64_t address,
                                                                     InodePage inode,
+                                                                    uint64_t version,
                                                                     bool needs_rewrite) {
   const uint64_t stated_block_count = std::exchange(inode.block_count, 0);
   DamagedFile file{address, std::move(inode)};
   bool is_intact = !needs_rewrite;
+  if (const uint64_t xattr_address = CO_TRY(co_await find_newer_xattrs(address, version));
+      xattr_address != 0 && xattr_address != file.inode.xattr_address) {
+    file.inode.xattr_address = xattr_address;
+    is_intact = false;
+  }
   if (file.inode.xattr_address != 0 || (file.inode.flags & kInodeFlagHasAcl) != 0) {
     const bool are_xattrs_intact = CO_TRY(co_await claim_xattrs(file));
     is_intact &= are_xattrs_intact;
@@ -46,14 +52,19 @@ Task<Result<std::optional<DamagedFile>>> FileRepairer::claim_blocks(uint64_t add
   ExtentTree tree;
   if (!S_ISREG(file.inode.mode) && !S_ISLNK(file.inode.mode)) {
     is_intact &= file.inode.items.empty() && file.inode.extent_depth == 0;
-  } else if (file.inode.extent_depth == 0) {
-    tree.extents = file.inode.items;
-  } else if (const bool is_tree_intact = CO_TRY(
-                 co_await read_subtree(address, file.inode.items, file.inode.extent_depth, tree));
-             !is_tree_intact) {
-    is_intact = false;
-    file.has_lost_data = true;
-    tree.extents = CO_TRY(co_await read_surviving_extents(address));
+  } else {
+    bool is_tree_intact = true;
+    if (file.inode.extent_depth == 0) {
+      tree.extents = file.inode.items;
+    } else {
+      is_tree_intact =
+          CO_TRY(co_await read_subtree(address, file.inode.items, file.inode.extent_depth, tree));
+    }
+    if (!is_tree_intact || has_newer_unreachable_node(address, version, tree)) {
+      is_intact = false;
+      file.has_lost_data = true;
+      tree.extents = CO_TRY(co_await read_surviving_extents(address));
+    }
   }
   is_intact &= claim_extents(file, tree.extents);
   if (!is_intact || stated_block_count != file.inode.block_count + count_blocks(file.extents) +
@@ -64,6 +75,33 @@ Task<Result<std::optional<DamagedFile>>> FileRepairer::claim_blocks(uint64_t add
     space_.claim_run({node_address, 1, ChunkKind::kPages});
   }
   co_return std::nullopt;
+}
+
+bool FileRepairer::has_newer_unreachable_node(uint64_t address, uint64_t version,
+                                              const ExtentTree& tree) const {
+  const std::set<uint64_t> reachable(tree.node_addresses.begin(), tree.node_addresses.end());
+  return std::ranges::any_of(pages_.get_owned_pages(address), [&](const PageSummary& page) {
+    return page.type == PageType::kExtentNode && page.is_leaf &&
+           !reachable.contains(page.address) && page.version > version;
+  });
+}
+
+Task<Result<uint64_t>> FileRepairer::find_newer_xattrs(uint64_t owner_address, uint64_t version) {
+  std::map<uint64_t, uint64_t> versions;  // By address.
+  std::vector<uint64_t> next_addresses;
+  for (const PageSummary& page : pages_.get_owned_pages(owner_address)) {
+    if (page.type == PageType::kXattr && page.version > version) {
+      versions[page.address] = page.version;
+      const auto xattrs = CO_TRY(co_await context_.read_valid_page<XattrPage>(page.address));
+      next_addresses.push_back(xattrs.next_address);
+    }
+  }
+  for (const uint64_t address : next_addresses) {
+    versions.erase(address);
+  }
+  const auto newest =
+      std::ranges::max_element(versions, {}, [](const auto& entry) { return entry.second; });
+  co_return newest == versions.end() ? 0 : newest->first;
 }
 
 Task<Result<bool>> FileRepairer::claim_xattrs(DamagedFile& file) {

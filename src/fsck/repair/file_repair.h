@@ -22,9 +22,10 @@ class FileRepairer {
       : context_(context), space_(space), pages_(pages) {}
 
   // Claims the blocks that the inode keeps. Returns nullopt if it needs no change, unless
-  // `needs_rewrite` is set.
+  // `needs_rewrite` is set. It also keeps its pages that are newer than `version` and that it
+  // does not refer to, because a later write of the inode was lost.
   Task<Result<std::optional<DamagedFile>>> claim_blocks(uint64_t address, InodePage inode,
-                                                        bool needs_rewrite);
+                                                        uint64_t version, bool needs_rewrite);
 
   // Copies the shared blocks, and writes a new extent tree and the inode.
   Task<Status> rewrite_file(DamagedFile& file);
@@ -41,6 +42,9 @@ class FileRepairer {
                                   uint64_t depth, ExtentTree& tree);
   bool claim_extents(DamagedFile& file, std::span<const Extent> extents);
 
+  bool has_newer_unreachable_node(uint64_t address, uint64_t version, const ExtentTree& tree) const;
+  // Returns the first page of the owner's newest xattr chain above `version`, or 0.
+  Task<Result<uint64_t>> find_newer_xattrs(uint64_t owner_address, uint64_t version);
   Task<Result<std::vector<Extent>>> read_surviving_extents(uint64_t owner_address);
 
   RepairContext& context_;

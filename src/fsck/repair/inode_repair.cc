@@ -45,9 +45,13 @@ Task<Status> InodeRepairer::claim_inodes() {
   const auto visit_inode = [&](uint64_t address, ByteSpan sector,
                                std::optional<ByteSpan> image) -> Task<Status> {
     auto inode = image ? InodePage::decode(*image) : std::nullopt;
+    if (inode && has_newer_directory(address, *inode, get_page_header(*image).version)) {
+      co_return Status();
+    }
     if (inode && is_valid_mode(inode->mode) &&
         (address != context_.superblock.root_inode_address || S_ISDIR(inode->mode))) {
-      co_return co_await add_valid_inode(address, std::move(*inode));
+      co_return co_await add_valid_inode(address, std::move(*inode),
+                                         get_page_header(*image).version);
     }
     if (auto parsed = parse_corrupt_inode(context_.options, sector, address)) {
       corrupt_inodes[address] = std::move(*parsed);
@@ -75,7 +79,22 @@ Task<Status> InodeRepairer::claim_inodes() {
   co_return Status();
 }
 
-Task<Status> InodeRepairer::add_valid_inode(uint64_t address, InodePage inode) {
+bool InodeRepairer::has_newer_directory(uint64_t address, const InodePage& inode,
+                                        uint64_t version) const {
+  bool has_newer_page = false;
+  for (const PageSummary& page : pages_.get_owned_pages(address)) {
+    if (page.type != PageType::kDirectory) {
+      continue;
+    }
+    if (S_ISDIR(inode.mode) && page.owner_generation == inode.generation) {
+      return false;
+    }
+    has_newer_page |= page.role == DirectoryRole::kRoot && page.version > version;
+  }
+  return has_newer_page;
+}
+
+Task<Status> InodeRepairer::add_valid_inode(uint64_t address, InodePage inode, uint64_t version) {
   const InodeFields stated = inode;
   if (address == context_.superblock.root_inode_address) {
     inode.generation = static_cast<uint32_t>(context_.superblock.root_inode_generation);
@@ -86,7 +105,7 @@ Task<Status> InodeRepairer::add_valid_inode(uint64_t address, InodePage inode) {
   const bool has_changed =
       std::memcmp(&stated, static_cast<InodeFields*>(&inode), sizeof(stated)) != 0;
   space_.claim_run({address, 1, ChunkKind::kInodes});
-  return add_inode(address, std::move(inode), has_changed);
+  return add_inode(address, std::move(inode), version, has_changed);
 }
 
 // Does nothing if the address is taken.
@@ -94,20 +113,22 @@ Task<Status> InodeRepairer::add_unverified_inode(uint64_t address, InodePage ino
   if (space_.claim_run({address, 1, ChunkKind::kInodes}) != ClaimResult::kClaimed) {
     co_return Status();
   }
-  CO_TRY(co_await add_inode(address, std::move(inode), true));
+  CO_TRY(co_await add_inode(address, std::move(inode), /*version=*/UINT64_MAX, true));
   damaged_files_.back().shared_extents.clear();
   inodes_.find_inode(address)->is_unverified = true;
   co_return Status();
 }
 
-Task<Status> InodeRepairer::add_inode(uint64_t address, InodePage inode, bool needs_rewrite) {
+Task<Status> InodeRepairer::add_inode(uint64_t address, InodePage inode, uint64_t version,
+                                      bool needs_rewrite) {
   InodeState state{.link_count = static_cast<uint16_t>(inode.link_count),
                    .type = static_cast<uint8_t>(IFTODT(inode.mode))};
   if (S_ISDIR(inode.mode)) {
     directories_.push_back(
         {address, inode.generation, inode.directory_root_address, inode.parent_address});
   }
-  if (auto file = CO_TRY(co_await files_.claim_blocks(address, std::move(inode), needs_rewrite))) {
+  if (auto file =
+          CO_TRY(co_await files_.claim_blocks(address, std::move(inode), version, needs_rewrite))) {
     state.has_lost_data = file->has_lost_data;
     damaged_files_.push_back(std::move(*file));
   }

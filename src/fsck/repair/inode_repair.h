@@ -35,9 +35,11 @@ class InodeRepairer {
   const std::vector<DirectoryRecord>& get_directories() const { return directories_; }
 
  private:
-  Task<Status> add_valid_inode(uint64_t address, InodePage inode);
+  // Whether `inode` is an earlier use of `address` than a directory whose root page exists.
+  bool has_newer_directory(uint64_t address, const InodePage& inode, uint64_t version) const;
+  Task<Status> add_valid_inode(uint64_t address, InodePage inode, uint64_t version);
   Task<Status> add_unverified_inode(uint64_t address, InodePage inode);
-  Task<Status> add_inode(uint64_t address, InodePage inode, bool needs_rewrite);
+  Task<Status> add_inode(uint64_t address, InodePage inode, uint64_t version, bool needs_rewrite);
   Task<Status> recreate_owner(const PageSummary& page);
 
   RepairContext& context_;

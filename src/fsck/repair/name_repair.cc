@@ -34,7 +34,8 @@ class NameRepairer {
       context_.options.on_progress("checking names", index, directories_.size());
       CO_TRY(co_await count_names(index));
     }
-    CO_TRY(co_await restore_salvaged_entries());
+    CO_TRY(co_await restore_salvaged_entries(&DirectoryTree::superseding_entries));
+    CO_TRY(co_await restore_salvaged_entries(&DirectoryTree::salvaged_entries));
     selected_names_ = select_directory_names(directories_.size(), root_index_, names_);
     CO_TRY(co_await remove_unselected_names());
     const auto [orphans, lost_addresses] =
@@ -115,10 +116,10 @@ class NameRepairer {
 
   // The inode address of a salvaged entry may be wrong or stale. It is trusted only if the inode
   // lacks a name for each entry that claims it.
-  Task<Status> restore_salvaged_entries() {
+  Task<Status> restore_salvaged_entries(std::vector<OwnedEntry> DirectoryTree::* candidates) {
     std::map<uint64_t, uint64_t> claim_counts;
     for (DirectoryTree& tree : directories_) {
-      auto& salvaged = tree.salvaged_entries;
+      auto& salvaged = tree.*candidates;
       std::ranges::sort(salvaged);
       salvaged.erase(std::ranges::unique(salvaged).begin(), salvaged.end());
       for (const OwnedEntry& entry : salvaged) {
@@ -129,12 +130,12 @@ class NameRepairer {
     }
     for (size_t index = 0; index < directories_.size(); ++index) {
       DirectoryTree& tree = directories_[index];
-      if (tree.salvaged_entries.empty()) {
+      if ((tree.*candidates).empty()) {
         continue;
       }
       auto entries = CO_TRY(co_await trees_.read_entries(tree));
       std::vector<OwnedEntry> restored;
-      for (const OwnedEntry& entry : tree.salvaged_entries) {
+      for (const OwnedEntry& entry : tree.*candidates) {
         const InodeState* inode = inodes_.find_inode(entry.inode_address);
         if (inode != nullptr && claim_counts[entry.inode_address] <= inode->link_count &&
             find_entry(entries, entry.hash, entry.name) == nullptr &&

@@ -52,56 +52,78 @@ Task<Status> mark_repair_pending(BlockDevice& device, const Superblock& superblo
   co_return co_await write_superblock(device, superblock, true);
 }
 
-}  // namespace
-
-Task<Result<RepairReport>> repair_volume(BlockDevice& device, RepairOptions options) {
-  const LoadedSuperblock loaded = CO_TRY(co_await load_superblock(device, options));
-  OverlayDevice overlay(device);
-  RepairContext context{overlay, loaded.superblock, options};
-  const Superblock& superblock = context.superblock;
-  bool is_pending = true;
-  if (loaded.state == SuperblockState::kRepairPending) {
-    context.report_change("resuming an interrupted repair");
-    CO_TRY(co_await apply_redo_log(device, superblock, options.on_progress));
-  } else if (loaded.state == SuperblockState::kRestored) {
-    context.report_change("restored the superblock from a copy");
-    CO_TRY(co_await mark_repair_pending(device, superblock));
-  } else if (const Status status = co_await replay_in_memory(device); !status) {
+// Returns the check of the result, which is in context.device. `replayed` is the base of that.
+Task<Result<FsckReport>> repair_in_memory(OverlayDevice& replayed, RepairContext& context) {
+  replayed.store_sectors(0, encode_superblock(context.superblock));
+  if (const Status status = co_await replay_in_memory(replayed); !status) {
     context.report_change("replay fails: {}", status.error().to_string());
-    CO_TRY(co_await mark_repair_pending(device, superblock));
-  } else {
-    is_pending = false;
   }
   // Also if replay would succeed: it would believe a wrong chunk header.
-  CO_TRY(co_await salvage_journals(device, context));
+  CO_TRY(co_await salvage_journals(replayed, context));
+  FsckReport report = CO_TRY(co_await check_volume(replayed, context.options.on_progress));
+  if (report.error_count == 0) {
+    co_return std::move(report);
+  }
+  context.report_change("found {} inconsistencies, the first: {}", report.error_count,
+                        report.errors.front());
+  CO_TRY(co_await rebuild_metadata(context, report));
+  context.device.store_sectors(0, encode_superblock(context.superblock));  // For new features.
+  CO_TRY(co_await context.device.drop_unchanged_sectors());
+  co_return co_await check_volume(context.device, context.options.on_progress);
+}
 
-  overlay.store_sectors(0, encode_superblock(superblock));
-  FsckReport report = CO_TRY(co_await check_volume(overlay, options.on_progress));
-  if (report.error_count > 0) {
-    context.report_change("found {} inconsistencies, the first: {}", report.error_count,
-                          report.errors.front());
-    CO_TRY(co_await rebuild_metadata(context, report));
-    overlay.store_sectors(0, encode_superblock(superblock));  // It may have gained features.
-    report = CO_TRY(co_await check_volume(overlay, options.on_progress));
-    if (report.error_count > 0) {
-      co_return RepairReport{.check = std::move(report)};
-    }
-    CO_TRY(co_await overlay.drop_unchanged_sectors());
-    CO_TRY(check_redo_log_capacity(superblock, overlay.get_sectors()));
-    CO_TRY(co_await mark_repair_pending(device, superblock));
-    is_pending = true;
-    CO_TRY(co_await write_redo_log(device, superblock, overlay.get_sectors()));
+// The redo log overwrites the rings, so the journals are replayed and closed first.
+Task<Status> write_repair(BlockDevice& device, const RepairContext& context) {
+  const Superblock& superblock = context.superblock;
+  const RepairOptions silent_options{.on_progress = context.options.on_progress};
+  const RepairContext silent_context{context.device, superblock, silent_options};
+  CO_TRY(co_await salvage_journals(device, silent_context));
+  if (!context.device.get_sectors().empty()) {
+    CO_TRY(co_await write_redo_log(device, superblock, context.device.get_sectors()));
     const bool is_applied =
-        CO_TRY(co_await apply_redo_log(device, superblock, options.on_progress));
+        CO_TRY(co_await apply_redo_log(device, superblock, context.options.on_progress));
     if (!is_applied) {
       co_return make_error(EIO, "the redo log of the repair differs from what was written");
     }
   }
-  CO_TRY(co_await refresh_superblock_copies(device, superblock));
-  if (is_pending) {
-    CO_TRY(co_await write_superblock(device, superblock, false));
+  co_return co_await refresh_superblock_copies(device, superblock);
+}
+
+}  // namespace
+
+Task<Result<RepairReport>> repair_volume(BlockDevice& device, RepairOptions options) {
+  bool is_damaged = false;
+  options.on_change = [&is_damaged, report = options.on_change](const std::string& description) {
+    is_damaged = true;
+    report(description);
+  };
+  const LoadedSuperblock loaded = CO_TRY(co_await load_superblock(device, options));
+  OverlayDevice replayed(device);
+  OverlayDevice overlay(static_cast<BlockDevice&>(replayed));
+  RepairContext context{overlay, loaded.superblock, options};
+  if (!options.device_damage.empty()) {
+    context.report_change("{}", options.device_damage);
   }
-  co_return RepairReport{.is_repaired = is_pending, .check = std::move(report)};
+  if (loaded.state == SuperblockState::kRepairPending) {
+    context.report_change("resuming an interrupted repair");
+    CO_TRY(co_await apply_redo_log(device, context.superblock, options.on_progress));
+  } else if (loaded.state == SuperblockState::kRestored) {
+    context.report_change("restored the superblock from a copy");
+  }
+  FsckReport report = CO_TRY(co_await repair_in_memory(replayed, context));
+  if (report.error_count > 0) {
+    co_return RepairReport{.check = std::move(report)};
+  }
+  CO_TRY(check_redo_log_capacity(context.superblock, overlay.get_sectors()));
+
+  if (is_damaged) {
+    CO_TRY(co_await mark_repair_pending(device, context.superblock));
+  }
+  CO_TRY(co_await write_repair(device, context));
+  if (is_damaged) {
+    CO_TRY(co_await write_superblock(device, context.superblock, false));
+  }
+  co_return RepairReport{.is_repaired = is_damaged, .check = std::move(report)};
 }
 
 }  // namespace tandemfs

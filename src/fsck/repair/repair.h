@@ -7,6 +7,8 @@ namespace tandemfs {
 struct RepairOptions {
   // Restore the superblock from a copy although sector 0 has no magic, as in a foreign image.
   bool restores_missing_superblock = false;
+  // Describes writes that the device is known to have lost. Empty if there are none.
+  std::string device_damage;
   // The only user with access to lost+found and to inodes whose owner is unknown.
   uint32_t owner_uid = 0;
   uint32_t owner_gid = 0;
@@ -23,7 +25,8 @@ struct RepairReport {
 };
 
 // Replays the journals of an offline volume and makes it consistent, durably. May be interrupted
-// at any point and repeated.
+// at any point and repeated. Writes nothing if it refuses the volume or errors would remain, except
+// the committed redo log of an interrupted repair.
 Task<Result<RepairReport>> repair_volume(BlockDevice& device, RepairOptions options);
 
 }  // namespace tandemfs

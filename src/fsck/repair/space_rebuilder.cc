@@ -17,6 +17,7 @@ Task<Status> SpaceRebuilder::load(const std::set<uint64_t>& inconsistent_chunks)
   const Superblock& superblock = context_.superblock;
   chunks_.resize(superblock.chunk_count);
   std::optional<DecodedRegion> region;
+  uint64_t region_version = 0;
   for (uint64_t chunk = 0; chunk < superblock.chunk_count; ++chunk) {
     const uint64_t index = chunk % kChunksPerRegion;
     if (index == 0) {
@@ -24,6 +25,7 @@ Task<Status> SpaceRebuilder::load(const std::set<uint64_t>& inconsistent_chunks)
       const auto image = CO_TRY(co_await context_.read_image(
           superblock.get_region_address(chunk / kChunksPerRegion), kSectorBytes));
       region = image ? decode_region(*image, superblock.chunk_bytes) : std::nullopt;
+      region_version = image ? get_page_header(*image).version : 0;
     }
     std::optional<ChunkKind> summary_kind;
     if (region) {
@@ -31,7 +33,8 @@ Task<Status> SpaceRebuilder::load(const std::set<uint64_t>& inconsistent_chunks)
       const std::vector<ChunkSummary>& summaries = region->page.items;
       summary_kind = index < summaries.size() ? summaries[index].kind : ChunkKind::kFree;
     }
-    CO_TRY(co_await load_chunk(chunk, summary_kind, inconsistent_chunks.contains(chunk)));
+    CO_TRY(co_await load_chunk(chunk, summary_kind, region_version,
+                               inconsistent_chunks.contains(chunk)));
   }
   for (uint32_t slot = 0; slot < superblock.slot_count; ++slot) {
     CO_TRY(co_await load_ledger(slot));
@@ -47,7 +50,7 @@ Task<Status> SpaceRebuilder::load(const std::set<uint64_t>& inconsistent_chunks)
 }
 
 Task<Status> SpaceRebuilder::load_chunk(uint64_t chunk, std::optional<ChunkKind> summary_kind,
-                                        bool is_inconsistent) {
+                                        uint64_t region_version, bool is_inconsistent) {
   const Superblock& superblock = context_.superblock;
   const uint64_t address = superblock.get_chunk_address(chunk);
   const auto image = CO_TRY(co_await context_.read_image(address, kBlockBytes));
@@ -55,12 +58,16 @@ Task<Status> SpaceRebuilder::load_chunk(uint64_t chunk, std::optional<ChunkKind>
       image ? ChunkMap::decode(*image, superblock.chunk_bytes) : make_error(EIO);
   Chunk& state = chunks_[chunk];
   state.had_header = image.has_value();
-  if (stated) {
+  if (stated && summary_kind == ChunkKind::kFree && !is_inconsistent &&
+      get_page_header(*image).version < region_version) {
+    // The header, and any page behind it, is from before a restore or the chunk's release.
+    state.is_trusted = true;
+    state.map.version_floor = region_version;
+  } else if (stated) {
     state.map = *stated;
     state.was_in_use = stated->allocated;
     state.map.allocated.clear();
-    state.is_trusted =
-        summary_kind == stated->default_kind && !(stated->is_mixed() && is_inconsistent);
+    state.is_trusted = summary_kind == stated->default_kind && !is_inconsistent;
     if (stated->default_kind == ChunkKind::kFree) {
       state.map.version_floor = get_page_header(*image).version;
     }

@@ -3,9 +3,10 @@
 // Computes the allocation state anew from the owners of the units. The old state only helps to tell
 // the kind of a block and which pages are current. Reservations and free queues are emptied.
 //
-// A chunk's header is *trusted* if its summary confirms it. The summary of a mixed chunk cannot, so
-// the check must also have found that chunk consistent. In any other chunk, a block has the kind of
-// the newest live page in it, or else that of its first claim.
+// A chunk's header is *trusted* if its summary confirms it and the check has found the chunk
+// consistent. The summary alone also confirms an earlier version, which lacks later conversions. In
+// any other chunk, a block has the kind of the newest live page in it, or else that of its first
+// claim.
 
 #include "format/chunk_map.h"
 #include "fsck/repair/repair_context.h"
@@ -67,7 +68,7 @@ class SpaceRebuilder {
     return chunks_[context_.superblock.get_chunk_index(address)];
   }
   Task<Status> load_chunk(uint64_t chunk, std::optional<ChunkKind> summary_kind,
-                          bool is_inconsistent);
+                          uint64_t region_version, bool is_inconsistent);
   Task<Status> load_ledger(uint32_t slot);
   Task<Status> detect_block_kinds(uint64_t chunk);
   Task<Status> scan_run(Run run, const UnitVisitor& visit);

@@ -87,6 +87,9 @@ class ImageServerTest : public testing::Test {
 
   Bytes read_offline(ImageAccess access, uint64_t offset) {
     const auto device = require_value(open_image_file(image_path, access));
+    if (access != ImageAccess::kReadOnly) {
+      require_value(EventLoop(options.key).run(device->flush()));
+    }
     return require_value(EventLoop(options.key).run(device->read(offset, kBlockBytes)));
   }
 
@@ -313,8 +316,28 @@ TEST_F(ImageServerTest, ImageWithoutItsLogIsRefusedUntilARepair) {
   crash_with_logged_write();
   fs::remove(log_path);
   expect_refusal(ENOENT);
-  EXPECT_EQ(read_offline(ImageAccess::kExclusive, kDataOffset), zeros);
+  EXPECT_EQ(get_error_code(open_image_file(image_path, ImageAccess::kExclusive)), ENOENT);
+  EXPECT_EQ(read_offline(ImageAccess::kSalvage, kDataOffset), zeros);
   start_server();
+}
+
+TEST_F(ImageServerTest, SalvageAppliesTheGroupsAroundACorruptOne) {
+  start_server();
+  for (uint8_t value = 1; value <= 3; ++value) {
+    connect_writer().write(value * kMebibyte, Bytes(kBlockBytes, value));
+  }
+  server.reset();
+  const Bytes log = read_file(log_path, 0, kMebibyte);
+  const size_t offset = as_string_view(log).find(std::string(kBlockBytes, 2));
+  std::fstream(log_path).seekp(std::streamoff(offset)) << std::string(kBlockBytes, 'x');
+  for (uint8_t value = 1; value <= 3; ++value) {
+    overwrite_image(value * kMebibyte, zeros);
+  }
+  expect_refusal(EUCLEAN);
+  EXPECT_EQ(read_offline(ImageAccess::kSalvage, kMebibyte), ones);
+  EXPECT_EQ(read_file(image_path, 2 * kMebibyte, kBlockBytes), zeros);
+  EXPECT_EQ(read_file(image_path, 3 * kMebibyte, kBlockBytes), Bytes(kBlockBytes, 3));
+  EXPECT_TRUE(fs::exists(log_path.string() + ".damaged"));
 }
 
 TEST_F(ImageServerTest, RunningServerAnswersNothingAfterItsRecordIsReplaced) {
