@@ -37,25 +37,27 @@ class StalePageTest : public RepairTest, public testing::WithParamInterface<bool
   }
 
   // Returns the number of `candidates` that had an earlier version.
-  size_t expect_no_loss_by_any_stale_page(std::vector<StoredPage> candidates) {
+  size_t expect_no_loss_by_any_stale_page(const std::vector<StoredPage>& candidates) {
     const auto get_content = [](const Bytes& volume, const StoredPage& page) {
       return ByteSpan(volume).subspan(page.address, get_page_bytes(page.type));
     };
-    std::erase_if(candidates, [&](const StoredPage& page) {
-      const ByteSpan earlier = get_content(earlier_volume, page);
-      return !extract_image(earlier, page.address, superblock.volume_id) ||
-             std::ranges::equal(earlier, get_content(current_volume, page));
-    });
+    size_t stale_count = 0;
     for (const StoredPage& page : candidates) {
+      const ByteSpan earlier = get_content(earlier_volume, page);
+      if (!extract_image(earlier, page.address, superblock.volume_id) ||
+          std::ranges::equal(earlier, get_content(current_volume, page))) {
+        continue;
+      }
+      ++stale_count;
       disk.write_immediately(0, current_volume);
-      disk.write_immediately(page.address, get_content(earlier_volume, page));
+      disk.write_immediately(page.address, earlier);
       run_repair();
       mount_all_nodes();
       stop_cleanly();
       EXPECT_TRUE(tree == expected_tree)
           << fmt::format("page {:#x}: {:.600}", page.address, changes);
     }
-    return candidates.size();
+    return stale_count;
   }
 
   Bytes earlier_volume;
