@@ -10,6 +10,7 @@ namespace {
 Counter split_count("fs.directory_splits");
 Counter index_split_count("fs.directory_index_splits");
 Counter added_level_count("fs.directory_levels_added_below_root");
+Counter partial_level_count("fs.directory_partial_levels");
 
 static_assert(kContentionSplitWays <= Ledger::kMaxPageRunCount);
 constexpr uint64_t kAddedLevelWays = 4;
@@ -127,6 +128,64 @@ size_t count_children(const DirectoryNode& node) {
   return node.items.size() / sizeof(DirectoryChild);
 }
 
+// Whether the subtree `child`, `depth` levels below the root, stays within the limit one level
+// lower.
+Task<Result<bool>> can_move_down(const Directory& directory, DirectoryChild child, size_t depth) {
+  if (depth + 1 >= kMaxDirectoryDepth) {
+    co_return false;
+  }
+  if (child.is_index) {
+    const DirectoryNode index = CO_TRY(co_await directory.read_child(child, LockMode::kShared));
+    const Children children = CO_TRY(index.get_children());
+    for (const DirectoryChild& descendant : children) {
+      const bool can_move = CO_TRY(co_await can_move_down(directory, descendant, depth + 1));
+      if (!can_move) {
+        co_return false;
+      }
+    }
+  }
+  co_return true;
+}
+
+// Makes room in `node`, `depth` levels below the root, by moving its children into `part_count` new
+// indexes. Merges leave narrow levels behind, so a subtree can already be at the depth limit. Then
+// only the longest run of other children moves, into one index.
+Task<Status> add_level(const Directory& directory, DirectoryNode& node, size_t depth,
+                       uint64_t part_count, SplitCause cause) {
+  Transaction& transaction = directory.get_transaction();
+  Children children = CO_TRY(node.get_children());
+  auto first = children.begin();
+  auto end = first;
+  for (auto run_start = first, child = first; child != children.end(); ++child) {
+    const bool can_move = CO_TRY(co_await can_move_down(directory, *child, depth + 1));
+    if (!can_move) {
+      run_start = child + 1;
+    } else if (child + 1 - run_start > end - first) {
+      first = run_start;
+      end = child + 1;
+    }
+  }
+  if (end - first == std::ssize(children)) {
+    co_return co_await split_node(transaction, node, node, part_count, cause);
+  }
+  if (end - first < 2) {
+    co_return make_error(ENOSPC);
+  }
+  CO_TRY(co_await transaction.lock(node.resource, LockMode::kExclusive));
+  CO_TRY(transaction.claim_units(ChunkKind::kPages, 1));
+  NewPages pages(transaction, cause);
+  CO_TRY(co_await pages.allocate_and_lock(1, 0));
+  DirectoryNode run = node;
+  run.items = encode_children({first, end});
+  run.last_hash = end == children.end() ? node.last_hash : end->first_hash - 1;
+  *first = CO_TRY(pages.store_parts(run, 0, 1, 0)).front();
+  children.erase(first + 1, end);
+  node.items = encode_children(children);
+  pages.store_page(node);
+  transaction.run_after_commit([] { partial_level_count.add(); });
+  co_return {};
+}
+
 }  // namespace
 
 Task<Status> split_node(Transaction& transaction, DirectoryNode& parent, DirectoryNode& node,
@@ -203,16 +262,19 @@ Task<Result<bool>> ensure_index_capacity(const Directory& directory,
   const bool is_shared = root.is_shared();
   Transaction& transaction = directory.get_transaction();
   if (is_shared && end == 1 && indexes.size() > 1 && indexes.size() < kMaxSharedIndexDepth) {
-    CO_TRY(co_await split_node(transaction, indexes[1], indexes[1], kAddedLevelWays, cause));
+    CO_TRY(co_await add_level(directory, indexes[1], 1, kAddedLevelWays, cause));
     transaction.run_after_commit([] { added_level_count.add(); });
     co_return false;
   }
   if (is_shared && end <= 1) {
     CO_TRY(co_await directory.upgrade_shared_root());
   }
+  if (end == 0) {
+    CO_TRY(co_await add_level(directory, root, 0, 2, cause));
+    co_return false;
+  }
   if (end < indexes.size()) {
-    CO_TRY(co_await split_node(transaction, indexes[std::max<size_t>(end, 1) - 1], indexes[end], 2,
-                               cause));
+    CO_TRY(co_await split_node(transaction, indexes[end - 1], indexes[end], 2, cause));
     co_return false;
   }
   const Children children = CO_TRY(root.get_children());
