@@ -77,28 +77,56 @@ Task<> KernelSize::wait_for_write_call() {
 }
 
 Task<> KernelSize::raise_size(uint64_t size) {
-  if (size > node_.kernel_size.min) {
-    co_await tasks_.run(store_size(size));
+  co_await tasks_.run(store_size(size, /*needs_update=*/true));
+}
+
+Task<std::optional<Result<Attributes>>> KernelSize::prepare_attribute_change_reply() {
+  co_return co_await tasks_.run(store_current_size());
+}
+
+Task<> KernelSize::prepare_allocation_reply(uint64_t min_size) {
+  return store_size(min_size, /*needs_update=*/false);
+}
+
+Task<Result<Attributes>> KernelSize::store_current_size() {
+  while (true) {
+    max_added_size_ = 0;
+    const Attributes attributes = CO_TRY(co_await file_system_.get_attributes(node_.inode));
+    co_await store_size(attributes.size, /*needs_update=*/false);
+    if (max_added_size_ <= attributes.size) {
+      co_return attributes;
+    }
   }
 }
 
-Task<> KernelSize::store_size(uint64_t size) {
+Task<> KernelSize::store_size(uint64_t size, bool needs_update) {
+  if (size <= node_.kernel_size.min) {
+    co_return;
+  }
   add_possible_size(size);
   ++pending_store_count_;
-  const auto is_stored = std::make_shared<Event>();
-  tasks_.spawn(run_store(size, is_stored));
+  const auto store = std::make_shared<PendingStore>();
+  store->needs_update = needs_update;
+  tasks_.spawn(run_store(size, store));
   const Instant deadline = get_time() + kKernelLockTimeout;
-  while (!co_await is_stored->wait(get_time() + kSizePollInterval) && get_time() < deadline &&
-         (co_await read_kernel_size(deadline)).value_or(0) < size) {
+  while (!co_await store->is_complete.wait(get_time() + kSizePollInterval) &&
+         get_time() < deadline && (co_await read_kernel_size(deadline)).value_or(0) < size) {
   }
+  store->needs_update = true;
 }
 
 // A store takes no i_rwsem, so it may overtake a truncation. The update corrects that.
-Task<> KernelSize::run_store(uint64_t size, std::shared_ptr<Event> is_stored) {
+Task<> KernelSize::run_store(uint64_t size, std::shared_ptr<PendingStore> store) {
+  while (has_unconfirmed_reply_) {
+    request_update();
+    co_await state_changed_.wait();
+  }
   co_await notifier_.extend_size(node_.id, size);
   --pending_store_count_;
-  request_update();
-  is_stored->set();
+  if (store->needs_update) {
+    request_update();
+  }
+  store->is_complete.set();
 }
 
 // The update sets the size and then waits for the fill's pages, so its end cannot be awaited.
@@ -135,6 +163,7 @@ Task<> KernelSize::run_updates() {
   while (finished_update_count_ < requested_update_count_) {
     ++started_update_count_;
     has_update_failed_ = !co_await channel_.request_attributes(node_.id);
+    has_unconfirmed_reply_ = has_unconfirmed_reply_ && !has_update_failed_;
     ++finished_update_count_;
     state_changed_.notify_all();
   }
@@ -150,6 +179,7 @@ void KernelSize::add_recent_size(uint64_t size) {
 
 void KernelSize::add_possible_size(uint64_t size) {
   node_.kernel_size.include_size(size);
+  max_added_size_ = std::max(max_added_size_, size);
   add_recent_size(size);
   // `size` may replace one of these before confirm_append_offset can find it in the kernel.
   for (const auto& [handle, opening_size] : opening_sizes_) {
@@ -181,11 +211,13 @@ void KernelSize::record_opening_size(uint64_t handle, uint64_t size) {
 
 void KernelSize::begin_change() {
   is_changing_ = true;
+  has_unconfirmed_reply_ = false;
   state_changed_.notify_all();
 }
 
 void KernelSize::begin_own_request() {
   ++own_request_count_;
+  has_unconfirmed_reply_ = false;
   state_changed_.notify_all();
 }
 
@@ -222,8 +254,9 @@ void KernelSize::record_extension(uint64_t min_size) {
   }
 }
 
-void KernelSize::end_attribute_change(std::optional<uint64_t> size) {
+void KernelSize::end_attribute_change(std::optional<uint64_t> size, bool is_size_in_reply) {
   end_change();
+  has_unconfirmed_reply_ = is_size_in_reply;
   if (size && pending_store_count_ > 0) {
     add_possible_size(*size);
   } else if (size) {

@@ -5,6 +5,10 @@
 // A WRITE does not say whether its offset is the caller's or that size. The kernel reads the size
 // under i_rwsem, at some time after the last request that held it. This class therefore keeps every
 // size that the kernel may have had since that request.
+//
+// A reply that changes the kernel's size makes it zero cached bytes around the end of the file, at
+// an unknown later time. Only a store therefore raises the size, and only while the kernel is not
+// processing a SETATTR reply, which would lower it again.
 
 #include <boost/container/flat_map.hpp>
 #include <boost/container/flat_set.hpp>
@@ -31,6 +35,11 @@ class KernelSize final : public KernelFile {
   // Precedes the reply to a fill that ends early, at `end_offset`. The kernel may ignore that end,
   // and would then serve zeros up to its own size.
   Task<> prepare_short_fill(uint64_t end_offset);
+  // Returns the attributes for the reply to SETATTR, whose size the kernel has at least, or nullopt
+  // if the object is destroyed meanwhile.
+  Task<std::optional<Result<Attributes>>> prepare_attribute_change_reply();
+  // Precedes the reply to a FALLOCATE after which the file has at least `min_size` bytes.
+  Task<> prepare_allocation_reply(uint64_t min_size);
   // The kernel may take `size` from a reply.
   void record_reply(uint64_t size);
 
@@ -44,7 +53,7 @@ class KernelSize final : public KernelFile {
   void begin_own_request();
   // One of these precedes the reply. The size is nullopt if the request has failed.
   void end_write(uint64_t handle, uint64_t offset, const Result<WriteResult>& result);
-  void end_attribute_change(std::optional<uint64_t> size);
+  void end_attribute_change(std::optional<uint64_t> size, bool is_size_in_reply);
   void end_allocation(std::optional<uint64_t> min_size);
 
   // Whether the offset of the current WRITE may be the kernel's size.
@@ -57,9 +66,15 @@ class KernelSize final : public KernelFile {
   bool may_be_rollback(uint64_t handle, uint64_t size) const;
 
  private:
+  struct PendingStore {
+    Event is_complete;
+    bool needs_update = false;  // False if it completes within a request that holds i_rwsem.
+  };
+
   Task<bool> has_current_size(Instant deadline);
-  Task<> store_size(uint64_t size);
-  Task<> run_store(uint64_t size, std::shared_ptr<Event> is_stored);
+  Task<Result<Attributes>> store_current_size();
+  Task<> store_size(uint64_t size, bool needs_update);
+  Task<> run_store(uint64_t size, std::shared_ptr<PendingStore> store);
   Task<Result<uint64_t>> read_kernel_size(Instant deadline);
   void end_change();
   void record_extension(uint64_t min_size);
@@ -83,6 +98,9 @@ class KernelSize final : public KernelFile {
 
   bool is_changing_ = false;
   bool is_reading_size_ = false;
+  // No request under i_rwsem has arrived since the last SETATTR reply that had a size.
+  bool has_unconfirmed_reply_ = false;
+  uint64_t max_added_size_ = 0;  // Since store_current_size began to read the inode.
   uint32_t pending_store_count_ = 0;
   uint64_t requested_update_count_ = 0;
   uint64_t started_update_count_ = 0;

@@ -25,6 +25,9 @@ void KernelSizes::record_release(NodeId node, uint64_t handle) {
 
 void KernelSizes::record_reply(NodeId node, uint64_t size) {
   if (KernelSize* kernel_size = find_size(node)) {
+    if (size > nodes_.get_node(node).kernel_size.min && kernel_size->can_update()) {
+      channel_.invalidate_attributes(node);
+    }
     kernel_size->record_reply(size);
   } else {
     nodes_.get_node(node).kernel_size.include_size(size);
@@ -38,6 +41,22 @@ Task<> KernelSizes::prepare_attribute_reply(NodeId node, uint64_t size) {
     co_await notifier_.extend_size(node, size);
   }
   record_reply(node, size);
+}
+
+Task<Result<Attributes>> KernelSizes::read_reply_attributes(NodeId node) {
+  // The file can be closed or opened during either read.
+  while (true) {
+    if (KernelSize* kernel_size = find_size(node)) {
+      if (const auto attributes = co_await kernel_size->prepare_attribute_change_reply()) {
+        co_return *attributes;
+      }
+    } else {
+      const auto attributes = co_await file_system_.get_attributes(nodes_.get_node(node).inode);
+      if (find_size(node) == nullptr) {
+        co_return attributes;
+      }
+    }
+  }
 }
 
 Task<Result<Attributes>> KernelSizes::set_attributes(const Credentials& caller, NodeId node,
@@ -58,11 +77,17 @@ Task<Result<Attributes>> KernelSizes::set_attributes(const Credentials& caller, 
     attributes = co_await file_system_.set_attributes(caller, inode, changes);
   }
   // Another node may have changed the size of an open file while this change was being announced.
+  const uint64_t previous_max_size = nodes_.get_node(node).kernel_size.max;
   if (attributes ? find_size(node) != nullptr : attributes.error().code == kNotAtEndOfFile) {
-    attributes = co_await file_system_.get_attributes(inode);
+    attributes = co_await read_reply_attributes(node);
   }
   if (KernelSize* kernel_size = find_size(node)) {
-    kernel_size->end_attribute_change(attributes ? std::optional(attributes->size) : std::nullopt);
+    const bool omits_size = is_own_request && attributes && attributes->size >= previous_max_size;
+    kernel_size->end_attribute_change(attributes ? std::optional(attributes->size) : std::nullopt,
+                                      /*is_size_in_reply=*/attributes && !omits_size);
+    if (omits_size) {
+      co_return make_error(SizeChannel::kSizeIsCurrent);
+    }
   } else if (attributes) {
     // Until the caller has processed the reply, a stat can still find the kernel's old size.
     SizeBounds& bounds = nodes_.get_node(node).kernel_size;

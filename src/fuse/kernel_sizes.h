@@ -34,6 +34,7 @@ class KernelSizes {
                                           AttributeChanges changes);
 
  private:
+  Task<Result<Attributes>> read_reply_attributes(NodeId node);
   KernelSize* find_size(NodeId node);
 
   FileSystem& file_system_;

@@ -1,6 +1,7 @@
 #include "fuse/size_channel.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/mount.h>
 
 #include <boost/scope_exit.hpp>
 
@@ -31,6 +32,27 @@ struct stat make_directory_attributes() {
   attributes.st_uid = geteuid();
   attributes.st_gid = getegid();
   return attributes;
+}
+
+// Returns a detached copy, without the read-only flag, of the mount that contains `directory`.
+FileDescriptor open_writable_clone(int directory) {
+  FileDescriptor clone(
+      open_tree(directory, "", AT_EMPTY_PATH | OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
+  mount_attr attributes{.attr_clr = MOUNT_ATTR_RDONLY};
+  mount_setattr(clone.get(), "", AT_EMPTY_PATH, &attributes, sizeof(attributes));
+  return clone;
+}
+
+Result<uint64_t> set_marker_time(int64_t time_ns, bool uses_clone, int directory,
+                                 const char* path) {
+  const FileDescriptor clone = uses_clone ? open_writable_clone(directory) : FileDescriptor();
+  const timespec times[] = {{0, UTIME_OMIT},
+                            {time_ns / kNanosecondsPerSecond, time_ns % kNanosecondsPerSecond}};
+  if (utimensat(clone ? clone.get() : directory, path, times, 0) != 0 &&
+      errno != SizeChannel::kSizeIsCurrent) {
+    return make_error(errno);
+  }
+  return 0;
 }
 
 }  // namespace
@@ -65,17 +87,15 @@ Task<Result<uint64_t>> SizeChannel::call_with_path(NodeId node, Instant deadline
 
 Task<bool> SizeChannel::request_attributes(NodeId node) {
   size_update_count.add();
-  const auto set_time = [time_ns = marker_time_ns_](int directory,
-                                                    const char* path) -> Result<uint64_t> {
-    const timespec times[] = {{0, UTIME_OMIT},
-                              {time_ns / kNanosecondsPerSecond, time_ns % kNanosecondsPerSecond}};
-    if (utimensat(directory, path, times, 0) != 0) {
-      return make_error(errno);
-    }
-    return 0;
+  const auto call_set_time = [&](bool uses_clone) {
+    return call_with_path(node, Instant::max(),
+                          std::bind_front(set_marker_time, marker_time_ns_, uses_clone));
   };
   while (true) {
-    const Result<uint64_t> result = co_await call_with_path(node, Instant::max(), set_time);
+    Result<uint64_t> result = co_await call_set_time(/*uses_clone=*/false);
+    if (!result && result.error().code == EROFS) {
+      result = co_await call_set_time(/*uses_clone=*/true);
+    }
     if (result || result.error().code != kInodeMissing) {
       if (!result && !std::exchange(has_logged_failure_, true)) {
         spdlog::warn("cannot update the kernel's file sizes through the mount point: {}",
@@ -95,6 +115,10 @@ Task<Result<uint64_t>> SizeChannel::read_kernel_size(NodeId node, Instant deadli
     }
     return status.stx_size;
   });
+}
+
+bool SizeChannel::invalidate_attributes(NodeId node) {
+  return fuse_lowlevel_notify_inval_inode(session_, node, -1, 0) == 0;
 }
 
 bool SizeChannel::answer_lookup(fuse_req_t request, NodeId parent, std::string_view name) {
@@ -129,8 +153,7 @@ void SizeChannel::reply_with_file(fuse_req_t request, std::string_view name) {
   }
   const KernelNode& node = nodes_.get_node(found->second);
   entries_.erase(found);
-  // This invalidation never blocks, and makes the kernel ignore the attributes of the reply.
-  if (fuse_lowlevel_notify_inval_inode(session_, node.id, -1, 0) != 0) {
+  if (!invalidate_attributes(node.id)) {
     fuse_reply_err(request, kInodeMissing);
     return;
   }

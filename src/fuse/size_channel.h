@@ -22,14 +22,21 @@ namespace tandemfs {
 
 class SizeChannel {
  public:
+  // The error with which the daemon answers its SETATTR if the kernel already has the size.
+  static constexpr int kSizeIsCurrent = EALREADY;
+
   SizeChannel(FileSystem& file_system, const NodeTable& nodes);
 
   void attach_to_mount(fuse_session* session, const MountRoot& root);
 
   // These two require that `node` is open until they end.
-  // Causes the SETATTR, and returns whether the kernel has applied its reply.
+  // Causes the SETATTR, and returns whether the kernel has processed its reply.
   Task<bool> request_attributes(NodeId node);
   Task<Result<uint64_t>> read_kernel_size(NodeId node, Instant deadline);
+
+  // Makes the kernel ignore the attributes in the replies to pending LOOKUP and GETATTR requests.
+  // Never blocks. Returns false if the kernel has no inode for `node`.
+  bool invalidate_attributes(NodeId node);
 
   bool is_own_request(const AttributeChanges& changes) const {
     return changes.modification_time_ns == marker_time_ns_;

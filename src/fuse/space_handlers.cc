@@ -18,6 +18,9 @@ Task<Status> allocate_range(FuseAdapter& adapter, fuse_req_t request, NodeId nod
   const Status status = co_await adapter.get_file_system().allocate_range(
       caller, adapter.get_inode(node), mode, offset, length, file);
   const uint64_t min_size = (mode & FALLOC_FL_KEEP_SIZE) == 0 ? offset + length : 0;
+  if (status) {
+    co_await kernel_size.prepare_allocation_reply(min_size);
+  }
   kernel_size.end_allocation(status ? std::optional(min_size) : std::nullopt);
   CO_TRY(status);
   co_return reply_with_success(request);

@@ -1,0 +1,95 @@
+// The kernel's cached pages of a file whose size another node changes.
+
+#include <sys/mount.h>
+
+#include <atomic>
+#include <thread>
+
+#include "cluster/mapping_fixture.h"
+
+namespace tandemfs {
+namespace {
+
+constexpr size_t kRecordBytes = 100;
+
+// Reads the last record that fstat shows through `reader`, while `writer` appends.
+void check_records_during_appends(const FileDescriptor& writer, const FileDescriptor& reader) {
+  constexpr size_t kRecordCount = 600;
+  constexpr size_t kReaderCount = 4;
+  const std::string record(kRecordBytes, 'r');
+  const Mapping mapping(reader, kRecordCount * kRecordBytes, PROT_READ, MAP_PRIVATE);
+  std::atomic<bool> is_writing = true;
+  run_in_parallel(kReaderCount + 1, [&](size_t index) {
+    if (index == kReaderCount) {
+      for (size_t count = 0; count < kRecordCount; ++count) {
+        EXPECT_EQ(try_write(writer, record), 0);
+      }
+      is_writing = false;
+    }
+    for (size_t previous_size = 0; is_writing;) {
+      const size_t size = get_status(reader).st_size;
+      if (std::exchange(previous_size, size) != size) {
+        const size_t offset = size - kRecordBytes;
+        ASSERT_EQ(index % 2 == 0
+                      ? mapping.try_load(offset, kRecordBytes)
+                      : send_file(reader, static_cast<off_t>(offset)).substr(0, kRecordBytes),
+                  record)
+            << "offset " << offset;
+      }
+    }
+  });
+}
+
+TEST_F(PageCacheTest, CachedPagesHaveEachRecordThatFstatShowsDuringRemoteAppends) {
+  create_file("");
+  check_records_during_appends(open_on(0, O_WRONLY | O_APPEND), open_on(1, O_RDONLY));
+}
+
+TEST_F(PageCacheTest, LocalAttributeChangesDoNotZeroCachedRecordsOfRemoteAppends) {
+  create_file("");
+  const FileDescriptor reader = open_on(1, O_RDONLY);
+  const std::jthread mode_changer([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      ASSERT_EQ(fchmod(reader.get(), 0600), 0);
+    }
+  });
+  check_records_during_appends(open_on(0, O_WRONLY | O_APPEND), reader);
+}
+
+TEST_F(SharedMappingTest, StoresToTheLastPageKeepRemoteAppends) {
+  for (int round = 0; round < 5; ++round) {
+    const std::string name = std::to_string(round);
+    const FileDescriptor writer = open_on(0, O_RDWR | O_CREAT | O_APPEND, name);
+    std::string expected = "h";
+    ASSERT_EQ(try_write(writer, expected), 0);
+    {
+      const Mapping mapping(open_on(1, O_RDWR, name), 1);
+      const std::jthread storer([&](const std::stop_token& stop) {
+        while (!stop.stop_requested()) {
+          mapping.store(0, "h");
+        }
+      });
+      for (const std::string record(kRecordBytes, 'r'); expected.size() < kPageBytes;
+           expected += record) {
+        ASSERT_EQ(try_write(writer, record), 0);
+      }
+    }
+    ASSERT_TRUE(read_contents(writer) == expected) << "round " << round;
+  }
+}
+
+TEST_F(PageCacheTest, RemoteTruncationLowersTheSizeOnAReadOnlyMount) {
+  if (geteuid() != 0) {
+    GTEST_SKIP() << "requires root";
+  }
+  create_file(std::string(100'000, 'x'));
+  ASSERT_EQ(
+      mount(nullptr, get_mount(1).c_str(), nullptr, MS_REMOUNT | MS_BIND | MS_RDONLY, nullptr), 0);
+  const FileDescriptor reader = open_on(1, O_RDONLY);
+  ASSERT_EQ(ftruncate(open_on(0).get(), 100), 0);
+  EXPECT_EQ(send_file(reader).size(), 100);
+  EXPECT_EQ(try_open(get_mount(1) / "file", O_WRONLY), EROFS);
+}
+
+}  // namespace
+}  // namespace tandemfs
