@@ -22,8 +22,7 @@ enum class PlantedBug {
   kReexecuteCommittedOperation,
   kAbsorbLaterRequest,
   kShowUndurableName,
-  kReturnBeforeReceipt,
-  kSkipRecordRestoration,
+  kReturnBeforeDurable,
   kReplayIgnoresConversion,
   kConvertWithoutTombstones,
 };

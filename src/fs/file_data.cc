@@ -15,6 +15,14 @@ Counter deferred_truncation_count("fs.deferred_truncations");
 // Up to this size, new data is durable in one flush time, at the cost of being written twice.
 constexpr uint64_t kMaxJournaledHoleBytes = 64 * kKibibyte + kBlockBytes;
 
+// What must be durable before the transaction of a staged write commits.
+struct StagedWrite {
+  uint64_t byte_count = 0;
+  BlockAddresses addresses;
+  ByteSpan blocks;  // The caller's data, or padded_data.
+  Bytes padded_data;
+};
+
 // `addresses` starts at `first_block`, and includes the blocks of `extent`.
 void set_addresses(BlockAddresses& addresses, uint64_t first_block, const Extent& extent) {
   for (uint64_t index = 0; index < extent.block_count; ++index) {
@@ -132,6 +140,49 @@ Task<Result<StagedWrite>> pad_to_blocks(Session& session, const Inode& inode,
   co_return write;
 }
 
+// The part of write_file_data that changes the extents, the size and the journal.
+Task<Result<StagedWrite>> stage_file_data(Transaction& transaction, Inode& inode, uint64_t offset,
+                                          ByteSpan data) {
+  Session& session = transaction.get_session();
+  const uint64_t first_block = offset / kBlockBytes;
+  const uint64_t head_bytes = offset % kBlockBytes;
+  std::vector<Extent> unwritten_extents;
+  BlockAddresses old_addresses = CO_TRY(co_await map_blocks(
+      transaction, inode, first_block, divide_rounding_up(offset + data.size(), kBlockBytes),
+      &unwritten_extents));
+  BlockAddresses new_addresses =
+      CO_TRY(co_await allocate_holes(transaction, inode, first_block, old_addresses, 0));
+  const size_t block_count = old_addresses.size();
+  // From here on, unwritten blocks are new blocks too.
+  for (const Extent& extent : unwritten_extents) {
+    if (const Extent part = clip_extent(extent, first_block, first_block + block_count);
+        part.block_count > 0) {
+      CO_TRY(co_await mark_extent_written(transaction, inode, part));
+      set_addresses(new_addresses, first_block, part);
+      std::fill_n(&old_addresses[part.file_block - first_block], part.block_count, 0);
+    }
+  }
+  data = data.first(std::min(data.size(), block_count * kBlockBytes - head_bytes));
+
+  StagedWrite write =
+      CO_TRY(co_await pad_to_blocks(session, inode, old_addresses, head_bytes, data));
+
+  const uint64_t hole_bytes = std::ranges::count(old_addresses, 0) * kBlockBytes;
+  const bool is_direct =
+      hole_bytes > std::min(kMaxJournaledHoleBytes, session.superblock.get_max_write_bytes() / 2);
+  for (size_t index = 0; index < block_count; ++index) {
+    if (old_addresses[index] != 0 || !is_direct) {
+      co_await journal_block(transaction, inode, old_addresses[index] | new_addresses[index],
+                             write.blocks.subspan(index * kBlockBytes, kBlockBytes));
+    }
+  }
+  inode.size = std::max(inode.size, offset + data.size());
+  if (is_direct) {
+    write.addresses = std::move(new_addresses);
+  }
+  co_return write;
+}
+
 }  // namespace
 
 Task<> end_data_epoch(Session& session, Inode& inode) {
@@ -204,66 +255,6 @@ Task<Result<Bytes>> read_file_data(Transaction& transaction, const Inode& inode,
   co_return content;
 }
 
-Task<Result<StagedWrite>> stage_file_data(Transaction& transaction, Inode& inode, uint64_t offset,
-                                          ByteSpan data, bool may_journal_holes) {
-  Session& session = transaction.get_session();
-  const uint64_t first_block = offset / kBlockBytes;
-  const uint64_t head_bytes = offset % kBlockBytes;
-  std::vector<Extent> unwritten_extents;
-  BlockAddresses old_addresses = CO_TRY(co_await map_blocks(
-      transaction, inode, first_block, divide_rounding_up(offset + data.size(), kBlockBytes),
-      &unwritten_extents));
-  BlockAddresses new_addresses =
-      CO_TRY(co_await allocate_holes(transaction, inode, first_block, old_addresses, 0));
-  const size_t block_count = old_addresses.size();
-  // From here on, unwritten blocks are new blocks too.
-  for (const Extent& extent : unwritten_extents) {
-    if (const Extent part = clip_extent(extent, first_block, first_block + block_count);
-        part.block_count > 0) {
-      CO_TRY(co_await mark_extent_written(transaction, inode, part));
-      set_addresses(new_addresses, first_block, part);
-      std::fill_n(&old_addresses[part.file_block - first_block], part.block_count, 0);
-    }
-  }
-  data = data.first(std::min(data.size(), block_count * kBlockBytes - head_bytes));
-
-  StagedWrite write =
-      CO_TRY(co_await pad_to_blocks(session, inode, old_addresses, head_bytes, data));
-
-  const uint64_t hole_bytes = std::ranges::count(old_addresses, 0) * kBlockBytes;
-  const bool is_direct =
-      !may_journal_holes ||
-      hole_bytes > std::min(kMaxJournaledHoleBytes, session.superblock.get_max_write_bytes() / 2);
-  for (size_t index = 0; index < block_count; ++index) {
-    if (old_addresses[index] != 0 || !is_direct) {
-      co_await journal_block(transaction, inode, old_addresses[index] | new_addresses[index],
-                             write.blocks.subspan(index * kBlockBytes, kBlockBytes));
-    }
-  }
-  inode.size = std::max(inode.size, offset + data.size());
-  if (is_direct) {
-    write.addresses = std::move(new_addresses);
-  }
-  co_return write;
-}
-
-Task<Result<StagedWrite>> stage_relocated_data(Transaction& transaction, Inode& inode,
-                                               uint64_t offset, ByteSpan data) {
-  const uint64_t first_block = offset / kBlockBytes;
-  const uint64_t end_block = divide_rounding_up(offset + data.size(), kBlockBytes);
-  const BlockAddresses old_addresses =
-      CO_TRY(co_await map_blocks(transaction, inode, first_block, end_block));
-  StagedWrite write = CO_TRY(co_await pad_to_blocks(transaction.get_session(), inode, old_addresses,
-                                                    offset % kBlockBytes, data));
-  const uint64_t freed_end_block =
-      CO_TRY(co_await free_extent_range(transaction, inode, first_block, end_block));
-  BlockAddresses holes(old_addresses.size());
-  write.addresses = CO_TRY(co_await allocate_holes(transaction, inode, first_block, holes, 0));
-  CHECK(freed_end_block == end_block && holes.size() == old_addresses.size());
-  inode.size = std::max(inode.size, offset + data.size());
-  co_return write;
-}
-
 Task<Result<uint64_t>> write_file_data(Transaction& transaction, Inode& inode, uint64_t offset,
                                        ByteSpan data) {
   if (offset > kMaxFileBytes - data.size()) {
@@ -272,8 +263,7 @@ Task<Result<uint64_t>> write_file_data(Transaction& transaction, Inode& inode, u
   CO_TRY(require_finished_truncation(transaction, inode));
   const ByteRange range{offset, offset + data.size()};
   CO_TRY(co_await prepare_data_change(transaction, inode, range, std::max(inode.size, range.end)));
-  const StagedWrite write = CO_TRY(
-      co_await stage_file_data(transaction, inode, offset, data, /*may_journal_holes=*/true));
+  const StagedWrite write = CO_TRY(co_await stage_file_data(transaction, inode, offset, data));
   if (!write.addresses.empty()) {
     co_await write_file_blocks_durably(transaction.get_session(), write.addresses, write.blocks);
   }

@@ -1,9 +1,8 @@
 #pragma once
 
-// File contents. Small writes and overwrites go through the journal. A large write to a hole, or a
-// long sequential overwrite, goes directly to new blocks, durably, before the transaction that maps
-// them. The bytes of the last block beyond the file's size are always zero. journal/format.md
-// explains the data epoch.
+// File contents. Small writes and overwrites go through the journal. A large write to a hole goes
+// directly to new blocks, durably, before the transaction that maps them. The bytes of the last
+// block beyond the file's size are always zero. journal/format.md explains the data epoch.
 
 #include "fs/block_io.h"
 #include "fs/inode.h"
@@ -33,24 +32,6 @@ Status require_finished_truncation(Transaction& transaction, const Inode& inode)
 void store_changed_data(Transaction& transaction, Inode& inode);
 
 // The remaining functions leave storing the inode to the caller.
-
-// What must be durable before the transaction of a staged write commits.
-struct StagedWrite {
-  uint64_t byte_count = 0;
-  BlockAddresses addresses;
-  ByteSpan blocks;  // The caller's data, or padded_data.
-  Bytes padded_data;
-};
-
-// The part of write_file_data that changes the extents, the size and the journal.
-Task<Result<StagedWrite>> stage_file_data(Transaction& transaction, Inode& inode, uint64_t offset,
-                                          ByteSpan data, bool may_journal_holes);
-
-// As stage_file_data, but moves every block that `data` touches to a new address and journals none.
-// The caller has ended the data epoch, has claimed the blocks, and knows that the transaction may
-// free the old ones.
-Task<Result<StagedWrite>> stage_relocated_data(Transaction& transaction, Inode& inode,
-                                               uint64_t offset, ByteSpan data);
 
 // Makes the journaled data of the current epoch durable at home, so that replay may ignore it. A
 // transaction that frees blocks of a file calls it before it writes data.

@@ -20,7 +20,6 @@ constexpr size_t kMaxConcurrentReclaimCount = 1024;
 Counter lost_holder_count("fs.lost_file_lock_holders");
 Counter reclaimed_holder_count("fs.reclaimed_file_lock_holders");
 Counter visited_holder_count("fs.file_lock_holders_visited_at_close");
-Counter discarded_write_count("fs.writes_discarded_after_lock_loss");
 
 FileLockOwner get_owner(const FileLockRequest& request) {
   return {request.inode, request.kind, request.lock.owner};
@@ -57,17 +56,6 @@ Task<> make_changes_durable(Session& session, const FileLockRequest& request) {
   if (is_exclusive || releases_all_ranges(get_held_ranges(session, request), request.lock)) {
     std::ignore = co_await write_dirty_pages(session, inode);
   }
-  std::set<InodeId> batched_inodes;
-  for (const BufferedWrite& write : session.node.buffered_writes) {
-    if (write.sequence == BufferedWrite::kUncommittedSequence &&
-        (is_exclusive || write.inode == inode)) {
-      batched_inodes.insert(write.inode);
-    }
-  }
-  // A request for the lock ends the batch.
-  for (const InodeId batched_inode : batched_inodes) {
-    co_await session.locks->acquire(get_inode_resource(batched_inode), LockMode::kShared);
-  }
   const uint64_t sequence =
       std::max(is_exclusive ? session.last_call_sequence : 0,
                session.journal->get_dirty_sequence(get_inode_resource(inode)));
@@ -89,8 +77,6 @@ FileLocks::FileLocks(SessionSupervisor& supervisor)
     : supervisor_(supervisor), lost_locks_(supervisor.get_node().lost_file_locks) {
   LocalNode& node = supervisor.get_node();
   node.reclaim_file_locks = std::bind_front(&FileLocks::reclaim_locks, this);
-  node.discard_write_of_former_holder =
-      std::bind_front(&FileLocks::discard_write_of_former_holder, this);
 }
 
 uint64_t FileLocks::create_handle() { return ++supervisor_.get_node().last_file_handle; }
@@ -129,19 +115,6 @@ Task<> FileLocks::reclaim_lock(Session& session, FileLockOwner owner) {
   lost_locks_.add_lock(owner, holder.handles, holder.uid);
 }
 
-Task<bool> FileLocks::discard_write_of_former_holder(const BufferedWrite& write) {
-  if (!co_await lost_locks_.is_write_by_former_holder({write.thread_id, write.uid, write.file})) {
-    co_return false;
-  }
-  discarded_write_count.add();
-  if (supervisor_.get_node().incomplete_inodes.record_loss(write.inode, /*last_handle=*/0,
-                                                           write.file.handle)) {
-    spdlog::error("inode {} lost a write together with its writer's file lock", write.inode.number);
-    inodes_with_lost_writes_.insert(write.inode);
-  }
-  co_return true;
-}
-
 // Starts their write-back while it is still refused.
 Task<> FileLocks::discard_pages_of_former_holders(Session& session) {
   const auto cached_inodes = session.node.page_caches | std::views::keys;
@@ -171,7 +144,7 @@ Task<Result<FileLockMessage>> FileLocks::send_request(Session& session, FileLock
       if (reply.operation == FileLockOperation::kSuccess &&
           (operation == FileLockOperation::kTry || operation == FileLockOperation::kWait)) {
         pending.accept_grant();
-        record_grant(session, request);
+        record_grant(request);
       } else if (reply.operation == FileLockOperation::kSuccess &&
                  operation == FileLockOperation::kReclaim) {
         pending.accept_grant();
@@ -184,14 +157,11 @@ Task<Result<FileLockMessage>> FileLocks::send_request(Session& session, FileLock
   }
 }
 
-void FileLocks::record_grant(Session& session, const FileLockRequest& request) {
+void FileLocks::record_grant(const FileLockRequest& request) {
   Holder& holder = holders_[get_owner(request)];
   holder.handles.insert(request.handle);
   holder.uid = request.uid;
   owners_by_handle_.emplace(request.handle, get_owner(request));
-  if (inodes_with_lost_writes_.erase(request.inode) != 0) {
-    session.node.incomplete_inodes.permit_changes_by_name(request.inode);
-  }
 }
 
 void FileLocks::erase_holder(const FileLockOwner& owner) {
@@ -240,8 +210,6 @@ Task<Status> FileLocks::set_lock(FileLockRequest request, TaskScope* interruptio
     if (!is_unlock) {
       CO_TRY(co_await raise_lock(session, request, interruption));
     }
-    has_lost_writes |= lost_locks_.contains(get_owner(request)) &&
-                       inodes_with_lost_writes_.contains(request.inode);
     co_await lower_lock(session, request);
     has_lost_writes |= session.node.incomplete_inodes.has_lost_write(request.inode, request.handle);
     co_return is_unlock&& has_lost_writes ? make_error(EIO) : Status();
@@ -256,7 +224,7 @@ Task<Status> FileLocks::raise_lock(Session& session, FileLockRequest request,
   }
   const auto held = get_held_ranges(session, request).list_segments(request.lock.range);
   if (std::ranges::all_of(held, [&](const auto& part) { return part.type >= request.lock.type; })) {
-    record_grant(session, request);
+    record_grant(request);
     co_return {};
   }
   // As on Linux, a flock conversion that finds a conflict gives up the old lock.
@@ -308,10 +276,7 @@ bool FileLocks::may_close_between_sessions(InodeId inode, OpenFile file) const {
   const LocalNode& node = supervisor_.get_node();
   // node.file_locks is empty while a session exists.
   return node.file_locks.has_locks() && !lost_locks_.contains_handle(file.handle) &&
-         !node.page_caches.contains(inode) &&
-         !supervisor_.has_buffered_writes([&](const BufferedWrite& write) {
-           return write.inode == inode || write.file.lock_owner == file.lock_owner;
-         });
+         !node.page_caches.contains(inode);
 }
 
 Task<Status> FileLocks::close_descriptor(InodeId inode, Writer closer) {

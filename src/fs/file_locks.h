@@ -8,8 +8,7 @@
 // - The writes to a file are durable before any lock on it is lowered, and all changes that the
 // node
 //   has acknowledged before an exclusive one is. The next holder sees them even if this node fails.
-//   A close between two sessions needs only the receipt of its process's writes.
-// - Before a session serves a call or repeats a write, each lock of the earlier sessions has been
+// - Before a session serves a call, each lock of the earlier sessions has been
 //   kept, reclaimed or recorded as lost (lost_file_locks.h). A lost lock stays in the tables,
 //   unknown to its server, until it is unlocked or closed.
 
@@ -23,7 +22,6 @@ namespace tandemfs {
 
 class Session;
 class SessionSupervisor;
-struct BufferedWrite;
 
 struct FileLockRequest {
   InodeId inode;
@@ -70,28 +68,24 @@ class FileLocks {
 
   Task<> reclaim_locks(Session& session);
   Task<> reclaim_lock(Session& session, FileLockOwner owner);
-  Task<bool> discard_write_of_former_holder(const BufferedWrite& write);
   Task<> discard_pages_of_former_holders(Session& session);
 
   Task<Result<FileLockMessage>> send_request(Session& session, FileLockOperation operation,
                                              FileLockRequest request);
   Task<Status> raise_lock(Session& session, FileLockRequest request, TaskScope* interruption);
   Task<> lower_lock(Session& session, FileLockRequest request);
-  void record_grant(Session& session, const FileLockRequest& request);
+  void record_grant(const FileLockRequest& request);
   void erase_holder(const FileLockOwner& owner);
   std::vector<FileLockOwner> list_owners(uint64_t handle) const;
   // Removes `handle` from the owners that have another one, and returns the others.
   std::vector<FileLockOwner> detach_handle(uint64_t handle);
-  // Whether the node has no session, and the array has received all that the close must wait for.
+  // Whether the node has no session, and the close has no pages to write.
   bool may_close_between_sessions(InodeId inode, OpenFile file) const;
 
   SessionSupervisor& supervisor_;
   LostFileLocks& lost_locks_;
   std::map<FileLockOwner, Holder> holders_;
   std::set<std::pair<uint64_t, FileLockOwner>> owners_by_handle_;
-  // Those of LocalNode::incomplete_inodes that lost only writes of former holders. The next lock on
-  // this node lets them be renamed and linked again, as a holder on any other node could.
-  std::set<InodeId> inodes_with_lost_writes_;
   // Inodes with a release_handle in progress, whose close has already returned.
   std::multiset<InodeId> releasing_inodes_;
   WaitQueue release_finished_;

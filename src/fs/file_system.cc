@@ -14,7 +14,6 @@
 #include "fs/region_table.h"
 #include "fs/rename.h"
 #include "fs/size_subscriber.h"
-#include "fs/write_behind.h"
 #include "fs/xattr_operations.h"
 #include "runtime/latency_histogram.h"
 
@@ -39,10 +38,7 @@ class ClusterFileSystem final : public FileSystem {
       : supervisor_(network, std::move(options)), node_(supervisor_.get_node()) {}
 
   Task<Status> start() { return supervisor_.start(); }
-  Task<> unmount() override {
-    co_await write_behind_.wait_for_batches();
-    co_await supervisor_.stop();
-  }
+  Task<> unmount() override { return supervisor_.stop(); }
 
   InodeId get_root() const override {
     return {node_.superblock.root_inode_address / kSectorBytes,
@@ -181,8 +177,10 @@ class ClusterFileSystem final : public FileSystem {
           total.byte_count,
           std::min(data.size() - total.byte_count, node_.superblock.get_max_write_bytes()));
       const auto position = offset ? std::optional(total.end_offset) : std::nullopt;
-      const Result<WriteResult> written =
-          co_await write_latency.measure(write_part(caller, inode, position, part, file));
+      const Result<WriteResult> written = co_await write_latency.measure(
+          change_data(inode, make_writer(caller, file), [&](Transaction& transaction) {
+            return write_inode(transaction, caller, inode, position, part);
+          }));
       if (!written) {
         co_return total.byte_count > 0 ? total : written;
       }
@@ -228,10 +226,6 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   Task<Status> flush(InodeId inode, OpenFile file) override {
-    if (supervisor_.has_buffered_writes(inode, file.handle)) {
-      CO_TRY(co_await supervisor_.run_operation(
-          [=](Transaction& transaction) { return flush_inode(transaction, inode); }));
-    }
     co_return node_.incomplete_inodes.has_lost_write(inode, file.handle) ? make_error(EIO)
                                                                          : Status();
   }
@@ -296,28 +290,12 @@ class ClusterFileSystem final : public FileSystem {
     co_return result;
   }
 
-  Task<Result<WriteResult>> write_part(const Credentials& caller, InodeId inode,
-                                       std::optional<uint64_t> offset, ByteSpan data,
-                                       OpenFile file) {
-    // An unlock would wait for a batch's data and then for its record.
-    if (write_behind_.is_candidate(offset, data.size()) && !file_locks_.has_lock_state(inode)) {
-      if (const auto accepted =
-              co_await write_behind_.try_write(inode, offset, data, make_writer(caller, file))) {
-        co_return *accepted;
-      }
-    }
-    co_return co_await change_data(inode, make_writer(caller, file), [&](Transaction& transaction) {
-      return write_inode(transaction, caller, inode, offset, data, file);
-    });
-  }
-
   SessionSupervisor supervisor_;
   LocalNode& node_;
   FileLocks file_locks_{supervisor_};
   EntryLocks entry_locks_{supervisor_};
   AttributeLocks attribute_locks_{supervisor_};
   MoveWatcher move_watcher_{supervisor_};
-  WriteBehind write_behind_{supervisor_};
 };
 
 }  // namespace

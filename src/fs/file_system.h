@@ -5,12 +5,8 @@
 // fails with the errno of a local filesystem. While the node is fenced, operations stall; the
 // node rejoins and completes each exactly once.
 //
-// A change that has returned survives this node's fence or crash, because the array has received
-// its record. For write, that holds only after flush or sync.
-//
-// rename, link, sync and allocate_range are durable on return. Other changes are durable within the
-// journal's commit delay, plus the transfer time of a batch (write_behind.h), and before another
-// node sees them.
+// Every change is durable before its call returns, and before any caller on any node sees it.
+// Concurrent calls share a journal write.
 //
 // Arguments passed by reference or view must outlive the returned task. Destroy every unfinished
 // task and every listing before the filesystem; destroying it without unmount is a node crash.
@@ -58,8 +54,8 @@ struct MountOptions {
   // Called when an inode that this node references has lost its last link. Its space returns
   // once the references are dropped. Must not call the filesystem.
   std::function<void(InodeId)> on_inode_unlinked;
-  // Called if a change that has returned may be lost. The node then answers nothing more, and its
-  // process must end as in a crash.
+  // Called if the result of a call in progress cannot be determined, or the volume has lost a
+  // durable record. The node then answers nothing more, and its process must end as in a crash.
   std::function<void(const Error&)> on_fatal_error;
 };
 
@@ -70,7 +66,7 @@ class FileSystem {
   static Task<Result<std::unique_ptr<FileSystem>>> mount(Network& network, MountOptions options);
   virtual ~FileSystem() = default;
 
-  // Makes everything durable, returns reserved space and leaves the cluster. Requires that no
+  // Closes the journal, returns reserved space and leaves the cluster. Requires that no
   // operation is in progress. Drops all references.
   virtual Task<> unmount() = 0;
 
@@ -134,16 +130,15 @@ class FileSystem {
   virtual Task<Result<WriteResult>> write(const Credentials& caller, InodeId inode,
                                           std::optional<uint64_t> offset, ByteSpan data,
                                           OpenFile file = {}) = 0;
-  // fallocate(2), with FALLOC_FL_KEEP_SIZE, PUNCH_HOLE or ZERO_RANGE in `mode`. Durable on return.
+  // fallocate(2), with FALLOC_FL_KEEP_SIZE, PUNCH_HOLE or ZERO_RANGE in `mode`.
   // It is not atomic: a failure, or a reader, may find the range partly changed.
   virtual Task<Status> allocate_range(const Credentials& caller, InodeId inode, int mode,
                                       uint64_t offset, uint64_t length, OpenFile file = {}) = 0;
   // lseek(2) with SEEK_DATA or SEEK_HOLE.
   virtual Task<Result<uint64_t>> seek(InodeId inode, uint64_t offset, SeekTarget target) = 0;
-  // close: waits until the array has received the writes through file.handle, or all writes to the
-  // inode if that is 0. Fails with EIO if one has been lost.
+  // close: fails with EIO if stores to a mapping of file.handle have been lost.
   virtual Task<Status> flush(InodeId inode, OpenFile file = {}) = 0;
-  // fsync of a file or directory.
+  // fsync of a file or directory. Only stores to mappings need it.
   virtual Task<Status> sync(InodeId inode, OpenFile file = {}) = 0;
 
   virtual FileLocks& get_file_locks() = 0;

@@ -13,7 +13,6 @@ struct Inode : InodePage {
 
   uint64_t get_address() const { return get_inode_address(id); }
   ResourceId get_resource() const { return get_inode_resource(id); }
-  InodeVersion get_version() const { return {data_change_count, change_time_ns}; }
 
   void set_flag(uint16_t flag, bool is_set) { flags = is_set ? flags | flag : flags & ~flag; }
 

@@ -98,14 +98,6 @@ Task<Status> apply_attribute_changes(Transaction& transaction, Inode& inode,
   co_return {};
 }
 
-Task<Result<uint64_t>> apply_write(Transaction& transaction, Inode& inode, uint64_t offset,
-                                   ByteSpan data) {
-  if (inode.xattr_address != 0) {
-    CO_TRY(co_await remove_capabilities(transaction, inode));
-  }
-  co_return co_await write_file_data(transaction, inode, offset, data);
-}
-
 }  // namespace
 
 Task<Result<Attributes>> get_inode_attributes(Transaction& transaction, InodeId id) {
@@ -155,66 +147,25 @@ Task<Result<Bytes>> read_inode(Transaction& transaction, InodeId id, uint64_t of
 }
 
 Task<Result<WriteResult>> write_inode(Transaction& transaction, const Credentials& caller,
-                                      InodeId id, std::optional<uint64_t> offset, ByteSpan data,
-                                      OpenFile file) {
+                                      InodeId id, std::optional<uint64_t> offset, ByteSpan data) {
   Inode inode = CO_TRY(co_await load_complete_inode(transaction, id));
   CO_TRY(require_regular_file(inode));
-  BufferedWrite write{.inode = id,
-                      .file = file,
-                      .thread_id = caller.thread_id,
-                      .uid = caller.uid,
-                      .base_version = inode.get_version(),
-                      .offset = offset.value_or(inode.size)};
-  const uint32_t cleared_bits = get_bits_cleared_by_write(caller, inode);
-  inode.mode &= ~cleared_bits;
-  const uint64_t byte_count = CO_TRY(co_await apply_write(transaction, inode, write.offset, data));
-  // No close follows the write-back of a mapping's pages.
-  if (cleared_bits == 0 && !file.is_write_back) {
-    write.time_ns = inode.change_time_ns;
-    write.buffer = share_bytes({data.data(), data.data() + byte_count});
-    transaction.buffer_write(write);
+  const uint64_t start_offset = offset.value_or(inode.size);
+  inode.mode &= ~get_bits_cleared_by_write(caller, inode);
+  if (inode.xattr_address != 0) {
+    CO_TRY(co_await remove_capabilities(transaction, inode));
   }
-  co_return WriteResult{byte_count, write.offset + byte_count};
-}
-
-Task<Status> repeat_write(Transaction& transaction, const BufferedWrite& write) {
-  transaction.file_handle = write.file.handle;
-  Inode inode = CO_TRY(co_await load_complete_inode(transaction, write.inode));
-  if (inode.get_version() != write.base_version) {
-    co_return make_error(EIO, "another node has changed the file");
-  }
-  const ByteSpan data = ByteSpan(*write.buffer).subspan(write.start_index);
-  const uint64_t byte_count = CO_TRY(co_await apply_write(transaction, inode, write.offset, data));
-  if (byte_count < data.size()) {
-    co_return make_error(ENOSPC);
-  }
-  inode.modification_time_ns = inode.change_time_ns = write.time_ns;
-  inode.store(transaction);
-  transaction.buffer_write(write);
-  co_return {};
-}
-
-Task<Status> flush_inode(Transaction& transaction, InodeId id) {
-  // The lock ends an open batch.
-  const ResourceId resource = get_inode_resource(id);
-  CO_TRY(co_await transaction.lock(resource, LockMode::kShared));
-  transaction.depend_on_receipt(transaction.get_session().journal->get_dirty_sequence(resource));
-  co_return {};
+  const uint64_t byte_count =
+      CO_TRY(co_await write_file_data(transaction, inode, start_offset, data));
+  co_return WriteResult{byte_count, start_offset + byte_count};
 }
 
 Task<Status> sync_inode(Transaction& transaction, InodeId id, OpenFile file) {
   if (!transaction.get_session().node.incomplete_inodes.permits_change(id, file.handle)) {
     co_return make_error(EIO);
   }
-  // Taking a lock makes the changes of its previous holder durable.
-  const Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
-  const Session& session = transaction.get_session();
-  transaction.depend_on_record(session.journal->get_dirty_sequence(inode.get_resource()));
-  if (inode.id.is_directory) {
-    const ResourceId root = Directory(transaction, inode).get_root_resource();
-    CO_TRY(co_await transaction.lock(root, LockMode::kShared));
-    transaction.depend_on_record(session.directory_changes.get_sequence(inode.id.number));
-  }
+  // Like every reader, this waits for the changes in progress, such as write-backs of pages.
+  CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
   co_return {};
 }
 

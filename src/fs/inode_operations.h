@@ -19,13 +19,7 @@ Task<Result<Bytes>> read_inode(Transaction& transaction, InodeId id, uint64_t of
 
 // `data` has from 1 to Superblock::get_max_write_bytes bytes.
 Task<Result<WriteResult>> write_inode(Transaction& transaction, const Credentials& caller,
-                                      InodeId id, std::optional<uint64_t> offset, ByteSpan data,
-                                      OpenFile file);
-
-// Fails with EIO if the inode no longer has write.base_version.
-Task<Status> repeat_write(Transaction& transaction, const BufferedWrite& write);
-
-Task<Status> flush_inode(Transaction& transaction, InodeId id);
+                                      InodeId id, std::optional<uint64_t> offset, ByteSpan data);
 
 Task<Status> sync_inode(Transaction& transaction, InodeId id, OpenFile file);
 

@@ -135,7 +135,7 @@ void Ledger::release_claims_of_later_requests() {
 }
 
 bool Ledger::has_free_queue_capacity(size_t run_count) const {
-  return get_queued_run_count() + claimed_free_queue_room + run_count <= FreeQueuePage::kCapacity;
+  return get_queued_run_count() + run_count <= FreeQueuePage::kCapacity;
 }
 
 std::vector<Run> Ledger::begin_drain() {

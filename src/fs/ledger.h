@@ -112,8 +112,6 @@ class Ledger {
   IntrusiveList<ClaimRequest> claim_requests;
   // When each kind was last claimed.
   PerKind<Instant> claim_times;
-  // Runs of the free queue that transactions in progress may fill.
-  size_t claimed_free_queue_room = 0;
   // Transactions that wait for room in the free queue.
   WaitQueue free_queue_waiters;
   WaitQueue reservation_changed;

@@ -2,11 +2,9 @@
 
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <deque>
 #include <map>
 #include <set>
 
-#include "fs/buffered_write.h"
 #include "fs/file_system.h"
 #include "fs/incomplete_inodes.h"
 #include "fs/listing_pacer.h"
@@ -29,14 +27,10 @@ struct LocalNode {
   uint64_t allocatable_chunk_count = 0;
   std::unique_ptr<MembershipClient> membership;
   ReferenceTable references;
-  // Of the current journal, in commit order. Each stays at least until it is durable.
-  std::deque<BufferedWrite> buffered_writes;
   NodeFileLocks file_locks;  // Between sessions. A session's lock client has them meanwhile.
   LostFileLocks lost_file_locks;
-  // The steps of a rejoin that FileLocks provides. The second evaluates to false if the write may
-  // be repeated.
+  // The step of a rejoin that FileLocks provides.
   std::function<Task<>(Session&)> reclaim_file_locks;
-  std::function<Task<bool>(const BufferedWrite&)> discard_write_of_former_holder;
   IncompleteInodes incomplete_inodes;
   ListingPacer listing_pacer;
   uint64_t last_file_handle = 0;  // See OpenFile::handle.

@@ -41,20 +41,6 @@ void Session::close() {
   scope.close();
 }
 
-// A root page is often changed again at once, as by rm -r, so it waits for the commit delay. Other
-// nodes soon need a bucket, so it waits only for the flushes that are already in flight.
-Task<> Session::return_lazily(ResourceId resource) {
-  const uint64_t sequence = journal->get_dirty_sequence(resource);
-  const bool is_root = get_resource_class(resource) == ResourceClass::kRoot;
-  co_await journal->wait_without_commit(
-      is_root ? sequence : std::min(sequence, journal->get_committing_sequence()));
-  if (journal->get_dirty_sequence(resource) <= sequence) {
-    if (const LockGuard guard = locks->try_acquire(resource, LockMode::kShared)) {
-      guard.return_when_idle();
-    }
-  }
-}
-
 bool Session::is_dirty(ResourceId resource) {
   return journal && journal->get_dirty_sequence(resource) != 0;
 }

@@ -31,10 +31,6 @@ class Session final : LockOwner {
   // Stops all communication and cancels the tasks of `scope`.
   void close();
 
-  // Returns the lock of a directory page whose changes nobody waits for, such that they can share
-  // a journal record with others.
-  Task<> return_lazily(ResourceId resource);
-
   // Asks the node's caller to drop its references to the inode under `resource`.
   void request_dereference(ResourceId resource) override;
 
@@ -46,13 +42,8 @@ class Session final : LockOwner {
   const std::unique_ptr<LockClient> locks;
   LockGuard ledger_guard;
   std::unique_ptr<Ledger> ledger;
-  // By inode number, the changes of a directory's entries that return before they are durable.
-  ChangeSequences<uint64_t> directory_changes;
   // The changes of names that no caller may see before they are durable.
   ChangeSequences<NameKey> hidden_name_changes;
-  // The changes that no caller may see before they are received: all but buffered writes.
-  ChangeSequences<NameKey> unreceived_name_changes;
-  ChangeSequences<ResourceId> unreceived_page_changes;
   DirectoryHints hints;
   ConsumptionPredictor consumption;
   Prefetcher prefetcher{*this};

@@ -3,8 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/counter.h"
-#include "fs/data_change.h"
-#include "fs/inode_operations.h"
 #include "fs/page_cache.h"
 #include "fs/size_subscriber.h"
 #include "fs/volume_growth.h"
@@ -14,8 +12,6 @@ namespace tandemfs {
 namespace {
 
 Counter rejoin_count("fs.rejoins");
-Counter repeated_write_count("fs.operations_redone");
-Counter lost_write_count("fs.redo_conflicts");
 Counter fatal_error_count("fs.fatal_errors");
 Counter resolved_operation_count("fs.operations_found_committed");
 
@@ -70,15 +66,6 @@ Task<> restore_references(Session& session) {
   co_await scope.join();
 }
 
-void report_lost_write(LocalNode& node, const BufferedWrite& write, const Error& cause) {
-  lost_write_count.add();
-  if (node.incomplete_inodes.record_loss(write.inode, node.last_file_handle, write.file.handle)) {
-    spdlog::error(
-        "inode {} lost a write that was not yet synced or closed; its writers get EIO: {}",
-        write.inode.number, cause.to_string());
-  }
-}
-
 }  // namespace
 
 SessionSupervisor::SessionSupervisor(Network& network, MountOptions options)
@@ -130,34 +117,6 @@ bool SessionSupervisor::is_record_committed(uint64_t journal_id, uint64_t sequen
   return is_committed;
 }
 
-bool SessionSupervisor::has_buffered_writes(InodeId inode, uint64_t handle) const {
-  const auto is_match = [&](const BufferedWrite& write) {
-    return write.inode == inode && (handle == 0 || write.file.handle == handle);
-  };
-  if (is_ready_ && node_.membership->has_lease()) {
-    return has_buffered_writes(is_match);
-  }
-  // The node may have missed the restoration of records that had been received.
-  return has_writes_after(session_ && session_->journal ? session_->journal->get_durable_sequence()
-                                                        : previous_tail_->durable_sequence,
-                          is_match);
-}
-
-bool SessionSupervisor::has_buffered_writes(
-    const std::function<bool(const BufferedWrite&)>& is_match) const {
-  return has_writes_after(session_ && session_->journal ? session_->journal->get_received_sequence()
-                                                        : previous_tail_->received_sequence,
-                          is_match);
-}
-
-bool SessionSupervisor::has_writes_after(
-    uint64_t sequence, const std::function<bool(const BufferedWrite&)>& is_match) const {
-  return std::ranges::any_of(lost_writes_, is_match) ||
-         std::ranges::any_of(node_.buffered_writes, [&](const BufferedWrite& write) {
-           return write.sequence > sequence && is_match(write);
-         });
-}
-
 Task<> SessionSupervisor::supervise() {
   for (;;) {
     const Result<Error> reason = co_await run_session();
@@ -202,14 +161,14 @@ void SessionSupervisor::end_session() {
 }
 
 Task<Status> SessionSupervisor::restore_journal(BlockDevice& device) {
-  // Until its session has ended, the node can still learn that a record had been received.
+  // Until its session has ended, the node can still learn that a record is durable.
   while (session_) {
     co_await session_ended_.wait();
   }
   co_await PageCache::wait_for_dropped_pages(node_);
   const JournalArea area(device, node_.superblock, node_.options.node_id);
   if (const std::optional<JournalTail> tail = previous_tail_) {
-    CO_TRY(co_await restore_journal_tail(area, *tail));
+    CO_TRY(co_await verify_journal_tail(area, *tail));
   }
   co_return co_await trim_journal(device, area.get_slot());
 }
@@ -299,24 +258,17 @@ Task<Status> SessionSupervisor::read_previous_outcome() {
   const JournalTail& tail = *previous_tail_;
   const bool is_known = outcome.journal_id == tail.journal_id;
   const uint64_t last_sequence = is_known ? outcome.last_sequence : tail.durable_sequence;
-  if (!is_known && !tail.undurable_records.empty()) {
+  if (!is_known && tail.has_records_in_flight) {
     co_await fail_as_crashed({EIO,
                               "another process has used its node id meanwhile, so the result of "
                               "its last calls is unknown"});
   }
-  if (last_sequence < tail.received_sequence) {
+  if (last_sequence < tail.durable_sequence) {
     co_await fail_as_crashed(
-        {EIO, fmt::format("the block server lost its journal records {} to {} in a restart, and "
-                          "the node was absent when they had to be written again",
-                          last_sequence + 1, tail.received_sequence)});
+        {EIO, fmt::format("the replay of its journal did not find the durable records {} to {}",
+                          last_sequence + 1, tail.durable_sequence)});
   }
   journal_outcomes_[tail.journal_id] = last_sequence;
-  // These precede the writes that an interrupted repeat_lost_writes left.
-  for (auto& writes = node_.buffered_writes; !writes.empty(); writes.pop_back()) {
-    if (writes.back().sequence > last_sequence) {
-      lost_writes_.push_front(std::move(writes.back()));
-    }
-  }
   co_return {};
 }
 
@@ -328,33 +280,6 @@ Task<> SessionSupervisor::fail_as_crashed(Error error) {
     node_.options.on_fatal_error(error);
   }
   co_await sleep_until(Instant::max());
-}
-
-Task<> SessionSupervisor::repeat_lost_writes() {
-  std::set<InodeId> resized_inodes;
-  for (; !lost_writes_.empty(); lost_writes_.pop_front()) {
-    const BufferedWrite& write = lost_writes_.front();
-    if (!node_.lost_file_locks.empty() && co_await node_.discard_write_of_former_holder(write)) {
-      continue;
-    }
-    const auto body = [&](Transaction& transaction) { return repeat_write(transaction, write); };
-    // A commit buffers the write again, and returns at once.
-    Completion completion;
-    Transaction transaction(*session_, completion);
-    DataChange change;
-    transaction.data_change = &change;
-    transaction.is_acknowledged = true;
-    const Status status = co_await transaction.run(body);
-    repeated_write_count.add();
-    if (!status) {
-      report_lost_write(node_, write, status.error());
-    } else if (change.must_announce_size) {
-      resized_inodes.insert(write.inode);
-    }
-  }
-  for (const InodeId inode : resized_inodes) {
-    co_await SizeSubscriber::announce_size(*session_, inode, /*kernel_inode_id=*/0);
-  }
 }
 
 Task<Status> SessionSupervisor::open_session(Registration admission) {
@@ -378,7 +303,6 @@ Task<Status> SessionSupervisor::open_session(Registration admission) {
   if (session.locks->get_file_locks().has_locks()) {
     co_await node_.reclaim_file_locks(session);
   }
-  co_await repeat_lost_writes();
   spdlog::info("node {} is serving with generation {}", slot, admission.generation);
   is_ready_ = true;
   state_changed_.notify_all();

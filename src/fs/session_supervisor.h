@@ -4,8 +4,7 @@
 //
 // When a session ends, all its work is cancelled and the node joins again. The replayed journal
 // tells which records took effect. An operation that waited for such a record returns its result,
-// and any other runs again. Buffered writes are repeated first; any other change that has returned
-// is in a record that took effect, or else the node fails. See journal/returned-calls.md.
+// and any other runs again. A call that has returned was durable, so it needs no repetition.
 
 #include <map>
 
@@ -30,9 +29,6 @@ class SessionSupervisor {
   LocalNode& get_node() { return node_; }
   // Returns null while operations stall.
   Session* find_session() const { return is_ready_ ? session_.get() : nullptr; }
-  // Whether the array may lack a write to `inode` through `handle`, or through any if that is 0.
-  bool has_buffered_writes(InodeId inode, uint64_t handle) const;
-  bool has_buffered_writes(const std::function<bool(const BufferedWrite&)>& is_match) const;
 
   // Runs `work(session)`, from the start in each new session, until it finishes.
   template <typename Work>
@@ -57,7 +53,7 @@ class SessionSupervisor {
     uint64_t journal_id = 0;
     const auto attempt = [&](Session& session) -> Task<Status> {
       if (result) {
-        if (is_record_committed(journal_id, completion->get_last_sequence()) &&
+        if (is_record_committed(journal_id, completion->durable_sequence) &&
             !is_bug_planted(PlantedBug::kReexecuteCommittedOperation)) {
           co_return {};
         }
@@ -70,8 +66,8 @@ class SessionSupervisor {
         transaction.has_caller = true;
         result = co_await transaction.run(body);
       }
-      if (completion->get_last_sequence() != 0) {
-        co_await completion->wait_for_records(*session.journal);
+      if (completion->durable_sequence != 0) {
+        co_await session.journal->wait_until_durable(completion->durable_sequence);
       }
       co_return {};
     };
@@ -86,8 +82,6 @@ class SessionSupervisor {
   // Fails with EIO once the node has been refused for good.
   Task<Status> wait_for_state_change();
   bool is_record_committed(uint64_t journal_id, uint64_t sequence) const;
-  bool has_writes_after(uint64_t sequence,
-                        const std::function<bool(const BufferedWrite&)>& is_match) const;
 
   Task<> supervise();
   // Fails unless `device` holds the volume of the earlier sessions, with their durable records.
@@ -98,8 +92,7 @@ class SessionSupervisor {
   Task<Status> open_session(Registration admission);
   Task<Status> read_previous_outcome();
   Task<> fail_as_crashed(Error error);
-  Task<> repeat_lost_writes();
-  // This node's part of the recovery from a block-server restart.
+  // This node's part of the recovery from a block-server restart: verifies and trims its journal.
   Task<Status> restore_journal(BlockDevice& device);
   void end_session();
 
@@ -109,8 +102,6 @@ class SessionSupervisor {
   std::optional<JournalTail> previous_tail_;
   // The last sequence that took effect, for each earlier journal of this process.
   std::map<uint64_t, uint64_t> journal_outcomes_;
-  // Buffered writes that no journal holds.
-  std::deque<BufferedWrite> lost_writes_;
   std::unique_ptr<Session> session_;
   std::unique_ptr<SpaceManager> space_manager_;
   bool is_ready_ = false;

@@ -59,24 +59,16 @@ Status SizeSubscriber::prepare_change(Transaction& transaction, const Inode& ino
   const ResourceId resource = inode.get_resource();
   SizeSubscriber* const writer = find_subscriber(session, resource, change.file.kernel_inode_id);
   // Whoever opens the file from now on reads the size after this transaction.
-  const bool may_be_open_remotely = transaction.get_guard(resource).may_have_subscribers();
   const bool may_be_open_elsewhere =
-      may_be_open_remotely ||
+      transaction.get_guard(resource).may_have_subscribers() ||
       list_subscribers(session, resource).size() > (writer == nullptr ? 0 : 1);
   change.must_announce_size = may_be_open_elsewhere && new_size != inode.size;
-  if (change.must_announce_size && change.is_batched) {
-    return {};
-  }
   if (writer != nullptr && is_append && !writer->has_append_lock_) {
     if (may_be_open_elsewhere) {
       // The write keeps its file open.
       return transaction.restart_after([writer] { return writer->wait_for_append_lock(); });
     }
     writer->has_appended_without_lock_ = true;
-  }
-  // A fence during the announcement could otherwise lose a change whose call has yet to return.
-  if (change.must_announce_size && may_be_open_remotely && !transaction.is_acknowledged) {
-    transaction.require_durability();
   }
   return {};
 }

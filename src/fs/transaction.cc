@@ -58,22 +58,12 @@ tl::unexpected<Error> report_corrupt_page(uint64_t address) {
   return make_error(EIO, std::move(message));
 }
 
-Task<> Completion::wait_for_records(Journal& journal) const {
-  if (durable_sequence != 0) {
-    co_await journal.wait_until_durable(durable_sequence);
-  }
-  if (received_sequence > durable_sequence) {
-    co_await journal.wait_until_received(received_sequence);
-  }
-}
-
 Transaction::Transaction(Session& session, Completion& completion, Ledger* ledger)
     : session_(session),
       completion_(completion),
       ledger_(ledger != nullptr ? ledger : session.ledger.get()) {}
 
 Transaction::~Transaction() {
-  release_free_queue_room();
   if (!claims_.empty()) {
     discard_changes();
     ledger_->release_claims(claims_);
@@ -187,10 +177,8 @@ ReadyOrTask<Result<SharedBytes>> Transaction::read_image(ResourceId owner, uint6
   const LockCache& cache = get_guard(owner).get_cache();
   if (!sole_name_ || !is_directory_page(owner)) {
     depend_on_record(cache.visible_sequence);
-    depend_on_receipt(session_.unreceived_page_changes.get_sequence(owner));
   } else if (!is_bug_planted(PlantedBug::kShowUndurableName)) {
     depend_on_record(session_.hidden_name_changes.get_sequence(*sole_name_));
-    depend_on_receipt(session_.unreceived_name_changes.get_sequence(*sole_name_));
   }
   SharedBytes image;
   if (address == get_resource_address(owner)) {
@@ -325,23 +313,7 @@ Task<> Transaction::wait_until_ready_to_finish() {
   }
 }
 
-bool Transaction::claim_free_queue_room(size_t run_count) {
-  if (!ledger_->has_free_queue_capacity(run_count)) {
-    return false;
-  }
-  ledger_->claimed_free_queue_room += run_count;
-  free_queue_room_ += run_count;
-  return true;
-}
-
-void Transaction::release_free_queue_room() {
-  if (free_queue_room_ > 0) {
-    ledger_->claimed_free_queue_room -= std::exchange(free_queue_room_, 0);
-  }
-}
-
 bool Transaction::check_ledger_capacity() {
-  release_free_queue_room();
   // Claims may have divided runs since the body read the capacity. Its next run reserves less.
   if (!ledger_->has_reservation_capacity(ledger_changes.reserved.size())) {
     return false;
@@ -388,20 +360,18 @@ bool Transaction::finish(bool succeeded) {
       action();
     }
   }
-  const Journal& journal = *session_.journal;
-  completion_.durable_sequence = dependency_ > journal.get_durable_sequence() ? dependency_ : 0;
-  completion_.received_sequence =
-      receipt_dependency_ > journal.get_received_sequence() ? receipt_dependency_ : 0;
+  record_dependency();
   locks_.clear();
   return true;
 }
 
-// Returning a lock starts the commit of its changes, which an unlink does not need.
+void Transaction::record_dependency() {
+  completion_.durable_sequence =
+      dependency_ > session_.journal->get_durable_sequence() ? dependency_ : 0;
+}
+
 void Transaction::return_lock(const HeldLock& held) {
-  if (!is_durability_required_) {
-    session_.scope.spawn(session_.return_lazily(held.resource));
-  } else if (held.may_defer_return &&
-             !session_.node.options.optimizations.disables_deferred_return) {
+  if (held.may_defer_return && !session_.node.options.optimizations.disables_deferred_return) {
     session_.journal->write_home_with_next_record(held.resource);
     held.guard.return_with_next_request();
   } else {
@@ -424,20 +394,14 @@ void Transaction::append_to_journal() {
     }
   }
   const uint64_t sequence = journal.append(std::move(updates), std::move(data_));
-  if (has_caller || is_acknowledged) {
+  if (has_caller) {
     session_.last_call_sequence = sequence;
   }
 
-  // A change that builds on one that may yet be executed again cannot be acknowledged early either.
-  const bool needs_flush = is_durability_required_ || dependency_ > journal.get_durable_sequence();
-  const bool needs_receipt =
-      !buffered_write_ || receipt_dependency_ > journal.get_received_sequence();
-  if (is_acknowledged || (!needs_flush && !needs_receipt)) {
-    keep_buffered_write(sequence);
-  } else if (needs_flush) {
+  // A background change, such as a split, must not reveal the undurable change that it builds on.
+  if ((has_caller && !is_bug_planted(PlantedBug::kReturnBeforeDurable)) ||
+      is_durability_required_ || dependency_ > journal.get_durable_sequence()) {
     hide_until_durable(sequence);
-  } else if (has_caller) {
-    hide_until_received(sequence);
   }
 }
 
@@ -454,34 +418,7 @@ void Transaction::hide_until_durable(uint64_t sequence) {
   }
 }
 
-void Transaction::hide_until_received(uint64_t sequence) {
-  if (!is_bug_planted(PlantedBug::kReturnBeforeReceipt)) {
-    depend_on_receipt(sequence);
-  }
-  const uint64_t received_sequence = session_.journal->get_received_sequence();
-  for (const BufferedPage& page : pages_) {
-    session_.unreceived_page_changes.record_change(page.owner, sequence, received_sequence);
-  }
-  for (const NameKey& name : changed_names_) {
-    session_.unreceived_name_changes.record_change(name, sequence, received_sequence);
-    session_.directory_changes.record_change(name.first, sequence,
-                                             session_.journal->get_durable_sequence());
-  }
-}
-
-void Transaction::keep_buffered_write(uint64_t sequence) {
-  std::deque<BufferedWrite>& writes = session_.node.buffered_writes;
-  while (!writes.empty() && writes.front().sequence <= session_.journal->get_durable_sequence()) {
-    writes.pop_front();
-  }
-  if (buffered_write_) {
-    buffered_write_->sequence = sequence;
-    writes.push_back(std::move(*buffered_write_));
-  }
-}
-
 void Transaction::discard_changes() {
-  release_free_queue_room();
   pages_.clear();
   data_.clear();
   ledger_changes = {};
@@ -489,7 +426,6 @@ void Transaction::discard_changes() {
     claim.used_unit_count = 0;
   }
   commit_actions_.clear();
-  buffered_write_.reset();
   referenced_inode_.reset();
   changed_names_.clear();
   is_durability_required_ = false;

@@ -28,14 +28,9 @@ tl::unexpected<Error> report_corrupt_page(uint64_t address);
 
 // What must still happen after a transaction before its result may be given to a caller.
 struct Completion {
-  // The journal records that must yet be durable and be received, or 0.
+  // The journal record that must yet be durable, or 0. The result is valid only if it takes effect.
   uint64_t durable_sequence = 0;
-  uint64_t received_sequence = 0;
   std::optional<ReferenceTable::Hold> reference;
-
-  // The result is valid only if this record takes effect.
-  uint64_t get_last_sequence() const { return std::max(durable_sequence, received_sequence); }
-  Task<> wait_for_records(Journal& journal) const;
 };
 
 class Transaction {
@@ -61,6 +56,7 @@ class Transaction {
         }
       }
       if (Status status = co_await restart(); !status && status.error().code != kRestart) {
+        record_dependency();
         co_return tl::unexpected(std::move(status.error()));
       }
       retryable_resources_.clear();
@@ -126,23 +122,15 @@ class Transaction {
   Result<uint64_t> allocate_unit(ChunkKind kind);
 
   void free_run(Run run) { ledger_changes.freed.push_back(run); }
-  // Ensures that freeing `run_count` runs needs no restart, if the free queue has that room now.
-  bool claim_free_queue_room(size_t run_count);
   // Frees some of the ledger's available units of `kind`, and all of them if it can.
   void free_available_units(ChunkKind kind);
   // Replaces a page that has been read with a tombstone, and frees it.
   void free_page(ResourceId owner, uint64_t address, ChunkKind kind);
 
-  // The caller is answered, and local callers see the change, only once it is durable.
+  // Gives a background transaction the durability that has_caller implies.
   void require_durability() { is_durability_required_ = true; }
   // The caller is answered only once record `sequence` is durable.
   void depend_on_record(uint64_t sequence) { dependency_ = std::max(dependency_, sequence); }
-  // The caller is answered only once record `sequence` has been received.
-  void depend_on_receipt(uint64_t sequence) {
-    receipt_dependency_ = std::max(receipt_dependency_, sequence);
-  }
-  // The transaction is just `write`, so its caller may be answered before the record is received.
-  void buffer_write(BufferedWrite write) { buffered_write_ = std::move(write); }
   void add_reference(InodeId inode) { referenced_inode_ = inode; }
   void record_name_change(NameKey name) { changed_names_.push_back(name); }
   // The result depends on `name` and on nothing else in any directory's pages. It then does not
@@ -164,9 +152,10 @@ class Transaction {
   DataChange* data_change = nullptr;  // Set if a caller changes file data.
   const OverwrittenName* absorbable_name = nullptr;  // Set while its bucket is being locked.
   ResourceId root_upgrade_resource = 0;              // The last one that Directory has asked for.
-  bool has_caller = false;                           // A call of the filesystem returns its result.
-  bool is_acknowledged = false;        // It consists of buffered writes that have already returned.
   bool counts_subdirectories = false;  // Set by Directory::record_change, and kept by restarts.
+  // A call of the filesystem returns its result. That call is answered, and local callers see the
+  // change, only once it is durable.
+  bool has_caller = false;
 
  private:
   struct HeldLock {
@@ -194,18 +183,16 @@ class Transaction {
   void cache_image(ResourceId owner, uint64_t address, SharedBytes image);
   uint64_t count_unused_units(ChunkKind kind) const;
   Task<Status> wait_for_claim(ChunkKind kind, uint64_t unit_count);
-  void release_free_queue_room();
   bool check_ledger_capacity();
 
   bool is_ready_to_finish();
   Task<> wait_until_ready_to_finish();
   // Returns false if the transaction must restart instead.
   bool finish(bool succeeded);
+  void record_dependency();
   void return_lock(const HeldLock& held);
   void append_to_journal();
   void hide_until_durable(uint64_t sequence);
-  void hide_until_received(uint64_t sequence);
-  void keep_buffered_write(uint64_t sequence);
   void discard_changes();
   Task<Status> restart();
 
@@ -219,15 +206,12 @@ class Transaction {
   // Claims survive restarts, so that waiting for space makes progress.
   std::vector<Claim> claims_;
   PerKind<bool> has_short_claim_;
-  size_t free_queue_room_ = 0;
   std::function<Task<Status>()> precondition_;
   std::vector<std::function<void()>> commit_actions_;
-  std::optional<BufferedWrite> buffered_write_;
   std::optional<InodeId> referenced_inode_;
   boost::container::small_vector<NameKey, 2> changed_names_;
   std::optional<NameKey> sole_name_;
   uint64_t dependency_ = 0;
-  uint64_t receipt_dependency_ = 0;
   bool is_durability_required_ = false;
   bool has_journal_capacity_ = false;
 };
@@ -239,8 +223,8 @@ std::invoke_result_t<Body&, Transaction&> run_transaction(Session& session, Body
                                                           Ledger* ledger = nullptr) {
   Completion completion;
   auto result = co_await Transaction(session, completion, ledger).run(body);
-  if (completion.get_last_sequence() != 0) {
-    co_await completion.wait_for_records(*session.journal);
+  if (completion.durable_sequence != 0) {
+    co_await session.journal->wait_until_durable(completion.durable_sequence);
   }
   co_return result;
 }

@@ -1,12 +1,8 @@
-// The ring holds four consecutive ranges of records, and a record moves only towards the first:
+// The ring holds three consecutive ranges of records, and a record moves only towards the first:
 //
 //   checkpoint_ .. durable_   durable, and needed by replay
-//   durable_ .. flushing_     in durable writes, which complete in any order
-//   flushing_ .. issued_      sent in volatile writes only; the next durable write repeats them
+//   durable_ .. issued_       in durable writes, which complete in any order
 //   after issued_             in memory; all are sealed except possibly the last
-//
-// The array accepts a connection's writes in order, so the completion of any write shows that all
-// earlier records have been received. See journal/returned-calls.md.
 //
 // Ring space is reused only after the header that releases it is durable, and that header is
 // written only after the released records' updates have been written home and flushed.
@@ -39,7 +35,6 @@ Counter transaction_count("journal.transactions");
 Counter record_count("journal.records");
 Counter record_byte_count("journal.record_bytes");
 Counter durable_write_count("journal.durable_writes");
-Counter volatile_write_count("journal.volatile_writes");
 Counter checkpoint_count("journal.checkpoints");
 Counter ring_full_count("journal.ring_full");
 Counter capacity_wait_count("journal.capacity_waits");
@@ -68,18 +63,7 @@ struct Record {
   Instant commit_deadline;
   SharedBytes encoded;  // Set once the record is issued.
   uint32_t pending_write_count = 0;
-  bool ends_commit = false;  // It is the last record of a durable write.
-  WaitQueue receipt_waiters;
   WaitQueue durability_waiters;
-};
-
-// One request to the array, which holds a part of the records first_sequence to last_sequence.
-struct RingWrite {
-  uint64_t first_sequence = 0;
-  uint64_t last_sequence = 0;
-  SharedBytes buffer;
-  JournalArea::RingPart part;
-  Durability durability = Durability::kVolatile;
 };
 
 class RingJournal final : public Journal {
@@ -92,8 +76,6 @@ class RingJournal final : public Journal {
 
   uint64_t get_id() const override { return id_; }
   uint64_t get_appended_sequence() const override { return durable_.sequence + records_.size(); }
-  uint64_t get_received_sequence() const override { return received_sequence_; }
-  uint64_t get_committing_sequence() const override { return durability_target_; }
   uint64_t get_durable_sequence() const override { return durable_.sequence; }
   uint64_t get_dirty_sequence(uint64_t owner) const override {
     return write_back_.get_dirty_sequence(owner);
@@ -140,23 +122,8 @@ class RingJournal final : public Journal {
     return sequence;
   }
 
-  Task<> wait_until_received(uint64_t sequence) override {
-    CHECK(sequence <= get_appended_sequence());
-    if (sequence > std::max(receipt_target_, received_sequence_)) {
-      receipt_target_ = sequence;
-      commit_waiters_.notify_all();
-    }
-    while (received_sequence_ < sequence) {
-      co_await get_record(sequence).receipt_waiters.wait();
-    }
-  }
-
   Task<> wait_until_durable(uint64_t sequence) override {
     request_durability(sequence);
-    co_await wait_without_commit(sequence);
-  }
-
-  Task<> wait_without_commit(uint64_t sequence) override {
     while (durable_.sequence < sequence) {
       co_await get_record(sequence).durability_waiters.wait();
     }
@@ -165,10 +132,8 @@ class RingJournal final : public Journal {
   JournalTail copy_tail() const override {
     return {.journal_id = id_,
             .durable_sequence = durable_.sequence,
-            .received_sequence = received_sequence_,
             .last_durable_position = last_durable_position_,
-            .durable_end_position = durable_.position,
-            .undurable_records = copy_issued_records(durable_)};
+            .has_records_in_flight = issued_.sequence > durable_.sequence};
   }
 
   Task<> write_home(uint64_t owner) override {
@@ -275,30 +240,14 @@ class RingJournal final : public Journal {
   }
 
   void issue_records() {
-    while (issued_.sequence < std::max(durability_target_, receipt_target_) &&
-           issue_next_record()) {
-      // Only durable records can be checkpointed, and a large repetition would delay a commit.
-      if (issued_.sequence <= durability_target_ ||
-          issued_.position - flushing_.position >= get_seal_bytes()) {
-        start_durable_write();
-      } else {
-        start_volatile_write(get_record(issued_.sequence).encoded);
-      }
-    }
-    if (flushing_.sequence < std::min(durability_target_, issued_.sequence)) {
+    while (issued_.sequence < durability_target_ && issue_next_record()) {
       start_durable_write();
-    }
-    // The reply to a durable write takes a flush time. That to a copy of its last sector does not.
-    if (std::max(received_sequence_, last_volatile_sequence_) <
-        std::min(receipt_target_, issued_.sequence)) {
-      const ByteSpan sector = ByteSpan(*get_record(issued_.sequence).encoded).last(kSectorBytes);
-      start_volatile_write(share_bytes({sector.begin(), sector.end()}));
     }
   }
 
   // The open record is sealed only when it can be written, and accepts transactions until then.
   bool issue_next_record() {
-    if (commit_count_ >= kMaxCommitsInFlight) {
+    if (issued_.sequence - durable_.sequence >= kMaxCommitsInFlight) {
       return false;
     }
     const uint64_t sequence = issued_.sequence + 1;
@@ -319,44 +268,17 @@ class RingJournal final : public Journal {
     return true;
   }
 
-  Bytes copy_issued_records(Boundary start) const {
-    Bytes bytes;
-    bytes.reserve(issued_.position - start.position);
-    for (uint64_t sequence = start.sequence; sequence < issued_.sequence; ++sequence) {
-      append_bytes(bytes, *records_[sequence - durable_.sequence].encoded);
-    }
-    return bytes;
-  }
-
+  // Writes the last issued record. Each request is a task of its own, so all are sent in ring
+  // order.
   void start_durable_write() {
     durable_write_count.add();
-    const Boundary start = std::exchange(flushing_, issued_);
-    durability_target_ = std::max(durability_target_, issued_.sequence);
-    get_record(issued_.sequence).ends_commit = true;
-    ++commit_count_;
-    start_write(start.sequence + 1,
-                start.sequence + 1 == issued_.sequence ? get_record(issued_.sequence).encoded
-                                                       : share_bytes(copy_issued_records(start)),
-                is_bug_planted(PlantedBug::kAcknowledgeBeforeFlush) ? Durability::kVolatile
-                                                                    : Durability::kDurable);
-    write_back_.write_expedited_owners(durable_.sequence);
-  }
-
-  void start_volatile_write(const SharedBytes& buffer) {
-    volatile_write_count.add();
-    last_volatile_sequence_ = issued_.sequence;
-    start_write(issued_.sequence, buffer, Durability::kVolatile);
-  }
-
-  // `buffer` ends at issued_. Each request is a task of its own, so all are sent in ring order.
-  void start_write(uint64_t first_sequence, const SharedBytes& buffer, Durability durability) {
-    for (const auto& part :
-         area_.split_transfer(issued_.position - buffer->size(), buffer->size())) {
-      for (uint64_t sequence = first_sequence; sequence <= issued_.sequence; ++sequence) {
-        ++get_record(sequence).pending_write_count;
-      }
-      scope_.spawn(run_write({first_sequence, issued_.sequence, buffer, part, durability}));
+    Record& record = get_record(issued_.sequence);
+    const uint64_t length = record.encoded->size();
+    for (const auto& part : area_.split_transfer(issued_.position - length, length)) {
+      ++record.pending_write_count;
+      scope_.spawn(run_write(issued_.sequence, record.encoded, part));
     }
+    write_back_.write_expedited_owners(durable_.sequence);
   }
 
   void update_ring_pressure() {
@@ -378,26 +300,20 @@ class RingJournal final : public Journal {
     return encode_record(id_, sequence, durable_.sequence, body);
   }
 
-  Task<> run_write(RingWrite write) {
+  Task<> run_write(uint64_t sequence, SharedBytes buffer, JournalArea::RingPart part) {
     const Instant start_time = get_time();
-    const auto [address, offset, length] = write.part;
-    const ByteSpan bytes = ByteSpan(*write.buffer).subspan(offset, length);
-    if (const Status status = co_await device_.write(address, bytes, write.durability); !status) {
-      spdlog::debug("write of journal record {} failed: {}", write.last_sequence,
-                    status.error().to_string());
+    const auto [address, offset, length] = part;
+    const ByteSpan bytes = ByteSpan(*buffer).subspan(offset, length);
+    const Durability durability = is_bug_planted(PlantedBug::kAcknowledgeBeforeFlush)
+                                      ? Durability::kVolatile
+                                      : Durability::kDurable;
+    if (const Status status = co_await device_.write(address, bytes, durability); !status) {
+      spdlog::debug("write of journal record {} failed: {}", sequence, status.error().to_string());
       co_return;
     }
-    if (write.durability == Durability::kDurable) {
-      write_latency.record(get_time() - start_time);
-    }
-    for (uint64_t sequence = write.first_sequence; sequence <= write.last_sequence; ++sequence) {
-      --get_record(sequence).pending_write_count;
-    }
-    while (offset + length == write.buffer->size() && received_sequence_ < write.last_sequence) {
-      get_record(++received_sequence_).receipt_waiters.notify_all();
-    }
-    // A volatile write counts too: it must not arrive after its ring space has been reused.
-    while (durable_.sequence < flushing_.sequence && records_.front().pending_write_count == 0) {
+    write_latency.record(get_time() - start_time);
+    --get_record(sequence).pending_write_count;
+    while (durable_.sequence < issued_.sequence && records_.front().pending_write_count == 0) {
       retire_record();
     }
     if (issued_.sequence < get_appended_sequence()) {
@@ -412,7 +328,6 @@ class RingJournal final : public Journal {
       write_back_.add_ready(std::move(entry.update));
     }
     undurable_bytes_ -= record.body_bytes;
-    commit_count_ -= record.ends_commit ? 1 : 0;
     last_durable_position_ = durable_.position;
     durable_ = {durable_.sequence + 1, durable_.position + record.encoded->size()};
     records_.pop_front();
@@ -475,15 +390,10 @@ class RingJournal final : public Journal {
 
   Boundary checkpoint_;
   Boundary durable_;
-  Boundary flushing_;
   Boundary issued_;
   uint64_t last_durable_position_ = 0;  // The start of the last durable record.
-  uint64_t received_sequence_ = 0;
-  uint64_t last_volatile_sequence_ = 0;
-  // The last records that are to be received and to be durable as soon as possible.
-  uint64_t receipt_target_ = 0;
+  // The last record that is to be durable as soon as possible.
   uint64_t durability_target_ = 0;
-  uint64_t commit_count_ = 0;   // Of records with ends_commit.
   std::deque<Record> records_;  // Those after durable_.
   uint64_t undurable_bytes_ = 0;
 

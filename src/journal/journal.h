@@ -3,10 +3,9 @@
 // One node's write-ahead journal, and the write-back of what it holds.
 //
 // Transactions join the open record, which keeps the last image of each address and is atomic.
-// A record is first *received* by the array, and then survives this node's fence or crash. Once it
-// is *durable* it also survives the array's. Both happen in sequence order, with several writes in
-// flight at once. An image goes to its home address only after its record is durable, and an
-// owner's file data goes home before its pages.
+// Records become durable in sequence order, with several writes in flight at once. An image goes to
+// its home address only after its record is durable, and an owner's file data goes home before its
+// pages.
 // Nothing here takes a lock. After a write or flush fails, the waits below never return: the
 // caller learns of the failure from its block client and destroys the journal.
 
@@ -68,16 +67,9 @@ class Journal {
 
   // The sequence of the latest append, or 0.
   virtual uint64_t get_appended_sequence() const = 0;
-  virtual uint64_t get_received_sequence() const = 0;
-  // The last record that is durable, or will become so without further delay.
-  virtual uint64_t get_committing_sequence() const = 0;
   virtual uint64_t get_durable_sequence() const = 0;
-  // Each starts the write that record `sequence` needs, whatever else is in flight. A receipt takes
-  // one round trip and waits for no flush.
-  virtual Task<> wait_until_received(uint64_t sequence) = 0;
+  // Starts the write of record `sequence`, whatever else is in flight.
   virtual Task<> wait_until_durable(uint64_t sequence) = 0;
-  // As wait_until_durable, except that it starts no write.
-  virtual Task<> wait_without_commit(uint64_t sequence) = 0;
 
   virtual JournalTail copy_tail() const = 0;
 

@@ -2,15 +2,10 @@
 
 #include <fmt/format.h>
 
-#include "base/counter.h"
-#include "base/planted_bug.h"
-
 namespace tandemfs {
 namespace {
 
 constexpr uint64_t kMaxJournalIdStep = uint64_t{1} << 40;
-
-Counter restoration_count("journal.restored_tails");
 
 bool is_later_journal_id(uint64_t id, uint64_t other_id) {
   return id != 0 && static_cast<int64_t>(id - other_id) > 0;
@@ -30,7 +25,14 @@ Task<Result<bool>> has_durable_records(const JournalArea& area, const JournalHea
   co_return record && record->sequence == tail.durable_sequence;
 }
 
-Task<Result<JournalHeader>> read_verified_header(const JournalArea& area, const JournalTail& tail) {
+}  // namespace
+
+uint64_t generate_journal_id(uint64_t previous_id) {
+  const uint64_t step = generate_random() % (previous_id == 0 ? UINT64_MAX : kMaxJournalIdStep) + 1;
+  return std::max<uint64_t>(previous_id + step, 1);
+}
+
+Task<Status> verify_journal_tail(const JournalArea& area, const JournalTail& tail) {
   const JournalHeader header = CO_TRY(co_await area.read_header());
   const bool is_complete = CO_TRY(co_await has_durable_records(area, header, tail));
   if (!is_complete) {
@@ -40,31 +42,7 @@ Task<Result<JournalHeader>> read_verified_header(const JournalArea& area, const 
                              "to accept this one",
                              area.get_slot(), tail.durable_sequence));
   }
-  co_return header;
-}
-
-}  // namespace
-
-uint64_t generate_journal_id(uint64_t previous_id) {
-  const uint64_t step = generate_random() % (previous_id == 0 ? UINT64_MAX : kMaxJournalIdStep) + 1;
-  return std::max<uint64_t>(previous_id + step, 1);
-}
-
-Task<Status> verify_journal_tail(const JournalArea& area, const JournalTail& tail) {
-  CO_TRY(co_await read_verified_header(area, tail));
   co_return {};
-}
-
-Task<Status> restore_journal_tail(const JournalArea& area, const JournalTail& tail) {
-  const JournalHeader header = CO_TRY(co_await read_verified_header(area, tail));
-  // While the journal is open, no other node has had a lock that covers these records.
-  if (header.journal_id != tail.journal_id || header.state != JournalState::kOpen ||
-      tail.undurable_records.empty() || is_bug_planted(PlantedBug::kSkipRecordRestoration)) {
-    co_return {};
-  }
-  restoration_count.add();
-  co_return co_await area.write_ring(tail.durable_end_position, tail.undurable_records,
-                                     Durability::kDurable);
 }
 
 }  // namespace tandemfs

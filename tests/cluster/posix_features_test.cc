@@ -105,7 +105,7 @@ TEST_F(LargeFileTest, StreamedFileSurvivesTheReplayOfOlderWritesToItsBlocks) {
     size = get_status(file).st_size;
   }
   EXPECT_GT(size, 48 * kMebibyte);
-  EXPECT_GT(query_counter("node-0", "fs.write_batch_bytes"), size / 2);
+  EXPECT_GT(query_counter("node-0", "fs.direct_writes"), size / 2 / (256 * kKibibyte));
   kill_processes(list_process_names());
   restart_processes();
   EXPECT_TRUE(read_file(get_mount(0) / "large") == content.substr(0, size));

@@ -12,7 +12,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-enum class Fault { kPause, kPauseAndPlannedRestart, kKill };
+enum class Fault { kPause, kPauseAndPlannedRestart, kPauseAndBlockServerKill, kKill };
 
 class ReturnedCallTest : public ClusterTest, public testing::WithParamInterface<Fault> {
  protected:
@@ -30,8 +30,9 @@ class ReturnedCallTest : public ClusterTest, public testing::WithParamInterface<
     } else {
       pause_process("node-0");
     }
-    if (GetParam() == Fault::kPauseAndPlannedRestart) {
-      signal_process("block", SIGTERM);
+    if (GetParam() == Fault::kPauseAndPlannedRestart ||
+        GetParam() == Fault::kPauseAndBlockServerKill) {
+      signal_process("block", GetParam() == Fault::kPauseAndPlannedRestart ? SIGTERM : SIGKILL);
       wait_for_process_exit("block");
       restart.emplace(make_tandemfs_command({"cluster", "up", get_directory()}));
     }
@@ -93,13 +94,32 @@ TEST_P(ReturnedCallTest, NewFileThatWasClosedBeforeSyncfsIsComplete) {
   run_during_fault([&] { EXPECT_TRUE(read_file(get_mount(1) / "new") == data); });
 }
 
+TEST_P(ReturnedCallTest, RemoteRenamePublishesTheWritesOfAnOpenFile) {
+  const FileDescriptor file = open_file(first_path, O_WRONLY | O_APPEND);
+  ASSERT_EQ(try_write(file, "tail"), 0);
+  run_during_fault([&] {
+    EXPECT_EQ(try_rename(second_path, get_mount(1) / "renamed"), 0);
+    EXPECT_EQ(read_file(get_mount(1) / "renamed"), "headtail");
+  });
+  EXPECT_EQ(read_file(get_mount(0) / "renamed"), "headtail");
+}
+
+TEST_P(ReturnedCallTest, FileThatIsOpenDuringSyncfsIsComplete) {
+  const std::string data = generate_data(1'000'000, 1);
+  const FileDescriptor file = open_file(first_path, O_WRONLY);
+  ASSERT_EQ(try_write(file, data), 0);
+  ASSERT_EQ(syncfs(file.get()), 0);
+  run_during_fault([&] { EXPECT_TRUE(read_file(second_path) == data); });
+}
+
 std::string get_fault_name(const testing::TestParamInfo<Fault>& info) {
-  return std::array{"Pause", "PauseAndPlannedRestart", "Kill"}.at(info.index);
+  return std::array{"Pause", "PauseAndPlannedRestart", "PauseAndBlockServerKill", "Kill"}.at(
+      info.index);
 }
 
 INSTANTIATE_TEST_SUITE_P(Faults, ReturnedCallTest,
                          testing::Values(Fault::kPause, Fault::kPauseAndPlannedRestart,
-                                         Fault::kKill),
+                                         Fault::kPauseAndBlockServerKill, Fault::kKill),
                          get_fault_name);
 
 // The nodes stay mounted while the block server is restarted on a copy from before a rename.

@@ -277,47 +277,24 @@ TEST_F(FileLockTest, WritesBeforeAnUnlockSurviveTheNode) {
   EXPECT_EQ(read_path(1, root, "other"), "new");
 }
 
-TEST_F(FileLockTest, WritesOfAnOpenBatchBeforeAnUnlockSurviveTheNode) {
-  expect_faults();
-  const Descriptor holder = open(0, 1);
-  const std::string part(64 * kKibibyte, 'x');
-  const InodeId large = create_file(0, root, "large");
-  const auto count_batched_bytes = [] { return get_counter("fs.write_batch_bytes"); };
-  uint64_t size = 0;
-  // In the first round the batch's redo is the last of the log, and in the second it is not.
-  for (const bool has_later_write : {false, true}) {
-    ASSERT_EQ(try_lock(holder, kExclusive), 0);
-    for (const uint64_t initial_bytes = count_batched_bytes();
-         count_batched_bytes() == initial_bytes; size += part.size()) {
-      ASSERT_TRUE(write(0, large, size, part));
-    }
-    ASSERT_TRUE(!has_later_write || write_through(holder, "written") == 0);
-    ASSERT_EQ(try_lock(holder, kUnlocked), 0);
-  }
-  cluster.kill_process({Role::kNode, 0}, KillMode::kHost);
-  EXPECT_EQ(lookup(1, root, "large").value().size, size);
-}
-
-TEST_F(FileLockTest, FencedHolderCannotWriteAndItsWriteIsNotRedone) {
+TEST_F(FileLockTest, FencedHolderCannotWriteAndItsReturnedWriteStays) {
   const Descriptor holder = open(0, 1);
   const Descriptor sibling = open(0, 1);
   ASSERT_EQ(try_lock(holder, kExclusive), 0);
-  ASSERT_EQ(write_through(holder, "dropped"), 0);
+  ASSERT_EQ(write_through(holder, "durable"), 0);
   isolate_first_node();
   const Descriptor successor = open(1, 1);
   ASSERT_EQ(try_lock(successor, kExclusive), 0);
   simulator.get_network().heal_all();
 
   EXPECT_EQ(write_through(holder, "refused"), EIO);
-  EXPECT_EQ(get_error(rename(0, root, "file", root, "published")), EIO);
   EXPECT_EQ(try_lock(holder, kShared), EIO);
-  EXPECT_EQ(close(holder), EIO);
-  EXPECT_EQ(read(1, inode), "initial");
+  EXPECT_EQ(close(holder), 0);
+  EXPECT_EQ(read(1, inode), "durable");
   ASSERT_EQ(close(successor), 0);
 
   ASSERT_EQ(try_lock(sibling, kExclusive), 0);
   EXPECT_EQ(write_through(sibling, "current"), 0);
-  EXPECT_EQ(write_through(holder, "refused"), EIO);
   EXPECT_EQ(read(1, inode), "current");
 }
 
@@ -352,23 +329,7 @@ TEST_F(FileLockTest, WaiterKeepsWaitingAcrossItsOwnFence) {
   EXPECT_EQ(write_through(descriptor, "written"), 0);
 }
 
-TEST_F(FileLockTest, SharedUnlockEndsAnOpenBatchOfTheFile) {
-  expect_faults();
-  inode = create_file(0, root, "large");
-  const Descriptor holder = open(0, 1);
-  const std::string part(64 * kKibibyte, 'x');
-  uint64_t size = 0;
-  for (const uint64_t initial_bytes = get_counter("fs.write_batch_bytes");
-       get_counter("fs.write_batch_bytes") == initial_bytes; size += part.size()) {
-    ASSERT_EQ(run(0, write_as_owner(holder, inode, size, part)), 0);
-  }
-  ASSERT_EQ(try_lock(holder, kShared), 0);
-  ASSERT_EQ(try_lock(holder, kUnlocked), 0);
-  isolate_first_node();
-  EXPECT_EQ(lookup(1, root, "large").value().size, size);
-}
-
-TEST_F(FileLockTest, RejoinRepeatsOnlyTheBufferedWritesOfUnrelatedProcesses) {
+TEST_F(FileLockTest, LockLossKeepsTheReturnedWritesOfEveryProcess) {
   kind = FileLockKind::kFlock;
   std::vector<InodeId> files;
   for (const char* name : {"holder", "closing holder", "unrelated"}) {
@@ -389,10 +350,8 @@ TEST_F(FileLockTest, RejoinRepeatsOnlyTheBufferedWritesOfUnrelatedProcesses) {
   heal_network();
   EXPECT_EQ(close_error, 0);
   for (size_t index = 0; index < files.size(); ++index) {
-    const bool is_holder = index < holders.size();
-    EXPECT_EQ(read(0, files[index]), is_holder ? "old" : "new");
-    EXPECT_EQ(get_error(run(0, get_node(0).flush(files[index], writers[index].file))),
-              is_holder ? EIO : 0);
+    EXPECT_EQ(read(0, files[index]), "new");
+    EXPECT_EQ(get_error(run(0, get_node(0).flush(files[index], writers[index].file))), 0);
   }
 }
 
@@ -427,30 +386,15 @@ TEST_F(FileLockTest, LossEndsWithTheUnlockOfTheLastRange) {
   EXPECT_EQ(try_lock(holder, kShared), EAGAIN);
 }
 
-TEST_F(FileLockTest, FormerHolderCannotStartAWriteBatch) {
+TEST_F(FileLockTest, UnlockOfALostLockKeepsItsReturnedWrite) {
   const Descriptor holder = open(0, 1);
   ASSERT_EQ(try_lock(holder, kExclusive), 0);
+  ASSERT_EQ(write_through(open(0, 1), "durable"), 0);
   take_lock_from_isolated_node();
   heal_network();
-  caller.thread_id = 2;
-  const InodeId large = create_file(0, root, "large");
-  const std::string part(64 * kKibibyte, 'x');
-  simulator.run_for(1s);
-  const uint64_t batched_bytes = get_counter("fs.write_batch_bytes");
-  EXPECT_EQ(run(0, write_as_owner(open(0, 1), large, kMebibyte, part)), EIO);
-  EXPECT_EQ(run(0, write_as_owner(open(0, 2), large, kMebibyte, part)), 0);
-  EXPECT_EQ(get_counter("fs.write_batch_bytes"), batched_bytes + part.size());
-}
-
-TEST_F(FileLockTest, UnlockReportsALostWrite) {
-  const Descriptor holder = open(0, 1);
-  ASSERT_EQ(try_lock(holder, kExclusive), 0);
-  ASSERT_EQ(write_through(open(0, 1), "dropped"), 0);
-  take_lock_from_isolated_node();
-  heal_network();
-  EXPECT_EQ(try_lock(holder, kUnlocked), EIO);
+  EXPECT_EQ(try_lock(holder, kUnlocked), 0);
   EXPECT_FALSE(get_locks(0).has_lock_state(inode));
-  EXPECT_EQ(read(1, inode), "initial");
+  EXPECT_EQ(read(1, inode), "durable");
 }
 
 TEST_F(FileLockTest, FenceCostsOnlyTheLocksThatAnotherNodeFoundFree) {

@@ -58,7 +58,7 @@ struct FileModel {
 TEST_F(FileSpaceTest, RandomOperationsMatchAModelThroughFencesAndPowerLosses) {
   constexpr uint64_t kFileBytes = 12 * kMebibyte;
   const uint64_t split_count = get_counter("fs.extent_node_splits");
-  const uint64_t redo_count = get_counter("fs.operations_redone");
+  const uint64_t rejoin_count = get_counter("fs.rejoins");
   const InodeId file = create_file(0, root, "file");
   ASSERT_TRUE(lookup(1, root, "file"));
   FileModel model;
@@ -106,7 +106,7 @@ TEST_F(FileSpaceTest, RandomOperationsMatchAModelThroughFencesAndPowerLosses) {
     }
   }
   EXPECT_GT(get_counter("fs.extent_node_splits"), split_count + 10);
-  EXPECT_GT(get_counter("fs.operations_redone"), redo_count);
+  EXPECT_GT(get_counter("fs.rejoins"), rejoin_count);
 }
 
 TEST_F(FileSpaceTest, PreallocatedBlocksHideOldDataAndAreWritableOnAFullVolume) {

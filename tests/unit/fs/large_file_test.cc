@@ -1,4 +1,4 @@
-// Write-behind and read-ahead.
+// Direct writes, overwrites and read-ahead.
 
 #include <linux/falloc.h>
 
@@ -9,6 +9,8 @@ namespace tandemfs {
 namespace {
 
 using namespace std::chrono_literals;
+
+constexpr uint64_t kWriteBytes = 100'001;
 
 class LargeFileTest : public FaultInjectionTest {
  protected:
@@ -28,7 +30,6 @@ class LargeFileTest : public FaultInjectionTest {
     }
   }
 
-  // Returns a durable file that is long enough for its next writes to join a batch.
   InodeId create_large_file(std::string& content) {
     const InodeId file = create_file(0, root, "file");
     extend_file(file, content, 4 * kMebibyte + 100, 200'000);
@@ -58,24 +59,38 @@ class LargeFileTest : public FaultInjectionTest {
     return read_sequentially(1, lookup(1, root, "file").value().id, kMebibyte);
   }
 
+  // Loses all power `delay` after the start of consecutive writes of `content`. Returns how many of
+  // them had returned.
+  uint64_t write_until_power_loss(InodeId file, std::string_view content, Duration delay) {
+    uint64_t returned_count = 0;
+    const auto write_content = [&]() -> Task<> {
+      for (uint64_t offset = 0; offset < content.size(); offset += kWriteBytes, ++returned_count) {
+        const ByteSpan part = as_byte_span(content.substr(offset, kWriteBytes));
+        EXPECT_TRUE(co_await get_node(0).write(caller, file, offset, part));
+      }
+    };
+    cluster.spawn_client(0, write_content());
+    simulator.run_for(delay);
+    restart_after_power_loss(PowerLossMode::kRandom);
+    return returned_count;
+  }
+
  private:
   uint32_t overwrite_count_ = 0;
 };
 
-TEST_F(LargeFileTest, WritesOfAnySizeAreBatchedAndAnotherNodeSeesThemAtOnce) {
+TEST_F(LargeFileTest, WritesOfAnySizeAreVisibleOnAnotherNodeAtOnce) {
   std::string content;
   const InodeId file = create_large_file(content);
   ASSERT_TRUE(lookup(1, root, "file"));
   for (const uint64_t write_bytes : {1000, 4096, 70'000, 256 * 1024, 1024 * 1024 + 1}) {
-    const uint64_t batched_bytes = get_counter("fs.write_batch_bytes");
     extend_file(file, content, 5 * kMebibyte, write_bytes);
     EXPECT_EQ(get_attributes(1, file).size, content.size());
-    EXPECT_GT(get_counter("fs.write_batch_bytes"), batched_bytes + 4 * kMebibyte) << write_bytes;
     EXPECT_TRUE(read_sequentially(1, file, write_bytes * 3) == content) << write_bytes;
   }
 }
 
-TEST_F(LargeFileTest, BatchFillsPreallocatedBlocksAndStopsBeforeExistingData) {
+TEST_F(LargeFileTest, WritesFillPreallocatedBlocksAndKeepExistingData) {
   const InodeId file = create_file(0, root, "file");
   ASSERT_TRUE(run(0, get_node(0).allocate_range(caller, file, 0, kMebibyte, kMebibyte)));
   ASSERT_TRUE(write(0, file, 3 * kMebibyte, "overwritten"));
@@ -89,72 +104,36 @@ TEST_F(LargeFileTest, BatchFillsPreallocatedBlocksAndStopsBeforeExistingData) {
               content + "keptend");
 }
 
-TEST_F(LargeFileTest, OpenBatchIsAppliedAgainAfterAFence) {
+TEST_F(LargeFileTest, ExtensionIsCompleteWhileItsNodeIsFenced) {
   std::string content;
   const InodeId file = create_large_file(content);
-  const uint64_t durable_bytes = content.size();
   extend_file(file, content, 600'000, 30'000);
   isolate_first_node();
-  EXPECT_EQ(lookup(1, root, "file").value().size, durable_bytes);
+  EXPECT_EQ(lookup(1, root, "file").value().size, content.size());
   end_isolation();
   ASSERT_TRUE(rename(0, root, "file", root, "delivered"));
   EXPECT_TRUE(read_sequentially(1, file, kMebibyte) == content);
 }
 
-TEST_F(LargeFileTest, FileWhoseBatchConflictsAfterAFenceIsNeverPublished) {
-  std::string content;
-  const InodeId file = create_large_file(content);
-  extend_file(file, content, 600'000, 30'000);
-  isolate_first_node();
-  ASSERT_TRUE(write(1, lookup(1, root, "file").value().id, 0, "other"));
-  end_isolation();
-  EXPECT_EQ(get_error(write(0, file, std::nullopt, "more")), EIO);
-  EXPECT_EQ(get_error(rename(0, root, "file", root, "delivered")), EIO);
-}
-
 TEST_F(LargeFileTest, PowerLossKeepsAPrefixOfWholeWrites) {
-  constexpr uint64_t kWriteBytes = 100'001;
   std::set<uint64_t> kept_counts;
-  for (int delay_ms = 0; delay_ms <= 40; delay_ms += 4) {
+  for (int delay_ms = 0; delay_ms <= 300; delay_ms += 17) {
     const std::string name = std::to_string(delay_ms);
     const InodeId file = create_file(0, root, name);
     ASSERT_TRUE(sync(0, file));
-    std::string content;
-    extend_file(file, content, 40 * kWriteBytes, kWriteBytes);
-    simulator.run_for(std::chrono::milliseconds(delay_ms));
-    restart_after_power_loss(PowerLossMode::kRandom);
+    const std::string content = generate_content(0, 40 * kWriteBytes);
+    const uint64_t returned_count = write_until_power_loss(file, content, delay_ms * 1ms);
     const std::string kept = read_path(1, root, name);
     EXPECT_TRUE(content.starts_with(kept));
     EXPECT_EQ(kept.size() % kWriteBytes, 0U);
+    EXPECT_THAT(kept.size() / kWriteBytes, testing::AnyOf(returned_count, returned_count + 1));
     kept_counts.insert(kept.size() / kWriteBytes);
   }
   EXPECT_LT(*kept_counts.begin(), 40U);
   EXPECT_EQ(*kept_counts.rbegin(), 40U);
 }
 
-TEST_F(LargeFileTest, SequentialOverwriteBypassesTheJournalAndScatteredOnesDoNot) {
-  std::string content;
-  const InodeId file = create_large_file(content);
-  const uint64_t allocated_bytes = get_attributes(0, file).allocated_bytes;
-  for (const uint64_t write_bytes : {1000, 4096, 70'000, 256 * 1024}) {
-    const uint64_t journaled_bytes = get_counter("journal.record_bytes");
-    overwrite_file(file, content, kMebibyte + write_bytes, write_bytes);
-    ASSERT_TRUE(sync(0, file));
-    if (write_bytes >= kBlockBytes) {
-      EXPECT_LT(get_counter("journal.record_bytes") - journaled_bytes, kMebibyte) << write_bytes;
-    }
-    EXPECT_TRUE(read_remotely() == content) << write_bytes;
-    EXPECT_LE(get_attributes(1, file).allocated_bytes, allocated_bytes + 8 * kBlockBytes);
-  }
-  const uint64_t relocation_count = get_counter("fs.relocating_write_batches");
-  for (uint64_t offset = kMebibyte; offset < 4 * kMebibyte; offset += 300'000) {
-    ASSERT_TRUE(write(0, file, offset, generate_content(1, 200'000)));
-  }
-  ASSERT_TRUE(sync(0, file));
-  EXPECT_EQ(get_counter("fs.relocating_write_batches"), relocation_count);
-}
-
-TEST_F(LargeFileTest, OverwriteRelocatesAFileOfManyExtentsAndHoles) {
+TEST_F(LargeFileTest, OverwriteOfManyExtentsAndHolesSurvivesAPowerLoss) {
   constexpr uint64_t kStrideBytes = 3 * kBlockBytes;
   const InodeId file = create_file(0, root, "file");
   std::string content(500 * kStrideBytes + 1, '\0');
@@ -162,44 +141,40 @@ TEST_F(LargeFileTest, OverwriteRelocatesAFileOfManyExtentsAndHoles) {
     ASSERT_TRUE(write(0, file, index * kStrideBytes, "x"));
     content[index * kStrideBytes] = 'x';
   }
-  const uint64_t relocation_count = get_counter("fs.relocating_write_batches");
   overwrite_file(file, content, 100, 20'000);
   ASSERT_TRUE(sync(0, file));
-  EXPECT_GT(get_counter("fs.relocating_write_batches"), relocation_count + 10);
   restart_after_power_loss();
   EXPECT_TRUE(read_remotely() == content);
 }
 
 TEST_F(LargeFileTest, PowerLossKeepsAPrefixOfWholeOverwrites) {
-  constexpr uint64_t kWriteBytes = 100'001;
   std::set<uint64_t> kept_counts;
-  for (int delay_ms = 0; delay_ms <= 40; delay_ms += 8) {
+  for (int delay_ms = 0; delay_ms <= 300; delay_ms += 23) {
     const std::string name = std::to_string(delay_ms);
     const InodeId file = create_file(0, root, name);
     std::string content;
     extend_file(file, content, 40 * kWriteBytes, kWriteBytes);
     ASSERT_TRUE(sync(0, file));
     const std::string old_content = content;
-    overwrite_file(file, content, 0, kWriteBytes);
-    simulator.run_for(std::chrono::milliseconds(delay_ms));
-    restart_after_power_loss(PowerLossMode::kRandom);
+    content = generate_content(1, content.size());
+    const uint64_t returned_count = write_until_power_loss(file, content, delay_ms * 1ms);
     const std::string kept = read_path(1, root, name);
     const uint64_t kept_bytes =
         round_down(std::ranges::mismatch(kept, content).in1 - kept.begin(), kWriteBytes);
     EXPECT_TRUE(kept == content.substr(0, kept_bytes) + old_content.substr(kept_bytes));
+    EXPECT_THAT(kept_bytes / kWriteBytes, testing::AnyOf(returned_count, returned_count + 1));
     kept_counts.insert(kept_bytes / kWriteBytes);
   }
   EXPECT_LT(*kept_counts.begin(), 40U);
   EXPECT_EQ(*kept_counts.rbegin(), 40U);
 }
 
-TEST_F(LargeFileTest, OpenOverwriteIsAppliedAgainAfterAFence) {
+TEST_F(LargeFileTest, OverwriteIsCompleteWhileItsNodeIsFenced) {
   std::string content;
   const InodeId file = create_large_file(content);
-  const std::string old_content = content;
   overwrite_file(file, content, 3 * kMebibyte, 30'000);
   isolate_first_node();
-  EXPECT_TRUE(read_remotely().ends_with(old_content.substr(4 * kMebibyte)));
+  EXPECT_TRUE(read_remotely() == content);
   end_isolation();
   ASSERT_TRUE(sync(0, file));
   EXPECT_TRUE(read_remotely() == content);
@@ -217,32 +192,12 @@ TEST_F(LargeFileTest, OverwriteNeedsNoFreeSpace) {
   EXPECT_TRUE(read_remotely() == content);
 }
 
-TEST_F(LargeFileTest, UnmountCommitsAnOpenBatch) {
+TEST_F(LargeFileTest, UnmountKeepsTheLastWrites) {
   std::string content;
   extend_file(create_large_file(content), content, 300'000, 30'000);
   cluster.request_unmount(0);
   ASSERT_TRUE(simulator.run_until([this] { return !cluster.is_mounted(0); }));
   EXPECT_TRUE(read_sequentially(1, lookup(1, root, "file").value().id, kMebibyte) == content);
-}
-
-TEST_F(LargeFileTest, ModificationTimeIsThatOfTheWriteAndNotOfTheCommit) {
-  std::string content;
-  const InodeId file = create_large_file(content);
-  extend_file(file, content, 1000, 1000);
-  simulator.run_for(1ms);
-  const int64_t later_time_ns = create(0, root, "later").value().modification_time_ns;
-  simulator.run_for(1s);
-  EXPECT_LT(get_attributes(0, file).modification_time_ns, later_time_ns);
-}
-
-TEST_F(LargeFileTest, DeliveryDoesNotWaitForAnotherFilesBatch) {
-  std::string content;
-  const InodeId file = create_large_file(content);
-  const uint64_t batch_count = get_counter("fs.write_batches");
-  extend_file(file, content, 300'000, 30'000);
-  create_file(0, root, "temporary", "message");
-  ASSERT_TRUE(rename(0, root, "temporary", root, "message"));
-  EXPECT_EQ(get_counter("fs.write_batches"), batch_count);
 }
 
 TEST_F(LargeFileTest, PrefetchedDataIsNotUsedAfterAnyChange) {

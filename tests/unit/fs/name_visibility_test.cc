@@ -38,8 +38,10 @@ class NameVisibilityTest : public FileSystemTest {
 TEST_F(NameVisibilityTest, OtherNamesOfThePagesDoNotWait) {
   EXPECT_EQ(get_error(lookup(0, source, "absent")), ENOENT);
   EXPECT_TRUE(lookup(0, target, "other"));
-  EXPECT_TRUE(create(0, source, "created"));
   EXPECT_FALSE(is_renamed);
+  const Duration start_time = simulator.get_elapsed_time();
+  EXPECT_TRUE(create(0, source, "created"));
+  EXPECT_LT(simulator.get_elapsed_time() - start_time, kFlushLatency * 3 / 2);
 }
 
 TEST_F(NameVisibilityTest, LookupOfTheSourceWaits) {

@@ -70,58 +70,26 @@ TEST_F(RecoveryTest, LockServerFailureExpelsNoNode) {
 TEST_F(RecoveryTest, FileWrittenAcrossFenceIsDeliveredWhole) {
   const InodeId file = create_file(0, root, "temporary", "first ");
   isolate_first_node();
-  EXPECT_EQ(read_path(1, root, "temporary"), "");
+  EXPECT_EQ(read_path(1, root, "temporary"), "first ");
   end_isolation();
   EXPECT_TRUE(write(0, file, std::nullopt, "second"));
   EXPECT_TRUE(rename(0, root, "temporary", root, "message"));
   EXPECT_EQ(read_path(1, root, "message"), "first second");
 }
 
-TEST_F(RecoveryTest, FileWithConflictingWriteIsNeverPublished) {
-  const InodeId file = create_file(0, root, "temporary", "first");
+TEST_F(RecoveryTest, FileThatAnotherNodeExtendsDuringAFenceKeepsEveryWrite) {
+  const InodeId file = create_file(0, root, "temporary", "first ");
   ASSERT_TRUE(lookup(1, root, "temporary"));
-  ASSERT_TRUE(write(0, file, std::nullopt, " "));  // Waits for the size lock, and so is durable.
-  ASSERT_TRUE(write(0, file, std::nullopt, "lost "));
-  isolate_first_node();
-  ASSERT_TRUE(write(1, file, std::nullopt, "other"));
-  end_isolation();
-  EXPECT_EQ(get_error(write(0, file, std::nullopt, "more")), EIO);
-  EXPECT_EQ(get_error(sync(0, file)), EIO);
-  EXPECT_EQ(get_error(link(0, file, root, "message")), EIO);
-  EXPECT_EQ(get_error(rename(0, root, "temporary", root, "message")), EIO);
-  EXPECT_EQ(read(1, file), "first other");
-}
-
-TEST_F(RecoveryTest, FileWithConflictingWriteIsUsableThroughLaterOpens) {
-  FileSystem& node = get_node(0);
-  const InodeId file = create_file(0, root, "log", "first");
-  const auto append = [&](OpenFile open_file, std::string_view text) {
-    return get_error(run(0, node.write(caller, file, std::nullopt, as_byte_span(text), open_file)));
-  };
-  const OpenFile old_file{node.get_file_locks().create_handle()};
-  ASSERT_TRUE(lookup(1, root, "log"));
-  ASSERT_EQ(append(old_file, " "), 0);  // Waits for the size lock, and so is durable.
-  ASSERT_TRUE(set_attributes(0, file, {.mode = 0600}));
-  ASSERT_EQ(append(old_file, "lost "), 0);
+  ASSERT_TRUE(write(0, file, std::nullopt, "second "));
+  ASSERT_TRUE(write(0, file, std::nullopt, "third "));
   isolate_first_node();
   ASSERT_TRUE(write(1, file, std::nullopt, "other "));
   end_isolation();
-  EXPECT_EQ(get_attributes(0, file).mode, S_IFREG | 0600);
-
-  const OpenFile new_file{node.get_file_locks().create_handle()};
-  EXPECT_EQ(append(new_file, "later"), 0);
-  EXPECT_EQ(read(1, file), "first other later");
-  EXPECT_EQ(get_error(run(0, node.flush(file, old_file))), EIO);
-  EXPECT_TRUE(run(0, node.sync(file, new_file)));
-  EXPECT_EQ(get_error(rename(0, root, "log", root, "published")), EIO);
-
-  EXPECT_EQ(get_error(set_attributes(0, file, {.size = 0, .file = old_file})), EIO);
-  ASSERT_TRUE(set_attributes(0, file, {.size = 0, .file = new_file}));
-  EXPECT_EQ(append(new_file, "rewritten"), 0);
-  EXPECT_EQ(append(old_file, "more"), EIO);
-  EXPECT_EQ(get_error(run(0, node.sync(file, old_file))), EIO);
-  EXPECT_TRUE(rename(0, root, "log", root, "published"));
-  EXPECT_EQ(read_path(1, root, "published"), "rewritten");
+  EXPECT_TRUE(write(0, file, std::nullopt, "last"));
+  EXPECT_TRUE(sync(0, file));
+  EXPECT_TRUE(link(0, file, root, "link"));
+  EXPECT_TRUE(rename(0, root, "temporary", root, "message"));
+  EXPECT_EQ(read(1, file), "first second third other last");
 }
 
 TEST_F(RecoveryTest, OrphanOfDeadNodeIsFreed) {

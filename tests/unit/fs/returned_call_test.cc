@@ -1,7 +1,5 @@
 // A call that has returned stays done, through fences and restarts of the block server.
 
-#include <fcntl.h>
-
 #include "fs/file_locks.h"
 #include "recovery_fixture.h"
 
@@ -69,18 +67,18 @@ TEST_F(ReturnedCallTest, RejoinRepeatsNoNameOrAttributeChange) {
 TEST_F(ReturnedCallTest, ClosedFileIsCompleteWhileItsNodeIsFenced) {
   const InodeId small = create_shared_file("small");
   const InodeId large = create_shared_file("large");
-  const std::string batched_text(700'000, 'x');
+  const std::string large_text(700'000, 'x');
   const OpenFile handle = open_handle();
-  ASSERT_EQ(append(large, handle, batched_text), 0);
+  ASSERT_EQ(append(large, handle, large_text), 0);
   ASSERT_EQ(close_handle(large, handle), 0);
   ASSERT_EQ(append(small, handle, "tail"), 0);
   ASSERT_EQ(close_handle(small, handle), 0);
   isolate_first_node();
   EXPECT_EQ(read(1, small), "headtail");
-  EXPECT_TRUE(read(1, large) == "head" + batched_text);
+  EXPECT_TRUE(read(1, large) == "head" + large_text);
 }
 
-TEST_F(ReturnedCallTest, NoLocalCallerSeesAChangeBeforeItIsReceived) {
+TEST_F(ReturnedCallTest, NoLocalCallerSeesAChangeBeforeItIsDurable) {
   const InodeId file = create_shared_file("file");
   create_file(0, root, "other");
   expect_faults();
@@ -101,86 +99,112 @@ TEST_F(ReturnedCallTest, NoLocalCallerSeesAChangeBeforeItIsReceived) {
   EXPECT_THAT(results, testing::ElementsAre(EEXIST, 0, 0, 0, ENOENT));
 }
 
-TEST_F(ReturnedCallTest, LostWriteFailsOnlyTheCloseOfItsWriter) {
+TEST_F(ReturnedCallTest, RemoteRenameDuringAFencePublishesTheWritesOfAnOpenFile) {
   const InodeId file = create_shared_file("file");
-  const OpenFile reader = open_handle();
   const OpenFile writer = open_handle();
   ASSERT_EQ(append(file, writer, "tail"), 0);
   isolate_first_node();
-  ASSERT_TRUE(set_attributes(1, file, {.modification_time_ns = 7}));
+  ASSERT_TRUE(rename(1, root, "file", root, "published"));
+  EXPECT_EQ(read(1, file), "headtail");
   end_isolation();
-  EXPECT_EQ(close_handle(file, writer), EIO);
-  EXPECT_EQ(close_handle(file, reader), 0);
-  EXPECT_EQ(read(0, file), "head");
-  EXPECT_EQ(get_attributes(0, file).modification_time_ns, 7);
-  EXPECT_EQ(get_error(rename(0, root, "file", root, "published")), EIO);
-  EXPECT_TRUE(run(0, get_node(0).open_or_create(caller, root, "file", 0644, O_WRONLY | O_TRUNC)));
-  EXPECT_TRUE(rename(0, root, "file", root, "published"));
+  EXPECT_EQ(close_handle(file, writer), 0);
+  EXPECT_EQ(read(0, file), "headtail");
 }
 
-TEST_F(ReturnedCallTest, BufferedWritesSurviveAFenceDuringTheirRepetition) {
-  constexpr uint64_t kWriteCount = 4;
-  for (uint64_t repeated_count = 1; repeated_count <= kWriteCount; ++repeated_count) {
-    const std::array files = {create_shared_file("a" + std::to_string(repeated_count)),
-                              create_shared_file("b" + std::to_string(repeated_count))};
-    const OpenFile handle = open_handle();
-    for (uint64_t index = 0; index < kWriteCount; ++index) {
-      const std::string text = std::to_string(index);
-      ASSERT_TRUE(
-          run(0, get_node(0).write(caller, files[index % 2], index, as_byte_span(text), handle)));
-    }
-    const int64_t time_ns = get_attributes(0, files[0]).modification_time_ns;
-    const uint64_t initial_count = get_counter("fs.operations_redone");
-    isolate_first_node();
-    end_isolation();
-    ASSERT_TRUE(simulator.run_until(
-        [&] { return get_counter("fs.operations_redone") >= initial_count + repeated_count; }));
-    simulator.get_network().reset_connections("node0", "block");
-    EXPECT_EQ(close_handle(files[0], handle), 0);
-    EXPECT_EQ(close_handle(files[1], handle), 0);
-    EXPECT_GT(get_counter("fs.operations_redone"), initial_count + kWriteCount);
-    EXPECT_EQ(read(1, files[0]), "0e2d");
-    EXPECT_EQ(read(1, files[1]), "h1a3");
-    EXPECT_EQ(get_attributes(1, files[0]).modification_time_ns, time_ns);
-  }
-}
-
-TEST_F(ReturnedCallTest, NodeRestoresItsRecordsBeforeAnyLockIsGranted) {
-  create_shared_file("file");
-  const uint64_t restoration_count = get_counter("journal.restored_tails");
-  ASSERT_TRUE(create(0, root, "lock"));
-  restart_block_server_with_loss();
-  EXPECT_EQ(get_error(create(1, root, "lock")), EEXIST);
-  EXPECT_GT(get_counter("journal.restored_tails"), restoration_count);
-  EXPECT_TRUE(unlink(0, root, "lock"));
-}
-
-TEST_F(ReturnedCallTest, NodeThatMissesTheRestorationFails) {
-  create_shared_file("file");
-  const uint64_t failure_count = get_counter("fs.fatal_errors");
-  ASSERT_TRUE(create(0, root, "lock"));
-  simulator.get_network().isolate("node0");
-  restart_block_server_with_loss();
-  create_file(1, root, "lock", "second");
-  end_isolation();
-  simulator.run_for(10s);
-  EXPECT_EQ(get_counter("fs.fatal_errors"), failure_count + 1);
-  EXPECT_EQ(read_path(1, root, "lock"), "second");
-}
-
-TEST_F(ReturnedCallTest, CloseDoesNotConfirmAWriteThatAPausedNodeCouldNotRestore) {
+TEST_F(ReturnedCallTest, RenameSucceedsAfterARemoteTruncationDuringAFence) {
   const InodeId file = create_shared_file("file");
-  const OpenFile handle = open_handle();
-  ASSERT_TRUE(run(0, get_node(0).write(caller, file, 0, as_byte_span("lost"), handle)));
-  ASSERT_TRUE(set_attributes(0, file, {.mode = 0600}));
-  get_process(0).pause();
-  restart_block_server_with_loss();
-  ASSERT_EQ(read(1, file), "head");
-  std::optional<int> close_result;
-  start_call(0, get_node(0).flush(file, handle), close_result);
-  get_process(0).resume();
-  simulator.run_for(10s);
-  EXPECT_EQ(close_result, std::nullopt);
+  ASSERT_EQ(append(file, open_handle(), "tail"), 0);
+  isolate_first_node();
+  ASSERT_TRUE(set_attributes(1, file, {.size = 0}));
+  end_isolation();
+  EXPECT_TRUE(rename(0, root, "file", root, "published"));
+  EXPECT_EQ(read(0, file), "");
+}
+
+TEST_F(ReturnedCallTest, EachKindOfChangeSurvivesAPowerLossWhileItsNodeIsIsolated) {
+  const InodeId file = create_shared_file("file");
+  const uint64_t failure_count = get_counter("fs.fatal_errors");
+  // Each call of node 0 is the last one before a loss.
+  const auto check_after_loss = [&](bool has_succeeded, const std::function<bool()>& is_visible) {
+    simulator.get_network().isolate("node0");
+    restart_block_server_with_loss();
+    const bool has_survived = is_visible();
+    end_isolation();
+    return has_succeeded && has_survived;
+  };
+  const auto has_name = [&](std::string_view name) { return lookup(1, root, name).has_value(); };
+  ASSERT_TRUE(
+      check_after_loss(create(0, root, "lock").has_value(), [&] { return has_name("lock"); }));
+  ASSERT_TRUE(
+      check_after_loss(unlink(0, root, "lock").has_value(), [&] { return !has_name("lock"); }));
+  ASSERT_TRUE(check_after_loss(create(0, root, "directory", S_IFDIR | 0755).has_value(),
+                               [&] { return has_name("directory"); }));
+  ASSERT_TRUE(check_after_loss(remove_directory(0, root, "directory").has_value(),
+                               [&] { return !has_name("directory"); }));
+  ASSERT_TRUE(check_after_loss(append(file, open_handle(), "tail") == 0,
+                               [&] { return read(1, file) == "headtail"; }));
+  const std::string large_text(700'000, 'x');
+  ASSERT_TRUE(check_after_loss(write(0, file, 0, large_text).has_value(),
+                               [&] { return read(1, file) == large_text; }));
+  ASSERT_TRUE(check_after_loss(set_attributes(0, file, {.size = 2}).has_value(),
+                               [&] { return read(1, file) == "xx"; }));
+  ASSERT_TRUE(check_after_loss(set_attributes(0, file, {.mode = 0600}).has_value(),
+                               [&] { return get_attributes(1, file).mode == (S_IFREG | 0600); }));
+  ASSERT_TRUE(check_after_loss(
+      run(0, get_node(0).set_xattr(caller, file, "user.a", "value", 0)).has_value(), [&] {
+        return run(1, get_node(1).get_xattr(caller, file, "user.a")).value_or("") == "value";
+      }));
+  EXPECT_EQ(read(0, file), "xx");
+  EXPECT_EQ(get_counter("fs.fatal_errors"), failure_count);
+}
+
+// The faults cover the whole duration of the calls: before their record is sent, while it is in
+// flight, and while the reply is.
+TEST_F(ReturnedCallTest, InterruptedCallsTakeEffectExactlyOnce) {
+  const InodeId file = create_shared_file("file");
+  const uint64_t initial_committed_count = get_counter("fs.operations_found_committed");
+  std::string expected = "head";
+  for (int round = 0; round < 80; ++round) {
+    const std::string name = std::to_string(round);
+    create_file(0, root, "old");
+    ASSERT_EQ(append(file, {}, ","), 0);
+    std::array<std::optional<int>, 3> results;
+    start_call(0, get_node(0).write(caller, file, std::nullopt, as_byte_span(name)), results[0]);
+    start_call(0, get_node(0).create(caller, root, name, {.mode = S_IFREG}), results[1]);
+    start_call(0, get_node(0).unlink(caller, root, "old"), results[2]);
+    simulator.run_for(round * 10us);
+    if (round % 2 == 0) {
+      restart_block_server_with_loss();
+    } else {
+      simulator.get_network().reset_connections("node0", "block");
+    }
+    simulator.run_for(10s);
+    ASSERT_THAT(results, testing::Each(0)) << round;
+    expected += "," + name;
+    ASSERT_EQ(read(1, file), expected);
+    ASSERT_TRUE(lookup(1, root, name));
+    ASSERT_EQ(get_error(lookup(1, root, "old")), ENOENT);
+  }
+  EXPECT_GT(get_counter("fs.operations_found_committed"), initial_committed_count);
+}
+
+TEST_F(ReturnedCallTest, NoLocalCallerSeesAWriteBeforeItIsDurable) {
+  const InodeId file = create_shared_file("file");
+  expect_faults();
+  simulator.get_network().partition("node0", "block");
+  std::array<std::optional<int>, 3> results;
+  const std::string block(kBlockBytes, 'x');
+  start_call(0, get_node(0).write(caller, file, 0, as_byte_span(block)), results[0]);
+  simulator.run_for(10ms);
+  start_call(0, get_node(0).read(file, 0, 1), results[1]);
+  start_call(0, get_node(0).get_attributes(file), results[2]);
+  simulator.run_for(100ms);
+  EXPECT_THAT(results, testing::Each(std::nullopt));
+  EXPECT_EQ(read(1, file), "head");
+  end_isolation();
+  simulator.run_for(5s);
+  EXPECT_THAT(results, testing::Each(0));
+  EXPECT_EQ(read(1, file), block);
 }
 
 }  // namespace

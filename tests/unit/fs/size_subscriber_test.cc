@@ -81,18 +81,23 @@ TEST_F(SizeSubscriberTest, TruncationByACreatingOpenIsAnnounced) {
   EXPECT_EQ(kernel_size, 0);
 }
 
-TEST_F(SizeSubscriberTest, WriteThatIsRepeatedAfterAFenceIsAnnouncedBeforeItsSync) {
+TEST_F(SizeSubscriberTest, WriteThatAFenceInterruptsIsAnnouncedBeforeItReturns) {
   ASSERT_TRUE(write(0, inode, 0, "head"));
   ASSERT_TRUE(sync(0, inode));
   expect_faults();
   simulator.get_network().isolate("node0");
-  ASSERT_TRUE(write(0, inode, 4, "tail"));
+  std::optional<uint64_t> size_at_return;
+  const auto write_tail = [&]() -> Task<> {
+    EXPECT_TRUE(co_await get_node(0).write(caller, inode, 4, as_byte_span("tail")));
+    size_at_return = kernel_size;
+  };
+  cluster.spawn_client(0, write_tail());
   simulator.run_for(4s);
   open_file();
   ASSERT_EQ(kernel_size, 4);
   simulator.get_network().heal_all();
-  ASSERT_TRUE(sync(0, inode));
-  EXPECT_EQ(kernel_size, 8);
+  ASSERT_TRUE(simulator.run_until([&] { return size_at_return.has_value(); }));
+  EXPECT_EQ(size_at_return, 8);
 }
 
 TEST_F(SizeSubscriberTest, FencedNodeReadsTheSizeWhenItRejoins) {

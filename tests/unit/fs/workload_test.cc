@@ -61,7 +61,7 @@ TEST_F(ListedDirectoryTest, PrefetchedContentFollowsLaterChanges) {
   EXPECT_EQ(read(1, lookup(1, directory, "14").value().id, 3, 4), "tent");
 }
 
-TEST_F(ListedDirectoryTest, RemovalsShareDurableWrites) {
+TEST_F(ListedDirectoryTest, EachRemovalTakesOneDurableWrite) {
   const uint64_t write_count = get_counter("journal.durable_writes");
   const uint64_t freed_count = get_counter("fs.orphans_freed");
   for (uint64_t index = 0; index < kFileCount; ++index) {
@@ -70,7 +70,21 @@ TEST_F(ListedDirectoryTest, RemovalsShareDurableWrites) {
   }
   simulator.run_for(1s);
   EXPECT_EQ(get_counter("fs.orphans_freed"), freed_count + kFileCount);
-  EXPECT_LE(get_counter("journal.durable_writes"), write_count + 8);
+  EXPECT_LE(get_counter("journal.durable_writes"), write_count + kFileCount + 8);
+}
+
+TEST_F(ListedDirectoryTest, ConcurrentChangesShareOneDurableWrite) {
+  const uint64_t write_count = get_counter("journal.durable_writes");
+  uint64_t returned_count = 0;
+  const auto change_mode = [&](InodeId file) -> Task<> {
+    EXPECT_TRUE(co_await get_node(0).set_attributes(caller, file, {.mode = 0600}));
+    ++returned_count;
+  };
+  for (const InodeId file : files) {
+    cluster.spawn_client(0, change_mode(file));
+  }
+  ASSERT_TRUE(simulator.run_until([&] { return returned_count == kFileCount; }));
+  EXPECT_EQ(get_counter("journal.durable_writes"), write_count + 1);
 }
 
 TEST_F(FileSystemTest, LookupsInInodeOrderFindTheirLocksPrefetched) {

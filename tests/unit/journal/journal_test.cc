@@ -79,36 +79,6 @@ TEST_F(JournalTest, RecordsInFlightAreBoundedAndBecomeDurableInOrder) {
   EXPECT_EQ(journal->get_durable_sequence(), 17);
 }
 
-TEST_F(JournalTest, ReceiptIsOneVolatileWriteThatTheNextCommitRepeats) {
-  ASSERT_TRUE(
-      run_within(journal->wait_until_received(journal->append({make_page(page, 2)}, {})), 5ms));
-  EXPECT_EQ(journal->get_durable_sequence(), 0);
-  commit(*journal, {make_inode(inode, 3, 7)});
-  const auto writes = device.take_writes();
-  ASSERT_EQ(writes.size(), 2);
-  EXPECT_FALSE(is_durable_write(writes[0]));
-  EXPECT_TRUE(is_durable_write(writes[1]));
-  EXPECT_EQ(writes[1].offset, writes[0].offset);
-  EXPECT_GT(writes[1].length, writes[0].length);
-  EXPECT_EQ(journal->get_durable_sequence(), 2);
-}
-
-TEST_F(JournalTest, ReceiptWaitsForNoDurableWrite) {
-  device.block_writes(is_durable_write);
-  ASSERT_FALSE(run_within(commit_page(make_page(page, 2)), 5ms));
-  EXPECT_TRUE(run_within(journal->wait_until_received(1), 5ms));
-  EXPECT_TRUE(
-      run_within(journal->wait_until_received(journal->append({make_page(page, 3)}, {})), 5ms));
-  EXPECT_EQ(journal->get_received_sequence(), 2);
-  EXPECT_EQ(journal->get_durable_sequence(), 0);
-}
-
-TEST_F(JournalTest, ReceivedRecordIsDurableAfterCommitDelay) {
-  simulator.run(journal->wait_until_received(journal->append({make_page(page, 2)}, {})));
-  simulator.run_for(Journal::Options().commit_delay + 5ms);
-  EXPECT_EQ(journal->get_durable_sequence(), 1);
-}
-
 TEST_F(JournalTest, NothingGoesHomeBeforeItsRecordIsDurable) {
   device.block_writes(is_durable_write);
   journal->append({make_page(page, 2)}, {});
