@@ -67,16 +67,11 @@ class CheckerTest : public testing::Test {
          .byte_count = 1,
          .end_offset = end_offset});
   }
-  void sync(uint32_t node, FileTag file, int error = 0) {
-    run({.type = OperationType::kSync, .node = node, .file = file, .error = error});
+  void sync(uint32_t node, FileTag file) {
+    run({.type = OperationType::kSync, .node = node, .file = file});
   }
-  void close(uint32_t node, FileTag file, int error = 0, Timestamp open_time = {}) {
-    run({.type = OperationType::kClose,
-         .node = node,
-         .file = file,
-         .reference_time = open_time,
-         .open_time = open_time,
-         .error = error});
+  void close(uint32_t node, FileTag file) {
+    run({.type = OperationType::kClose, .node = node, .file = file});
   }
   void truncate(uint32_t node, FileTag file, uint64_t size) {
     run({.type = OperationType::kTruncate,
@@ -97,18 +92,6 @@ class CheckerTest : public testing::Test {
   }
   void kill_node(uint32_t node) { fail_node(node, NodeFailure::Type::kKilled); }
   void fence_node(uint32_t node) { fail_node(node, NodeFailure::Type::kRecovered); }
-  void fence_node_after_power_loss(uint32_t node) {
-    fence_node(node);
-    faults.failures.back().may_lose_records = true;
-  }
-  // Returns a file "a" of 1 byte, of which node 0 has lost an append.
-  FileTag lose_append() {
-    const FileTag file = create(1, "a");
-    append(0, file, 1);
-    fence_node(0);
-    append(1, file, 1);
-    return file;
-  }
 
   bool is_linearizable() const { return check_linearizability(history, faults).has_value(); }
 
@@ -196,25 +179,20 @@ TEST_F(CheckerTest, AbsorbedFileIsNeverSeenUnderItsTargetName) {
   EXPECT_FALSE(is_linearizable());
 }
 
-TEST_F(CheckerTest, UnobservedCreateMayVanishInCrash) {
+TEST_F(CheckerTest, ReturnedCreateMustSurviveCrash) {
   create(0, "a");
-  kill_node(0);
-  lookup(1, "a", kNoFile);
-  EXPECT_TRUE(is_linearizable());
-}
-
-TEST_F(CheckerTest, ObservedCreateMustSurviveCrash) {
-  lookup(1, "a", create(0, "a"));
   kill_node(0);
   lookup(1, "a", kNoFile);
   EXPECT_FALSE(is_linearizable());
 }
 
-TEST_F(CheckerTest, CreateMustSurviveAfterCommitDeadline) {
-  create(0, "a");
-  now += 2 * FaultLog::kCommitDeadline;
+TEST_F(CheckerTest, InterruptedUnlinkThatItsOwnNodeObservedMustSurviveCrash) {
+  const FileTag file = create(1, "a");
+  invoke(make_path_operation(OperationType::kUnlink, 0, "a"));
+  lookup(0, "a", kNoFile);
   kill_node(0);
-  lookup(1, "a", kNoFile);
+  EXPECT_TRUE(is_linearizable());
+  lookup(1, "a", file);
   EXPECT_FALSE(is_linearizable());
 }
 
@@ -284,23 +262,22 @@ TEST_F(CheckerTest, FenceMustNotHideTruncation) {
   EXPECT_FALSE(is_linearizable());
 }
 
-TEST_F(CheckerTest, FenceMustNotHideClosedWrite) {
+TEST_F(CheckerTest, FenceMustNotHideWriteToOpenFile) {
   const FileTag file = create(1, "a");
   append(0, file, 1);
-  close(0, file);
   fence_node(0);
   EXPECT_TRUE(is_linearizable());
   lookup(1, "a", file, 0);
   EXPECT_FALSE(is_linearizable());
 }
 
-TEST_F(CheckerTest, ClosedWriteMayVanishInCrash) {
+TEST_F(CheckerTest, WriteToOpenFileMustSurviveCrash) {
   const FileTag file = create(1, "a");
   append(0, file, 1);
-  close(0, file);
   kill_node(0);
-  lookup(1, "a", file, 0);
   EXPECT_TRUE(is_linearizable());
+  lookup(1, "a", file, 0);
+  EXPECT_FALSE(is_linearizable());
 }
 
 TEST_F(CheckerTest, FenceMustNotChangeInodeNumber) {
@@ -312,105 +289,21 @@ TEST_F(CheckerTest, FenceMustNotChangeInodeNumber) {
   EXPECT_FALSE(is_linearizable());
 }
 
-TEST_F(CheckerTest, BufferedWriteMayBeInvisibleOnlyUntilItIsClosed) {
-  const FileTag file = create(1, "a");
-  append(0, file, 1);
-  const Timestamp other_open_time = take_timestamp();
-  close(0, file, 0, other_open_time);
-  fence_node(0);
-  close(0, file, 0, other_open_time);
-  lookup(1, "a", file, 0);
-  close(0, file);
-  EXPECT_TRUE(is_linearizable());
-  lookup(1, "a", file, 0);
-  EXPECT_FALSE(is_linearizable());
-}
-
-TEST_F(CheckerTest, BufferedWriteMustNotUndoTruncationOfAnotherNode) {
+TEST_F(CheckerTest, FenceAndRemoteTruncationPermitNoError) {
   const FileTag file = create(1, "a");
   append(0, file, 1);
   fence_node(0);
   truncate(1, file, 0);
-  EXPECT_TRUE(is_linearizable());
-  lookup(0, "a", file, 1);
-  EXPECT_FALSE(is_linearizable());
-}
-
-TEST_F(CheckerTest, BufferedWriteMayBeRepeatedAfterPowerLossThatCrashFollows) {
-  const FileTag file = create(1, "a");
-  append(0, file, 1);
-  fence_node_after_power_loss(0);
-  lookup(1, "a", file, 0);
-  close(0, file);
-  lookup(0, "a", file, 1);
-  kill_node(0);
-  EXPECT_TRUE(is_linearizable());
-}
-
-TEST_F(CheckerTest, BufferedWriteMayBeRepeatedIfCrashUndoesConflictingChange) {
-  const FileTag file = lose_append();
-  kill_node(1);
-  lookup(2, "a", file, 0);
-  close(0, file);
-  EXPECT_TRUE(is_linearizable());
-}
-
-TEST_F(CheckerTest, LostWriteMustFailClose) {
-  close(0, lose_append(), EIO);
-  EXPECT_TRUE(is_linearizable());
-  history.get_operation(history.get_operations().size() - 1).error = 0;
-  EXPECT_FALSE(is_linearizable());
-}
-
-TEST_F(CheckerTest, LostWriteMustNotFailLaterDescriptor) {
-  const FileTag file = lose_append();
-  close(0, file, EIO, take_timestamp());
-  EXPECT_FALSE(is_linearizable());
-}
-
-TEST_F(CheckerTest, RenameOfClosedFileMustNotFail) {
-  const FileTag file = create(1, "a");
-  append(0, file, 1);
-  close(0, file);
-  fence_node(0);
-  truncate(1, file, 0);
-  Operation rename = make_rename(0, "a", "b", file);
-  rename.error = EIO;
-  run(rename);
-  EXPECT_FALSE(is_linearizable());
-}
-
-TEST_F(CheckerTest, NodeThatLosesRecordInPowerLossMustCrash) {
-  create(0, "a");
-  fence_node_after_power_loss(0);
-  lookup(1, "a", kNoFile);
-  EXPECT_FALSE(is_linearizable());
-  kill_node(0);
-  EXPECT_TRUE(is_linearizable());
-}
-
-TEST_F(CheckerTest, NodeThatLosesRecordInPowerLossMustNotAnswerBeforeCrash) {
-  create(0, "a");
-  fence_node_after_power_loss(0);
-  lookup(0, "a", kNoFile);
-  kill_node(0);
-  EXPECT_FALSE(is_linearizable());
-}
-
-TEST_F(CheckerTest, ConflictingWriteOfFencedNodeMustFailLaterSync) {
-  const FileTag file = lose_append();
-  sync(0, file, EIO);
-  EXPECT_TRUE(is_linearizable());
+  const size_t first_index = history.get_operations().size();
   sync(0, file);
-  EXPECT_FALSE(is_linearizable());
-}
-
-TEST_F(CheckerTest, ErrorWithoutConflictIsSpurious) {
-  const FileTag file = create(1, "a");
-  append(0, file, 1);
-  fence_node(0);
-  sync(0, file, EIO);
-  EXPECT_FALSE(is_linearizable());
+  close(0, file);
+  run(make_rename(0, "a", "b", file));
+  EXPECT_TRUE(is_linearizable());
+  for (size_t index = first_index; index < history.get_operations().size(); ++index) {
+    history.get_operation(index).error = EIO;
+    EXPECT_FALSE(is_linearizable()) << index;
+    history.get_operation(index).error = 0;
+  }
 }
 
 TEST_F(CheckerTest, ListingShowsExactlyOneNameOfRename) {

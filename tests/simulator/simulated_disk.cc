@@ -53,9 +53,9 @@ bool SimulatedDisk::is_valid_range(uint64_t offset, uint64_t length) const {
 }
 
 Task<bool> SimulatedDisk::wait_for_latency() {
-  const uint64_t power_loss_count = power_loss_times_.size();
+  const uint64_t power_loss_count = power_loss_count_;
   co_await sleep_for(latency_.draw(simulator_.get_random()) / 2);
-  co_return power_loss_count == power_loss_times_.size();
+  co_return power_loss_count == power_loss_count_;
 }
 
 Task<Result<Bytes>> SimulatedDisk::read(uint64_t offset, uint64_t length) {
@@ -182,7 +182,7 @@ void SimulatedDisk::make_durable(const std::function<bool(uint64_t)>& is_selecte
 }
 
 void SimulatedDisk::lose_power(PowerLossMode mode) {
-  power_loss_times_.push_back(simulator_.get_elapsed_time());
+  ++power_loss_count_;
   Random& random = simulator_.get_random();
   const auto draw_surviving_sectors = [&]() -> SectorMask {
     if (mode != PowerLossMode::kRandom) {

@@ -45,7 +45,6 @@ class SimulatedDisk final : public BlockDevice {
 
   // Resolves every write that is not durable. Requests in progress fail with EIO.
   void lose_power(PowerLossMode mode = PowerLossMode::kRandom);
-  const std::vector<Duration>& get_power_loss_times() const { return power_loss_times_; }
   // Returns what a power loss would leave now. This disk is unaffected.
   std::unique_ptr<SimulatedDisk> create_crash_image(PowerLossMode mode = PowerLossMode::kRandom);
 
@@ -101,7 +100,7 @@ class SimulatedDisk final : public BlockDevice {
   std::map<uint64_t, CachedBlock> cached_blocks_;
   std::set<uint64_t> incomplete_write_ids_;
   uint64_t next_write_id_ = 0;
-  std::vector<Duration> power_loss_times_;
+  uint64_t power_loss_count_ = 0;
   uint64_t request_count_ = 0;
   std::multimap<uint64_t, std::function<void()>> callbacks_by_request_count_;
   std::function<void(uint64_t)> write_observer_;

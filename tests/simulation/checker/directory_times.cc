@@ -21,8 +21,8 @@ bool may_change_entries(const Operation& operation) {
          !operation.has_opened_existing_file();
 }
 
-bool has_changed_entries(const Operation& operation, const FaultLog& faults) {
-  if (!operation.return_time || faults.may_be_lost(operation)) {
+bool has_changed_entries(const Operation& operation) {
+  if (!operation.return_time) {
     return false;
   }
   return operation.type != OperationType::kRename ||
@@ -36,7 +36,7 @@ class DirectoryTimeCheck {
 
   // Returns the violated rule, or null.
   const char* compare_stats(const Operation& first, const Operation& second) const {
-    if (second.invoke_time < *first.return_time || may_have_seen_lost_change(first)) {
+    if (second.invoke_time < *first.return_time) {
       return nullptr;
     }
     const Duration advance(second.attributes.modification_time_ns -
@@ -56,27 +56,16 @@ class DirectoryTimeCheck {
   }
 
  private:
-  bool may_have_seen_lost_change(const Operation& stat) const {
-    const NodeFailure* next_failure = faults_.find_next_failure(stat.node, stat.invoke_time);
-    return next_failure != nullptr &&
-           faults_.is_impaired(stat.node, stat.invoke_time.time - FaultLog::kCommitDeadline,
-                               stat.return_time->time + FaultLog::kCommitDeadline) &&
-           std::ranges::any_of(accesses_.possible_changes, [&](const Operation* change) {
-             return change->node == stat.node && change->invoke_time < *stat.return_time &&
-                    faults_.may_be_lost(*change);
-           });
-  }
-
   bool has_change_between(const Operation& first, const Operation& second) const {
     return std::ranges::any_of(accesses_.possible_changes, [&](const Operation* change) {
-      return *first.return_time < change->invoke_time && has_changed_entries(*change, faults_) &&
+      return *first.return_time < change->invoke_time && has_changed_entries(*change) &&
              *change->return_time < second.invoke_time;
     });
   }
 
-  // A crash may interrupt or undo the change.
+  // A crash may interrupt the change.
   Timestamp get_latest_effect_time(const Operation& change) const {
-    if (change.return_time && !faults_.may_be_lost(change)) {
+    if (change.return_time) {
       return *change.return_time;
     }
     const NodeFailure* kill = faults_.find_next_kill(change.node, change.invoke_time);

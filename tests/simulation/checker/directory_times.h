@@ -11,8 +11,6 @@ namespace tandemfs {
 // - a later stat returns no earlier time, whatever the nodes' clocks are;
 // - two stats return equal times if no change overlaps them or lies between them, whatever fails.
 //   Their ctime and size are equal too, unless the directory can be renamed.
-//
-// A stat that may have seen a change that its node then lost is not compared with later ones.
 Status check_directory_times(const History& history, const FaultLog& faults);
 
 }  // namespace tandemfs

@@ -29,11 +29,6 @@ const NodeFailure* FaultLog::find_interruption(const Operation& operation) const
   return operation.return_time ? nullptr : find_next_kill(operation.node, operation.invoke_time);
 }
 
-bool FaultLog::is_crash(const NodeFailure& failure) const {
-  return failure.type == NodeFailure::Type::kKilled ||
-         (failure.may_lose_records && find_next_kill(failure.node, failure.timestamp) != nullptr);
-}
-
 bool FaultLog::may_have_lost_references(const Operation& operation) const {
   return std::ranges::any_of(failures, [&](const NodeFailure& failure) {
     if (failure.node != operation.node || failure.timestamp < operation.reference_time ||
@@ -60,31 +55,6 @@ bool FaultLog::may_have_lost_references(const Operation& operation) const {
              return unmount.start <= end && start <= unmount.end;
            });
   });
-}
-
-bool FaultLog::may_be_lost(const Operation& operation) const {
-  if (!operation.is_mutation() || operation.is_durable_on_return() || operation.error != 0) {
-    return false;
-  }
-  if (!operation.return_time) {
-    return find_interruption(operation) != nullptr;
-  }
-  const Timestamp return_time = *operation.return_time;
-  if (!is_impaired(operation.node, return_time.time, return_time.time + kCommitDeadline)) {
-    return false;
-  }
-  // The first failure after the return makes the operation durable or undoes it.
-  for (Timestamp time = operation.invoke_time; time < return_time;) {
-    const NodeFailure* failure = find_next_failure(operation.node, time);
-    if (failure == nullptr) {
-      break;
-    }
-    if (operation.type == OperationType::kWrite || is_crash(*failure)) {
-      return true;
-    }
-    time = failure->timestamp;
-  }
-  return false;
 }
 
 }  // namespace tandemfs

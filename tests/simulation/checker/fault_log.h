@@ -9,7 +9,7 @@ namespace tandemfs {
 // The end of one admission of a node.
 struct NodeFailure {
   enum class Type : uint8_t {
-    kKilled,     // The process crashed, and lost everything that was not durable.
+    kKilled,     // The process crashed.
     kRecovered,  // The published view shows that its journal has been replayed.
   };
 
@@ -17,9 +17,6 @@ struct NodeFailure {
   uint32_t node = 0;
   Timestamp timestamp;
   std::optional<Duration> readmission_time;
-  // For kRecovered: the array lost unflushed writes during the admission, and another fault may
-  // have kept the node from restoring its records. If it lost a returned call, it must crash.
-  bool may_lose_records = false;
 };
 
 // A period in which an injected fault may have kept a node from committing its journal.
@@ -27,7 +24,6 @@ struct Impairment {
   std::optional<uint32_t> node;  // Unset: every node.
   Duration start{};
   Duration end{};
-  bool is_block_server_restart = false;
 
   bool affects(uint32_t node_id, Duration first, Duration last) const {
     return node.value_or(node_id) == node_id && start <= last && first <= end;
@@ -37,9 +33,6 @@ struct Impairment {
 // What happened to the cluster during a run. It decides which deviations from a fault-free
 // history the promises permit.
 struct FaultLog {
-  // An operation is durable this long after its return, unless its node is impaired.
-  static constexpr Duration kCommitDeadline = std::chrono::milliseconds(100);
-
   // Orphans are kept for five leases after a recovery, by a clock that may drift.
   static constexpr int kGracePeriodLeases = 4;
 
@@ -61,12 +54,8 @@ struct FaultLog {
   const NodeFailure* find_next_kill(uint32_t node, Timestamp timestamp) const;
   // Returns the kill that interrupted `operation`, or null.
   const NodeFailure* find_interruption(const Operation& operation) const;
-  // Whether `failure` may undo calls other than writes through open descriptors.
-  bool is_crash(const NodeFailure& failure) const;
   // Whether an inode that `operation` references may have been freed while its node was fenced.
   bool may_have_lost_references(const Operation& operation) const;
-  // Whether a failure of its node may roll `operation` back.
-  bool may_be_lost(const Operation& operation) const;
 };
 
 }  // namespace tandemfs

@@ -100,11 +100,6 @@ struct Operation {
     return type == OperationType::kOpenOrCreate && return_time && error == 0 &&
            attributes.gid != file;
   }
-  bool is_durable_on_return() const {
-    return type == OperationType::kLink || type == OperationType::kRename ||
-           type == OperationType::kPreallocate || type == OperationType::kPunchHole ||
-           type == OperationType::kSync;
-  }
 };
 
 class History {

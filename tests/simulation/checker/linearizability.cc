@@ -3,11 +3,6 @@
 // Each event has an interval, and may be next if it starts before every remaining event ends.
 // Events are tried in the order of their ends, which is nearly always a valid order already. The
 // exception is an absorbed rename, which returns after the rename that follows it.
-//
-// A wrong guess about one file can hide behind all the ways in which writes to other files may
-// have been lost. A search that grows large is therefore repeated with such losses permitted only
-// for the files at which earlier attempts stopped, and without the many orders of concurrent
-// writes that give one content. Any order that it finds is still a valid one.
 
 #include "simulation/checker/linearizability.h"
 
@@ -17,8 +12,8 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "base/counter.h"
-#include "simulation/checker/crash_model.h"
 #include "simulation/checker/history_partition.h"
+#include "simulation/checker/search_model.h"
 
 namespace tandemfs {
 namespace {
@@ -27,24 +22,20 @@ constexpr size_t kMaxAttemptStateCount = 100'000;
 constexpr size_t kMaxStateCount = 2'000'000;
 
 Counter visited_states("checker.visited_states");
-Counter rolled_back_changes("checker.rolled_back_changes");
-Counter repeated_changes("checker.repeated_changes");
-Counter dropped_changes("checker.dropped_changes");
 
 struct HistoryEvent {
-  enum class Type : uint8_t { kOperation, kListingStart, kListingEnd, kFailure };
+  enum class Type : uint8_t { kOperation, kListingStart, kListingEnd };
 
   Type type;
   uint64_t start;
   uint64_t end;
   const Operation* operation = nullptr;
-  const NodeFailure* failure = nullptr;
   bool prefers_skip = false;
   std::vector<Operation> short_writes;  // Alternatives to `operation`.
 };
 
 struct Step {
-  enum class Type : uint8_t { kEvent, kSkipEvent, kShortWrite, kRollBack, kRepeat, kDrop };
+  enum class Type : uint8_t { kEvent, kSkipEvent, kShortWrite };
 
   Type type;
   size_t event_index = 0;
@@ -55,13 +46,11 @@ struct Step {
 struct Frontier {
   std::vector<size_t> pending;
   size_t next_index = 0;
-  // Set between the first rollback of a failure and its completion, which are one atomic step.
-  bool is_in_failure = false;
 };
 
 struct SearchFrame {
   Frontier frontier;
-  CrashModel::Snapshot snapshot;
+  SearchModel::Snapshot snapshot;
   std::vector<Step> steps;
   size_t next_step = 0;
 };
@@ -82,9 +71,7 @@ std::vector<HistoryEvent> collect_events(const std::vector<Operation>& operation
                                          const FaultLog& faults) {
   using Type = HistoryEvent::Type;
   std::vector<HistoryEvent> events;
-  std::set<uint32_t> nodes;
   for (const Operation& operation : operations) {
-    nodes.insert(operation.node);
     const uint64_t start = 2 * operation.invoke_time.order;
     if (operation.return_time) {
       const uint64_t end = 2 * operation.return_time->order;
@@ -100,12 +87,6 @@ std::vector<HistoryEvent> collect_events(const std::vector<Operation>& operation
       events.push_back({Type::kOperation, start, end, &operation});
       events.back().prefers_skip = operation.type == OperationType::kRename &&
                                    is_source_listed_later(operations, operation, end);
-    }
-  }
-  for (const NodeFailure& failure : faults.failures) {
-    if (nodes.contains(failure.node)) {
-      const uint64_t order = 2 * failure.timestamp.order;
-      events.push_back({Type::kFailure, order, order, nullptr, &failure});
     }
   }
   std::ranges::sort(events, {}, &HistoryEvent::start);
@@ -126,20 +107,16 @@ class Search {
  public:
   Search(const History& history, const std::vector<Operation>& operations, const FaultLog& faults,
          ReferenceModel model)
-      : history_(history),
-        events_(collect_events(operations, faults)),
-        model_(faults, std::move(model)) {}
+      : history_(history), events_(collect_events(operations, faults)), model_(std::move(model)) {}
 
-  // Fails with E2BIG at the state limit. `lossy_files`, if set, restricts the lost writes.
-  Status run(size_t max_state_count, std::optional<std::set<FileTag>> lossy_files = {}) {
-    lossy_files_ = std::move(lossy_files);
+  // Fails with E2BIG at the state limit.
+  Status run(size_t max_state_count) {
     Frontier initial;
     advance_frontier(initial);
     push_frame(std::move(initial));
     while (!stack_.empty() && visited_.size() < max_state_count) {
       SearchFrame& frame = stack_.back();
       if (frame.frontier.pending.empty()) {
-        count_recovery_steps();
         return {};
       }
       if (frame.next_step == frame.steps.size()) {
@@ -161,22 +138,12 @@ class Search {
                     describe_furthest_point()));
   }
 
-  // Tries the loss of more changes first.
-  void prefer_rollback() { prefers_rollback_ = true; }
-
-  // Does so at `failure` alone.
-  void prefer_rollback_at(const NodeFailure& failure) { lossy_failure_ = &failure; }
-
   // Tries first that each interrupted operation had no effect.
   void prefer_skips() {
     for (HistoryEvent& event : events_) {
       event.prefers_skip = true;
     }
   }
-
-  // Visits only one order of the volatile changes that lead to a state, and so may miss the valid
-  // one.
-  void ignore_order() { ignores_order_ = true; }
 
   // Also lets an interrupted write end at a block boundary, as on a full volume.
   void permit_short_writes() {
@@ -191,24 +158,7 @@ class Search {
     }
   }
 
-  // The files that were in use at the furthest point that the search reached.
-  std::set<FileTag> get_blocking_files() const {
-    std::set<FileTag> files;
-    if (const Operation* operation = events_[furthest_frontier_.pending.front()].operation) {
-      files = {operation->file, operation->attributes.gid};
-    }
-    for (const auto& rolled_back : furthest_state_.rolled_back_changes) {
-      files.insert(rolled_back.change->operation->file);
-    }
-    return files;
-  }
-
  private:
-  bool may_lose(const CrashModel::Change& change) const {
-    return !lossy_files_ || change.operation->type != OperationType::kWrite ||
-           lossy_files_->contains(change.operation->file);
-  }
-
   // Adds the events that may be next, and sorts them by their ends.
   void advance_frontier(Frontier& frontier) const {
     const auto get_end = [&](size_t index) { return events_[index].end; };
@@ -222,8 +172,7 @@ class Search {
   }
 
   uint64_t compute_hash(const Frontier& frontier) {
-    uint64_t hash = combine_hashes(model_.compute_hash(ignores_order_),
-                                   2 * frontier.next_index + (frontier.is_in_failure ? 1 : 0));
+    uint64_t hash = combine_hashes(model_.compute_hash(), frontier.next_index);
     for (const size_t index : frontier.pending) {
       hash = combine_hashes(hash, index);
     }
@@ -250,11 +199,10 @@ class Search {
 
   std::vector<Step> list_steps(const SearchFrame& frame) {
     const Frontier& frontier = frame.frontier;
-    if (const auto step = frontier.is_in_failure ? std::nullopt : find_read_only_step(frame)) {
+    if (const auto step = find_read_only_step(frame)) {
       return {*step};
     }
     std::vector<Step> steps;
-    const CrashModel::TransientState& state = model_.get_state();
     for (const size_t index : frontier.pending) {
       const HistoryEvent& event = events_[index];
       // An event without duration has the earliest end, or else cannot be next.
@@ -267,37 +215,12 @@ class Search {
         }
       }
       steps.push_back({Step::Type::kEvent, index});
-      if (event.type == HistoryEvent::Type::kFailure) {
-        // Losing a change implies losing those after it.
-        const auto& changes = state.volatile_changes;
-        const size_t first_lossy =
-            std::ranges::find_if(changes,
-                                 [&](const auto& change) {
-                                   return change->operation->node == event.failure->node &&
-                                          may_lose(*change);
-                                 }) -
-            changes.begin();
-        for (size_t change = changes.size(); change-- > first_lossy;) {
-          steps.push_back({Step::Type::kRollBack, index, change});
-        }
-        if (prefers_rollback_ || event.failure == lossy_failure_) {
-          std::ranges::reverse(steps);
-        }
-      } else if (!event.operation->return_time && index == frontier.pending.front()) {
+      if (!event.operation->return_time && index == frontier.pending.front()) {
         steps.insert(event.prefers_skip ? steps.begin() : steps.end(),
                      {Step::Type::kSkipEvent, index});
       }
       for (size_t write_index = 0; write_index < event.short_writes.size(); ++write_index) {
         steps.push_back({Step::Type::kShortWrite, index, write_index});
-      }
-      if (frontier.is_in_failure) {
-        return steps;
-      }
-    }
-    for (size_t change = 0; change < state.rolled_back_changes.size(); ++change) {
-      steps.push_back({Step::Type::kRepeat, 0, change});
-      if (may_lose(*state.rolled_back_changes[change].change)) {
-        steps.push_back({Step::Type::kDrop, 0, change});
       }
     }
     return steps;
@@ -312,33 +235,17 @@ class Search {
         return true;
       case HistoryEvent::Type::kListingEnd:
         return model_.finish_listing(*event.operation);
-      case HistoryEvent::Type::kFailure:
-        model_.finish_failure(*event.failure);
-        return true;
     }
     return false;
   }
 
   bool take_step(const Step& step, Frontier& frontier) {
-    frontier.is_in_failure = step.type == Step::Type::kRollBack;
-    switch (step.type) {
-      case Step::Type::kRollBack:
-        return model_.roll_back_change(step.change_index, *events_[step.event_index].failure);
-      case Step::Type::kRepeat:
-        return model_.repeat_change(step.change_index);
-      case Step::Type::kDrop:
-        return model_.drop_change(step.change_index);
-      case Step::Type::kEvent:
-      case Step::Type::kSkipEvent:
-      case Step::Type::kShortWrite:
-        std::erase(frontier.pending, step.event_index);
-        advance_frontier(frontier);
-        if (step.type == Step::Type::kShortWrite) {
-          return model_.apply_operation(events_[step.event_index].short_writes[step.change_index]);
-        }
-        return step.type == Step::Type::kSkipEvent || apply_event(events_[step.event_index]);
+    std::erase(frontier.pending, step.event_index);
+    advance_frontier(frontier);
+    if (step.type == Step::Type::kShortWrite) {
+      return model_.apply_operation(events_[step.event_index].short_writes[step.change_index]);
     }
-    return false;
+    return step.type == Step::Type::kSkipEvent || apply_event(events_[step.event_index]);
   }
 
   void push_frame(Frontier frontier) {
@@ -357,7 +264,7 @@ class Search {
     }
     furthest_end_ = end;
     furthest_frontier_ = frontier;
-    furthest_state_ = model_.get_state();
+    furthest_state_ = model_.take_snapshot();
   }
 
   std::string describe_furthest_point() const {
@@ -370,64 +277,22 @@ class Search {
     return text + furthest_state_.describe(history_);
   }
 
-  void count_recovery_steps() const {
-    for (const SearchFrame& frame : stack_) {
-      if (frame.next_step > 0) {
-        const Step::Type type = frame.steps[frame.next_step - 1].type;
-        rolled_back_changes.add(type == Step::Type::kRollBack ? 1 : 0);
-        repeated_changes.add(type == Step::Type::kRepeat ? 1 : 0);
-        dropped_changes.add(type == Step::Type::kDrop ? 1 : 0);
-      }
-    }
-  }
-
   const History& history_;
   std::vector<HistoryEvent> events_;
-  CrashModel model_;
-  std::optional<std::set<FileTag>> lossy_files_;
-  bool prefers_rollback_ = false;
-  const NodeFailure* lossy_failure_ = nullptr;
-  bool ignores_order_ = false;
+  SearchModel model_;
   std::vector<SearchFrame> stack_;
   boost::unordered_flat_set<uint64_t> visited_;
   uint64_t furthest_end_ = 0;
   Frontier furthest_frontier_;
-  CrashModel::TransientState furthest_state_;
+  SearchModel::Snapshot furthest_state_;
 };
 
-Status search_for_order(const std::function<Search()>& make_search, const FaultLog& faults) {
+Status search_for_order(const std::function<Search()>& make_search) {
   Status status = make_search().run(kMaxAttemptStateCount);
   if (status || status.error().code != E2BIG) {
     return status;
   }
-  std::set<FileTag> lossy_files;
-  for (size_t file_count = SIZE_MAX; file_count != lossy_files.size();) {
-    file_count = lossy_files.size();
-    for (const auto& [prefers_rollback, ignores_order] :
-         {std::pair{false, true}, {true, true}, {false, false}, {true, false}}) {
-      Search search = make_search();
-      if (ignores_order) {
-        search.ignore_order();
-      }
-      if (prefers_rollback) {
-        search.prefer_rollback();
-      }
-      if (search.run(kMaxAttemptStateCount, lossy_files)) {
-        return {};
-      }
-      lossy_files.merge(search.get_blocking_files());
-    }
-  }
-  // A loss that shows only many failures later is too far back for the attempts above.
-  for (const NodeFailure& failure : faults.failures) {
-    Search search = make_search();
-    search.ignore_order();
-    search.prefer_rollback_at(failure);
-    if (search.run(kMaxAttemptStateCount, lossy_files)) {
-      return {};
-    }
-  }
-  // So is an interrupted operation whose absence shows that late.
+  // The absence of an interrupted operation may show too late for backtracking.
   Search search = make_search();
   search.prefer_skips();
   return search.run(kMaxAttemptStateCount) ? Status() : make_search().run(kMaxStateCount);
@@ -457,9 +322,9 @@ Status check_linearizability(const History& history, const FaultLog& faults) {
       return search;
     };
     // Short writes multiply the states, so they are tried last.
-    if (Status status = search_for_order(make_search, faults);
+    if (Status status = search_for_order(make_search);
         !status &&
-        !(faults.may_run_out_of_space && search_for_order(make_search_with_short_writes, faults))) {
+        !(faults.may_run_out_of_space && search_for_order(make_search_with_short_writes))) {
       return status;
     }
   }

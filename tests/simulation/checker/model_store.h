@@ -18,13 +18,10 @@ enum class Field : uint8_t {
   kReplacedFile,  // Of a file whose rename may have been absorbed: 1 + the FileTag that it
                   // replaced.
   kIsAbsorbed,    // 1 once a rename of the file has reported that it was absorbed.
-  kLostOnNode,    // Of a file and a node: the Timestamp::order of the failure that lost its data.
-  kIsIncomplete,  // As kLostOnNode, until that node truncates the file to size 0.
-  kHasLostWrite,  // Of a file and a descriptor: 1 once one of its writes has been dropped.
 };
 
 struct ModelKey {
-  // As a `subkey` in an access set: every entry of the directory.
+  // A `subkey` above that of every entry.
   static constexpr uint32_t kAllNames = UINT32_MAX;
 
   Field field = Field::kEntry;
@@ -32,10 +29,6 @@ struct ModelKey {
   uint32_t subkey = 0;
 
   auto operator<=>(const ModelKey&) const = default;
-  bool overlaps(const ModelKey& other) const {
-    return field == other.field && file == other.file &&
-           (subkey == other.subkey || subkey == kAllNames || other.subkey == kAllNames);
-  }
 };
 
 struct KeyValue {

@@ -4,12 +4,11 @@
 
 namespace tandemfs {
 
-// The evaluation of one operation. It reads only the state that the recorded result depends on,
-// because a read by another node makes the writer of that state durable.
+// The evaluation of one operation.
 class OperationCheck {
  public:
-  OperationCheck(ReferenceModel& model, const Operation& operation, ReadSet& reads)
-      : model_(model), operation_(operation), reads_(reads) {}
+  OperationCheck(ReferenceModel& model, const Operation& operation)
+      : model_(model), operation_(operation) {}
 
   bool run() {
     if (operation_.error == ENOSPC) {
@@ -18,23 +17,14 @@ class OperationCheck {
     if (operation_.error == ESTALE) {
       return is_reference_lost();
     }
-    if (fails_with(EIO, [&] { return has_lost_data(); })) {
-      return operation_.error != 0;
-    }
     const bool is_success_legal = apply();
     return !has_seen_absorbed_file_ &&
            (operation_.error == 0 ? is_success_legal && !has_failed_ : has_failed_);
   }
 
  private:
-  uint64_t get(Field field, FileTag file, uint32_t subkey = 0) {
-    const ModelKey key{field, file, subkey};
-    const uint64_t value = model_.store_.get(key);
-    const auto writes = std::span(model_.store_.get_undo_log()).subspan(undo_log_size_);
-    if (std::ranges::count(writes, key, &KeyValue::key) == 0) {
-      reads_.push_back({key, value});
-    }
-    return value;
+  uint64_t get(Field field, FileTag file, uint32_t subkey = 0) const {
+    return model_.store_.get({field, file, subkey});
   }
   void set(Field field, FileTag file, uint64_t value) { model_.store_.set({field, file}, value); }
   bool is_absorbed(FileTag file) const {
@@ -86,61 +76,8 @@ class OperationCheck {
            is_freed(operation_.target_directory);
   }
 
-  // Whether this process has lost a write to `file` and has not discarded the content since.
-  bool is_incomplete(FileTag file) const {
-    const uint64_t failure_order = model_.store_.get({Field::kIsIncomplete, file, operation_.node});
-    if (failure_order == 0) {
-      return false;
-    }
-    const NodeFailure* kill = model_.faults_.find_next_kill(operation_.node, {failure_order});
-    return kill == nullptr || operation_.invoke_time < kill->timestamp;
-  }
-
-  // Whether EIO is permitted, if that is the recorded result, and otherwise whether it is required.
-  // After the loss of a write, the descriptors that were open on that node fail, and the file
-  // cannot be published partial.
-  bool has_lost_data() const {
-    const ModelStore& store = model_.store_;
-    const FileTag file = operation_.file;
-    const bool is_reported = operation_.error == EIO;
-    // A descriptor whose open overlaps the failure may fail or not.
-    const Timestamp open_time = is_reported ? operation_.reference_time : operation_.open_time;
-    const bool was_open = open_time.order < store.get({Field::kLostOnNode, file, operation_.node});
-    switch (operation_.type) {
-      case OperationType::kWrite:
-      case OperationType::kPreallocate:
-      case OperationType::kPunchHole:
-      case OperationType::kSync:
-        return was_open;
-      case OperationType::kTruncate:
-        return is_reported && was_open;
-      case OperationType::kClose:
-        return is_reported
-                   ? was_open
-                   : store.get({Field::kHasLostWrite, file, operation_.get_descriptor()}) != 0;
-      case OperationType::kLink:
-        return (is_reported || was_open) && is_incomplete(file);
-      case OperationType::kRename: {
-        const FileTag source = store.get({Field::kEntry, operation_.directory, operation_.name});
-        if (!is_reported) {
-          return source == file && was_open && is_incomplete(file);
-        }
-        return is_incomplete(source) ||
-               (operation_.rename_mode == RenameMode::kExchange &&
-                is_incomplete(store.get(
-                    {Field::kEntry, operation_.target_directory, operation_.target_name})));
-      }
-      default:
-        return false;
-    }
-  }
-
-  bool is_nonempty(FileTag directory) {
-    if (!model_.store_.get_entries(directory, 1).empty()) {
-      return true;
-    }
-    get(Field::kEntry, directory, ModelKey::kAllNames);
-    return false;
+  bool is_nonempty(FileTag directory) const {
+    return !model_.store_.get_entries(directory, 1).empty();
   }
 
   bool is_ancestor_or_self(FileTag ancestor, FileTag directory) {
@@ -155,8 +92,7 @@ class OperationCheck {
 
   uint64_t count_subdirectories(FileTag directory) {
     return std::ranges::count_if(model_.store_.get_entries(directory), [&](const KeyValue& entry) {
-      return is_directory_tag(entry.value) &&
-             get(Field::kEntry, directory, entry.key.subkey) != kNoFile;
+      return is_directory_tag(entry.value);
     });
   }
 
@@ -210,17 +146,10 @@ class OperationCheck {
     return matches_attributes(operation_.file);
   }
 
-  void discard_content(FileTag file) {
-    set(Field::kContent, file, 0);
-    if (is_incomplete(file)) {
-      model_.store_.set({Field::kIsIncomplete, file, operation_.node}, 0);
-    }
-  }
-
   bool apply_truncate() {
     const FileTag file = operation_.file;
     if (operation_.length == 0) {
-      discard_content(file);
+      set(Field::kContent, file, 0);
     } else {
       set(Field::kContent, file,
           model_.contents_.truncate(get(Field::kContent, file), operation_.length));
@@ -238,7 +167,7 @@ class OperationCheck {
       return false;
     }
     if (operation_.is_truncating) {
-      discard_content(file);
+      set(Field::kContent, file, 0);
     }
     return matches_attributes(file);
   }
@@ -249,7 +178,6 @@ class OperationCheck {
     if (is_decided()) {
       return false;
     }
-    get(Field::kContent, operation_.file);
     set_entry(operation_.directory, operation_.name, operation_.file);
     change_link_count(operation_.file, 1);
     return matches_attributes(operation_.file);
@@ -340,7 +268,6 @@ class OperationCheck {
     if (is_decided() || source == target) {
       return !is_decided();
     }
-    get(Field::kContent, source);
     set_entry(target_directory, operation_.target_name, source);
     set_entry(operation_.directory, operation_.name, is_exchange ? target : kNoFile);
     if (!is_exchange && target != kNoFile) {
@@ -375,20 +302,13 @@ class OperationCheck {
     return get(Field::kIsCreated, operation_.file) != 0;
   }
 
-  // A preallocation changes no byte, but conflicts with other changes as a write does.
+  // A preallocation changes no byte.
   bool apply_fallocate() {
     const uint64_t length = operation_.type == OperationType::kPunchHole ? operation_.length : 0;
     const ContentId content = get(Field::kContent, operation_.file);
     set(Field::kContent, operation_.file,
         length == 0 ? content : model_.contents_.punch_hole(content, operation_.offset, length));
     return get(Field::kIsCreated, operation_.file) != 0;
-  }
-
-  bool apply_sync() {
-    get(Field::kXattr, operation_.file);
-    get(Field::kContent, operation_.file);
-    get(Field::kPermissions, operation_.file);
-    return true;
   }
 
   // Returns whether success with the recorded values is legal.
@@ -430,7 +350,6 @@ class OperationCheck {
       case OperationType::kPunchHole:
         return apply_fallocate();
       case OperationType::kSync:
-        return apply_sync();
       case OperationType::kClose:
         return true;
     }
@@ -439,8 +358,6 @@ class OperationCheck {
 
   ReferenceModel& model_;
   const Operation& operation_;
-  ReadSet& reads_;
-  size_t undo_log_size_ = model_.store_.get_undo_log().size();
   bool has_failed_ = false;
   bool has_seen_absorbed_file_ = false;
 };
@@ -459,8 +376,8 @@ void ReferenceModel::add_initial_directory(NameIndex name, FileTag directory) {
   store_.set({Field::kPermissions, directory}, kInitialPermissions);
 }
 
-bool ReferenceModel::apply(const Operation& operation, ReadSet& reads) {
-  return OperationCheck(*this, operation, reads).run();
+bool ReferenceModel::apply(const Operation& operation) {
+  return OperationCheck(*this, operation).run();
 }
 
 }  // namespace tandemfs

@@ -9,9 +9,6 @@
 
 namespace tandemfs {
 
-// The part of the state on which an operation's result depends.
-using ReadSet = std::vector<KeyValue>;
-
 class ReferenceModel {
  public:
   ReferenceModel(const FaultLog& faults, const InodeTable& inodes);
@@ -22,7 +19,7 @@ class ReferenceModel {
   // Applies `operation` and returns whether its recorded result is legal in the current state.
   // If several errors apply, each is legal. An operation without a result must succeed. After a
   // return of false the caller must undo the store.
-  bool apply(const Operation& operation, ReadSet& reads);
+  bool apply(const Operation& operation);
 
   ModelStore& get_store() { return store_; }
   const InodeTable& get_inodes() const { return inodes_; }

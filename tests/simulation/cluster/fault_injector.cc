@@ -118,7 +118,6 @@ void FaultInjector::kill_host(HostId host, KillMode mode) {
   spdlog::info("fault: killing {}{} for {:.3f} s", host.get_name(),
                mode == KillMode::kHost ? " with its host" : "", to_seconds(duration));
   record_impairment(host, duration);
-  cluster_.get_fault_log().impairments.back().is_block_server_restart = host == kBlockServerHost;
   cluster_.kill_process(host, mode);
   schedule(duration, [this, host] { cluster_.start_process(host); });
 }

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/counter.h"
 #include "block/block_server.h"
 #include "membership/view_record.h"
 
@@ -12,8 +11,6 @@ namespace tandemfs {
 namespace {
 
 constexpr uint16_t kPort = 7000;
-
-Counter fatal_node_errors("simulation.fatal_node_errors");
 
 Task<> wait_for_event(Event& event) { co_await event.wait(); }
 
@@ -185,8 +182,8 @@ Task<> SimulatedCluster::run_lock_server_process(SimulatedProcess& process, uint
 }
 
 Task<> SimulatedCluster::run_node(SimulatedProcess& process, uint32_t node_id) {
-  const auto on_fatal_error = [this, &process, node_id](const Error& error) {
-    handle_fatal_error(process, node_id, error);
+  const auto on_fatal_error = [this, node_id](const Error& error) {
+    errors_.push_back(fmt::format("node {} had a fatal error: {}", node_id, error.to_string()));
   };
   const auto file_system =
       co_await FileSystem::mount(process, {.cluster = config_,
@@ -228,50 +225,6 @@ void SimulatedCluster::schedule_exit(SimulatedProcess& process, HostId host) {
   });
 }
 
-// The process exits, and its service manager restarts it.
-void SimulatedCluster::handle_fatal_error(SimulatedProcess& process, uint32_t node_id,
-                                          const Error& error) {
-  fatal_node_errors.add();
-  bool is_justified = false;
-  for (const NodeFailure& failure : fault_log_.failures) {
-    if (failure.node == node_id) {
-      is_justified =
-          failure.type != NodeFailure::Type::kKilled && (is_justified || failure.may_lose_records);
-    }
-  }
-  if (!is_justified && !may_lose_records(node_id)) {
-    errors_.push_back(fmt::format(
-        "node {} had a fatal error at {} ms, although it could have restored its records: {}",
-        node_id, simulator_.get_elapsed_time() / std::chrono::milliseconds(1), error.to_string()));
-  }
-  simulator_.schedule({}, [this, &process, host = HostId{Role::kNode, node_id}] {
-    if (find_process(host) == &process) {
-      const Duration now = simulator_.get_elapsed_time();
-      fault_log_.impairments.push_back({host.index, now, now + settings_.lease});
-      kill_process(host);
-      start_process(host);
-    }
-  });
-}
-
-// See NodeFailure::may_lose_records. It concerns the admission whose end is not yet published.
-bool SimulatedCluster::may_lose_records(uint32_t node_id) const {
-  const std::vector<Duration>& times = disk_.get_power_loss_times();
-  const auto power_loss_time = std::ranges::lower_bound(times, nodes_[node_id].admission_time);
-  Duration loss_time = power_loss_time == times.end() ? Duration::max() : *power_loss_time;
-  // A kill cancels writes in progress, which a later write's reply may already have confirmed.
-  for (const Impairment& impairment : fault_log_.impairments) {
-    if (impairment.is_block_server_restart && impairment.start >= nodes_[node_id].admission_time) {
-      loss_time = std::min(loss_time, impairment.start);
-    }
-  }
-  return nodes_[node_id].admission && loss_time != Duration::max() &&
-         std::ranges::any_of(fault_log_.impairments, [&](const Impairment& impairment) {
-           return !impairment.is_block_server_restart &&
-                  impairment.affects(node_id, loss_time, simulator_.get_elapsed_time());
-         });
-}
-
 void SimulatedCluster::observe_view_record() {
   const std::optional<ViewRecord> record = decode_view_record(
       disk_.read_immediately(kViewRecordOffset, kBlockBytes), superblock_.volume_id);
@@ -301,15 +254,12 @@ void SimulatedCluster::observe_node_state(uint32_t node_id, const View& view) {
   }
   if (node.admission && !view.is_member(*node.admission) && view.needs_full_replay == 0 &&
       entry.state != NodeState::kRecovering) {
-    fault_log_.failures.push_back({.type = NodeFailure::Type::kRecovered,
-                                   .node = node_id,
-                                   .timestamp = take_timestamp(),
-                                   .may_lose_records = may_lose_records(node_id)});
+    fault_log_.failures.push_back(
+        {.type = NodeFailure::Type::kRecovered, .node = node_id, .timestamp = take_timestamp()});
     node.admission.reset();
   }
   if (!node.admission && entry.state == NodeState::kActive) {
     node.admission = Registration{view.boot_id, node_id, entry.generation};
-    node.admission_time = now;
     for (NodeFailure& failure : fault_log_.failures) {
       if (failure.node == node_id && !failure.readmission_time) {
         failure.readmission_time = now;

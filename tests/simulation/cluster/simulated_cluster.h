@@ -103,12 +103,9 @@ class SimulatedCluster {
     WaitQueue unmount_waiters;
     // The admission whose end has not been published yet.
     std::optional<Registration> admission;
-    Duration admission_time{};
   };
 
   bool end_process(HostId host, KillMode mode);
-  void handle_fatal_error(SimulatedProcess& process, uint32_t node_id, const Error& error);
-  bool may_lose_records(uint32_t node_id) const;
   void schedule_exit(SimulatedProcess& process, HostId host);
   Task<> run_block_server(SimulatedProcess& process);
   Task<> run_lock_server_process(SimulatedProcess& process, uint32_t index);

@@ -1,4 +1,4 @@
-// Short sequences of calls that are not durable on return, on few names. If a fence undoes or
+// Short sequences of calls without an fsync, on few names. If a fence undoes or
 // repeats one of them, the same sequence on another node shows it (promise P6).
 
 #include "simulation/workloads/workload.h"

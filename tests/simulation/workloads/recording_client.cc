@@ -15,7 +15,6 @@ constexpr std::string_view kXattrName = "user.value";
 
 Counter recorded_operations("simulation.operations");
 Counter no_space_errors("simulation.enospc_errors");
-Counter lost_file_errors("simulation.eio_errors");
 
 void store_result(Operation& operation, const Attributes& result) { operation.attributes = result; }
 void store_result(Operation& operation, const RenameResult& result) { operation.renamed = result; }
@@ -73,7 +72,6 @@ bool RecordingClient::record_return(size_t index, const Result<T>& result) {
   if (!result) {
     operation.error = result.error().code;
     no_space_errors.add(operation.error == ENOSPC ? 1 : 0);
-    lost_file_errors.add(operation.error == EIO ? 1 : 0);
   } else if constexpr (!std::is_void_v<T>) {
     store_result(operation, *result);
   }
