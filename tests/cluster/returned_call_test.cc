@@ -24,17 +24,28 @@ class ReturnedCallTest : public ClusterTest, public testing::WithParamInterface<
   }
 
   void run_during_fault(const std::function<void()>& action) {
+    // The child closes its inherited descriptors at its exec, which would wait for a paused node.
     std::optional<Subprocess> restart;
+    const Path barrier_path = get_directory() / "restart-barrier";
+    if (GetParam() == Fault::kPauseAndPlannedRestart ||
+        GetParam() == Fault::kPauseAndBlockServerKill) {
+      CommandLine command = make_tandemfs_command({"cluster", "up", get_directory()});
+      command.insert(
+          command.begin(),
+          {"sh", "-c", R"(touch "$0"; while [ -e "$0" ]; do sleep 0.02; done; exec "$@")",
+           barrier_path});
+      restart.emplace(command);
+      ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(barrier_path); }));
+    }
     if (GetParam() == Fault::kKill) {
       kill_processes({"node-0"});
     } else {
       pause_process("node-0");
     }
-    if (GetParam() == Fault::kPauseAndPlannedRestart ||
-        GetParam() == Fault::kPauseAndBlockServerKill) {
+    if (restart) {
       signal_process("block", GetParam() == Fault::kPauseAndPlannedRestart ? SIGTERM : SIGKILL);
       wait_for_process_exit("block");
-      restart.emplace(make_tandemfs_command({"cluster", "up", get_directory()}));
+      std::filesystem::remove(barrier_path);
     }
     action();
     if (GetParam() == Fault::kKill) {
