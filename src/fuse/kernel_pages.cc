@@ -107,6 +107,10 @@ Task<Result<WriteResult>> KernelPages::write_within_file(Credentials caller, Ino
 // reply to an empty retrieval is queued behind its request.
 Task<> KernelPages::drop_pages(NodeId node, ByteRange range) {
   co_await notifier_.drop_pages(node, range.start, range.end - range.start);
+  co_await wait_for_queued_requests(node);
+}
+
+Task<> KernelPages::wait_for_queued_requests(NodeId node) {
   if (fuse_lowlevel_notify_retrieve(session_, node, 0, 0, nullptr) == 0) {
     const uint64_t marker_count = ++sent_marker_count_;
     while (received_marker_count_ < marker_count &&

@@ -36,6 +36,8 @@ class KernelPages {
   // error to any next caller, even a reader. The writers get it from fsync and close.
   Task<Status> write_pages(Credentials caller, NodeId node, uint64_t offset, ByteSpan data,
                            OpenFile file);
+  // Returns when the requests that the kernel has queued for `node` have been read.
+  Task<> wait_for_queued_requests(NodeId node);
   // Handles NOTIFY_REPLY.
   void record_marker();
 
