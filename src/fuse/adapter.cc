@@ -49,7 +49,7 @@ FuseAdapter::FuseAdapter(FileSystem& file_system, Notifier& notifier, size_t max
       anonymous_rename_guard_(file_system, nodes_, notifier, requests_),
       rename_channel_(file_system, nodes_),
       dentry_mover_(nodes_, mount_root_),
-      move_follower_(file_system, nodes_, dentry_mover_) {}
+      move_follower_(file_system, nodes_, dentry_mover_, invalidator_) {}
 
 void FuseAdapter::attach_to_mount(fuse_session* session, const MountRoot& root) {
   mount_root_ = root;
@@ -68,34 +68,49 @@ void FuseAdapter::use_kernel_features(const fuse_init_in& init) {
 }
 
 void FuseAdapter::start_request(fuse_req_t request, Task<Status> handler) {
+  ++request_count_;
   rename_guard_.record_other_request(get_thread_id(request));
   requests_.spawn(reply_on_failure(PendingRequest(request), std::move(handler)));
 }
 
 void FuseAdapter::start_attribute_request(fuse_req_t request, NodeId node, Task<Status> handler) {
   if (get_inode(node).is_directory) {
+    rename_guard_.record_permission_check(get_thread_id(request));
     requests_.spawn(reply_on_failure(PendingRequest(request), std::move(handler)));
   } else {
     start_request(request, std::move(handler));
   }
 }
 
+void FuseAdapter::start_link_read(fuse_req_t request, NodeId node) {
+  rename_guard_.record_symbolic_link(get_thread_id(request));
+  requests_.spawn(reply_on_failure(PendingRequest(request), read_link(request, node)));
+}
+
 void FuseAdapter::start_lookup(fuse_req_t request, NodeId parent, std::string name) {
+  ++request_count_;
+  deferred_errors_.erase(get_thread_id(request));
   requests_.spawn(serve_lookup(PendingRequest(request), parent, std::move(name)));
 }
 
 Task<> FuseAdapter::serve_lookup(PendingRequest pending, NodeId parent, std::string name) {
   const Credentials caller = get_credentials(pending.get());
-  const Status status = co_await look_up_entry(pending.get(), caller, {parent, name});
+  const auto start_time = NodeTable::Clock::now();
+  const Status status = co_await look_up_entry(pending.get(), caller, {parent, name}, start_time);
   fuse_req_t request = pending.release();
   if (!status) {
-    nodes_.mark_unhashed({parent, name});
+    if (status.error().code != EINTR) {
+      if (!dentry_mover_.is_helper(get_thread_id(request))) {
+        record_lookup_result({parent, name}, {}, start_time);
+      }
+      nodes_.mark_unhashed({parent, name});
+    }
     fuse_reply_err(request, status.error().code);
   }
 }
 
 Task<Status> FuseAdapter::look_up_entry(fuse_req_t request, const Credentials& caller,
-                                        EntryName entry) {
+                                        EntryName entry, NodeTable::Clock::time_point start_time) {
   const pid_t thread_id = get_thread_id(request);
   if (dentry_mover_.is_helper(thread_id)) {
     co_return co_await look_up_for_mover(request, entry);
@@ -105,9 +120,13 @@ Task<Status> FuseAdapter::look_up_entry(fuse_req_t request, const Credentials& c
       co_await file_system_.lookup(caller, get_inode(entry.parent), entry.name);
   if (!attributes) {
     CO_TRY(co_await rename_guard_.check_lookup(thread_id, std::nullopt));
+    if (attributes.error().code == ENOENT &&
+        co_await defer_lookup_error(request, entry, start_time)) {
+      co_return {};
+    }
     co_return tl::unexpected(attributes.error());
   }
-  const Status status = co_await reply_to_lookup(request, entry, *attributes);
+  const Status status = co_await reply_to_lookup(request, entry, *attributes, start_time);
   if (!status) {
     file_system_.drop_references(attributes->id, 1);
   }
@@ -115,9 +134,20 @@ Task<Status> FuseAdapter::look_up_entry(fuse_req_t request, const Credentials& c
 }
 
 Task<Status> FuseAdapter::reply_to_lookup(fuse_req_t request, EntryName entry,
-                                          const Attributes& attributes) {
+                                          const Attributes& attributes,
+                                          NodeTable::Clock::time_point start_time) {
   const pid_t thread_id = get_thread_id(request);
   CO_TRY(co_await rename_guard_.check_lookup(thread_id, attributes.id));
+  if (const NodeId id = co_await rename_guard_.find_repeated_node(thread_id, attributes.id);
+      nodes_.find_node(id) != nullptr) {
+    const Attributes repeated = CO_TRY(co_await file_system_.get_inode_fields(get_inode(id)));
+    if (const KernelNode* node = nodes_.find_node(id); node != nullptr && node->is_hashed()) {
+      file_system_.drop_references(attributes.id, 1);
+      reply_with_known_node(request, id, repeated);
+      rename_guard_.record_reply(thread_id, id, repeated);
+      co_return {};
+    }
+  }
   const bool is_anonymous = rename_guard_.is_anonymous(thread_id);
   if (is_anonymous && co_await anonymous_rename_guard_.must_restart(entry, attributes)) {
     co_return make_error(ESTALE);
@@ -125,6 +155,7 @@ Task<Status> FuseAdapter::reply_to_lookup(fuse_req_t request, EntryName entry,
   if (attributes.id.is_directory) {
     co_await dentry_mover_.wait_for_result(attributes.id);
   }
+  record_lookup_result(entry, attributes.id, start_time);
   const fuse_entry_param parameters = add_entry(entry, attributes);
   nodes_.get_node(parameters.ino).uncovered_thread_id = 0;
   reply_with_entry(request, parameters);
@@ -175,6 +206,7 @@ Task<Status> FuseAdapter::get_attributes(fuse_req_t request, NodeId node) {
     thread_id = get_thread_id(request);
   }
   if (get_inode(node).is_directory) {
+    CO_TRY(check_directory_node(get_thread_id(request), node));
     const Attributes attributes = CO_TRY(
         co_await directory_attributes_.get_attributes(get_thread_id(request), get_inode(node)));
     if (!move_follower_.has_current_parent(nodes_.get_node(node), attributes)) {
@@ -240,7 +272,6 @@ Task<Status> FuseAdapter::link_inode(fuse_req_t request, NodeId node, NodeId par
 
 Task<Status> FuseAdapter::read_link(fuse_req_t request, NodeId node) {
   const Bytes target = CO_TRY(co_await file_system_.read(get_inode(node), 0, PATH_MAX - 1));
-  rename_guard_.record_symbolic_link(get_thread_id(request));
   fuse_reply_buf(request, reinterpret_cast<const char*>(target.data()), target.size());
   co_return {};
 }

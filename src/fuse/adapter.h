@@ -51,6 +51,7 @@ class FuseAdapter {
   void start_request(fuse_req_t request, Task<Status> handler);
   // For a request that can be part of a permission check, in the middle of a path walk.
   void start_attribute_request(fuse_req_t request, NodeId node, Task<Status> handler);
+  void start_link_read(fuse_req_t request, NodeId node);
   void start_lookup(fuse_req_t request, NodeId parent, std::string name);
   void start_directory_removal(fuse_req_t request, EntryName entry);
   void start_rename(fuse_req_t request, EntryName source, EntryName target, unsigned flags);
@@ -76,8 +77,11 @@ class FuseAdapter {
   void release_directory(NodeId node, uint64_t handle);
 
  private:
-  Task<Status> remove_directory(fuse_req_t request, NodeId parent, std::string name);
-  Status finish_removal(fuse_req_t request, EntryName entry, Status status);
+  Task<Status> remove_directory(fuse_req_t request, NodeId parent, std::string name,
+                                NodeId looked_up_node);
+  // `directory` is the node that RMDIR has looked up, or 0.
+  Status finish_removal(fuse_req_t request, EntryName entry, NodeId directory, Status status);
+  void record_missing_entry(EntryName entry);
   Task<Status> rename_entry(fuse_req_t request, NodeId source_parent, std::string source_name,
                             NodeId target_parent, std::string target_name, unsigned flags,
                             RenameGuard::RenameLookups lookups);
@@ -86,9 +90,21 @@ class FuseAdapter {
   Task<> serve_lookup(PendingRequest pending, NodeId parent, std::string name);
   // These two reply if and only if they succeed, and the second then takes over the reference that
   // came with `attributes`.
-  Task<Status> look_up_entry(fuse_req_t request, const Credentials& caller, EntryName entry);
-  Task<Status> reply_to_lookup(fuse_req_t request, EntryName entry, const Attributes& attributes);
+  Task<Status> look_up_entry(fuse_req_t request, const Credentials& caller, EntryName entry,
+                             NodeTable::Clock::time_point start_time);
+  Task<Status> reply_to_lookup(fuse_req_t request, EntryName entry, const Attributes& attributes,
+                               NodeTable::Clock::time_point start_time);
   Task<Status> look_up_for_mover(fuse_req_t request, EntryName entry);
+  // For a lookup that has found no entry. Replies and returns true if ENOENT can be left to the
+  // thread's next request (deferred_lookup_error.h).
+  Task<bool> defer_lookup_error(fuse_req_t request, EntryName entry,
+                                NodeTable::Clock::time_point start_time);
+  // Precedes the reply to a lookup that arrived at `start_time`. `inode` is empty for an error.
+  void record_lookup_result(EntryName entry, InodeId inode,
+                            NodeTable::Clock::time_point start_time);
+  void reply_with_known_node(fuse_req_t request, NodeId node, const Attributes& attributes);
+  // Returns the error with which a GETATTR of the directory must fail.
+  Status check_directory_node(pid_t thread_id, NodeId node);
   Task<> close_on_deadlock(TaskScope& scope, Duration delay);
   // Fails with ESTALE if the thread might otherwise follow an outdated "..".
   Task<Status> wait_for_current_parent(pid_t thread_id, NodeId id);
@@ -111,6 +127,9 @@ class FuseAdapter {
   MoveFollower move_follower_;
   size_t dependent_request_count_ = 0;  // In wait_for_other_caller.
   uint64_t rename_count_ = 0;
+  uint64_t request_count_ = 0;  // By start_request and start_lookup.
+  // For each thread, the directory whose next GETATTR fails with ENOENT.
+  boost::unordered_flat_map<pid_t, NodeId> deferred_errors_;
   Instant last_parent_restart_time_ = Instant::min();  // By wait_for_current_parent.
   boost::unordered_flat_map<uint64_t, std::unique_ptr<DirectoryHandle>> directory_handles_;
   uint64_t next_directory_handle_ = 1;

@@ -3,8 +3,11 @@
 #include <boost/scope_exit.hpp>
 #include <csignal>
 
+#include "base/counter.h"
 #include "fuse/adapter.h"
 #include "fuse/conversions.h"
+#include "fuse/deferred_lookup_error.h"
+#include "fuse/kernel_stack.h"
 #include "fuse/request.h"
 
 namespace tandemfs {
@@ -12,11 +15,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// ESTALE ends a deadlock: the caller releases its kernel locks and starts again. A second ESTALE
-// would fail its call, and so needs more evidence.
+// A caller without a readable stack may hold a kernel lock that the helper needs. ESTALE ends that
+// deadlock: the caller releases its locks and starts again. A second ESTALE would fail its call,
+// and so needs more evidence.
 constexpr Duration kRestartDelay = 200ms;
 constexpr Duration kFailureDelay = 10s;
 constexpr Duration kDeadlockPollInterval = 10ms;
+
+Counter deferred_error_count("fuse.deferred_lookup_errors");
 
 }  // namespace
 
@@ -27,14 +33,16 @@ Task<Status> FuseAdapter::wait_for_other_caller(Task<Status> wait) {
 }
 
 // Counts only the time for which the helper waits for a kernel lock, no rename gets the mutex, and
-// the node is working on no request whose reply could release the lock.
+// the mount is not stalled: it has no other request, or it receives new ones.
 Task<> FuseAdapter::close_on_deadlock(TaskScope& scope, Duration delay) {
   for (Duration blocked_time{}; blocked_time < delay;) {
     const uint64_t previous_rename_count = rename_count_;
+    const uint64_t previous_request_count = request_count_;
     co_await sleep_for(kDeadlockPollInterval);
     if (rename_count_ != previous_rename_count || !dentry_mover_.is_helper_blocked()) {
       blocked_time = {};
-    } else if (requests_.get_task_count() == dependent_request_count_) {
+    } else if (requests_.get_task_count() == dependent_request_count_ ||
+               request_count_ != previous_request_count) {
       blocked_time += kDeadlockPollInterval;
     }
   }
@@ -45,19 +53,30 @@ Task<Status> FuseAdapter::wait_for_current_parent(pid_t thread_id, NodeId id) {
   if (thread_id != 0 && tgkill(getpid(), thread_id, 0) == 0) {
     co_return {};  // It is a helper thread.
   }
-  const SystemCall call = co_await inspect_system_call(thread_id);
-  if (call.kind == SystemCall::Kind::kWithoutPath ||
-      rename_guard_.is_rename_without_parent_step(thread_id, call)) {
+  const std::optional<KernelStack> stack = co_await KernelStack::read_stack(thread_id);
+  if (stack && !stack->is_walking_path()) {
     co_return {};
+  }
+  if (!stack) {
+    const SystemCall call = co_await inspect_system_call(thread_id);
+    if (call.kind == SystemCall::Kind::kWithoutPath ||
+        (call.kind == SystemCall::Kind::kRename &&
+         !rename_guard_.may_walk_to_parent(thread_id, call))) {
+      co_return {};
+    }
   }
   const bool is_restarted = thread_id != 0 ? rename_guard_.is_restarted(thread_id)
                                            : get_time() - kFailureDelay < last_parent_restart_time_;
   TaskScope wait_scope;
   TaskScope detector_scope;
-  detector_scope.spawn(close_on_deadlock(wait_scope, is_restarted ? kFailureDelay : kRestartDelay));
+  if (!stack) {
+    detector_scope.spawn(
+        close_on_deadlock(wait_scope, is_restarted ? kFailureDelay : kRestartDelay));
+  }
   const std::optional<Status> status =
       co_await wait_scope.run(wait_for_other_caller(move_follower_.wait_for_current_parent(id)));
-  if (status && *status) {
+  if ((status && *status) ||
+      !rename_guard_.may_walk_to_parent(thread_id, co_await inspect_system_call(thread_id))) {
     co_return {};
   }
   last_parent_restart_time_ = get_time();
@@ -65,31 +84,85 @@ Task<Status> FuseAdapter::wait_for_current_parent(pid_t thread_id, NodeId id) {
   co_return make_error(ESTALE);
 }
 
-Task<Status> FuseAdapter::look_up_for_mover(fuse_req_t request, EntryName entry) {
-  std::optional<NodeId> node = dentry_mover_.find_replayed_node(entry);
-  if (node == 0) {
-    co_return make_error(ENOENT);
-  }
-  Attributes attributes;
-  if (node) {
-    attributes = CO_TRY(co_await file_system_.get_inode_fields(get_inode(*node)));
-    if (dentry_mover_.find_replayed_node(entry) != node) {
-      co_return make_error(EINTR);  // Unlike other errors, it invalidates no dentry.
+Status FuseAdapter::check_directory_node(pid_t thread_id, NodeId node) {
+  if (const auto found = deferred_errors_.find(thread_id); found != deferred_errors_.end()) {
+    const bool is_match = found->second == node;
+    deferred_errors_.erase(found);
+    if (is_match) {
+      return make_error(ENOENT);
     }
-    file_system_.add_reference(attributes.id);
-  } else {
-    const Credentials root_credentials;
-    attributes =
-        CO_TRY(co_await file_system_.lookup(root_credentials, get_inode(entry.parent), entry.name));
-    node = dentry_mover_.select_moved_node(entry, attributes.id);
   }
-  if (node == 0) {
-    reply_with_entry(request, add_entry(entry, attributes));
-  } else {
-    ++nodes_.get_node(*node).lookup_count;
-    reply_with_entry(request, {.ino = *node, .attr = convert_to_stat(attributes)});
+  // The kernel would report the directory as empty.
+  return nodes_.get_node(node).is_wrongly_removed ? make_error(ESTALE) : Status();
+}
+
+Task<Status> FuseAdapter::look_up_for_mover(fuse_req_t request, EntryName entry) {
+  const NodeId node = CO_TRY(dentry_mover_.select_node(entry));
+  if (node != 0) {
+    const Result<Attributes> attributes = co_await file_system_.get_inode_fields(get_inode(node));
+    if (!attributes || dentry_mover_.select_node(entry).value_or(0) != node ||
+        dentry_mover_.is_leaving_parent(node, attributes->parent_number)) {
+      co_return make_error(EINTR);
+    }
+    if (const NodeId hashed = nodes_.find_hashed_directory(entry); hashed != 0 && hashed != node) {
+      move_follower_.record_invalidation(hashed);
+    }
+    dentry_mover_.record_reply(entry, node);
+    reply_with_known_node(request, node, *attributes);
+    co_return {};
   }
-  co_return {};
+  const Credentials root_credentials;
+  const Result<Attributes> attributes =
+      co_await file_system_.lookup(root_credentials, get_inode(entry.parent), entry.name);
+  if (attributes && dentry_mover_.is_in_new_path(entry, attributes->id)) {
+    reply_with_entry(request, add_entry(entry, *attributes));
+    co_return {};
+  }
+  if (attributes) {
+    file_system_.drop_references(attributes->id, 1);
+  }
+  co_return make_error(EINTR);
+}
+
+Task<bool> FuseAdapter::defer_lookup_error(fuse_req_t request, EntryName entry,
+                                           NodeTable::Clock::time_point start_time) {
+  const pid_t thread_id = get_thread_id(request);
+  const std::vector<NodeId> ids = nodes_.find_revalidated_directories(entry, start_time);
+  if (ids.empty()) {
+    co_return false;
+  }
+  const NodeId id = ids.front();
+  const Result<Attributes> attributes = co_await file_system_.get_inode_fields(get_inode(id));
+  if (!attributes || attributes->link_count == 0 ||
+      !co_await is_revalidation_before_getattr(thread_id) || nodes_.find_node(id) == nullptr) {
+    co_return false;
+  }
+  std::vector<std::string> names = dentry_mover_.list_changing_names();
+  names.insert(names.end(), {std::string(entry.name), nodes_.get_node(id).name});
+  if (may_have_mount_point(thread_id, names)) {
+    co_return false;
+  }
+  deferred_error_count.add();
+  deferred_errors_[thread_id] = id;
+  reply_with_known_node(request, id, *attributes);
+  co_return true;
+}
+
+void FuseAdapter::record_lookup_result(EntryName entry, InodeId inode,
+                                       NodeTable::Clock::time_point start_time) {
+  for (const NodeId id : nodes_.find_revalidated_directories(entry, start_time)) {
+    if (get_inode(id) != inode) {
+      move_follower_.record_invalidation(id);
+    }
+  }
+}
+
+void FuseAdapter::reply_with_known_node(fuse_req_t request, NodeId node,
+                                        const Attributes& attributes) {
+  file_system_.add_reference(attributes.id);
+  ++nodes_.get_node(node).lookup_count;
+  kernel_sizes_.record_reply(node, attributes.size);
+  reply_with_entry(request, {.ino = node, .attr = convert_to_stat(attributes)});
 }
 
 }  // namespace tandemfs

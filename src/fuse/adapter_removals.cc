@@ -22,11 +22,27 @@ Result<RenameMode> convert_to_rename_mode(unsigned flags) {
   }
 }
 
-// Follows ENOENT for a removal or rename, after which Linux 6.12 unhashes the dentry and 6.1 does
-// not. For a file, the FORGET that follows an unhashing shows the difference.
-void record_missing_entry(NodeTable& nodes, EntryName entry) {
-  if (nodes.find_inode(entry).is_directory) {
-    nodes.mark_unhashed(entry);
+// Appends to `output` the directories at `entry` other than `looked_up_node`. Their dentries were
+// unhashed, and stay where they are. Unless `is_certain`, `looked_up_node` is a guess.
+void exclude_other_directories(const NodeTable& nodes, EntryName entry, NodeId looked_up_node,
+                               bool is_certain, std::vector<NodeId>& output) {
+  for (const NodeId id : nodes.find_nodes_of_entry(entry)) {
+    if (const KernelNode& node = nodes.get_node(id);
+        node.inode.is_directory && id != looked_up_node) {
+      node.is_superseded = node.is_retired = true;
+      node.dentry_parent = is_certain ? node.dentry_parent : 0;
+      output.push_back(id);
+    }
+  }
+}
+
+// The kernel treats the directory that it looked up as removed, whichever inode had the name.
+Task<> check_removed_directory(FileSystem& file_system, const NodeTable& nodes, NodeId id) {
+  if (const KernelNode* node = nodes.find_node(id); node != nullptr && node->inode.is_directory) {
+    const Result<Attributes> attributes = co_await file_system.get_inode_fields(node->inode);
+    if (attributes && attributes->link_count != 0 && nodes.find_node(id) != nullptr) {
+      node->is_wrongly_removed = true;
+    }
   }
 }
 
@@ -55,8 +71,9 @@ class NameChange : boost::noncopyable {
 }  // namespace
 
 void FuseAdapter::start_directory_removal(fuse_req_t request, EntryName entry) {
-  start_request(request, move_follower_.run_local_change(
-                             remove_directory(request, entry.parent, std::string(entry.name))));
+  const NodeId node = rename_guard_.find_looked_up_node(get_thread_id(request), entry);
+  start_request(request, move_follower_.run_local_change(remove_directory(
+                             request, entry.parent, std::string(entry.name), node)));
 }
 
 void FuseAdapter::start_rename(fuse_req_t request, EntryName source, EntryName target,
@@ -64,8 +81,8 @@ void FuseAdapter::start_rename(fuse_req_t request, EntryName source, EntryName t
   const pid_t thread_id = get_thread_id(request);
   ++rename_count_;
   if (dentry_mover_.is_helper(thread_id)) {
-    const Status status = dentry_mover_.accept_rename(source, target);
-    fuse_reply_err(request, status ? 0 : status.error().code);
+    dentry_mover_.record_rename(source, target);
+    fuse_reply_err(request, 0);
     return;
   }
   anonymous_rename_guard_.record_locked_parent(source.parent);
@@ -82,32 +99,47 @@ void FuseAdapter::start_rename(fuse_req_t request, EntryName source, EntryName t
 Task<Status> FuseAdapter::unlink_file(fuse_req_t request, NodeId parent, std::string name) {
   anonymous_rename_guard_.record_locked_parent(parent);
   const Credentials caller = get_credentials(request);
-  co_return finish_removal(request, {parent, name},
-                           co_await file_system_.unlink(caller, get_inode(parent), name));
+  const Status status = co_await file_system_.unlink(caller, get_inode(parent), name);
+  co_return finish_removal(request, {parent, name}, 0, status);
 }
 
-Task<Status> FuseAdapter::remove_directory(fuse_req_t request, NodeId parent, std::string name) {
+Task<Status> FuseAdapter::remove_directory(fuse_req_t request, NodeId parent, std::string name,
+                                           NodeId looked_up_node) {
   const EntryName entry{parent, name};
   const NameChange change(nodes_, entry);
   anonymous_rename_guard_.record_locked_parent(parent);
   const Credentials caller = get_credentials(request);
   const InodeId directory = nodes_.find_inode(entry);
+  const NodeId node = looked_up_node != 0 ? looked_up_node : nodes_.find_hashed_directory(entry);
   const Status status = co_await file_system_.remove_directory(caller, get_inode(parent), name);
   if (status) {
     co_await move_follower_.announce_move(directory);
+    co_await check_removed_directory(file_system_, nodes_, node);
   }
-  co_return finish_removal(request, entry, status);
+  co_return finish_removal(request, entry, node, status);
 }
 
-Status FuseAdapter::finish_removal(fuse_req_t request, EntryName entry, Status status) {
+Status FuseAdapter::finish_removal(fuse_req_t request, EntryName entry, NodeId directory,
+                                   Status status) {
   if (status) {
-    nodes_.remove_entry(entry);
+    std::vector<NodeId> excluded;
+    exclude_other_directories(nodes_, entry, directory, /*is_certain=*/true, excluded);
+    nodes_.remove_entry(entry, excluded);
     return reply_with_success(request);
   }
   if (status.error().code == ENOENT) {
-    record_missing_entry(nodes_, entry);
+    record_missing_entry(entry);
   }
   return status;
+}
+
+// Follows ENOENT for a removal or rename, after which Linux 6.12 unhashes the dentry and 6.1 does
+// not. For a file, the FORGET that follows an unhashing shows the difference.
+void FuseAdapter::record_missing_entry(EntryName entry) {
+  if (const NodeId id = nodes_.find_hashed_directory(entry); id != 0) {
+    move_follower_.record_invalidation(id);
+    nodes_.mark_unhashed(entry);
+  }
 }
 
 Task<Result<RenameResult>> FuseAdapter::rename_on_volume(fuse_req_t request, EntryName source,
@@ -142,21 +174,31 @@ Task<Status> FuseAdapter::rename_entry(fuse_req_t request, NodeId source_parent,
   const EntryName target{target_parent, target_name};
   const NameChange source_change(nodes_, source);
   const NameChange target_change(nodes_, target);
+  const bool is_certain = lookups.source != 0;
+  if (!is_certain) {
+    lookups = {nodes_.find_hashed_directory(source), nodes_.find_hashed_directory(target)};
+  }
   const Result<RenameResult> result = co_await rename_on_volume(request, source, target, mode);
   if (!result) {
     if (result.error().code == ENOENT) {
-      record_missing_entry(nodes_, source);
-      record_missing_entry(nodes_, target);
+      record_missing_entry(source);
+      record_missing_entry(target);
     }
     co_return tl::unexpected(result.error());
   }
+  if (mode != RenameMode::kExchange) {
+    co_await check_removed_directory(file_system_, nodes_, lookups.target);
+  }
+  std::vector<NodeId> excluded;
+  exclude_other_directories(nodes_, source, lookups.source, is_certain, excluded);
+  exclude_other_directories(nodes_, target, lookups.target, is_certain, excluded);
   // The kernel moves the dentries that it looked up, even if the rename found other inodes. The
   // next lookup then returns another node ID, which replaces the dentry.
   if (mode == RenameMode::kExchange) {
-    nodes_.exchange_entries(source, target);
+    nodes_.exchange_entries(source, target, excluded);
     nodes_.set_dentry_parent(lookups.target, source_parent);
   } else {
-    nodes_.move_entry(source, target);
+    nodes_.move_entry(source, target, excluded);
   }
   nodes_.set_dentry_parent(lookups.source, target_parent);
   co_return reply_with_success(request);

@@ -14,7 +14,7 @@ constexpr Duration kRetryInterval = std::chrono::milliseconds(500);
 std::counting_semaphore<> remount_thread_slots(1);
 
 // A remount that changes no option drops every unused dentry. It needs CAP_SYS_ADMIN.
-int drop_unused_dentries(const MountRoot& root) {
+int remount_unchanged(const MountRoot& root) {
   const FileDescriptor context(
       fspick(root.open_root().get(), "", FSPICK_EMPTY_PATH | FSPICK_CLOEXEC));
   return fsconfig(context.get(), FSCONFIG_CMD_RECONFIGURE, nullptr, nullptr, 0);
@@ -40,6 +40,11 @@ void CacheInvalidator::enforce_node_limit() {
 void CacheInvalidator::evict_unlinked_inode(InodeId inode) {
   unlinked_inodes_.push_back(inode);
   has_evictions_.set();
+}
+
+Task<bool> CacheInvalidator::drop_unused_dentries(Instant deadline) {
+  co_return co_await run_blocking_call(remount_thread_slots, deadline,
+                                       std::bind_front(remount_unchanged, root_)) == 0;
 }
 
 Task<> CacheInvalidator::run_evictions() {
@@ -88,10 +93,9 @@ Task<> CacheInvalidator::evict_excess_nodes() {
   if (can_prune_ ? std::ranges::none_of(ids, is_remaining_directory) : ids.empty()) {
     co_return;
   }
-  const std::optional<int> result = co_await run_blocking_call(
-      remount_thread_slots, Instant::max(), std::bind_front(drop_unused_dentries, root_));
+  const bool has_dropped = co_await drop_unused_dentries(Instant::max());
   co_await sleep_for(kBatchDelay);
-  if (result != 0 && !can_prune_) {
+  if (!has_dropped && !can_prune_) {
     std::erase_if(ids, is_remaining_directory);
     co_await invalidate_entries(std::move(ids));
   }

@@ -15,8 +15,7 @@
 namespace tandemfs {
 namespace {
 
-// The helper may be waiting for the other thread's lookup of the same name.
-constexpr Duration kResultTimeout = std::chrono::milliseconds(50);
+constexpr Duration kHelperPollInterval = std::chrono::milliseconds(1);
 
 std::counting_semaphore<> helper_thread_slots(kMaxMountPointCount);
 
@@ -40,25 +39,29 @@ int look_up_name(const FileDescriptor& directory, const std::string& name) {
 
 }  // namespace
 
-int DentryMover::make_system_calls(const MountRoot& root, const Move& move,
+int DentryMover::make_system_calls(const MountRoot& root, Method method,
                                    const std::vector<std::string>& old_path,
+                                   const std::vector<std::string>& new_path,
                                    const std::shared_ptr<HelperState>& state) {
   state->thread_id = gettid();
   const FileDescriptor old_parent =
       old_path.empty() ? FileDescriptor() : open_parent(root, old_path);
-  state->phase = Phase::kNewPath;
-  if (move.method == Method::kLookUpOldName) {
-    return look_up_name(old_parent, old_path.back());
+  state->phase = Phase::kNewParent;
+  const FileDescriptor new_parent =
+      new_path.empty() ? FileDescriptor() : open_parent(root, new_path);
+  state->phase = Phase::kLastComponent;
+  int error = 0;
+  if (method == Method::kLookUpOldName) {
+    error = look_up_name(old_parent, old_path.back());
+  } else if (method == Method::kLookUpNewName) {
+    error = look_up_name(new_parent, new_path.back());
+  } else if (renameat2(old_parent.get(), old_path.back().c_str(), new_parent.get(),
+                       new_path.back().c_str(),
+                       method == Method::kExchange ? RENAME_EXCHANGE : 0) != 0) {
+    error = errno;
   }
-  const FileDescriptor new_parent = open_parent(root, move.new_path);
-  if (move.method == Method::kLookUpNewName) {
-    return look_up_name(new_parent, move.new_path.back());
-  }
-  state->phase = Phase::kRename;
-  return renameat(old_parent.get(), old_path.back().c_str(), new_parent.get(),
-                  move.new_path.back().c_str()) == 0
-             ? 0
-             : errno;
+  state->phase = Phase::kFinished;
+  return error;
 }
 
 Task<Status> DentryMover::run_move(Move move) {
@@ -69,7 +72,8 @@ Task<Status> DentryMover::run_move(Move move) {
   if (node == nullptr) {
     co_return make_error(ENOENT);
   }
-  ActiveMove active{move, node->inode};
+  const KernelNode* const parent = nodes_.find_node(node->parent);
+  ActiveMove active{move, {parent != nullptr ? parent->inode : InodeId(), node->name, node->inode}};
   std::vector<std::string> old_path;
   while (move.method != Method::kLookUpNewName && node->id != kRootNodeId) {
     active.old_nodes.insert(active.old_nodes.begin(), node->id);
@@ -79,13 +83,15 @@ Task<Status> DentryMover::run_move(Move move) {
       co_return make_error(ENOENT);
     }
   }
+  std::vector<std::string> new_path;
+  std::ranges::transform(move.new_path, std::back_inserter(new_path), &PathComponent::name);
   active_ = std::move(active);
   const int error = *co_await run_blocking_call(
       helper_thread_slots, Instant::max(),
-      std::bind_front(make_system_calls, root_, move, old_path, active_->helper));
+      std::bind_front(make_system_calls, root_, move.method, old_path, new_path, active_->helper));
   if (error == 0 && active_->lookup_parent != 0) {
     lookup_move_count.add();
-    nodes_.move_node(move.node, {active_->lookup_parent, move.new_path.back()});
+    record_move({active_->lookup_parent, new_path.back()});
   }
   active_.reset();
   move_finished_.notify_all();
@@ -93,56 +99,113 @@ Task<Status> DentryMover::run_move(Move move) {
 }
 
 bool DentryMover::is_helper_blocked() const {
-  const std::string status =
-      read_thread_file(active_ ? active_->helper->thread_id.load() : 0, "status");
-  return find_status_value(status, "State").starts_with('D');
+  if (!active_) {
+    return false;
+  }
+  const std::string status = read_thread_file(active_->helper->thread_id, "status");
+  return find_status_value(status, "State").starts_with('D') &&
+         active_->helper->phase != Phase::kFinished;
 }
 
 bool DentryMover::is_helper(pid_t thread_id) const {
   return active_ && thread_id != 0 && thread_id == active_->helper->thread_id;
 }
 
-std::optional<NodeId> DentryMover::find_replayed_node(EntryName entry) const {
-  if (active_->move.method != Method::kRename) {
-    return std::nullopt;
+bool DentryMover::is_leaving_parent(NodeId node, uint64_t parent_number) const {
+  if (!active_ || active_->move.new_path.empty()) {
+    return false;
   }
+  const Move& move = active_->move;
+  return (node == move.node && move.new_path.back().parent.number != parent_number) ||
+         (node == move.replaced_node && move.method == Method::kExchange &&
+          active_->source.parent.number != parent_number);
+}
+
+std::vector<std::string> DentryMover::list_changing_names() const {
+  if (!active_ || active_->move.new_path.empty()) {
+    return {};
+  }
+  return {active_->source.name, active_->move.new_path.back().name};
+}
+
+Result<NodeId> DentryMover::select_node(EntryName entry) const {
   const Phase phase = active_->helper->phase;
+  if (phase == Phase::kLastComponent) {
+    return select_last_node(entry);
+  }
+  if (phase == Phase::kNewParent) {
+    const NodeId id = nodes_.find_hashed_directory(entry);
+    return id != 0 && is_in_new_path(entry, nodes_.get_node(id).inode) ? id : 0;
+  }
   for (const NodeId id : active_->old_nodes) {
     const KernelNode* const node = nodes_.find_node(id);
-    const bool is_replayed =
-        phase == Phase::kOldPath || (phase == Phase::kRename && id == active_->move.node);
-    if (is_replayed && node != nullptr && node->get_entry_name() == entry) {
+    if (node != nullptr && node->get_entry_name() == entry) {
       return id;
     }
   }
-  const bool is_target = phase == Phase::kRename && entry.name == active_->move.new_path.back() &&
-                         nodes_.get_node(entry.parent).inode == active_->move.new_parent;
-  return is_target ? std::optional<NodeId>(0) : std::nullopt;
+  return make_error(EINTR);
 }
 
-NodeId DentryMover::select_moved_node(EntryName entry, InodeId inode) {
+Result<NodeId> DentryMover::select_last_node(EntryName entry) const {
   const Move& move = active_->move;
-  if (move.method != Method::kLookUpNewName || inode != active_->inode ||
-      entry.name != move.new_path.back() || nodes_.find_node(move.node) == nullptr) {
-    return 0;
+  const KernelNode* const node = nodes_.find_node(move.node);
+  if (node == nullptr || node->parent == 0) {
+    return make_error(EINTR);
   }
-  active_->lookup_parent = entry.parent;
-  return move.node;
+  const bool is_source = entry == node->get_entry_name();
+  if (move.method == Method::kLookUpOldName) {
+    return make_error(is_source && !node->is_superseded ? ENOENT : EINTR);
+  }
+  if (is_source && move.method != Method::kLookUpNewName) {
+    return move.node;
+  }
+  const NodeId hashed = nodes_.find_hashed_directory(entry);
+  if (!is_in_new_path(entry, node->inode) || (hashed != 0 && hashed != move.replaced_node &&
+                                              nodes_.get_node(hashed).inode != node->inode)) {
+    return make_error(EINTR);
+  }
+  if (move.method == Method::kLookUpNewName) {
+    return move.node;
+  }
+  if (move.method == Method::kExchange && hashed == move.replaced_node) {
+    return hashed;
+  }
+  return make_error(move.method == Method::kRename ? ENOENT : EINTR);
 }
 
-Status DentryMover::accept_rename(EntryName source, EntryName target) {
-  // A local rename may have come first.
-  if (find_replayed_node(source) != active_->move.node || find_replayed_node(target) != 0) {
-    return make_error(EAGAIN);
+bool DentryMover::is_in_new_path(EntryName entry, InodeId inode) const {
+  const PathComponent component{nodes_.get_node(entry.parent).inode, std::string(entry.name),
+                                inode};
+  return std::ranges::count(active_->move.new_path, component) != 0;
+}
+
+void DentryMover::record_reply(EntryName entry, NodeId node) {
+  if (active_->move.method == Method::kLookUpNewName && node == active_->move.node) {
+    active_->lookup_parent = entry.parent;
   }
+}
+
+// The kernel has held both parents' i_rwsem since the lookups, which have checked the move.
+void DentryMover::record_rename(EntryName source, EntryName target) {
   rename_move_count.add();
-  nodes_.move_node(active_->move.node, target);
-  return {};
+  if (active_->move.method == Method::kExchange) {
+    nodes_.move_node(active_->move.replaced_node, source);
+  }
+  record_move(target);
 }
 
+void DentryMover::record_move(EntryName target) {
+  nodes_.move_node(active_->move.node, target);
+  if (active_->move.is_retired) {
+    nodes_.retire_node(active_->move.node);
+  }
+}
+
+// A blocked helper has not moved the dentry yet, and may be waiting for this lookup.
 Task<> DentryMover::wait_for_result(InodeId inode) {
-  if (active_ && active_->lookup_parent != 0 && active_->inode == inode) {
-    co_await move_finished_.wait_for(kResultTimeout);
+  while (active_ && active_->lookup_parent != 0 && active_->source.inode == inode &&
+         !is_helper_blocked()) {
+    co_await move_finished_.wait_for(kHelperPollInterval);
   }
 }
 

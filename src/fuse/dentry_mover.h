@@ -5,8 +5,10 @@
 //
 // - A lookup of the new name that returns the old node makes the kernel move the dentry
 //   (d_splice_alias). The kernel only tries the locks that this needs, and else fails with ESTALE.
-// - A rename waits for these locks. Its requests are answered from the node table, and change
-//   nothing on the volume. It fails for a mount point.
+// - A rename waits for these locks. It changes nothing on the volume, and fails for a mount point.
+//
+// Its requests are answered from the Move. If that is outdated they get EINTR, which unlike other
+// errors of a lookup unhashes no dentry and detaches no mount.
 
 #include <atomic>
 #include <memory>
@@ -18,18 +20,28 @@
 
 namespace tandemfs {
 
+struct PathComponent {
+  InodeId parent;
+  std::string name;
+  InodeId inode;
+
+  bool operator==(const PathComponent&) const = default;
+};
+
 class DentryMover {
  public:
   enum class Method : uint8_t {
     kLookUpNewName,
     kRename,
+    kExchange,
     kLookUpOldName,  // Only unhashes the dentry, after which getcwd fails with ENOENT.
   };
   struct Move {
     NodeId node = 0;
     Method method = Method::kLookUpNewName;
-    InodeId new_parent;
-    std::vector<std::string> new_path;  // From the mount's root.
+    std::vector<PathComponent> new_path;  // From the mount's root.
+    NodeId replaced_node = 0;             // The hashed dentry at `new_path`, or 0.
+    bool is_retired = false;              // The value of KernelNode::is_retired after the move.
   };
 
   DentryMover(NodeTable& nodes, const MountRoot& root) : nodes_(nodes), root_(root) {}
@@ -40,35 +52,42 @@ class DentryMover {
   // Whether the helper is waiting for a kernel lock.
   bool is_helper_blocked() const;
   bool is_helper(pid_t thread_id) const;
-  // Returns the node that answers the helper's lookup whatever the volume holds, 0 for ENOENT, or
-  // nullopt if the volume decides.
-  std::optional<NodeId> find_replayed_node(EntryName entry) const;
-  // Returns the node that answers the helper's lookup which has found `inode`, or 0 for the usual.
-  NodeId select_moved_node(EntryName entry, InodeId inode);
-  // Serves the helper's RENAME.
-  Status accept_rename(EntryName source, EntryName target);
+  // Whether the active move gives `node` another parent than the inode `parent_number`.
+  bool is_leaving_parent(NodeId node, uint64_t parent_number) const;
+  // The old and the new name of the active move.
+  std::vector<std::string> list_changing_names() const;
+
+  // These four serve the helper's requests.
+  // Returns the reply to a lookup, or 0 if it needs the volume.
+  Result<NodeId> select_node(EntryName entry) const;
+  bool is_in_new_path(EntryName entry, InodeId inode) const;
+  void record_reply(EntryName entry, NodeId node);
+  void record_rename(EntryName source, EntryName target);
 
   // Precedes the reply to another thread's lookup that has found `inode`. Until the helper returns,
   // it is unknown which node that name has in the kernel.
   Task<> wait_for_result(InodeId inode);
 
  private:
-  enum class Phase : uint8_t { kOldPath, kNewPath, kRename };
+  enum class Phase : uint8_t { kOldParent, kNewParent, kLastComponent, kFinished };
   struct HelperState {
     std::atomic<pid_t> thread_id = 0;
-    std::atomic<Phase> phase = Phase::kOldPath;
+    std::atomic<Phase> phase = Phase::kOldParent;
   };
   struct ActiveMove {
     Move move;
-    InodeId inode;
+    PathComponent source;
     std::vector<NodeId> old_nodes;  // The dentries from below the root to `move.node`.
     std::shared_ptr<HelperState> helper = std::make_shared<HelperState>();
-    NodeId lookup_parent = 0;  // Of the lookup that has returned `move.node`.
+    NodeId lookup_parent = 0;  // Of the lookup of the new name that has returned `move.node`.
   };
 
-  static int make_system_calls(const MountRoot& root, const Move& move,
+  static int make_system_calls(const MountRoot& root, Method method,
                                const std::vector<std::string>& old_path,
+                               const std::vector<std::string>& new_path,
                                const std::shared_ptr<HelperState>& state);
+  Result<NodeId> select_last_node(EntryName entry) const;
+  void record_move(EntryName target);
 
   NodeTable& nodes_;
   const MountRoot& root_;

@@ -1,5 +1,7 @@
 #include "fuse/move_follower.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <boost/scope_exit.hpp>
 
@@ -18,16 +20,23 @@ constexpr Duration kRetryInterval = 1ms;
 // Two mounts that move directories at once hold the kernel locks that each other's helpers need.
 constexpr Duration kCrossedMoveTimeout = 5ms;
 constexpr Duration kReplyProcessingTime = 50ms;
+constexpr Duration kSlowReplyProcessingTime = 1s;
+// The moves of several directories can form a cycle.
+constexpr Duration kReplacedMoveTimeout = 100ms;
+// A remount also writes dirty pages.
+constexpr Duration kDropTimeout = 1s;
 constexpr size_t kScanEntryCount = 2048;
 
 Counter failure_count("fuse.unfollowed_directory_moves");
 
 }  // namespace
 
-MoveFollower::MoveFollower(FileSystem& file_system, NodeTable& nodes, DentryMover& mover)
+MoveFollower::MoveFollower(FileSystem& file_system, NodeTable& nodes, DentryMover& mover,
+                           CacheInvalidator& invalidator)
     : file_system_(file_system),
       nodes_(nodes),
       mover_(mover),
+      invalidator_(invalidator),
       follower_(std::bind_front(&MoveFollower::follow_directory, this)) {
   file_system_.get_move_watcher().add_follower(follower_);
 }
@@ -41,9 +50,20 @@ void MoveFollower::watch_node(const KernelNode& node) {
 }
 
 void MoveFollower::record_forget(InodeId inode) {
-  if (inode.is_directory && nodes_.find_nodes_of_inode(inode).empty()) {
-    watches_.erase(inode);
+  if (!inode.is_directory) {
+    return;
   }
+  if (nodes_.find_nodes_of_inode(inode).empty()) {
+    watches_.erase(inode);
+  } else if (const NodeId id = nodes_.find_primary_node(inode);
+             id != 0 && nodes_.get_node(id).is_retired) {
+    schedule_rehash(id, kReplyProcessingTime);
+  }
+}
+
+void MoveFollower::record_invalidation(NodeId id) {
+  schedule_rehash(id, kReplyProcessingTime);
+  schedule_rehash(id, kSlowReplyProcessingTime);
 }
 
 Task<Status> MoveFollower::run_local_change(Task<Status> handler) {
@@ -63,7 +83,9 @@ Task<> MoveFollower::announce_move(InodeId inode) {
 
 bool MoveFollower::has_current_parent(const KernelNode& node, const Attributes& attributes) const {
   const KernelNode* const parent = nodes_.find_node(node.dentry_parent);
-  return node.parent == 0 || parent == nullptr || parent->inode.number == attributes.parent_number;
+  return node.parent == 0 ||
+         (parent != nullptr && parent->inode.number == attributes.parent_number &&
+          !mover_.is_leaving_parent(node.id, attributes.parent_number));
 }
 
 Task<Status> MoveFollower::wait_for_current_parent(NodeId id) {
@@ -114,7 +136,7 @@ Task<> MoveFollower::run_correction(NodeId id, std::shared_ptr<Correction> corre
       failure_count.add();
       break;
     }
-    const Result<bool> is_correct = co_await advance_correction(id);
+    const Result<bool> is_correct = co_await advance_correction(id, *correction);
     correction->must_check_again |= !is_correct.value_or(false);
     if (!is_correct) {
       correction->error_count += is_correct.error().code != EAGAIN ? 1 : 0;
@@ -125,7 +147,7 @@ Task<> MoveFollower::run_correction(NodeId id, std::shared_ptr<Correction> corre
   correction->is_finished.set();
 }
 
-Task<Result<bool>> MoveFollower::advance_correction(NodeId id) {
+Task<Result<bool>> MoveFollower::advance_correction(NodeId id, Correction& correction) {
   while (nodes_.find_node(id) != nullptr && nodes_.get_node(id).is_changing_name) {
     co_await sleep_for(kRetryInterval);
   }
@@ -134,52 +156,107 @@ Task<Result<bool>> MoveFollower::advance_correction(NodeId id) {
   }
   const KernelNode node = nodes_.get_node(id);
   const Attributes attributes = CO_TRY(co_await file_system_.get_inode_fields(node.inode));
-  const bool is_hashed = !node.is_unhashed && !node.is_superseded;
   if (attributes.link_count == 0) {
     if (!node.is_superseded) {
       co_await unhash_dentry(id);
     }
     co_return true;
   }
-  // Of two dentries that have reached the same name, only one can be hashed.
-  if (const KernelNode* parent = nodes_.find_node(node.dentry_parent);
-      parent == nullptr ||
-      (has_current_parent(node, attributes) && (is_hashed || node.is_retired) &&
-       co_await has_name(parent->inode, node.name, node.inode))) {
+  if (co_await is_dentry_correct(node, attributes, correction.must_rehash)) {
     co_return true;
   }
-
-  const std::vector<PathComponent> path = CO_TRY(co_await find_path(node.inode));
+  DentryMover::Move move{id, Method::kLookUpNewName, CO_TRY(co_await find_path(node.inode))};
   // An ancestor that has moved comes first. The helper's walk would give it a second dentry.
-  const KernelNode* known_node = &nodes_.get_node(kRootNodeId);
-  for (size_t index = 0; index < path.size(); ++index) {
-    const PathComponent& component = path[index];
-    known_node = known_node != nullptr
-                     ? nodes_.find_node({known_node->id, component.name}, component.inode)
-                     : nullptr;
-    for (const NodeId other : nodes_.find_nodes_of_inode(component.inode)) {
-      if (known_node == nullptr && component.inode != node.inode &&
-          nodes_.get_node(other).parent != 0) {
-        CO_TRY(co_await move_dentry(other, std::span(path).first(index + 1)));
-        co_return false;
-      }
-    }
+  if (const NodeId ancestor = find_misplaced_ancestor(move.new_path); ancestor != 0) {
+    Correction ancestor_correction;
+    CO_TRY(co_await advance_correction(ancestor, ancestor_correction));
+    co_return false;
   }
-  // A second dentry exists already, and should be replaced only if the first is in use.
-  if (known_node != nullptr && known_node->id != id && is_hashed) {
-    co_await unhash_dentry(id);
+  if (!correction.has_dropped_unused_dentries &&
+      nodes_.find_nodes_of_inode(node.inode).size() > 1) {
+    correction.has_dropped_unused_dentries =
+        co_await invalidator_.drop_unused_dentries(get_time() + kDropTimeout);
     co_await sleep_for(kRetryInterval);  // FORGET arrives.
   }
-  if (nodes_.find_node(id) != nullptr) {
-    CO_TRY(co_await move_dentry(id, path));
+  PathComponent& target = move.new_path.back();
+  if (correction.has_dropped_unused_dentries == true &&
+      nodes_.find_primary_node(node.inode) != id) {
+    move.is_retired = true;
+    target.name = fmt::format(".tandemfs-{:016x}", generate_random());
+    if (nodes_.find_node(id) != nullptr && !has_current_parent(nodes_.get_node(id), attributes)) {
+      CO_TRY(co_await move_dentry(move));
+    }
+    if (nodes_.find_node(id) != nullptr && nodes_.get_node(id).is_hashed()) {
+      co_await unhash_dentry(id);
+    }
+    co_return true;
   }
+  move.replaced_node =
+      nodes_.find_hashed_directory({nodes_.find_primary_node(target.parent), target.name});
+  if (co_await prepare_replacement(move, correction)) {
+    CO_TRY(co_await move_dentry(move));
+  }
+  correction.must_rehash = false;
   co_return false;
 }
 
-Task<Status> MoveFollower::move_dentry(NodeId id, std::span<const PathComponent> path) {
-  DentryMover::Move move{id, Method::kLookUpNewName, path.back().parent};
-  std::ranges::transform(path, std::back_inserter(move.new_path), &PathComponent::name);
-  const KernelNode before = nodes_.get_node(id);
+Task<bool> MoveFollower::is_dentry_correct(const KernelNode& node, const Attributes& attributes,
+                                           bool must_rehash) {
+  if (!has_current_parent(node, attributes)) {
+    co_return false;
+  }
+  const InodeId parent = nodes_.get_node(node.dentry_parent).inode;
+  if (nodes_.find_primary_node(node.inode) == node.id &&
+      (must_rehash || !node.is_hashed() || node.is_retired ||
+       nodes_.find_primary_node(parent) != node.parent)) {
+    co_return false;
+  }
+  co_return co_await has_name(parent, node.name, node.inode);
+}
+
+NodeId MoveFollower::find_misplaced_ancestor(std::span<const PathComponent> path) const {
+  NodeId parent = kRootNodeId;
+  for (const PathComponent& component : path.first(path.size() - 1)) {
+    const NodeId id = nodes_.find_primary_node(component.inode);
+    if (const KernelNode* node = nodes_.find_node(id);
+        node != nullptr &&
+        (node->get_entry_name() != EntryName{parent, component.name} || node->is_retired)) {
+      return id;
+    }
+    parent = id;
+  }
+  return 0;
+}
+
+// Replacing the dentry at the new name detaches the mounts below it.
+Task<bool> MoveFollower::prepare_replacement(DentryMover::Move move, const Correction& correction) {
+  const KernelNode* const node = nodes_.find_node(move.node);
+  const KernelNode* const replaced = nodes_.find_node(move.replaced_node);
+  if (node == nullptr || replaced == nullptr || node == replaced) {
+    co_return node != nullptr;
+  }
+  if (node->inode == replaced->inode) {
+    if (correction.has_dropped_unused_dentries == false && node->is_hashed()) {
+      co_await unhash_dentry(move.node);
+      co_await sleep_for(kRetryInterval);  // FORGET arrives unless it is in use.
+    }
+    co_return nodes_.find_node(move.node) != nullptr;
+  }
+  const KernelNode* const parent = nodes_.find_node(node->parent);
+  move.method = Method::kExchange;
+  if (parent != nullptr && co_await has_name(parent->inode, node->name, replaced->inode)) {
+    co_return !co_await mover_.run_move(move);
+  }
+  const std::shared_ptr<Correction> replaced_correction = start_correction(move.replaced_node);
+  co_await replaced_correction->is_finished.wait(get_time() + kReplacedMoveTimeout);
+  co_return true;
+}
+
+Task<Status> MoveFollower::move_dentry(DentryMover::Move move) {
+  if (nodes_.find_node(move.node) == nullptr) {
+    co_return {};
+  }
+  const KernelNode before = nodes_.get_node(move.node);
   Status status = co_await mover_.run_move(move);
   if (!status && status.error().code == ESTALE) {
     move.method = Method::kRename;
@@ -188,20 +265,38 @@ Task<Status> MoveFollower::move_dentry(NodeId id, std::span<const PathComponent>
   if (!status && status.error().code == EBUSY) {
     status = make_error(EAGAIN);  // A mount point has to wait until a lookup gets the locks.
   }
-  if (const KernelNode* node = nodes_.find_node(id);
-      node != nullptr && node->get_entry_name() != before.get_entry_name()) {
-    tasks_.spawn(restore_hashed_dentry(id));
+  if (const KernelNode* node = nodes_.find_node(move.node);
+      node != nullptr && !move.is_retired && node->get_entry_name() != before.get_entry_name()) {
+    // A thread that has yet to process an earlier reply for the old name can undo the move.
+    schedule_rehash(move.node, kReplyProcessingTime);
+    correct_children_of_other_nodes(*node);
   }
   co_return status;
 }
 
-// A thread that was revalidating the old name unhashes the dentry, wherever that is by then.
-Task<> MoveFollower::restore_hashed_dentry(NodeId id) {
-  co_await sleep_for(kReplyProcessingTime);
-  if (const KernelNode* node = nodes_.find_node(id)) {
-    node->is_unhashed = true;
-    start_correction(id);
+void MoveFollower::correct_children_of_other_nodes(const KernelNode& primary) {
+  std::vector<NodeId> others = nodes_.find_nodes_of_inode(primary.inode);
+  std::erase(others, primary.id);
+  for (const NodeId other : others) {
+    for (const auto& [inode, watch] : watches_) {
+      const NodeId id = nodes_.find_primary_node(inode);
+      if (id != 0 && nodes_.get_node(id).parent == other) {
+        start_correction(id);
+      }
+    }
   }
+}
+
+void MoveFollower::schedule_rehash(NodeId id, Duration delay) {
+  if (scheduled_rehashes_.emplace(id, delay).second) {
+    tasks_.spawn(rehash_dentry(id, delay));
+  }
+}
+
+Task<> MoveFollower::rehash_dentry(NodeId id, Duration delay) {
+  co_await sleep_for(delay);
+  scheduled_rehashes_.erase({id, delay});
+  start_correction(id)->must_rehash = true;
 }
 
 Task<> MoveFollower::unhash_dentry(NodeId id) {
@@ -209,7 +304,7 @@ Task<> MoveFollower::unhash_dentry(NodeId id) {
   std::ignore = co_await mover_.run_move({id, Method::kLookUpOldName});
 }
 
-Task<Result<std::vector<MoveFollower::PathComponent>>> MoveFollower::find_path(InodeId directory) {
+Task<Result<std::vector<PathComponent>>> MoveFollower::find_path(InodeId directory) {
   std::vector<PathComponent> path;
   while (directory != file_system_.get_root()) {
     if (path.size() == NodeTable::kMaxDepth) {

@@ -7,18 +7,23 @@
 //   wait ends early if this node is fenced, or this mount is itself moving or removing a directory.
 // - ".." is exact even then. The kernel first checks search permission, and that GETATTR is not
 //   answered until the dentry has the right parent.
+// - A lookup of the new name that precedes the move gives the directory a second dentry. If both
+//   stay in use, the primary node gets the name, and the other only the right parent.
 
 #include <map>
+#include <set>
 
 #include "fs/file_system.h"
 #include "fs/move_watcher.h"
+#include "fuse/cache_invalidator.h"
 #include "fuse/dentry_mover.h"
 
 namespace tandemfs {
 
 class MoveFollower {
  public:
-  MoveFollower(FileSystem& file_system, NodeTable& nodes, DentryMover& mover);
+  MoveFollower(FileSystem& file_system, NodeTable& nodes, DentryMover& mover,
+               CacheInvalidator& invalidator);
   MoveFollower(const MoveFollower&) = delete;
   MoveFollower& operator=(const MoveFollower&) = delete;
   ~MoveFollower();
@@ -26,6 +31,8 @@ class MoveFollower {
   // These follow each reply with a directory's entry, and each FORGET.
   void watch_node(const KernelNode& node);
   void record_forget(InodeId inode);
+  // Follows a reply after which the caller may unhash the dentry of `id`, wherever that is by then.
+  void record_invalidation(NodeId id);
 
   // Runs the handler of a RENAME or RMDIR that may concern a directory.
   Task<Status> run_local_change(Task<Status> handler);
@@ -40,22 +47,26 @@ class MoveFollower {
  private:
   struct Correction {
     bool must_check_again = true;
-    int error_count = 0;  // Without those that only contention has caused.
+    int error_count = 0;       // Without those that only contention has caused.
+    bool must_rehash = false;  // The node table may be wrong about the dentry.
+    std::optional<bool> has_dropped_unused_dentries;  // Set after the attempt.
     Event is_finished;
-  };
-  struct PathComponent {
-    InodeId parent;
-    std::string name;
-    InodeId inode;
   };
 
   Task<> follow_directory(InodeId directory);
   std::shared_ptr<Correction> start_correction(NodeId id);
   Task<> run_correction(NodeId id, std::shared_ptr<Correction> correction);
-  Task<> restore_hashed_dentry(NodeId id);
+  void schedule_rehash(NodeId id, Duration delay);
+  Task<> rehash_dentry(NodeId id, Duration delay);
   // Returns whether nothing is left to do.
-  Task<Result<bool>> advance_correction(NodeId id);
-  Task<Status> move_dentry(NodeId id, std::span<const PathComponent> path);
+  Task<Result<bool>> advance_correction(NodeId id, Correction& correction);
+  Task<bool> is_dentry_correct(const KernelNode& node, const Attributes& attributes,
+                               bool must_rehash);
+  NodeId find_misplaced_ancestor(std::span<const PathComponent> path) const;
+  // Evaluates to whether the dentry still has to be moved.
+  Task<bool> prepare_replacement(DentryMover::Move move, const Correction& correction);
+  Task<Status> move_dentry(DentryMover::Move move);
+  void correct_children_of_other_nodes(const KernelNode& primary);
   Task<> unhash_dentry(NodeId id);
 
   Task<Result<std::vector<PathComponent>>> find_path(InodeId directory);
@@ -65,9 +76,11 @@ class MoveFollower {
   FileSystem& file_system_;
   NodeTable& nodes_;
   DentryMover& mover_;
+  CacheInvalidator& invalidator_;
   const MoveWatcher::Follower follower_;
   size_t local_change_count_ = 0;
   std::map<NodeId, std::shared_ptr<Correction>> corrections_;
+  std::set<std::pair<NodeId, Duration>> scheduled_rehashes_;
   std::map<InodeId, TaskScope> watches_;
   TaskScope tasks_;
 };

@@ -9,6 +9,9 @@
 namespace tandemfs {
 namespace {
 
+// A thread can be preempted between taking a dentry and sending its LOOKUP.
+constexpr auto kRevalidationDelay = std::chrono::milliseconds(200);
+
 Counter removed_node_count("fuse.removed_nodes");
 
 }  // namespace
@@ -116,20 +119,54 @@ void NodeTable::mark_unhashed(EntryName entry) {
 
 bool NodeTable::has_hashed_dentry(EntryName entry) const {
   const auto [begin, end] = nodes_.get<ByName>().equal_range(entry);
-  return std::any_of(
-      begin, end, [](const KernelNode& node) { return !node.is_superseded && !node.is_unhashed; });
+  return std::any_of(begin, end, std::mem_fn(&KernelNode::is_hashed));
 }
 
-void NodeTable::remove_entry(EntryName entry) { set_entry_names(find_nodes_of_entry(entry), {}); }
+NodeId NodeTable::find_hashed_directory(EntryName entry) const {
+  const auto [begin, end] = nodes_.get<ByName>().equal_range(entry);
+  const auto found = std::find_if(begin, end, [](const KernelNode& node) {
+    return node.inode.is_directory && node.is_hashed();
+  });
+  return found == end ? 0 : found->id;
+}
 
-void NodeTable::move_entry(EntryName source, EntryName target) {
-  const std::vector<NodeId> moved = find_nodes_of_entry(source);
-  remove_entry(target);
+std::vector<NodeId> NodeTable::find_revalidated_directories(EntryName entry,
+                                                            Clock::time_point start_time) const {
+  std::vector<NodeId> ids;
+  if (const NodeId id = find_hashed_directory(entry); id != 0) {
+    ids.push_back(id);
+  }
+  for (const FormerName& former : former_names_) {
+    if (former.end_time + kRevalidationDelay < start_time) {
+      break;
+    }
+    if (EntryName{former.parent, former.name} == entry && find_node(former.node) != nullptr) {
+      ids.push_back(former.node);
+    }
+  }
+  return ids;
+}
+
+// The oldest has the mounts and the working directories from before a move.
+NodeId NodeTable::find_primary_node(InodeId directory) const {
+  std::vector<NodeId> ids = find_nodes_of_inode(directory);
+  std::erase_if(ids, [&](NodeId id) { return get_node(id).parent == 0 && id != kRootNodeId; });
+  const auto get_rank = [&](NodeId id) { return std::pair(get_node(id).is_retired, id); };
+  return ids.empty() ? 0 : std::ranges::min(ids, {}, get_rank);
+}
+
+void NodeTable::remove_entry(EntryName entry, std::span<const NodeId> excluded) {
+  set_entry_names(find_affected_nodes(entry, excluded), {});
+}
+
+void NodeTable::move_entry(EntryName source, EntryName target, std::span<const NodeId> excluded) {
+  const std::vector<NodeId> moved = find_affected_nodes(source, excluded);
+  remove_entry(target, excluded);
   set_entry_names(moved, target);
 }
 
 void NodeTable::move_node(NodeId id, EntryName entry) {
-  if (find_node(id) == nullptr) {
+  if (find_node(id) == nullptr || get_node(id).parent == 0) {
     return;
   }
   get_node(id).is_superseded = false;
@@ -140,9 +177,10 @@ void NodeTable::move_node(NodeId id, EntryName entry) {
   }
 }
 
-void NodeTable::exchange_entries(EntryName first, EntryName second) {
-  const std::vector<NodeId> first_nodes = find_nodes_of_entry(first);
-  set_entry_names(find_nodes_of_entry(second), first);
+void NodeTable::exchange_entries(EntryName first, EntryName second,
+                                 std::span<const NodeId> excluded) {
+  const std::vector<NodeId> first_nodes = find_affected_nodes(first, excluded);
+  set_entry_names(find_affected_nodes(second, excluded), first);
   set_entry_names(first_nodes, second);
 }
 
@@ -183,11 +221,21 @@ std::vector<NodeId> NodeTable::find_nodes_of_entry(EntryName entry) const {
   return ids;
 }
 
+std::vector<NodeId> NodeTable::find_affected_nodes(EntryName entry,
+                                                   std::span<const NodeId> excluded) const {
+  std::vector<NodeId> ids = find_nodes_of_entry(entry);
+  std::erase_if(ids, [&](NodeId id) { return std::ranges::count(excluded, id) != 0; });
+  return ids;
+}
+
 void NodeTable::set_entry_names(const std::vector<NodeId>& ids, EntryName entry) {
   for (const NodeId id : ids) {
     adjust_child_count(get_node(id).parent, -1);
     adjust_child_count(entry.parent, 1);
     nodes_.modify(nodes_.find(id), [&](KernelNode& node) {
+      if (node.inode.is_directory && entry.parent != 0 && entry != node.get_entry_name()) {
+        former_names_.push_front({id, node.parent, node.name, Clock::now()});
+      }
       if (node.inode.is_directory && entry.parent != 0 && entry.parent != node.parent) {
         // Its dentry may have stayed behind. The kernel would have to move it during a lookup,
         // which can fail with ESTALE or ELOOP.

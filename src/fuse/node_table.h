@@ -10,12 +10,14 @@
 // DentryMover moves one.
 
 #include <bit>
+#include <boost/circular_buffer.hpp>
 #include <boost/container/flat_set.hpp>
 #include <boost/multi_index/hashed_index.hpp>
 #include <boost/multi_index/key.hpp>
 #include <boost/multi_index/sequenced_index.hpp>
 #include <boost/multi_index_container.hpp>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -48,7 +50,8 @@ struct KernelNode {
   // The table does not index these members.
   mutable uint64_t lookup_count = 0;  // Equals the filesystem references held for this node.
   mutable SizeBounds kernel_size;
-  // The dentry's parent. Unlike `parent`, it remains when the dentry loses its name.
+  // The dentry's parent. Unlike `parent`, it remains when the dentry loses its name. 0 if it is
+  // unknown.
   mutable NodeId dentry_parent = 0;
   mutable uint32_t open_count = 0;
   mutable boost::container::flat_set<uint64_t> read_write_handles;
@@ -60,8 +63,11 @@ struct KernelNode {
   mutable bool is_retired = false;        // No lookup returns it again.
   mutable bool is_unhashed = false;       // The kernel may have dropped its name since.
   mutable bool is_changing_name = false;  // Its RENAME or RMDIR is unanswered.
+  // The kernel treats this directory as removed (S_DEAD), although the volume removed another.
+  mutable bool is_wrongly_removed = false;
 
   EntryName get_entry_name() const { return {parent, name}; }
+  bool is_hashed() const { return !is_superseded && !is_unhashed; }
   uint64_t get_inode_number() const { return inode.number; }
   // The value of OpenFile::kernel_inode_id, which is unique among the mounts of the process.
   uint64_t get_kernel_inode_id() const { return std::bit_cast<uintptr_t>(this); }
@@ -69,6 +75,8 @@ struct KernelNode {
 
 class NodeTable {
  public:
+  using Clock = std::chrono::steady_clock;
+
   // Bounds a walk up the dentries, which can form a cycle if one that a rename moved was unknown.
   static constexpr size_t kMaxDepth = 4096;
 
@@ -94,13 +102,22 @@ class NodeTable {
   void mark_unhashed(EntryName entry);
   // Whether a lookup of `entry` is the revalidation of a dentry.
   bool has_hashed_dentry(EntryName entry) const;
+  // Returns the node of that dentry if it is a directory, and else 0.
+  NodeId find_hashed_directory(EntryName entry) const;
+  // Returns the directories whose dentry a lookup that arrived at `start_time` may be revalidating,
+  // the likeliest first. A dentry may have moved since.
+  std::vector<NodeId> find_revalidated_directories(EntryName entry,
+                                                   Clock::time_point start_time) const;
+  // Of the nodes of a directory, returns the one that should have its name, or 0.
+  NodeId find_primary_node(InodeId directory) const;
 
-  void remove_entry(EntryName entry);
-  void move_entry(EntryName source, EntryName target);
+  // The dentries of `excluded` were unhashed, and so took no part in the call.
+  void remove_entry(EntryName entry, std::span<const NodeId> excluded = {});
+  void move_entry(EntryName source, EntryName target, std::span<const NodeId> excluded = {});
+  void exchange_entries(EntryName first, EntryName second, std::span<const NodeId> excluded = {});
   // The kernel has moved the dentry of `id`, if it still has one, and unhashed any other at
   // `entry`.
   void move_node(NodeId id, EntryName entry);
-  void exchange_entries(EntryName first, EntryName second);
 
   // Whether the dentry of `ancestor` is that of `descendant` or one of its ancestors.
   bool is_ancestor(NodeId ancestor, NodeId descendant) const;
@@ -130,11 +147,20 @@ class NodeTable {
                                      HashedIndex<ByInode, &KernelNode::get_inode_number>,
                                      boost::multi_index::sequenced<boost::multi_index::tag<ByUse>>>;
 
+  struct FormerName {
+    NodeId node = 0;
+    NodeId parent = 0;
+    std::string name;
+    Clock::time_point end_time;
+  };
+
+  std::vector<NodeId> find_affected_nodes(EntryName entry, std::span<const NodeId> excluded) const;
   void set_entry_names(const std::vector<NodeId>& ids, EntryName entry);
   void adjust_child_count(NodeId parent, int difference);
 
   boost::multi_index_container<KernelNode, Indexes> nodes_;
   NodeId next_id_;
+  boost::circular_buffer<FormerName> former_names_{64};  // Of directories, the latest first.
 };
 
 }  // namespace tandemfs

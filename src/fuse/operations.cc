@@ -90,7 +90,7 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
     start_handler(&FuseAdapter::set_attributes, request, node, changes);
   };
   operations.readlink = [](fuse_req_t request, fuse_ino_t node) {
-    start_handler(&FuseAdapter::read_link, request, node);
+    get_adapter(request).start_link_read(request, node);
   };
   operations.statfs = [](fuse_req_t request, fuse_ino_t) {
     start_handler(&FuseAdapter::get_statistics, request);

@@ -16,12 +16,6 @@ Counter renewed_directory_count("fuse.renewed_directories");
 Counter hidden_target_count("fuse.hidden_rename_targets");
 Counter restarted_lookup_count("fuse.restarted_lookups");
 
-bool has_directory_component(const SystemCall& call, const std::string& name) {
-  const auto is_name = [&](const std::filesystem::path& component) { return component == name; };
-  return std::ranges::any_of(call.source.path.parent_path(), is_name) ||
-         std::ranges::any_of(call.target.path.parent_path(), is_name);
-}
-
 }  // namespace
 
 Status RenameGuard::begin_lookup(pid_t thread_id, EntryName entry) {
@@ -30,8 +24,12 @@ Status RenameGuard::begin_lookup(pid_t thread_id, EntryName entry) {
   }
   History& history = histories_[thread_id];
   // The kernel repeats a failed revalidation as a fresh lookup within the same call.
-  history.is_repeated = entry == history.current.get_entry_name();
+  const bool is_adjacent = !std::exchange(history.has_permission_check, false);
+  history.is_repeated = is_adjacent && entry == history.current.get_entry_name();
+  history.repeated_node = history.is_repeated ? history.current.node : 0;
   if (!history.is_repeated) {
+    history.is_rename_target = is_adjacent && history.current.node != 0;
+    history.restarted_source = 0;
     history.second_previous_node = history.previous.node;
     std::swap(history.previous, history.current);
     history.current.parent = entry.parent;
@@ -66,6 +64,12 @@ tl::unexpected<Error> RenameGuard::restart_lookup(pid_t thread_id) {
   return make_error(ESTALE);
 }
 
+void RenameGuard::record_permission_check(pid_t thread_id) {
+  if (const auto found = histories_.find(thread_id); found != histories_.end()) {
+    found->second.has_permission_check = true;
+  }
+}
+
 bool RenameGuard::is_restarted(pid_t thread_id) const {
   const auto found = histories_.find(thread_id);
   return found != histories_.end() && found->second.is_restarted;
@@ -76,10 +80,24 @@ bool RenameGuard::is_anonymous(pid_t thread_id) const {
   return thread_id == 0 || (found != histories_.end() && found->second.is_anonymous);
 }
 
-bool RenameGuard::is_rename_without_parent_step(pid_t thread_id, const SystemCall& call) const {
+bool RenameGuard::may_walk_to_parent(pid_t thread_id, const SystemCall& call) const {
   const auto found = histories_.find(thread_id);
-  return call.kind == SystemCall::Kind::kRename && !has_directory_component(call, "..") &&
-         (found == histories_.end() || !found->second.has_symbolic_link);
+  return call.may_have_parent_component ||
+         (found != histories_.end() && found->second.has_symbolic_link);
+}
+
+NodeId RenameGuard::find_looked_up_node(pid_t thread_id, EntryName entry) const {
+  const auto found = histories_.find(thread_id);
+  return found != histories_.end() && found->second.current.get_entry_name() == entry
+             ? found->second.current.node
+             : 0;
+}
+
+// The lookups before it were not the call's last two, but a restart remains.
+void RenameGuard::record_symbolic_link(pid_t thread_id) {
+  History& history = histories_[thread_id];
+  history.current = history.previous = {};
+  history.has_symbolic_link = true;
 }
 
 RenameGuard::RenameLookups RenameGuard::get_rename_lookups(pid_t thread_id, EntryName source,
@@ -117,8 +135,7 @@ Task<Status> RenameGuard::check_history(pid_t thread_id, History history,
     co_await retire_if_stale_ancestor(thread_id, history, *inode);
   }
   // Callers outside the daemon's PID namespace all have ID 0, so none of them may be restarted.
-  if (thread_id == 0 || history.previous.node == 0 ||
-      history.previous.node == history.current.parent) {
+  if (thread_id == 0 || !history.is_rename_target) {
     co_return {};
   }
   if (history.previous.inode.is_directory) {
@@ -161,9 +178,8 @@ Task<> RenameGuard::retire_if_stale_ancestor(pid_t thread_id, const History& his
       continue;
     }
     const SystemCall call = co_await inspect_system_call(thread_id);
-    if (call.kind == SystemCall::Kind::kUnknown ||
-        call.source.path.filename() == history.current.name ||
-        call.target.path.filename() == history.current.name) {
+    if (call.kind == SystemCall::Kind::kUnknown || call.source.filename() == history.current.name ||
+        call.target.filename() == history.current.name) {
       renewed_directory_count.add();
       nodes_.retire_node(ancestor);
       co_return;
@@ -186,8 +202,7 @@ Task<Status> RenameGuard::check_source_ancestry(pid_t thread_id, const History& 
     co_return {};
   }
   const SystemCall call = co_await inspect_system_call(thread_id);
-  if (call.kind == SystemCall::Kind::kUnknown ? !history.may_restart || is_restart_pending
-                                              : !matches_last_lookups(call, history)) {
+  if (call.kind != SystemCall::Kind::kRename && (!history.may_restart || is_restart_pending)) {
     co_return {};
   }
   renewed_directory_count.add();
@@ -205,26 +220,16 @@ Task<Status> RenameGuard::check_source_change(pid_t thread_id, const History& hi
   if (!has_source_changed) {
     co_return {};
   }
-  SystemCall call = co_await inspect_system_call(thread_id);
-  if (matches_last_lookups(call, history) && call.source.path.filename() == history.current.name) {
-    co_await resolve_parent(thread_id, call.source);
-  }
-  const bool is_match = matches_last_lookups(call, history);
-  if (call.kind != SystemCall::Kind::kUnknown &&
-      (!is_match || (call.flags & RENAME_EXCHANGE) != 0)) {
+  const SystemCall call = co_await inspect_system_call(thread_id);
+  if ((call.flags & RENAME_EXCHANGE) != 0) {
     co_return {};
   }
-  // Reporting a component of the walk to a parent as absent would be wrong.
-  // So would hiding the source, which only the parents distinguish from a target of the same name.
-  const bool may_be_source =
-      call.source.path.filename() == history.current.name && !call.source.parent_inode_number;
-  if (is_match && !may_be_source &&
-      (!has_directory_component(call, history.current.name) ||
-       history.second_previous_node == history.current.parent)) {
+  // An unknown call may be an exchange, which then fails with ENOENT.
+  if (call.kind == SystemCall::Kind::kRename || co_await is_name_absent(history.previous)) {
     hidden_target_count.add();
     co_return make_error(ENOENT);
   }
-  histories_[thread_id].is_anonymous = call.kind == SystemCall::Kind::kUnknown;
+  histories_[thread_id].is_anonymous = true;
   // For a valid dentry, ESTALE would detach the mounts below it.
   const bool is_known_target = inode != history.previous.inode &&
                                nodes_.find_node(history.current.get_entry_name(), inode) != nullptr;
@@ -249,21 +254,29 @@ Task<bool> RenameGuard::has_changed(const Lookup& lookup) {
       actual->change_time_ns != lookup.change_time_ns;
 }
 
-// Whether `call` is a rename whose source and target can be `previous` and `current`.
-bool RenameGuard::matches_last_lookups(const SystemCall& call, const History& history) const {
-  const auto matches = [&](const SystemCall::Name& name, const Lookup& lookup) {
-    const KernelNode* parent = nodes_.find_node(lookup.parent);
-    if (parent == nullptr || name.path.filename() != lookup.name) {
-      return false;
-    }
-    // The kernel reports the root's node ID as its inode number until the first GETATTR.
-    const uint64_t number = name.parent_inode_number.value_or(parent->inode.number);
-    return number == parent->inode.number || (number == kRootNodeId && parent->id == kRootNodeId);
-  };
-  // With equal names, `current` could otherwise be the source after an earlier call's lookup.
-  return call.kind == SystemCall::Kind::kRename && matches(call.source, history.previous) &&
-         matches(call.target, history.current) &&
-         !(call.source.parent_inode_number && matches(call.source, history.current));
+Task<bool> RenameGuard::is_name_absent(const Lookup& lookup) {
+  const KernelNode* const parent = nodes_.find_node(lookup.parent);
+  if (parent == nullptr) {
+    co_return false;
+  }
+  const Result<Attributes> found =
+      co_await look_up_unreferenced(file_system_, parent->inode, lookup.name);
+  co_return !found && found.error().code == ENOENT;
+}
+
+Task<NodeId> RenameGuard::find_repeated_node(pid_t thread_id, InodeId inode) {
+  const auto found = histories_.find(thread_id);
+  const NodeId id = found != histories_.end() ? found->second.repeated_node : 0;
+  const KernelNode* const node = nodes_.find_node(id);
+  if (node == nullptr || node->inode == inode ||
+      (!node->inode.is_directory && !inode.is_directory)) {
+    co_return 0;
+  }
+  const SystemCall call = co_await inspect_system_call(thread_id);
+  co_return call.kind == SystemCall::Kind::kRename&& call.source.filename() ==
+          call.target.filename()
+      ? id
+      : 0;
 }
 
 }  // namespace tandemfs

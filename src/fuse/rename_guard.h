@@ -10,8 +10,11 @@
 // - A rename of a directory onto another dentry of itself changes nothing, but the kernel then
 //   treats the target as removed. The target's node is retired too, so that nobody is using it.
 // - EEXIST, EISDIR and ENOTDIR follow from the two lookups together. If the source has changed
-//   since its lookup, the target is reported as absent. If the lookup cannot be identified as a
-//   rename's target, the call is restarted, which is correct for every system call.
+//   since its lookup, the target is reported as absent. If the call may be an exchange and the
+//   source's name still exists, the call is restarted instead.
+//
+// Each lookup of a path walk follows a permission check, which sends GETATTR. Only a rename's
+// target is looked up directly after another name.
 //
 // The kernel restarts a call after one ESTALE and passes a second to the caller, so this class
 // restarts no call twice. See journal/fuse-adapter.md.
@@ -40,20 +43,26 @@ class RenameGuard {
   // with the error that must replace the reply.
   Status begin_lookup(pid_t thread_id, EntryName entry);
   Task<Status> check_lookup(pid_t thread_id, std::optional<InodeId> inode);
+  // rename(x, x) looks one name up twice. If its second lookup has found another `inode`, returns
+  // the node of the first, with which the call succeeds without a change. Otherwise returns 0.
+  Task<NodeId> find_repeated_node(pid_t thread_id, InodeId inode);
   void record_reply(pid_t thread_id, NodeId node, const Attributes& attributes);
 
-  // Call it before record_other_request.
+  // Call these two before record_other_request. The first returns 0 if the node is unknown.
+  NodeId find_looked_up_node(pid_t thread_id, EntryName entry) const;
   RenameLookups get_rename_lookups(pid_t thread_id, EntryName source, EntryName target) const;
   void record_other_request(pid_t thread_id) { histories_.erase(thread_id); }
   // Another request than a lookup has been answered with ESTALE.
   void record_restart(pid_t thread_id);
+  // Follows each GETATTR of a directory.
+  void record_permission_check(pid_t thread_id);
   // Follows each READLINK.
-  void record_symbolic_link(pid_t thread_id) { histories_[thread_id].has_symbolic_link = true; }
+  void record_symbolic_link(pid_t thread_id);
   bool is_restarted(pid_t thread_id) const;
   // Whether the thread's lookups are left to AnonymousRenameGuard.
   bool is_anonymous(pid_t thread_id) const;
-  // Whether `call` is a rename whose walks have no "..", and no symbolic link that might.
-  bool is_rename_without_parent_step(pid_t thread_id, const SystemCall& call) const;
+  // Whether the paths of `call` may have "..", or a symbolic link that might.
+  bool may_walk_to_parent(pid_t thread_id, const SystemCall& call) const;
 
   // Brackets a RENAME between two directories, during which the kernel starts no other.
   void set_move_in_progress(bool is_in_progress) { is_move_in_progress_ = is_in_progress; }
@@ -76,7 +85,10 @@ class RenameGuard {
     Lookup current;
     Lookup previous;
     NodeId second_previous_node = 0;
-    bool is_repeated = false;  // `current` has been requested twice in a row.
+    bool is_repeated = false;           // `current` has been requested twice in a row.
+    NodeId repeated_node = 0;           // The earlier reply, if is_repeated.
+    bool has_permission_check = false;  // Since `current`.
+    bool is_rename_target = false;      // `current` is, and `previous` is the source.
     bool is_restarted = false;
     bool may_restart = true;
     bool has_symbolic_link = false;
@@ -96,7 +108,7 @@ class RenameGuard {
   Task<Status> check_source_ancestry(pid_t thread_id, const History& history);
   Task<Status> check_source_change(pid_t thread_id, const History& history, InodeId inode);
   Task<bool> has_changed(const Lookup& lookup);
-  bool matches_last_lookups(const SystemCall& call, const History& history) const;
+  Task<bool> is_name_absent(const Lookup& lookup);
 
   FileSystem& file_system_;
   NodeTable& nodes_;

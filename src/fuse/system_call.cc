@@ -1,9 +1,7 @@
 #include "fuse/system_call.h"
 
 #include <fcntl.h>
-#include <fmt/format.h>
 #include <linux/aio_abi.h>
-#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
@@ -16,7 +14,6 @@
 
 #include "base/counter.h"
 #include "fuse/blocking_call.h"
-#include "fuse/mount_root.h"
 #include "fuse/thread_files.h"
 
 namespace tandemfs {
@@ -29,8 +26,6 @@ constexpr Duration kPollInterval = std::chrono::microseconds(100);
 constexpr Duration kInspectionTimeout = std::chrono::seconds(1);
 // A thread that has queued a request runs until it is next scheduled, at the latest.
 constexpr int kMaxAttemptCount = 1000;
-// A walk can block on a lock that the inspected thread holds.
-constexpr Duration kWalkTimeout = std::chrono::milliseconds(250);
 constexpr ptrdiff_t kMaxInspectionThreadCount = 16;
 constexpr uint64_t kMaxControlBlockCount = 4096;
 constexpr uint64_t kWriteFlagMask = kWriteFlagAppend | kWriteFlagNoAppend;
@@ -53,44 +48,10 @@ std::filesystem::path read_path(pid_t thread_id, uint64_t address) {
   return path.substr(0, path.find_last_not_of('/') + 1);
 }
 
-// Repeats the thread's walk to the parent of `path`. A symbolic link could lead the daemon
-// elsewhere.
-std::optional<uint64_t> find_parent_inode_number(pid_t thread_id, int directory,
-                                                 const std::filesystem::path& path) {
-  const std::string relative_start =
-      directory == AT_FDCWD ? "cwd" : fmt::format("fd/{}", directory);
-  FileDescriptor parent =
-      open_thread_file(thread_id, path.is_absolute() ? "root" : relative_start, O_PATH);
-  if (const std::filesystem::path parent_path = path.parent_path().relative_path();
-      !parent_path.empty()) {
-    parent = resolve_path(parent, parent_path);
-  }
-  struct statx status{};
-  const int result =
-      statx(parent.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status);
-  return result == 0 ? std::optional(status.stx_ino) : std::nullopt;
-}
-
-bool has_named_parent(const std::filesystem::path& path) {
-  return std::ranges::any_of(path.parent_path(), [](const std::filesystem::path& component) {
-    return component != "." && component != "..";
-  });
-}
-
 // `arguments` are those of renameat2.
 SystemCall decode_rename(pid_t thread_id, const Arguments& arguments) {
-  SystemCall call{Kind::kRename,
-                  static_cast<uint32_t>(arguments[4]),
-                  {read_path(thread_id, arguments[1])},
-                  {read_path(thread_id, arguments[3])}};
-  for (const auto& [name, directory] :
-       {std::pair{&call.source, arguments[0]}, {&call.target, arguments[2]}}) {
-    name->directory = static_cast<int>(directory);
-    if (!has_named_parent(name->path)) {
-      name->parent_inode_number = find_parent_inode_number(thread_id, name->directory, name->path);
-    }
-  }
-  return call;
+  return {Kind::kRename, static_cast<uint32_t>(arguments[4]), read_path(thread_id, arguments[1]),
+          read_path(thread_id, arguments[3])};
 }
 
 // The request may be for any of the writes, so they must agree.
@@ -168,6 +129,49 @@ SystemCall decode_system_call(pid_t thread_id, int64_t number, const Arguments& 
   }
 }
 
+// Returns the indexes of a call's path arguments, or none if they are unknown.
+std::vector<size_t> list_path_arguments(int64_t number) {
+  switch (number) {
+#ifdef SYS_open
+    case SYS_rename:
+    case SYS_link:
+      return {0, 1};
+    case SYS_open:
+    case SYS_stat:
+    case SYS_lstat:
+    case SYS_access:
+    case SYS_mkdir:
+    case SYS_rmdir:
+    case SYS_unlink:
+#endif
+    case SYS_chdir:
+      return {0};
+    case SYS_openat:
+    case SYS_openat2:
+    case SYS_newfstatat:
+    case SYS_statx:
+    case SYS_faccessat:
+    case SYS_mkdirat:
+    case SYS_mknodat:
+    case SYS_unlinkat:
+      return {1};
+    case SYS_renameat:
+    case SYS_renameat2:
+    case SYS_linkat:
+      return {1, 3};
+    default:
+      return {};
+  }
+}
+
+bool may_have_parent_component(pid_t thread_id, int64_t number, const Arguments& arguments) {
+  const std::vector<size_t> indexes = list_path_arguments(number);
+  return indexes.empty() || std::ranges::any_of(indexes, [&](size_t index) {
+           const std::filesystem::path path = read_path(thread_id, arguments[index]);
+           return path.empty() || std::count(path.begin(), path.end(), "..") != 0;
+         });
+}
+
 // Of the calls of a 32-bit program, translates only the renames on x86.
 std::optional<int64_t> find_native_number(const SystemCallRegisters& call) {
   if (!call.is_32_bit) {
@@ -191,7 +195,13 @@ SystemCall read_system_call(pid_t thread_id) {
         text != kRunningThreadText) {
       const auto call = parse_system_call_registers(text);
       const auto number = call ? find_native_number(*call) : std::nullopt;
-      return number ? decode_system_call(thread_id, *number, call->arguments) : SystemCall();
+      if (!number) {
+        return {};
+      }
+      SystemCall result = decode_system_call(thread_id, *number, call->arguments);
+      result.may_have_parent_component =
+          may_have_parent_component(thread_id, *number, call->arguments);
+      return result;
     }
     std::this_thread::sleep_for(kPollInterval);
   }
@@ -210,13 +220,6 @@ Task<SystemCall> inspect_system_call(pid_t thread_id) {
       co_await run_blocking_call(inspection_thread_slots, get_time() + kInspectionTimeout,
                                  std::bind_front(read_system_call, thread_id));
   co_return call.value_or(SystemCall());
-}
-
-Task<> resolve_parent(pid_t thread_id, SystemCall::Name& name) {
-  const auto number = co_await run_blocking_call(
-      inspection_thread_slots, get_time() + kWalkTimeout,
-      std::bind_front(find_parent_inode_number, thread_id, name.directory, name.path));
-  name.parent_inode_number = number.value_or(std::nullopt);
 }
 
 }  // namespace tandemfs

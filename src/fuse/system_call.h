@@ -6,7 +6,6 @@
 #include <sys/types.h>
 
 #include <filesystem>
-#include <optional>
 
 #include "runtime/task.h"
 
@@ -30,22 +29,16 @@ struct SystemCall {
     kWithoutPath,  // It names an inode by its descriptor.
   };
 
-  struct Name {
-    std::filesystem::path path;  // Without trailing slashes.
-    // Set if the kernel reaches the parent without a lookup, and by resolve_parent.
-    std::optional<uint64_t> parent_inode_number;
-    int directory = 0;  // The descriptor from which `path` starts.
-  };
-
   Kind kind = Kind::kUnknown;
   uint64_t flags = 0;  // Of kRename. For kWrite, 0 or one of the two constants above.
-  Name source;         // Of kRename.
-  Name target;         // Of kRename.
+  // Of kRename, without trailing slashes.
+  std::filesystem::path source;
+  std::filesystem::path target;
+  // False only if the paths are known to have no component "..".
+  bool may_have_parent_component = true;
 };
 
 // Requires that the thread is waiting, or about to wait, for an unanswered request.
 Task<SystemCall> inspect_system_call(pid_t thread_id);
-// Repeats the thread's walk, which sends requests. Leaves the number unset on failure.
-Task<> resolve_parent(pid_t thread_id, SystemCall::Name& name);
 
 }  // namespace tandemfs

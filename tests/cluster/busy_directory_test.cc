@@ -409,10 +409,9 @@ TEST_F(BusyDirectoryTest, RenameNeverFailsOnATargetThatAppearedAfterItsSourceVan
 
 TEST_F(BusyDirectoryTest, PathsLeadToTheExchangedDirectoriesDuringDeliveries) {
   const Path base = create_tree({"box/tmp", "box/new", "archive"});
-  std::vector<std::jthread> deliverers(8);
-  for (size_t index = 0; index < deliverers.size(); ++index) {
-    deliverers[index] = std::jthread([&,
-                                      name = std::to_string(index)](const std::stop_token& stop) {
+  std::vector<std::jthread> deliverers;
+  for (const char* name : {"a", "b", "c", "d", "e", "f", "g", "h"}) {
+    deliverers.emplace_back([&, name](const std::stop_token& stop) {
       while (!stop.stop_requested()) {
         ASSERT_EQ(try_open(local / base / "box/tmp" / name, O_CREAT), 0);
         ASSERT_EQ(try_rename(local / base / "box/tmp" / name, local / base / "box/new" / name), 0);

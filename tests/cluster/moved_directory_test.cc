@@ -2,6 +2,8 @@
 
 #include <atomic>
 #include <csignal>
+#include <future>
+#include <random>
 #include <thread>
 
 #include "cluster/hidden_callers.h"
@@ -26,6 +28,19 @@ ino_t get_inode_number(const FileDescriptor& directory, const char* path) {
   struct stat status{};
   EXPECT_EQ(get_errno(fstatat(directory.get(), path, &status, 0)), 0);
   return status.st_ino;
+}
+
+// Calls `function` until the result is destroyed.
+std::jthread start_loop(std::function<void()> function) {
+  return std::jthread([function = std::move(function)](const std::stop_token& stop) {
+    while (!stop.stop_requested() && !testing::Test::HasFailure()) {
+      function();
+    }
+  });
+}
+
+bool can_read_kernel_stacks() {
+  return run_command({"grep", "-q", "proc_pid_stack", "/proc/self/stack"}).exit_code == 0;
 }
 
 class MovedDirectoryTest : public ClusterTest {
@@ -184,6 +199,139 @@ TEST_F(MovedDirectoryTest, ParentIsCurrentWhileBothMountsRenameAndWalk) {
     --running_count;
   });
   EXPECT_GT(query_counter("node-0", "fuse.dentries_moved_by_rename"), 0);
+}
+
+// These promises need a node with CAP_SYS_ADMIN.
+class PrivilegedMoveTest : public MovedDirectoryTest {
+ protected:
+  void SetUp() override {
+    MovedDirectoryTest::SetUp();
+    if (!can_read_kernel_stacks()) {
+      GTEST_SKIP() << "cannot read /proc/self/stack";
+    }
+  }
+
+  // Renames "old/d" to `other_name` and back, with a mount and the working directory below it.
+  void check_renames_above_mount(const Path& other_name, bool has_lookups, unsigned flags = 0) {
+    run_in_parallel(1, [&](size_t) {
+      std::array<Path, 2> names = {"old/d", other_name};
+      mount_private_tmpfs(local / "old/d/inner");
+      write_file(local / "old/d/inner/file", "");
+      current_path(local / "old/d");
+      std::vector<std::jthread> loops;
+      for (size_t index = 0; has_lookups && index < names.size(); ++index) {
+        loops.push_back(start_loop([path = local / names[index]] {
+          EXPECT_THAT(try_open(path / "inner", O_PATH), testing::AnyOf(0, ENOENT));
+          EXPECT_THAT(try_open(path, O_DIRECTORY), testing::AnyOf(0, ENOENT));
+        }));
+      }
+      for (uint64_t round = 0; round < select_size(100, 2000); ++round) {
+        ASSERT_EQ(try_rename(remote / names[0], remote / names[1], flags), 0);
+        std::error_code error;
+        ASSERT_EQ(current_path(error), local / names[1]) << "round " << round;
+        ASSERT_EQ(try_open(local / names[1] / "inner/file", O_RDONLY), 0) << "round " << round;
+        std::swap(names[0], names[1]);
+      }
+    });
+  }
+};
+
+TEST_F(PrivilegedMoveTest, MountAndWorkingDirectorySurviveQuickRenames) {
+  check_renames_above_mount("new/d", /*has_lookups=*/false);
+  check_renames_above_mount("old/e", /*has_lookups=*/false);
+}
+
+TEST_F(PrivilegedMoveTest, MountAndWorkingDirectorySurviveExchanges) {
+  for (const char* name : {"new/d", "old/e"}) {
+    create_directories(local / name);
+    const FileDescriptor other_directory = open_file(local / name, O_PATH);
+    check_renames_above_mount(name, /*has_lookups=*/false, RENAME_EXCHANGE);
+  }
+}
+
+TEST_F(PrivilegedMoveTest, MountAndWorkingDirectorySurviveLookupsOfBothNames) {
+  check_renames_above_mount("new/d", /*has_lookups=*/true);
+  check_renames_above_mount("old/e", /*has_lookups=*/true);
+}
+
+// A create checks permissions under the directory's i_rwsem, which the mount's helper needs.
+TEST_F(PrivilegedMoveTest, MovesFinishWhileABusyMountCreatesFilesInTheDirectory) {
+  const FileDescriptor directory = open_file(local / "old/d", O_PATH);
+  std::future<void> moves;  // Destroyed after `loops`, whose end also ends a deadlock.
+  std::vector<std::jthread> loops;
+  for (const char* name : {"a", "b", "c", "e"}) {
+    loops.push_back(start_loop([&, name] {
+      EXPECT_EQ(get_errno(mknodat(directory.get(), name, S_IFREG, 0)), 0);
+      EXPECT_EQ(get_errno(unlinkat(directory.get(), name, 0)), 0);
+    }));
+    write_file(local / "old" / name, "");
+    loops.push_back(start_loop([&, name] {
+      EXPECT_EQ(try_rename(local / "old" / name, local / "new" / name), 0);
+      EXPECT_EQ(try_rename(local / "new" / name, local / "old" / name), 0);
+    }));
+  }
+  for (int index = 0; index < 12; ++index) {
+    loops.push_back(start_loop([&, index] {
+      write_range(open_file(local / std::to_string(index), O_CREAT | O_WRONLY | O_SYNC), 0, "x");
+    }));
+  }
+  moves = std::async(std::launch::async, [&] {
+    for (int round = 0; round < 15; ++round) {
+      EXPECT_EQ(try_rename(remote / "old/d", remote / "new/d"), 0);
+      EXPECT_EQ(try_rename(remote / "new/d", remote / "old/d"), 0);
+    }
+  });
+  EXPECT_EQ(moves.wait_for(std::chrono::seconds(120)), std::future_status::ready);
+}
+
+TEST_F(PrivilegedMoveTest, RacingMovesThroughTheParentGiveNoSpuriousError) {
+  const std::array mounts = {local, remote, other_mounts[1], Path(remote.string() + ".1")};
+  const std::array<std::string, 6> names = {".", "a", "b", "c", "d", "e"};
+  std::array<std::array<FileDescriptor, names.size()>, mounts.size()> descriptors;
+  for (size_t index = 0; index < names.size(); ++index) {
+    create_directories(local / names[index]);
+    for (size_t mount = 0; mount < mounts.size(); ++mount) {
+      descriptors[mount][index] = open_file(mounts[mount] / names[index], O_PATH);
+    }
+  }
+  run_in_parallel(mounts.size(), [&](size_t mount) {
+    std::mt19937 random(mount);
+    for (uint64_t round = 0; round < select_size(250, 5000); ++round) {
+      const size_t moved = 1 + random() % (names.size() - 1);
+      const size_t target = random() % names.size();
+      ASSERT_THAT(
+          get_errno(renameat(descriptors[mount][moved].get(), ("../" + names[moved]).c_str(),
+                             descriptors[mount][target].get(), names[moved].c_str())),
+          testing::AnyOf(0, ENOENT, EINVAL));
+    }
+  });
+}
+
+// The kernel treats the directory that it has looked up as removed if the call succeeds.
+TEST_F(MovedDirectoryTest, DirectoryStaysUsableIfItsMoveRacesARemovalOfItsName) {
+  for (uint64_t round = 0; round < select_size(60, 1000); ++round) {
+    const Path base = std::to_string(round);
+    const bool is_exchange = round % 2 == 0;
+    create_directories(remote / base / "spool/child");
+    create_directories(remote / base / (is_exchange ? "rotated" : "staging"));
+    const FileDescriptor directory = open_file(local / base / "spool", O_PATH);
+    run_in_parallel(2, [&](size_t thread) {
+      if (thread == 0) {
+        std::this_thread::sleep_for(std::chrono::microseconds(round % 20 * 100));
+        EXPECT_EQ(try_rename(remote / base / "spool", remote / base / "rotated",
+                             is_exchange ? RENAME_EXCHANGE : 0),
+                  0);
+        return;
+      }
+      int error = ENOTEMPTY;
+      while (error == ENOTEMPTY && !HasFailure()) {
+        error = is_exchange ? get_errno(rmdir((local / base / "spool").c_str()))
+                            : try_rename(local / base / "staging", local / base / "spool");
+      }
+      EXPECT_EQ(error, 0);
+    });
+    ASSERT_THAT(list_names(local / base / "rotated"), ElementsAre("child")) << "round " << round;
+  }
 }
 
 }  // namespace

@@ -373,6 +373,28 @@ TEST_F(RenameDecisionTest, CallerOutsideTheNodesPidNamespaceGetsNoSpuriousError)
   check_racing_claims(rename_directly);
 }
 
+TEST_F(RenameDecisionTest, ClaimsThroughASymbolicLinkGiveNoSpuriousError) {
+  for (Path* mount : {&local, &remote}) {
+    const Path link = get_directory() / ("link" + mount->filename().string());
+    std::filesystem::create_directory_symlink(std::exchange(*mount, link), link);
+  }
+  check_racing_claims(rename_directly);
+  EXPECT_EQ(query_counter("node-0", "fuse.restarted_lookups"), 0);
+}
+
+TEST_F(RenameDecisionTest, RenameOntoItselfSucceedsWhileTheNameChangesItsType) {
+  write_file(local / "x", "");
+  create_directories(local / "y");
+  const std::jthread renamer([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      ASSERT_EQ(try_rename(local / "x", local / "x"), 0);
+    }
+  });
+  for (uint64_t round = 0; round < round_count / 2; ++round) {
+    ASSERT_EQ(try_rename(remote / "x", remote / "y", RENAME_EXCHANGE), 0);
+  }
+}
+
 TEST_F(RenameDecisionTest, PlainDeliveryInspectsNoSystemCall) {
   create_directories(local / "mail/tmp");
   create_directories(local / "mail/new");

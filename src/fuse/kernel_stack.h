@@ -1,0 +1,34 @@
+#pragma once
+
+// A request does not say which step of a system call it serves. The caller's kernel stack does.
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string>
+
+#include "runtime/task.h"
+
+namespace tandemfs {
+
+class KernelStack {
+ public:
+  // Requires a thread with an unanswered LOOKUP, or GETATTR of a directory. Returns nullopt for
+  // thread ID 0, and if the daemon lacks CAP_SYS_ADMIN.
+  static Task<std::optional<KernelStack>> read_stack(pid_t thread_id);
+
+  // Whether the thread is resolving a component other than the last, or checking search permission
+  // for any component. It then holds neither the rename mutex nor an exclusive i_rwsem.
+  bool is_walking_path() const { return has_frame("link_path_walk"); }
+  // Whether a LOOKUP is for a hashed dentry, which a reply with an error or another node unhashes.
+  bool is_revalidating() const { return has_frame("fuse_dentry_revalidate"); }
+
+ private:
+  explicit KernelStack(std::string text) : text_(std::move(text)) {}
+
+  bool has_frame(const std::string& function) const;
+
+  std::string text_;
+};
+
+}  // namespace tandemfs
