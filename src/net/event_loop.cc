@@ -9,16 +9,18 @@
 #include <sys/eventfd.h>
 #include <sys/timerfd.h>
 
-#include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <boost/scope_exit.hpp>
 #include <deque>
+#include <map>
 #include <mutex>
 #include <thread>
 
 #include "base/check.h"
 #include "base/counter.h"
 #include "net/cpu_load.h"
+#include "net/host_addresses.h"
 #include "net/socket_stream.h"
 #include "net/tcp.h"
 
@@ -151,29 +153,23 @@ class TerminationSignals {
 struct EventLoop::State {
   explicit State(const ClusterKey& key) : tls_context(key) {}
 
-  Task<Result<std::vector<Endpoint>>> resolve_in_background(Endpoint endpoint) {
-    // Shared, because this coroutine may be cancelled before the resolver returns.
-    struct Resolution {
-      Result<std::vector<Endpoint>> addresses;
-      Event completion;
-    };
-    const auto resolution = std::make_shared<Resolution>();
-    if (!resolver_thread) {
-      resolver_thread.emplace(1);
-    }
-    boost::asio::post(*resolver_thread, [this, endpoint, pending = std::weak_ptr(resolution)] {
-      if (pending.expired()) {
-        return;
-      }
-      post_queue.push([pending, addresses = resolve_endpoint(endpoint)] {
-        if (const auto waiting = pending.lock()) {
-          waiting->addresses = addresses;
-          waiting->completion.set();
+  Task<Result<FileDescriptor>> connect_by_name(Endpoint endpoint) {
+    HostAddresses& host = hosts
+                              .try_emplace(endpoint.to_string(), endpoint,
+                                           std::bind_front(&PostQueue::push, &post_queue))
+                              .first->second;
+    const std::vector<Endpoint> addresses = CO_TRY(co_await host.resolve_addresses());
+    Result<FileDescriptor> descriptor = make_error(EHOSTUNREACH);
+    for (auto address = addresses.begin(); !descriptor && address != addresses.end(); ++address) {
+      // Also runs if the caller's timeout cancels this coroutine.
+      BOOST_SCOPE_EXIT_ALL(&) {
+        if (!descriptor) {
+          host.record_failure(*address);
         }
-      });
-    });
-    co_await resolution->completion.wait();
-    co_return std::move(resolution->addresses);
+      };
+      descriptor = co_await connect_socket(poller, *address);
+    }
+    co_return descriptor;
   }
 
   TlsContext tls_context;
@@ -185,7 +181,7 @@ struct EventLoop::State {
   std::array<uint64_t, 128> random_values{};
   size_t unused_random_count = 0;
   std::optional<TerminationSignals> termination_signals;
-  std::optional<boost::asio::thread_pool> resolver_thread;
+  std::map<std::string, HostAddresses> hosts;
 };
 
 EventLoop::EventLoop(const ClusterKey& key) : state_(std::make_unique<State>(key)) {}
@@ -256,19 +252,12 @@ void EventLoop::set_spare_cpu_polling_duration(Duration duration) {
 }
 
 Task<Result<std::unique_ptr<Stream>>> EventLoop::connect(Endpoint endpoint) {
-  std::vector addresses{endpoint};
-  if (!is_numeric_address(endpoint)) {
-    addresses = CO_TRY(co_await state_->resolve_in_background(endpoint));
-  }
-  Result<FileDescriptor> descriptor;
-  for (const Endpoint& address : addresses) {
-    descriptor = co_await connect_socket(state_->poller, address);
-    if (descriptor) {
-      co_return create_socket_stream(state_->poller, state_->tls_context, TlsRole::kClient,
-                                     std::move(*descriptor), endpoint.to_string());
-    }
-  }
-  co_return tl::unexpected(std::move(descriptor.error()));
+  Task<Result<FileDescriptor>> connection = is_numeric_address(endpoint)
+                                                ? connect_socket(state_->poller, endpoint)
+                                                : state_->connect_by_name(endpoint);
+  FileDescriptor descriptor = CO_TRY(co_await connection);
+  co_return create_socket_stream(state_->poller, state_->tls_context, TlsRole::kClient,
+                                 std::move(descriptor), endpoint.to_string());
 }
 
 Result<std::unique_ptr<Listener>> EventLoop::listen(const Endpoint& endpoint) {
