@@ -20,7 +20,7 @@ Status run_grow(const Arguments& arguments) {
   const ClusterKey key = TRY(load_cluster_key(settings));
   EventLoop loop(key);
   const Superblock superblock = TRY(
-      loop.run(grow_volume(loop, settings.cluster, round_up(arguments.size_bytes, kBlockBytes))));
+      loop.run(grow_volume(loop, settings.cluster, round_down(arguments.size_bytes, kBlockBytes))));
   fmt::print("volume {:016x} has {}\n", superblock.volume_id,
              format_size(superblock.get_volume_bytes()));
   return {};
