@@ -91,27 +91,16 @@ TEST_F(Checker, DetectsAcknowledgedDeliveryLostInACrash) {
   EXPECT_EQ(find_violated_rules(), kNotLinearizable);
 }
 
-TEST_F(Checker, UnlinkMayVanishOnlyInACrashAndOnlyIfNoOtherNodeSawIt) {
+TEST_F(Checker, UnlinkMayVanishInACrashOnlyIfItHasNotReturnedAndNobodySawIt) {
+  faults = "0.021 3 kill node-0";
   const uint64_t file = add_delivery({1, 10, 11});
   add_unlink({0, 20, 21});
-  add_read({0, 22, 23}, 0, 0);
+  add_session(0, 3000);
   add_read({1, 40, 2500}, 0, file);
   EXPECT_EQ(find_violated_rules(), kNotLinearizable);
-  add_session(0, 3000);
+  records[0].front().error = ENOTCONN;
   EXPECT_EQ(find_violated_rules(), Rules{});
-  add_read({2, 24, 25}, 0, 0);
-  EXPECT_EQ(find_violated_rules(), kNotLinearizable);
-}
-
-TEST_F(Checker, UnlinkMustSurviveACrashIfNoFaultStartsInTheCommitWindow) {
-  const uint64_t file = add_delivery({1, 10, 11});
-  add_unlink({0, 20, 21});
-  add_read({0, 1050, 1051}, 0, 0);
-  add_read({1, 2000, 4500}, 0, file);
-  add_session(0, 6000);
-  faults = "0.9 5 partition node-0\n3 3 fence node-0";
-  EXPECT_EQ(find_violated_rules(), Rules{});
-  faults = "1.1 5 partition node-0\n3 3 fence node-0";
+  add_read({0, 20, 21}, 0, 0);
   EXPECT_EQ(find_violated_rules(), kNotLinearizable);
 }
 
@@ -125,17 +114,6 @@ TEST_F(Checker, NoFaultThatItsNodeSurvivesMayHideAnUnlink) {
     faults = std::string("0.03 2.7 ") + fault;
     EXPECT_EQ(find_violated_rules(), kNotLinearizable) << fault;
   }
-}
-
-TEST_F(Checker, UnlinkThatACrashUndidIsNotAppliedLate) {
-  faults = "0.03 2.7 partition node-0\n2.9 3 kill node-0";
-  const uint64_t file = add_delivery({1, 10, 11});
-  add_unlink({0, 20, 21});
-  add_session(0, 3000);
-  add_read({1, 40, 2500}, 0, file);
-  EXPECT_EQ(find_violated_rules(), Rules{});
-  add_read({1, 2800, 2801}, 0, 0);
-  EXPECT_EQ(find_violated_rules(), kNotLinearizable);
 }
 
 TEST_F(Checker, NoReplaceFailsExactlyIfBothNamesExist) {
@@ -175,20 +153,17 @@ TEST_F(Checker, RenameOfAClosedFileMustNotFailOnAFencedNode) {
             (Rules{"errno (EIO from deliver)", "errno (ENOENT from remove-temporary)"}));
 }
 
-TEST_F(Checker, ClosedFileVanishesOnlyInACrash) {
+TEST_F(Checker, CreatedFileMustSurviveAFenceAndACrash) {
   faults = "0.008 2.9 stop node-1";
   const uint64_t file = make_file_id(1, 1000);
   add_record({1, 5, 6}, {.kind = Kind::kWriteTemporary, .source = kCreated, .value = file});
-  add_record({1, 6, 7}, {.kind = Kind::kClose, .value = file});
   add_audit();
   EXPECT_EQ(find_violated_rules(), Rules{"fsync"});
   add_session(1, 3000);
-  EXPECT_EQ(find_violated_rules(), Rules{});
+  EXPECT_EQ(find_violated_rules(), Rules{"fsync"});
 }
 
-TEST_F(Checker, FatalErrorNeedsAKilledBlockServerAndAnotherFaultOfItsNode) {
-  faults = "1 2 kill block\n1 4 stop node-0\n5 5 fatal node-0";
-  EXPECT_EQ(find_violated_rules(), Rules{});
+TEST_F(Checker, NoFaultExcusesTheExitOfANode) {
   for (const char* insufficient_faults : {
            "1 2 kill block\n5 5 fatal node-0",
            "1 4 stop node-0\n5 5 fatal node-0",
@@ -212,25 +187,19 @@ TEST_F(Checker, LateUnlinkMustNotRemoveAnotherFile) {
   EXPECT_EQ(find_violated_rules(), kNotLinearizable);
 }
 
-TEST_F(Checker, EioIsAllowedOnlyForAnOpenUnsyncedFileOfAFencedNode) {
+TEST_F(Checker, RenameOfAnOpenUnsyncedFileMustNotFailOnAFencedNode) {
   const Rules spurious_eio = {"errno (EIO from deliver)"};
   add_delivery({0, 20, 3000, EIO}, 0, Kind::kDeliver, kCreated);
-  EXPECT_EQ(find_violated_rules(), spurious_eio);
-  faults = "0.02 2.9 stop node-1";
-  EXPECT_EQ(find_violated_rules(), spurious_eio);
   faults = "0.02 2.9 stop node-0";
-  EXPECT_EQ(find_violated_rules(), Rules{});
-  EXPECT_EQ(get_verdict().counts["allowed EIO from deliver on a fenced node"], 1);
+  EXPECT_EQ(find_violated_rules(), spurious_eio);
   faults.reset();
-  EXPECT_EQ(find_violated_rules(), Rules{});
-  add_delivery({0, 20, 3000, EIO}, 0, Kind::kDeliver, kSynced);
   EXPECT_EQ(find_violated_rules(), spurious_eio);
 }
 
 TEST_F(Checker, FailedRenameMustHaveNoEffect) {
   faults = "0.02 2.9 stop node-0";
   add_read({1, 4000, 4001}, 0, add_delivery({0, 20, 3000, EIO}, 0, Kind::kDeliver, kCreated));
-  EXPECT_EQ(find_violated_rules(), kNotLinearizable);
+  EXPECT_EQ(find_violated_rules(), (Rules{"errno (EIO from deliver)", "linearizable"}));
 }
 
 TEST_F(Checker, DetectsPartialFileWrongSizeAndSpuriousError) {
@@ -350,17 +319,6 @@ TEST_F(Checker, LongPauseRequiresAFenceInTheServersLogs) {
   EXPECT_EQ(find_violated_rules(), Rules{});
 }
 
-TEST_F(Checker, UnlinkMustSurviveALaterCrashOnceItsDirectoryIsSynced) {
-  const uint64_t file_id = add_delivery({0, 10, 20});
-  faults = "1.5 2 kill node-0";
-  add_unlink({0, 1000, 1001});
-  add_session(0, 2000);
-  add_read({1, 5000, 5001}, 0, file_id);
-  EXPECT_EQ(find_violated_rules(), Rules{});
-  records[0][2].source = kSynced;
-  EXPECT_EQ(find_violated_rules(), kNotLinearizable);
-}
-
 TEST_F(Checker, FileLockExcludesOtherHoldersAndLostWriters) {
   add_record({0, 10, 11}, {.kind = Kind::kIncrement, .value = 0});
   add_record({1, 20, 21}, {.kind = Kind::kIncrement, .value = 1});
@@ -404,14 +362,12 @@ TEST_F(Checker, AppendIsStoredOnceAndInOrder) {
   EXPECT_EQ(check_content({1}), Rules{"append"});
 }
 
-TEST_F(Checker, ClosedAppendIsHiddenOnlyByACrashAndASyncedOneNever) {
+TEST_F(Checker, AppendMustSurviveAFenceAndACrash) {
   faults = "0.012 3 stop node-1";
   add_record({1, 10, 11}, {.kind = Kind::kAppend, .value = 1});
   add_record({2, 20, 2500}, {.kind = Kind::kStatAppendLog, .value = 0});
   EXPECT_EQ(find_violated_rules(), Rules{"append"});
   add_session(1, 4000);
-  EXPECT_EQ(find_violated_rules(), Rules{});
-  records[1].front().source = kSynced;
   EXPECT_EQ(find_violated_rules(), Rules{"append"});
 }
 

@@ -78,7 +78,7 @@ enum RegisterAccess : uint8_t {
   kDescriptor,  // pwrite or pread.
   kMapping,     // A store to, or a load from, a shared mapping, and munmap.
 };
-// Whether a fence may hide a change until its descriptor is closed.
+// Whether the change is a write or a store, after which the close of its descriptor is recorded.
 constexpr bool is_buffered_access(uint8_t access) { return access >= kDescriptor; }
 
 enum class Kind : uint8_t {

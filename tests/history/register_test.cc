@@ -1,4 +1,4 @@
-// Histories of calls that are not durable on return, around a fence of node 0 (promise P6).
+// Histories of calls without an fsync, around a fence of node 0 (promise P6).
 
 #include "history/checker_fixture.h"
 
@@ -34,7 +34,7 @@ class RegisterChecker : public Checker {
   Rules violation;
 };
 
-TEST_F(RegisterChecker, OnlyACrashHidesAChangeAndOnlyIfNoOtherNodeSawIt) {
+TEST_F(RegisterChecker, CrashHidesOnlyAStoreThatNoOtherNodeSaw) {
   for (const auto& [type, access] : {std::pair{RegisterType::kMode, kByPath},
                                      {RegisterType::kXattr, kByPath},
                                      {RegisterType::kSize, kByPath},
@@ -51,7 +51,8 @@ TEST_F(RegisterChecker, OnlyACrashHidesAChangeAndOnlyIfNoOtherNodeSawIt) {
     add_get({1, 40, 2500}, 0);
     EXPECT_EQ(find_violated_rules(), violation);
     add_session(0, 4000);
-    EXPECT_EQ(find_violated_rules(), Rules{}) << get_register_type_name(key);
+    EXPECT_EQ(find_violated_rules(), access == kMapping ? Rules{} : violation)
+        << get_register_type_name(key);
     add_get({2, 20, 21}, 1);
     EXPECT_EQ(find_violated_rules(), violation);
   }
@@ -96,9 +97,18 @@ TEST_F(RegisterChecker, AllocationNeverShrinksAFile) {
   EXPECT_EQ(find_violated_rules(), violation);
 }
 
-TEST_F(RegisterChecker, OpenWriteIsHiddenOnlyByAFenceAndLostOnlyWithEio) {
+TEST_F(RegisterChecker, FenceNeitherHidesAnOpenWriteNorFailsItsClose) {
   select_register(RegisterType::kByte);
   add_set({0, 10, 11}, kDescriptor, 7);
+  add_close({0, 29, 3100, EIO});
+  add_get({1, 40, 2500}, 0);
+  violation.insert("errno (EIO from close-register)");
+  EXPECT_EQ(find_violated_rules(), violation);
+}
+
+TEST_F(RegisterChecker, OpenStoreIsHiddenOnlyByAFenceAndLostOnlyWithEio) {
+  select_register(RegisterType::kMappedByte);
+  add_set({0, 10, 11}, kMapping, 7);
   add_close({0, 29, 3100});
   add_get({1, 40, 2500}, 0);
   add_get({1, 3200, 3201}, 7);

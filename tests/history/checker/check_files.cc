@@ -14,43 +14,19 @@ bool has_file_id(Kind kind) {
          kind == Kind::kDeliver || kind == Kind::kLink || kind == Kind::kSeeTemporary;
 }
 
-// A fence may lose a file lock, or writes that are neither synced nor closed. The descriptors that
-// were open then fail with EIO, and no later ones.
-bool is_open_file_lost_to_fence(const History& history, const FileIndex& index,
-                                const Operation& operation) {
-  Time open_time = operation.start;
-  switch (operation.kind) {
-    case Kind::kIncrement:
-    case Kind::kAppend:
-      break;
-    case Kind::kCloseRegister:
-      // The kernel also reports a write-back to a node that has ended as EIO.
-      if (operation.error == EIO && operation.source == kMapping &&
-          history.find_undoing_crash(operation)) {
-        return true;
-      }
-      break;
-    case Kind::kSetRegister:
-      if (get_register_type(operation.key) < RegisterType::kByte) {
-        return false;
-      }
-      break;
-    case Kind::kWriteTemporary:
-    case Kind::kClose:
-    case Kind::kDeliver:
-    case Kind::kLink: {
-      const FileLife& file = index.files.at(operation.value);
-      const bool is_closed = file.close != nullptr && file.close->start < operation.start;
-      if (file.write == nullptr || file.write->source != kCreated || is_closed) {
-        return false;
-      }
-      open_time = file.write->start;
-      break;
-    }
-    default:
-      return false;
+// A fence may lose a file lock, or stores to a mapping. The descriptors of that file which were
+// open then fail with EIO, and no later ones.
+bool is_open_file_lost_to_fence(const History& history, const Operation& operation) {
+  const bool changes_mapped_file =
+      (operation.kind == Kind::kSetRegister || operation.kind == Kind::kCloseRegister) &&
+      get_register_type(operation.key) >= RegisterType::kMappedByte;
+  if (operation.error != EIO || (operation.kind != Kind::kIncrement && !changes_mapped_file)) {
+    return false;
   }
-  return operation.error == EIO && history.may_be_fenced(operation.node, open_time, operation.end);
+  // The kernel also reports a write-back to a node that has ended as EIO.
+  return history.may_be_fenced(operation.node, operation.start, operation.end) ||
+         (operation.kind == Kind::kCloseRegister && operation.source == kMapping &&
+          history.find_undoing_crash(operation));
 }
 
 std::string describe_file(const FileLife& file) {
@@ -62,16 +38,15 @@ std::string describe_file(const FileLife& file) {
   return text;
 }
 
-void check_temporary_name(const History& history, const FileLife& file, Verdict& verdict) {
+void check_temporary_name(const FileLife& file, Verdict& verdict) {
   const Operation* rename = file.publication != nullptr && file.publication->kind == Kind::kDeliver
                                 ? file.publication
                                 : nullptr;
   const bool is_present = file.audit_entry != nullptr;
   const bool is_published = file.publication != nullptr && file.publication->is_successful();
-  const bool is_closed = file.close != nullptr && file.close->is_successful() &&
-                         !history.find_undoing_crash(*file.close);
-  const bool is_durable =
-      is_published || is_closed || (file.write != nullptr && file.write->source == kSynced);
+  const bool is_created = file.write != nullptr && file.write->source != kNotCreated;
+  const bool is_written =
+      file.write != nullptr && (file.write->is_successful() || file.write->source == kSynced);
   const bool may_be_gone =
       file.removal != nullptr || (rename != nullptr && (is_published || rename->is_interrupted()));
   const auto report = [&](const char* rule, const char* description) {
@@ -81,15 +56,14 @@ void check_temporary_name(const History& history, const FileLife& file, Verdict&
     report("temporary-name", "nobody created this file");
   } else if (is_present && rename != nullptr && is_published) {
     report("temporary-name", "a renamed file still has its old name");
-  } else if (is_present && file.removal != nullptr && file.removal->is_successful() &&
-             !history.find_undoing_crash(*file.removal)) {
-    report("temporary-name", "an unlink was lost although its node did not crash");
-  } else if (is_present && is_durable && file.audit_entry->error == EBADMSG) {
-    report("fsync", "a durable file is not whole");
-  } else if (is_durable && !may_be_gone) {
-    ++verdict.counts["closed or fsynced files audited in tmp"];
+  } else if (is_present && file.removal != nullptr && file.removal->is_successful()) {
+    report("temporary-name", "an unlink was lost");
+  } else if (is_present && is_written && file.audit_entry->error == EBADMSG) {
+    report("fsync", "a written file is not whole");
+  } else if (is_created && !may_be_gone) {
+    ++verdict.counts["files audited in tmp"];
     if (!is_present) {
-      report("fsync", "a durable file is missing from tmp");
+      report("fsync", "a created file is missing from tmp");
     }
   }
 }
@@ -154,7 +128,7 @@ void check_errors(const History& history, const FileIndex& index, Verdict& verdi
     if (operation.is_interrupted() || is_expected_result(operation)) {
       continue;
     }
-    if (is_open_file_lost_to_fence(history, index, operation)) {
+    if (is_open_file_lost_to_fence(history, operation)) {
       ++verdict
             .counts[fmt::format("allowed {} from {} on a fenced node",
                                 ::strerrorname_np(operation.error), get_kind_name(operation.kind))];
@@ -171,13 +145,13 @@ void check_errors(const History& history, const FileIndex& index, Verdict& verdi
   }
 }
 
-void check_temporary_names(const History& history, const FileIndex& index, Verdict& verdict) {
+void check_temporary_names(const FileIndex& index, Verdict& verdict) {
   verdict.counts["complete audits"] = index.audit != nullptr ? 1 : 0;
   if (index.audit == nullptr) {
     return;
   }
   for (const auto& [file_id, file] : index.files) {
-    check_temporary_name(history, file, verdict);
+    check_temporary_name(file, verdict);
   }
 }
 

@@ -65,12 +65,7 @@ void check_names(const History& history, const FileIndex& index, Verdict& verdic
     if (!outcome) {
       continue;
     }
-    Step step{&operation, *outcome};
-    if (operation.kind == Kind::kUnlink && operation.source != kSynced && !is_observation(step)) {
-      step.disturbance = history.find_undoing_crash(operation);
-      verdict.counts["unlinks that a crash may undo"] += step.disturbance ? 1 : 0;
-    }
-    partitions[*partition].push_back(step);
+    partitions[*partition].push_back({&operation, *outcome});
   }
   for (const auto& [key, steps] : partitions) {
     verdict.counts[key == kTreePartition ? "linearized tree operations"

@@ -1,5 +1,5 @@
-// Checks each register for linearizability. Only a crash of its node may undo a change, and a fence
-// may hide only a write whose descriptor is still open (P6).
+// Checks each register for linearizability. No fault may undo a call. A crash of its node may undo
+// a store to a mapping, and a fence may hide one whose descriptor is still open.
 
 #include <algorithm>
 
@@ -9,16 +9,13 @@
 namespace tandemfs::history {
 namespace {
 
-// `close` is null if the change is not buffered, or if its recorder died first.
+// `close` is null if the change has no descriptor, or if its recorder died first.
 Step make_change_step(const History& history, const Operation& change, const Operation* close) {
   Step step{&change, change.is_interrupted() ? Step::Outcome::kUnknown : Step::Outcome::kAsLogged};
-  if (is_observation(step)) {
+  if (is_observation(step) || change.source != kMapping) {
     return step;
   }
   step.disturbance = history.find_undoing_crash(change);
-  if (!is_buffered_access(change.source)) {
-    return step;
-  }
   const Time close_time = close != nullptr ? close->end : change.end;
   const auto fence = history.find_disturbance(change.node, change.start, close_time);
   if (fence && fence->may_rejoin) {
@@ -57,8 +54,8 @@ void check_registers(const History& history, Verdict& verdict) {
       const Step& step = steps_by_key[operation.key].emplace_back(
           make_change_step(history, operation, closes[operation.value]));
       if (step.disturbance) {
-        ++verdict.counts[step.disturbance->may_rejoin ? "open writes that a fence may hide"
-                                                      : "register changes that a crash may undo"];
+        ++verdict.counts[step.disturbance->may_rejoin ? "stores that a fence may hide"
+                                                      : "stores that a crash may undo"];
       }
     } else if (operation.kind == Kind::kGetRegister && operation.is_successful() &&
                !shows_unfinished_store(stores_by_key_and_node[{operation.key, operation.node}],

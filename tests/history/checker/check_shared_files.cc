@@ -54,15 +54,9 @@ void check_counter(const History& history, const Operations& increments, Verdict
   }
 }
 
-bool must_be_stored(const History& history, const Operation& append) {
-  return append.is_successful() &&
-         (append.source == kSynced || !history.find_undoing_crash(append));
-}
-
 void check_append_log_sizes(const History& history, Operations appends, const Operations& stats,
                             Verdict& verdict) {
-  std::erase_if(appends,
-                [&](const Operation* append) { return !must_be_stored(history, *append); });
+  std::erase_if(appends, [](const Operation* append) { return !append->is_successful(); });
   std::ranges::sort(appends, {}, &Operation::end);
   for (const Operation* stat : stats) {
     const Time start = stat->start - 2 * history.get_options().clock_error;
@@ -101,9 +95,8 @@ void check_append_log(const History& history, const Operations& appends, const O
     ++verdict.counts["appends audited"];
   }
   for (const auto& [id, append] : unseen_appends) {
-    if (must_be_stored(history, *append)) {
-      verdict.add_violation("append",
-                            "closed or fsynced, but missing: " + describe_operation(*append));
+    if (append->is_successful()) {
+      verdict.add_violation("append", "returned, but missing: " + describe_operation(*append));
     }
   }
 }

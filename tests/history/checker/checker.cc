@@ -24,7 +24,7 @@ Verdict check_history(const History& history) {
   }
   const FileIndex index(history);
   check_errors(history, index, verdict);
-  check_temporary_names(history, index, verdict);
+  check_temporary_names(index, verdict);
   check_names(history, index, verdict);
   check_registers(history, verdict);
   check_inode_numbers(history, verdict);

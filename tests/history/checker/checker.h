@@ -30,7 +30,7 @@ bool is_expected_result(const Operation& operation);
 
 // Each adds the violations of some rules of docs/history-checker.md.
 void check_errors(const History& history, const FileIndex& index, Verdict& verdict);
-void check_temporary_names(const History& history, const FileIndex& index, Verdict& verdict);
+void check_temporary_names(const FileIndex& index, Verdict& verdict);
 void check_names(const History& history, const FileIndex& index, Verdict& verdict);
 void check_registers(const History& history, Verdict& verdict);
 void check_inode_numbers(const History& history, Verdict& verdict);

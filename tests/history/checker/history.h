@@ -13,7 +13,7 @@ namespace tandemfs::history {
 struct CheckOptions {
   // No recorder's clock, nor the clock of the fault file, is further than this from true time.
   Time clock_error = 0;
-  // A change that returned this long before any fault of its node must survive a crash.
+  // A store that was unmapped this long before any fault of its node must survive a crash.
   Time commit_window = kSecond;
   // A fault may still get its node fenced this long after its end.
   Time fence_delay = 2 * kSecond;
@@ -62,8 +62,7 @@ class History {
   std::optional<Disturbance> find_disturbance(uint32_t node, Time start, Time end) const;
   // Whether the node may have been fenced, and have survived, within [start, end].
   bool may_be_fenced(uint32_t node, Time start, Time end) const;
-  // Returns the interval in which a crash of its node may undo a successful or interrupted call
-  // that is not durable on return. No other fault may (P6).
+  // Returns the interval in which a crash of its node may undo a store to a mapping.
   std::optional<Disturbance> find_undoing_crash(const Operation& change) const;
 
  private:

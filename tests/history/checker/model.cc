@@ -14,14 +14,13 @@ int get_error(const Step& step) {
   return step.outcome == Step::Outcome::kAsLogged ? step.operation->error : 0;
 }
 
-// A change is durable once another node has seen it, or a durable call has replaced it.
-void commit_changes(State& state, uint8_t slot, std::optional<uint32_t> except_node) {
+// A change is durable once another node has seen it.
+void commit_changes(State& state, uint8_t slot, uint32_t except_node) {
   std::erase_if(state.volatile_changes, [&](const VolatileChange& change) {
     return !change.is_undone && change.slot == slot && change.step->operation->node != except_node;
   });
 }
 
-// For a call that is not durable on return.
 void change_slot(const Step& step, State& state, uint8_t slot, uint64_t value) {
   const uint64_t old_value = std::exchange(state.slots[slot], value);
   if (step.disturbance) {
@@ -30,24 +29,13 @@ void change_slot(const Step& step, State& state, uint8_t slot, uint64_t value) {
   }
 }
 
-bool observe_absence(State& state, uint8_t name, uint32_t node) {
-  commit_changes(state, name, node);
-  return state.slots[name] == 0;
-}
-
-void assign_name(State& state, uint8_t name, uint64_t file_id) {
-  commit_changes(state, name, std::nullopt);
-  state.slots[name] = file_id;
-}
-
 bool apply_name_step(const Step& step, State& state) {
   const Operation& operation = *step.operation;
   const uint64_t file_id = state.slots[operation.target];
   if (get_error(step) == ENOENT) {
     const bool misses_target = !is_move(operation.kind) || (operation.kind == Kind::kExchange &&
                                                             state.slots[operation.source] != 0);
-    return observe_absence(state, misses_target ? operation.target : operation.source,
-                           operation.node);
+    return state.slots[misses_target ? operation.target : operation.source] == 0;
   }
   if (get_error(step) == EEXIST) {
     return file_id != 0 && (operation.kind == Kind::kLink || state.slots[operation.source] != 0);
@@ -55,17 +43,17 @@ bool apply_name_step(const Step& step, State& state) {
   switch (operation.kind) {
     case Kind::kDeliver:
     case Kind::kLink:
-      assign_name(state, operation.target, operation.value);
+      state.slots[operation.target] = operation.value;
       return operation.kind == Kind::kDeliver || file_id == 0;
     case Kind::kMove:
     case Kind::kMoveNoReplace:
-      assign_name(state, operation.target, std::exchange(state.slots[operation.source], 0));
+      state.slots[operation.target] = std::exchange(state.slots[operation.source], 0);
       return state.slots[operation.target] != 0 && (operation.kind == Kind::kMove || file_id == 0);
     case Kind::kExchange:
-      assign_name(state, operation.target, std::exchange(state.slots[operation.source], file_id));
+      state.slots[operation.target] = std::exchange(state.slots[operation.source], file_id);
       return state.slots[operation.target] != 0 && file_id != 0;
     case Kind::kUnlink:
-      change_slot(step, state, operation.target, 0);
+      state.slots[operation.target] = 0;
       return file_id != 0;
     case Kind::kRead:
       return file_id != 0 && file_id == operation.value;

@@ -24,10 +24,9 @@ struct Step {
 
   const Operation* operation = nullptr;
   Outcome outcome = Outcome::kAsLogged;
-  // For a change that its node may lose. With may_rejoin it is a buffered write, which the node may
-  // also apply again.
+  // For a store to a mapping that its node may lose. With may_rejoin it may also apply it again.
   std::optional<Disturbance> disturbance;
-  // For a buffered write: its close succeeded, so it must not stay undone.
+  // For such a store: its close succeeded, so it must not stay undone.
   bool is_confirmed = false;
 };
 

@@ -228,11 +228,22 @@ class FaultDriver {
     return {};
   }
 
+  // A kill resets the counters, so the load runs without faults until the required ones have risen.
+  void wait_for_required_counters() {
+    const Time deadline = get_wall_time() + recovery_timeout_;
+    const auto is_zero = [&](const std::string& name) {
+      return cluster_.read_node_counter(name) == 0;
+    };
+    do {
+      cluster_.log_node_counters();
+      wait_for_duration(kSecond);
+    } while (std::ranges::any_of(options_.required_counters, is_zero) &&
+             get_wall_time() < deadline && !is_stop_requested);
+  }
+
   Status inject_faults() {
-    // The required counters must rise before a kill resets them.
     wait_for_duration(4 * kSecond);
-    cluster_.log_node_counters();
-    wait_for_duration(kSecond);
+    wait_for_required_counters();
     for (const Round& round : plan_faults(options_)) {
       if (is_stop_requested) {
         break;
