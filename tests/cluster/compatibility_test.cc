@@ -33,7 +33,7 @@ class CompatibilityTest : public ClusterTest, public testing::WithParamInterface
   }
 };
 
-TEST_P(CompatibilityTest, CrashedVolumeOfVersion1OpensWholeAndStaysWritable) {
+TEST_P(CompatibilityTest, CrashedVolumeOpensWholeAndStaysWritable) {
   if (geteuid() != 0) {
     GTEST_SKIP() << "the volume's files belong to root";
   }
@@ -82,7 +82,8 @@ TEST_F(CompatibilityTest, FreeSpaceOfAFragmentedVersion1VolumeBecomesUsable) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Releases, CompatibilityTest,
-                         testing::Values("version-1.tar.xz", "version-1-features-0x7.tar.xz"));
+                         testing::Values("version-1.tar.xz", "version-1-features-0x7.tar.xz",
+                                         "version-2.tar.xz"));
 
 }  // namespace
 }  // namespace tandemfs
