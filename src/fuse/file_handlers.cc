@@ -91,12 +91,6 @@ Task<Status> write_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, u
                           .data = data};
   kernel_size.begin_change();
   Result<WriteResult> result = co_await run_direct_write(file_system, kernel_size, write);
-  // O_SYNC includes this bit. The kernel sends no FSYNC after a direct write.
-  if (result && (open_flags & O_DSYNC) != 0) {
-    if (const Status status = co_await file_system.sync(write.inode, file); !status) {
-      result = tl::unexpected(status.error());
-    }
-  }
   kernel_size.end_write(file.handle, offset, result);
   const WriteResult written = CO_TRY(std::move(result));
   fuse_reply_write(request, written.byte_count);

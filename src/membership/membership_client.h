@@ -11,8 +11,8 @@ namespace tandemfs {
 // is registered for this replay alone.
 using ReplayFunction = std::function<Task<Status>(BlockDevice&, std::optional<uint32_t> slot)>;
 
-// Prepares this node's own journal for the replay of all journals: writes again the records that
-// the block server may have lost, and shortens it. Fails with EUCLEAN if durable ones are lost.
+// Prepares this node's own journal for the replay of all journals: verifies and shortens it.
+// Fails with EUCLEAN if durable records are lost.
 using RestoreFunction = std::function<Task<Status>(BlockDevice&)>;
 
 // A node process's link to the coordinator. It outlives the node's admissions, and replays

@@ -100,7 +100,7 @@ struct ReplayTicket {
   Registration registration;
   uint64_t journal_slot = 0;  // Or kAllJournals.
   uint64_t is_restoration =
-      0;  // Nonzero to restore the node's own journal instead of replaying it.
+      0;  // Nonzero to verify and trim the node's own journal instead of replaying it.
 };
 
 struct ReplayResult {

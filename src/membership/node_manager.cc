@@ -11,7 +11,7 @@
 //    this coordinator made of its slot.
 // 4. After a block-server restart, nobody is admitted until all earlier leases have ended and all
 //    journals have been replayed. Before that replay, each node that can be reached within its
-//    lease restores the records that the block server had only received.
+//    lease verifies that the volume has its durable records.
 // 5. A node that asks to keep its file locks is admitted only if no view since its last admission
 //    has shown it absent, not even one that a power loss has reverted.
 // 6. No lock of an expelled node is reassigned before PowerFencer::fence_node has returned for it.
@@ -97,7 +97,7 @@ NodeManager::NodeManager(ServerContext& context, ViewPublisher& publisher,
   const Duration now = get_listening_time();
   const bool has_unknown_leases = !predecessor.record || draft_.has_stale_leases != 0;
   for (uint32_t node_id = 0; node_id < context_.slot_count; ++node_id) {
-    // A recovering node has no lease, but may have records to restore.
+    // A recovering node has no lease, but may have records to verify.
     if (has_unknown_leases || draft_.view.nodes[node_id].state != NodeState::kAbsent) {
       slots_[node_id].lease_end = now + lease_wait;
     }
@@ -427,7 +427,7 @@ Task<> NodeManager::restore_journals() {
     return std::ranges::any_of(
         slots_, [now = get_listening_time()](const Slot& slot) { return now < slot.lease_end; });
   });
-  spdlog::info("the nodes restored their journals, and their leases ended, in {} ms",
+  spdlog::info("the nodes verified their journals, and their leases ended, in {} ms",
                to_milliseconds(get_time() - start_time));
 }
 

@@ -57,7 +57,7 @@ Task<> ReplayDispatcher::restore_journal(PeerTable::PeerId peer_id, ReplayTicket
     } else if (context_.peers.find_peer(peer_id) != nullptr && get_time() < deadline) {
       co_await sleep_for(timing.retry_interval);
     } else {
-      spdlog::warn("node {} has not restored its journal: {}", ticket.journal_slot,
+      spdlog::warn("node {} has not verified its journal: {}", ticket.journal_slot,
                    result.error().to_string());
       co_return;
     }

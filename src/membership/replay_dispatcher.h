@@ -14,10 +14,10 @@ class ReplayDispatcher {
   // may then still be writing, so the ticket's slot must be fenced before another attempt.
   Task<Result<uint32_t>> dispatch_ticket(ReplayTicket ticket);
 
-  // Has each node process restore its own journal under `registration`: those that are connected,
-  // and those that connect while `is_node_expected` holds. Waits until all have finished or failed,
-  // and for as long as one finds that the volume has lost durable writes. Fence the registration's
-  // slot afterwards.
+  // Has each node process verify and trim its journal under `registration`: those that are
+  // connected, and those that connect while `is_node_expected` holds. Waits until all have finished
+  // or failed, and for as long as one finds that the volume has lost durable writes. Fence the
+  // registration's slot afterwards.
   Task<> restore_journals(Registration registration, std::function<bool()> is_node_expected);
 
   void handle_result(const ReplayResult& result);

@@ -289,7 +289,7 @@ void FaultInjector::inject_fault(FaultType type) {
     case FaultType::kArrayPowerLoss:
       return lose_array_power();
     case FaultType::kArrayPowerLossAndPauseNode:
-      // Mostly until after the full replay, so that the node cannot restore its records.
+      // Mostly until after the full replay, so that the node takes no part in it.
       pause_host(draw_node(), 3 * cluster_.get_settings().lease);
       return lose_array_power();
     case FaultType::kWallClockJump:

@@ -1,6 +1,7 @@
 // A call that has returned stays done, through fences and restarts of the block server.
 
 #include "fs/file_locks.h"
+#include "journal/replay.h"
 #include "recovery_fixture.h"
 
 namespace tandemfs {
@@ -156,6 +157,86 @@ TEST_F(ReturnedCallTest, EachKindOfChangeSurvivesAPowerLossWhileItsNodeIsIsolate
       }));
   EXPECT_EQ(read(0, file), "xx");
   EXPECT_EQ(get_counter("fs.fatal_errors"), failure_count);
+}
+
+TEST_F(ReturnedCallTest, CreationSurvivesAPowerLossAfterWhichItsJournalIsBrieflyUnreadable) {
+  create_shared_file("file");
+  ASSERT_TRUE(create(0, root, "lock"));
+  restart_block_server_with_loss();
+  SimulatedDisk& disk = cluster.get_disk();
+  const uint64_t address = cluster.get_superblock().get_journal_header_address(0);
+  const Bytes header = disk.read_immediately(address, kSectorBytes);
+  disk.write_immediately(address, Bytes(kSectorBytes, 0xff));
+  simulator.run_for(2s);
+  disk.write_immediately(address, header);
+  ASSERT_EQ(get_error(create(1, root, "lock")), EEXIST);
+  EXPECT_TRUE(unlink(0, root, "lock"));
+}
+
+// fsck --repair does such a replay.
+TEST_F(ReturnedCallTest, CreationSurvivesAnOfflineReplayWhileItsNodeStaysMounted) {
+  create_shared_file("file");
+  ASSERT_TRUE(create(0, root, "lock"));
+  expect_faults();
+  cluster.kill_process(kBlockServerHost, KillMode::kHost);
+  cluster.get_disk().lose_power(PowerLossMode::kDropAll);
+  ASSERT_TRUE(simulator.run(replay_journals(cluster.get_disk(), std::nullopt)));
+  cluster.start_process(kBlockServerHost);
+  ASSERT_EQ(get_error(create(1, root, "lock")), EEXIST);
+  EXPECT_TRUE(unlink(0, root, "lock"));
+}
+
+TEST_F(ReturnedCallTest, WriteNeedsNoFreeSpaceAtTheRejoin) {
+  const InodeId file = create_shared_file("file");
+  const InodeId filler = create_file(1, root, "filler");
+  const std::string content(kMebibyte, 'x');
+  ASSERT_EQ(write(0, file, 0, content).value().byte_count, content.size());
+  isolate_first_node();
+  simulator.run_for(15s);
+  ASSERT_EQ(get_error(run(1, get_node(1).allocate_range(caller, filler, 0, 0, kGibibyte))), ENOSPC);
+  end_isolation();
+  EXPECT_TRUE(sync(0, file));
+  EXPECT_TRUE(read(1, file) == content);
+}
+
+// Each write splits an unwritten extent, so the extent tree needs more pages than are free.
+TEST_F(ReturnedCallTest, WritesToFragmentedPreallocatedBlocksOfAFullVolumeAreKept) {
+  constexpr uint64_t kWriteBytes = 256 * kKibibyte;
+  constexpr uint64_t kFileBytes = 8 * kMebibyte;
+  const InodeId file = create_file(0, root, "file");
+  const InodeId filler = create_file(0, root, "filler");
+  for (uint64_t offset = 0, length = 0; offset < kFileBytes; offset += length) {
+    length = kBlockBytes * ((offset + kBlockBytes) % kWriteBytes == 0 ? 2 : 1);
+    for (const InodeId inode : {file, filler}) {
+      ASSERT_TRUE(run(0, get_node(0).allocate_range(caller, inode, 0, offset, length)));
+    }
+  }
+  ASSERT_EQ(get_error(run(0, get_node(0).allocate_range(caller, filler, 0, 0, kGibibyte))), ENOSPC);
+  ASSERT_TRUE(
+      set_attributes(0, filler, {.size = get_attributes(0, filler).size - 6 * kBlockBytes}));
+  simulator.run_for(1s);
+  const std::string part(kWriteBytes, 'x');
+  uint64_t end_offset = kWriteBytes;
+  for (; end_offset < kFileBytes; end_offset += kWriteBytes) {
+    if (const int error = get_error(write(0, file, end_offset, part)); error != 0) {
+      EXPECT_EQ(error, ENOSPC);
+      break;
+    }
+  }
+  const uint64_t written_bytes = end_offset - kWriteBytes;
+  EXPECT_GT(written_bytes, 0U);
+  EXPECT_TRUE(read(1, file, kWriteBytes, written_bytes) == std::string(written_bytes, 'x'));
+}
+
+TEST_F(ReturnedCallTest, AppendThatCannotReadTheLastBlockFailsWithoutEffect) {
+  const std::string content(700'001, 'x');
+  const InodeId file = create_file(0, root, "file", content);
+  simulator.run_for(1s);
+  cluster.get_disk().set_reads_failing(true);
+  EXPECT_EQ(append(file, open_handle(), "lost"), EIO);
+  cluster.get_disk().set_reads_failing(false);
+  EXPECT_EQ(append(file, open_handle(), "tail"), 0);
+  EXPECT_TRUE(read(1, file) == content + "tail");
 }
 
 // The faults cover the whole duration of the calls: before their record is sent, while it is in
