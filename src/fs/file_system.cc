@@ -2,11 +2,10 @@
 
 #include <linux/falloc.h>
 
-#include "fs/attribute_lock.h"
 #include "fs/directory_listing.h"
-#include "fs/entry_lock.h"
 #include "fs/file_locks.h"
 #include "fs/file_space.h"
+#include "fs/idle_directory.h"
 #include "fs/inode_operations.h"
 #include "fs/move_watcher.h"
 #include "fs/name_operations.h"
@@ -70,6 +69,11 @@ class ClusterFileSystem final : public FileSystem {
       const Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
       co_return inode.get_attributes();
     });
+  }
+
+  bool is_directory_idle(InodeId directory) const override {
+    const Session* const session = supervisor_.find_session();
+    return session != nullptr && is_idle_directory(*session->locks, directory);
   }
 
   Task<Result<Attributes>> set_attributes(const Credentials& caller, InodeId inode,
@@ -139,17 +143,19 @@ class ClusterFileSystem final : public FileSystem {
     }));
   }
 
-  Task<Status> remove_directory(const Credentials& caller, InodeId directory,
-                                std::string_view name) override {
+  Task<Status> remove_directory(const Credentials& caller, InodeId directory, std::string_view name,
+                                std::optional<InodeId> expected_inode) override {
     return unlink_latency.measure(run_change(caller, [=, &caller](Transaction& transaction) {
-      return remove_name(transaction, caller, directory, name, true);
+      return remove_name(transaction, caller, directory, name, true, expected_inode);
     }));
   }
 
   Task<Result<RenameResult>> rename(const Credentials& caller, InodeId source_directory,
                                     std::string_view source_name, InodeId target_directory,
-                                    std::string_view target_name, RenameMode mode) override {
-    const RenameRequest request{source_directory, source_name, target_directory, target_name, mode};
+                                    std::string_view target_name, RenameMode mode,
+                                    std::optional<InodeId> expected_target) override {
+    const RenameRequest request{source_directory, source_name, target_directory,
+                                target_name,      mode,        expected_target};
     return rename_latency.measure(run_change(caller, [request, &caller](Transaction& transaction) {
       return rename_entry(transaction, caller, request);
     }));
@@ -239,8 +245,6 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   FileLocks& get_file_locks() override { return file_locks_; }
-  EntryLocks& get_entry_locks() override { return entry_locks_; }
-  AttributeLocks& get_attribute_locks() override { return attribute_locks_; }
   MoveWatcher& get_move_watcher() override { return move_watcher_; }
 
   std::unique_ptr<SizeSubscriber> create_size_subscriber(InodeId inode, KernelFile& kernel,
@@ -293,8 +297,6 @@ class ClusterFileSystem final : public FileSystem {
   SessionSupervisor supervisor_;
   LocalNode& node_;
   FileLocks file_locks_{supervisor_};
-  EntryLocks entry_locks_{supervisor_};
-  AttributeLocks attribute_locks_{supervisor_};
   MoveWatcher move_watcher_{supervisor_};
 };
 

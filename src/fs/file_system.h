@@ -20,8 +20,6 @@
 
 namespace tandemfs {
 
-class AttributeLocks;
-class EntryLocks;
 class FileLocks;
 class KernelFile;
 class KernelInode;
@@ -84,6 +82,8 @@ class FileSystem {
   virtual Task<Result<Attributes>> get_attributes(InodeId inode) = 0;
   // Returns what lookup does, and never waits for the writers of a directory.
   virtual Task<Result<Attributes>> get_inode_fields(InodeId inode) = 0;
+  // Whether get_attributes would need no message, and `directory` has had no recent change.
+  virtual bool is_directory_idle(InodeId directory) const = 0;
   virtual Task<Result<Attributes>> set_attributes(const Credentials& caller, InodeId inode,
                                                   AttributeChanges changes) = 0;
   // `mask` combines R_OK, W_OK and X_OK. Opening an inode is this check alone.
@@ -111,12 +111,16 @@ class FileSystem {
                                         std::string_view name) = 0;
   virtual Task<Status> unlink(const Credentials& caller, InodeId directory,
                               std::string_view name) = 0;
+  // Fails with ESTALE instead of removing another inode than `expected_inode`.
   virtual Task<Status> remove_directory(const Credentials& caller, InodeId directory,
-                                        std::string_view name) = 0;
+                                        std::string_view name,
+                                        std::optional<InodeId> expected_inode = {}) = 0;
   // Resolves both names under their locks, so losing a race onto a name is not an error.
+  // Fails with ESTALE if `expected_target` is set and does not have the target name.
   virtual Task<Result<RenameResult>> rename(const Credentials& caller, InodeId source_directory,
                                             std::string_view source_name, InodeId target_directory,
-                                            std::string_view target_name, RenameMode mode) = 0;
+                                            std::string_view target_name, RenameMode mode,
+                                            std::optional<InodeId> expected_target = {}) = 0;
   // Whether the directory `ancestor` is `directory` or one of its ancestors.
   virtual Task<Result<bool>> is_ancestor(InodeId ancestor, InodeId directory) = 0;
 
@@ -142,8 +146,6 @@ class FileSystem {
   virtual Task<Status> sync(InodeId inode, OpenFile file = {}) = 0;
 
   virtual FileLocks& get_file_locks() = 0;
-  virtual EntryLocks& get_entry_locks() = 0;
-  virtual AttributeLocks& get_attribute_locks() = 0;
   virtual MoveWatcher& get_move_watcher() = 0;
   // Destroy these two before the filesystem.
   virtual std::unique_ptr<SizeSubscriber> create_size_subscriber(InodeId inode, KernelFile& kernel,

@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include "fs/directory.h"
-#include "fs/entry_lock.h"
 #include "fs/file_data.h"
 #include "fs/page_cache.h"
 #include "fs/permissions.h"
@@ -73,9 +72,6 @@ Task<Status> apply_attribute_changes(Transaction& transaction, Inode& inode,
   }
   if (!inode.id.is_directory && (changes.size || changes.uid || changes.gid)) {
     CO_TRY(co_await remove_capabilities(transaction, inode));
-  }
-  if (changes.uid || changes.gid || removes_search_permission(inode, changes.mode)) {
-    CO_TRY(co_await EntryLock::prepare_change(transaction, inode));
   }
   inode.change_time_ns = get_wall_time_ns();
   const auto resolve_time = [&](int64_t time_ns) {

@@ -37,9 +37,6 @@ struct LocalNode {
   std::map<InodeId, std::vector<PageCache*>> page_caches;
   boost::unordered_flat_map<ResourceId, boost::container::small_vector<SizeSubscriber*, 1>>
       size_subscribers;
-  // The EntryLock objects that have held their lock, and may thus cover entries in a kernel.
-  size_t entry_lock_count = 0;
-  WaitQueue entry_locks_destroyed;
   // Whether a referenced inode may have been freed while this node was not a member.
   bool has_rejoined = false;
 };

@@ -6,7 +6,6 @@
 #include <climits>
 
 #include "fs/directory_structure.h"
-#include "fs/entry_lock.h"
 #include "fs/file_data.h"
 #include "fs/inode_operations.h"
 #include "fs/page_cache.h"
@@ -245,7 +244,8 @@ Task<Result<Attributes>> link_inode(Transaction& transaction, const Credentials&
 }
 
 Task<Status> remove_name(Transaction& transaction, const Credentials& caller, InodeId directory_id,
-                         std::string_view name, bool is_directory) {
+                         std::string_view name, bool is_directory,
+                         std::optional<InodeId> expected_inode) {
   const Directory directory = CO_TRY(co_await open_parent(transaction, caller, directory_id, name));
   const HashedName hashed_name = directory.make_hashed_name(name);
   CO_TRY(co_await directory.prepare_change());
@@ -262,7 +262,9 @@ Task<Status> remove_name(Transaction& transaction, const Credentials& caller, In
   }
   if (is_directory) {
     CO_TRY(co_await require_empty_directory(Directory(transaction, inode)));
-    CO_TRY(co_await EntryLock::prepare_change(transaction, inode));
+  }
+  if (expected_inode && expected_inode != inode.id) {
+    co_return make_error(ESTALE);
   }
   remove_link(transaction, inode);
   CO_TRY(co_await directory.set_entry(hashed_name, std::nullopt, Directory::ChangeKind::kOther));

@@ -25,6 +25,7 @@ Task<Result<Attributes>> link_inode(Transaction& transaction, const Credentials&
 
 // unlink, or rmdir if `is_directory`.
 Task<Status> remove_name(Transaction& transaction, const Credentials& caller, InodeId directory_id,
-                         std::string_view name, bool is_directory);
+                         std::string_view name, bool is_directory,
+                         std::optional<InodeId> expected_inode = {});
 
 }  // namespace tandemfs

@@ -16,10 +16,6 @@ std::optional<bool> find_root_capability(const Credentials& caller, int capabili
 bool is_group_member(const Credentials& caller, uint32_t gid);
 bool is_owner_or_root(const Credentials& caller, const InodeFields& inode);
 
-inline bool removes_search_permission(const InodeFields& inode, std::optional<uint32_t> new_mode) {
-  return (inode.mode & ~new_mode.value_or(inode.mode) & 0111) != 0;
-}
-
 // `mask` combines R_OK, W_OK and X_OK. Fails with EACCES.
 Status check_permission(const Credentials& caller, const Inode& inode, int mask);
 

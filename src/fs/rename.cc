@@ -5,7 +5,6 @@
 #include "base/counter.h"
 #include "base/planted_bug.h"
 #include "fs/directory_structure.h"
-#include "fs/entry_lock.h"
 #include "fs/name_operations.h"
 #include "fs/page_cache.h"
 #include "fs/permissions.h"
@@ -205,18 +204,15 @@ Task<Result<RenameResult>> rename_entry(Transaction& transaction, const Credenti
     target = CO_TRY(co_await load_entry_target(transaction, *target_entry, LockMode::kExclusive));
   }
   const RenameResult result{source.id, target ? std::optional(target->id) : std::nullopt};
+  if (request.expected_target && request.expected_target != result.target) {
+    co_return make_error(ESTALE);
+  }
   transaction.require_durability();
   if (result.target == source.id) {
     co_return result;
   }
   CO_TRY(check_removal_permission(caller, from.inode, source));
   CO_TRY(check_target(caller, to, source, target, request.mode));
-  if (source.id.is_directory) {
-    CO_TRY(co_await EntryLock::prepare_change(transaction, source));
-  }
-  if (target && target->id.is_directory) {
-    CO_TRY(co_await EntryLock::prepare_change(transaction, *target));
-  }
   CO_TRY(co_await PageCache::write_dirty_pages(transaction, source.id));
   CO_TRY(move_inode(caller, source, to));
   if (!is_one_directory) {

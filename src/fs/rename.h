@@ -14,6 +14,7 @@ struct RenameRequest {
   InodeId target_directory;
   std::string_view target_name;
   RenameMode mode = RenameMode::kReplace;
+  std::optional<InodeId> expected_target;
 };
 
 Task<Result<RenameResult>> rename_entry(Transaction& transaction, const Credentials& caller,

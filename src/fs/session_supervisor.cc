@@ -122,9 +122,6 @@ Task<> SessionSupervisor::supervise() {
     const Result<Error> reason = co_await run_session();
     end_session();
     // Abandoning lets the coordinator reassign the locks before the lease ends.
-    while (node_.entry_lock_count > 0) {
-      co_await node_.entry_locks_destroyed.wait();
-    }
     co_await PageCache::wait_for_dropped_pages(node_);
     if (node_.membership) {
       node_.membership->abandon((reason ? *reason : reason.error()).to_string(),

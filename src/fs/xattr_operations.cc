@@ -3,7 +3,6 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
-#include "fs/entry_lock.h"
 #include "fs/permissions.h"
 
 namespace tandemfs {
@@ -88,10 +87,6 @@ Result<XattrChange> plan_acl_change(const Credentials& caller, const Inode& inod
 }
 
 Task<Status> apply_xattr_change(Transaction& transaction, Inode& inode, const XattrChange& change) {
-  if (change.name == kAccessAclName && (change.value || !inode.access_acl.empty() ||
-                                        removes_search_permission(inode, change.mode))) {
-    CO_TRY(co_await EntryLock::prepare_change(transaction, inode));
-  }
   Xattrs xattrs = CO_TRY(co_await load_xattrs(transaction, inode));
   if (change.value) {
     xattrs[change.name] = *change.value;

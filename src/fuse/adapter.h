@@ -78,15 +78,16 @@ class FuseAdapter {
 
  private:
   Task<Status> remove_directory(fuse_req_t request, NodeId parent, std::string name,
-                                NodeId looked_up_node);
+                                NodeId looked_up_node, bool may_restart);
   // `directory` is the node that RMDIR has looked up, or 0.
   Status finish_removal(fuse_req_t request, EntryName entry, NodeId directory, Status status);
   void record_missing_entry(EntryName entry);
   Task<Status> rename_entry(fuse_req_t request, NodeId source_parent, std::string source_name,
                             NodeId target_parent, std::string target_name, unsigned flags,
-                            RenameGuard::RenameLookups lookups);
+                            RenameGuard::RenameLookups lookups, bool may_restart);
   Task<Result<RenameResult>> rename_on_volume(fuse_req_t request, EntryName source,
-                                              EntryName target, RenameMode mode);
+                                              EntryName target, RenameMode mode,
+                                              std::optional<InodeId> expected_target);
   Task<> serve_lookup(PendingRequest pending, NodeId parent, std::string name);
   // These two reply if and only if they succeed, and the second then takes over the reference that
   // came with `attributes`.

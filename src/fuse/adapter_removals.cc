@@ -36,14 +36,41 @@ void exclude_other_directories(const NodeTable& nodes, EntryName entry, NodeId l
   }
 }
 
-// The kernel treats the directory that it looked up as removed, whichever inode had the name.
-Task<> check_removed_directory(FileSystem& file_system, const NodeTable& nodes, NodeId id) {
-  if (const KernelNode* node = nodes.find_node(id); node != nullptr && node->inode.is_directory) {
-    const Result<Attributes> attributes = co_await file_system.get_inode_fields(node->inode);
-    if (attributes && attributes->link_count != 0 && nodes.find_node(id) != nullptr) {
+Task<bool> is_linked_directory(FileSystem& file_system, const KernelNode* node) {
+  if (node == nullptr || !node->inode.is_directory) {
+    co_return false;
+  }
+  const Result<Attributes> attributes = co_await file_system.get_inode_fields(node->inode);
+  co_return attributes && attributes->link_count != 0;
+}
+
+// After a successful RMDIR or RENAME, the kernel treats the directory `removed_node` that it looked
+// up as removed, whichever inode had the name. If that directory has moved and `may_restart` is
+// set, this function fails with ESTALE. `change` takes the inode that must have the name.
+template <typename Change>
+std::invoke_result_t<Change&, InodeId> remove_looked_up_name(FileSystem& file_system,
+                                                             const NodeTable& nodes,
+                                                             NodeId removed_node, bool may_restart,
+                                                             Change change) {
+  if (const KernelNode* node = nodes.find_node(removed_node);
+      may_restart && node != nullptr && node->inode.is_directory) {
+    auto result = co_await change(node->inode);
+    if (result || result.error().code != ESTALE ||
+        co_await is_linked_directory(file_system, nodes.find_node(removed_node))) {
+      co_return result;
+    }
+  }
+  auto result = co_await change(std::nullopt);
+  if (result && co_await is_linked_directory(file_system, nodes.find_node(removed_node))) {
+    if (const KernelNode* node = nodes.find_node(removed_node)) {
       node->is_wrongly_removed = true;
     }
   }
+  co_return result;
+}
+
+bool may_restart_call(const RenameGuard& guard, pid_t thread_id) {
+  return !guard.is_anonymous(thread_id) && !guard.is_restarted(thread_id);
 }
 
 // Sets KernelNode::is_changing_name of the nodes of an entry during its lifetime.
@@ -71,9 +98,10 @@ class NameChange : boost::noncopyable {
 }  // namespace
 
 void FuseAdapter::start_directory_removal(fuse_req_t request, EntryName entry) {
+  const bool may_restart = may_restart_call(rename_guard_, get_thread_id(request));
   const NodeId node = rename_guard_.find_looked_up_node(get_thread_id(request), entry);
   start_request(request, move_follower_.run_local_change(remove_directory(
-                             request, entry.parent, std::string(entry.name), node)));
+                             request, entry.parent, std::string(entry.name), node, may_restart)));
 }
 
 void FuseAdapter::start_rename(fuse_req_t request, EntryName source, EntryName target,
@@ -89,7 +117,8 @@ void FuseAdapter::start_rename(fuse_req_t request, EntryName source, EntryName t
   anonymous_rename_guard_.record_locked_parent(target.parent);
   const auto lookups = rename_guard_.get_rename_lookups(thread_id, source, target);
   Task<Status> handler = rename_entry(request, source.parent, std::string(source.name),
-                                      target.parent, std::string(target.name), flags, lookups);
+                                      target.parent, std::string(target.name), flags, lookups,
+                                      may_restart_call(rename_guard_, thread_id));
   if (!lookups.has_regular_files) {
     handler = move_follower_.run_local_change(std::move(handler));
   }
@@ -104,17 +133,22 @@ Task<Status> FuseAdapter::unlink_file(fuse_req_t request, NodeId parent, std::st
 }
 
 Task<Status> FuseAdapter::remove_directory(fuse_req_t request, NodeId parent, std::string name,
-                                           NodeId looked_up_node) {
+                                           NodeId looked_up_node, bool may_restart) {
   const EntryName entry{parent, name};
   const NameChange change(nodes_, entry);
   anonymous_rename_guard_.record_locked_parent(parent);
   const Credentials caller = get_credentials(request);
   const InodeId directory = nodes_.find_inode(entry);
   const NodeId node = looked_up_node != 0 ? looked_up_node : nodes_.find_hashed_directory(entry);
-  const Status status = co_await file_system_.remove_directory(caller, get_inode(parent), name);
+  const auto remove = [&](std::optional<InodeId> expected_inode) {
+    return file_system_.remove_directory(caller, get_inode(parent), name, expected_inode);
+  };
+  const Status status =
+      co_await remove_looked_up_name(file_system_, nodes_, node, may_restart, remove);
   if (status) {
     co_await move_follower_.announce_move(directory);
-    co_await check_removed_directory(file_system_, nodes_, node);
+  } else if (status.error().code == ESTALE) {
+    rename_guard_.record_restart(get_thread_id(request));
   }
   co_return finish_removal(request, entry, node, status);
 }
@@ -143,7 +177,8 @@ void FuseAdapter::record_missing_entry(EntryName entry) {
 }
 
 Task<Result<RenameResult>> FuseAdapter::rename_on_volume(fuse_req_t request, EntryName source,
-                                                         EntryName target, RenameMode mode) {
+                                                         EntryName target, RenameMode mode,
+                                                         std::optional<InodeId> expected_target) {
   const InodeId source_directory = get_inode(source.parent);
   const InodeId target_directory = get_inode(target.parent);
   const Credentials caller = get_credentials(
@@ -153,8 +188,8 @@ Task<Result<RenameResult>> FuseAdapter::rename_on_volume(fuse_req_t request, Ent
   if (is_move) {
     rename_guard_.set_move_in_progress(true);
   }
-  const auto result = co_await file_system_.rename(caller, source_directory, source.name,
-                                                   target_directory, target.name, mode);
+  const auto result = co_await file_system_.rename(
+      caller, source_directory, source.name, target_directory, target.name, mode, expected_target);
   if (result) {
     co_await move_follower_.announce_move(result->source);
     co_await move_follower_.announce_move(result->target.value_or(InodeId()));
@@ -168,7 +203,7 @@ Task<Result<RenameResult>> FuseAdapter::rename_on_volume(fuse_req_t request, Ent
 Task<Status> FuseAdapter::rename_entry(fuse_req_t request, NodeId source_parent,
                                        std::string source_name, NodeId target_parent,
                                        std::string target_name, unsigned flags,
-                                       RenameGuard::RenameLookups lookups) {
+                                       RenameGuard::RenameLookups lookups, bool may_restart) {
   const RenameMode mode = CO_TRY(convert_to_rename_mode(flags));
   const EntryName source{source_parent, source_name};
   const EntryName target{target_parent, target_name};
@@ -178,16 +213,20 @@ Task<Status> FuseAdapter::rename_entry(fuse_req_t request, NodeId source_parent,
   if (!is_certain) {
     lookups = {nodes_.find_hashed_directory(source), nodes_.find_hashed_directory(target)};
   }
-  const Result<RenameResult> result = co_await rename_on_volume(request, source, target, mode);
+  const auto rename = [&](std::optional<InodeId> expected_target) {
+    return rename_on_volume(request, source, target, mode, expected_target);
+  };
+  const Result<RenameResult> result = co_await remove_looked_up_name(
+      file_system_, nodes_, mode == RenameMode::kExchange ? 0 : lookups.target, may_restart,
+      rename);
   if (!result) {
     if (result.error().code == ENOENT) {
       record_missing_entry(source);
       record_missing_entry(target);
+    } else if (result.error().code == ESTALE) {
+      rename_guard_.record_restart(get_thread_id(request), target_parent);
     }
     co_return tl::unexpected(result.error());
-  }
-  if (mode != RenameMode::kExchange) {
-    co_await check_removed_directory(file_system_, nodes_, lookups.target);
   }
   std::vector<NodeId> excluded;
   exclude_other_directories(nodes_, source, lookups.source, is_certain, excluded);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/openat2.h>
+#include <sys/mount.h>
 
 #include <algorithm>
 #include <cstdio>
@@ -22,11 +23,15 @@ std::counting_semaphore<> helper_thread_slots(kMaxMountPointCount);
 Counter lookup_move_count("fuse.dentries_moved_by_lookup");
 Counter rename_move_count("fuse.dentries_moved_by_rename");
 
-// Never leaves the mount, where a rename would take effect.
-FileDescriptor open_parent(const MountRoot& root, std::span<const std::string> path) {
-  FileDescriptor directory = root.open_root();
-  for (const std::string& name : path.first(path.size() - 1)) {
-    directory = resolve_path(directory, name, RESOLVE_NO_XDEV);
+// Never leaves the mount, where a rename would take effect, but fails with EXDEV.
+Result<FileDescriptor> open_parent(const FileDescriptor& root, std::span<const std::string> path) {
+  FileDescriptor directory(fcntl(root.get(), F_DUPFD_CLOEXEC, 0));
+  for (; path.size() > 1; path = path.subspan(1)) {
+    FileDescriptor child = resolve_path(directory, path.front(), RESOLVE_NO_XDEV);
+    if (!child) {
+      return make_error(errno);
+    }
+    directory = std::move(child);
   }
   return directory;
 }
@@ -39,16 +44,28 @@ int look_up_name(const FileDescriptor& directory, const std::string& name) {
 
 }  // namespace
 
-int DentryMover::make_system_calls(const MountRoot& root, Method method,
-                                   const std::vector<std::string>& old_path,
-                                   const std::vector<std::string>& new_path,
-                                   const std::shared_ptr<HelperState>& state) {
-  state->thread_id = gettid();
-  const FileDescriptor old_parent =
-      old_path.empty() ? FileDescriptor() : open_parent(root, old_path);
+Status DentryMover::run_helper(const MountRoot& mount_root, const HelperCalls& calls) {
+  calls.state->thread_id = gettid();
+  const FileDescriptor root = mount_root.open_root();
+  Status status = make_system_calls(root, calls);
+  if (!status && status.error().code == EXDEV) {
+    // A detached copy of the mount has no mounts below it. It needs CAP_SYS_ADMIN.
+    const FileDescriptor copy(
+        open_tree(root.get(), "", AT_EMPTY_PATH | OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
+    status = make_system_calls(copy, calls);
+  }
+  return status;
+}
+
+Status DentryMover::make_system_calls(const FileDescriptor& root, const HelperCalls& calls) {
+  if (!root) {
+    return make_error(ENODEV);
+  }
+  const auto& [method, old_path, new_path, state] = calls;
+  state->phase = Phase::kOldParent;
+  const FileDescriptor old_parent = TRY(open_parent(root, old_path));
   state->phase = Phase::kNewParent;
-  const FileDescriptor new_parent =
-      new_path.empty() ? FileDescriptor() : open_parent(root, new_path);
+  const FileDescriptor new_parent = TRY(open_parent(root, new_path));
   state->phase = Phase::kLastComponent;
   int error = 0;
   if (method == Method::kLookUpOldName) {
@@ -61,7 +78,7 @@ int DentryMover::make_system_calls(const MountRoot& root, Method method,
     error = errno;
   }
   state->phase = Phase::kFinished;
-  return error;
+  return error == 0 ? Status() : make_error(error);
 }
 
 Task<Status> DentryMover::run_move(Move move) {
@@ -86,16 +103,17 @@ Task<Status> DentryMover::run_move(Move move) {
   std::vector<std::string> new_path;
   std::ranges::transform(move.new_path, std::back_inserter(new_path), &PathComponent::name);
   active_ = std::move(active);
-  const int error = *co_await run_blocking_call(
+  const Status status = *co_await run_blocking_call(
       helper_thread_slots, Instant::max(),
-      std::bind_front(make_system_calls, root_, move.method, old_path, new_path, active_->helper));
-  if (error == 0 && active_->lookup_parent != 0) {
+      std::bind_front(run_helper, root_,
+                      HelperCalls{move.method, old_path, new_path, active_->helper}));
+  if (status && active_->lookup_parent != 0) {
     lookup_move_count.add();
     record_move({active_->lookup_parent, new_path.back()});
   }
   active_.reset();
   move_finished_.notify_all();
-  co_return error == 0 ? Status() : make_error(error);
+  co_return status;
 }
 
 bool DentryMover::is_helper_blocked() const {

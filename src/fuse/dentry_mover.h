@@ -46,7 +46,7 @@ class DentryMover {
 
   DentryMover(NodeTable& nodes, const MountRoot& root) : nodes_(nodes), root_(root) {}
 
-  // Moves run one at a time.
+  // Moves run one at a time. Fails with ENODEV if no path leads the helper to the directories.
   Task<Status> run_move(Move move);
 
   // Whether the helper is waiting for a kernel lock.
@@ -81,11 +81,15 @@ class DentryMover {
     std::shared_ptr<HelperState> helper = std::make_shared<HelperState>();
     NodeId lookup_parent = 0;  // Of the lookup of the new name that has returned `move.node`.
   };
+  struct HelperCalls {
+    Method method = Method::kLookUpNewName;
+    std::vector<std::string> old_path;
+    std::vector<std::string> new_path;
+    std::shared_ptr<HelperState> state;
+  };
 
-  static int make_system_calls(const MountRoot& root, Method method,
-                               const std::vector<std::string>& old_path,
-                               const std::vector<std::string>& new_path,
-                               const std::shared_ptr<HelperState>& state);
+  static Status run_helper(const MountRoot& mount_root, const HelperCalls& calls);
+  static Status make_system_calls(const FileDescriptor& root, const HelperCalls& calls);
   Result<NodeId> select_last_node(EntryName entry) const;
   void record_move(EntryName target);
 

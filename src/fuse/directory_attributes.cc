@@ -1,7 +1,6 @@
 #include "fuse/directory_attributes.h"
 
 #include "base/counter.h"
-#include "fs/attribute_lock.h"
 
 namespace tandemfs {
 namespace {
@@ -12,7 +11,7 @@ Counter busy_stat_count("fuse.busy_directory_stats");
 }  // namespace
 
 Task<Result<Attributes>> DirectoryAttributes::get_attributes(pid_t thread_id, InodeId directory) {
-  if (!file_system_.get_attribute_locks().is_idle(directory)) {
+  if (!file_system_.is_directory_idle(directory)) {
     if (co_await detector_.is_checking_permission(thread_id)) {
       permission_check_count.add();
       co_return co_await file_system_.get_inode_fields(directory);

@@ -100,7 +100,7 @@ Task<Status> MoveFollower::wait_for_current_parent(NodeId id) {
       const std::shared_ptr<Correction> correction = start_correction(id);
       co_await correction->is_finished.wait();
       error_count += correction->error_count == kMaxFailureCount ? 1 : 0;
-      if (attributes.link_count == 0) {
+      if (attributes.link_count == 0 || correction->is_unreachable) {
         error_count = kMaxFailureCount;
       }
     }
@@ -132,13 +132,15 @@ std::shared_ptr<MoveFollower::Correction> MoveFollower::start_correction(NodeId 
 
 Task<> MoveFollower::run_correction(NodeId id, std::shared_ptr<Correction> correction) {
   for (int step = 0; std::exchange(correction->must_check_again, false); ++step) {
-    if (step == kMaxStepCount || correction->error_count == kMaxFailureCount) {
+    if (step == kMaxStepCount || correction->error_count == kMaxFailureCount ||
+        correction->is_unreachable) {
       failure_count.add();
       break;
     }
     const Result<bool> is_correct = co_await advance_correction(id, *correction);
     correction->must_check_again |= !is_correct.value_or(false);
     if (!is_correct) {
+      correction->is_unreachable = is_correct.error().code == ENODEV;
       correction->error_count += is_correct.error().code != EAGAIN ? 1 : 0;
       co_await sleep_for((1 + correction->error_count) * kRetryInterval);
     }

@@ -50,6 +50,7 @@ class MoveFollower {
     int error_count = 0;       // Without those that only contention has caused.
     bool must_rehash = false;  // The node table may be wrong about the dentry.
     std::optional<bool> has_dropped_unused_dentries;  // Set after the attempt.
+    bool is_unreachable = false;  // DentryMover::run_move has failed with ENODEV.
     Event is_finished;
   };
 

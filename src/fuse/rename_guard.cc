@@ -50,10 +50,13 @@ void RenameGuard::record_reply(pid_t thread_id, NodeId node, const Attributes& a
   }
 }
 
-void RenameGuard::record_restart(pid_t thread_id) {
+void RenameGuard::record_restart(pid_t thread_id, NodeId target_parent) {
   History& history = histories_[thread_id];
   history.is_restarted = true;
   history.may_restart = false;
+  if (target_parent != 0) {
+    history.restarted_parent = target_parent;
+  }
 }
 
 tl::unexpected<Error> RenameGuard::restart_lookup(pid_t thread_id) {

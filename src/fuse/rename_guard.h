@@ -52,8 +52,9 @@ class RenameGuard {
   NodeId find_looked_up_node(pid_t thread_id, EntryName entry) const;
   RenameLookups get_rename_lookups(pid_t thread_id, EntryName source, EntryName target) const;
   void record_other_request(pid_t thread_id) { histories_.erase(thread_id); }
-  // Another request than a lookup has been answered with ESTALE.
-  void record_restart(pid_t thread_id);
+  // Another request than a lookup has been answered with ESTALE. A RENAME names its target's
+  // parent.
+  void record_restart(pid_t thread_id, NodeId target_parent = 0);
   // Follows each GETATTR of a directory.
   void record_permission_check(pid_t thread_id);
   // Follows each READLINK.

@@ -254,6 +254,28 @@ TEST_F(PrivilegedMoveTest, MountAndWorkingDirectorySurviveLookupsOfBothNames) {
   check_renames_above_mount("old/e", /*has_lookups=*/true);
 }
 
+TEST_F(PrivilegedMoveTest, WorkingDirectoryFollowsItsMoveBelowABindMountOfItsAncestor) {
+  const Path bound = local / "old";
+  ASSERT_EQ(mount(bound.c_str(), bound.c_str(), nullptr, MS_BIND, nullptr), 0);
+  run_in_directory(bound / "d/inner", [&] {
+    ASSERT_EQ(try_rename(remote / "old/d/inner", remote / "old/moved"), 0);
+    std::error_code error;
+    EXPECT_EQ(current_path(error), bound / "moved");
+    EXPECT_EQ(try_open("../file", O_CREAT), 0);
+  });
+  EXPECT_EQ(umount2(bound.c_str(), MNT_DETACH), 0);
+  EXPECT_THAT(list_names(remote / "old"), ElementsAre("d", "file", "moved"));
+}
+
+TEST_F(PrivilegedMoveTest, OnlyTheParentIsUnavailableIfTheMountCannotFollow) {
+  const FileDescriptor directory = open_file(local / "old/d", O_PATH);
+  ASSERT_EQ(mount("none", local.c_str(), "tmpfs", 0, nullptr), 0);
+  EXPECT_EQ(try_rename(remote / "old/d", remote / "new/d"), 0);
+  EXPECT_EQ(get_errno(mkdirat(directory.get(), "child", 0755)), 0);
+  EXPECT_EQ(get_errno(mkdirat(directory.get(), "../sibling", 0755)), ESTALE);
+  EXPECT_EQ(umount2(local.c_str(), MNT_DETACH), 0);
+}
+
 // A create checks permissions under the directory's i_rwsem, which the mount's helper needs.
 TEST_F(PrivilegedMoveTest, MovesFinishWhileABusyMountCreatesFilesInTheDirectory) {
   const FileDescriptor directory = open_file(local / "old/d", O_PATH);
@@ -331,6 +353,7 @@ TEST_F(MovedDirectoryTest, DirectoryStaysUsableIfItsMoveRacesARemovalOfItsName) 
       EXPECT_EQ(error, 0);
     });
     ASSERT_THAT(list_names(local / base / "rotated"), ElementsAre("child")) << "round " << round;
+    ASSERT_EQ(get_errno(mkdirat(directory.get(), "new", 0755)), 0) << "round " << round;
   }
 }
 
