@@ -58,7 +58,7 @@ struct InodeFields {
   uint64_t directory_root_address = 0;
   uint64_t parent_address = 0;  // Of a directory. The root directory is its own parent.
   uint64_t xattr_address = 0;   // The first XattrPage, or 0.
-  // 1 once a kernel whose munmap does not wait for its write-back could dirty the file's pages.
+  // 1 once a shared mapping could dirty the file's pages.
   uint64_t reads_need_page_lock = 0;
   uint64_t reserved[3] = {};
 };

@@ -24,6 +24,7 @@ Task<Status> prepare_data_change(Transaction& transaction, const Inode& inode, B
   const bool is_append = range.start == inode.size && range.end == new_size && new_size > 0;
   CO_TRY(SizeSubscriber::prepare_change(transaction, inode, new_size, is_append));
   if (!transaction.get_guard(inode.get_resource()).is_sole_holder() ||
+      inode.reads_need_page_lock != 0 ||
       transaction.get_session().node.page_caches.contains(inode.id)) {
     CO_TRY(co_await PageCache::prepare_change(transaction, inode, range));
   }

@@ -35,7 +35,6 @@ class FillBarrier : public ListHook {
 // The state of one change, which outlives the runs of its transaction.
 struct DataChange {
   OpenFile file;
-  bool is_batched = false;  // A batch declines the writes that would need an announcement.
 
   // Set by prepare_data_change.
   InodeId inode;

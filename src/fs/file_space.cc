@@ -4,6 +4,7 @@
 #include "fs/extent_tree.h"
 #include "fs/features.h"
 #include "fs/file_data.h"
+#include "fs/page_cache.h"
 #include "fs/permissions.h"
 #include "fs/xattr_operations.h"
 
@@ -79,6 +80,9 @@ Task<Result<uint64_t>> seek_in_inode(Transaction& transaction, InodeId id, uint6
                                      SeekTarget target) {
   const Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
   CO_TRY(require_regular_file(inode));
+  if (inode.reads_need_page_lock != 0) {
+    CO_TRY(co_await PageCache::prepare_read(transaction, id, /*file=*/{}));
+  }
   if (offset >= inode.size) {
     co_return make_error(ENXIO);
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-// The inodes that have lost buffered writes on this node.
+// The inodes that have lost stores to a shared mapping on this node.
 //
 // Whoever wrote such a file must learn of the loss, and it must not be published partial. Files
 // opened before the loss therefore fail for good, and so do rename and link until the content has

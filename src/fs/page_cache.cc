@@ -42,8 +42,27 @@ Task<Result<Inode>> require_page_lock_for_reads(Session& session, InodeId id) {
     Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kExclusive));
     inode.reads_need_page_lock = 1;
     inode.store(transaction);
+    transaction.require_durability();
     co_return inode;
   });
+}
+
+FileLockKey get_dirty_page_key(InodeId inode) {
+  return {inode.number, inode.generation, FileLockKind::kDirtyPages};
+}
+
+// Sends kTry or kTest, and returns whether no other owner has the lock.
+Task<bool> request_dirty_page_lock(Session& session, FileLockOperation operation, InodeId inode,
+                                   uint64_t kernel_inode_id) {
+  NodeFileLocks::Request request(session.locks->get_file_locks(), operation,
+                                 get_dirty_page_key(inode),
+                                 {.owner = kernel_inode_id, .type = FileLockType::kExclusive});
+  co_await request.wait_for_reply();
+  const bool is_free = request.get_reply()->operation == FileLockOperation::kSuccess;
+  if (is_free && operation == FileLockOperation::kTry) {
+    request.accept_grant();
+  }
+  co_return is_free;
 }
 
 Task<Status> wait_before_retry() {
@@ -100,6 +119,7 @@ PageCache::PageCache(SessionSupervisor& supervisor, InodeId inode, KernelInode& 
 
 PageCache::~PageCache() {
   tasks_.close();
+  release_dirty_page_lock();
   auto& caches = supervisor_.get_node().page_caches;
   if (std::erase(caches[inode_], this); caches[inode_].empty()) {
     caches.erase(inode_);
@@ -117,6 +137,30 @@ PageCache* PageCache::find_cache(const LocalNode& node, InodeId inode, OpenFile 
   return found == caches.end() ? nullptr : *found;
 }
 
+Task<Status> PageCache::check_dirty_page_lock(Transaction& transaction, InodeId inode,
+                                              OpenFile file) {
+  if (co_await request_dirty_page_lock(transaction.get_session(), FileLockOperation::kTest, inode,
+                                       file.kernel_inode_id)) {
+    co_return {};
+  }
+  co_return transaction.restart_after(wait_before_retry);
+}
+
+bool PageCache::has_dirty_page_lock() const {
+  const NodeFileLocks& table = supervisor_.get_file_lock_table();
+  const FileLockKey key = get_dirty_page_key(inode_);
+  return !table.get_ranges(key, kernel_inode_id_).empty() &&
+         !table.is_expired(key, kernel_inode_id_);
+}
+
+void PageCache::release_dirty_page_lock() {
+  NodeFileLocks& table = supervisor_.get_file_lock_table();
+  const FileLockKey key = get_dirty_page_key(inode_);
+  if (!table.get_ranges(key, kernel_inode_id_).empty()) {
+    table.lower_lock(key, {.owner = kernel_inode_id_});
+  }
+}
+
 Task<> PageCache::run_page_lock() {
   status_ = co_await supervisor_.run_in_session(std::bind_front(&PageCache::hold_page_lock, this));
   admit_fills();
@@ -129,7 +173,11 @@ Task<Result<Bytes>> PageCache::run_fill(ByteRange range, bool may_be_dirtied,
   may_be_dirtied_ = may_be_dirtied;
   WaitingFill fill{.range = range};
   waiting_fills_.push_back(fill);
-  BOOST_SCOPE_EXIT_ALL(&) { has_finished_fill_.set(); };
+  ++fill_count_;
+  BOOST_SCOPE_EXIT_ALL(&) {
+    --fill_count_;
+    has_finished_fill_.set();
+  };
   admit_fills();
   state_changed_.notify_all();
   co_await fill.is_admitted.wait();
@@ -177,6 +225,24 @@ void PageCache::limit_filled_ranges() {
   }
 }
 
+Task<bool> PageCache::prepare_fills(Session& session, LockMode mode) {
+  const Result<Inode> inode = co_await read_current_inode(session, inode_);
+  // A failure to read the inode also fails each fill.
+  if (!inode) {
+    co_return true;
+  }
+  if (mode == LockMode::kExclusive && inode->reads_need_page_lock == 0) {
+    std::ignore = co_await require_page_lock_for_reads(session, inode_);
+  }
+  expected_change_count_ = confirmed_change_count_ = inode->data_change_count;
+  if (mode == LockMode::kShared && inode->reads_need_page_lock == 0) {
+    co_return true;
+  }
+  const auto operation =
+      mode == LockMode::kShared ? FileLockOperation::kTest : FileLockOperation::kTry;
+  co_return co_await request_dirty_page_lock(session, operation, inode_, kernel_inode_id_);
+}
+
 Task<Status> PageCache::hold_page_lock(Session& session) {
   BOOST_SCOPE_EXIT_ALL(&) {
     is_acquiring_ = false;
@@ -193,14 +259,13 @@ Task<Status> PageCache::hold_page_lock(Session& session) {
     }
     const LockMode mode = may_be_dirtied_ ? LockMode::kExclusive : LockMode::kShared;
     is_acquiring_ = true;
-    const LockGuard guard = co_await session.locks->acquire(get_page_resource(inode_), mode);
-    // A failure to read the inode also fails each fill.
-    if (const Result<Inode> inode = co_await read_current_inode(session, inode_)) {
-      expected_change_count_ = confirmed_change_count_ = inode->data_change_count;
-      if (mode == LockMode::kExclusive && kernel_.has_asynchronous_unmap() &&
-          inode->reads_need_page_lock == 0) {
-        std::ignore = co_await require_page_lock_for_reads(session, inode_);
-      }
+    LockGuard guard = co_await session.locks->acquire(get_page_resource(inode_), mode);
+    if (!co_await prepare_fills(session, mode)) {
+      guard = LockGuard();
+      is_acquiring_ = false;
+      state_changed_.notify_all();
+      co_await sleep_for(kRetryInterval);
+      continue;
     }
     co_await session.node.membership->wait_for_lease();
     co_await kernel_.set_page_expiry(session.node.membership->get_lease_end());
@@ -218,6 +283,7 @@ Task<Status> PageCache::hold_page_lock(Session& session) {
     co_await serve_barriers(guard);
     page_release_count.add();
     co_await drop_filled_pages({});
+    release_dirty_page_lock();
     page_mode_ = LockMode::kNone;
     is_dropping_ = false;
     state_changed_.notify_all();
@@ -276,6 +342,9 @@ Task<> PageCache::drop_range(ByteRange range) {
   filled_ranges_.set_type(range, FileLockType::kUnlocked);
   const auto unblock_invalidation = [&]() -> Task<> {
     while (true) {
+      while (waiting_fills_.empty()) {
+        co_await state_changed_.wait();
+      }
       co_await sleep_for(kBlockedDropTimeout);
       admit_fills_if([&](ByteRange fill) { return fill.overlaps(range); });
     }
@@ -293,7 +362,10 @@ Task<> PageCache::drop_range(ByteRange range) {
 Task<> PageCache::drop_pages_of_ended_session() {
   // The range of an invalidation that was cancelled is no longer recorded.
   filled_ranges_.set_type({}, FileLockType::kShared);
+  // This also reaches the pages after one whose fill waits for the next session.
+  co_await kernel_.set_page_expiry(get_time());
   co_await drop_filled_pages({});
+  release_dirty_page_lock();
   is_dropping_ = false;
   state_changed_.notify_all();
 }
@@ -336,18 +408,19 @@ Task<Status> PageCache::prepare_change(Transaction& transaction, const Inode& in
       co_return transaction.restart_after(wait_before_retry);
     }
     CO_TRY(co_await transaction.lock(get_page_resource(inode.id), LockMode::kSharedWrite));
-    cache = find_cache(node, change.inode, change.file);
   }
+  if (inode.reads_need_page_lock != 0 && !has_page_lock) {
+    CO_TRY(co_await check_dirty_page_lock(transaction, inode.id, change.file));
+  }
+  cache = find_cache(node, change.inode, change.file);
   co_return cache == nullptr ? Status() : cache->prepare_own_change(transaction, inode, range);
 }
 
 Status PageCache::prepare_own_change(Transaction& transaction, const Inode& inode,
                                      ByteRange range) {
   DataChange& change = *transaction.data_change;
-  // A truncation that blocks write-backs is safe: the kernel crops them to the new size. A batch
-  // starts only without pages.
-  if (!change.file.is_write_back && !change.file.blocks_write_back && !change.is_batched &&
-      range.start < range.end) {
+  // A truncation that blocks write-backs is safe: the kernel crops them to the new size.
+  if (!change.file.is_write_back && !change.file.blocks_write_back && range.start < range.end) {
     change.barrier.add_to_cache(*this, range);
     const ByteRange pages = change.barrier.get_range();
     if (is_dropping_ || may_have_filled(pages)) {
@@ -355,7 +428,8 @@ Status PageCache::prepare_own_change(Transaction& transaction, const Inode& inod
     }
     transaction.run_after_commit([&change] { change.barrier.remove_from_cache(); });
   }
-  if (page_mode_ != LockMode::kNone || inode.data_change_count == expected_change_count_) {
+  if (page_mode_ != LockMode::kNone || (inode.reads_need_page_lock != 0 && has_dirty_page_lock()) ||
+      inode.data_change_count == expected_change_count_) {
     change.coherent_change_count = inode.data_change_count + 1;
     transaction.run_after_commit([&change, &node = transaction.get_session().node] {
       if (PageCache* cache = find_cache(node, change.inode, change.file)) {
@@ -389,7 +463,8 @@ Task<Status> PageCache::prepare_read(Transaction& transaction, InodeId inode, Op
   if (cache != nullptr && cache->page_mode_ != LockMode::kNone) {
     co_return {};
   }
-  co_return co_await transaction.lock(get_page_resource(inode), LockMode::kShared);
+  CO_TRY(co_await transaction.lock(get_page_resource(inode), LockMode::kShared));
+  co_return co_await check_dirty_page_lock(transaction, inode, file);
 }
 
 bool PageCache::may_have_pages(const Session& session, InodeId inode) {
@@ -400,11 +475,15 @@ bool PageCache::may_have_pages(const Session& session, InodeId inode) {
 }
 
 Task<> PageCache::wait_for_dropped_pages(const LocalNode& node) {
-  const Instant deadline = get_time() + node.options.cluster.lease / 16;
-  const auto is_dropping = [](const auto& entry) {
-    return std::ranges::any_of(entry.second, &PageCache::is_dropping_);
+  const Instant start_time = get_time();
+  const Duration lease = node.options.cluster.lease;
+  const auto is_awaited = [&](const PageCache* cache) {
+    const bool may_be_blocked = cache->fill_count_ > 0 || cache->write_back_count_ > 0;
+    return cache->is_dropping_ && get_time() < start_time + (may_be_blocked ? lease / 16 : lease);
   };
-  while (get_time() < deadline && std::ranges::any_of(node.page_caches, is_dropping)) {
+  while (std::ranges::any_of(node.page_caches, [&](const auto& entry) {
+    return std::ranges::any_of(entry.second, is_awaited);
+  })) {
     co_await sleep_for(kRetryInterval);
   }
 }

@@ -12,7 +12,10 @@
 //   other node or kernel inode knows the file.
 // - A change through the holder's own kernel inode runs only while the pages of its range are
 //   dropped. Their fills wait for its commit.
-// - A page that has outlived the lock is written only if the inode's change count shows no change
+// - The page lock ends with the session. Its exclusive holder therefore also holds the dirty-page
+//   lock, a file lock that a live node keeps through server faults, until its pages are written.
+//   Every other use of the data of a file with reads_need_page_lock waits for that lock.
+// - A page that has outlived both locks is written only if the inode's change count shows no change
 //   other than this kernel inode's that have returned.
 
 #include "base/bytes.h"
@@ -39,8 +42,6 @@ class KernelInode {
   // Drops the pages. Waits for each read that fills one of them, and until each write-back that the
   // kernel has started has reached PageCache::run_write_back.
   virtual Task<> drop_pages(ByteRange range) = 0;
-  // Whether munmap can return before the write-back of its pages has reached the node.
-  virtual bool has_asynchronous_unmap() const = 0;
   // All pages are dropped at `expiry`, even if this process is paused.
   virtual Task<> set_page_expiry(Instant expiry) = 0;
 };
@@ -75,8 +76,8 @@ class PageCache {
   static Task<Status> prepare_read(Transaction& transaction, InodeId inode, OpenFile file);
   // Whether a kernel inode of this node has pages of `inode`, or is about to.
   static bool may_have_pages(const Session& session, InodeId inode);
-  // Follows the end of a session, and precedes whatever lets its locks be reassigned early. It
-  // gives up after a short time, because an invalidation can be waiting for the next session.
+  // Follows the end of a session, and precedes whatever lets its locks be reassigned early. An
+  // invalidation that may be waiting for the next session is awaited only for a short time.
   static Task<> wait_for_dropped_pages(const LocalNode& node);
   // Makes this node's kernel inodes of `inode` write their dirty pages. It skips the kernel inode
   // `clean_kernel_inode_id`.
@@ -95,7 +96,15 @@ class PageCache {
   static std::span<PageCache* const> find_caches(const LocalNode& node, InodeId inode);
   static PageCache* find_cache(const LocalNode& node, InodeId inode, OpenFile file);
 
+  // Restarts `transaction` if another kernel inode than that of `file` has the dirty-page lock.
+  static Task<Status> check_dirty_page_lock(Transaction& transaction, InodeId inode, OpenFile file);
+  bool has_dirty_page_lock() const;
+  void release_dirty_page_lock();
+
   Task<> run_page_lock();
+  // Follows the grant of the page lock in `mode`. Returns false if another kernel inode has the
+  // dirty-page lock, and may need the page lock for its write-back.
+  Task<bool> prepare_fills(Session& session, LockMode mode);
   Task<Status> hold_page_lock(Session& session);
   Task<> serve_barriers(const LockGuard& guard);
   void admit_fills();
@@ -121,6 +130,7 @@ class PageCache {
   RangeSet filled_ranges_;    // A superset of the kernel's pages.
   IntrusiveList<WaitingFill> waiting_fills_;
   Event has_finished_fill_;
+  size_t fill_count_ = 0;
   size_t write_back_count_ = 0;
   IntrusiveList<FillBarrier> barriers_;
   // The inode's data_change_count if only this kernel inode has changed it since the page lock.

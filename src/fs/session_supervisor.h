@@ -29,6 +29,10 @@ class SessionSupervisor {
   LocalNode& get_node() { return node_; }
   // Returns null while operations stall.
   Session* find_session() const { return is_ready_ ? session_.get() : nullptr; }
+  // The table moves at the start and the end of each session.
+  NodeFileLocks& get_file_lock_table() {
+    return session_ ? session_->locks->get_file_locks() : node_.file_locks;
+  }
 
   // Runs `work(session)`, from the start in each new session, until it finishes.
   template <typename Work>

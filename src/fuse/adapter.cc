@@ -59,9 +59,6 @@ void FuseAdapter::attach_to_mount(fuse_session* session, const MountRoot& root) 
 }
 
 void FuseAdapter::use_kernel_features(const fuse_init_in& init) {
-  if ((init.flags2 & kInitFlag2AllowMmap) != 0 && init.minor < kSynchronousWriteBackMinorVersion) {
-    kernel_pages_.record_asynchronous_unmap();
-  }
   if (init.minor >= kPruneMinorVersion) {
     invalidator_.enable_pruning();
   }

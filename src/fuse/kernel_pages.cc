@@ -24,7 +24,6 @@ class KernelPages::CachedInode final : public KernelInode {
   PageCache& get_cache() { return *cache_; }
 
   Task<> drop_pages(ByteRange range) override { return pages_.drop_pages(node_, range); }
-  bool has_asynchronous_unmap() const override { return pages_.has_asynchronous_unmap_; }
   Task<> set_page_expiry(Instant expiry) override {
     return pages_.notifier_.set_page_expiry(node_, expiry);
   }
@@ -68,7 +67,9 @@ Task<Result<Bytes>> KernelPages::read_pages(NodeId node, uint64_t offset, uint64
 Task<> KernelPages::sync_dirty_pages() {
   std::vector<InodeId> inodes;
   for (const auto& [node, inode] : inodes_) {
-    inodes.push_back(nodes_.get_node(node).inode);
+    if (!nodes_.get_node(node).read_write_handles.empty()) {
+      inodes.push_back(nodes_.get_node(node).inode);
+    }
   }
   for (const InodeId inode : inodes) {
     std::ignore = co_await file_system_.sync(inode);

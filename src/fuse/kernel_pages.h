@@ -24,8 +24,6 @@ class KernelPages {
   // Without shared mappings, no page is ever dirty.
   void enable_shared_mappings() { has_shared_mappings_ = true; }
   bool has_shared_mappings() const { return has_shared_mappings_; }
-  // See KernelInode::has_asynchronous_unmap.
-  void record_asynchronous_unmap() { has_asynchronous_unmap_ = true; }
 
   // The result is valid while the node is open.
   PageCache* find_cache(NodeId node);
@@ -60,7 +58,6 @@ class KernelPages {
   Notifier& notifier_;
   fuse_session* session_ = nullptr;
   bool has_shared_mappings_ = false;
-  bool has_asynchronous_unmap_ = false;
   uint64_t sent_marker_count_ = 0;
   uint64_t received_marker_count_ = 0;
   WaitQueue marker_received_;

@@ -22,9 +22,6 @@ struct PruneNotification {
 // FUSE_DIRECT_IO_ALLOW_MMAP in the second word of the flags of INIT. Linux 6.6 has it.
 inline constexpr uint32_t kInitFlag2AllowMmap = 1U << (36 - 32);
 
-// Linux 6.16 has it, and is the first whose write-back of a page ends only with the reply.
-inline constexpr uint32_t kSynchronousWriteBackMinorVersion = 44;
-
 // FUSE_SETXATTR_ACL_KILL_SGID, as session.cc passes it through libfuse in the flags of SETXATTR:
 // the caller, who sets an ACL, is not in the file's group.
 inline constexpr int kSetxattrFlagClearSetgid = 1 << 30;

@@ -25,7 +25,7 @@ namespace {
 
 constexpr size_t kMaxPrunedNodeCount = 1024;
 constexpr size_t kMaxNotificationBytes = 16 * kKibibyte;
-constexpr Duration kFullQueueRetryInterval = std::chrono::milliseconds(5);
+constexpr Duration kFullQueueRetryInterval = std::chrono::milliseconds(1);
 constexpr Duration kRequestPollInterval = std::chrono::milliseconds(1);
 
 Counter pruned_node_count("fuse.pruned_nodes");
@@ -192,14 +192,14 @@ Task<> Notifier::set_page_expiry(NodeId node, Instant expiry) {
   const PageCommand command{.kind = PageCommand::Kind::kSetExpiry,
                             .node = node,
                             .length = static_cast<uint64_t>(expiry.time_since_epoch().count())};
-  co_await send_message(page_socket_, get_struct_bytes(command));
+  co_await send_page_command(command);
 }
 
 Task<bool> Notifier::run_page_command(PageCommand command) {
   command.id = ++last_command_id_;
   PendingCommand& pending = pending_commands_[command.id];
   BOOST_SCOPE_EXIT_ALL(&) { pending_commands_.erase(command.id); };
-  co_await send_message(page_socket_, get_struct_bytes(command));
+  co_await send_page_command(command);
   co_await pending.is_complete.wait();
   co_return pending.has_expired_entry;
 }
@@ -245,6 +245,21 @@ Task<> Notifier::send_notification(int32_t code, ByteSpan arguments, ByteSpan ta
   append_bytes(message, arguments);
   append_bytes(message, tail);
   co_await send_message(socket_, message);
+}
+
+Task<> Notifier::send_page_command(PageCommand command) {
+  WaitingSender sender;
+  page_senders_.push_back(sender);
+  BOOST_SCOPE_EXIT_ALL(&) {
+    sender.unlink();
+    if (!page_senders_.empty()) {
+      page_senders_.front().is_first.set();
+    }
+  };
+  if (&page_senders_.front() != &sender) {
+    co_await sender.is_first.wait();
+  }
+  co_await send_message(page_socket_, get_struct_bytes(command));
 }
 
 Task<> Notifier::send_message(const FileDescriptor& socket, ByteSpan message) const {

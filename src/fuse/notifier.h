@@ -67,6 +67,10 @@ class Notifier : boost::noncopyable {
     bool has_expired_entry = false;
   };
 
+  struct WaitingSender : ListHook {
+    Event is_first;
+  };
+
   Notifier(pid_t process_id, FileDescriptor socket, FileDescriptor page_socket,
            FileDescriptor device)
       : process_id_(process_id),
@@ -77,6 +81,7 @@ class Notifier : boost::noncopyable {
   Task<> send_notification(int32_t code, ByteSpan arguments, ByteSpan tail);
   // Returns PageCompletion::has_expired_entry.
   Task<bool> run_page_command(PageCommand command);
+  Task<> send_page_command(PageCommand command);
   Task<> send_message(const FileDescriptor& socket, ByteSpan message) const;
 
   pid_t process_id_;
@@ -84,6 +89,7 @@ class Notifier : boost::noncopyable {
   FileDescriptor page_socket_;
   FileDescriptor device_;
   bool is_running_ = true;
+  IntrusiveList<WaitingSender> page_senders_;  // Only the first polls a full page_socket_.
   uint64_t last_command_id_ = 0;
   std::map<uint64_t, PendingCommand> pending_commands_;  // By id.
 };

@@ -7,13 +7,14 @@
 #include <sys/uio.h>
 
 #include <array>
-#include <future>
 #include <map>
 #include <ranges>
 #include <set>
 
 #include "base/check.h"
 #include "base/file_descriptor.h"
+#include "fuse/expired_page_dropper.h"
+#include "fuse/thread_group.h"
 
 namespace tandemfs {
 namespace {
@@ -58,22 +59,6 @@ void run_command(int socket, int device, PageCommand command) {
   }
   send(socket, &completion, sizeof(completion), MSG_NOSIGNAL);
 }
-
-// Waits for its threads on destruction. If the process exited instead, a thread that waits for a
-// request would keep the device open, and nothing would fail that request.
-class ThreadGroup {
- public:
-  template <typename... Arguments>
-  void start_thread(Arguments... arguments) {
-    std::erase_if(results_, [](const std::future<void>& result) {
-      return result.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
-    });
-    results_.push_back(std::async(std::launch::async, arguments...));
-  }
-
- private:
-  std::vector<std::future<void>> results_;
-};
 
 // The times at which the kernel's pages lose the protection of the daemon's lease.
 class ExpiryTimer {
@@ -123,12 +108,13 @@ void drop_kernel_pages(int device, NodeId node, uint64_t offset, uint64_t length
 
 void serve_page_commands(int socket, int device) {
   ExpiryTimer timer;
+  ExpiredPageDropper dropper(device);
   ThreadGroup threads;
   while (true) {
     std::array events = {pollfd{socket, POLLIN}, pollfd{timer.get_descriptor(), POLLIN}};
     poll(events.data(), events.size(), -1);
     if (events[1].revents != 0) {
-      threads.start_thread(drop_kernel_pages, device, timer.take_expired_node(), 0, 0);
+      dropper.add_node(timer.take_expired_node());
     } else if (events[0].revents != 0) {
       PageCommand command;
       if (recv(socket, &command, sizeof(command), 0) != sizeof(command)) {
@@ -143,7 +129,7 @@ void serve_page_commands(int socket, int device) {
   }
   // The daemon has exited, and its mappings must not go on showing their pages.
   for (const NodeId node : timer.list_nodes()) {
-    drop_kernel_pages(device, node, 0, 0);
+    dropper.add_node(node);
   }
 }
 

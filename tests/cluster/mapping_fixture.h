@@ -39,6 +39,12 @@ class Mapping {
   void store(size_t offset, std::string_view data) const {
     std::ranges::copy(data, address_ + offset);
   }
+  // `offset` is a multiple of the page size.
+  bool is_resident(size_t offset) const {
+    unsigned char flags = 0;
+    EXPECT_EQ(mincore(address_ + offset, 1, &flags), 0);
+    return (flags & 1) != 0;
+  }
   int sync() const { return get_errno(msync(address_, length_, MS_SYNC)); }
 
  private:

@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <csignal>
+#include <deque>
 #include <future>
 #include <latch>
 #include <thread>
@@ -96,6 +97,42 @@ TEST_F(PageCacheTest, KernelOfAPausedNodeServesNoStalePage) {
   signal_process("node-1", SIGCONT);
   EXPECT_EQ(sent.get(), "new");
   EXPECT_EQ(loaded.get(), "new");
+}
+
+TEST_F(PageCacheTest, FaultThatWaitsForAPausedNodeKeepsNoOtherPageReadable) {
+  constexpr size_t kLastOffset = 8 * kMebibyte;
+  create_file(std::string(kLastOffset, '.') + "old");
+  const Mapping mapping(open_on(1, O_RDONLY), kLastOffset + 3, PROT_READ, MAP_PRIVATE);
+  ASSERT_EQ(mapping.load(kLastOffset, 3), "old");
+  pause_process("node-1");
+  auto first_page = std::async(std::launch::async, [&] { return mapping.load(0, 3); });
+  write_range(open_on(0), kLastOffset, "new");
+  EXPECT_TRUE(
+      wait_until([&] { return !mapping.is_resident(kLastOffset); }, std::chrono::seconds(10)));
+  auto last_page = std::async(std::launch::async, [&] { return mapping.load(kLastOffset, 3); });
+  signal_process("node-1", SIGCONT);
+  EXPECT_EQ(first_page.get(), "...");
+  EXPECT_EQ(last_page.get(), "new");
+}
+
+TEST_F(PageCacheTest, NodeWithManyMappedFilesRejoinsAfterABlockServerRestart) {
+  constexpr size_t kThreadCount = 100;
+  constexpr size_t kFilesPerThread = 150;
+  std::array<std::deque<Mapping>, kThreadCount> mappings;
+  run_in_parallel(kThreadCount, [&](size_t index) {
+    const Path directory = get_mount(0) / std::to_string(index);
+    create_directory(directory);
+    for (size_t count = 0; count < kFilesPerThread; ++count) {
+      const FileDescriptor file = open_file(directory / std::to_string(count), O_RDWR | O_CREAT);
+      write_range(file, 0, "old");
+      ASSERT_EQ(mappings.at(index).emplace_back(file, 3, PROT_READ, MAP_PRIVATE).load(0, 3), "old");
+    }
+  });
+  signal_process("block", SIGTERM);
+  wait_for_process_exit("block");
+  restart_processes();
+  write_range(open_on(1, O_WRONLY, "0/0"), 0, "new");
+  EXPECT_EQ(mappings.front().front().load(0, 3), "new");
 }
 
 TEST_F(PageCacheTest, NodeDropsItsPagesAndExitsWhenItsNotifierIsKilled) {
@@ -207,6 +244,14 @@ TEST_F(SharedMappingTest, StoresArePublishedByEachCallThatPromisesIt) {
     ASSERT_EQ(calls[index](), 0);
     EXPECT_EQ(read_range(remote, 0, 1), std::to_string(index));
   }
+}
+
+TEST_F(SharedMappingTest, SeekDataFindsAStoreInAHole) {
+  const FileDescriptor file = open_on(0, O_RDWR | O_CREAT, "sparse");
+  ASSERT_EQ(ftruncate(file.get(), 4 * kPageBytes), 0);
+  const Mapping mapping(file, 4 * kPageBytes);
+  mapping.store(2 * kPageBytes, "data");
+  EXPECT_EQ(lseek(file.get(), 0, SEEK_DATA), 2 * kPageBytes);
 }
 
 TEST_F(SharedMappingTest, DirtyPagesSurviveAFenceUnlessAnotherNodeHasWritten) {

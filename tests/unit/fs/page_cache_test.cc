@@ -41,23 +41,27 @@ class ModelKernel final : public KernelInode {
       co_await lock_page();
       if (std::exchange(is_dirty_, false)) {
         const OpenFile file{.kernel_inode_id = id_, .is_write_back = true};
-        write_back_error = get_error(
-            co_await cache_->run_write_back(file_system_.write({}, inode_, 0, *page_, file)));
+        write_back_error = get_error(co_await cache_->run_write_back(write_page(file)));
       }
       page_.reset();
       unlock_page();
     }
   }
-  bool has_asynchronous_unmap() const override { return is_unmap_asynchronous; }
   Task<> set_page_expiry(Instant /*expiry*/) override { co_return; }
 
   bool has_page() const { return page_.has_value(); }
 
   Duration drop_latency = 100us;
-  bool is_unmap_asynchronous = false;
+  Duration write_back_latency{};
   int write_back_error = 0;
 
  private:
+  Task<Result<WriteResult>> write_page(OpenFile file) {
+    if (write_back_latency > Duration::zero()) {
+      co_await sleep_for(write_back_latency);
+    }
+    co_return co_await file_system_.write({}, inode_, 0, *page_, file);
+  }
   Task<> lock_page() {
     while (std::exchange(is_locked_, true)) {
       co_await unlocked_.wait();
@@ -189,9 +193,8 @@ TEST_F(PageCacheTest, DirtyPageOfAFencedNodeNeverReplacesAnotherNodesWrite) {
   }
 }
 
-TEST_F(PageCacheTest, RemoteReadFetchesTheDirtyPagesOfAKernelWithAsynchronousUnmap) {
+TEST_F(PageCacheTest, RemoteReadFetchesTheDirtyPages) {
   ModelKernel& kernel = create_kernel(0);
-  kernel.is_unmap_asynchronous = true;
   for (const uint8_t value : {1, 2}) {
     run(0, kernel.access_page(true))->front() = value;
     EXPECT_EQ(run(1, get_node(1).read(inode, 0, 1, {.kernel_inode_id = 9})).value(), Bytes{value});
@@ -207,6 +210,26 @@ TEST_F(PageCacheTest, PagesAreDroppedBeforeABlockServerRestartFreesTheirLock) {
   cluster.start_process({Role::kBlockServer});
   ASSERT_TRUE(write(0, inode, 0, "w"));
   EXPECT_FALSE(kernel.has_page());
+}
+
+TEST_F(PageCacheTest, LiveNodeKeepsItsStoresThroughABlockServerRestart) {
+  expect_faults();
+  ModelKernel& kernel = create_kernel(0);
+  ModelKernel& remote_kernel = create_kernel(1);
+  for (const uint8_t value : {1, 2, 3}) {
+    run(0, kernel.access_page(true))->front() = value;
+    kernel.write_back_latency = 3s;  // Node 1 rejoins before the write-back.
+    cluster.kill_process({Role::kBlockServer});
+    cluster.start_process({Role::kBlockServer});
+    if (value == 1) {
+      ASSERT_TRUE(write(1, inode, 1, "w"));
+    } else if (value == 2) {
+      EXPECT_EQ(run(1, remote_kernel.access_page(true))->front(), value);
+    }
+    EXPECT_EQ(run(1, get_node(1).read(inode, 0, 2, {.kernel_inode_id = 9})).value(),
+              (Bytes{value, 'w'}));
+    EXPECT_EQ(kernel.write_back_error, 0);
+  }
 }
 
 // The lost write-back and the remote write give the inode the same change count.

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <future>
+#include <vector>
+
+namespace tandemfs {
+
+// Waits for its threads on destruction. If the process exited instead, a thread that waits for a
+// request would keep the device open, and nothing would fail that request.
+class ThreadGroup {
+ public:
+  template <typename... Arguments>
+  void start_thread(Arguments... arguments) {
+    std::erase_if(results_, [](const std::future<void>& result) {
+      return result.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+    });
+    results_.push_back(std::async(std::launch::async, arguments...));
+  }
+
+ private:
+  std::vector<std::future<void>> results_;
+};
+
+}  // namespace tandemfs
