@@ -14,7 +14,6 @@
 namespace tandemfs {
 namespace {
 
-constexpr Duration kClosingRetryInterval = std::chrono::milliseconds(1);
 constexpr size_t kMaxConcurrentReclaimCount = 1024;
 
 Counter lost_holder_count("fs.lost_file_lock_holders");
@@ -71,12 +70,28 @@ Status convert_to_status(const FileLockMessage& reply) {
   return make_error(reply.operation == FileLockOperation::kDeadlock ? EDEADLK : EAGAIN);
 }
 
+Task<> wait_forever() { co_await sleep_until(Instant::max()); }
+
+// Closes `target` once `delay` has passed and `source` is closed.
+Task<> forward_interruption(TaskScope& source, TaskScope& target, Duration delay) {
+  co_await sleep_for(delay);
+  co_await source.run(wait_forever());
+  target.close();
+}
+
 }  // namespace
 
 FileLocks::FileLocks(SessionSupervisor& supervisor)
     : supervisor_(supervisor), lost_locks_(supervisor.get_node().lost_file_locks) {
   LocalNode& node = supervisor.get_node();
   node.reclaim_file_locks = std::bind_front(&FileLocks::reclaim_locks, this);
+  node.file_locks.set_probe_handler(
+      [this](const FileLockMessage& probe) { waits_.spawn(answer_probe(probe)); });
+}
+
+std::string FileLocks::get_node_name() const {
+  const LocalNode& node = supervisor_.get_node();
+  return fmt::format("{:016x}.{}", node.superblock.volume_id, node.options.node_id);
 }
 
 uint64_t FileLocks::create_handle() { return ++supervisor_.get_node().last_file_handle; }
@@ -95,6 +110,7 @@ Task<> FileLocks::reclaim_locks(Session& session) {
     }
   }
   co_await reclaims.join();
+  co_await lost_locks_.terminate_former_holders(session.node.options.cluster.lease);
 }
 
 Task<> FileLocks::reclaim_lock(Session& session, FileLockOwner owner) {
@@ -106,13 +122,10 @@ Task<> FileLocks::reclaim_lock(Session& session, FileLockOwner owner) {
   }
   const Holder& holder = holders_.at(owner);
   if (!lost_locks_.contains(owner.inode)) {
-    spdlog::warn(
-        "user {} lost a file lock on inode {}; all changes by its holders fail with EIO until they "
-        "unlock or close it",
-        holder.uid, owner.inode.number);
+    spdlog::warn("user {} lost a file lock on inode {}", holder.uid, owner.inode.number);
   }
   lost_holder_count.add();
-  lost_locks_.add_lock(owner, holder.handles, holder.uid);
+  lost_locks_.add_lock(owner, holder);
 }
 
 // Starts their write-back while it is still refused.
@@ -127,41 +140,45 @@ Task<> FileLocks::discard_pages_of_former_holders(Session& session) {
 }
 
 Task<Result<FileLockMessage>> FileLocks::send_request(Session& session, FileLockOperation operation,
-                                                      FileLockRequest request) {
+                                                      FileLockRequest request, Instant start_time) {
   NodeFileLocks& table = session.locks->get_file_locks();
   if (request.lock.type != FileLockType::kUnlocked && !table.has_request_capacity()) {
     co_return make_error(ENOLCK);
   }
-  const Instant retry_deadline = get_time() + kCloseGracePeriod;
-  while (true) {
-    {
-      NodeFileLocks::Request pending(table, operation, get_owner(request).get_key(), request.lock);
-      while (!pending.get_reply() || !session.node.membership->has_lease()) {
-        co_await pending.wait_for_reply();
-        co_await session.node.membership->wait_for_lease();
-      }
-      const FileLockMessage reply = *pending.get_reply();
-      if (reply.operation == FileLockOperation::kSuccess &&
-          (operation == FileLockOperation::kTry || operation == FileLockOperation::kWait)) {
-        pending.accept_grant();
-        record_grant(request);
-      } else if (reply.operation == FileLockOperation::kSuccess &&
-                 operation == FileLockOperation::kReclaim) {
-        pending.accept_grant();
-      }
-      if (reply.operation != FileLockOperation::kClosingConflict || get_time() >= retry_deadline) {
-        co_return reply;
-      }
-    }
-    co_await sleep_for(kClosingRetryInterval);
+  NodeFileLocks::Request pending(table, operation, get_owner(request).get_key(), request.lock,
+                                 start_time);
+  while (!pending.get_reply() || !session.node.membership->has_lease()) {
+    co_await pending.wait_for_reply();
+    co_await session.node.membership->wait_for_lease();
   }
+  const FileLockMessage reply = *pending.get_reply();
+  if (reply.operation == FileLockOperation::kSuccess &&
+      (operation == FileLockOperation::kTry || operation == FileLockOperation::kWait)) {
+    CO_TRY(record_grant(request));
+    pending.accept_grant();
+  } else if (reply.operation == FileLockOperation::kSuccess &&
+             operation == FileLockOperation::kReclaim) {
+    pending.accept_grant();
+  }
+  co_return reply;
 }
 
-void FileLocks::record_grant(const FileLockRequest& request) {
+Status FileLocks::record_grant(const FileLockRequest& request) {
+  if (recorder_ != nullptr) {
+    // The process outlives the thread, but flock does not name it.
+    const uint32_t locker_id =
+        request.lock.process_id != 0 ? request.lock.process_id : request.thread_id;
+    if (const Status status = recorder_->record_holder(get_owner(request), locker_id); !status) {
+      spdlog::error("refusing a file lock: {}", status.error().to_string());
+      return make_error(ENOLCK);
+    }
+  }
   Holder& holder = holders_[get_owner(request)];
   holder.handles.insert(request.handle);
   holder.uid = request.uid;
+  holder.process_id = request.lock.process_id;
   owners_by_handle_.emplace(request.handle, get_owner(request));
+  return {};
 }
 
 void FileLocks::erase_holder(const FileLockOwner& owner) {
@@ -170,6 +187,9 @@ void FileLocks::erase_holder(const FileLockOwner& owner) {
       owners_by_handle_.erase({handle, owner});
     }
     lost_locks_.remove_lock(owner);
+    if (recorder_ != nullptr) {
+      recorder_->erase_holder(owner);
+    }
   }
 }
 
@@ -184,70 +204,105 @@ std::vector<FileLockOwner> FileLocks::list_owners(uint64_t handle) const {
 }
 
 Task<Result<std::optional<FileLock>>> FileLocks::find_conflict(FileLockRequest request) {
-  while (releasing_inodes_.contains(request.inode)) {
-    co_await release_finished_.wait();
-  }
+  co_await wait_for_running_releases(request.inode);
   const FileLockMessage reply = CO_TRY(co_await supervisor_.run_in_session(
       [&](Session& session) { return send_request(session, FileLockOperation::kTest, request); }));
   co_return reply.operation == FileLockOperation::kSuccess ? std::nullopt
                                                            : std::optional(reply.lock);
 }
 
+Task<Status> FileLocks::check_caller(FileLockRequest request) {
+  return lost_locks_.check_call(
+      {request.thread_id, request.uid, {request.handle, request.lock.owner}});
+}
+
 Task<Status> FileLocks::set_lock(FileLockRequest request, TaskScope* interruption) {
   const bool is_unlock = request.lock.type == FileLockType::kUnlocked;
-  while (!is_unlock && releasing_inodes_.contains(request.inode)) {
-    co_await release_finished_.wait();
+  if (!is_unlock) {
+    CO_TRY((co_await waits_.run(raise_lock(request, interruption))).value_or(make_error(ENOTCONN)));
   }
-  bool has_lost_writes = false;
-  const auto apply_request = [&](Session& session) -> Task<Status> {
+  const auto apply_lowering = [&](Session& session) -> Task<Status> {
+    CO_TRY(co_await check_caller(request));
     const auto segment =
         get_held_ranges(session, request).find_segment(request.lock.range, FileLockType::kShared);
     const bool splits_range = segment && segment->range.start < request.lock.range.start &&
                               segment->range.end > request.lock.range.end;
-    if ((!is_unlock || splits_range) && !session.locks->get_file_locks().has_range_capacity()) {
+    if (is_unlock && splits_range && !session.locks->get_file_locks().has_range_capacity()) {
       co_return make_error(ENOLCK);
     }
-    if (!is_unlock) {
-      CO_TRY(co_await raise_lock(session, request, interruption));
-    }
     co_await lower_lock(session, request);
-    has_lost_writes |= session.node.incomplete_inodes.has_lost_write(request.inode, request.handle);
-    co_return is_unlock&& has_lost_writes ? make_error(EIO) : Status();
+    if (is_unlock && session.node.incomplete_inodes.has_lost_write(request.inode, request.handle)) {
+      co_return make_error(EIO);
+    }
+    co_return {};
   };
-  co_return co_await supervisor_.run_in_session(apply_request);
+  co_return co_await supervisor_.run_in_session(apply_lowering);
 }
 
-Task<Status> FileLocks::raise_lock(Session& session, FileLockRequest request,
-                                   TaskScope* interruption) {
-  if (lost_locks_.contains(get_owner(request))) {
-    co_return make_error(EIO);
+// As on a local disk, a signal interrupts only a call that has to wait.
+Task<Status> FileLocks::raise_lock(FileLockRequest request, TaskScope* interruption) {
+  const Instant start_time = get_time();
+  const auto run_request = [&](FileLockOperation operation, TaskScope& scope) -> Task<Status> {
+    const auto work = [&](Session& session) {
+      return request_lock(session, operation, request, start_time);
+    };
+    co_return (co_await scope.run(supervisor_.run_in_session(work))).value_or(make_error(EINTR));
+  };
+  TaskScope try_scope;
+  TaskScope timer_scope;
+  if (interruption != nullptr) {
+    timer_scope.spawn(forward_interruption(*interruption, try_scope,
+                                           supervisor_.get_node().options.cluster.lease));
+  }
+  const Status status = co_await run_request(FileLockOperation::kTry, try_scope);
+  if (status || status.error().code != EAGAIN || interruption == nullptr) {
+    co_return status;
+  }
+  co_return co_await run_request(FileLockOperation::kWait, *interruption);
+}
+
+Task<Status> FileLocks::request_lock(Session& session, FileLockOperation operation,
+                                     FileLockRequest request, Instant start_time) {
+  // A new description can have the owner ID of one that is being released.
+  co_await wait_for_running_releases(request.inode);
+  CO_TRY(co_await check_caller(request));
+  if (!session.locks->get_file_locks().has_range_capacity()) {
+    co_return make_error(ENOLCK);
   }
   const auto held = get_held_ranges(session, request).list_segments(request.lock.range);
   if (std::ranges::all_of(held, [&](const auto& part) { return part.type >= request.lock.type; })) {
-    record_grant(request);
+    CO_TRY(record_grant(request));
+    co_await session.node.membership->wait_for_lease();
     co_return {};
   }
+  const Status status =
+      convert_to_status(CO_TRY(co_await send_request(session, operation, request, start_time)));
   // As on Linux, a flock conversion that finds a conflict gives up the old lock.
-  const bool is_conversion =
-      request.kind == FileLockKind::kFlock && held.front().type != FileLockType::kUnlocked;
-  if (interruption == nullptr || is_conversion) {
-    const FileLockMessage reply =
-        CO_TRY(co_await send_request(session, FileLockOperation::kTry, request));
-    const Status status = convert_to_status(reply);
-    if (!status && is_conversion) {
-      co_await lower_lock(session, make_unlock_request(get_owner(request)));
-    }
-    if (status || interruption == nullptr) {
-      co_return status;
-    }
+  if (!status && request.kind == FileLockKind::kFlock) {
+    co_await lower_lock(session, make_unlock_request(get_owner(request)));
   }
-  const auto wait_for_grant = [&]() -> Task<Result<FileLockMessage>> {
-    co_return (co_await waits_.run(send_request(session, FileLockOperation::kWait, request)))
-        .value_or(make_error(ENOTCONN));
-  };
-  const FileLockMessage reply =
-      CO_TRY((co_await interruption->run(wait_for_grant())).value_or(make_error(EINTR)));
-  co_return convert_to_status(reply);
+  co_return status;
+}
+
+Task<> FileLocks::wait_for_running_releases(InodeId inode) {
+  while (releasing_inodes_.contains(inode)) {
+    co_await release_finished_.wait();
+  }
+}
+
+// The server's conflict stands unless a close that has returned releases the owner.
+Task<> FileLocks::answer_probe(FileLockMessage probe) {
+  const InodeId inode{.number = probe.key.inode_number, .generation = probe.key.generation};
+  if (const auto holder = holders_.find({inode, probe.key.kind, probe.lock.owner});
+      holder != holders_.end() && holder->second.wait_for_releases) {
+    const std::function<Task<>()> wait_for_releases = holder->second.wait_for_releases;
+    co_await wait_for_releases();
+  }
+  co_await wait_for_running_releases(inode);
+  std::ignore = co_await supervisor_.run_in_session([&](Session& session) -> Task<Status> {
+    session.locks->get_file_locks().answer_probe(probe);
+    co_return {};
+  });
 }
 
 Task<> FileLocks::lower_lock(Session& session, FileLockRequest request) {
@@ -263,6 +318,8 @@ Task<> FileLocks::lower_lock(Session& session, FileLockRequest request) {
     co_await discard_pages_of_former_holders(session);
   }
   co_await make_changes_durable(session, request);
+  // An unlock must not hide that the lock has been lost.
+  co_await session.node.membership->wait_for_lease();
   session.locks->get_file_locks().lower_lock(owner.get_key(), request.lock);
   if (get_held_ranges(session, request).empty()) {
     erase_holder(owner);
@@ -279,7 +336,8 @@ bool FileLocks::may_close_between_sessions(InodeId inode, OpenFile file) const {
          !node.page_caches.contains(inode);
 }
 
-Task<Status> FileLocks::close_descriptor(InodeId inode, Writer closer) {
+Task<Status> FileLocks::close_descriptor(InodeId inode, Writer closer,
+                                         std::function<Task<>()> wait_for_releases) {
   const OpenFile file = closer.file;
   const FileLockOwner process{inode, FileLockKind::kByteRange, file.lock_owner};
   const auto next_owner = owners_by_handle_.lower_bound({file.handle, {}});
@@ -297,6 +355,9 @@ Task<Status> FileLocks::close_descriptor(InodeId inode, Writer closer) {
     // If this is the last descriptor, the kernel reports that only after close has returned.
     for (const FileLockOwner& owner : list_owners(file.handle)) {
       const FileLockRequest request = make_unlock_request(owner);
+      if (const auto holder = holders_.find(owner); holder != holders_.end()) {
+        holder->second.wait_for_releases = wait_for_releases;
+      }
       co_await make_changes_durable(session, request);
       CO_TRY(co_await send_request(session, FileLockOperation::kAnnounceClose, request));
     }

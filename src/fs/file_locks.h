@@ -10,7 +10,7 @@
 //   has acknowledged before an exclusive one is. The next holder sees them even if this node fails.
 // - Before a session serves a call, each lock of the earlier sessions has been
 //   kept, reclaimed or recorded as lost (lost_file_locks.h). A lost lock stays in the tables,
-//   unknown to its server, until it is unlocked or closed.
+//   unknown to its server, until it is closed.
 
 #include <map>
 #include <set>
@@ -29,6 +29,17 @@ struct FileLockRequest {
   FileLockKind kind = FileLockKind::kByteRange;
   FileLock lock;
   uint32_t uid = 0;
+  uint32_t thread_id = 0;  // As in Credentials.
+};
+
+// Keeps a list of the node's holders that outlives its process.
+class FileLockRecorder {
+ public:
+  virtual ~FileLockRecorder() = default;
+
+  // Succeeds without effect if `owner` is recorded.
+  virtual Status record_holder(const FileLockOwner& owner, uint32_t thread_id) = 0;
+  virtual void erase_holder(const FileLockOwner& owner) = 0;
 };
 
 class FileLocks {
@@ -43,27 +54,33 @@ class FileLocks {
   // F_GETLK. The process ID of a lock on another node is 0.
   Task<Result<std::optional<FileLock>>> find_conflict(FileLockRequest request);
   // Locks, converts or unlocks. If `interruption` is null, a conflict gives EAGAIN. Otherwise the
-  // call waits, and fails with EINTR once that scope is closed, or with EDEADLK. Fails with ENOLCK
-  // beyond the limits of file_lock_protocol.h, and with EIO for a lock of an owner that has a lost
-  // one. An unlock fails with EIO, and takes effect, if the owner's writes to the file were lost.
+  // call waits, and fails with EINTR once that scope is closed, or with EDEADLK. Until a conflict
+  // is known or a lease has passed, that scope has no effect. Fails with ENOLCK beyond the limits
+  // of file_lock_protocol.h, and with EIO for a former holder. An unlock fails with EIO, and takes
+  // effect, if the owner's stores to the file were lost.
   Task<Status> set_lock(FileLockRequest request, TaskScope* interruption = nullptr);
 
-  // close of one descriptor: releases the byte-range locks of the calling process.
-  Task<Status> close_descriptor(InodeId inode, Writer closer);
+  // close of one descriptor: releases the byte-range locks of the calling process. If it is the
+  // last one, release_handle follows after close has returned. `wait_for_releases` returns once
+  // that has begun for each close that has returned. It may be called until cancel_waits.
+  Task<Status> close_descriptor(InodeId inode, Writer closer,
+                                std::function<Task<>()> wait_for_releases);
   // The last reference to an open file has gone: releases each owner that has locked only through
   // handles that are now released.
   Task<Status> release_handle(InodeId inode, uint64_t handle);
 
   LostFileLocks& get_lost_locks() { return lost_locks_; }
+  void set_recorder(FileLockRecorder& recorder) { recorder_ = &recorder; }
+  // Identifies the volume and the node.
+  std::string get_node_name() const;
 
   // Fails the waiting calls of set_lock, and later ones, with ENOTCONN. The kernel would turn EINTR
   // into ERESTARTSYS, which reaches a caller that has no pending signal.
   void cancel_waits() { waits_.close(); }
 
  private:
-  struct Holder {
-    std::set<uint64_t> handles;  // Through which it has set a lock.
-    uint32_t uid = 0;
+  struct Holder : FileLockHolder {
+    std::function<Task<>()> wait_for_releases;  // Of its latest close_descriptor.
   };
 
   Task<> reclaim_locks(Session& session);
@@ -71,10 +88,16 @@ class FileLocks {
   Task<> discard_pages_of_former_holders(Session& session);
 
   Task<Result<FileLockMessage>> send_request(Session& session, FileLockOperation operation,
-                                             FileLockRequest request);
-  Task<Status> raise_lock(Session& session, FileLockRequest request, TaskScope* interruption);
+                                             FileLockRequest request,
+                                             Instant start_time = get_time());
+  Task<Status> check_caller(FileLockRequest request);
+  Task<Status> raise_lock(FileLockRequest request, TaskScope* interruption);
+  Task<Status> request_lock(Session& session, FileLockOperation operation, FileLockRequest request,
+                            Instant start_time);
+  Task<> wait_for_running_releases(InodeId inode);
+  Task<> answer_probe(FileLockMessage probe);
   Task<> lower_lock(Session& session, FileLockRequest request);
-  void record_grant(const FileLockRequest& request);
+  Status record_grant(const FileLockRequest& request);
   void erase_holder(const FileLockOwner& owner);
   std::vector<FileLockOwner> list_owners(uint64_t handle) const;
   // Removes `handle` from the owners that have another one, and returns the others.
@@ -84,6 +107,7 @@ class FileLocks {
 
   SessionSupervisor& supervisor_;
   LostFileLocks& lost_locks_;
+  FileLockRecorder* recorder_ = nullptr;
   std::map<FileLockOwner, Holder> holders_;
   std::set<std::pair<uint64_t, FileLockOwner>> owners_by_handle_;
   // Inodes with a release_handle in progress, whose close has already returned.

@@ -1,6 +1,7 @@
 #include "fs/lost_file_locks.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 
 #include "base/counter.h"
 
@@ -10,27 +11,92 @@ namespace {
 // An unrelated thread becomes a former holder only if it receives the descriptor over a socket, or
 // if its ID is reused.
 constexpr Duration kRelationLifetime = std::chrono::seconds(1);
+constexpr Duration kExitPollInterval = std::chrono::seconds(1);
+constexpr size_t kScanTaskCount = 3;
 
-Counter refused_change_count("fs.writes_refused_after_lock_loss");
+Counter refused_call_count("fs.writes_refused_after_lock_loss");
+Counter killed_process_count("fs.killed_processes");
 
 }  // namespace
 
-void LostFileLocks::add_lock(const FileLockOwner& owner, const std::set<uint64_t>& handles,
-                             uint32_t uid) {
-  locks_[owner] = {handles, uid};
-  handles_.insert(handles.begin(), handles.end());
+void LostFileLocks::add_lock(const FileLockOwner& owner, const FileLockHolder& holder) {
+  locks_[owner] = {holder, owner.kind == FileLockKind::kFlock};
+  handles_.insert(holder.handles.begin(), holder.handles.end());
   owner_ids_.insert(owner.id);
-  uids_.insert(uid);
+  uids_.insert(holder.uid);
   ++loss_count_;
 }
 
 void LostFileLocks::remove_lock(const FileLockOwner& owner) {
   if (const auto lock = locks_.extract(owner)) {
-    for (const uint64_t handle : lock.mapped().handles) {
+    for (const uint64_t handle : lock.mapped().holder.handles) {
       handles_.extract(handle);
     }
     owner_ids_.extract(owner.id);
-    uids_.extract(lock.mapped().uid);
+    uids_.extract(lock.mapped().holder.uid);
+  }
+}
+
+void LostFileLocks::record_description_owner(const FileLockOwner& owner) {
+  if (const auto lock = locks_.find(owner); lock != locks_.end()) {
+    lock->second.is_of_description = true;
+  }
+}
+
+Task<> LostFileLocks::terminate_former_holders(Duration timeout) {
+  if (!empty() && inspector_ != nullptr) {
+    scan_scope_.spawn(scan_processes());
+    co_await run_with_timeout(scan_scope_.join(), timeout);
+  }
+}
+
+// Repeats the scan after a kill, because the process may have forked meanwhile.
+Task<> LostFileLocks::scan_processes() {
+  std::set<uint32_t> process_ids;
+  const auto inspect_processes = [&]() -> Task<> {
+    while (!process_ids.empty() && !empty()) {
+      const Writer caller{.thread_id = process_ids.extract(process_ids.begin()).value()};
+      co_await inspect_caller(caller);
+    }
+  };
+  TaskScope scope;
+  uint64_t previous_kill_count = 0;
+  do {
+    previous_kill_count = kill_count_;
+    process_ids = inspector_->list_process_ids();
+    for (size_t index = 0; index < kScanTaskCount; ++index) {
+      scope.spawn(inspect_processes());
+    }
+    co_await scope.join();
+  } while (kill_count_ != previous_kill_count);
+}
+
+void LostFileLocks::terminate_process(const std::shared_ptr<CallerProcess>& process) {
+  if (process->send_kill_signal()) {
+    ++kill_count_;
+    killed_process_count.add();
+  }
+  refuse_calls(process);
+}
+
+void LostFileLocks::refuse_calls(const std::shared_ptr<CallerProcess>& process) {
+  for (const uint32_t thread_id : process->list_thread_ids()) {
+    if (refused_threads_.empty()) {
+      cleanup_scope_.spawn(erase_exited_threads());
+    }
+    refused_threads_[thread_id] = process;
+  }
+}
+
+bool LostFileLocks::is_refused(uint32_t thread_id) const {
+  const auto entry = refused_threads_.find(thread_id);
+  return entry != refused_threads_.end() && entry->second->has_thread(thread_id);
+}
+
+Task<> LostFileLocks::erase_exited_threads() {
+  while (!refused_threads_.empty()) {
+    co_await sleep_for(kExitPollInterval);
+    std::erase_if(refused_threads_, [this](const auto& entry) { return !is_refused(entry.first); });
   }
 }
 
@@ -49,76 +115,118 @@ bool LostFileLocks::may_be_former_holder(uint32_t uid) const {
   return uids_.contains(uid) || uids_.contains(0);
 }
 
-LostFileLocks::Relation LostFileLocks::classify_process(const ProcessSnapshot& process,
-                                                        uint32_t uid) const {
-  if (process.has_unknown_handle && may_be_former_holder(uid)) {
-    return Relation::kFormerHolder;
+LostFileLocks::Relation LostFileLocks::classify_process(const CallerProcess& process,
+                                                        const ProcessSnapshot& snapshot) const {
+  // The kernel removes a descriptor from its table before it reports the close.
+  const std::set<uint32_t> thread_ids = process.list_thread_ids();
+  std::set<uint64_t> handles = snapshot.handles;
+  for (const auto& [thread_id, handle] : closing_descriptors) {
+    if (thread_ids.contains(thread_id)) {
+      handles.insert(handle);
+    }
   }
+  Relation relation = Relation::kUnrelated;
   for (const auto& [owner, lock] : locks_) {
-    for (const uint64_t handle : lock.handles) {
+    for (const uint64_t handle : lock.holder.handles) {
+      if (handles.contains(handle)) {
+        if (lock.is_of_description || lock.holder.process_id == process.get_id()) {
+          return Relation::kFormerHolder;
+        }
+        continue;
+      }
       // A mapping keeps the description, and its locks, without a descriptor.
       const auto users = page_users_.find({owner.inode, handle});
-      if (process.handles.contains(handle) ||
-          (users != page_users_.end() && users->second.last_reader &&
-           process.thread_ids.contains(users->second.last_reader->thread_id))) {
-        return Relation::kFormerHolder;
+      if ((users != page_users_.end() && users->second.last_reader &&
+           thread_ids.contains(users->second.last_reader->thread_id)) ||
+          (snapshot.has_unknown_handle && lock.holder.process_id == process.get_id())) {
+        relation = Relation::kPossibleHolder;
       }
     }
   }
-  // The kernel removes a descriptor from its table before it reports the close.
-  for (const auto& [thread_id, handle] : closing_descriptors) {
-    if (process.thread_ids.contains(thread_id) && handles_.contains(handle)) {
-      return Relation::kFormerHolder;
-    }
+  return relation;
+}
+
+Task<LostFileLocks::Relation> LostFileLocks::inspect_caller(Writer caller) {
+  const std::shared_ptr<CallerProcess> process =
+      inspector_ == nullptr ? nullptr : inspector_->open_process(caller.thread_id);
+  if (!process) {
+    co_return Relation::kUnknown;
   }
-  return process.has_descriptors ? Relation::kUnrelated : Relation::kWithoutDescriptors;
+  if (is_refused(process->get_id())) {
+    co_return Relation::kFormerHolder;
+  }
+  std::optional<ProcessSnapshot> snapshot;
+  if (classify_process(*process, {}) != Relation::kFormerHolder) {
+    std::set<uint64_t> inode_numbers;
+    for (const auto& [owner, lock] : locks_) {
+      inode_numbers.insert(owner.inode.number);
+    }
+    snapshot = co_await inspector_->inspect_process(caller.thread_id, std::move(inode_numbers));
+  }
+  if (!process->has_thread(caller.thread_id)) {
+    co_return Relation::kUnknown;
+  }
+  const Relation relation = classify_process(*process, snapshot.value_or(ProcessSnapshot()));
+  if (relation == Relation::kFormerHolder) {
+    spdlog::warn("killing process {}, which has lost a file lock", process->get_id());
+    terminate_process(process);
+    co_return relation;
+  }
+  if (relation == Relation::kPossibleHolder) {
+    spdlog::warn("process {} may have lost a file lock; its calls fail with EIO",
+                 process->get_id());
+    refuse_calls(process);
+    co_return relation;
+  }
+  if (snapshot && snapshot->has_disconnected_file) {
+    co_return Relation::kPossibleHolder;
+  }
+  const bool is_identified =
+      snapshot && !snapshot->has_unknown_handle &&
+      (!handles_.contains(caller.file.handle) || snapshot->handles.contains(caller.file.handle));
+  co_return is_identified ? Relation::kUnrelated : Relation::kUnknown;
 }
 
 Task<LostFileLocks::Relation> LostFileLocks::classify_writer(Writer writer) {
-  if (empty()) {
-    co_return Relation::kUnrelated;
-  }
-  if (handles_.contains(writer.file.handle) || owner_ids_.contains(writer.file.lock_owner)) {
+  if (is_refused(writer.thread_id) || owner_ids_.contains(writer.file.lock_owner)) {
     co_return Relation::kFormerHolder;
   }
-  if (writer.thread_id == 0 || !inspector_) {
-    co_return Relation::kUnknown;
+  if (handles_.contains(writer.file.handle)) {
+    const Relation relation = co_await inspect_caller(writer);
+    co_return relation == Relation::kUnknown ? Relation::kPossibleHolder : relation;
   }
   CachedRelation& cached = cached_relations_[writer.thread_id % cached_relations_.size()];
   if (cached.thread_id == writer.thread_id && cached.loss_count == loss_count_ &&
       get_time() < cached.expiry) {
     co_return cached.relation;
   }
-  std::set<uint64_t> inode_numbers;
-  for (const auto& [owner, lock] : locks_) {
-    inode_numbers.insert(owner.inode.number);
-  }
   const uint64_t loss_count = loss_count_;
-  const auto process = co_await inspector_(writer.thread_id, std::move(inode_numbers));
-  const Relation relation = process ? classify_process(*process, writer.uid) : Relation::kUnknown;
-  if (relation != Relation::kFormerHolder) {
+  const Relation relation = co_await inspect_caller(writer);
+  if (relation <= Relation::kUnknown) {
     cached = {writer.thread_id, relation, loss_count, get_time() + kRelationLifetime};
   }
   co_return relation;
 }
 
-Task<bool> LostFileLocks::is_call_by_former_holder(Writer writer) {
-  const Relation relation = co_await classify_writer(writer);
-  co_return relation == Relation::kFormerHolder ||
-      (relation == Relation::kUnknown && may_be_former_holder(writer.uid));
-}
-
-Task<bool> LostFileLocks::is_write_by_former_holder(Writer writer) {
-  const Relation relation = co_await classify_writer(writer);
-  co_return relation == Relation::kFormerHolder ||
-      (relation != Relation::kUnrelated && may_be_former_holder(writer.uid));
+Task<Status> LostFileLocks::check_call(Writer caller) {
+  if (!must_check_calls()) {
+    co_return {};
+  }
+  const Relation relation = co_await classify_writer(caller);
+  if (relation >= Relation::kPossibleHolder ||
+      (relation == Relation::kUnknown && may_be_former_holder(caller.uid))) {
+    refused_call_count.add();
+    co_return make_error(EIO);
+  }
+  co_return {};
 }
 
 Task<Status> LostFileLocks::check_change(Writer writer, InodeId inode) {
-  Task<bool> is_refused = writer.file.is_write_back ? is_mapped_by_former_holder(inode)
-                                                    : is_call_by_former_holder(writer);
-  if (co_await is_refused) {
-    refused_change_count.add();
+  if (!writer.file.is_write_back) {
+    co_return co_await check_call(writer);
+  }
+  if (!empty() && co_await is_mapped_by_former_holder(inode)) {
+    refused_call_count.add();
     co_return make_error(EIO);
   }
   co_return {};
@@ -137,7 +245,7 @@ Task<bool> LostFileLocks::is_mapped_by_former_holder(InodeId inode) {
       for (const Writer& user : {*opener, reader.value_or(*opener)}) {
         relations.insert(co_await classify_writer(user));
       }
-      if (relations.contains(Relation::kFormerHolder) ||
+      if (*relations.rbegin() >= Relation::kPossibleHolder ||
           (!relations.contains(Relation::kUnrelated) && may_be_former_holder(opener->uid))) {
         co_return true;
       }

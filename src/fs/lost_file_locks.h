@@ -2,17 +2,19 @@
 
 // The file locks that this node has lost through a fence, and the callers that still rely on them.
 //
-// A lock may protect any file by convention, so each change by a *former holder* fails until the
-// lock is unlocked or closed. A former holder is a process that has an open file description
-// through which a lost lock was set. Requests name only a thread, so while a lock is lost a
-// ProcessInspector lists the descriptions of each caller. If it cannot, the user ID decides. See
-// journal/lost-file-locks.md.
+// Programs are written to survive their own crash, and not a revoked lock. The node therefore kills
+// each *former holder*, and fails the calls that it still makes. That is the process that set a
+// process's lock, and each process that has the open file description of any other lock. A caller
+// that may be a former holder, but cannot be identified as one, is not killed and gets EIO. See
+// journal/bugs/44-former-lock-holder.md.
 
 #include <map>
 #include <set>
 
+#include "fs/caller_process.h"
 #include "fs/types.h"
 #include "lock/file_lock_protocol.h"
+#include "runtime/task_scope.h"
 
 namespace tandemfs {
 
@@ -31,7 +33,7 @@ bool contains_inode(const std::map<FileLockOwner, Value>& owners, InodeId inode)
   return owner != owners.end() && owner->first.inode == inode;
 }
 
-// Who makes a change.
+// Who makes a call.
 struct Writer {
   uint32_t thread_id = 0;  // As in Credentials.
   uint32_t uid = 0;
@@ -43,42 +45,71 @@ inline Writer make_writer(const Credentials& caller, OpenFile file = {}) {
 }
 
 struct ProcessSnapshot {
-  std::set<uint32_t> thread_ids;
   // OpenFile::handle of its descriptors of the requested inodes.
   std::set<uint64_t> handles;
   bool has_unknown_handle = false;  // `handles` omits one of those descriptors.
-  bool has_descriptors = true;      // False for a kernel thread, and for a process that is exiting.
+  // It has a descriptor of a file that was locked when an earlier process of the node ended.
+  bool has_disconnected_file = false;
 };
 
-// Evaluates to nullopt if the thread has exited or the node may not inspect it.
-using ProcessInspector = std::function<Task<std::optional<ProcessSnapshot>>(
-    uint32_t thread_id, std::set<uint64_t> inode_numbers)>;
+// The processes of the node's machine.
+class ProcessInspector {
+ public:
+  virtual ~ProcessInspector() = default;
+
+  virtual std::set<uint32_t> list_process_ids() const = 0;
+  // Returns null if the thread has exited or is not visible.
+  virtual std::shared_ptr<CallerProcess> open_process(uint32_t thread_id) = 0;
+  // Evaluates to nullopt if the thread has exited or the node may not inspect it.
+  virtual Task<std::optional<ProcessSnapshot>> inspect_process(
+      uint32_t thread_id, std::set<uint64_t> inode_numbers) = 0;
+};
+
+// Who has set the locks of one owner.
+struct FileLockHolder {
+  std::set<uint64_t> handles;  // Through which it has set a lock.
+  uint32_t uid = 0;
+  uint32_t process_id = 0;  // 0 for flock, and outside the node's PID namespace.
+};
 
 class LostFileLocks {
  public:
-  void set_process_inspector(ProcessInspector inspector) { inspector_ = std::move(inspector); }
+  void set_process_inspector(ProcessInspector& inspector) { inspector_ = &inspector; }
+  // Whether ProcessSnapshot::has_disconnected_file may be true for some process.
+  void set_has_disconnected_files(bool has_files) { has_disconnected_files_ = has_files; }
 
   bool empty() const { return locks_.empty(); }
   bool contains(const FileLockOwner& owner) const { return locks_.contains(owner); }
   bool contains(InodeId inode) const { return contains_inode(locks_, inode); }
   bool contains_handle(uint64_t handle) const { return handles_.contains(handle); }
 
-  // `owner` has set its locks through `handles`, as the user `uid`.
-  void add_lock(const FileLockOwner& owner, const std::set<uint64_t>& handles, uint32_t uid);
+  void add_lock(const FileLockOwner& owner, const FileLockHolder& holder);
   void remove_lock(const FileLockOwner& owner);
+  // A request does not say whether its owner is a process. An inspection reports those that are
+  // not.
+  void record_description_owner(const FileLockOwner& owner);
+
+  // Kills the former holders. After `timeout` the search continues in the background, because the
+  // inspection of a process in execve waits for its closes.
+  Task<> terminate_former_holders(Duration timeout);
+  // Sends SIGKILL, and fails each pending or later call of the process.
+  void terminate_process(const std::shared_ptr<CallerProcess>& process);
+
+  // If false, check_call succeeds.
+  bool must_check_calls() const {
+    return !empty() || has_disconnected_files_ || !refused_threads_.empty();
+  }
+  // Fails with EIO if `caller` may be a former holder.
+  Task<Status> check_call(Writer caller);
 
   // Runs `change`, or fails with EIO for a former holder. `inode` matters only for a write-back.
   // Call it in the session that runs `change`.
   template <typename T>
   Task<Result<T>> guard_change(Writer writer, InodeId inode, Task<Result<T>> change) {
-    return empty() ? std::move(change) : run_guarded_change(writer, inode, std::move(change));
+    return must_check_calls() ? run_guarded_change(writer, inode, std::move(change))
+                              : std::move(change);
   }
 
-  // For a call that is in progress.
-  Task<bool> is_call_by_former_holder(Writer writer);
-  // For a write that returned before the fence. Its process may since have exited, or have begun to
-  // close the lock.
-  Task<bool> is_write_by_former_holder(Writer writer);
   // Whether a former holder may have a writable mapping of `inode`.
   Task<bool> is_mapped_by_former_holder(InodeId inode);
 
@@ -93,11 +124,11 @@ class LostFileLocks {
   std::multiset<std::pair<uint32_t, uint64_t>> closing_descriptors;
 
  private:
-  enum class Relation : uint8_t { kUnrelated, kFormerHolder, kUnknown, kWithoutDescriptors };
+  enum class Relation : uint8_t { kUnrelated, kUnknown, kPossibleHolder, kFormerHolder };
 
   struct Lock {
-    std::set<uint64_t> handles;
-    uint32_t uid = 0;
+    FileLockHolder holder;
+    bool is_of_description = false;
   };
   struct PageUsers {
     std::optional<Writer> read_write_opener;
@@ -117,11 +148,18 @@ class LostFileLocks {
   }
 
   Task<Status> check_change(Writer writer, InodeId inode);
+  Task<> scan_processes();
+  // These two kill a former holder that they find.
   Task<Relation> classify_writer(Writer writer);
-  Relation classify_process(const ProcessSnapshot& process, uint32_t uid) const;
+  Task<Relation> inspect_caller(Writer caller);
+  Relation classify_process(const CallerProcess& process, const ProcessSnapshot& snapshot) const;
   bool may_be_former_holder(uint32_t uid) const;
+  void refuse_calls(const std::shared_ptr<CallerProcess>& process);
+  bool is_refused(uint32_t thread_id) const;
+  Task<> erase_exited_threads();
 
-  ProcessInspector inspector_;
+  ProcessInspector* inspector_ = nullptr;
+  bool has_disconnected_files_ = false;
   std::map<FileLockOwner, Lock> locks_;
   // Indexes of locks_.
   std::multiset<uint64_t> handles_;
@@ -129,8 +167,13 @@ class LostFileLocks {
   std::multiset<uint32_t> uids_;
   uint64_t loss_count_ = 0;
   std::map<std::pair<InodeId, uint64_t>, PageUsers> page_users_;  // By inode and open handle.
-  // Direct-mapped by thread ID. It never holds kFormerHolder, which a close ends at once.
+  // Direct-mapped by thread ID. It holds only kUnrelated and kUnknown.
   std::array<CachedRelation, 1024> cached_relations_;
+  // By thread ID. erase_exited_threads runs unless it is empty.
+  std::map<uint32_t, std::shared_ptr<CallerProcess>> refused_threads_;
+  uint64_t kill_count_ = 0;
+  TaskScope scan_scope_;
+  TaskScope cleanup_scope_;
 };
 
 }  // namespace tandemfs

@@ -4,7 +4,9 @@
 #include <fmt/format.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
+#include <sys/vfs.h>
 
+#include <algorithm>
 #include <csignal>
 
 #include "base/counter.h"
@@ -37,10 +39,7 @@ struct Duplicates {
   std::vector<FileDescriptor> descriptors;
 };
 
-struct FileSet {
-  std::set<dev_t> devices;
-  std::set<uint64_t> inode_numbers;
-};
+bool is_own_thread(pid_t thread_id) { return tgkill(getpid(), thread_id, 0) == 0; }
 
 // Returns the device and the inode number from the kernel's cache, whatever the filesystem.
 std::optional<std::pair<dev_t, uint64_t>> identify_file(int directory, const std::string& path) {
@@ -56,17 +55,32 @@ bool contains_file(const FileSet& files, int directory, const std::string& path)
   return file && files.devices.contains(file->first) && files.inode_numbers.contains(file->second);
 }
 
-// Throws filesystem_error.
-std::set<uint32_t> list_numbers(const std::filesystem::path& directory) {
-  std::set<uint32_t> numbers;
-  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-    numbers.insert(std::stoul(entry.path().filename()));
+// Returns the path in procfs of each of the thread's descriptors of `files`.
+std::map<uint32_t, std::string> find_descriptors(uint32_t thread_id, const FileSet& files) {
+  std::map<uint32_t, std::string> paths;
+  if (files.inode_numbers.empty()) {
+    return paths;
   }
-  return numbers;
+  for (const uint32_t descriptor : list_numeric_names(fmt::format("/proc/{}/fd", thread_id))) {
+    const std::string path = fmt::format("/proc/{}/fd/{}", thread_id, descriptor);
+    if (contains_file(files, AT_FDCWD, path)) {
+      paths.emplace(descriptor, path);
+    }
+  }
+  return paths;
+}
+
+// The device number alone may have been reused by another filesystem.
+bool find_disconnected_file(uint32_t thread_id, const FileSet& files) {
+  return std::ranges::any_of(find_descriptors(thread_id, files), [](const auto& entry) {
+    struct statfs statistics{};
+    return statfs(entry.second.c_str(), &statistics) != 0 &&
+           (errno == ENOTCONN || errno == ECONNABORTED);
+  });
 }
 
 // pidfd_open accepts only the leader, which usually has the lowest ID.
-FileDescriptor open_process(const std::set<uint32_t>& thread_ids) {
+FileDescriptor open_pidfd(const std::set<uint32_t>& thread_ids) {
   for (const uint32_t thread_id : thread_ids) {
     if (FileDescriptor process{static_cast<int>(syscall(SYS_pidfd_open, thread_id, 0))}) {
       return process;
@@ -75,7 +89,6 @@ FileDescriptor open_process(const std::set<uint32_t>& thread_ids) {
   return FileDescriptor();
 }
 
-// Throws filesystem_error.
 std::optional<ProcessSnapshot> read_snapshot(uint32_t thread_id, const FileSet& files) {
   if (!open_thread_file(static_cast<pid_t>(thread_id), "fd")) {
     return std::nullopt;
@@ -84,21 +97,15 @@ std::optional<ProcessSnapshot> read_snapshot(uint32_t thread_id, const FileSet& 
   // Before Linux 5.9 the thread shares the descriptors of the node.
   const bool may_duplicate = thread_count <= kMaxThreadCount &&
                              close_range(STDERR_FILENO + 1, UINT_MAX, CLOSE_RANGE_UNSHARE) == 0;
-  const std::filesystem::path directory = fmt::format("/proc/{}", thread_id);
-  const std::set<uint32_t> descriptors = list_numbers(directory / "fd");
-  ProcessSnapshot snapshot{.thread_ids = list_numbers(directory / "task"),
-                           .has_descriptors = !descriptors.empty()};
   const FileDescriptor process =
-      may_duplicate ? open_process(snapshot.thread_ids) : FileDescriptor();
-  for (const uint32_t descriptor : descriptors) {
-    const std::string path = directory / "fd" / std::to_string(descriptor);
-    if (!contains_file(files, AT_FDCWD, path)) {
-      continue;
-    }
+      may_duplicate ? open_pidfd(list_numeric_names(fmt::format("/proc/{}/task", thread_id)))
+                    : FileDescriptor();
+  ProcessSnapshot snapshot;
+  for (const auto& [descriptor, path] : find_descriptors(thread_id, files)) {
     const auto duplicate = static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), descriptor, 0));
     duplicates.descriptors.emplace_back(duplicate);
     struct flock lock{.l_type = F_WRLCK};
-    if (contains_file(files, duplicate, "") && fcntl(duplicate, F_GETLK, &lock) == 0) {
+    if (contains_file(files, duplicate, "") && fcntl(duplicate, F_OFD_GETLK, &lock) == 0) {
       snapshot.handles.insert(lock.l_start);
     } else if (contains_file(files, AT_FDCWD, path)) {
       snapshot.has_unknown_handle = true;
@@ -108,6 +115,11 @@ std::optional<ProcessSnapshot> read_snapshot(uint32_t thread_id, const FileSet& 
 }
 
 }  // namespace
+
+Task<bool> has_disconnected_file(uint32_t thread_id, FileSet files) {
+  auto inspect = std::bind_front(find_disconnected_file, thread_id, std::move(files));
+  co_return *co_await run_blocking_call(inspection_slots, Instant::max(), std::move(inspect));
+}
 
 Status DescriptorInspector::add_mount(const std::filesystem::path& mount_point) {
   const auto root = identify_file(AT_FDCWD, mount_point);
@@ -119,21 +131,25 @@ Status DescriptorInspector::add_mount(const std::filesystem::path& mount_point) 
 }
 
 Task<std::optional<ProcessSnapshot>> DescriptorInspector::inspect_process(
-    uint32_t thread_id, std::set<uint64_t> inode_numbers) const {
+    uint32_t thread_id, std::set<uint64_t> inode_numbers) {
+  if (is_own_thread(static_cast<pid_t>(thread_id))) {
+    co_return ProcessSnapshot();
+  }
   inspection_count.add();
-  auto inspect = [thread_id, files = FileSet{devices_, std::move(inode_numbers)}] {
-    try {
-      return read_snapshot(thread_id, files);
-    } catch (const std::filesystem::filesystem_error&) {
-      return std::optional<ProcessSnapshot>();
+  auto inspect = [thread_id, files = FileSet{devices_, std::move(inode_numbers)},
+                  disconnected_files = disconnected_files_] {
+    std::optional<ProcessSnapshot> snapshot = read_snapshot(thread_id, files);
+    if (snapshot) {
+      snapshot->has_disconnected_file = find_disconnected_file(thread_id, disconnected_files);
     }
+    return snapshot;
   };
   co_return (co_await run_blocking_call(inspection_slots, Instant::max(), std::move(inspect)))
       .value_or(std::nullopt);
 }
 
 bool DescriptorInspector::is_inspecting_thread(pid_t thread_id) {
-  return thread_count > 0 && tgkill(getpid(), thread_id, 0) == 0;
+  return thread_count > 0 && is_own_thread(thread_id);
 }
 
 }  // namespace tandemfs

@@ -3,23 +3,38 @@
 // Finds which of this node's open file descriptions a process has; see fs/lost_file_locks.h.
 //
 // procfs shows the inode of each descriptor, but not its FUSE handle. A thread therefore duplicates
-// each descriptor of a requested inode and sends F_GETLK through it, which the node answers with
-// the handle.
+// each descriptor of a requested inode and sends F_OFD_GETLK through it, which the node answers
+// with the handle.
 
 #include <filesystem>
 
 #include "fs/lost_file_locks.h"
+#include "fuse/procfs_process.h"
 
 namespace tandemfs {
 
-class DescriptorInspector {
+struct FileSet {
+  std::set<dev_t> devices;
+  std::set<uint64_t> inode_numbers;
+};
+
+// Whether the thread has a descriptor of one of `files`, on a mount whose daemon has exited.
+Task<bool> has_disconnected_file(uint32_t thread_id, FileSet files);
+
+class DescriptorInspector final : public ProcessInspector {
  public:
   // Sends no request to the mount.
   Status add_mount(const std::filesystem::path& mount_point);
+  const std::set<dev_t>& get_devices() const { return devices_; }
+  // For ProcessSnapshot::has_disconnected_file.
+  void set_disconnected_files(FileSet files) { disconnected_files_ = std::move(files); }
 
-  // A ProcessInspector.
+  std::set<uint32_t> list_process_ids() const override { return tandemfs::list_process_ids(); }
+  std::shared_ptr<CallerProcess> open_process(uint32_t thread_id) override {
+    return tandemfs::open_process(thread_id);
+  }
   Task<std::optional<ProcessSnapshot>> inspect_process(uint32_t thread_id,
-                                                       std::set<uint64_t> inode_numbers) const;
+                                                       std::set<uint64_t> inode_numbers) override;
 
   // Whether a GETLK of `thread_id` must be answered with a lock that starts at the file's handle.
   // Its FLUSH has no effect.
@@ -27,6 +42,7 @@ class DescriptorInspector {
 
  private:
   std::set<dev_t> devices_;
+  FileSet disconnected_files_;
 };
 
 }  // namespace tandemfs

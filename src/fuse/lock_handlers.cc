@@ -29,7 +29,8 @@ FileLockRequest make_range_request(fuse_req_t request, NodeId node, const fuse_f
                    .range = {start, lock.l_len == 0 ? ByteRange::kMaxEnd : start + lock.l_len},
                    .process_id = static_cast<uint32_t>(lock.l_pid),
                    .type = convert_to_lock_type(lock.l_type == F_RDLCK, lock.l_type == F_WRLCK)},
-          .uid = fuse_req_ctx(request)->uid};
+          .uid = fuse_req_ctx(request)->uid,
+          .thread_id = static_cast<uint32_t>(get_thread_id(request))};
 }
 
 Task<Status> test_lock(FuseAdapter& adapter, fuse_req_t request, FileLockRequest lock_request) {
@@ -61,12 +62,15 @@ Task<Status> set_lock(FuseAdapter& adapter, fuse_req_t request, FileLockRequest 
   co_return reply_with_success(request);
 }
 
-Task<Status> close_descriptor(FuseAdapter& adapter, fuse_req_t request, InodeId inode,
+Task<Status> close_descriptor(FuseAdapter& adapter, fuse_req_t request, NodeId node,
                               Writer closer) {
+  const InodeId inode = adapter.get_inode(node);
   FileLocks& locks = adapter.get_file_system().get_file_locks();
   // It comes first, so that a rejoin which the flush waits for knows of the close.
   if (locks.has_lock_state(inode)) {
-    CO_TRY(co_await locks.close_descriptor(inode, closer));
+    CO_TRY(co_await locks.close_descriptor(inode, closer,
+                                           std::bind_front(&KernelPages::wait_for_queued_requests,
+                                                           &adapter.get_kernel_pages(), node)));
   }
   CO_TRY(co_await adapter.get_file_system().flush(inode, closer.file));
   co_return reply_with_success(request);
@@ -84,6 +88,9 @@ void add_lock_operations(fuse_lowlevel_ops& operations) {
   operations.getlk = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file,
                         struct flock* lock) {
     if (DescriptorInspector::is_inspecting_thread(get_thread_id(request))) {
+      FuseAdapter& adapter = get_adapter(request);
+      adapter.get_file_system().get_file_locks().get_lost_locks().record_description_owner(
+          {adapter.get_inode(node), FileLockKind::kByteRange, file->lock_owner});
       const struct flock reply{.l_type = F_WRLCK, .l_start = static_cast<off_t>(file->fh)};
       fuse_reply_lock(request, &reply);
       return;
@@ -102,7 +109,8 @@ void add_lock_operations(fuse_lowlevel_ops& operations) {
                                        .handle = file->fh,
                                        .kind = FileLockKind::kFlock,
                                        .lock = {.owner = file->lock_owner, .type = type},
-                                       .uid = fuse_req_ctx(request)->uid};
+                                       .uid = fuse_req_ctx(request)->uid,
+                                       .thread_id = static_cast<uint32_t>(get_thread_id(request))};
     start_handler(set_lock, request, lock_request, (operation & LOCK_NB) == 0);
   };
   operations.flush = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
@@ -111,8 +119,7 @@ void add_lock_operations(fuse_lowlevel_ops& operations) {
       fuse_reply_err(request, 0);
       return;
     }
-    start_handler(close_descriptor, request, get_adapter(request).get_inode(node),
-                  get_writer(request, *file));
+    start_handler(close_descriptor, request, node, get_writer(request, *file));
   };
 }
 

@@ -8,7 +8,7 @@
 #include <ranges>
 
 #include "fs/file_locks.h"
-#include "fuse/descriptor_inspector.h"
+#include "fuse/lock_holder_monitor.h"
 #include "fuse/session.h"
 
 namespace tandemfs {
@@ -50,7 +50,11 @@ class NodeProcess {
     }
     const std::unique_ptr<FileSystem> file_system = CO_TRY(std::move(*joined));
 
-    Status status = mount_sessions(*file_system);
+    LockHolderMonitor lock_holders(file_system->get_file_locks());
+    Status status = co_await lock_holders.terminate_abandoned_holders();
+    if (status) {
+      status = mount_sessions(*file_system, lock_holders);
+    }
     if (status) {
       spdlog::info(
           "node {} is mounted on {}", node_id,
@@ -78,9 +82,7 @@ class NodeProcess {
   }
 
  private:
-  Status mount_sessions(FileSystem& file_system) {
-    file_system.get_file_locks().get_lost_locks().set_process_inspector(
-        std::bind_front(&DescriptorInspector::inspect_process, &inspector_));
+  Status mount_sessions(FileSystem& file_system, LockHolderMonitor& lock_holders) {
     for (size_t index = 0; index < notifiers_.size(); ++index) {
       const std::filesystem::path& mount_point = options_.mount_points[index];
       // Not earlier: while it is detached, programs write to the directory below it.
@@ -92,7 +94,7 @@ class NodeProcess {
       FuseSession& session =
           sessions_.emplace_back(loop_, file_system, *notifiers_[index], mount_point, options_);
       TRY(session.mount());
-      TRY(inspector_.add_mount(mount_point));
+      TRY(lock_holders.add_mount(mount_point));
     }
     return {};
   }
@@ -145,7 +147,6 @@ class NodeProcess {
   EventLoop& loop_;
   const Notifiers& notifiers_;
   const FuseOptions& options_;
-  DescriptorInspector inspector_;
   std::list<FuseSession> sessions_;
   Status notifier_status_;  // An error once a notifier process has exited.
   TaskScope stoppable_;

@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "base/counter.h"
+#include "fs/file_locks.h"
 #include "fuse/kernel_protocol.h"
 #include "fuse/operations.h"
 
@@ -55,6 +56,31 @@ std::span<uint8_t> shorten_setxattr_request(std::span<uint8_t> request) {
   std::memcpy(request.data(), &header, sizeof(header));
   std::memcpy(&request[sizeof(header)], &arguments, FUSE_COMPAT_SETXATTR_IN_SIZE);
   return request;
+}
+
+// Whether the request releases a resource, has no reply, or is sent for no particular caller.
+bool is_exempt_from_caller_check(ByteSpan request) {
+  ByteReader reader(request);
+  switch (reader.read_struct<fuse_in_header>()->opcode) {
+    case FUSE_BATCH_FORGET:
+    case FUSE_DESTROY:
+    case FUSE_FLUSH:
+    case FUSE_FORGET:
+    case FUSE_INIT:
+    case FUSE_INTERRUPT:
+    case FUSE_NOTIFY_REPLY:
+    case FUSE_RELEASE:
+    case FUSE_RELEASEDIR:
+      return true;
+    case FUSE_WRITE:
+      return (reader.read_struct<fuse_write_in>()->write_flags & FUSE_WRITE_CACHE) != 0;
+    default:
+      return false;
+  }
+}
+
+LostFileLocks& get_lost_locks(FuseAdapter& adapter) {
+  return adapter.get_file_system().get_file_locks().get_lost_locks();
 }
 
 // Resumes after the coroutines that are ready now.
@@ -128,7 +154,7 @@ Task<Status> FuseSession::serve_requests() {
     const ssize_t byte_count = read(device, buffer.get(), kRequestBufferBytes);
     const int error = errno;
     if (byte_count >= 0) {
-      process_request({buffer.get(), static_cast<size_t>(byte_count)});
+      dispatch_request({buffer.get(), static_cast<size_t>(byte_count)});
       // The handler runs before the next read, which may then find its caller's next request.
       if (++served_count % kMaxRequestsBetweenPolls == 0) {
         co_await sleep_for(Duration::zero());
@@ -144,6 +170,25 @@ Task<Status> FuseSession::serve_requests() {
     } else if (error != EINTR && error != ENOENT) {
       co_return make_system_error(error, "cannot read /dev/fuse");
     }
+  }
+}
+
+void FuseSession::dispatch_request(std::span<uint8_t> request) {
+  if (get_lost_locks(*adapter_).must_check_calls() && !is_exempt_from_caller_check(request)) {
+    caller_checks_.spawn(check_and_process_request(Bytes(request.begin(), request.end())));
+  } else {
+    process_request(request);
+  }
+}
+
+Task<> FuseSession::check_and_process_request(Bytes request) {
+  const fuse_in_header header = *ByteReader(request).read_struct<fuse_in_header>();
+  const Writer caller{.thread_id = header.pid, .uid = header.uid};
+  if (const Status status = co_await get_lost_locks(*adapter_).check_call(caller)) {
+    process_request(request);
+  } else {
+    const fuse_out_header reply{sizeof(reply), -status.error().code, header.unique};
+    std::ignore = write(fuse_session_fd(session_), &reply, sizeof(reply));
   }
 }
 

@@ -23,6 +23,9 @@ class FuseSession : boost::noncopyable {
   FuseAdapter& get_adapter() { return *adapter_; }
 
  private:
+  void dispatch_request(std::span<uint8_t> request);
+  // Fails the request if its caller may have lost a file lock.
+  Task<> check_and_process_request(Bytes request);
   void process_request(std::span<uint8_t> request);
 
   EventLoop& loop_;
@@ -32,6 +35,7 @@ class FuseSession : boost::noncopyable {
   std::optional<FuseAdapter> adapter_;
   fuse_session* session_ = nullptr;
   bool has_extended_setxattr_ = false;
+  TaskScope caller_checks_;
 };
 
 }  // namespace tandemfs

@@ -45,6 +45,7 @@ enum class FileLockOperation : uint16_t {
   // From a node, without a reply.
   kReport,  // Part of the shard's next report: a held lock, or with kUnlocked an expired owner.
   kRetain,  // Weakens the owner's range to the type, and drops its requests that overlap the range.
+  kConfirmHold,  // Answers kProbe.
   // From a node, with a reply.
   kTest,
   kTry,            // Raises the owner's range to at least the type, unless another owner conflicts.
@@ -53,8 +54,8 @@ enum class FileLockOperation : uint16_t {
   kReclaim,  // Restores the owner's expired locks. kConflict if the server no longer has them.
   // From a server.
   kSuccess,
-  kConflict,         // With the conflicting lock.
-  kClosingConflict,  // As kConflict, with an owner that has recently sent kAnnounceClose.
+  kConflict,  // With the conflicting lock.
+  kProbe,  // Asks the node of an owner that has sent kAnnounceClose to finish its returned closes.
   kDeadlock,
 };
 
@@ -73,8 +74,6 @@ inline constexpr size_t kMaxFileLockCount = size_t{1} << 18;
 inline constexpr size_t kMaxFileLockRequestCount = size_t{1} << 16;
 // What a server accepts of both: each outstanding request can add ranges to a node at its limit.
 inline constexpr size_t kMaxFileLockItemCount = kMaxFileLockCount + 4 * kMaxFileLockRequestCount;
-// How long after kAnnounceClose a conflict with the owner is kClosingConflict.
-inline constexpr Duration kCloseGracePeriod = std::chrono::milliseconds(100);
 
 inline Result<FileLockMessage> decode_file_lock_frame(const Frame& frame) {
   ByteReader reader(frame.payload);

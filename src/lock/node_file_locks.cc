@@ -13,8 +13,10 @@ Counter repeated_request_count("lock.client.repeated_file_lock_requests");
 }  // namespace
 
 NodeFileLocks::Request::Request(NodeFileLocks& table, FileLockOperation operation, FileLockKey key,
-                                FileLock lock)
-    : table_(table), message_{.key = key, .lock = lock, .operation = operation} {
+                                FileLock lock, Instant start_time)
+    : table_(table),
+      message_{.key = key, .lock = lock, .operation = operation},
+      start_time_(start_time) {
   ++table_.request_count_;
   send_with_new_id();
 }
@@ -177,13 +179,24 @@ Status NodeFileLocks::handle_reply(const Stream& stream, const FileLockMessage& 
     return make_error(EPROTO, "unexpected file lock operation from a lock server");
   }
   const Shard& shard = shards_[reply.key.get_shard_index()];
+  if (shard.stream != &stream || shard.epoch != reply.shard_epoch) {
+    return {};
+  }
   const auto request = shard.requests.find({{reply.key, reply.lock.owner}, reply.request_id});
-  if (shard.stream == &stream && shard.epoch == reply.shard_epoch &&
-      request != shard.requests.end()) {
+  if (reply.operation == FileLockOperation::kProbe) {
+    handle_probe_(reply);
+  } else if (request != shard.requests.end()) {
     request->second->reply_ = reply;
     request->second->reply_waiters_.notify_all();
   }
   return {};
+}
+
+void NodeFileLocks::answer_probe(FileLockMessage probe) {
+  if (shards_[probe.key.get_shard_index()].epoch == probe.shard_epoch) {
+    probe.operation = FileLockOperation::kConfirmHold;
+    send_message(probe);
+  }
 }
 
 void NodeFileLocks::send_message(FileLockMessage message) {

@@ -23,7 +23,8 @@ class NodeFileLocks {
   // Outstanding from construction to destruction, which undoes a grant that was not accepted.
   class Request {
    public:
-    Request(NodeFileLocks& table, FileLockOperation operation, FileLockKey key, FileLock lock);
+    Request(NodeFileLocks& table, FileLockOperation operation, FileLockKey key, FileLock lock,
+            Instant start_time);
     Request(const Request&) = delete;
     Request& operator=(const Request&) = delete;
     ~Request();
@@ -41,7 +42,7 @@ class NodeFileLocks {
 
     NodeFileLocks& table_;
     FileLockMessage message_;
-    Instant start_time_ = get_time();
+    Instant start_time_;
     std::optional<FileLockMessage> reply_;
     bool is_accepted_ = false;
     WaitQueue reply_waiters_;
@@ -70,6 +71,11 @@ class NodeFileLocks {
   // Ignores a frame of another stream or epoch.
   Status handle_reply(const Stream& stream, const FileLockMessage& reply);
 
+  // The handler of a kProbe must lead to a call of answer_probe.
+  using ProbeHandler = std::function<void(const FileLockMessage&)>;
+  void set_probe_handler(ProbeHandler handler) { handle_probe_ = std::move(handler); }
+  void answer_probe(FileLockMessage probe);
+
  private:
   using OwnerId = std::pair<FileLockKey, uint64_t>;
 
@@ -93,6 +99,7 @@ class NodeFileLocks {
   void send_message(FileLockMessage message);
 
   std::array<Shard, kShardCount> shards_;
+  ProbeHandler handle_probe_ = [](const FileLockMessage& /*probe*/) {};
   uint64_t last_request_id_ = 0;
   size_t range_count_ = 0;
   size_t request_count_ = 0;

@@ -1,6 +1,7 @@
 #include "lock/server_file_locks.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "base/counter.h"
@@ -93,7 +94,7 @@ Status ServerFileLocks::handle_message(uint32_t slot, const FileLockMessage& mes
     return make_error(EPROTO, "the node exceeds its limit of file locks and requests");
   }
   File& file = files_[message.key];
-  Request request{slot, message, get_time() - Duration(message.age_ns)};
+  Request request{slot, message, get_time() - Duration(message.age_ns), ++last_sequence_};
   if (message.operation == FileLockOperation::kRetain) {
     change_holder(file, request.get_owner(), message.lock.range, [&](Holder& holder) {
       holder.ranges.lower_type(message.lock.range, message.lock.type);
@@ -104,11 +105,13 @@ Status ServerFileLocks::handle_message(uint32_t slot, const FileLockMessage& mes
              ((queued.get_owner() == request.get_owner() && lock.type != FileLockType::kUnlocked) ||
               (is_open() && answer_request(file, queued)));
     });
+  } else if (message.operation == FileLockOperation::kConfirmHold) {
+    confirm_hold(file, request);
   } else if (message.operation == FileLockOperation::kReclaim) {
     answer_reclaim(file, request);
   } else if (!is_open() || !answer_request(file, request)) {
-    const auto predecessor = std::find_if(
-        file.requests.rbegin(), file.requests.rend(),
+    const auto predecessor = std::ranges::find_if(
+        std::views::reverse(file.requests),
         [&](const Request& queued) { return queued.arrival_time <= request.arrival_time; });
     file.requests.insert(predecessor.base(), request);
     ++item_counts_[slot];
@@ -226,6 +229,30 @@ void ServerFileLocks::answer_reclaim(File& file, const Request& request) {
   send_reply_(request.slot, reply);
 }
 
+void ServerFileLocks::confirm_hold(File& file, const Request& confirmation) {
+  if (file.holders.contains(confirmation.get_owner())) {
+    uint64_t& sequence = file.holders.get_holder(confirmation.get_owner()).confirmed_sequence;
+    sequence = std::max(sequence, confirmation.message.request_id);
+    erase_requests(file, [&](Request& queued) {
+      return queued.state == RequestState::kNew && is_open() && answer_request(file, queued);
+    });
+  }
+}
+
+bool ServerFileLocks::verify_hold(OwnerId owner, Holder& holder, const Request& request) {
+  if (!holder.has_announced_close || holder.confirmed_sequence >= request.sequence) {
+    return true;
+  }
+  if (holder.probed_sequence < request.sequence) {
+    holder.probed_sequence = last_sequence_;
+    send_reply_(owner.first, {.key = request.message.key,
+                              .lock = {owner.second},
+                              .request_id = last_sequence_,
+                              .operation = FileLockOperation::kProbe});
+  }
+  return false;
+}
+
 // Takes the files in turn, and lets the event loop poll the network before each search.
 Task<> ServerFileLocks::search_for_deadlocks() {
   while (!unsearched_files_.empty()) {
@@ -311,17 +338,19 @@ bool ServerFileLocks::answer_request(File& file, Request& request) {
     return false;
   }
   if (conflict) {
-    const Holder& holder = file.holders.get_holder(conflict->owner);
+    Holder& holder = file.holders.get_holder(conflict->owner);
+    if (!verify_hold(conflict->owner, holder, request)) {
+      return false;
+    }
     // A process ID means nothing on another node.
     reply.lock = {.owner = request.message.lock.owner,
                   .range = conflict->segment.range,
                   .process_id = conflict->owner.first == request.slot ? holder.process_id : 0,
                   .type = conflict->segment.type};
-    reply.operation = get_time() < holder.close_deadline ? FileLockOperation::kClosingConflict
-                                                         : FileLockOperation::kConflict;
+    reply.operation = FileLockOperation::kConflict;
   } else if (operation == FileLockOperation::kAnnounceClose) {
     if (file.holders.contains(request.get_owner())) {
-      file.holders.get_holder(request.get_owner()).close_deadline = get_time() + kCloseGracePeriod;
+      file.holders.get_holder(request.get_owner()).has_announced_close = true;
     }
   } else {
     erase_expired_conflicts(file, request);

@@ -53,13 +53,17 @@ class ServerFileLocks {
   struct Holder {
     RangeSet ranges;
     uint32_t process_id = 0;
-    Instant close_deadline = Instant::min();
+    bool has_announced_close = false;
+    // The last Request::sequence before the latest kProbe, and before the latest confirmed one.
+    uint64_t probed_sequence = 0;
+    uint64_t confirmed_sequence = 0;
   };
   enum class RequestState : uint8_t { kNew, kAwaitingDeadlockSearch, kBlocked };
   struct Request {
     uint32_t slot = 0;
     FileLockMessage message;
     Instant arrival_time;
+    uint64_t sequence = 0;
     RequestState state = RequestState::kNew;
 
     OwnerId get_owner() const { return {slot, message.lock.owner}; }
@@ -110,6 +114,9 @@ class ServerFileLocks {
   bool closes_cycle(const File& file, const Request& request);
   void raise_lock(File& file, uint32_t slot, const FileLock& lock);
   void answer_reclaim(File& file, const Request& request);
+  void confirm_hold(File& file, const Request& confirmation);
+  // Whether `owner` is known to have held its locks after `request` arrived. If not, asks its node.
+  bool verify_hold(OwnerId owner, Holder& holder, const Request& request);
   void erase_requests(File& file, const std::function<bool(Request&)>& predicate);
   // Returns false if the request must go on waiting.
   bool answer_request(File& file, Request& request);
@@ -122,6 +129,7 @@ class ServerFileLocks {
   std::map<uint32_t, size_t> item_counts_;
   // Includes each file with a request that awaits a search. search_for_deadlocks runs unless empty.
   std::set<FileLockKey> unsearched_files_;
+  uint64_t last_sequence_ = 0;
   uint64_t last_search_id_ = 0;
   TaskScope search_scope_;
 };

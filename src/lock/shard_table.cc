@@ -459,7 +459,12 @@ void ShardTable::record_revocation(ResourceId resource) {
 }
 
 void ShardTable::send_file_lock_reply(uint32_t slot, const FileLockMessage& reply) {
-  send_lock_frame(*streams_[slot], LockFrameType::kFileLock, get_struct_bytes(reply));
+  // The next report of a detached node replaces the answer to a kProbe.
+  if (streams_[slot] != nullptr) {
+    FileLockMessage message = reply;
+    message.shard_epoch = epoch_;
+    send_lock_frame(*streams_[slot], LockFrameType::kFileLock, get_struct_bytes(message));
+  }
 }
 
 void ShardTable::send_message(uint32_t slot, LockFrameType type, LockMessage message,

@@ -180,25 +180,28 @@ TEST_F(FileLockTest, CounterStaysExactWhileALockServerFails) {
   restart_processes();
 }
 
-TEST_F(FileLockTest, FencedHolderLosesItsLockAndCannotWrite) {
-  FileDescriptor holder = open_on(0);
-  ASSERT_EQ(flock(holder.get(), LOCK_EX), 0);
-  {
-    const FileDescriptor successor = open_on(1);
-    pause_process("node-0");
-    EXPECT_EQ(flock(successor.get(), LOCK_EX), 0);
-    signal_process("node-0", SIGCONT);
-    EXPECT_EQ(try_write(holder, "refused"), EIO);
-    EXPECT_EQ(get_errno(ftruncate(holder.get(), 0)), EIO);
-    EXPECT_EQ(get_errno(fsync(holder.get())), 0) << "no write has been discarded";
-    EXPECT_THROW(read_contents(holder), std::system_error);
-    EXPECT_EQ(read_contents(successor), "00000000");
+// Sends a signal, whose handler does not restart calls, to the calling thread until destruction.
+std::jthread start_signal_sender() {
+  struct sigaction action{};
+  action.sa_handler = [](int) {};
+  EXPECT_EQ(sigaction(SIGUSR2, &action, nullptr), 0);
+  return std::jthread([thread = pthread_self()](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      pthread_kill(thread, SIGUSR2);
+      std::this_thread::sleep_for(std::chrono::microseconds(100));
+    }
+  });
+}
+
+TEST_F(FileLockTest, SignalDoesNotInterruptAnUncontendedLock) {
+  const FileDescriptor file = open_on(0);
+  const std::jthread sender = start_signal_sender();
+  for (int round = 0; round < 300; ++round) {
+    ASSERT_EQ(set_lock(file, F_SETLKW, F_WRLCK), 0);
+    ASSERT_EQ(set_lock(file, F_SETLKW, F_UNLCK), 0);
+    ASSERT_EQ(get_errno(flock(file.get(), LOCK_EX)), 0);
+    ASSERT_EQ(get_errno(flock(file.get(), LOCK_UN)), 0);
   }
-  const FileDescriptor reopened = open_on(0);
-  EXPECT_EQ(flock(reopened.get(), LOCK_EX), 0);
-  EXPECT_EQ(try_write(reopened, "refused"), EIO);
-  holder = FileDescriptor();
-  EXPECT_EQ(try_write(reopened, "accepted"), 0);
 }
 
 }  // namespace

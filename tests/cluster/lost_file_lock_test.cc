@@ -1,7 +1,10 @@
 // What a fence, or a restart of the block server, does to the holders of file locks on real mounts.
 
+#include <fmt/format.h>
 #include <sys/file.h>
 #include <sys/ioctl.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
 #include <sys/xattr.h>
 
 #include <csignal>
@@ -82,6 +85,50 @@ pid_t find_daemon(const ContainedNode& node) {
   }
 }
 
+constexpr int kKilledExitCode = 128 + SIGKILL;
+
+// A child that runs `function`, and exits with its result. The constructor returns when the
+// function has called its argument, which waits for resume.
+class SuspendedProcess : boost::noncopyable {
+ public:
+  using Suspend = std::function<void()>;
+
+  explicit SuspendedProcess(const std::function<int(const Suspend&)>& function) : id_(fork()) {
+    if (id_ == 0) {
+      prctl(PR_SET_PDEATHSIG, SIGKILL);
+      [&]() noexcept { _exit(function([] { kill(getpid(), SIGSTOP); })); }();
+    }
+    siginfo_t information{};
+    EXPECT_EQ(waitid(P_PID, id_, &information, WSTOPPED | WEXITED | WNOWAIT), 0);
+    EXPECT_EQ(information.si_code, CLD_STOPPED);
+  }
+  ~SuspendedProcess() {
+    if (id_ > 0) {
+      kill(id_, SIGKILL);
+      waitpid(id_, nullptr, 0);
+    }
+  }
+
+  void resume() const { kill(id_, SIGCONT); }
+  // Returns ProcessResult::exit_code, or -1 after a timeout.
+  int wait_for_exit() const {
+    siginfo_t information{};
+    const auto has_exited = [&] {
+      return waitid(P_PID, id_, &information, WEXITED | WNOWAIT | WNOHANG) == 0 &&
+             information.si_pid != 0;
+    };
+    if (!wait_until(has_exited)) {
+      return -1;
+    }
+    return information.si_status + (information.si_code == CLD_EXITED ? 0 : 128);
+  }
+
+ private:
+  pid_t id_;
+};
+
+using Suspend = SuspendedProcess::Suspend;
+
 class LostFileLockTest : public ClusterTest {
  protected:
   void SetUp() override {
@@ -126,101 +173,166 @@ class LostFileLockTest : public ClusterTest {
   }
 };
 
-class LockKindTest : public LostFileLockTest,
+class FormerHolderTest : public LostFileLockTest {
+ protected:
+  void SetUp() override {
+    LostFileLockTest::SetUp();
+    if (geteuid() != 0) {
+      GTEST_SKIP() << "duplicating another process's descriptor requires root";
+    }
+  }
+};
+
+class LockKindTest : public FormerHolderTest,
                      public testing::WithParamInterface<std::tuple<int, int16_t>> {};
 
-TEST_P(LockKindTest, EveryChangeOfEveryThreadFailsOnEveryMountUntilTheLockEnds) {
-  const auto [command, type] = GetParam();
-  FileDescriptor holder = open_on(0);
-  ASSERT_EQ(try_lock(holder, command, type), 0);
-  EXPECT_EQ(try_write_file(get_mount(0) / "journal", "valid"), 0);
+TEST_P(LockKindTest, IdleHolderIsKilledAndOtherProcessesAreUnaffected) {
+  const FileDescriptor unlocked = open_on(0);
+  const SuspendedProcess holder([&](const Suspend& suspend) {
+    const FileDescriptor file = open_on(0);
+    if (try_lock(file, std::get<0>(GetParam()), std::get<1>(GetParam())) == 0) {
+      suspend();
+    }
+    return 0;
+  });
   EXPECT_EQ(query_counter("node-0", "fuse.descriptor_inspections"), 0);
   lose_lock();
-  EXPECT_THAT(try_all_changes(get_mount(0)), Each(Pair(testing::_, EIO)));
-  EXPECT_THAT(std::async(std::launch::async, try_all_changes, get_mount(0) += ".1").get(),
-              Each(Pair(testing::_, EIO)));
-  EXPECT_EQ(try_lock(holder, command, F_WRLCK), EIO);
-  EXPECT_EQ(read_file(get_mount(0) / "journal"), "valid");
-  if (type == F_WRLCK) {
-    holder = FileDescriptor();
-  } else {
-    EXPECT_EQ(try_lock(holder, command, F_UNLCK), 0);
-    EXPECT_EQ(try_lock(holder, command, type), 0);
-  }
   EXPECT_THAT(try_all_changes(get_mount(0)), Each(Pair(testing::_, 0)));
+  EXPECT_EQ(holder.wait_for_exit(), kKilledExitCode);
+  EXPECT_EQ(query_counter("node-0", "fs.killed_processes"), 1);
+  EXPECT_EQ(try_lock(unlocked, std::get<0>(GetParam()), F_WRLCK), 0);
+}
+
+TEST_P(LockKindTest, NoCallThatWaitsAcrossTheFenceTakesEffectOrReturns) {
+  const Path mount = get_mount(0) += ".1";
+  const SuspendedProcess holder([&](const Suspend& suspend) {
+    const FileDescriptor file = open_on(0);
+    const FileDescriptor journal = open_file(mount / "journal", O_RDWR);
+    const std::vector<std::function<int()>> calls = {
+        [&] { return try_write(journal, "stale"); },
+        [&] { return ftruncate(file.get(), 0); },
+        [&] { return try_rename(get_mount(0) / "first", get_mount(0) / "renamed"); },
+        [&] { return unlink((mount / "second").c_str()); },
+        [&] { return access((mount / "first").c_str(), F_OK); },
+        [&, byte = char{}]() mutable { return get_errno(pread(journal.get(), &byte, 1, 0)); },
+        [&] { return try_lock(journal, kFlockCommand, F_WRLCK); },
+        [&] { return try_lock(file, std::get<0>(GetParam()), F_UNLCK); }};
+    if (try_lock(file, std::get<0>(GetParam()), std::get<1>(GetParam())) == 0) {
+      suspend();
+      run_in_parallel(calls.size(), [&](size_t index) { _exit(calls[index]()); });
+    }
+    return 0;
+  });
+  take_lock_from_paused_node();
+  holder.resume();
+  // The result is the same if a call starts after the node has resumed.
+  std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  resume_node();
+  EXPECT_EQ(holder.wait_for_exit(), kKilledExitCode);
+  for (const char* name : {"lock", "journal", "first", "second"}) {
+    EXPECT_EQ(read_file(get_mount(1) / name), "valid") << name;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(LostFileLock, LockKindTest,
                          testing::Combine(testing::Values(kFlockCommand, F_SETLK, F_OFD_SETLK),
                                           testing::Values(F_RDLCK, F_WRLCK)));
 
-TEST_F(LostFileLockTest, InheritedDescriptorsCountAndOtherOpensOfTheLockFileDoNot) {
-  if (geteuid() != 0) {
-    GTEST_SKIP() << "duplicating another process's descriptor requires root";
-  }
+TEST_F(FormerHolderTest, InheritedDescriptorsCountAndOtherOpensOfTheLockFileDoNot) {
   const auto command = start_script(
-      R"(flock -s lock sh -c 'sh -c "$SUSPEND"; rm journal; echo $?'; rm first; echo $?)");
+      R"(flock -s lock sh -c 'sh -c "$SUSPEND"; rm journal; echo $?'; echo $?; rm first; echo $?)");
   const auto shell = start_script(
-      R"(exec 9<lock; flock -s 9; sh -c "$SUSPEND"; rm journal; echo $?; true >journal; echo $?
-         exec 9<&-; rm second; echo $?)");
+      R"(exec 9<lock; flock -s 9; sh -c "$SUSPEND"; flock -u 9; exec 9<&-; rm journal)");
   const auto unrelated =
       start_script(R"(exec 9>>lock; sh -c "$SUSPEND"; echo data >&9 && rmdir directory; echo $?)");
   lose_lock();
   EXPECT_EQ(unrelated->wait_for_exit().output, "0\n");
-  EXPECT_EQ(command->wait_for_exit().output, "1\n0\n");
-  EXPECT_THAT(shell->wait_for_exit().output, testing::MatchesRegex("1\n[12]\n0\n"));
+  EXPECT_EQ(command->wait_for_exit().output, "137\n0\n");
+  EXPECT_EQ(shell->wait_for_exit().exit_code, kKilledExitCode);
   EXPECT_EQ(read_file(get_mount(1) / "journal"), "valid");
 }
 
-TEST_F(LostFileLockTest, BufferedWritesAndWaitingCallsFail) {
-  const FileDescriptor holder = open_on(0);
-  FileDescriptor buffered = open_on(0, "journal", O_WRONLY);
-  const FileDescriptor waiting = open_on(0, "first", O_WRONLY);
-  ASSERT_EQ(flock(holder.get(), LOCK_EX), 0);
-  ASSERT_EQ(fchmod(buffered.get(), 0600), 0);
-  ASSERT_EQ(fsync(buffered.get()), 0);
-  ASSERT_EQ(try_write(buffered, "stale"), 0);
-  take_lock_from_paused_node();
-  auto write_error = std::async(std::launch::async, [&] { return try_write(waiting, "stale"); });
-  // The node may have committed the write before it was paused.
-  const std::string content = read_file(get_mount(1) / "journal");
-  resume_node();
-  EXPECT_EQ(write_error.get(), EIO);
-  EXPECT_EQ(get_errno(close(buffered.release())), content == "valid" ? EIO : 0);
-  EXPECT_EQ(read_file(get_mount(0) / "journal"), content);
-  EXPECT_EQ(read_file(get_mount(0) / "first"), "valid");
+TEST_F(FormerHolderTest, SharedDescriptorOfAProcessLockDoesNotCount) {
+  const FileDescriptor file = open_on(0);
+  const SuspendedProcess holder([&](const Suspend& suspend) {
+    if (try_lock(file, F_SETLK, F_WRLCK) == 0) {
+      suspend();
+    }
+    return 0;
+  });
+  lose_lock();
+  EXPECT_EQ(try_write(file, "later"), 0);
+  EXPECT_EQ(holder.wait_for_exit(), kKilledExitCode);
 }
 
-TEST_F(LostFileLockTest, StoresToAMappingAreDiscardedUntilTheLockEnds) {
+TEST_F(FormerHolderTest, InheritedDescriptionLockCountsAndItsLockerAfterACloseDoesNot) {
+  FileDescriptor file = open_on(0);
+  ASSERT_EQ(try_lock(file, F_OFD_SETLK, F_WRLCK), 0);
+  const SuspendedProcess holder([&](const Suspend& suspend) {
+    suspend();
+    return 0;
+  });
+  file = FileDescriptor();
+  lose_lock();
+  EXPECT_EQ(holder.wait_for_exit(), kKilledExitCode);
+  EXPECT_EQ(try_write_file(get_mount(0) / "journal", "later"), 0);
+}
+
+TEST_F(FormerHolderTest, StoresOfAKilledHolderAreDiscarded) {
   if (!supports_shared_mappings(get_mount(0))) {
     GTEST_SKIP() << "shared mappings need Linux 6.6";
   }
-  FileDescriptor holder = open_on(0);
-  ASSERT_EQ(flock(holder.get(), LOCK_EX), 0);
-  auto* const page = static_cast<char*>(
-      mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED, open_on(0, "journal").get(), 0));
-  ASSERT_EQ(page[0], 'v');
-  lose_lock();
-  ASSERT_EQ(try_write(holder, "stale"), EIO);
-  page[0] = '1';
-  EXPECT_EQ(get_errno(msync(page, 1, MS_SYNC)), EIO);
-  page[1] = '2';
-  holder = FileDescriptor();
-  EXPECT_EQ(get_errno(msync(page, 1, MS_SYNC)), EIO);
-  munmap(page, 1);
+  const SuspendedProcess holder([&](const Suspend& suspend) {
+    const FileDescriptor file = open_on(0);
+    auto* const page = static_cast<char*>(
+        mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED, open_on(0, "journal").get(), 0));
+    if (flock(file.get(), LOCK_EX) == 0 && page[0] == 'v') {
+      suspend();
+    }
+    page[0] = '1';
+    return msync(page, 1, MS_SYNC);
+  });
+  take_lock_from_paused_node();
+  holder.resume();
+  resume_node();
+  EXPECT_EQ(holder.wait_for_exit(), kKilledExitCode);
   EXPECT_EQ(read_file(get_mount(1) / "journal"), "valid");
 }
 
-TEST_F(LostFileLockTest, LockThatOnlyAMappingKeepsCountsUntilMunmap) {
-  FileDescriptor holder = open_on(0, "lock", O_RDONLY);
-  ASSERT_EQ(flock(holder.get(), LOCK_EX), 0);
-  auto* const page = static_cast<char*>(mmap(nullptr, 1, PROT_READ, MAP_PRIVATE, holder.get(), 0));
-  ASSERT_EQ(page[0], 'v');
-  holder = FileDescriptor();
+TEST_F(LostFileLockTest, ProcessWhoseMappingKeptTheLockFailsItsCallsUntilItExits) {
+  const SuspendedProcess holder([&](const Suspend& suspend) {
+    FileDescriptor file = open_on(0, "lock", O_RDONLY);
+    auto* const page = static_cast<char*>(mmap(nullptr, 1, PROT_READ, MAP_PRIVATE, file.get(), 0));
+    if (flock(file.get(), LOCK_EX) == 0 && page[0] == 'v') {
+      file = FileDescriptor();
+      suspend();
+    }
+    const int write_error = try_write_file(get_mount(0) / "journal", "stale");
+    munmap(page, 1);
+    return write_error == EIO ? try_open(get_mount(0) / "journal", O_RDONLY) : write_error;
+  });
   lose_lock();
-  EXPECT_EQ(try_write_file(get_mount(0) / "journal", "stale"), EIO);
-  munmap(page, 1);
-  EXPECT_EQ(try_write_file(get_mount(0) / "journal", "later"), 0);
+  holder.resume();
+  EXPECT_EQ(holder.wait_for_exit(), EIO);
+  EXPECT_EQ(read_file(get_mount(0) / "journal"), "valid");
+}
+
+TEST_F(LostFileLockTest, HoldersCannotUseTheMountOfARestartedNode) {
+  for (const int signal_number : {SIGKILL, SIGTERM}) {
+    const std::string journal = get_mount(0) / "journal";
+    const std::string append = R"(sh -c "$SUSPEND"; echo stale >>)" + journal;
+    const auto command = start_script("flock -s lock sh -c '" + append + "'");
+    const auto shell =
+        start_script(fmt::format("exec 9<lock; flock -s 9; {}; cat {}", append, journal));
+    const auto unrelated =
+        start_script(R"(exec 9<first; flock 9; flock -u 9; sh -c "$SUSPEND"; cat )" + journal);
+    signal_process("node-0", signal_number);
+    wait_for_process_exit("node-0");
+    restart_processes();
+    EXPECT_EQ(command->wait_for_exit().exit_code, kKilledExitCode);
+    EXPECT_EQ(shell->wait_for_exit().output, "");
+    EXPECT_EQ(unrelated->wait_for_exit().output, "valid");
+  }
 }
 
 TEST_F(LostFileLockTest, CallersOutsideThePidNamespaceAreToldApartByUser) {
@@ -242,6 +354,11 @@ TEST_F(LostFileLockTest, CallersOutsideThePidNamespaceAreToldApartByUser) {
   ASSERT_EQ(kill(daemon_id, SIGSTOP), 0);
   wait_for_lock_on_second_node();
   ASSERT_EQ(kill(daemon_id, SIGCONT), 0);
+  EXPECT_EQ(try_create(owner), EIO);
+  run_as_user(owner, [&] {
+    EXPECT_EQ(get_errno(flock(holder.get(), LOCK_UN)), EIO);
+    EXPECT_EQ(try_open(node.get_mount() / "journal", O_RDONLY), EIO);
+  });
   EXPECT_EQ(try_create(owner), EIO);
   EXPECT_EQ(try_create({5002, 6001}), 0);
   holder = FileDescriptor();

@@ -62,6 +62,11 @@ bool is_index_sync_pending(const Path& mount) {
   });
 }
 
+// The only failure that a pause may cause: the node has killed a session that lost a lock.
+bool is_disconnection(const std::runtime_error& error) {
+  return std::string_view(error.what()).starts_with("the connection ended");
+}
+
 enum class Fault { kKill, kPause, kBlockServerRestart };
 
 // What an IMAP client remembers across connections.
@@ -113,7 +118,7 @@ class MailTest : public ClusterTest, public testing::WithParamInterface<MailServ
         } else if (index <= kSenderCount) {
           send_messages(index % 2);
         } else {
-          run_imap_client(kFirstDovecotNode + index % 2, (index - kSenderCount - 1) / 2);
+          run_imap_client(kFirstDovecotNode + index % 2, (index - kSenderCount - 1) / 2, fault);
         }
       } catch (const std::exception& error) {
         ADD_FAILURE() << error.what();
@@ -140,7 +145,7 @@ class MailTest : public ClusterTest, public testing::WithParamInterface<MailServ
           client.list_uids();
         }
       } catch (const std::runtime_error& error) {
-        fmt::print("the session has ended: {}\n", error.what());
+        EXPECT_TRUE(is_disconnection(error)) << error.what();
       }
     });
     std::future<void> fence = std::async(std::launch::async, [&] {
@@ -150,6 +155,9 @@ class MailTest : public ClusterTest, public testing::WithParamInterface<MailServ
         EXPECT_EQ(lockf(open_file(log, O_RDWR).get(), F_LOCK, 0), 0);
       }
       resume_node_once_fenced(kNode);
+      // The client reconnects. Dovecot removes a dead session's lock file at once only on its host.
+      EXPECT_EQ(ImapClient(servers_[kNode].get_port(), get_user(0)).select_inbox(),
+                uid_validities_[0]);
     });
     while (fence.wait_for(100ms) != std::future_status::ready) {
       other_client.list_uids();
@@ -178,7 +186,7 @@ class MailTest : public ClusterTest, public testing::WithParamInterface<MailServ
     }
   }
 
-  void run_imap_client(size_t node, size_t mailbox) {
+  void run_imap_client(size_t node, size_t mailbox, Fault fault) {
     ClientState state;
     for (bool is_finished = false; !is_finished && !HasFailure();) {
       const uint64_t fault_phase = fault_phases_[node];
@@ -192,8 +200,9 @@ class MailTest : public ClusterTest, public testing::WithParamInterface<MailServ
           std::this_thread::sleep_for(10ms);
         }
         client.run_command("LOGOUT");
-      } catch (const std::runtime_error&) {
-        if (fault_phase % 2 == 0 && fault_phase == fault_phases_[node]) {
+      } catch (const std::runtime_error& error) {
+        const bool has_fault = fault_phase % 2 != 0 || fault_phase != fault_phases_[node];
+        if (!has_fault || (fault == Fault::kPause && !is_disconnection(error))) {
           throw;
         }
         std::this_thread::sleep_for(100ms);
@@ -344,9 +353,7 @@ class MailTest : public ClusterTest, public testing::WithParamInterface<MailServ
 
   void check_server_logs(Fault fault) const {
     for (size_t node = 0; node < kNodeCount; ++node) {
-      // A pause ends a node's file locks, which only Dovecot uses.
-      const bool is_dovecot = node >= kFirstDovecotNode;
-      const bool may_log_errors = fault_phases_[node] > 0 && (fault == Fault::kKill || is_dovecot);
+      const bool may_log_errors = fault_phases_[node] > 0 && fault == Fault::kKill;
       std::string forbidden_pattern =
           "status=bounced|[Pp]anic|[Cc]orrupt|[Bb]roken|fsck|reappeared|under us|overridden|"
           "synchronization error";
@@ -355,6 +362,9 @@ class MailTest : public ClusterTest, public testing::WithParamInterface<MailServ
       }
       const auto is_allowed = Not(ContainsRegex(forbidden_pattern));
       for (const std::string& line : servers_[node].read_log_lines()) {
+        if (fault_phases_[node] > 0 && line.find("killed with signal 9") != std::string::npos) {
+          continue;
+        }
         ASSERT_THAT(line, is_allowed) << "in the log of " << servers_[node].get_host_name();
       }
     }

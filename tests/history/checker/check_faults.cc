@@ -69,7 +69,16 @@ class FaultChecker {
                overlaps(fault, operation.start - options_.fence_delay,
                         latest_time + (fault.is_injected() ? 0 : options_.fence_delay));
       };
-      if (std::ranges::none_of(faults_, is_cause)) {
+      // A node kills the holder of a lock that it has lost. No server's fault may cause that.
+      const auto is_lock_loss_cause = [&](const Fault& fault) {
+        const bool isolates_node = fault.target.role == Target::Role::kNode
+                                       ? fault.is_injected() && fault.target.id == operation.node
+                                       : fault.kind == FaultKind::kPartition;
+        return operation.kind == Kind::kIncrement && !has_response && isolates_node &&
+               overlaps(fault, operation.start - options_.fence_delay, latest_time);
+      };
+      if (std::ranges::none_of(faults_, is_cause) &&
+          std::ranges::none_of(faults_, is_lock_loss_cause)) {
         reported_session_end[operation.node] = operation.end;
         verdict_.add_violation(has_response ? "crash" : "progress", describe_operation(operation));
       }

@@ -120,15 +120,38 @@ std::vector<WorkloadThread> list_unlocked_threads(const RecorderOptions& options
   return threads;
 }
 
-// A child process takes the file locks, because every change by a process that has lost one fails.
+// Takes file locks in a child process, and replaces one that the node has killed for a lost lock.
+// Returns whether the last one has succeeded.
+bool supervise_lock_holders(LogWriter& log, const RecorderOptions& options,
+                            Clock::time_point end_time) {
+  int wait_status = 0;
+  do {
+    const pid_t child = ::fork();
+    if (child < 0) {
+      return false;
+    }
+    if (child == 0) {
+      ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+      const WorkloadThread thread{options.steps_per_second / 100, run_locked_step};
+      run_threads(log, {thread, thread}, options.seed, end_time);
+      ::_exit(0);
+    }
+    while (::waitpid(child, &wait_status, WNOHANG) == 0) {
+      if (is_stop_requested) {
+        ::kill(child, SIGTERM);
+      }
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    }
+  } while (WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGKILL);
+  return wait_status == 0;
+}
+
 Status run_session(LogWriter& log, const RecorderOptions& options, Clock::time_point end_time) {
   const pid_t child = ::fork();
   TRY(bench::check_call(child, "fork", "the recorder"));
   if (child == 0) {
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-    const WorkloadThread thread{options.steps_per_second / 100, run_locked_step};
-    run_threads(log, {thread, thread}, options.seed, end_time);
-    ::_exit(0);
+    ::_exit(supervise_lock_holders(log, options, end_time) ? 0 : 1);
   }
   run_threads(log, list_unlocked_threads(options), options.seed, end_time);
   ::kill(child, SIGTERM);

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <deque>
+#include <ranges>
 
 #include "counters.h"
 #include "file_system_fixture.h"
@@ -24,6 +25,41 @@ struct PendingLock {
   std::optional<int> error;
 };
 
+// Has one thread, and never exits.
+struct FakeProcess final : CallerProcess {
+  uint32_t get_id() const override { return id; }
+  std::set<uint32_t> list_thread_ids() const override { return {id}; }
+  bool has_thread(uint32_t thread_id) const override { return thread_id == id; }
+  bool send_kill_signal() override { return !std::exchange(is_killed, true); }
+
+  uint32_t id = 0;
+  std::set<uint64_t> handles;
+  bool is_killed = false;
+};
+
+struct FakeInspector final : ProcessInspector {
+  std::set<uint32_t> list_process_ids() const override {
+    const auto ids = processes | std::views::keys;
+    return {ids.begin(), ids.end()};
+  }
+  std::shared_ptr<CallerProcess> open_process(uint32_t thread_id) override {
+    return processes.contains(thread_id) ? processes.at(thread_id) : nullptr;
+  }
+  Task<std::optional<ProcessSnapshot>> inspect_process(
+      uint32_t thread_id, std::set<uint64_t> /*inode_numbers*/) override {
+    co_await sleep_for(1ms);
+    co_return ProcessSnapshot{processes.at(thread_id)->handles};
+  }
+  FakeProcess& get_process(uint32_t id) {
+    FakeProcess& process =
+        *processes.try_emplace(id, std::make_shared<FakeProcess>()).first->second;
+    process.id = id;
+    return process;
+  }
+
+  std::map<uint32_t, std::shared_ptr<FakeProcess>> processes;
+};
+
 class FileLockTest : public FileSystemTest {
  protected:
   FileLockTest() : FileSystemTest({.node_count = 3}) {}
@@ -34,8 +70,7 @@ class FileLockTest : public FileSystemTest {
     ASSERT_TRUE(lookup(1, root, "file"));
     ASSERT_TRUE(lookup(2, root, "file"));
     for (uint32_t node = 0; node < 3; ++node) {
-      get_locks(node).get_lost_locks().set_process_inspector(
-          std::bind_front(&FileLockTest::inspect_process, this, node));
+      get_locks(node).get_lost_locks().set_process_inspector(inspectors[node]);
     }
   }
   void TearDown() override {
@@ -48,16 +83,19 @@ class FileLockTest : public FileSystemTest {
   FileLocks& get_locks(uint32_t node) { return get_node(node).get_file_locks(); }
   Descriptor open(uint32_t node, uint64_t owner) {
     const uint64_t handle = get_locks(node).create_handle();
-    open_handles[{node, owner}].insert(handle);
+    inspectors[node].get_process(owner).handles.insert(handle);
     return {node, {handle, owner}};
   }
-  Task<std::optional<ProcessSnapshot>> inspect_process(uint32_t node, uint32_t thread_id,
-                                                       std::set<uint64_t> /*inode_numbers*/) {
-    co_await sleep_for(1ms);
-    co_return ProcessSnapshot{{thread_id}, open_handles[{node, thread_id}]};
+  FakeProcess& get_owner(Descriptor descriptor) {
+    return inspectors[descriptor.node].get_process(descriptor.file.lock_owner);
   }
   FileLockRequest make_request(Descriptor descriptor, FileLockType type, ByteRange range) const {
-    return {inode, descriptor.file.handle, kind, {descriptor.file.lock_owner, range, 77, type}};
+    const auto process_id = static_cast<uint32_t>(descriptor.file.lock_owner);
+    return {.inode = inode,
+            .handle = descriptor.file.handle,
+            .kind = kind,
+            .lock = {descriptor.file.lock_owner, range, process_id, type},
+            .thread_id = process_id};
   }
   int try_lock(Descriptor descriptor, FileLockType type, ByteRange range = {}) {
     return get_error(
@@ -90,10 +128,18 @@ class FileLockTest : public FileSystemTest {
   }
   Task<int> close_as_owner(Descriptor descriptor) {
     const auto thread_id = static_cast<uint32_t>(descriptor.file.lock_owner);
-    open_handles[{descriptor.node, thread_id}].erase(descriptor.file.handle);
-    EXPECT_TRUE(co_await get_locks(descriptor.node)
-                    .close_descriptor(inode, {thread_id, 0, descriptor.file}));
+    get_owner(descriptor).handles.erase(descriptor.file.handle);
+    Task<Status> closing =
+        get_locks(descriptor.node)
+            .close_descriptor(inode, {thread_id, 0, descriptor.file},
+                              std::bind_front(&FileLockTest::wait_for_queued_release, this));
+    EXPECT_TRUE(co_await closing);
     co_return get_error(co_await get_node(descriptor.node).flush(inode, descriptor.file));
+  }
+  Task<> wait_for_queued_release() const {
+    while (has_queued_release) {
+      co_await sleep_for(1ms);
+    }
   }
   int close(Descriptor descriptor) { return run(descriptor.node, close_as_owner(descriptor)); }
   // The result is set when `call` has returned on node 0.
@@ -125,7 +171,8 @@ class FileLockTest : public FileSystemTest {
   }
 
   InodeId inode;
-  std::map<std::pair<uint32_t, uint64_t>, std::set<uint64_t>> open_handles;  // By node and owner.
+  std::array<FakeInspector, 3> inspectors;  // By node.
+  bool has_queued_release = false;
   FileLockKind kind = FileLockKind::kByteRange;
   std::deque<PendingLock> pending_locks;
 };
@@ -169,7 +216,7 @@ TEST_F(FileLockTest, RangesConflictBetweenNodesAndBetweenOwnersOfOneNode) {
     const FileLock conflict = find_conflict(other, kShared, {35, 36}).value_or(FileLock());
     EXPECT_EQ(conflict.range, (ByteRange{30, 40}));
     EXPECT_EQ(conflict.type, kExclusive);
-    EXPECT_EQ(conflict.process_id, other.node == 0 ? 77U : 0U);
+    EXPECT_EQ(conflict.process_id, other.node == 0 ? 1U : 0U);
     EXPECT_EQ(close(other), 0);
   }
   EXPECT_FALSE(find_conflict(holder, kExclusive, {}));
@@ -230,10 +277,13 @@ TEST_F(FileLockTest, LockIsFreeOnceCloseHasReturnedAlthoughReleaseIsLate) {
   ASSERT_EQ(close(holder), 0);
   EXPECT_EQ(try_lock(open(1, 1), kExclusive), EAGAIN) << "a duplicate is still open";
   ASSERT_EQ(close(holder), 0);
-  cluster.spawn_client(0, [](FileLocks& locks, InodeId id, uint64_t handle) -> Task<> {
-    co_await sleep_for(30ms);
-    std::ignore = co_await locks.release_handle(id, handle);
-  }(get_locks(0), inode, holder.file.handle));
+  has_queued_release = true;
+  cluster.spawn_client(
+      0, [](FileLocks& locks, InodeId id, uint64_t handle, bool& is_queued) -> Task<> {
+        co_await sleep_for(10s);
+        is_queued = false;
+        std::ignore = co_await locks.release_handle(id, handle);
+      }(get_locks(0), inode, holder.file.handle, has_queued_release));
   EXPECT_EQ(try_lock(open(1, 1), kExclusive), 0);
   EXPECT_FALSE(get_locks(0).has_lock_state(inode));
 }
@@ -293,8 +343,12 @@ TEST_F(FileLockTest, FencedHolderCannotWriteAndItsReturnedWriteStays) {
   EXPECT_EQ(read(1, inode), "durable");
   ASSERT_EQ(close(successor), 0);
 
-  ASSERT_EQ(try_lock(sibling, kExclusive), 0);
-  EXPECT_EQ(write_through(sibling, "current"), 0);
+  EXPECT_TRUE(get_owner(holder).is_killed);
+  EXPECT_EQ(try_lock(sibling, kExclusive), EIO);
+  EXPECT_EQ(write_through(sibling, "refused"), EIO);
+  const Descriptor unrelated = open(0, 2);
+  ASSERT_EQ(try_lock(unrelated, kExclusive), 0);
+  EXPECT_EQ(write_through(unrelated, "current"), 0);
   EXPECT_EQ(read(1, inode), "current");
 }
 
@@ -358,6 +412,7 @@ TEST_F(FileLockTest, LockLossKeepsTheReturnedWritesOfEveryProcess) {
 TEST_F(FileLockTest, RenameThatStallsAcrossTheFenceFailsOnlyForTheHolder) {
   create_file(1, root, "other");
   ASSERT_EQ(try_lock(open(0, 1), kShared), 0);
+  open(0, 2);
   const auto rename_as_thread = [this](uint32_t thread_id, std::string name) -> Task<int> {
     const Credentials thread{.thread_id = thread_id};
     co_return get_error(
@@ -373,17 +428,15 @@ TEST_F(FileLockTest, RenameThatStallsAcrossTheFenceFailsOnlyForTheHolder) {
   EXPECT_TRUE(lookup(1, root, "file"));
 }
 
-TEST_F(FileLockTest, LossEndsWithTheUnlockOfTheLastRange) {
+TEST_F(FileLockTest, UnlockDoesNotEndALoss) {
   const Descriptor holder = open(0, 1);
   ASSERT_EQ(try_lock(holder, kExclusive, {0, 10}), 0);
   take_lock_from_isolated_node();
   heal_network();
   ASSERT_EQ(try_lock(open(1, 1), kExclusive, {0, 10}), 0);
-  EXPECT_EQ(try_lock(holder, kUnlocked, {0, 5}), 0);
+  EXPECT_EQ(try_lock(holder, kUnlocked, {0, 10}), EIO);
   EXPECT_EQ(write_through(holder, "refused"), EIO);
-  EXPECT_EQ(try_lock(holder, kUnlocked, {5, 10}), 0);
-  EXPECT_EQ(write_through(holder, "written"), 0);
-  EXPECT_EQ(try_lock(holder, kShared), EAGAIN);
+  EXPECT_EQ(try_lock(holder, kShared, {20, 30}), EIO);
 }
 
 TEST_F(FileLockTest, UnlockOfALostLockKeepsItsReturnedWrite) {
@@ -392,7 +445,8 @@ TEST_F(FileLockTest, UnlockOfALostLockKeepsItsReturnedWrite) {
   ASSERT_EQ(write_through(open(0, 1), "durable"), 0);
   take_lock_from_isolated_node();
   heal_network();
-  EXPECT_EQ(try_lock(holder, kUnlocked), 0);
+  EXPECT_EQ(try_lock(holder, kUnlocked), EIO);
+  EXPECT_EQ(close(holder), 0);
   EXPECT_FALSE(get_locks(0).has_lock_state(inode));
   EXPECT_EQ(read(1, inode), "durable");
 }
@@ -414,6 +468,7 @@ TEST_F(FileLockTest, FenceCostsOnlyTheLocksThatAnotherNodeFoundFree) {
     for (uint64_t index = 0; index < holders.size(); ++index) {
       const bool is_kept = index < 2;
       EXPECT_EQ(write_through(holders[index], "written"), is_kept ? 0 : EIO);
+      EXPECT_EQ(get_owner(holders[index]).is_killed, !is_kept);
       EXPECT_EQ(find_conflict(other, kExclusive, {index, index + 1}).has_value(), is_kept);
     }
     isolate_first_node();
@@ -474,6 +529,27 @@ TEST_F(FileLockTest, LiveNodeThatCannotRejoinLosesItsLocks) {
   EXPECT_EQ(waiter.error, 0);
   heal_network();
   EXPECT_EQ(write_through(holder, "refused"), EIO);
+}
+
+TEST_F(FileLockTest, WaitsAreInterruptibleWhileTheBlockServerIsDown) {
+  expect_faults();
+  const Descriptor holder = open(0, 1);
+  ASSERT_EQ(try_lock(holder, kExclusive), 0);
+  PendingLock& earlier_waiter = start_lock(open(1, 1), kExclusive);
+  cluster.kill_process(kBlockServerHost);
+  simulator.run_for(3s);
+  PendingLock& later_waiter = start_lock(open(1, 2), kExclusive);
+  for (PendingLock* waiter : {&earlier_waiter, &later_waiter}) {
+    const Scheduler::Activation activation(get_process(1));
+    waiter->interruption.close();
+  }
+  simulator.run_for(1ms);
+  EXPECT_EQ(earlier_waiter.error, EINTR);
+  simulator.run_for(3s);
+  EXPECT_EQ(later_waiter.error, EINTR);
+  cluster.start_process(kBlockServerHost);
+  ASSERT_EQ(close(holder), 0);
+  EXPECT_EQ(try_lock(open(2, 1), kExclusive), 0);
 }
 
 TEST_F(FileLockTest, CloseOfAFlockDoesNotWaitForTheBlockServer) {

@@ -1,0 +1,62 @@
+#include "fuse/lock_holder_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tandemfs {
+namespace {
+
+constexpr Duration kClosePollInterval = std::chrono::seconds(1);
+// One scan can miss a descriptor that passes from an exiting parent to its child.
+constexpr int kRequiredEmptyScanCount = 2;
+
+}  // namespace
+
+LockHolderMonitor::LockHolderMonitor(FileLocks& locks)
+    : locks_(locks), holder_file_(locks.get_node_name(), inspector_.get_devices()) {
+  locks.get_lost_locks().set_process_inspector(inspector_);
+  locks.set_recorder(holder_file_);
+}
+
+Task<Status> LockHolderMonitor::terminate_abandoned_holders() {
+  AbandonedLocks abandoned = CO_TRY(read_abandoned_locks(locks_.get_node_name()));
+  if (abandoned.paths.empty()) {
+    co_return {};
+  }
+  for (const auto& [thread_id, inode_numbers] : abandoned.inode_numbers_by_locker) {
+    const std::shared_ptr<CallerProcess> process = open_process(thread_id);
+    const FileSet files{abandoned.files.devices, inode_numbers};
+    if (process && co_await has_disconnected_file(thread_id, files)) {
+      spdlog::warn("killing process {}, which lost a file lock when the node's last process ended",
+                   process->get_id());
+      locks_.get_lost_locks().terminate_process(process);
+    }
+  }
+  inspector_.set_disconnected_files(abandoned.files);
+  locks_.get_lost_locks().set_has_disconnected_files(true);
+  scope_.spawn(wait_for_last_close(std::move(abandoned)));
+  co_return {};
+}
+
+Task<> LockHolderMonitor::wait_for_last_close(AbandonedLocks abandoned) {
+  for (int empty_scan_count = 0; empty_scan_count < kRequiredEmptyScanCount;) {
+    ++empty_scan_count;
+    for (const uint32_t process_id : list_process_ids()) {
+      for (bool is_logged = false; co_await has_disconnected_file(process_id, abandoned.files);) {
+        if (!std::exchange(is_logged, true)) {
+          spdlog::warn(
+              "process {} has a locked file of an earlier mount open; its calls fail with EIO",
+              process_id);
+        }
+        empty_scan_count = 0;
+        co_await sleep_for(kClosePollInterval);
+      }
+    }
+  }
+  locks_.get_lost_locks().set_has_disconnected_files(false);
+  inspector_.set_disconnected_files({});
+  for (const std::filesystem::path& path : abandoned.paths) {
+    unlink(path.c_str());
+  }
+}
+
+}  // namespace tandemfs
