@@ -54,9 +54,9 @@ FileLockKey get_dirty_page_key(InodeId inode) {
 // Sends kTry or kTest, and returns whether no other owner has the lock.
 Task<bool> request_dirty_page_lock(Session& session, FileLockOperation operation, InodeId inode,
                                    uint64_t kernel_inode_id) {
-  NodeFileLocks::Request request(session.locks->get_file_locks(), operation,
-                                 get_dirty_page_key(inode),
-                                 {.owner = kernel_inode_id, .type = FileLockType::kExclusive});
+  NodeFileLocks::Request request(
+      session.locks->get_file_locks(), operation, get_dirty_page_key(inode),
+      {.owner = kernel_inode_id, .type = FileLockType::kExclusive}, get_time());
   co_await request.wait_for_reply();
   const bool is_free = request.get_reply()->operation == FileLockOperation::kSuccess;
   if (is_free && operation == FileLockOperation::kTry) {
