@@ -108,6 +108,10 @@ Task<Result<Attributes>> set_inode_attributes(Transaction& transaction, const Cr
   }
   Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kExclusive));
   CO_TRY(check_attribute_permissions(caller, inode, changes));
+  // A later write-back would replace the time. A truncation blocks write-backs, so it cannot wait.
+  if (inode.reads_need_page_lock != 0 && changes.modification_time_ns && !changes.size) {
+    CO_TRY(co_await PageCache::prepare_read(transaction, id, /*file=*/{}));
+  }
   add_implied_mode(caller, inode, changes);
   CO_TRY(co_await apply_attribute_changes(transaction, inode, changes));
   if (changes.size == 0) {

@@ -254,6 +254,16 @@ TEST_F(SharedMappingTest, SeekDataFindsAStoreInAHole) {
   EXPECT_EQ(lseek(file.get(), 0, SEEK_DATA), 2 * kPageBytes);
 }
 
+TEST_F(SharedMappingTest, WriteBackOfAnEarlierStoreKeepsTheModificationTime) {
+  const FileDescriptor file = open_on(0);
+  const Mapping mapping(file, kPageBytes);
+  mapping.store(0, "data");
+  const timespec times[] = {{1000, 0}, {1000, 0}};
+  ASSERT_EQ(futimens(file.get(), times), 0);
+  ASSERT_EQ(mapping.sync(), 0);
+  EXPECT_EQ(get_status(file).st_mtime, 1000);
+}
+
 TEST_F(SharedMappingTest, DirtyPagesSurviveAFenceUnlessAnotherNodeHasWritten) {
   write_file(get_mount(0) / "contested", "initial");
   const FileDescriptor remote = open_on(1, O_RDWR, "contested");
