@@ -124,8 +124,9 @@ Status check_complete(const Transaction& transaction, InodeId id) {
 }
 
 Task<Result<Inode>> load_complete_inode(Transaction& transaction, InodeId id) {
+  Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kExclusive));
   CO_TRY(check_complete(transaction, id));
-  co_return co_await load_inode(transaction, id, LockMode::kExclusive);
+  co_return inode;
 }
 
 Status require_regular_file(const Inode& inode) {

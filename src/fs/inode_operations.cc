@@ -161,11 +161,11 @@ Task<Result<WriteResult>> write_inode(Transaction& transaction, const Credential
 }
 
 Task<Status> sync_inode(Transaction& transaction, InodeId id, OpenFile file) {
+  // Like every reader, this waits for the changes in progress, such as write-backs of pages.
+  CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
   if (!transaction.get_session().node.incomplete_inodes.permits_change(id, file.handle)) {
     co_return make_error(EIO);
   }
-  // Like every reader, this waits for the changes in progress, such as write-backs of pages.
-  CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
   co_return {};
 }
 

@@ -115,7 +115,7 @@ TEST_F(PageCacheTest, FaultThatWaitsForAPausedNodeKeepsNoOtherPageReadable) {
   EXPECT_EQ(last_page.get(), "new");
 }
 
-TEST_F(PageCacheTest, NodeWithManyMappedFilesRejoinsAfterABlockServerRestart) {
+TEST_F(PageCacheTest, ManyMappedFilesAreDroppedBeforeABlockServerRestartFreesTheirLocks) {
   constexpr size_t kThreadCount = 100;
   constexpr size_t kFilesPerThread = 150;
   std::array<std::deque<Mapping>, kThreadCount> mappings;
@@ -132,6 +132,11 @@ TEST_F(PageCacheTest, NodeWithManyMappedFilesRejoinsAfterABlockServerRestart) {
   wait_for_process_exit("block");
   restart_processes();
   write_range(open_on(1, O_WRONLY, "0/0"), 0, "new");
+  for (const std::deque<Mapping>& group : mappings) {
+    ASSERT_EQ(
+        std::ranges::count_if(group, [](const Mapping& mapping) { return mapping.is_resident(0); }),
+        0);
+  }
   EXPECT_EQ(mappings.front().front().load(0, 3), "new");
 }
 
