@@ -52,7 +52,7 @@ select_rename_method() {
       ;;
     *) echo "unknown method $1" >&2 && exit 2 ;;
   esac
-  method_options=(--mounts-per-node "$mount_count")
+  method_options=(--mounts-per-node "$mount_count" ${preload_library:+--rename-ioctl=on})
 }
 
 # Prints the sum of each counter over the nodes, or over the daemons whose names start with

@@ -8,6 +8,7 @@ namespace {
 struct Arguments {
   SettingSources sources;
   std::vector<std::string> mount_points;
+  std::vector<std::string> mount_flags;
   uint32_t node_id = 0;
 };
 
@@ -18,6 +19,8 @@ Status run_mount_command(const Arguments& arguments) {
   FuseOptions fuse_options{.mount_points = settings.mount_points,
                            .polling_duration = settings.polling_duration,
                            .allows_shared_mappings = settings.allows_shared_mappings,
+                           .serves_rename_ioctl = settings.serves_rename_ioctl,
+                           .mount_flags = arguments.mount_flags,
                            .on_mounted = notify_readiness};
   if (!arguments.mount_points.empty()) {
     fuse_options.mount_points = {arguments.mount_points.begin(), arguments.mount_points.end()};
@@ -48,9 +51,14 @@ void add_mount_command(CLI::App& app, int& exit_code) {
   command.add_option("--id", arguments.node_id, "This node's id, unique in the cluster")
       ->check(CLI::Range(0U, kMaxNodeCount - 1))
       ->required();
+  command.add_option("--options", arguments.mount_flags, "Comma-separated mount flags")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->check(CLI::IsMember({"ro", "noexec"}));
   add_cluster_options(command, arguments.sources);
-  add_setting_options(command, arguments.sources,
-                      {"enable", "polling", "discard_delay", "metrics_address", "shared_mappings"});
+  add_setting_options(
+      command, arguments.sources,
+      {"enable", "polling", "discard_delay", "metrics_address", "shared_mappings", "rename_ioctl"});
 }
 
 }  // namespace tandemfs

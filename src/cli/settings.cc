@@ -64,6 +64,14 @@ Status parse_shared_mappings(std::string_view text, Settings& settings) {
   return {};
 }
 
+Status parse_rename_ioctl(std::string_view text, Settings& settings) {
+  if (text != "off" && text != "on") {
+    return make_error(EINVAL, fmt::format("expected off or on, not {:?}", text));
+  }
+  settings.serves_rename_ioctl = text == "on";
+  return {};
+}
+
 Status parse_block_server(std::string_view text, Settings& settings) {
   settings.cluster.block_server = TRY(parse_server_address(text));
   return {};
@@ -251,6 +259,8 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
     {"shared_mappings", "MODE",
      "off, or unsafe to permit mmap with MAP_SHARED, which can lose stores (default: off)",
      parse_shared_mappings},
+    {"rename_ioctl", "MODE", "off, or on to serve the preload library's renames (default: off)",
+     parse_rename_ioctl},
     {"flush_latency", "DURATION", "Least duration of a durable write, such as 1ms (default: 0)",
      parse_flush_latency},
     {"polling", "DURATION", "How long a process polls before it sleeps, such as 1ms (default: 0)",
@@ -395,6 +405,9 @@ std::string format_config_file(const Settings& settings) {
   }
   if (settings.allows_shared_mappings) {
     table.insert("shared_mappings", "unsafe");
+  }
+  if (settings.serves_rename_ioctl) {
+    table.insert("rename_ioctl", "on");
   }
   if (settings.log_bytes != 0) {
     table.insert("log_size", std::to_string(settings.log_bytes));

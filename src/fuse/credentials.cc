@@ -1,7 +1,5 @@
 #include "fuse/credentials.h"
 
-#include <sys/stat.h>
-
 #include <algorithm>
 #include <iterator>
 #include <sstream>
@@ -39,14 +37,6 @@ std::optional<Privileges> read_privileges(pid_t thread_id, uid_t uid) {
   return Privileges{
       parse_ids(find_status_value(status, "Groups")),
       std::strtoull(std::string(find_status_value(status, "CapEff")).c_str(), nullptr, 16)};
-}
-
-bool is_in_own_user_namespace(pid_t thread_id) {
-  struct stat own{};
-  struct stat other{};
-  return stat("/proc/self/ns/user", &own) == 0 &&
-         fstat(open_thread_file(thread_id, "ns/user").get(), &other) == 0 &&
-         own.st_ino == other.st_ino;
 }
 
 }  // namespace

@@ -26,6 +26,8 @@ struct FuseOptions {
   // If false, mmap with MAP_SHARED fails with ENODEV. The kernel drops even a page that a read has
   // pinned, and writes dirty pages one by one, so shared mappings can lose stores.
   bool allows_shared_mappings = false;
+  bool serves_rename_ioctl = false;      // See RenameChannel.
+  std::vector<std::string> mount_flags;  // "ro" and "noexec".
   // Called once, when every mount point is mounted.
   std::function<void()> on_mounted = [] {};
 };

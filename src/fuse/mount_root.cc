@@ -43,8 +43,13 @@ MountRoot::MountRoot(const std::filesystem::path& mount_point)
 }
 
 FileDescriptor MountRoot::open_root() const {
+  FileDescriptor root = open_mount_point();
+  return root ? std::move(root) : open_through_bind_mount();
+}
+
+FileDescriptor MountRoot::open_mount_point() const {
   FileDescriptor root = open_path(mount_point_);
-  return get_device(root) == device_ ? std::move(root) : open_through_bind_mount();
+  return root && get_device(root) == device_ ? std::move(root) : FileDescriptor();
 }
 
 FileDescriptor MountRoot::open_through_bind_mount() const {

@@ -23,6 +23,9 @@ class MountRoot {
   // Returns an O_PATH descriptor, which is empty if neither the mount point nor a bind mount in the
   // daemon's namespace leads to the filesystem.
   FileDescriptor open_root() const;
+  // Returns an O_PATH descriptor, which is empty if the mount point leads to another filesystem.
+  FileDescriptor open_mount_point() const;
+  dev_t get_device_number() const { return device_; }
 
  private:
   FileDescriptor open_through_bind_mount() const;

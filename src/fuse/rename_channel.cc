@@ -7,6 +7,8 @@
 #include <cstring>
 
 #include "base/counter.h"
+#include "fs/permissions.h"
+#include "fuse/caller_mounts.h"
 #include "fuse/conversions.h"
 #include "fuse/request.h"
 
@@ -55,7 +57,7 @@ bool RenameChannel::answer_control_request(int device, ByteSpan request) {
   const fuse_in_header header = *reader.read_struct<fuse_in_header>();
   if (header.opcode == FUSE_LOOKUP) {
     const ByteSpan name = request.subspan(sizeof(header), request.size() - sizeof(header) - 1);
-    const bool is_control = std::ranges::equal(name, as_byte_span(kControlName));
+    const bool is_control = mount_device_ && std::ranges::equal(name, as_byte_span(kControlName));
     if (is_control) {
       reply_with_control_entry(device, header);
     }
@@ -120,9 +122,9 @@ Task<Status> RenameChannel::rename_file(fuse_req_t request, NodeId control, Rena
 Task<Result<RenameIoctlResult>> RenameChannel::try_rename(pid_t thread_id, Credentials caller,
                                                           EntryName source, EntryName target,
                                                           RenameMode mode) {
-  if (nodes_.may_be_mount_point(source, thread_id) ||
-      nodes_.may_be_mount_point(target, thread_id)) {
-    co_return kNeedsStat;
+  if (!has_single_uncovered_mount(thread_id, *mount_device_) ||
+      (caller.uid == 0 && !find_root_capability(caller, CAP_FOWNER).value_or(false))) {
+    co_return kNeedsSystemCall;
   }
   const InodeId source_directory = nodes_.get_node(source.parent).inode;
   const InodeId target_directory = nodes_.get_node(target.parent).inode;

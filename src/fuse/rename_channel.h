@@ -9,8 +9,10 @@
 //   names the two directories by control files that its own thread has open. The kernel has then
 //   walked to both with the caller's credentials, inside its chroot and on writable mounts.
 // - The filesystem checks the permissions of the rename itself, as for RENAME.
-// - A name that the kernel has looked up may be a mount point, unless the thread has since reached
-//   the file itself by stat.
+// - A caller that could meet a mount point or a second mount needs the system call, as does user 0
+//   without the capability to override a sticky directory.
+//
+// Security modules and audit rules cannot see it, so it is served only if the operator enables it.
 //
 // The kernel's dentries stay as they are, as after a rename on another mount. That would detach a
 // directory, FIFO or socket from its users, so those need the system call.
@@ -34,6 +36,9 @@ class RenameChannel {
   // Control files have no entry in the node table. Their ID is their directory's with this bit.
   static constexpr NodeId kControlBit = NodeId{1} << 63;
 
+  // Until this call, there are no control files. `mount_device` is the st_dev of the mount.
+  void enable_ioctl(dev_t mount_device) { mount_device_ = mount_device; }
+
   // Answers `request` on `device` and returns true if it concerns a control file, except for IOCTL
   // and FORGET. No other handler therefore meets the ID of one.
   bool answer_control_request(int device, ByteSpan request);
@@ -55,6 +60,7 @@ class RenameChannel {
 
   FileSystem& file_system_;
   const NodeTable& nodes_;
+  std::optional<dev_t> mount_device_;
   std::multiset<OpenControl> open_controls_;
   boost::unordered_flat_map<uint64_t, std::multiset<OpenControl>::iterator> handles_;
   uint64_t next_handle_ = 1;

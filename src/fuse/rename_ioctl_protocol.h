@@ -36,8 +36,6 @@ inline constexpr unsigned kRenameIoctlCommand = _IOW('t', 0xf5, RenameIoctl);
 enum RenameIoctlResult : int {
   kRenamed = 1,
   kNeedsSystemCall,
-  // A name may be a mount point. The thread can show that it is none by stat, and ask again.
-  kNeedsStat,
 };
 
 }  // namespace tandemfs

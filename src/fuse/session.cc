@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 #include <linux/fuse.h>
+#include <poll.h>
+#include <sys/mount.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -102,7 +104,7 @@ FuseSession::FuseSession(EventLoop& loop, FileSystem& file_system, Notifier& not
     : loop_(loop),
       notifier_(notifier),
       mount_point_(std::move(mount_point)),
-      allows_shared_mappings_(options.allows_shared_mappings),
+      options_(options),
       adapter_(std::in_place, file_system, notifier, options.max_node_count) {}
 
 FuseSession::~FuseSession() {
@@ -112,8 +114,22 @@ FuseSession::~FuseSession() {
     if (!notifier_.is_running()) {
       Notifier::drop_pages_synchronously(fuse_session_fd(session_), cached_nodes);
     }
-    fuse_session_unmount(session_);
+    unmount();
     fuse_session_destroy(session_);
+  }
+}
+
+// After a lazy unmount, the mount point may lead to another process's mount.
+void FuseSession::unmount() {
+  // The device number identifies the mount only until the kernel has ended the connection.
+  const auto is_connected = [this] {
+    pollfd connection{.fd = fuse_session_fd(session_)};
+    return poll(&connection, 1, 0) == 0;
+  };
+  const FileDescriptor root = is_connected() ? mount_root_.open_mount_point() : FileDescriptor();
+  if (root && is_connected() &&
+      umount2(fmt::format("/proc/self/fd/{}", root.get()).c_str(), MNT_DETACH) != 0) {
+    fuse_session_unmount(session_);  // Runs fusermount3, for a node that is not root.
   }
 }
 
@@ -123,6 +139,9 @@ Status FuseSession::mount() {
       "-ofsname=tandemfs,subtype=tandemfs,nosuid,nodev,noatime,default_permissions";
   if (geteuid() == 0) {
     options += ",allow_other";
+  }
+  for (const std::string& flag : options_.mount_flags) {
+    options += "," + flag;
   }
   char* values[] = {program.data(), options.data()};
   fuse_args arguments = FUSE_ARGS_INIT(2, values);
@@ -141,7 +160,11 @@ Status FuseSession::mount() {
       .read = [](int fd, void* buffer, size_t length, void*) { return read(fd, buffer, length); }};
   CHECK(fuse_session_custom_io(session_, &io, device) == 0);
   CHECK(fcntl(device, F_SETFL, O_NONBLOCK) == 0);
-  adapter_->attach_to_mount(session_, MountRoot(canonical_path));
+  mount_root_ = MountRoot(canonical_path);
+  adapter_->attach_to_mount(session_, mount_root_);
+  if (options_.serves_rename_ioctl) {
+    adapter_->get_rename_channel().enable_ioctl(mount_root_.get_device_number());
+  }
   return notifier_.attach_to_session(device);
 }
 
@@ -205,7 +228,7 @@ void FuseSession::process_request(std::span<uint8_t> request) {
     const ByteSpan body = request.subspan(sizeof(fuse_in_header));
     std::memcpy(&init, body.data(), std::min(body.size(), sizeof(init)));
     has_extended_setxattr_ = (init.flags & FUSE_SETXATTR_EXT) != 0;
-    if (allows_shared_mappings_ && (init.flags2 & kInitFlag2AllowMmap) != 0) {
+    if (options_.allows_shared_mappings && (init.flags2 & kInitFlag2AllowMmap) != 0) {
       adapter_->get_kernel_pages().enable_shared_mappings();
     }
     adapter_->use_kernel_features(init);

@@ -23,6 +23,7 @@ class FuseSession : boost::noncopyable {
   FuseAdapter& get_adapter() { return *adapter_; }
 
  private:
+  void unmount();
   void dispatch_request(std::span<uint8_t> request);
   // Fails the request if its caller may have lost a file lock.
   Task<> check_and_process_request(Bytes request);
@@ -31,7 +32,8 @@ class FuseSession : boost::noncopyable {
   EventLoop& loop_;
   Notifier& notifier_;
   std::filesystem::path mount_point_;
-  bool allows_shared_mappings_;
+  const FuseOptions& options_;
+  MountRoot mount_root_;
   std::optional<FuseAdapter> adapter_;
   fuse_session* session_ = nullptr;
   bool has_extended_setxattr_ = false;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -37,6 +38,25 @@ std::string read_thread_file(const FileDescriptor& file) {
 
 std::string read_thread_file(pid_t thread_id, std::string_view name) {
   return read_thread_file(open_thread_file(thread_id, name));
+}
+
+std::string read_thread_table(pid_t thread_id, std::string_view name) {
+  const FileDescriptor file = open_thread_file(thread_id, name);
+  std::string content;
+  char buffer[4096];
+  ssize_t byte_count = 0;
+  while ((byte_count = read(file.get(), buffer, sizeof(buffer))) > 0) {
+    content.append(buffer, byte_count);
+  }
+  return byte_count == 0 ? content : "";
+}
+
+bool is_in_own_user_namespace(pid_t thread_id) {
+  struct stat own{};
+  struct stat other{};
+  return stat("/proc/self/ns/user", &own) == 0 &&
+         fstat(open_thread_file(thread_id, "ns/user").get(), &other) == 0 &&
+         own.st_ino == other.st_ino;
 }
 
 std::string_view find_status_value(std::string_view status, std::string_view key) {

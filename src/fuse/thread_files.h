@@ -18,6 +18,11 @@ FileDescriptor open_thread_file(pid_t thread_id, std::string_view name, int flag
 // These return the current content, which is empty on failure.
 std::string read_thread_file(const FileDescriptor& file);
 std::string read_thread_file(pid_t thread_id, std::string_view name);
+// The same for a file of many records, where a short read does not mean the end.
+std::string read_thread_table(pid_t thread_id, std::string_view name);
+
+// Whether the thread is in the node's user namespace. Returns false if that is unknown.
+bool is_in_own_user_namespace(pid_t thread_id);
 
 // Returns the value of the line `key` in the content of "status", or an empty string.
 std::string_view find_status_value(std::string_view status, std::string_view key);

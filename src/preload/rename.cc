@@ -101,15 +101,7 @@ std::optional<int> try_rename_by_ioctl(int source_directory, const char* source_
     }
     request.target_control_number = target_control->get_inode_number();
   }
-  int result = source_control.send_request(request);
-  if (result == kNeedsStat) {
-    for (const Name& name : {*source, *target}) {
-      struct statx status{};
-      statx(name.directory, name.path, AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_FORCE_SYNC,
-            STATX_INO, &status);
-    }
-    result = source_control.send_request(request);
-  }
+  const int result = source_control.send_request(request);
   if (result == kRenamed) {
     return 0;
   }

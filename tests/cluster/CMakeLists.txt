@@ -20,3 +20,6 @@ set_source_files_properties(
   backup_test.cc
   PROPERTIES COMPILE_DEFINITIONS
              TANDEMFS_BACKUP_DOCUMENT="${PROJECT_SOURCE_DIR}/docs/repair-and-backup.md")
+set_source_files_properties(
+  mount_helper_test.cc
+  PROPERTIES COMPILE_DEFINITIONS TANDEMFS_PACKAGING_DIRECTORY="${PROJECT_SOURCE_DIR}/packaging")

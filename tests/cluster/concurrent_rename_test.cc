@@ -17,7 +17,7 @@ using testing::UnorderedElementsAre;
 class ConcurrentRenameTest : public ClusterTest {
  protected:
   void SetUp() override {
-    start_cluster({.node_count = 2});
+    start_cluster({.node_count = 2, .serves_rename_ioctl = true});
     create_directories(get_mount(0) / "outer/mail/tmp");
     create_directories(get_mount(0) / "outer/mail/new");
   }

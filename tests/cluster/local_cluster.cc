@@ -119,6 +119,9 @@ void ClusterTest::start_cluster(const ClusterShape& shape) {
   if (shape.allows_shared_mappings) {
     command.emplace_back("--shared-mappings=unsafe");
   }
+  if (shape.serves_rename_ioctl) {
+    command.emplace_back("--rename-ioctl=on");
+  }
   run_checked_command(command);
 }
 

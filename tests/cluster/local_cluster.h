@@ -34,6 +34,7 @@ struct ClusterShape {
   std::string volume_size = "64G";
   uint64_t mounts_per_node = 1;
   bool allows_shared_mappings = false;
+  bool serves_rename_ioctl = false;
 };
 
 class ClusterTest : public testing::Test {

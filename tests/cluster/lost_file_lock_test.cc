@@ -37,7 +37,6 @@ int rename_by_ioctl(const Path& directory) {
   RenameIoctl arguments{.target_control_number = get_status(control).st_ino,
                         .source_name = "journal",
                         .target_name = "moved"};
-  get_status(directory / "journal");  // See kNeedsStat.
   const int result = ioctl(control.get(), kRenameIoctlCommand, &arguments);
   EXPECT_LE(result, kRenamed);
   return get_errno(result);
@@ -135,7 +134,8 @@ class LostFileLockTest : public ClusterTest {
     start_cluster({.node_count = 2,
                    .lock_server_count = 2,
                    .mounts_per_node = 2,
-                   .allows_shared_mappings = true});
+                   .allows_shared_mappings = true,
+                   .serves_rename_ioctl = true});
     for (const char* name : {"lock", "journal", "first", "second"}) {
       write_file(get_mount(1) / name, "valid");
     }

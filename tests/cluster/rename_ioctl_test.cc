@@ -7,6 +7,7 @@
 
 #include <map>
 
+#include "cluster/capabilities.h"
 #include "cluster/hidden_callers.h"
 #include "cluster/preload_library.h"
 #include "fuse/rename_ioctl_protocol.h"
@@ -25,7 +26,7 @@ class RenameIoctlTest : public ClusterTest {
     if (geteuid() != 0) {
       GTEST_SKIP() << "changing the user ID requires root";
     }
-    start_cluster({.node_count = 2});
+    start_cluster({.node_count = 2, .serves_rename_ioctl = true});
     local = get_mount(0);
     remote = get_mount(1);
     ASSERT_EQ(chmod(local.c_str(), 0755), 0);
@@ -177,10 +178,6 @@ TEST_F(RenameIoctlTest, ForgedRequestPassesNoPermissionCheck) {
   run_as_user(kUser, [&] {
     const FileDescriptor open = open_control(base / "open");
     const uint64_t open_number = get_status(open).st_ino;
-    // These show that the names are no mount points, which is checked first.
-    for (const char* name : {"open", "readable", "sticky"}) {
-      get_status(base / name / "file");
-    }
     EXPECT_EQ(try_open(base / "closed" / kControlName, O_WRONLY), EACCES);
     EXPECT_EQ(try_open(base / "closed/inner" / kControlName, O_WRONLY), EACCES);
     EXPECT_EQ(forge_ioctl(open, "file", inner_number, "x"), -EBADF);
@@ -238,9 +235,64 @@ TEST_F(RenameIoctlTest, ReadOnlyMountsAndMountPointsAreRespected) {
     EXPECT_EQ(try_open(read_only / kControlName, O_RDONLY), EPERM);
     const FileDescriptor open = open_control(local / "open");
     EXPECT_EQ(forge_ioctl(open, "file", get_control_number(read_only), "x"), -EBADF);
-    EXPECT_EQ(forge_ioctl(open, "file", get_status(open).st_ino, "covered"), kNeedsStat);
+    EXPECT_EQ(forge_ioctl(open, "file", get_status(open).st_ino, "covered"), kNeedsSystemCall);
   });
   EXPECT_EQ(describe_tree(remote), expected_tree);
+}
+
+TEST_F(RenameIoctlTest, MountPointStaysBusyAfterFstatOfTheCoveredFile) {
+  if (!can_create_pid_namespace()) {
+    GTEST_SKIP() << "cannot create namespaces";
+  }
+  create_directory(local / "open", 0777);
+  const Path covered = local / "open/covered";
+  const FileDescriptor file = open_file(covered, O_CREAT | O_RDWR);
+  run_with_private_mounts([&] {
+    ASSERT_EQ(mount(get_config_path().c_str(), covered.c_str(), nullptr, MS_BIND, nullptr), 0);
+    run_as_user(kUser, [&] {
+      get_status(file);
+      EXPECT_EQ(try_preloaded_rename(local / "open/file", covered), EBUSY);
+      get_status(file);
+      EXPECT_EQ(try_preloaded_rename(covered, local / "open/moved"), EBUSY);
+    });
+  });
+}
+
+TEST_F(RenameIoctlTest, ForgedRequestCrossesNoBindMount) {
+  if (!can_create_pid_namespace()) {
+    GTEST_SKIP() << "cannot create namespaces";
+  }
+  const Path bound = local / "bound";
+  create_directory(bound, 0777);
+  run_with_private_mounts([&] {
+    ASSERT_EQ(mount(bound.c_str(), bound.c_str(), nullptr, MS_BIND, nullptr), 0);
+    const FileDescriptor target = open_control(local);
+    EXPECT_EQ(forge_ioctl(open_control(bound), "file", get_status(target).st_ino, "moved"),
+              kNeedsSystemCall);
+  });
+  EXPECT_THAT(list_names(remote / "bound"), ElementsAre("file"));
+}
+
+TEST_F(RenameIoctlTest, RootWithoutCapabilitiesOverridesNoPermission) {
+  for (const auto& [name, mode, error] :
+       {std::tuple{"sticky", 01777, EPERM}, {"readable", 0755, EACCES}}) {
+    const Path directory = local / name;
+    create_directory(directory, mode);
+    ASSERT_EQ(chown(directory.c_str(), kUser.uid, kUser.gid), 0);
+    ASSERT_EQ(chown((directory / "file").c_str(), kUser.uid, kUser.gid), 0);
+    run_without_capabilities(
+        [&] { EXPECT_EQ(try_preloaded_rename(directory / "file", directory / "moved"), error); });
+  }
+}
+
+using DefaultRenameIoctlTest = ClusterTest;
+
+TEST_F(DefaultRenameIoctlTest, PreloadLibraryUsesTheSystemCall) {
+  start_cluster({.node_count = 1});
+  write_file(get_mount(0) / "file", "");
+  EXPECT_EQ(try_open(get_mount(0) / kControlName, O_WRONLY), ENAMETOOLONG);
+  EXPECT_EQ(try_preloaded_rename(get_mount(0) / "file", get_mount(0) / "moved"), 0);
+  EXPECT_EQ(query_counter("node-0", "fuse.ioctl_renames"), 0);
 }
 
 TEST_F(RenameIoctlTest, ControlFileSupportsNothingElse) {
@@ -259,7 +311,7 @@ TEST_F(RenameIoctlTest, ControlFileSupportsNothingElse) {
   EXPECT_THAT(list_names(local), ElementsAre());
 }
 
-TEST_F(RenameIoctlTest, CallerOutsideTheNodesPidNamespaceCanUseIt) {
+TEST_F(RenameIoctlTest, CallerOutsideTheNodesPidNamespaceUsesTheSystemCall) {
   if (!can_create_pid_namespace()) {
     GTEST_SKIP() << "cannot create a PID namespace";
   }
@@ -267,7 +319,8 @@ TEST_F(RenameIoctlTest, CallerOutsideTheNodesPidNamespaceCanUseIt) {
   const ContainedNode node(get_config_path(), get_directory() / "contained");
   const FileDescriptor source = open_control(node.get_mount() / "from");
   const FileDescriptor target = open_control(node.get_mount());
-  EXPECT_EQ(forge_ioctl(source, "file", get_status(target).st_ino, "moved"), kRenamed);
+  EXPECT_EQ(forge_ioctl(source, "file", get_status(target).st_ino, "moved"), kNeedsSystemCall);
+  EXPECT_EQ(try_preloaded_rename(node.get_mount() / "from/file", node.get_mount() / "moved"), 0);
   EXPECT_EQ(read_file(local / "moved"), "from");
 }
 

@@ -85,7 +85,12 @@ void Cluster::start_daemon(Target target) {
     if (host.role == Role::kLockServer) {
       arguments = {"lock-server", "--id", id};
     } else if (host.role == Role::kNode) {
-      arguments = {"mount", "--id", id, "--shared-mappings=unsafe", get_mount_point(host.id)};
+      arguments = {"mount",
+                   "--id",
+                   id,
+                   "--shared-mappings=unsafe",
+                   "--rename-ioctl=on",
+                   get_mount_point(host.id)};
       // Fails harmlessly unless an earlier process has left its mount behind.
       ::umount2(get_mount_point(host.id).c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
     }

@@ -1,0 +1,73 @@
+// The flags of packaging/mount.tandemfs.
+
+#include <sys/mount.h>
+#include <sys/statvfs.h>
+
+#include <thread>
+
+#include "cluster/local_cluster.h"
+
+namespace tandemfs {
+namespace {
+
+namespace fs = std::filesystem;
+
+class MountHelperTest : public ClusterTest {
+ protected:
+  void SetUp() override {
+    if (geteuid() != 0) {
+      GTEST_SKIP() << "the helper requires root";
+    }
+    start_cluster({.node_count = 1});
+    for (const char* name : {"bin", "sbin", "mount", "bound"}) {
+      fs::create_directory(get_directory() / name);
+    }
+    fs::create_symlink(make_tandemfs_command({}).front(), get_directory() / "bin/tandemfs");
+    fs::copy(TANDEMFS_PACKAGING_DIRECTORY "/mount.tandemfs", get_directory() / "sbin");
+  }
+
+  void TearDown() override {
+    umount2(bind_mount_point.c_str(), MNT_DETACH);
+    run_command({TANDEMFS_PACKAGING_DIRECTORY "/umount.fuse.tandemfs", mount_point, "--lazy"});
+    ClusterTest::TearDown();
+  }
+
+  void run_helper(const std::string& options) {
+    run_checked_command({get_directory() / "sbin/mount.tandemfs", "tandemfs", mount_point, "-o",
+                         options + ",id=1,config=" + get_config_path().string()});
+  }
+
+  static uint64_t get_mount_flags(const Path& path) {
+    struct statvfs statistics{};
+    EXPECT_EQ(statvfs(path.c_str(), &statistics), 0);
+    return statistics.f_flag & (ST_RDONLY | ST_NOEXEC | ST_NOSUID | ST_NODEV);
+  }
+
+  const Path mount_point = get_directory() / "mount";
+  const Path bind_mount_point = get_directory() / "bound";
+};
+
+TEST_F(MountHelperTest, ReadOnlyMountIsNeverWritable) {
+  {
+    const std::jthread creator([&](const std::stop_token& token) {
+      while (!token.stop_requested()) {
+        try_open(mount_point / "file", O_CREAT | O_WRONLY);
+      }
+    });
+    run_helper("ro,noexec");
+  }
+  EXPECT_THAT(list_names(get_mount(0)), testing::IsEmpty());
+  EXPECT_EQ(get_mount_flags(mount_point), ST_RDONLY | ST_NOEXEC | ST_NOSUID | ST_NODEV);
+  run_helper("remount,rw");
+  EXPECT_EQ(get_mount_flags(mount_point), ST_NOSUID | ST_NODEV);
+}
+
+TEST_F(MountHelperTest, ReadOnlyRemountReachesEveryCopyOfTheMount) {
+  run_helper("rw");
+  ASSERT_EQ(mount(mount_point.c_str(), bind_mount_point.c_str(), nullptr, MS_BIND, nullptr), 0);
+  run_helper("remount,ro");
+  EXPECT_EQ(try_write_file(bind_mount_point / "file", ""), EROFS);
+}
+
+}  // namespace
+}  // namespace tandemfs
