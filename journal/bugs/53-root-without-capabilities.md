@@ -1,0 +1,24 @@
+# 53: user 0 without capabilities opened other users' files
+
+**Found by** an independent tester of the kernel adapter.
+
+**Symptom.** `open(O_CREAT | O_TRUNC)` raced with another user's creation of a 0600 file on another node, and opened that file in 142 of 1,000 rounds.
+
+**Cause.** The kernel takes a successful CREATE for a new file and checks nothing. The node checked the existing file
+itself, and passed every caller with user ID 0.
+
+**Fix.** The node applies the mode to user 0 as to anyone. It overrides a denial only if procfs shows `CAP_DAC_OVERRIDE`
+in the node's own user namespace. If it cannot tell, the kernel repeats the walk and decides.
+
+The same mistake was in three more rules that the kernel does not apply for the node:
+- a racing create skipped `fs.protected_regular`; another user's file in a sticky directory is now left to the kernel;
+- a write kept set-ID bits without `CAP_FSETID`;
+- `listxattr` showed `trusted.*` names without `CAP_SYS_ADMIN`.
+
+**Test.** `CapabilityTest.*` failed before: the race opened 73 of 500 files. Its check was then moved into the loop. The tester's script opens none of 1,000.
+`FileSystemTest.CreateOpensNoForeignFileInAStickyDirectory` replaces a cluster test of the sticky case that failed before, but needed the race to occur in order to pass.
+
+**Cost.** User 0 causes a read of procfs wherever the mode alone would deny it. Its writes by io_uring, or from outside
+the node's PID namespace, clear set-ID bits, because its capabilities are then unknown.
+
+**Not chosen.** Leaving every existing file to the kernel. It repeats a walk only once, so two races in one call would give ESTALE to ordinary callers.
