@@ -163,6 +163,30 @@ Task<Status> edit_tree(Transaction& transaction, Inode& inode, LeafEdit edit) {
   co_return {};
 }
 
+// Gives `part`, which lies within one entry, its own flags.
+Task<Status> replace_extent_part(Transaction& transaction, Inode& inode, Extent part) {
+  const auto replace = [&](Entries& leaf) {
+    remove_from_leaf(leaf, part);
+    insert_into_leaf(leaf, part);
+  };
+  co_return co_await edit_tree(transaction, inode, {part.file_block, replace});
+}
+
+// Makes `file_block` the start of an entry, if it is written.
+Task<Status> divide_written_extent(Transaction& transaction, Inode& inode, uint64_t file_block) {
+  const Entries extents =
+      CO_TRY(co_await find_extents(transaction, inode, file_block, file_block + 1));
+  if (extents.empty() || extents[0].is_unwritten() || extents[0].file_block == file_block) {
+    co_return {};
+  }
+  const auto divide = [&](Entries& leaf) {
+    const auto entry = leaf.begin() + static_cast<ptrdiff_t>(find_child(leaf, file_block));
+    *entry = clip_extent(extents[0], file_block, UINT64_MAX);
+    leaf.insert(entry, clip_extent(extents[0], 0, file_block));
+  };
+  co_return co_await edit_tree(transaction, inode, {file_block, divide});
+}
+
 // An extent that a transaction frees in ascending parts takes one run of the free queue.
 void free_blocks(Transaction& transaction, const Extent& part) {
   std::vector<Run>& runs = transaction.ledger_changes.freed;
@@ -236,11 +260,27 @@ Task<Status> insert_extent(Transaction& transaction, Inode& inode, Extent extent
 
 Task<Status> mark_extent_written(Transaction& transaction, Inode& inode, Extent part) {
   part.flags &= ~kExtentFlagUnwritten;
-  const auto replace = [&](Entries& leaf) {
-    remove_from_leaf(leaf, part);
-    insert_into_leaf(leaf, part);
-  };
-  co_return co_await edit_tree(transaction, inode, {part.file_block, replace});
+  return replace_extent_part(transaction, inode, part);
+}
+
+Task<Result<uint64_t>> mark_range_unwritten(Transaction& transaction, Inode& inode,
+                                            uint64_t first_block, uint64_t end_block) {
+  if (first_block == end_block) {
+    co_return end_block;
+  }
+  CO_TRY(co_await divide_written_extent(transaction, inode, end_block));
+  const Entries extents = CO_TRY(
+      co_await find_extents(transaction, inode, first_block, end_block, kMaxFreedExtentCount));
+  for (const Extent& extent : extents) {
+    if (!extent.is_unwritten()) {
+      Extent part = clip_extent(extent, first_block, end_block);
+      part.flags |= kExtentFlagUnwritten;
+      CO_TRY(co_await replace_extent_part(transaction, inode, part));
+    }
+  }
+  co_return extents.size() < kMaxFreedExtentCount
+      ? end_block
+      : std::min(end_block, extents.back().get_end_block());
 }
 
 Task<Result<uint64_t>> free_extent_range(Transaction& transaction, Inode& inode,

@@ -23,6 +23,12 @@ Task<Status> insert_extent(Transaction& transaction, Inode& inode, Extent extent
 // `part` is an unwritten extent of the file, or a clipped one.
 Task<Status> mark_extent_written(Transaction& transaction, Inode& inode, Extent part);
 
+// Makes the mapped blocks from `first_block` towards `end_block` unwritten, as many as one
+// transaction may. Returns the block that it has reached. Only the first transaction for a range
+// may allocate a node, because it divides the extents at both ends.
+Task<Result<uint64_t>> mark_range_unwritten(Transaction& transaction, Inode& inode,
+                                            uint64_t first_block, uint64_t end_block);
+
 // Frees blocks from `first_block` towards `end_block`, as many as one transaction may. Returns the
 // block that it has reached. Dividing an extent may allocate a node.
 Task<Result<uint64_t>> free_extent_range(Transaction& transaction, Inode& inode,

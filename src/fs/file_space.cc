@@ -24,7 +24,6 @@ Task<Result<Inode>> load_file_for_change(Transaction& transaction, const Credent
                                       std::max(inode.size, min_size)));
   inode.mode &= ~get_bits_cleared_by_write(caller, inode);
   CO_TRY(co_await remove_capabilities(transaction, inode));
-  transaction.require_durability();
   co_return inode;
 }
 
@@ -44,8 +43,12 @@ Task<Result<uint64_t>> allocate_inode_range(Transaction& transaction, const Cred
     block = extent.file_block <= block ? extent.get_end_block() : block;
   }
   if (block < end_block) {
+    // Each block can add an extent, and the changed nodes must fit in one journal record.
+    const uint64_t max_block_count =
+        std::min(kMaxAllocatedBlockCount,
+                 transaction.get_session().superblock.get_max_write_bytes() / (2 * sizeof(Extent)));
     const uint64_t allocated_count = CO_TRY(co_await preallocate_blocks(
-        transaction, inode, block, std::min(end_block, block + kMaxAllocatedBlockCount)));
+        transaction, inode, block, std::min(end_block, block + max_block_count)));
     block += allocated_count;
   }
   const uint64_t reached_offset = std::min(end_offset, block * kBlockBytes);
@@ -57,14 +60,17 @@ Task<Result<uint64_t>> allocate_inode_range(Transaction& transaction, const Cred
 }
 
 Task<Result<uint64_t>> punch_inode_range(Transaction& transaction, const Credentials& caller,
-                                         InodeId id, uint64_t offset, uint64_t end_offset) {
+                                         InodeId id, uint64_t offset, uint64_t end_offset,
+                                         bool keeps_blocks, bool keeps_size) {
+  const uint64_t min_size = keeps_size ? 0 : end_offset;
   Inode inode = CO_TRY(
-      co_await load_file_for_change(transaction, caller, id, {offset, end_offset}, /*min_size=*/0));
+      co_await load_file_for_change(transaction, caller, id, {offset, end_offset}, min_size));
   const uint64_t head_end = std::min(round_up(offset, kBlockBytes), end_offset);
   const uint64_t tail_start = std::max(round_down(end_offset, kBlockBytes), head_end);
-  const uint64_t reached_block = CO_TRY(co_await free_extent_range(
-      transaction, inode, head_end / kBlockBytes, tail_start / kBlockBytes));
-  if (!transaction.ledger_changes.freed.empty()) {
+  const auto clear_range = keeps_blocks ? mark_range_unwritten : free_extent_range;
+  const uint64_t reached_block = CO_TRY(
+      co_await clear_range(transaction, inode, head_end / kBlockBytes, tail_start / kBlockBytes));
+  if (keeps_blocks || !transaction.ledger_changes.freed.empty()) {
     co_await end_data_epoch(transaction.get_session(), inode);
   }
   const bool is_done = reached_block == tail_start / kBlockBytes;
@@ -72,6 +78,7 @@ Task<Result<uint64_t>> punch_inode_range(Transaction& transaction, const Credent
   if (is_done) {
     CO_TRY(co_await zero_block_part(transaction, inode, tail_start, end_offset));
   }
+  inode.size = std::max(inode.size, min_size);
   store_changed_data(transaction, inode);
   co_return is_done ? end_offset : reached_block* kBlockBytes;
 }

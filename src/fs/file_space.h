@@ -14,8 +14,10 @@ namespace tandemfs {
 Task<Result<uint64_t>> allocate_inode_range(Transaction& transaction, const Credentials& caller,
                                             InodeId id, uint64_t offset, uint64_t end_offset,
                                             bool keeps_size);
+// With `keeps_blocks`, the blocks become unwritten instead of free.
 Task<Result<uint64_t>> punch_inode_range(Transaction& transaction, const Credentials& caller,
-                                         InodeId id, uint64_t offset, uint64_t end_offset);
+                                         InodeId id, uint64_t offset, uint64_t end_offset,
+                                         bool keeps_blocks, bool keeps_size);
 
 Task<Result<uint64_t>> seek_in_inode(Transaction& transaction, InodeId id, uint64_t offset,
                                      SeekTarget target);

@@ -198,7 +198,7 @@ class ClusterFileSystem final : public FileSystem {
     co_return total;
   }
 
-  // Zeroing a range is punching a hole and then allocating it.
+  // A range is allocated before it is zeroed, so that ENOSPC leaves the content and the size.
   Task<Status> allocate_range(const Credentials& caller, InodeId inode, int mode, uint64_t offset,
                               uint64_t length, OpenFile file) override {
     const int action = mode & ~FALLOC_FL_KEEP_SIZE;
@@ -209,17 +209,19 @@ class ClusterFileSystem final : public FileSystem {
       co_return make_error(EFBIG);
     }
     const uint64_t end_offset = offset + length;
-    for (uint64_t next = offset; action != 0 && next < end_offset;) {
-      next = CO_TRY(
-          co_await change_data(inode, make_writer(caller, file), [&](Transaction& transaction) {
-            return punch_inode_range(transaction, caller, inode, next, end_offset);
-          }));
-    }
     for (uint64_t next = offset; action != FALLOC_FL_PUNCH_HOLE && next < end_offset;) {
       next = CO_TRY(
           co_await change_data(inode, make_writer(caller, file), [&](Transaction& transaction) {
             return allocate_inode_range(transaction, caller, inode, next, end_offset,
-                                        mode != action);
+                                        /*keeps_size=*/mode != 0);
+          }));
+    }
+    for (uint64_t next = offset; action != 0 && next < end_offset;) {
+      next = CO_TRY(
+          co_await change_data(inode, make_writer(caller, file), [&](Transaction& transaction) {
+            return punch_inode_range(transaction, caller, inode, next, end_offset,
+                                     /*keeps_blocks=*/action == FALLOC_FL_ZERO_RANGE,
+                                     /*keeps_size=*/mode != FALLOC_FL_ZERO_RANGE);
           }));
     }
     co_return {};
