@@ -18,9 +18,7 @@ class ImageFile final : public OfflineImage {
     if (!ownership_) {
       return;
     }
-    const Status status = preparation_status_
-                              ? image_->sync().and_then([this] { return ownership_->release(); })
-                              : ownership_->undo_acquisition();
+    const Status status = preparation_status_ ? release_volume() : ownership_->undo_acquisition();
     if (!status) {
       spdlog::error("cannot release the volume: {}", status.error().to_string());
     }
@@ -90,6 +88,14 @@ class ImageFile final : public OfflineImage {
   }
 
  private:
+  Status release_volume() {
+    TRY(image_->sync());
+    if (!log_damage_.empty() && *preparation_status_) {
+      TRY(write_sector_struct(*image_, kImageStampOffset, ImageStamp(), Durability::kDurable));
+    }
+    return ownership_->release();
+  }
+
   Status load_intact_log() {
     log_ = TRY(open_initialized_log(*image_, FileAccess::kReadOnly));
     if (log_) {

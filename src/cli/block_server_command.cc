@@ -4,6 +4,7 @@
 #include "block/image_server.h"
 #include "cli/commands.h"
 #include "cli/daemon.h"
+#include "cli/image.h"
 #include "net/endpoint.h"
 
 namespace tandemfs {
@@ -38,6 +39,7 @@ Status run_block_server_command(const Arguments& arguments) {
   if (options.image_path.empty()) {
     return make_error(EINVAL, "missing IMAGE, or image in the configuration file");
   }
+  TRY(require_whole_volume(options.image_path));
   options.endpoint = TRY(get_listen_address(arguments, settings));
   options.key = TRY(load_cluster_key(settings));
   return run_as_daemon(settings, MetricsPortOffset::kBlockServer, 0, [&] {

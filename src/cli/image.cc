@@ -42,6 +42,15 @@ Result<Superblock> format_existing_image(const MkfsOptions& options) {
   return add_image_context(options.image_path, loop.run(format_volume(*device, options.format)));
 }
 
+Result<std::pair<Bytes, uint64_t>> read_first_sector_and_size(const std::filesystem::path& path) {
+  const auto image = TRY(open_file(path, FileAccess::kReadOnly));
+  Bytes sector(kSectorBytes);
+  if (image->get_size() >= kSectorBytes) {
+    TRY(image->read(0, sector));
+  }
+  return std::pair(std::move(sector), image->get_size());
+}
+
 }  // namespace
 
 Result<Superblock> format_image(MkfsOptions options) {
@@ -63,12 +72,16 @@ Result<Superblock> format_image(MkfsOptions options) {
 }
 
 Result<Superblock> read_image_superblock(const std::filesystem::path& path) {
-  const auto image = TRY(open_file(path, FileAccess::kReadOnly));
-  Bytes sector(kSectorBytes);
-  if (image->get_size() >= kSectorBytes) {
-    TRY(image->read(0, sector));
+  const auto [sector, size] = TRY(read_first_sector_and_size(path));
+  return add_image_context(path, decode_superblock(sector, size));
+}
+
+Status require_whole_volume(const std::filesystem::path& path) {
+  if (const auto image = read_first_sector_and_size(path);
+      image && decode_superblock(image->first, UINT64_MAX)) {
+    TRY(add_image_context(path, decode_superblock(image->first, image->second)));
   }
-  return add_image_context(path, decode_superblock(sector, image->get_size()));
+  return {};
 }
 
 }  // namespace tandemfs

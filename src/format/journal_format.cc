@@ -1,6 +1,7 @@
 #include "format/journal_format.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
@@ -17,6 +18,18 @@ uint64_t compute_header_checksum(ByteSpan header, uint64_t seed) {
 
 uint64_t compute_body_checksum(ByteSpan record, uint64_t journal_id) {
   return compute_checksum(record.subspan(sizeof(RecordHeader)), journal_id);
+}
+
+bool is_valid_header(const RecordHeader& header, uint64_t journal_id) {
+  return header.journal_id == journal_id &&
+         header.header_checksum == compute_header_checksum(get_struct_bytes(header), journal_id) &&
+         header.record_bytes != 0 && header.record_bytes % kSectorBytes == 0 &&
+         header.record_bytes <= kMaxJournalBytes;
+}
+
+// `record` lacks only its parity.
+void append_parity(Bytes& record) {
+  append_struct(record, compute_byte_parity(ByteSpan(record).subspan(sizeof(RecordHeader))));
 }
 
 }  // namespace
@@ -65,7 +78,8 @@ Bytes encode_record(uint64_t journal_id, uint64_t sequence, uint64_t durable_seq
     append_struct<BlockDescriptor>(record, block);
     append_bytes(record, block.content);
   }
-  record.resize(header.record_bytes);
+  record.resize(header.record_bytes - sizeof(ByteParity));
+  append_parity(record);
   header.body_checksum = compute_body_checksum(record, journal_id);
   header.header_checksum = compute_header_checksum(get_struct_bytes(header), journal_id);
   std::memcpy(record.data(), &header, sizeof(header));
@@ -74,18 +88,44 @@ Bytes encode_record(uint64_t journal_id, uint64_t sequence, uint64_t durable_seq
 
 std::optional<RecordHeader> decode_record_header(ByteSpan bytes, uint64_t journal_id) {
   const auto header = ByteReader(bytes).read_struct<RecordHeader>();
-  if (!header || header->journal_id != journal_id ||
-      header->header_checksum != compute_header_checksum(get_struct_bytes(*header), journal_id) ||
-      header->record_bytes == 0 || header->record_bytes % kSectorBytes != 0 ||
-      header->record_bytes > kMaxJournalBytes) {
+  if (!header || journal_id == 0 || std::popcount(header->journal_id ^ journal_id) > 1) {
     return std::nullopt;
   }
-  return header;
+  if (is_valid_header(*header, journal_id)) {
+    return header;
+  }
+  for (size_t bit = 0; bit < sizeof(RecordHeader) * CHAR_BIT; ++bit) {
+    auto flipped = std::bit_cast<std::array<uint8_t, sizeof(RecordHeader)>>(*header);
+    flipped[bit / CHAR_BIT] ^= 1 << (bit % CHAR_BIT);
+    if (const auto candidate = std::bit_cast<RecordHeader>(flipped);
+        is_valid_header(candidate, journal_id)) {
+      spdlog::warn("corrected a bit in the header of journal record {}", candidate.sequence);
+      return candidate;
+    }
+  }
+  return std::nullopt;
 }
 
 bool is_intact_record(const RecordHeader& header, ByteSpan record) {
   return record.size() == header.record_bytes &&
          header.body_checksum == compute_body_checksum(record, header.journal_id);
+}
+
+bool correct_record(const RecordHeader& header, std::span<uint8_t> record) {
+  if (record.size() != header.record_bytes) {
+    return false;
+  }
+  Bytes corrected(record.begin(), record.end() - sizeof(ByteParity));
+  // If this finds no byte, the wrong one may be in the parity.
+  correct_byte(std::span(corrected).subspan(sizeof(RecordHeader)),
+               *ByteReader(record.last(sizeof(ByteParity))).read_struct<ByteParity>());
+  append_parity(corrected);
+  if (!is_intact_record(header, corrected)) {
+    return false;
+  }
+  spdlog::warn("corrected a byte in journal record {}", header.sequence);
+  std::ranges::copy(corrected, record.begin());
+  return true;
 }
 
 std::optional<RecordBody> decode_record_body(const Superblock& superblock,

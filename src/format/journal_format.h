@@ -2,6 +2,7 @@
 
 // The header and the records of a slot's journal. See docs/format.md.
 
+#include "base/byte_parity.h"
 #include "format/superblock.h"
 
 namespace tandemfs {
@@ -17,6 +18,10 @@ struct JournalHeader {
   uint64_t start_sequence = 1;
   // Of that record. Positions count bytes since the journal was opened and never wrap.
   uint64_t start_position = 0;
+  // Every record up to this one was durable before the write of this header started.
+  uint64_t durable_sequence = 0;
+  // 1 if a repair has replaced a corrupt header. journal_id may then be that of an earlier journal.
+  uint64_t is_rebuilt = 0;
 };
 
 Bytes encode_journal_header(const Superblock& superblock, uint32_t slot, JournalHeader header);
@@ -24,8 +29,9 @@ Bytes encode_journal_header(const Superblock& superblock, uint32_t slot, Journal
 Result<JournalHeader> decode_journal_header(const Superblock& superblock, uint32_t slot,
                                             ByteSpan sector);
 
-// Starts a sector. It is followed by the page images, the data blocks, and zeros up to a sector
-// boundary. It has a checksum of its own so that a search for records can test each sector.
+// Starts a sector. It is followed by the page images, the data blocks, zeros, and the ByteParity of
+// those, which ends a sector. It has a checksum of its own so that a search for records can test
+// each sector.
 struct RecordHeader {
   uint64_t header_checksum = 0;  // Of the rest of this structure, seeded with the journal id.
   uint64_t body_checksum = 0;    // Of the rest of the record, seeded with the journal id.
@@ -59,17 +65,22 @@ struct RecordBody {
 
 // `body_bytes` is the sum of the image sizes plus kEncodedBlockBytes for each block.
 constexpr uint64_t get_record_bytes(uint64_t body_bytes) {
-  return round_up(sizeof(RecordHeader) + body_bytes, kSectorBytes);
+  return round_up(sizeof(RecordHeader) + body_bytes + sizeof(ByteParity), kSectorBytes);
 }
 
 Bytes encode_record(uint64_t journal_id, uint64_t sequence, uint64_t durable_sequence,
                     const RecordBody& body);
 
-// Returns nullopt unless `bytes` starts with an intact header of the journal `journal_id`.
+// Returns nullopt unless `bytes` starts with a header of the journal `journal_id` in which at most
+// one bit is wrong.
 std::optional<RecordHeader> decode_record_header(ByteSpan bytes, uint64_t journal_id);
 
 // Whether `record`, of header.record_bytes bytes, was written completely.
 bool is_intact_record(const RecordHeader& header, ByteSpan record);
+
+// Corrects one wrong byte in the body of `record`, and returns whether it is then intact. Otherwise
+// it leaves `record` unchanged.
+bool correct_record(const RecordHeader& header, std::span<uint8_t> record);
 
 // Requires an intact record. Returns nullopt if an image or an address in it is invalid, or if it
 // repeats an address.

@@ -4,7 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/counter.h"
-#include "format/space_pages.h"
+#include "format/chunk_map.h"
+#include "format/superblock_copy.h"
 #include "fs/features.h"
 #include "journal/batch_io.h"
 #include "journal/replay.h"
@@ -65,25 +66,44 @@ class VolumeGrower {
                       device_.get_size(), device_bytes, Error{status.error().code}.to_string()));
     }
     const uint64_t chunk_count = get_addressable_chunk_count(superblock_, device_bytes);
+    SuperblockCopy copy = CO_TRY(co_await read_superblock_copy(device_, superblock_));
     if (chunk_count > superblock_.chunk_count) {
       CO_TRY(co_await write_region_pages(chunk_count));
+      copy.history.add_growth({superblock_.chunk_count, device_.get_boot_id()});
+      CO_TRY(co_await write_superblock_copies(copy.history));
       CO_TRY(co_await wait_for_members(&KnownGeometry::addressable_chunk_count, chunk_count));
       CO_TRY(co_await commit_superblock(chunk_count));
+    }
+    if (copy.superblock.chunk_count != superblock_.chunk_count) {
+      CO_TRY(co_await write_superblock_copies(copy.history));
     }
     CO_TRY(co_await wait_for_members(&KnownGeometry::allocatable_chunk_count, chunk_count));
     co_return superblock_;
   }
 
  private:
-  // After a restore, the new chunks may hold the pages of another history. A repair ignores a chunk
-  // whose header is invalid, or older than a region page in which it is free.
+  Task<Status> write_superblock_copies(GrowthHistory history) {
+    const SharedBytes sector =
+        share_bytes(encode_superblock_copy({superblock_, get_wall_time_ns(), history}));
+    std::vector<DiskWrite> writes;
+    writes.reserve(superblock_.slot_count);
+    for (uint32_t slot = 0; slot < superblock_.slot_count; ++slot) {
+      writes.push_back({get_superblock_copy_address(superblock_, slot), kSectorBytes, sector});
+    }
+    CO_TRY(co_await write_ranges(device_, std::move(writes), kBulkBurstBytes));
+    co_return co_await device_.flush();
+  }
+
+  // A node that uses a new chunk reads one of these pages first, and continues from its version.
   Task<Status> write_region_pages(uint64_t chunk_count) {
     std::vector<DiskWrite> writes;
     for (uint64_t chunk = superblock_.chunk_count;
          chunk < std::min(chunk_count, superblock_.get_region_count() * kChunksPerRegion);
          ++chunk) {
-      writes.push_back(
-          {superblock_.get_chunk_address(chunk), kBlockBytes, share_bytes(Bytes(kSectorBytes))});
+      Bytes image = ChunkMap().encode();
+      seal_page(image, superblock_.get_chunk_address(chunk), device_.get_boot_id(),
+                superblock_.volume_id);
+      writes.push_back(make_page_write(share_bytes(std::move(image))));
     }
     for (uint64_t region = superblock_.get_region_count(); region * kChunksPerRegion < chunk_count;
          ++region) {

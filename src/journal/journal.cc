@@ -30,6 +30,8 @@ constexpr uint64_t kMaxCommitsInFlight = 16;
 // A record is sealed at this size, so that a small commit is not held up by a large transfer.
 constexpr uint64_t kMaxSharedRecordBytes = 256 * kKibibyte;
 constexpr uint64_t kMaxUndurableBytes = 8 * kMebibyte;
+// After this time the header states that a record is durable, so that replay notices its loss.
+constexpr std::chrono::milliseconds kHeaderUpdateDelay(100);
 
 Counter transaction_count("journal.transactions");
 Counter record_count("journal.records");
@@ -331,6 +333,10 @@ class RingJournal final : public Journal {
     last_durable_position_ = durable_.position;
     durable_ = {durable_.sequence + 1, durable_.position + record.encoded->size()};
     records_.pop_front();
+    if (header_deadline_ == Instant::max()) {
+      header_deadline_ = get_time() + kHeaderUpdateDelay;
+      checkpoint_waiters_.notify_all();
+    }
     if (checkpoint_deadline_ == Instant::max()) {
       checkpoint_deadline_ = get_time() + options_.checkpoint_interval;
       checkpoint_waiters_.notify_all();
@@ -352,8 +358,10 @@ class RingJournal final : public Journal {
         status = co_await write_checkpoint();
       } else if (is_checkpoint_due_to_size() || get_time() >= checkpoint_deadline_) {
         status = co_await write_checkpoint();
+      } else if (get_time() >= header_deadline_) {
+        status = co_await write_header(checkpoint_);
       } else {
-        co_await checkpoint_waiters_.wait_until(checkpoint_deadline_);
+        co_await checkpoint_waiters_.wait_until(std::min(checkpoint_deadline_, header_deadline_));
       }
     }
     if (status) {
@@ -361,6 +369,15 @@ class RingJournal final : public Journal {
     } else {
       spdlog::debug("checkpoint failed: {}", status.error().to_string());
     }
+  }
+
+  Task<Status> write_header(Boundary start) {
+    header_deadline_ = Instant::max();
+    return area_.write_header({.journal_id = id_,
+                               .state = is_closed_ ? JournalState::kClosed : JournalState::kOpen,
+                               .start_sequence = start.sequence + 1,
+                               .start_position = start.position,
+                               .durable_sequence = durable_.sequence});
   }
 
   Task<Status> write_checkpoint() {
@@ -372,11 +389,7 @@ class RingJournal final : public Journal {
       CO_TRY(co_await device_.flush());
     }
     is_closed_ = is_close_requested_ && target.sequence == get_appended_sequence();
-    const JournalHeader header{.journal_id = id_,
-                               .state = is_closed_ ? JournalState::kClosed : JournalState::kOpen,
-                               .start_sequence = target.sequence + 1,
-                               .start_position = target.position};
-    CO_TRY(co_await area_.write_header(header));
+    CO_TRY(co_await write_header(target));
     checkpoint_ = target;
     update_ring_pressure();
     commit_waiters_.notify_all();
@@ -402,6 +415,7 @@ class RingJournal final : public Journal {
   WaitQueue commit_waiters_;
 
   Instant checkpoint_deadline_ = Instant::max();
+  Instant header_deadline_ = Instant::max();
   WaitQueue checkpoint_waiters_;
   bool is_close_requested_ = false;
   bool is_closed_ = false;

@@ -14,7 +14,7 @@ bool is_later_journal_id(uint64_t id, uint64_t other_id) {
 Task<Result<bool>> has_durable_records(const JournalArea& area, const JournalHeader& header,
                                        const JournalTail& tail) {
   if (header.journal_id != tail.journal_id) {
-    co_return is_later_journal_id(header.journal_id, tail.journal_id);
+    co_return header.is_rebuilt != 0 || is_later_journal_id(header.journal_id, tail.journal_id);
   }
   if (header.start_sequence > tail.durable_sequence || header.state == JournalState::kClosed) {
     co_return header.start_sequence > tail.durable_sequence;

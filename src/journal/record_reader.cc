@@ -22,8 +22,9 @@ Task<Result<std::optional<RecordBody>>> RecordReader::read_record() {
   if (!header || header->sequence != next_.start_sequence) {
     co_return std::nullopt;
   }
-  const ByteSpan record = CO_TRY(co_await read_bytes(next_.start_position, header->record_bytes));
-  if (!is_intact_record(*header, record)) {
+  const std::span<uint8_t> record =
+      CO_TRY(co_await read_bytes(next_.start_position, header->record_bytes));
+  if (!is_intact_record(*header, record) && !correct_record(*header, record)) {
     co_return std::nullopt;
   }
   auto body = decode_record_body(area_.get_superblock(), *header, record);
@@ -36,6 +37,10 @@ Task<Result<std::optional<RecordBody>>> RecordReader::read_record() {
 }
 
 Task<Status> RecordReader::verify_end() {
+  if (next_.durable_sequence >= next_.start_sequence) {
+    co_return make_error(
+        EIO, describe_next_record() + " is corrupt: the header states that it was durable");
+  }
   uint64_t position = next_.start_position;
   uint64_t search_end = position + kMaxDamageBytes;
   CO_TRY(co_await read_bytes(position, kMaxDamageBytes));  // With no read-ahead beyond it.
@@ -56,7 +61,7 @@ Task<Status> RecordReader::verify_end() {
   co_return Status();
 }
 
-Task<Result<ByteSpan>> RecordReader::read_bytes(uint64_t position, uint64_t length) {
+Task<Result<std::span<uint8_t>>> RecordReader::read_bytes(uint64_t position, uint64_t length) {
   const uint64_t end_position = std::min(position + length, limit_position_);
   if (end_position > buffer_position_ + buffer_.size()) {
     const uint64_t consumed_bytes = std::min(position - buffer_position_, buffer_.size());
@@ -67,7 +72,7 @@ Task<Result<ByteSpan>> RecordReader::read_bytes(uint64_t position, uint64_t leng
     buffer_.resize(std::min(std::max(length, read_ahead_bytes_), limit_position_ - position));
     CO_TRY(co_await area_.read_ring(position + kept_bytes, std::span(buffer_).subspan(kept_bytes)));
   }
-  co_return ByteSpan(buffer_).subspan(position - buffer_position_, end_position - position);
+  co_return std::span(buffer_).subspan(position - buffer_position_, end_position - position);
 }
 
 Task<Result<std::optional<RecordHeader>>> RecordReader::read_record_header(uint64_t position) {

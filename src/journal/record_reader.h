@@ -21,13 +21,14 @@ class RecordReader {
   // torn. Fails with EIO if it is intact and malformed.
   Task<Result<std::optional<RecordBody>>> read_record();
 
-  // Called after read_record has returned nullopt. Fails with EIO if a later record states that
-  // the missing one was durable: it has then been damaged, and is not the end of the journal.
+  // Called after read_record has returned nullopt. Fails with EIO if the header or a later record
+  // states that the missing one was durable: it has then been damaged, and is not the end of the
+  // journal.
   Task<Status> verify_end();
 
  private:
   // Returns the ring's bytes in the range, truncated at limit_position_. Positions never decrease.
-  Task<Result<ByteSpan>> read_bytes(uint64_t position, uint64_t length);
+  Task<Result<std::span<uint8_t>>> read_bytes(uint64_t position, uint64_t length);
   Task<Result<std::optional<RecordHeader>>> read_record_header(uint64_t position);
   std::string describe_next_record() const;
 

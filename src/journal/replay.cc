@@ -135,6 +135,18 @@ Task<Result<Superblock>> read_superblock(BlockDevice& device) {
   co_return decode_superblock(sector, device.get_size());
 }
 
+Task<Result<SuperblockCopy>> read_superblock_copy(BlockDevice& device, Superblock superblock) {
+  for (uint32_t slot = 0; slot < superblock.slot_count; ++slot) {
+    const uint64_t address = get_superblock_copy_address(superblock, slot);
+    const Bytes sector = CO_TRY(co_await device.read(address, kSectorBytes));
+    const auto copy = decode_superblock_copy(sector, address);
+    if (copy && copy->superblock.volume_id == superblock.volume_id) {
+      co_return *copy;
+    }
+  }
+  co_return SuperblockCopy();
+}
+
 Task<Status> replay_journals(BlockDevice& device, std::optional<uint32_t> slot) {
   const auto log_progress = [start = get_time()](std::string_view step) {
     spdlog::debug("replay {} after {} ms", step,

@@ -3,12 +3,15 @@
 #include <optional>
 
 #include "block/block_device.h"
-#include "format/superblock.h"
+#include "format/superblock_copy.h"
 
 namespace tandemfs {
 
 // Reads and validates the superblock.
 Task<Result<Superblock>> read_superblock(BlockDevice& device);
+
+// Returns the first intact copy, or one with chunk_count 0 if there is none.
+Task<Result<SuperblockCopy>> read_superblock_copy(BlockDevice& device, Superblock superblock);
 
 // Replays the journal of the fenced node `slot` while other nodes run, or all journals, with no
 // node running, if `slot` is nullopt. On success the result is durable and the journals are

@@ -17,6 +17,10 @@ ViewRecord make_first_draft(const ServerContext& context, const Predecessor& pre
   ViewRecord draft = predecessor.record.value_or(ViewRecord{});
   draft.settings = context.settings;
   draft.has_resigned = 0;
+  if (draft.view.boot_id != context.array.get_boot_id()) {
+    std::ranges::rotate(draft.earlier_versions, draft.earlier_versions.end() - 1);
+    draft.earlier_versions.front() = draft.get_version();
+  }
   draft.view.boot_id = context.array.get_boot_id();
   draft.view.coordinator = context.server_id;
   // The predecessor may have been configured with more lock servers.

@@ -172,6 +172,19 @@ bool NodeManager::has_missed_rejoin_deadline(const Slot& slot, Duration now) con
              std::max(slot.final_rejoin_deadline, last_server_fault_time_ + context_.timing.lease);
 }
 
+bool NodeManager::has_lost_durable_record() {
+  for (const auto& [peer_id, peer] : context_.peers.get_peers()) {
+    if (peer.is_node() && draft_.has_diverged_before(peer.heartbeat.durable_record)) {
+      if (get_time() >= next_refusal_log_time_) {
+        next_refusal_log_time_ = get_time() + context_.timing.lease;
+        log_lost_durable_writes(peer.heartbeat.id);
+      }
+      return true;
+    }
+  }
+  return false;
+}
+
 bool NodeManager::may_admit(const Heartbeat& heartbeat) const {
   const NodeState state = draft_.view.nodes[heartbeat.id].state;
   return heartbeat.keeps_file_locks != 0
@@ -209,7 +222,8 @@ void NodeManager::handle_heartbeat(const Heartbeat& heartbeat) {
     abandonment_counter.add();
     start_transition(node_id, recover_node(node_id, "it abandoned its admission: " +
                                                         heartbeat.abandonment_reason.to_string()));
-  } else if (heartbeat.state == PeerState::kJoining && may_admit(heartbeat)) {
+  } else if (heartbeat.state == PeerState::kJoining && may_admit(heartbeat) &&
+             !has_lost_durable_record()) {
     start_transition(node_id, admit_node(heartbeat));
   }
 }

@@ -51,6 +51,8 @@ class NodeManager {
   bool are_servers_available();
   bool has_missed_rejoin_deadline(const Slot& slot, Duration now) const;
   bool may_admit(const Heartbeat& heartbeat) const;
+  // Whether a node that the election had not heard from knows a later state of the volume.
+  bool has_lost_durable_record();
   void start_transition(uint32_t node_id, Task<> transition);
   Task<> run_transition(uint32_t node_id, Task<> transition);
   void admit_waiting_nodes();
@@ -80,6 +82,7 @@ class NodeManager {
   Duration last_server_fault_time_ = get_listening_time();
   PowerFencer power_fencer_{context_, publisher_};
   RecoveryHistory history_;
+  Instant next_refusal_log_time_ = Instant::min();
   TaskScope scope_;
 };
 

@@ -24,6 +24,13 @@ uint32_t select_shard_owner(const View& view, uint32_t shard) {
 
 }  // namespace
 
+bool ViewRecord::has_diverged_before(RecordVersion version) const {
+  const auto earlier = std::ranges::find_if(earlier_versions, [&](RecordVersion other) {
+    return other.boot_id != 0 && other.boot_id <= version.boot_id;
+  });
+  return version.boot_id != view.boot_id && earlier != earlier_versions.end() && *earlier < version;
+}
+
 uint32_t ViewRecord::count_active_nodes() const {
   return static_cast<uint32_t>(
       std::ranges::count(view.nodes, NodeState::kActive, &NodeEntry::state));

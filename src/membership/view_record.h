@@ -28,8 +28,13 @@ struct ViewRecord {
   std::array<uint32_t, kMaxNodeCount> join_tokens{};
   // Nonzero for each node for which View::is_reclaim_paused is set.
   std::array<uint8_t, kMaxNodeCount> has_recent_failure{};
+  // The last version of this record in each earlier boot of the block server, newest first. Unused
+  // elements are zero.
+  std::array<RecordVersion, 3> earlier_versions{};
 
   RecordVersion get_version() const { return {view.boot_id, write_count}; }
+  // Whether the volume went on from an earlier state than `version`, as a restored copy does.
+  bool has_diverged_before(RecordVersion version) const;
   bool is_active(uint32_t node_id) const { return view.nodes[node_id].state == NodeState::kActive; }
   uint32_t count_active_nodes() const;
   // Whether the sender of `heartbeat` is active with the admission of its latest call of join.

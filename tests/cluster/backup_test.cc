@@ -114,6 +114,7 @@ class BackupTest : public ClusterTest {
   }
 
   void expect_image_has_original_tree() {
+    EXPECT_EQ(get_status(open_file(get_image_path(), O_RDONLY)).st_mode & S_IRWXO, 0);
     EXPECT_EQ(run_fsck().exit_code, 0);
     restart_processes();
     expect_original_tree();
@@ -324,13 +325,16 @@ TEST_F(RawDeviceBackupTest, RepairIgnoresPagesFromBeforeARestoreAndGrowth) {
   restore_and_grow_again();
   stop_cluster();
   const Superblock superblock = read_image_superblock(device_path).value();
-  write_range(open_file(device_path, O_WRONLY | O_SYNC), superblock.get_free_queue_address(0),
-              std::string(kBlockBytes, 0));
+  for (const uint64_t address :
+       {superblock.get_region_address(0), superblock.get_region_address(1), uint64_t{0}}) {
+    write_range(open_file(device_path, O_WRONLY | O_SYNC), address + 64, "damage");
+  }
   const ProcessResult result =
       run_command(make_tandemfs_command({"fsck", "--repair", device_path}));
   EXPECT_EQ(result.exit_code, 1);
   restart_processes();
   EXPECT_THAT(list_names(get_mount(0)), testing::ElementsAre("filler", "tree"));
+  expect_original_tree();
 }
 
 TEST_F(RawDeviceBackupTest, ReplayIgnoresPagesThatASparseRestoreLeaves) {

@@ -170,6 +170,14 @@ TEST_F(CrashedImageTest, RefusedRepairOfAnInvalidSuperblockKeepsTheLog) {
   expect_all_messages();
 }
 
+TEST_F(CrashedImageTest, TruncatedImageIsRefused) {
+  run_checked_command(make_tandemfs_command({"fsck", "--repair", image_path}));
+  const std::string content = read_file(image_path);
+  std::filesystem::resize_file(image_path, content.size() - kMebibyte);
+  expect_server_and_fsck_refusals("smaller than the volume");
+  write_file(image_path, content);
+}
+
 TEST_F(CrashedImageTest, LogOfAnotherStateIsNeverApplied) {
   flip_bit(image_path, kImageStampOffset);
   const std::string message = "earlier or later state";

@@ -86,6 +86,20 @@ TEST_F(RepairCommandTest, RestoresTheSuperblockOfAGrownVolume) {
   expect_message_after_restart();
 }
 
+TEST_F(RepairCommandTest, RestoresAGrowthThatTheSuperblockHasLost) {
+  stop_cluster();
+  const std::string sector = read_range(open_file(get_image_path(), O_RDONLY), 0, kSectorBytes);
+  restart_processes();
+  run_checked_command(
+      make_tandemfs_command({"grow", "--config", get_config_path(), "--size", "600M"}));
+  stop_cluster();
+  const std::string summary = run_fsck().output;
+  write_range(open_file(get_image_path(), O_WRONLY), 0, sector);
+  EXPECT_EQ(run_repair().exit_code, 1);
+  EXPECT_EQ(run_fsck().output, summary);
+  expect_message_after_restart();
+}
+
 TEST_F(RepairCommandTest, NamesACorruptIntentLogAndATruncatedImage) {
   stop_cluster();
   const Path log_path = get_image_path().string() + ".log";

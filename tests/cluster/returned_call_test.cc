@@ -179,6 +179,44 @@ TEST_F(OlderImageTest, MountedNodesRefuseIt) {
   expect_refusal_until_the_current_image_returns();
 }
 
+TEST_F(OlderImageTest, ReaderThatConnectsAfterTheElectionIsNotAdmitted) {
+  // This copy has the reader's current journal, so only the view record shows that it is older.
+  const auto copy_image = [](const Path& source, const Path& target) {
+    run_checked_command({"sh", "-c",
+                         R"(cp "$0" "$1" && { [ ! -e "$0.log" ] || cp "$0.log" "$1.log"; })",
+                         source, target});
+  };
+  pause_process("block");
+  copy_image(get_image_path(), other_image_path);
+  signal_process("block", SIGCONT);
+  signal_process("node-0", SIGTERM);
+  wait_for_process_exit("node-0");
+  restart_processes();
+  write_file(get_mount(0) / "later", "message");
+  std::this_thread::sleep_for(
+      3s);  // Beyond a lease, whose renewal reports the durable view record.
+  ASSERT_EQ(read_file(get_mount(1) / "later"), "message");
+
+  pause_process("node-1");
+  kill_processes({"block", "lock-0", "node-0"});
+  copy_image(other_image_path, get_image_path());
+  const size_t log_bytes = read_log("lock-0").size();
+  std::optional<Subprocess> restart(make_tandemfs_command({"cluster", "up", get_directory()}));
+  EXPECT_TRUE(wait_until([&] {
+    return read_log("lock-0").find("is the coordinator from", log_bytes) != std::string::npos;
+  }));
+  signal_process("node-1", SIGCONT);
+  EXPECT_TRUE(wait_until([&] {
+    return read_log("lock-0").find("writes that node 1 knows") != std::string::npos ||
+           read_log("node-1").find("has lost acknowledged writes") != std::string::npos;
+  }));
+  auto error =
+      std::async(std::launch::async, [&] { return try_open(get_mount(1) / "later", O_RDONLY); });
+  EXPECT_EQ(error.wait_for(2s), std::future_status::timeout);
+  restart.reset();  // It would start node 1 again.
+  kill_processes({"node-1"});
+}
+
 TEST_F(OlderImageTest, OneRemainingNodeMakesRestartedProcessesRefuseIt) {
   exchange_images();
   kill_processes({"node-0", "lock-0"});

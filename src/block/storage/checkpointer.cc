@@ -27,6 +27,8 @@ constexpr double kPlannedFraction = 0.8;
 constexpr auto kMaxStartInterval = 10s;
 constexpr auto kMaxSweepTime = 5s;
 constexpr auto kRetryInterval = 1s;
+// The stamp's head position tells the loss of the last groups from the end of the log.
+constexpr auto kStampInterval = 100ms;
 
 // Spreads a sweep evenly over the log space, the cache space or the time that it may use.
 class SweepPacer {
@@ -77,7 +79,14 @@ void Checkpointer::run_checkpoints() {
   prctl(PR_SET_NAME, "block-writeback");
   const auto start_bytes = static_cast<uint64_t>(kLogStartFraction * double(log_.get_ring_bytes()));
   bool has_failed = false;
+  uint64_t stamped_position = log_.get_head_position();
+  Clock::time_point stamp_time;
   for (auto start_time = Clock::now(); sleep_briefly(5ms);) {
+    if (const uint64_t position = log_.get_head_position();
+        position != stamped_position && Clock::now() - stamp_time >= kStampInterval) {
+      stamp_time = Clock::now();
+      stamped_position = log_.stamp_head_position() ? position : stamped_position;
+    }
     const uint64_t used_bytes = log_.get_head_position() - log_.get_tail_position();
     const auto interval = Clock::now() - start_time;
     const bool is_due = used_bytes >= (interval < kMaxStartInterval ? start_bytes : 1) ||

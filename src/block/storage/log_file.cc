@@ -84,14 +84,15 @@ Status salvage_image(File& image, const std::optional<LogReader>& reader) {
     }));
     TRY(image.sync());
   }
-  TRY(write_sector_struct(image, kImageStampOffset, ImageStamp(), Durability::kDurable));
   const std::filesystem::path log_path = get_log_path(image.get_path());
   std::error_code error;
   rename(log_path, choose_damaged_log_path(image), error);
   if (error && error.value() != ENOENT) {
     return make_system_error(error.value(), "cannot rename " + log_path.string());
   }
-  return sync_parent_directory(log_path);
+  TRY(sync_parent_directory(log_path));
+  return write_sector_struct(image, kImageStampOffset, ImageStamp{.run_id = 1},
+                             Durability::kDurable);
 }
 
 }  // namespace tandemfs

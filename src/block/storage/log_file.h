@@ -27,8 +27,8 @@ Status recover_image(File& image);
 // IMAGE.log.damaged, with a number appended if that exists.
 std::filesystem::path choose_damaged_log_path(const File& image);
 
-// Makes an image complete without its missing or corrupt log. Writes the records of `reader`, and
-// renames the log to choose_damaged_log_path.
+// Writes the records of `reader`, and renames the log to choose_damaged_log_path. The stamp then
+// requires a log that cannot exist, so the image stays refused until the caller erases the stamp.
 Status salvage_image(File& image, const std::optional<LogReader>& reader);
 
 }  // namespace tandemfs

@@ -1,11 +1,12 @@
 #pragma once
 
 // The intent log's file: one header block, then a ring of groups. A position counts the bytes
-// ever written to the ring. A group is a LogGroupHeader and records, padded to whole blocks; a
-// record is a LogRecordHeader and its data. See docs/block-protocol.md.
+// ever written to the ring. A group is a LogGroupHeader, records and the ByteParity of both, padded
+// to whole blocks; a record is a LogRecordHeader and its data. See docs/block-protocol.md.
 
 #include <array>
 
+#include "base/byte_parity.h"
 #include "base/checksum.h"
 #include "block/storage/reserved_area.h"
 
@@ -63,6 +64,10 @@ struct LogRecordHeader {
   uint64_t image_offset = 0;
   uint64_t length = 0;
 };
+
+// The parity is a part of the padding, which always has room for it.
+static_assert(sizeof(LogRecordHeader) == 2 * sizeof(ByteParity) &&
+              sizeof(LogGroupHeader) % sizeof(LogRecordHeader) == sizeof(ByteParity));
 
 inline uint64_t compute_header_checksum(const LogHeader& header) {
   return compute_checksum(get_struct_bytes(header).subspan(offsetof(LogHeader, version)), 0);

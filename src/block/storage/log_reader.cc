@@ -1,6 +1,7 @@
 #include "block/storage/log_reader.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <boost/icl/interval_map.hpp>
@@ -16,28 +17,78 @@ class GroupReader {
  public:
   explicit GroupReader(const LogReader& log) : log_(log) {}
 
-  // Returns no bytes unless a valid group starts at `position`. The next call invalidates them.
+  // Returns no bytes unless a group with at most one wrong bit starts at `position`. The next call
+  // invalidates them.
   Result<ByteSpan> read_group(uint64_t position) {
     chunks_.erase(chunks_.begin(), chunks_.lower_bound(round_down(position, kChunkBytes)));
-    ByteSpan bytes = TRY(read_chunk_from(position));
-    const auto header = *ByteReader(bytes).read_struct<LogGroupHeader>();
-    if (header.position != position || header.length < sizeof(LogGroupHeader) ||
-        header.length > kMaxLogGroupBytes) {
+    const auto header = *ByteReader(TRY(read_chunk_from(position))).read_struct<LogGroupHeader>();
+    if (std::popcount(header.position ^ position) > 1) {
       return ByteSpan();
     }
-    if (bytes.size() < header.length) {
-      const ByteSpan next_bytes = TRY(read_chunk_from(position + bytes.size()));
-      joined_bytes_.assign(bytes.begin(), bytes.end());
-      append_bytes(joined_bytes_, next_bytes.first(header.length - bytes.size()));
-      bytes = joined_bytes_;
+    if (const ByteSpan group = TRY(read_with_parity(position, header.length)); !group.empty()) {
+      if (is_valid_group(position, group.first(header.length))) {
+        return group.first(header.length);
+      }
+      corrected_bytes_.assign(group.begin(), group.end() - sizeof(ByteParity));
+      const auto parity = *ByteReader(group.last(sizeof(ByteParity))).read_struct<ByteParity>();
+      if (correct_byte(corrected_bytes_, parity) && verify_correction(position)) {
+        return corrected_bytes_;
+      }
     }
-    bytes = bytes.first(header.length);
-    return header.checksum == compute_group_checksum(log_.get_header(), bytes) ? bytes : ByteSpan();
+    return header.position == position ? correct_length(header) : ByteSpan();
   }
 
  private:
   static constexpr uint64_t kChunkBytes = kMaxLogGroupBytes;
   static constexpr uint64_t kReadAheadBytes = 4 * kChunkBytes;
+
+  bool is_valid_group(uint64_t position, ByteSpan group) const {
+    const auto header = *ByteReader(group).read_struct<LogGroupHeader>();
+    return header.position == position &&
+           header.checksum == compute_group_checksum(log_.get_header(), group);
+  }
+
+  bool verify_correction(uint64_t position) const {
+    const bool is_valid = is_valid_group(position, corrected_bytes_);
+    if (is_valid) {
+      spdlog::warn("corrected a byte in the intent log's group at position {}", position);
+    }
+    return is_valid;
+  }
+
+  // A wrong length hides the parity, so this tries each of its bits.
+  Result<ByteSpan> correct_length(const LogGroupHeader& stored) {
+    for (uint64_t bit = 1; bit != 0; bit <<= 1) {
+      LogGroupHeader header = stored;
+      header.length ^= bit;
+      if (const ByteSpan group = TRY(read_with_parity(header.position, header.length));
+          !group.empty()) {
+        corrected_bytes_.assign(group.begin(), group.end() - sizeof(ByteParity));
+        std::ranges::copy(get_struct_bytes(header), corrected_bytes_.begin());
+        if (verify_correction(header.position)) {
+          return corrected_bytes_;
+        }
+      }
+    }
+    return ByteSpan();
+  }
+
+  // Returns no bytes if no group can have `length`.
+  Result<ByteSpan> read_with_parity(uint64_t position, uint64_t length) {
+    if (length < sizeof(LogGroupHeader) || length > kMaxLogGroupBytes ||
+        length % sizeof(LogRecordHeader) != sizeof(ByteParity)) {
+      return ByteSpan();
+    }
+    length += sizeof(ByteParity);
+    const ByteSpan bytes = TRY(read_chunk_from(position));
+    if (bytes.size() >= length) {
+      return bytes.first(length);
+    }
+    const ByteSpan next_bytes = TRY(read_chunk_from(position + bytes.size()));
+    joined_bytes_.assign(bytes.begin(), bytes.end());
+    append_bytes(joined_bytes_, next_bytes.first(length - bytes.size()));
+    return joined_bytes_;
+  }
 
   Result<AlignedBuffer> read_chunk(uint64_t position) const {
     AlignedBuffer buffer(kChunkBytes);
@@ -60,6 +111,7 @@ class GroupReader {
   const LogReader& log_;
   std::map<uint64_t, std::shared_future<Result<AlignedBuffer>>> chunks_;  // By position.
   Bytes joined_bytes_;
+  Bytes corrected_bytes_;
 };
 
 tl::unexpected<Error> make_mismatch_error(const File& log, const File& image) {
@@ -275,9 +327,15 @@ Result<uint64_t> LogReader::scan_records(const RawVisitor& visit) const {
       return make_corruption_error(position);
     }
   }
-  // A log that ends before the stamp is an old copy, and would undo later writes.
-  if (position < std::max(stamp.tail_position, stamp.head_position)) {
+  // A log that ends before the stamp would undo later writes.
+  if (position < stamp.tail_position) {
     return make_mismatch_error(*log_, *image_);
+  }
+  if (position < stamp.head_position) {
+    return make_log_damage_error(
+        log_->get_path(),
+        fmt::format("is corrupt at position {}, or is an earlier copy: it was durable up to {}",
+                    position, stamp.head_position));
   }
   return position;
 }

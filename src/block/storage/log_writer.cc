@@ -117,6 +117,8 @@ Status LogWriter::commit() {
   copy_bytes(get_struct_bytes(header), group.data());
   header.checksum = compute_group_checksum(ring_, group.first(header.length));
   copy_bytes(get_struct_bytes(header), group.data());
+  copy_bytes(get_struct_bytes(compute_byte_parity(group.first(header.length))),
+             &group[header.length]);
 
   const ByteSpan padded_group(group.data(), pad_in_first_lap(header.position, group.size()));
   TRY(transfer_ring_range(ring_, header.position, padded_group,

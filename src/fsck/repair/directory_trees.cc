@@ -58,8 +58,9 @@ Task<Status> DirectoryTrees::claim_trees(std::span<const DirectoryRecord> direct
     context_.options.on_progress("checking directory trees", trees_.size(), directories.size());
     DirectoryTree& tree = trees_.emplace_back(DirectoryTree{directory});
     CO_TRY(co_await walk_subtree(tree, {directory.root_address}));
-    tree.is_broken |=
-        list_owned_pages(tree).size() > tree.leaf_addresses.size() + tree.index_addresses.size();
+    tree.is_broken |= std::ranges::any_of(list_owned_pages(tree), [this](const PageSummary& page) {
+      return !page.is_stated_free && !space_.is_block_claimed(page.address);
+    });
     if (tree.is_broken) {
       CO_TRY(co_await collect_surviving_pages(tree));
     }

@@ -63,7 +63,7 @@ Task<Result<ReplayPlan::Selection>> select_current_updates(BlockDevice& device,
     }
   }
   OverlayDevice overlay(device);
-  RepairContext scan_context{overlay, context.superblock, context.options};
+  RepairContext scan_context{overlay, context.superblock, context.options, context.history};
   SpaceRebuilder space(scan_context);
   CO_TRY(co_await space.load(chunks));
   std::erase_if(updates, [&](const auto& update) { return !space.may_be_live(update.page); });

@@ -82,7 +82,7 @@ bool FileRepairer::has_newer_unreachable_node(uint64_t address, uint64_t version
   const std::set<uint64_t> reachable(tree.node_addresses.begin(), tree.node_addresses.end());
   return std::ranges::any_of(pages_.get_owned_pages(address), [&](const PageSummary& page) {
     return page.type == PageType::kExtentNode && page.is_leaf &&
-           !reachable.contains(page.address) && page.version > version;
+           !reachable.contains(page.address) && page.version > version && !page.is_stated_free;
   });
 }
 
@@ -90,7 +90,7 @@ Task<Result<uint64_t>> FileRepairer::find_newer_xattrs(uint64_t owner_address, u
   std::map<uint64_t, uint64_t> versions;  // By address.
   std::vector<uint64_t> next_addresses;
   for (const PageSummary& page : pages_.get_owned_pages(owner_address)) {
-    if (page.type == PageType::kXattr && page.version > version) {
+    if (page.type == PageType::kXattr && page.version > version && !page.is_stated_free) {
       versions[page.address] = page.version;
       const auto xattrs = CO_TRY(co_await context_.read_valid_page<XattrPage>(page.address));
       next_addresses.push_back(xattrs.next_address);

@@ -89,7 +89,8 @@ bool InodeRepairer::has_newer_directory(uint64_t address, const InodePage& inode
     if (S_ISDIR(inode.mode) && page.owner_generation == inode.generation) {
       return false;
     }
-    has_newer_page |= page.role == DirectoryRole::kRoot && page.version > version;
+    has_newer_page |=
+        page.role == DirectoryRole::kRoot && page.version > version && !page.is_stated_free;
   }
   return has_newer_page;
 }

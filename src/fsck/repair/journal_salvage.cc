@@ -28,18 +28,18 @@ uint64_t find_journal_id(ByteSpan ring) {
   return 0;
 }
 
-// Returns the highest sequence that any record states to be durable.
+// Returns the highest sequence that the header or any record states to be durable.
 uint64_t collect_records(const Superblock& superblock, SalvagedJournal& journal) {
-  uint64_t durable_sequence = 0;
+  uint64_t durable_sequence = journal.closed_header.durable_sequence;
   for (uint64_t offset = 0; offset < superblock.journal_bytes; offset += kSectorBytes) {
-    const ByteSpan bytes = ByteSpan(journal.ring).subspan(offset, superblock.journal_bytes);
+    const std::span bytes = std::span(journal.ring).subspan(offset, superblock.journal_bytes);
     const auto header = decode_record_header(bytes, journal.closed_header.journal_id);
     if (!header || header->sequence < journal.closed_header.start_sequence) {
       continue;
     }
     durable_sequence = std::max(durable_sequence, header->durable_sequence);
-    const ByteSpan record = bytes.first(std::min(header->record_bytes, bytes.size()));
-    if (!is_intact_record(*header, record)) {
+    const std::span record = bytes.first(std::min(header->record_bytes, bytes.size()));
+    if (!is_intact_record(*header, record) && !correct_record(*header, record)) {
       continue;
     }
     if (auto body = decode_record_body(superblock, *header, record)) {
@@ -61,7 +61,7 @@ Task<Result<std::optional<SalvagedJournal>>> read_journal(const JournalArea& are
   CO_TRY(co_await area.read_ring(0, ring));
   std::ranges::copy(ring, ring.data() + ring.size());
   JournalHeader& closed = journal.closed_header;
-  closed = header ? *header : JournalHeader{.journal_id = find_journal_id(ring)};
+  closed = header ? *header : JournalHeader{.journal_id = find_journal_id(ring), .is_rebuilt = 1};
   closed.state = JournalState::kClosed;
   const uint64_t durable_sequence = collect_records(area.get_superblock(), journal);
   if (!header && !journal.records.empty()) {

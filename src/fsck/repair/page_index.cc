@@ -29,9 +29,11 @@ PageSummary summarize_page(ByteSpan image) {
 }  // namespace
 
 Task<Status> PageIndex::load(SpaceRebuilder& space) {
-  const auto add_page = [this](uint64_t, ByteSpan, std::optional<ByteSpan> image) -> Task<Status> {
+  const auto add_page = [&](uint64_t address, ByteSpan,
+                            std::optional<ByteSpan> image) -> Task<Status> {
     if (image) {
       pages_.push_back(summarize_page(*image));
+      pages_.back().is_stated_free = space.is_stated_free(address, ChunkKind::kPages);
     }
     co_return Status();
   };

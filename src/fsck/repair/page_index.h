@@ -14,6 +14,8 @@ struct PageSummary {
   uint64_t version = 0;
   PageType type{};
   bool is_leaf = false;  // Holds directory entries or extents.
+  // Such a page may be from before a restore, so it never overrides an intact structure.
+  bool is_stated_free = false;
   // The remaining fields are those of a directory page.
   DirectoryRole role{};
   uint32_t owner_generation = 0;

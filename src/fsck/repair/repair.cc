@@ -76,7 +76,7 @@ Task<Result<FsckReport>> repair_in_memory(OverlayDevice& replayed, RepairContext
 Task<Status> write_repair(BlockDevice& device, const RepairContext& context) {
   const Superblock& superblock = context.superblock;
   const RepairOptions silent_options{.on_progress = context.options.on_progress};
-  const RepairContext silent_context{context.device, superblock, silent_options};
+  const RepairContext silent_context{context.device, superblock, silent_options, context.history};
   CO_TRY(co_await salvage_journals(device, silent_context));
   if (!context.device.get_sectors().empty()) {
     CO_TRY(co_await write_redo_log(device, superblock, context.device.get_sectors()));
@@ -86,7 +86,7 @@ Task<Status> write_repair(BlockDevice& device, const RepairContext& context) {
       co_return make_error(EIO, "the redo log of the repair differs from what was written");
     }
   }
-  co_return co_await refresh_superblock_copies(device, superblock);
+  co_return co_await refresh_superblock_copies(device, superblock, context.history);
 }
 
 }  // namespace
@@ -100,9 +100,13 @@ Task<Result<RepairReport>> repair_volume(BlockDevice& device, RepairOptions opti
   const LoadedSuperblock loaded = CO_TRY(co_await load_superblock(device, options));
   OverlayDevice replayed(device);
   OverlayDevice overlay(static_cast<BlockDevice&>(replayed));
-  RepairContext context{overlay, loaded.superblock, options};
+  const SuperblockCopy copy = CO_TRY(co_await read_superblock_copy(device, loaded.superblock));
+  RepairContext context{overlay, loaded.superblock, options, copy.history};
   if (!options.device_damage.empty()) {
     context.report_change("{}", options.device_damage);
+    context.report_change(
+        "any file that was written or deleted in the last minute before the crash may be damaged, "
+        "and may hold another file's data");
   }
   if (loaded.state == SuperblockState::kRepairPending) {
     context.report_change("resuming an interrupted repair");

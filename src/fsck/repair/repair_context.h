@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "format/page.h"
-#include "format/superblock.h"
+#include "format/superblock_copy.h"
 #include "fsck/overlay_device.h"
 #include "fsck/repair/repair.h"
 
@@ -17,6 +17,7 @@ struct RepairContext {
   OverlayDevice& device;
   Superblock superblock;
   const RepairOptions& options;
+  GrowthHistory history;
   // At least the version of every page that has been read or written.
   uint64_t highest_version = 0;
 

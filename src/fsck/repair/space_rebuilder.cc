@@ -45,6 +45,9 @@ Task<Status> SpaceRebuilder::load(const std::set<uint64_t>& inconsistent_chunks)
       CO_TRY(co_await detect_block_kinds(chunk));
     }
   }
+  for (const Growth& growth : context_.history.growths) {
+    context_.highest_version = std::max(context_.highest_version, growth.min_version);
+  }
   context_.highest_version += kVersionMargin;
   co_return Status();
 }
@@ -53,7 +56,10 @@ Task<Status> SpaceRebuilder::load_chunk(uint64_t chunk, std::optional<ChunkKind>
                                         uint64_t region_version, bool is_inconsistent) {
   const Superblock& superblock = context_.superblock;
   const uint64_t address = superblock.get_chunk_address(chunk);
-  const auto image = CO_TRY(co_await context_.read_image(address, kBlockBytes));
+  auto image = CO_TRY(co_await context_.read_image(address, kBlockBytes));
+  if (image && is_from_another_history(get_page_header(*image))) {
+    image.reset();
+  }
   const Result<ChunkMap> stated =
       image ? ChunkMap::decode(*image, superblock.chunk_bytes) : make_error(EIO);
   Chunk& state = chunks_[chunk];
@@ -126,9 +132,19 @@ Task<Status> SpaceRebuilder::detect_block_kinds(uint64_t chunk) {
   co_return Status();
 }
 
+bool SpaceRebuilder::is_from_another_history(const PageHeader& page) const {
+  return page.version <
+         context_.history.get_min_version(context_.superblock.get_chunk_index(page.address));
+}
+
+bool SpaceRebuilder::is_stated_free(uint64_t address, ChunkKind kind) const {
+  const Chunk& chunk = get_chunk(address);
+  return chunk.is_trusted && !chunk.was_unit_in_use(address, kind);
+}
+
 bool SpaceRebuilder::may_be_live(const PageHeader& page) const {
   const auto kind = get_required_chunk_kind(page.type);
-  if (!kind || page.type == get_tombstone_type(*kind)) {
+  if (!kind || page.type == get_tombstone_type(*kind) || is_from_another_history(page)) {
     return false;
   }
   const Chunk& chunk = get_chunk(page.address);

@@ -28,6 +28,8 @@ class SpaceRebuilder {
 
   // Whether the old state allows that `page` is a live page of its block's current use.
   bool may_be_live(const PageHeader& page) const;
+  // Whether a trusted header or a ledger has the unit as free.
+  bool is_stated_free(uint64_t address, ChunkKind kind) const;
 
   // `image` is the valid page at `address`, or nullopt for an allocated unit that is corrupt.
   using UnitVisitor =
@@ -72,6 +74,7 @@ class SpaceRebuilder {
   Task<Status> load_ledger(uint32_t slot);
   Task<Status> detect_block_kinds(uint64_t chunk);
   Task<Status> scan_run(Run run, const UnitVisitor& visit);
+  bool is_from_another_history(const PageHeader& page) const;
   bool can_change_kind(uint64_t block) const;
   void set_block_kind(uint64_t block, ChunkKind kind);
   std::optional<uint64_t> find_free_unit(ChunkKind kind, bool may_convert);

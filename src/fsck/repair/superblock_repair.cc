@@ -1,7 +1,7 @@
 #include "fsck/repair/superblock_repair.h"
 
-#include "format/page.h"
-#include "format/superblock_copy.h"
+#include "format/region_page.h"
+#include "journal/replay.h"
 #include "runtime/scheduler.h"
 
 namespace tandemfs {
@@ -29,8 +29,8 @@ Task<Result<std::optional<SuperblockCopy>>> find_newest_copy(BlockDevice& device
   co_return newest;
 }
 
-// The volume may have grown since the copy was written. It extends to the end of its last region,
-// or of the device.
+// The volume may have grown since the copy was written. It extends to the last chunk that a region
+// page lists, or else to the end of that region or of the device.
 Task<Result<uint64_t>> infer_chunk_count(BlockDevice& device, const Superblock& superblock) {
   if (device.get_size() < superblock.get_volume_bytes()) {
     co_return superblock.chunk_count;
@@ -44,7 +44,13 @@ Task<Result<uint64_t>> infer_chunk_count(BlockDevice& device, const Superblock& 
     const Bytes sector = CO_TRY(co_await device.read(address, kSectorBytes));
     region_count = extract_image(sector, address, superblock.volume_id) ? region + 1 : region_count;
   }
-  co_return std::min(region_count * kChunksPerRegion, max_chunk_count);
+  const uint64_t last_address = superblock.get_region_address(region_count - 1);
+  const Bytes last_sector = CO_TRY(co_await device.read(last_address, kSectorBytes));
+  const auto image = extract_image(last_sector, last_address, superblock.volume_id);
+  const auto last_region = image ? decode_region(*image, superblock.chunk_bytes) : std::nullopt;
+  const uint64_t last_count = last_region ? last_region->page.items.size() : kChunksPerRegion;
+  co_return std::clamp((region_count - 1) * kChunksPerRegion + last_count, superblock.chunk_count,
+                       max_chunk_count);
 }
 
 Result<LoadedSuperblock> validate_superblock(Superblock superblock, SuperblockState state,
@@ -63,6 +69,10 @@ Task<Result<LoadedSuperblock>> load_superblock(BlockDevice& device, const Repair
   }
   const Result<Superblock> decoded = decode_superblock(sector, device.get_size());
   if (decoded) {
+    const SuperblockCopy copy = CO_TRY(co_await read_superblock_copy(device, *decoded));
+    if (copy.superblock.chunk_count > decoded->chunk_count) {  // The write of a growth was lost.
+      co_return validate_superblock(copy.superblock, SuperblockState::kRestored, device.get_size());
+    }
     co_return LoadedSuperblock{*decoded};
   }
   const Error& error = decoded.error();
@@ -88,8 +98,9 @@ Task<Result<LoadedSuperblock>> load_superblock(BlockDevice& device, const Repair
   co_return validate_superblock(copy->superblock, SuperblockState::kRestored, device.get_size());
 }
 
-Task<Status> refresh_superblock_copies(BlockDevice& device, const Superblock& superblock) {
-  const Bytes new_sector = encode_superblock_copy({superblock, get_wall_time_ns()});
+Task<Status> refresh_superblock_copies(BlockDevice& device, const Superblock& superblock,
+                                       const GrowthHistory& history) {
+  const Bytes new_sector = encode_superblock_copy({superblock, get_wall_time_ns(), history});
   for (uint32_t slot = 0; slot < superblock.slot_count; ++slot) {
     const uint64_t address = get_superblock_copy_address(superblock, slot);
     const Bytes sector = CO_TRY(co_await device.read(address, kSectorBytes));

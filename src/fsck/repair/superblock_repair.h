@@ -1,6 +1,6 @@
 #pragma once
 
-#include "format/superblock.h"
+#include "format/superblock_copy.h"
 #include "fsck/repair/repair.h"
 
 namespace tandemfs {
@@ -8,7 +8,7 @@ namespace tandemfs {
 enum class SuperblockState : uint8_t {
   kValid,
   kRepairPending,
-  kRestored,  // From a copy. Sector 0 is still corrupt.
+  kRestored,  // From a copy. Sector 0 is still corrupt or outdated.
 };
 
 struct LoadedSuperblock {
@@ -20,6 +20,7 @@ struct LoadedSuperblock {
 Task<Result<LoadedSuperblock>> load_superblock(BlockDevice& device, const RepairOptions& options);
 
 // Durably writes the copies that are absent or corrupt.
-Task<Status> refresh_superblock_copies(BlockDevice& device, const Superblock& superblock);
+Task<Status> refresh_superblock_copies(BlockDevice& device, const Superblock& superblock,
+                                       const GrowthHistory& history);
 
 }  // namespace tandemfs

@@ -340,6 +340,19 @@ TEST_F(ImageServerTest, SalvageAppliesTheGroupsAroundACorruptOne) {
   EXPECT_TRUE(fs::exists(log_path.string() + ".damaged"));
 }
 
+TEST_F(ImageServerTest, InterruptedSalvageLeavesTheImageRefused) {
+  crash_with_logged_write();
+  std::fstream(log_path) << "damage";
+  auto device = require_value(open_image_file(image_path, ImageAccess::kSalvage));
+  require_value(EventLoop(options.key).run(device->flush()));
+  const Bytes interrupted_content = read_file(image_path, 0, kReservedAreaEnd);
+  device.reset();
+  overwrite_image(0, interrupted_content);
+  expect_refusal(ENOENT);
+  EXPECT_EQ(read_offline(ImageAccess::kSalvage, kDataOffset), ones);
+  start_server();
+}
+
 TEST_F(ImageServerTest, RunningServerAnswersNothingAfterItsRecordIsReplaced) {
   start_server();
   Writer writer = connect_writer();

@@ -300,7 +300,7 @@ TEST_F(ImageStoreTest, OldLogIsRefusedAsSoonAsACheckpointHasWrittenLaterData) {
   EXPECT_TRUE(write(kDataOffset, Bytes(kSectorBytes, 1)) && commit());
   EXPECT_TRUE(write(kMebibyte, Bytes(kSmallCacheBytes, 2)));
   EXPECT_TRUE(wait_until([&] { return error_code != -1; }));
-  EXPECT_EQ(error_code, EXDEV);
+  EXPECT_EQ(error_code, EUCLEAN);
   store.reset();
 }
 
@@ -313,8 +313,38 @@ TEST_F(ImageStoreTest, CorruptionBeforeTheEndOfTheLogIsDetected) {
   for (const uint64_t offset : {offsetof(LogHeader, tail_position), kBlockBytes + 100}) {
     Bytes corrupt_log = log.get_visible_content();
     corrupt_log[offset] ^= 1;
+    corrupt_log[offset + 1] ^= 1;
     EXPECT_EQ(get_error_code(recover(image.get_visible_content(), corrupt_log)), EUCLEAN);
   }
+}
+
+TEST_F(ImageStoreTest, FlippedBitInTheLastGroupIsCorrected) {
+  open_store();
+  const Bytes image_content = image.get_visible_content();
+  ASSERT_TRUE(write(kDataOffset, Bytes(kSectorBytes, 1)) && commit());
+  store.reset();
+  // In the checksum, the position, the length, the record's header, and its data.
+  for (const uint64_t offset : {0, 8, 16, 17, 23, 24, 100}) {
+    Bytes corrupt_log = log.get_visible_content();
+    corrupt_log[kBlockBytes + offset] ^= 1;
+    const Bytes content = require_value(recover(image_content, corrupt_log));
+    EXPECT_EQ(std::ranges::count(ByteSpan(content).subspan(kDataOffset), 1), kSectorBytes)
+        << offset;
+  }
+}
+
+TEST_F(ImageStoreTest, ErasedLastGroupIsDetectedBeforeAnyCheckpoint) {
+  open_store();
+  ASSERT_TRUE(write(kDataOffset, Bytes(kSectorBytes, 1)) && commit());
+  Bytes corrupt_log = log.get_visible_content();
+  std::fill_n(&corrupt_log[kBlockBytes], kBlockBytes, 0);
+  ASSERT_TRUE(wait_until([&] {
+    return require_value(read_sector_struct<ImageStamp>(image, kImageStampOffset)).head_position >
+           0;
+  }));
+  store.reset();
+  EXPECT_EQ(image.get_visible_content()[kDataOffset], 0);
+  EXPECT_EQ(get_error_code(recover(image.get_visible_content(), corrupt_log)), EUCLEAN);
 }
 
 TEST(GroupCommitterTest, CallbackReportsItsOwnCommitWheneverItIsAdded) {

@@ -32,7 +32,7 @@ std::string get_decode_error(const Bytes& sector, uint64_t device_bytes = kDevic
 TEST(FormatTest, LayoutMatchesTheDocumentation) {
   EXPECT_EQ(sizeof(Superblock), 136);
   EXPECT_EQ(sizeof(PageHeader), 32);
-  EXPECT_EQ(sizeof(JournalHeader), 40);
+  EXPECT_EQ(sizeof(JournalHeader), 56);
   EXPECT_EQ(sizeof(RecordHeader), 56);
   EXPECT_EQ(InodePage::kCapacity, 13);
   EXPECT_EQ(ExtentNodePage::kCapacity, 168);
@@ -129,7 +129,7 @@ TEST(JournalFormatTest, EveryByteOfARecordIsCovered) {
   for (size_t index = 0; index <= record.size(); ++index) {
     Bytes copy = record;
     if (index < copy.size()) {
-      copy[index] ^= 1;
+      copy[index] ^= 3;  // One wrong bit of a header is corrected.
     }
     const auto header = decode_record_header(copy, 9);
     EXPECT_EQ(header && is_intact_record(*header, copy), copy == record) << "byte " << index;

@@ -245,6 +245,7 @@ TEST_P(SharedPeriodFaultTest, AttributesOfAnEmptiedDirectoryAreStable) {
 }
 
 TEST_P(SharedPeriodFaultTest, ExplicitTimeHoldsUntilTheNextChange) {
+  run(kFailingNode, create_entries(kFailingNode));
   const Attributes earlier = get_attributes(0, directory);
   inject_fault();
   const Attributes expected =

@@ -96,6 +96,7 @@ TEST_F(FsckTest, DetectsJournalDamage) {
     commit(*journal, {make_inode(file, 3, 0)});
     commit(*journal, {make_inode(file, 4, 0)});
     flip_bit(superblock.get_journal_ring_offset(0));
+    flip_bit(superblock.get_journal_ring_offset(0) + 1);
   });
 }
 

@@ -150,7 +150,10 @@ TEST_F(JournalTest, BackgroundWriteMergesAdjacentPagesAndDoesNotFlush) {
   }
   device.take_writes();
   simulator.run_for(300ms);
-  const auto writes = device.take_writes();
+  auto writes = device.take_writes();
+  const uint64_t header_address = superblock.get_journal_header_address(0);
+  EXPECT_EQ(
+      std::erase_if(writes, [&](const auto& write) { return write.offset == header_address; }), 1);
   ASSERT_EQ(writes.size(), 1);
   EXPECT_EQ(writes[0].offset, inode);
   EXPECT_EQ(writes[0].length, 10 * kSectorBytes);

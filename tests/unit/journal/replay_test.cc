@@ -146,12 +146,39 @@ TEST_P(ReplayTest, FailsWithoutWritingIfADurableRecordIsDamaged) {
   const uint64_t write_count = disk.get_statistics().write_count;
   for (const uint64_t offset : {offsetof(RecordHeader, record_bytes), sizeof(RecordHeader) + 50}) {
     flip_bit(ring + kSectorBytes + offset);
+    flip_bit(ring + kSectorBytes + offset + 1);
     EXPECT_THAT(crash_and_replay().error().message,
                 HasSubstr("slot 0 is corrupt: record 3 states that it was durable"));
     flip_bit(ring + kSectorBytes + offset);
+    flip_bit(ring + kSectorBytes + offset + 1);
   }
   EXPECT_EQ(disk.get_statistics().write_count, write_count);
   EXPECT_TRUE(crash_and_replay());
+}
+
+TEST_P(ReplayTest, CorrectsAFlippedBitAnywhereInTheLastRecord) {
+  commit(*journal, {make_inode(inode, 2, 7)}, {make_data(inode, 7, block, 1)});
+  const Bytes volume = disk.read_immediately(0, block + kBlockBytes);
+  const uint64_t length =
+      decode_record_header(ByteSpan(volume).subspan(ring), journal->get_id())->record_bytes;
+  for (uint64_t offset = 0; offset < length;
+       offset += offset < 64 || offset + 128 > length ? 1 : 97) {
+    disk.write_immediately(0, volume);
+    flip_bit(ring + offset);
+    ASSERT_TRUE(crash_and_replay());
+    ASSERT_TRUE(is_at_home(make_inode(inode, 2, 7)) && has_block(block, 1)) << "byte " << offset;
+  }
+}
+
+TEST_P(ReplayTest, FailsInsteadOfUndoingAnErasedLastRecordThatIsAtHome) {
+  commit(*journal, {make_inode(inode, 2, 7)}, {make_data(inode, 7, block, 1)});
+  commit(*journal, {make_inode(inode, 3, 7)}, {make_data(inode, 7, block, 2)});
+  simulator.run_for(500ms);
+  disk.write_immediately(ring + journal->copy_tail().last_durable_position, Bytes(kBlockBytes));
+  const Status status = crash_and_replay();
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.error().message, HasSubstr("the header states that it was durable"));
+  EXPECT_TRUE(has_block(block, 2));
 }
 
 TEST_P(ReplayTest, FailsOnACorruptJournalHeader) {

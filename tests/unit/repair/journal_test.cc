@@ -1,5 +1,6 @@
 // Repairs of a volume that was in use: open journals, damaged ones, and interruptions.
 
+#include "format/chunk_map.h"
 #include "journal/journal_area.h"
 #include "unit/repair/repair_fixture.h"
 
@@ -24,6 +25,12 @@ class JournalRepairTest : public RepairTest {
     for (int index = 0; index < 10; ++index) {
       zero_page({get_address("/empty/" + std::to_string(index)), PageType::kInode});
     }
+  }
+
+  // One wrong byte would be corrected.
+  void damage_record(uint64_t address) {
+    flip_bit(address + 100);
+    flip_bit(address + 101);
   }
 
   // Returns the address of the record that holds image number `index` of the page at
@@ -74,7 +81,7 @@ TEST_F(JournalRepairTest, CorruptChunkHeadersLoseNothing) {
 TEST_F(JournalRepairTest, CorruptRecordLosesOnlyItsOwnFile) {
   // The create and the write have a record each.
   for (const int index : {1, 0}) {
-    flip_bit(find_record(get_address("/empty/4"), index) + 100);
+    damage_record(find_record(get_address("/empty/4"), index));
   }
   tree.erase("/empty/4");
   EXPECT_EQ(repair_and_read_tree(), tree);
@@ -84,7 +91,7 @@ TEST_F(JournalRepairTest, CorruptRecordLosesOnlyItsOwnFile) {
 
 TEST_F(JournalRepairTest, PowerLossAtAnyWriteOfARepairChangesNoResult) {
   flip_bit(offsetof(Superblock, volume_id));
-  flip_bit(find_record(get_address("/empty/4")) + 100);
+  damage_record(find_record(get_address("/empty/4")));
   zero_page({get_address("/a"), PageType::kInode});
   for (const StoredPage& page : find_pages("/large", PageType::kDirectory)) {
     flip_bit(page.address + 200);
@@ -134,6 +141,20 @@ TEST_F(RepairTest, StalledNodesContinueOnTheRepairedVolume) {
   cluster.start_process(kBlockServerHost);
   EXPECT_EQ(read(0, open_file), "unlinked and open");
   EXPECT_EQ(read_tree(), expected);
+  create_file(1, root, "new", "new");
+  EXPECT_EQ(read_path(0, root, "new"), "new");
+}
+
+TEST_F(RepairTest, NodeThatHasOnlyReadRejoinsAfterTheRepairOfItsJournalHeader) {
+  stop_cleanly();
+  mount_all_nodes();
+  ASSERT_TRUE(lookup(1, root, "link"));
+  cluster.kill_process(kBlockServerHost);
+  // As in a slot whose node has never written.
+  disk.write_immediately(superblock.get_journal_ring_offset(1), Bytes(superblock.journal_bytes));
+  disk.write_immediately(superblock.get_journal_header_address(1), Bytes(kSectorBytes));
+  EXPECT_TRUE(run_repair().is_repaired);
+  cluster.start_process(kBlockServerHost);
   create_file(1, root, "new", "new");
   EXPECT_EQ(read_path(0, root, "new"), "new");
 }
