@@ -96,6 +96,7 @@ Task<Result<ChunkMap>> LockedRegion::prepare_chunk(size_t index, ChunkKind kind)
   if (page_.items[index].kind == ChunkKind::kFree) {
     co_await session_.journal->write_home(resource_);
     chunk_format_count.add();
+    unread_ranges_.push_back({get_chunk_address(index), kBlockBytes});
     ChunkMap map(get_chunk_address(index), superblock_.chunk_bytes, kind, session_.highest_version);
     write_chunk(index, {}, map);
     co_return map;
@@ -117,6 +118,9 @@ uint64_t LockedRegion::reserve_units(size_t index, ChunkMap& map, ChunkKind kind
     map.allocated.insert(run);
     runs.push_back(run);
     reserved_count += run.unit_count;
+    if (kind != ChunkKind::kData) {
+      unread_ranges_.push_back({run.address, run.get_end() - run.address});
+    }
   }
   if (reserved_count > 0) {
     write_chunk(index, old_usage, map);
@@ -152,6 +156,7 @@ Task<Status> LockedRegion::convert_blocks(size_t index, ChunkMap& map, ChunkKind
     if (kind == ChunkKind::kData || is_bug_planted(PlantedBug::kConvertWithoutTombstones)) {
       continue;
     }
+    unread_ranges_.push_back({block, kBlockBytes});
     for (uint64_t address = block; address < block + kBlockBytes; address += get_unit_bytes(kind)) {
       transaction_.write_image(resource_, address, encode_empty_page(get_tombstone_type(kind)));
     }
@@ -159,6 +164,30 @@ Task<Status> LockedRegion::convert_blocks(size_t index, ChunkMap& map, ChunkKind
   (kind == ChunkKind::kData ? data_conversion_count : metadata_conversion_count).add(blocks.size());
   write_chunk(index, old_usage, map);
   co_return {};
+}
+
+Task<> LockedRegion::raise_version_above_free_pages() {
+  const std::vector<DiskRange> ranges = std::exchange(unread_ranges_, {});
+  // A complete restore overwrites all other space.
+  if ((superblock_.required_features & kFeatureGrown) == 0) {
+    co_return;
+  }
+  const auto visit = [&](size_t index, ByteSpan bytes) {
+    for (uint64_t offset = 0; offset < bytes.size(); offset += kSectorBytes) {
+      const PageHeader header = get_page_header(bytes.subspan(offset));
+      const uint64_t length = get_page_bytes(header.type);
+      if (header.version > session_.highest_version && offset + length <= bytes.size() &&
+          extract_image(bytes.subspan(offset, length), ranges[index].address + offset,
+                        superblock_.volume_id)) {
+        session_.highest_version = header.version;
+      }
+    }
+  };
+  // An unreadable sector in free space must not block allocation.
+  const Status status = co_await read_ranges(*session_.device, ranges, visit);
+  if (!status && status.error().code == ENOTCONN) {
+    co_await wait_for_cancellation();
+  }
 }
 
 Task<Status> LockedRegion::return_runs(std::span<const Run> runs) {

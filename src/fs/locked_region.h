@@ -9,6 +9,7 @@
 
 #include "format/region_page.h"
 #include "fs/transaction.h"
+#include "journal/batch_io.h"
 
 namespace tandemfs {
 
@@ -36,6 +37,10 @@ class LockedRegion {
   Task<Status> return_runs(std::span<const Run> runs);
   Task<Status> discard_free_units(size_t index, ChunkSummary expected);
 
+  // Call it before the commit of a reservation or conversion. After a restore, free units may hold
+  // valid pages of another history, and replay must prefer the pages that will replace them.
+  Task<> raise_version_above_free_pages();
+
  private:
   uint64_t get_chunk_address(size_t index) const {
     return superblock_.get_chunk_address(first_chunk_ + index);
@@ -54,6 +59,7 @@ class LockedRegion {
   uint64_t address_;
   ResourceId resource_;
   RegionPage page_;
+  std::vector<DiskRange> unread_ranges_;  // Free until this transaction, and about to hold pages.
 };
 
 }  // namespace tandemfs

@@ -34,6 +34,7 @@ class NameRepairer {
       context_.options.on_progress("checking names", index, directories_.size());
       CO_TRY(co_await count_names(index));
     }
+    CO_TRY(co_await remove_stale_names());
     CO_TRY(co_await restore_salvaged_entries(&DirectoryTree::superseding_entries));
     CO_TRY(co_await restore_salvaged_entries(&DirectoryTree::salvaged_entries));
     selected_names_ = select_directory_names(directories_.size(), root_index_, names_);
@@ -114,6 +115,61 @@ class NameRepairer {
     });
   }
 
+  bool has_excess_names(uint64_t address) {
+    const InodeState& inode = *inodes_.find_inode(address);
+    return inode.type != DT_DIR && inode.link_count > 0 && inode.name_count > inode.link_count;
+  }
+
+  // An earlier version of a leaf has names whose inodes have since been reused, possibly by another
+  // user. The names beyond an inode's link count therefore go, from leaves that last changed before
+  // its creation.
+  Task<Status> remove_stale_names() {
+    // The leaf's version, the directory's index, the name and the inode's address.
+    std::set<std::tuple<uint64_t, size_t, std::string, uint64_t>> candidates;
+    for (size_t index = 0; index < directories_.size(); ++index) {
+      for (const uint64_t address : directories_[index].leaf_addresses) {
+        const auto leaf = CO_TRY(co_await context_.read_valid_page<DirectoryPage>(address));
+        const auto entries = decode_entries(leaf).value_or(std::vector<DirectoryEntry>());
+        for (const DirectoryEntry& entry : entries) {
+          if (!has_excess_names(entry.inode_address)) {
+            continue;
+          }
+          const auto inode =
+              CO_TRY(co_await context_.read_valid_page<InodePage>(entry.inode_address));
+          if (std::max(leaf.change_time_ns, leaf.contention_time_ns) < inode.birth_time_ns) {
+            const uint64_t version = CO_TRY(co_await read_version(address));
+            candidates.emplace(version, index, entry.name, entry.inode_address);
+          }
+        }
+      }
+    }
+    std::map<size_t, std::set<std::string_view>> removed_names;  // By parent.
+    for (const auto& [version, index, name, address] : candidates) {
+      const uint64_t inode_version = CO_TRY(co_await read_version(address));
+      if (version < inode_version && has_excess_names(address)) {
+        removed_names[index].insert(name);
+        --inodes_.find_inode(address)->name_count;
+        notes_.push_back({index, name, "removed; its inode is newer and has another name"});
+      }
+    }
+    co_return co_await remove_names(removed_names);
+  }
+
+  // Requires a valid page.
+  Task<Result<uint64_t>> read_version(uint64_t address) {
+    const Bytes sector = CO_TRY(co_await context_.device.read(address, kSectorBytes));
+    co_return get_page_header(sector).version;
+  }
+
+  Task<Status> remove_names(const std::map<size_t, std::set<std::string_view>>& names_by_parent) {
+    for (const auto& [index, names] : names_by_parent) {
+      CO_TRY(co_await trees_.filter_entries(directories_[index], [&](const DirectoryEntry& entry) {
+        return !names.contains(entry.name);
+      }));
+    }
+    co_return Status();
+  }
+
   // The inode address of a salvaged entry may be wrong or stale. It is trusted only if the inode
   // lacks a name for each entry that claims it.
   Task<Status> restore_salvaged_entries(std::vector<OwnedEntry> DirectoryTree::* candidates) {
@@ -162,12 +218,7 @@ class NameRepairer {
       }
     }
     ++inodes_.find_inode(directories_[root_index_].address)->name_count;  // The superblock's link.
-    for (const auto& [index, names] : removed_names) {
-      CO_TRY(co_await trees_.filter_entries(directories_[index], [&](const DirectoryEntry& entry) {
-        return !names.contains(entry.name);
-      }));
-    }
-    co_return Status();
+    co_return co_await remove_names(removed_names);
   }
 
   // An inode that states no link was deleted while it was open, unless it has entries.

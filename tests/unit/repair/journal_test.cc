@@ -159,5 +159,38 @@ TEST_F(RepairTest, NodeThatHasOnlyReadRejoinsAfterTheRepairOfItsJournalHeader) {
   EXPECT_EQ(read_path(0, root, "new"), "new");
 }
 
+// The versions are those of a history whose block server had a clock far ahead.
+TEST_F(RepairTest, ReplayPrefersNewPagesToAnyThatARestoreHasLeftInGrownSpace) {
+  stop_cleanly();
+  Superblock grown = superblock;
+  grown.required_features =
+      simulator.run(read_superblock(disk)).value().required_features | kFeatureGrown;
+  disk.write_immediately(0, encode_superblock(grown));
+  for (uint64_t chunk = 0; chunk < superblock.chunk_count; ++chunk) {
+    const uint64_t start = superblock.get_chunk_address(chunk);
+    if (disk.read_immediately(start, kBlockBytes) != Bytes(kBlockBytes)) {
+      continue;
+    }
+    for (uint64_t address = start; address < start + superblock.chunk_bytes;
+         address += address == start ? kBlockBytes : kSectorBytes) {
+      Bytes image = address == start ? ChunkMap().encode() : InodePage().encode();
+      seal_page(image, address, INT64_MAX + address, superblock.volume_id);
+      disk.write_immediately(address, pad_image(image));
+    }
+  }
+  mount_all_nodes();
+  const InodeId directory = create_directory(0, root, "new");
+  for (int index = 0; index < 300; ++index) {
+    create_file(0, directory, std::to_string(index), "message");
+  }
+  for (const HostId host : cluster.list_hosts()) {
+    cluster.kill_process(host);
+  }
+  disk.lose_power(PowerLossMode::kDropAll);
+  ASSERT_THAT(check_crash_image().errors, testing::IsEmpty());
+  mount_all_nodes();
+  EXPECT_EQ(read_path(1, lookup(1, root, "new").value().id, "299"), "message");
+}
+
 }  // namespace
 }  // namespace tandemfs

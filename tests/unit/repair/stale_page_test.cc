@@ -107,5 +107,11 @@ TEST_P(StalePageTest, DeletedFileInPlaceOfADirectoryLosesNoName) {
   EXPECT_TRUE(repair_and_read_tree() == expected_tree) << changes.substr(0, 600);
 }
 
+TEST_P(StalePageTest, DeletedNameDoesNotExposeTheFileThatReusedItsInode) {
+  add_entry("/empty", "deleted", "/mail/message-1");
+  EXPECT_TRUE(repair_and_read_tree() == expected_tree) << changes;
+  EXPECT_THAT(changes, testing::HasSubstr("\"/empty/deleted\": removed"));
+}
+
 }  // namespace
 }  // namespace tandemfs

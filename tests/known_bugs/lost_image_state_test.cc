@@ -1,0 +1,64 @@
+#include "cluster/local_cluster.h"
+#include "known_bugs/known_bug.h"
+
+namespace tandemfs {
+namespace {
+
+class LostImageStateTest : public ClusterTest {
+ protected:
+  void SetUp() override {
+    run_checked_command(
+        make_tandemfs_command({"cluster", "up", get_directory(), "--nodes", "1", "--lock-servers",
+                               "1", "--size", "32M", "--durability-mode", "intent_log"}));
+  }
+};
+
+TEST_F(LostImageStateTest, OlderImageIsRefusedAfterAllProcessesHaveStopped) {
+  stop_cluster();
+  const std::string older_image = read_file(get_image_path());
+  restart_processes();
+  write_file(get_mount(0) / "message", "body");
+  stop_cluster();
+  write_file(get_image_path(), older_image);
+  const ProcessResult start =
+      run_command(make_tandemfs_command({"cluster", "up", get_directory()}));
+  EXPECT_KNOWN_BUG(11, start.exit_code != 0);
+}
+
+// The test stands in for a disk path that delivers a write of the previous owner late.
+TEST_F(LostImageStateTest, WriteThatLandsAfterATakeoverUndoesNothing) {
+  write_file(get_mount(0) / "message", "old");
+  const uint64_t address = get_status(get_mount(0) / "message").st_ino * kSectorBytes;
+  stop_cluster();
+  const FileDescriptor old_path = open_file(get_image_path(), O_RDWR);
+  const std::string delayed_sector = read_range(old_path, address, kSectorBytes);
+  run_checked_command(make_tandemfs_command({"take-over", get_image_path()}));
+  restart_processes();
+  write_range(open_file(get_mount(0) / "message", O_WRONLY), 0, "new and longer");
+  stop_cluster();
+  write_range(old_path, address, delayed_sector);
+  restart_processes();
+  EXPECT_KNOWN_BUG(11, read_file(get_mount(0) / "message") == "new and longer");
+}
+
+// A checkpoint between the deletion and the kill hides the bug.
+TEST_F(LostImageStateTest, RepairWithoutTheLogNamesAFileWhoseBlocksWereReused) {
+  constexpr size_t kFileBytes = 18 * kMebibyte;  // More than half of the volume.
+  write_file(get_mount(0) / "alice", std::string(kFileBytes, 'a'));
+  stop_cluster();
+  restart_processes();
+  std::filesystem::resize_file(get_mount(0) / "alice", 0);
+  write_file(get_mount(0) / "bob", std::string(kFileBytes, 'b'));
+  kill_processes(list_process_names());
+  std::filesystem::remove(get_image_path().string() + ".log");
+  const ProcessResult repair =
+      run_command(make_tandemfs_command({"fsck", "--repair", "--salvage-log", get_image_path()}));
+  ASSERT_EQ(repair.exit_code, 1);
+  restart_processes();
+  const bool has_own_data = read_file(get_mount(0) / "alice").find('b') == std::string::npos;
+  const bool is_named = repair.output.find("/alice") != std::string::npos;
+  EXPECT_INTERMITTENT_BUG(88, has_own_data || is_named);
+}
+
+}  // namespace
+}  // namespace tandemfs
