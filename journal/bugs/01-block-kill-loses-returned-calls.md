@@ -43,7 +43,7 @@ without the fix, and `NoLocalCallerSeesAWriteBeforeItIsDurable` fails too.
 shows 50 calls in one journal write. `CompatibilityTest` opens crashed volumes of 618acc0 and
 f7b7a14.
 
-The tester's script lost nothing in 10 attempts, and no node exited. With the strict checker, 4,000
+The tester's script lost nothing in 9 attempts, and no node exited. With the strict checker, 4,000
 new simulator seeds (from 900000) and 300 contended ones (from 910000) passed.
 
 ## Cost

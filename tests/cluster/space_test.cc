@@ -1,6 +1,7 @@
 // A full volume, and the return of space that files and failed nodes held.
 
 #include <csignal>
+#include <numeric>
 
 #include "cluster/local_cluster.h"
 
@@ -55,25 +56,30 @@ TEST_F(SpaceTest, LargeFileFillsTheVolumeDespiteAnotherNodesReservation) {
 
 TEST_F(SpaceTest, EmptyFilesFillTheVolumeAndTheirSpaceBecomesData) {
   start_small_cluster(select_size(0, 1) == 0 ? "32M" : "256M");
-  uint64_t file_counts[2] = {};
-  const auto get_path = [&](size_t mount, size_t creator, uint64_t index) {
-    return get_mount(mount) / std::to_string(creator) / std::to_string(index);
+  // Each call takes a flush, which only calls in different directories of a mount can share.
+  constexpr size_t kCreatorCount = 16;
+  std::array<uint64_t, kCreatorCount> file_counts{};
+  const auto get_path = [&](size_t node, size_t creator) {
+    return get_mount(node) / std::to_string(creator);
   };
-  for (size_t node = 0; node < 2; ++node) {
-    std::filesystem::create_directory(get_mount(node) / std::to_string(node));
+  for (size_t creator = 0; creator < kCreatorCount; ++creator) {
+    std::filesystem::create_directory(get_path(creator % 2, creator));
   }
-  run_in_parallel(2, [&](size_t node) {
+  run_in_parallel(kCreatorCount, [&](size_t creator) {
+    const Path directory = get_path(creator % 2, creator);
     int error = 0;
-    while ((error = try_open(get_path(node, node, file_counts[node]), O_CREAT | O_EXCL)) == 0) {
-      ++file_counts[node];
+    while ((error = try_open(directory / std::to_string(file_counts[creator]), O_CREAT | O_EXCL)) ==
+           0) {
+      ++file_counts[creator];
     }
     EXPECT_EQ(error, ENOSPC);
   });
   // An inode takes one sector, and its entry a small part of a bucket.
-  EXPECT_GT(file_counts[0] + file_counts[1], initial_free_bytes / kSectorBytes * 3 / 4);
-  run_in_parallel(2, [&](size_t node) {
-    EXPECT_EQ(std::filesystem::remove_all(get_mount(1 - node) / std::to_string(node)),
-              file_counts[node] + 1);
+  EXPECT_GT(std::reduce(file_counts.begin(), file_counts.end()),
+            initial_free_bytes / kSectorBytes * 3 / 4);
+  run_in_parallel(kCreatorCount, [&](size_t creator) {
+    EXPECT_EQ(std::filesystem::remove_all(get_path(1 - creator % 2, creator)),
+              file_counts[creator] + 1);
   });
   expect_all_space_is_usable(0);
 }
