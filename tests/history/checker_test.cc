@@ -165,6 +165,7 @@ TEST_F(Checker, CreatedFileMustSurviveAFenceAndACrash) {
 
 TEST_F(Checker, NoFaultExcusesTheExitOfANode) {
   for (const char* insufficient_faults : {
+           "1 2 kill block\n1 4 stop node-0\n5 5 fatal node-0",
            "1 2 kill block\n5 5 fatal node-0",
            "1 4 stop node-0\n5 5 fatal node-0",
            "1 2 kill block\n1 4 stop node-1\n5 5 fatal node-0",

@@ -32,9 +32,7 @@ class FaultChecker {
     if (fault.is_injected()) {
       measure_stall(fault);
     } else if (fault.ends_process()) {
-      if (fault.kind == FaultKind::kExit || !may_have_lost_records(fault)) {
-        verdict_.add_violation("crash", describe_fault(fault) + describe_faults_near(fault.start));
-      }
+      verdict_.add_violation("crash", describe_fault(fault) + describe_faults_near(fault.start));
     } else if (!has_earlier_cause(fault)) {
       verdict_.add_violation("healthy-node-fenced",
                              describe_fault(fault) + describe_faults_near(fault.start));
@@ -122,28 +120,6 @@ class FaultChecker {
     const Time time = fence.start - 2 * options_.clock_error - 1;
     return fence.target.id < history_.get_node_count() &&
            history_.find_disturbance(fence.target.id, time, time);
-  }
-
-  // Whether the block server was killed since the node last recovered, while another fault kept the
-  // node from restoring its records.
-  bool may_have_lost_records(const Fault& fatal_error) const {
-    const uint32_t node = fatal_error.target.id;
-    if (fatal_error.target.role != Target::Role::kNode || node >= history_.get_node_count()) {
-      return false;
-    }
-    const auto disturbance = history_.find_disturbance(node, fatal_error.start, fatal_error.start);
-    return disturbance && std::ranges::any_of(faults_, [&](const Fault& kill) {
-             const auto prevents_restoration = [&](const Fault& other) {
-               return other.is_injected() &&
-                      overlaps(other, kill.start, kill.end + options_.fence_delay) &&
-                      (other.target.role == Target::Role::kLockServer ||
-                       (is_node_affected(other, node) && !other.ends_process()));
-             };
-             return kill.target.role == Target::Role::kBlockServer && kill.ends_process() &&
-                    kill.detail != kPlannedStopDetail &&
-                    overlaps(kill, disturbance->start, fatal_error.start) &&
-                    std::ranges::any_of(faults_, prevents_restoration);
-           });
   }
 
   bool is_node_faulty(uint32_t node, Time start, Time end) const {
