@@ -5,9 +5,8 @@
 //
 // Invariants:
 // - A result is returned only while the node has its lease.
-// - The writes to a file are durable before any lock on it is lowered, and all changes that the
-// node
-//   has acknowledged before an exclusive one is. The next holder sees them even if this node fails.
+// - The journaled writes to a file are durable before any lock on it is lowered, and all journaled
+//   changes before an exclusive one is, so a fence cannot make those calls run after the unlock.
 // - Before a session serves a call, each lock of the earlier sessions has been
 //   kept, reclaimed or recorded as lost (lost_file_locks.h). A lost lock stays in the tables,
 //   unknown to its server, until it is closed.

@@ -238,7 +238,6 @@ Task<Result<Attributes>> link_inode(Transaction& transaction, const Credentials&
   CO_TRY(co_await directory.set_entry(hashed_name, EntryTarget::from_inode(inode),
                                       Directory::ChangeKind::kOther));
   CO_TRY(co_await directory.record_change());
-  transaction.require_durability();
   transaction.add_reference(inode.id);
   co_return inode.get_attributes();
 }

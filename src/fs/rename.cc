@@ -128,7 +128,6 @@ Task<Result<RenameResult>> finish_absorbed_rename(const Credentials& caller, con
                                                   Inode& source) {
   Transaction& transaction = from.get_transaction();
   const bool is_one_directory = from.inode.id == to.inode.id;
-  transaction.require_durability();
   CO_TRY(check_removal_permission(caller, from.inode, source));
   CO_TRY(check_permission(caller, to.inode, W_OK | X_OK));
   CO_TRY(check_complete(transaction, source.id));
@@ -207,7 +206,6 @@ Task<Result<RenameResult>> rename_entry(Transaction& transaction, const Credenti
   if (request.expected_target && request.expected_target != result.target) {
     co_return make_error(ESTALE);
   }
-  transaction.require_durability();
   if (result.target == source.id) {
     co_return result;
   }
