@@ -83,7 +83,7 @@ TEST_F(CompatibilityTest, FreeSpaceOfAFragmentedVersion1VolumeBecomesUsable) {
 
 INSTANTIATE_TEST_SUITE_P(Releases, CompatibilityTest,
                          testing::Values("version-1.tar.xz", "version-1-features-0x7.tar.xz",
-                                         "version-2.tar.xz"));
+                                         "version-1-618acc0.tar.xz", "version-2.tar.xz"));
 
 }  // namespace
 }  // namespace tandemfs
