@@ -45,6 +45,7 @@ f7b7a14.
 
 The tester's script lost nothing in 9 attempts, and no node exited. With the strict checker, 4,000
 new simulator seeds (from 900000) and 300 contended ones (from 910000) passed.
+All 17 planted bugs are detected, each within 100 seeds.
 
 ## Cost
 

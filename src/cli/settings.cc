@@ -189,7 +189,6 @@ const std::map<std::string_view, bool OptimizationOptions::*> kOptimizations = {
     {"contention_split", &OptimizationOptions::disables_contention_split},
     {"cpu_placement", &OptimizationOptions::disables_cpu_placement},
     {"deferred_return", &OptimizationOptions::disables_deferred_return},
-    {"directory_cache", &OptimizationOptions::disables_directory_cache},
     {"exclusive_grant", &OptimizationOptions::disables_exclusive_grant},
     {"flushless_handoff", &OptimizationOptions::disables_flushless_handoff},
     {"name_visibility", &OptimizationOptions::disables_name_visibility},
@@ -204,12 +203,14 @@ const std::map<std::string_view, bool OptimizationOptions::*> kOptimizations = {
     {"snapshot_listing", &OptimizationOptions::disables_snapshot_listing},
     {"spare_cpu_polling", &OptimizationOptions::disables_spare_cpu_polling},
     {"streamed_writes", &OptimizationOptions::disables_streamed_writes},
-    {"value_block", &OptimizationOptions::disables_value_block},
-    {"write_behind", &OptimizationOptions::disables_write_behind}};
+    {"value_block", &OptimizationOptions::disables_value_block}};
 
 Status parse_disabled_optimizations(std::string_view text, Settings& settings) {
   settings.optimizations = {};
   for (const std::string& name : split_list(text)) {
+    if (name == "directory_cache" || name == "write_behind") {
+      continue;  // Only earlier releases have these optimizations.
+    }
     const auto found = kOptimizations.find(name);
     if (found == kOptimizations.end()) {
       return make_error(EINVAL, fmt::format("unknown optimization {:?}; the names are {}", name,

@@ -11,7 +11,6 @@ struct OptimizationOptions {
   bool disables_contention_split = false;
   bool disables_cpu_placement = false;
   bool disables_deferred_return = false;
-  bool disables_directory_cache = false;
   bool disables_exclusive_grant = false;
   bool disables_flushless_handoff = false;
   bool disables_name_visibility = false;
@@ -27,7 +26,6 @@ struct OptimizationOptions {
   bool disables_spare_cpu_polling = false;
   bool disables_streamed_writes = false;
   bool disables_value_block = false;
-  bool disables_write_behind = false;
 };
 
 }  // namespace tandemfs

@@ -46,6 +46,11 @@ TEST_F(SettingsTest, FlagsOverrideFile) {
   EXPECT_THAT(settings.cluster.lock_servers, ElementsAre(Endpoint{"b", 1}, Endpoint{"c", 2}));
 }
 
+TEST_F(SettingsTest, AcceptsTheRemovedOptimizationsOfEarlierReleases) {
+  EXPECT_TRUE(load_from("disable = ['directory_cache', 'write_behind']"));
+  EXPECT_FALSE(load_from("disable = ['durability']"));
+}
+
 TEST_F(SettingsTest, ResolvesPathsRelativeToFile) {
   const Settings settings =
       load_from("image = 'a.img'\nstate_directory = '/b'\nmount_points = ['/c d', '/e']").value();
