@@ -22,7 +22,8 @@ also renews leases. Each unlock likewise compared every waiter with every holder
   logarithmic time, and one search visits each range and each waiter at most once.
 - Searches run in a background task, one for each turn of the event loop, in arrival order within a file.
   The request that closes a cycle is still the one that gets EDEADLK.
-- An unlock examines only the waiters whose range it overlaps.
+- An unlock examines only the waiters whose range it overlaps, and a cancelled wait examines none.
+- A connection lets the event loop poll the network after every 32 file lock frames.
 
 ## Test
 

@@ -17,6 +17,8 @@ constexpr size_t kMaxSendBufferBytes = 16 * kMebibyte;
 constexpr uint64_t kFramesPerSendBufferCheck = 64;
 // For one node and one shard: 64 million locks a node.
 constexpr size_t kMaxHoldsPerReport = size_t{1} << 20;
+// One call can send many of these frames, and each can visit all waiters of its file.
+constexpr uint64_t kFileLockFramesPerPoll = 32;
 
 Counter protocol_errors("lock.server.protocol_errors");
 Counter ignored_frames("lock.server.ignored_frames");
@@ -150,6 +152,7 @@ Task<> LockService::serve_connection(std::unique_ptr<Stream> stream) {
   Connection connection{.service = *this, .stream = std::move(stream)};
   TaskScope idle_timer;
   idle_timer.spawn(close_when_idle(connection));
+  uint64_t file_lock_frame_count = 0;
   while (true) {
     const Result<Frame> frame = co_await receive_frame(*connection.stream);
     if (!frame) {
@@ -161,6 +164,10 @@ Task<> LockService::serve_connection(std::unique_ptr<Stream> stream) {
       spdlog::warn("closing the lock connection from {}: {}", connection.stream->get_peer_name(),
                    status.error().to_string());
       co_return;
+    }
+    if (get_lock_frame_type(*frame) == LockFrameType::kFileLock &&
+        ++file_lock_frame_count % kFileLockFramesPerPoll == 0) {
+      co_await sleep_for(Duration::zero());
     }
     if (++connection.frame_count % kFramesPerSendBufferCheck == 0) {
       co_await connection.stream->wait_for_send_buffer(kMaxSendBufferBytes);

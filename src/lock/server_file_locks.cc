@@ -96,14 +96,18 @@ Status ServerFileLocks::handle_message(uint32_t slot, const FileLockMessage& mes
   File& file = files_[message.key];
   Request request{slot, message, get_time() - Duration(message.age_ns), ++last_sequence_};
   if (message.operation == FileLockOperation::kRetain) {
+    bool has_released = false;
     change_holder(file, request.get_owner(), message.lock.range, [&](Holder& holder) {
+      has_released =
+          std::ranges::any_of(holder.ranges.list_segments(message.lock.range),
+                              [&](const auto& part) { return part.type > message.lock.type; });
       holder.ranges.lower_type(message.lock.range, message.lock.type);
     });
     erase_requests(file, [&](Request& queued) {
       const FileLock& lock = queued.message.lock;
       return lock.range.overlaps(message.lock.range) &&
              ((queued.get_owner() == request.get_owner() && lock.type != FileLockType::kUnlocked) ||
-              (is_open() && answer_request(file, queued)));
+              (has_released && is_open() && answer_request(file, queued)));
     });
   } else if (message.operation == FileLockOperation::kConfirmHold) {
     confirm_hold(file, request);
@@ -147,6 +151,7 @@ void ServerFileLocks::expire_holds(const Slots& slots) {
     File& file = entry.second;
     for (const OwnerId& owner : file.holders.list_owners(slots)) {
       change_holder(file, owner, {}, [&](Holder& holder) {
+        holder.probed_sequence = 0;  // An outstanding probe may never be answered.
         file.expired_holders.change_holder(
             owner, {}, [&](Holder& expired) { expired = std::exchange(holder, {}); });
       });

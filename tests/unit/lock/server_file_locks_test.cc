@@ -81,6 +81,21 @@ TEST_F(ServerFileLocksTest, WaitersThatShareAllHoldersDoNotBlockTheEventLoop) {
   EXPECT_LE(max_comparisons_per_step, 100 * holds.size());
 }
 
+// A node cancels a wait by one kRetain for each range of the owner and for each gap.
+TEST_F(ServerFileLocksTest, RetainThatReleasesNothingExaminesNoHolder) {
+  simulator.run([]() -> Task<> {
+    ServerFileLocks locks([](uint32_t, const FileLockMessage&) {}, {});
+    for (uint64_t owner = 0; owner < kOwnerCount; ++owner) {
+      EXPECT_TRUE(locks.handle_message(
+          0, {.lock = {.owner = owner, .type = kExclusive}, .operation = kWait}));
+    }
+    const uint64_t comparison_count = get_comparison_count();
+    EXPECT_TRUE(locks.handle_message(0, {.lock = {.owner = 1}, .operation = kRetain}));
+    EXPECT_EQ(get_comparison_count(), comparison_count);
+    co_return;
+  }());
+}
+
 // Returns the owners that `request` waits for, directly or through `blocked_requests`.
 std::set<uint64_t> list_awaited_owners(const std::vector<FileLock>& holds,
                                        std::map<uint64_t, FileLock> blocked_requests,

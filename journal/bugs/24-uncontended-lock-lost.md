@@ -1,0 +1,38 @@
+# A paused node lost locks that nobody had asked for
+
+## Found by
+
+An independent tester of the locks.
+
+## Symptom
+
+1. A second fence during a rejoin lost the node's uncontended locks.
+2. Waiters lost their order at a planned restart of the lock servers.
+3. A holder was paused while a lock server started, and lost 4 of 16 locks.
+
+## Cause
+
+1. The end of an admission erased the expired locks of the one before, even if they had not been reclaimed.
+2. The new server queued requests in the order in which the nodes repeated them.
+3. The only proof that nobody has taken an expired lock is its record on the server, which does not move with a shard.
+
+## Fix
+
+1. A node's report names the owners that it has yet to reclaim. Only that report, or a conflicting answer, erases
+   an expired lock.
+2. A request carries its age, and the server queues it by that. No clocks are compared.
+3. **Open, and not attempted.** The holder is killed, which is safe. A fix has to hand the expired locks from one
+   server to the next before the shard opens. `ExpiredLockTest` shows it.
+
+## Test
+
+`FileLockRetentionTest.FenceDuringARejoinCostsNoUncontendedLock` and `WaitersKeepTheirOrderAcrossLockServerRestarts`
+failed for all four seeds without the fix. The original cases of 1 and 2 pass.
+
+## Cost
+
+Eight bytes in each file lock message, and protocol version 5.
+
+## Failed attempts and wrong guesses
+
+None.

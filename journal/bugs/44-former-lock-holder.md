@@ -1,0 +1,72 @@
+# The former holder of a file lock ran on
+
+## Found by
+
+An independent tester of mail servers and SQLite.
+
+## Symptom
+
+A node was paused past its lease while its programs held file locks. Afterwards Dovecot confirmed an APPEND
+and deleted the message, or marked an index corrupt. Postfix bounced mbox mail. SQLite mixed two snapshots in
+one transaction, or stayed stale, with no error.
+
+## Cause
+
+A former holder got EIO for changes only. Its reads of other files succeeded, and its unlock permitted changes
+again. So each program ran an error path, with cleanup, that assumes that it still has the lock.
+
+## Fix
+
+A lost lock now looks like the program's own crash.
+
+- Before a session serves a call, the node inspects every process and sends SIGKILL to each former holder.
+  It signals through a descriptor of `/proc/PID` that it opened before the inspection, so a reused ID is safe.
+- A request does not say whether its owner is a process or a description. The inspection now sends
+  `F_OFD_GETLK` through each duplicated descriptor, which names the description's owner. A process that only
+  shares the descriptor of another process's `fcntl` lock is therefore unaffected. It used to get EIO.
+- The pending calls of a killed process fail, and have no effect.
+- Every request is checked while a lock is lost, reads, lookups and unlocks included. That covers callers
+  that cannot be identified or killed.
+- An unlock waits for a lease, so that it cannot remove a lock whose loss is not yet known.
+
+The session waits for the scan for at most a lease. `pidfd_getfd` waits for a process in `execve`, which may
+itself wait for a close that needs the session. The check of each call applies while the scan goes on.
+
+## Test
+
+`LockKindTest`, `FormerHolderTest` and `LostFileLockTest` replace the tests of the EIO behavior.
+Without the fix, a shell deleted a file after its unlock, and a write that waited across the fence
+replaced the file's content.
+
+`MailTest` no longer permits any error in the log of a paused node's Dovecot but the report of a killed
+session, or any IMAP failure but a disconnection.
+
+The original cases were rerun in copies that permit shared mappings, with unchanged checks:
+
+| Case | Further change | Result |
+| --- | --- | --- |
+| SQLite, both cases | The reader is a child process | It is killed, and gives no wrong answer |
+| Dovecot's APPEND | 50 rounds | 22 confirmed and fetched, 28 disconnected |
+| Dovecot's index | 120 s | 7 pauses, and nothing corrupt or undone |
+| Postfix and mbox | `stale_lock_time` of 5 s, and retry times of 1 s | Delivered, and not bounced |
+
+With Postfix's default times, the message had no final status within the script's 60 s. The delivered
+message was about 21 KB longer than the one sent, presumably by the fragment of the killed delivery.
+
+## Cost
+
+Holders die that might have recovered by themselves. Their lock files stay, as after any crash: Dovecot
+removes one at once on the same host, and after 2 minutes on another. While a lock is lost, each calling thread
+is inspected once a second.
+
+## Still open
+
+A caller that the node cannot see, because it is outside the node's PID namespace, or cannot inspect, gets EIO
+only until it closes the locked file. The kernel then gives no way to tell it from a new process of its user
+(`HiddenLockHolderTest`). A lookup or `stat` that such a caller started before the rejoin is also answered.
+
+## Failed attempts and wrong guesses
+
+`IndexStaysConsistentWhenItsNodeIsFencedDuringASync` timed out with the fix. Its killed session was never
+replaced, and only a session on the same host removes a dead one's lock file at once. It passes now that its
+client reconnects.

@@ -1,0 +1,52 @@
+# Two processes held one exclusive lock
+
+## Found by
+
+An independent tester of recorded histories.
+
+## Symptom
+
+1. Two stalls of the block server gave a live node's flock to a waiter, 5 times of 5. One stall could do it
+   while a refused process with the same node id was running.
+2. After a daemon's crash and restart, the command of `flock FILE COMMAND` went on writing by path while
+   another node held the lock.
+
+## Cause
+
+1. A node's request to keep its locks was a flag in the coordinator's memory. A new term started without it,
+   and a heartbeat of any process with that node id overwrote it. The half lease in which the node had to
+   rejoin also ran while a server was unavailable.
+2. Only the dead daemon knew who held a lock.
+
+## Fix
+
+1. The coordinator reads the request from its table of peers, which outlives a term and has an entry for each
+   process. A server that has just started first waits for the nodes to connect. A node that sends heartbeats
+   loses its locks only after the servers have been available for a whole lease.
+2. The daemon lists its locked files and their lockers in a file in `/run`, before it answers a lock call. Its
+   successor kills those lockers before it mounts. A dead mount cannot say which description a descriptor
+   has, so any other process with such a file open is not killed, and gets EIO until it closes the file.
+
+## Test
+
+`FileLockRetentionTest.RefusedProcessWithTheSameNodeIdCostsNoLock` failed for all four seeds without the fix.
+`OverlappingServerFaultsCostNoLock` failed for one of its four, and passed 200 seeds with the fix.
+`LostFileLockTest.HoldersCannotUseTheMountOfARestartedNode` covers SIGKILL and SIGTERM, and failed without the fix.
+
+The original cases now lose a lock in 0 of 5 and 0 of 20 attempts. In the third, `flock` is killed and the
+file stays empty.
+
+## Cost
+
+A node that is cut off from the block server just after a server's fault keeps its waiters waiting up to a
+lease longer. Each new holder costs two writes to a tmpfs, and a lock fails with ENOLCK if that is full.
+
+## Still open
+
+A holder that closes the dead descriptor before the restart, or an unidentified one afterwards, can use the new
+mount (`HiddenLockHolderTest`). So can one outside the node's PID namespace.
+
+## Failed attempts and wrong guesses
+
+The first test of overlapping faults drew their times at random, and passed without the fix. It now starts
+each fault during the recovery from the last.

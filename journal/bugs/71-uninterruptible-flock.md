@@ -1,0 +1,30 @@
+# A blocked flock could not be interrupted while the block server was down
+
+## Found by
+
+An independent tester of faults.
+
+## Symptom
+
+`alarm` did not end a waiting `flock` until the block server was back.
+
+## Cause
+
+Only the wait within a session was interruptible, and not the wait for the next session.
+
+## Fix
+
+The interruption now cancels the whole wait.
+
+## Test
+
+`FileLockTest.WaitsAreInterruptibleWhileTheBlockServerIsDown`, whose waiters did not return without the fix. The
+original case passes.
+
+## Cost
+
+None.
+
+## Failed attempts and wrong guesses
+
+None.
