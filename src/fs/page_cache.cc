@@ -380,14 +380,17 @@ Task<Result<WriteResult>> PageCache::run_write_back(Task<Result<WriteResult>> wr
 }
 
 bool PageCache::report_lost_stores(uint64_t handle, std::span<const uint64_t> writer_handles) {
-  IncompleteInodes& incomplete_inodes = supervisor_.get_node().incomplete_inodes;
-  if (!incomplete_inodes.has_lost_write(inode_, handle)) {
+  if (!supervisor_.get_node().incomplete_inodes.has_lost_write(inode_, handle)) {
     return false;
   }
-  for (const uint64_t writer_handle : writer_handles) {
-    incomplete_inodes.record_loss(inode_, /*last_handle=*/0, writer_handle);
-  }
+  record_lost_stores(writer_handles);
   return true;
+}
+
+void PageCache::record_lost_stores(std::span<const uint64_t> writer_handles) {
+  for (const uint64_t writer_handle : writer_handles) {
+    supervisor_.get_node().incomplete_inodes.record_loss(inode_, /*last_handle=*/0, writer_handle);
+  }
 }
 
 Task<Status> PageCache::prepare_change(Transaction& transaction, const Inode& inode,

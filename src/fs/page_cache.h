@@ -66,6 +66,8 @@ class PageCache {
   // Follows a failed write-back through `handle`. If that handle has lost a write, makes the fsync
   // and close of each of `writer_handles` fail too, and returns true.
   bool report_lost_stores(uint64_t handle, std::span<const uint64_t> writer_handles);
+  // Makes later calls through `writer_handles` fail, and so the rename and link of the file.
+  void record_lost_stores(std::span<const uint64_t> writer_handles);
 
   // The part of prepare_data_change for pages. Fails with EIO for dirty pages that outlived their
   // lock, if the file has changed since.

@@ -82,9 +82,12 @@ Task<Status> KernelPages::write_pages(Credentials caller, NodeId node, uint64_t 
   PageCache& cache = find_or_create_cache(node);
   const Result<WriteResult> result = co_await cache.run_write_back(
       write_within_file(std::move(caller), kernel_node.inode, offset, data, file));
-  const auto& handles = kernel_node.read_write_handles;
-  if (!result &&
-      !cache.report_lost_stores(file.handle, std::vector(handles.begin(), handles.end()))) {
+  const std::vector handles(kernel_node.read_write_handles.begin(),
+                            kernel_node.read_write_handles.end());
+  if (!result && !cache.report_lost_stores(file.handle, handles)) {
+    if (result.error().code == ENOSPC) {
+      cache.record_lost_stores(handles);
+    }
     co_return tl::unexpected(result.error());
   }
   co_return {};
@@ -99,7 +102,7 @@ Task<Result<WriteResult>> KernelPages::write_within_file(Credentials caller, Ino
   const WriteResult result = CO_TRY(co_await file_system_.write(caller, inode, offset, kept, file));
   // The kernel ignores the byte count of a write-back.
   if (result.byte_count < kept.size()) {
-    co_return make_error(EIO);
+    co_return make_error(ENOSPC);
   }
   co_return result;
 }

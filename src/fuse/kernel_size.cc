@@ -164,8 +164,30 @@ Task<> KernelSize::run_updates() {
     ++started_update_count_;
     has_update_failed_ = !co_await channel_.request_attributes(node_.id);
     has_unconfirmed_reply_ = has_unconfirmed_reply_ && !has_update_failed_;
+    if (has_update_failed_) {
+      state_changed_.notify_all();
+      co_await lower_size_by_getattr();
+    }
     ++finished_update_count_;
     state_changed_.notify_all();
+  }
+}
+
+// For a mount that refuses SETATTR, such as a read-only one.
+Task<> KernelSize::lower_size_by_getattr() {
+  while (true) {
+    const Result<uint64_t> kernel_size = co_await read_kernel_size(Instant::max());
+    const Result<Attributes> attributes = co_await file_system_.get_attributes(node_.inode);
+    if (!kernel_size || !attributes || *kernel_size <= attributes->size) {
+      co_return;
+    }
+    // A store before the reply would make the kernel ignore it.
+    const uint64_t min_size = std::exchange(node_.kernel_size.min, attributes->size);
+    const Result<uint64_t> result = co_await channel_.refresh_kernel_size(node_.id);
+    node_.kernel_size.include_size(min_size);
+    if (!result) {
+      co_return;
+    }
   }
 }
 

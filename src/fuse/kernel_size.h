@@ -84,6 +84,7 @@ class KernelSize final : public KernelFile {
   // Returns the value of finished_update_count_ after an update that starts from now on.
   uint64_t request_update();
   Task<> run_updates();
+  Task<> lower_size_by_getattr();
 
   FileSystem& file_system_;
   Notifier& notifier_;

@@ -1,7 +1,6 @@
 #include "fuse/size_channel.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/mount.h>
 
 #include <boost/scope_exit.hpp>
 
@@ -34,25 +33,21 @@ struct stat make_directory_attributes() {
   return attributes;
 }
 
-// Returns a detached copy, without the read-only flag, of the mount that contains `directory`.
-FileDescriptor open_writable_clone(int directory) {
-  FileDescriptor clone(
-      open_tree(directory, "", AT_EMPTY_PATH | OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
-  mount_attr attributes{.attr_clr = MOUNT_ATTR_RDONLY};
-  mount_setattr(clone.get(), "", AT_EMPTY_PATH, &attributes, sizeof(attributes));
-  return clone;
-}
-
-Result<uint64_t> set_marker_time(int64_t time_ns, bool uses_clone, int directory,
-                                 const char* path) {
-  const FileDescriptor clone = uses_clone ? open_writable_clone(directory) : FileDescriptor();
+Result<uint64_t> set_marker_time(int64_t time_ns, int directory, const char* path) {
   const timespec times[] = {{0, UTIME_OMIT},
                             {time_ns / kNanosecondsPerSecond, time_ns % kNanosecondsPerSecond}};
-  if (utimensat(clone ? clone.get() : directory, path, times, 0) != 0 &&
-      errno != SizeChannel::kSizeIsCurrent) {
+  if (utimensat(directory, path, times, 0) != 0 && errno != SizeChannel::kSizeIsCurrent) {
     return make_error(errno);
   }
   return 0;
+}
+
+Result<uint64_t> read_size(int sync_flag, int directory, const char* path) {
+  struct statx status{};
+  if (statx(directory, path, sync_flag, STATX_SIZE, &status) != 0) {
+    return make_error(errno);
+  }
+  return status.stx_size;
 }
 
 }  // namespace
@@ -87,15 +82,9 @@ Task<Result<uint64_t>> SizeChannel::call_with_path(NodeId node, Instant deadline
 
 Task<bool> SizeChannel::request_attributes(NodeId node) {
   size_update_count.add();
-  const auto call_set_time = [&](bool uses_clone) {
-    return call_with_path(node, Instant::max(),
-                          std::bind_front(set_marker_time, marker_time_ns_, uses_clone));
-  };
   while (true) {
-    Result<uint64_t> result = co_await call_set_time(/*uses_clone=*/false);
-    if (!result && result.error().code == EROFS) {
-      result = co_await call_set_time(/*uses_clone=*/true);
-    }
+    const Result<uint64_t> result = co_await call_with_path(
+        node, Instant::max(), std::bind_front(set_marker_time, marker_time_ns_));
     if (result || result.error().code != kInodeMissing) {
       if (!result && !std::exchange(has_logged_failure_, true)) {
         spdlog::warn("cannot update the kernel's file sizes through the mount point: {}",
@@ -108,13 +97,11 @@ Task<bool> SizeChannel::request_attributes(NodeId node) {
 }
 
 Task<Result<uint64_t>> SizeChannel::read_kernel_size(NodeId node, Instant deadline) {
-  return call_with_path(node, deadline, [](int directory, const char* path) -> Result<uint64_t> {
-    struct statx status{};
-    if (statx(directory, path, AT_STATX_DONT_SYNC, STATX_SIZE, &status) != 0) {
-      return make_error(errno);
-    }
-    return status.stx_size;
-  });
+  return call_with_path(node, deadline, std::bind_front(read_size, AT_STATX_DONT_SYNC));
+}
+
+Task<Result<uint64_t>> SizeChannel::refresh_kernel_size(NodeId node) {
+  return call_with_path(node, Instant::max(), std::bind_front(read_size, AT_STATX_FORCE_SYNC));
 }
 
 bool SizeChannel::invalidate_attributes(NodeId node) {

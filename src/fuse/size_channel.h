@@ -29,10 +29,12 @@ class SizeChannel {
 
   void attach_to_mount(fuse_session* session, const MountRoot& root);
 
-  // These two require that `node` is open until they end.
+  // These three require that `node` is open until they end.
   // Causes the SETATTR, and returns whether the kernel has processed its reply.
   Task<bool> request_attributes(NodeId node);
   Task<Result<uint64_t>> read_kernel_size(NodeId node, Instant deadline);
+  // Causes a GETATTR, whose reply the kernel may ignore.
+  Task<Result<uint64_t>> refresh_kernel_size(NodeId node);
 
   // Makes the kernel ignore the attributes in the replies to pending LOOKUP and GETATTR requests.
   // Never blocks. Returns false if the kernel has no inode for `node`.

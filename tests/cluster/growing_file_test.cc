@@ -82,13 +82,17 @@ TEST_F(PageCacheTest, RemoteTruncationLowersTheSizeOnAReadOnlyMount) {
   if (geteuid() != 0) {
     GTEST_SKIP() << "requires root";
   }
-  create_file(std::string(100'000, 'x'));
-  ASSERT_EQ(
-      mount(nullptr, get_mount(1).c_str(), nullptr, MS_REMOUNT | MS_BIND | MS_RDONLY, nullptr), 0);
-  const FileDescriptor reader = open_on(1, O_RDONLY);
-  ASSERT_EQ(ftruncate(open_on(0).get(), 100), 0);
-  EXPECT_EQ(send_file(reader).size(), 100);
-  EXPECT_EQ(try_open(get_mount(1) / "file", O_WRONLY), EROFS);
+  for (const int bind_flag : {int{MS_BIND}, 0}) {
+    create_file("");
+    ASSERT_EQ(
+        mount(nullptr, get_mount(1).c_str(), nullptr, MS_REMOUNT | MS_RDONLY | bind_flag, nullptr),
+        0);
+    const FileDescriptor reader = open_on(1, O_RDONLY);
+    for (const off_t size : {100'000, 100, 50'000, 5'000}) {
+      ASSERT_EQ(ftruncate(open_on(0).get(), size), 0);
+      EXPECT_EQ(send_file(reader).size(), size);
+    }
+  }
 }
 
 }  // namespace

@@ -128,6 +128,12 @@ TEST_F(PageCacheTest, ManyMappedFilesAreDroppedBeforeABlockServerRestartFreesThe
       ASSERT_EQ(mappings.at(index).emplace_back(file, 3, PROT_READ, MAP_PRIVATE).load(0, 3), "old");
     }
   });
+  clockid_t node_clock = 0;
+  ASSERT_EQ(
+      clock_getcpuclockid(std::stoi(read_file(get_directory() / "run/node-0.pid")), &node_clock),
+      0);
+  timespec start_cpu_time{};
+  ASSERT_EQ(clock_gettime(node_clock, &start_cpu_time), 0);
   signal_process("block", SIGTERM);
   wait_for_process_exit("block");
   restart_processes();
@@ -138,6 +144,9 @@ TEST_F(PageCacheTest, ManyMappedFilesAreDroppedBeforeABlockServerRestartFreesThe
         0);
   }
   EXPECT_EQ(mappings.front().front().load(0, 3), "new");
+  timespec end_cpu_time{};
+  ASSERT_EQ(clock_gettime(node_clock, &end_cpu_time), 0);
+  EXPECT_LT(end_cpu_time.tv_sec - start_cpu_time.tv_sec, 8);
 }
 
 TEST_F(PageCacheTest, NodeDropsItsPagesAndExitsWhenItsNotifierIsKilled) {
@@ -329,6 +338,17 @@ TEST_F(SharedMappingTest, FileThatLostAStoreIsNotPublishedAfterItIsUnmapped) {
   }
   EXPECT_EQ(try_rename(get_mount(0) / "file", get_mount(0) / "published"), EIO);
   EXPECT_EQ(read_range(remote, 4, 4), "kept");
+}
+
+TEST_F(SharedMappingTest, FileThatLostAStoreOnAFullVolumeIsNotPublished) {
+  stop_cluster();
+  std::filesystem::remove_all(get_directory());
+  start_cluster({.node_count = 1, .volume_size = "64M", .allows_shared_mappings = true});
+  constexpr size_t kFileBytes = 64 * kMebibyte;
+  create_file("");
+  std::filesystem::resize_file(get_mount(0) / "file", kFileBytes);
+  Mapping(open_on(0), kFileBytes).store(0, std::string(kFileBytes, 'x'));
+  EXPECT_EQ(try_rename(get_mount(0) / "file", get_mount(0) / "published"), EIO);
 }
 
 TEST_F(SharedMappingTest, WriteThatRacesWithTheFirstStoreToItsPageIsKept) {
