@@ -106,6 +106,20 @@ Task<> FuseAdapter::serve_lookup(PendingRequest pending, NodeId parent, std::str
   }
 }
 
+Task<Result<Attributes>> FuseAdapter::look_up_inode(const Credentials& caller, EntryName entry) {
+  Result<Attributes> result =
+      co_await file_system_.lookup(caller, get_inode(entry.parent), entry.name);
+  if (!result) {
+    const auto inode =
+        rename_guard_.find_inode_of_restarted_create(static_cast<pid_t>(caller.thread_id));
+    if (inode && result.error().code == ENOENT) {
+      result = CO_TRY(co_await file_system_.get_inode_fields(*inode));
+      file_system_.add_reference(*inode);
+    }
+  }
+  co_return result;
+}
+
 Task<Status> FuseAdapter::look_up_entry(fuse_req_t request, const Credentials& caller,
                                         EntryName entry, NodeTable::Clock::time_point start_time) {
   const pid_t thread_id = get_thread_id(request);
@@ -113,8 +127,7 @@ Task<Status> FuseAdapter::look_up_entry(fuse_req_t request, const Credentials& c
     co_return co_await look_up_for_mover(request, entry);
   }
   CO_TRY(rename_guard_.begin_lookup(thread_id, entry));
-  const Result<Attributes> attributes =
-      co_await file_system_.lookup(caller, get_inode(entry.parent), entry.name);
+  const Result<Attributes> attributes = co_await look_up_inode(caller, entry);
   if (!attributes) {
     CO_TRY(co_await rename_guard_.check_lookup(thread_id, std::nullopt));
     if (attributes.error().code == ENOENT &&
@@ -233,6 +246,32 @@ Task<Status> FuseAdapter::create_inode(fuse_req_t request, NodeId parent, std::s
   co_return {};
 }
 
+Task<Result<Attributes>> FuseAdapter::open_or_create(const Credentials& caller, EntryName entry,
+                                                     uint32_t mode, int open_flags) {
+  const InodeId directory = get_inode(entry.parent);
+  const auto thread_id = static_cast<pid_t>(caller.thread_id);
+  Result<Attributes> existing = make_error(ENOENT);
+  for (int error = EEXIST; error == EEXIST && !existing && existing.error().code == ENOENT;) {
+    Result<Attributes> result =
+        co_await file_system_.open_or_create(caller, directory, entry.name, mode, open_flags);
+    error = result ? 0 : result.error().code;
+    if (error != EEXIST && (error != EACCES || !caller.is_kernel_check_final(directory))) {
+      co_return result;
+    }
+    existing = co_await file_system_.lookup(caller, directory, entry.name);
+  }
+  // A file has appeared since the kernel's lookup, which only the kernel can follow, open or
+  // check. ESTALE makes it walk the path again.
+  restarted_create_count.add();
+  rename_guard_.record_restart(thread_id);
+  if (existing && S_ISLNK(existing->mode) && (open_flags & O_NOFOLLOW) == 0 && thread_id != 0) {
+    rename_guard_.record_restarted_create(thread_id, entry, existing->id);
+  } else if (existing) {
+    file_system_.drop_references(existing->id, 1);
+  }
+  co_return make_error(ESTALE);
+}
+
 Task<Status> FuseAdapter::create_and_open(fuse_req_t request, NodeId parent, std::string name,
                                           uint32_t mode, int open_flags) {
   const InodeId directory = get_inode(parent);
@@ -240,17 +279,8 @@ Task<Status> FuseAdapter::create_and_open(fuse_req_t request, NodeId parent, std
   const bool is_exclusive = (open_flags & O_EXCL) != 0;
   Task<Result<Attributes>> operation =
       is_exclusive ? file_system_.create(caller, directory, name, {.mode = mode})
-                   : file_system_.open_or_create(caller, directory, name, mode, open_flags);
-  Result<Attributes> result = co_await operation;
-  const int error = result || is_exclusive ? 0 : result.error().code;
-  if (error == EEXIST || (error == EACCES && caller.is_kernel_check_final(directory))) {
-    // A file has appeared since the kernel's lookup, which only the kernel can follow, open or
-    // check. ESTALE makes it walk the path again.
-    restarted_create_count.add();
-    rename_guard_.record_restart(get_thread_id(request));
-    co_return make_error(ESTALE);
-  }
-  const Attributes attributes = CO_TRY(std::move(result));
+                   : open_or_create(caller, {parent, name}, mode, open_flags);
+  const Attributes attributes = CO_TRY(co_await operation);
   const fuse_entry_param parameters = add_entry({parent, name}, attributes);
   if (!reply_with_created_file(*this, request, parameters, open_flags)) {
     forget_lookups(parameters.ino, 1);

@@ -88,6 +88,10 @@ class FuseAdapter {
   Task<Result<RenameResult>> rename_on_volume(fuse_req_t request, EntryName source,
                                               EntryName target, RenameMode mode,
                                               std::optional<InodeId> expected_target);
+  // Each adds a reference to the inode that it returns.
+  Task<Result<Attributes>> open_or_create(const Credentials& caller, EntryName entry, uint32_t mode,
+                                          int open_flags);
+  Task<Result<Attributes>> look_up_inode(const Credentials& caller, EntryName entry);
   Task<> serve_lookup(PendingRequest pending, NodeId parent, std::string name);
   // These two reply if and only if they succeed, and the second then takes over the reference that
   // came with `attributes`.

@@ -39,7 +39,8 @@ Task<> FuseAdapter::close_on_deadlock(TaskScope& scope, Duration delay) {
     const uint64_t previous_rename_count = rename_count_;
     const uint64_t previous_request_count = request_count_;
     co_await sleep_for(kDeadlockPollInterval);
-    if (rename_count_ != previous_rename_count || !dentry_mover_.is_helper_blocked()) {
+    if (rename_count_ != previous_rename_count ||
+        !dentry_mover_.is_helper_blocked().value_or(true)) {
       blocked_time = {};
     } else if (requests_.get_task_count() == dependent_request_count_ ||
                request_count_ != previous_request_count) {

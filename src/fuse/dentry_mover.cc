@@ -17,6 +17,8 @@ namespace tandemfs {
 namespace {
 
 constexpr Duration kHelperPollInterval = std::chrono::milliseconds(1);
+// Without procfs, a helper that has not returned after this time counts as blocked.
+constexpr Duration kResultTimeout = std::chrono::milliseconds(50);
 
 std::counting_semaphore<> helper_thread_slots(kMaxMountPointCount);
 
@@ -116,11 +118,14 @@ Task<Status> DentryMover::run_move(Move move) {
   co_return status;
 }
 
-bool DentryMover::is_helper_blocked() const {
+std::optional<bool> DentryMover::is_helper_blocked() const {
   if (!active_) {
     return false;
   }
   const std::string status = read_thread_file(active_->helper->thread_id, "status");
+  if (status.empty() && active_->helper->phase != Phase::kFinished) {
+    return std::nullopt;
+  }
   return find_status_value(status, "State").starts_with('D') &&
          active_->helper->phase != Phase::kFinished;
 }
@@ -221,8 +226,9 @@ void DentryMover::record_move(EntryName target) {
 
 // A blocked helper has not moved the dentry yet, and may be waiting for this lookup.
 Task<> DentryMover::wait_for_result(InodeId inode) {
+  const Instant deadline = get_time() + kResultTimeout;
   while (active_ && active_->lookup_parent != 0 && active_->source.inode == inode &&
-         !is_helper_blocked()) {
+         !is_helper_blocked().value_or(get_time() > deadline)) {
     co_await move_finished_.wait_for(kHelperPollInterval);
   }
 }

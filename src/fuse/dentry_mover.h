@@ -49,8 +49,8 @@ class DentryMover {
   // Moves run one at a time. Fails with ENODEV if no path leads the helper to the directories.
   Task<Status> run_move(Move move);
 
-  // Whether the helper is waiting for a kernel lock.
-  bool is_helper_blocked() const;
+  // Whether the helper is waiting for a kernel lock. Returns nullopt without procfs.
+  std::optional<bool> is_helper_blocked() const;
   bool is_helper(pid_t thread_id) const;
   // Whether the active move gives `node` another parent than the inode `parent_number`.
   bool is_leaving_parent(NodeId node, uint64_t parent_number) const;

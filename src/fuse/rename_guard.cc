@@ -4,6 +4,7 @@
 #include <cstdio>
 
 #include "base/counter.h"
+#include "fuse/thread_files.h"
 #include "fuse/unreferenced_lookup.h"
 
 namespace tandemfs {
@@ -11,10 +12,18 @@ namespace {
 
 // A thread's history outlives the thread if its last request was a lookup.
 constexpr size_t kMaxHistoryCount = 65536;
+constexpr Duration kRestartedCreateLifetime = std::chrono::seconds(10);
+// One without the parent's i_rwsem, and one with it.
+constexpr int kMaxCreateLookupCount = 2;
 
 Counter renewed_directory_count("fuse.renewed_directories");
 Counter hidden_target_count("fuse.hidden_rename_targets");
 Counter restarted_lookup_count("fuse.restarted_lookups");
+
+// The arguments are contents of /proc/TID/syscall.
+bool may_be_same_call(const std::string& first, const std::string& second) {
+  return first == second || first == kRunningThreadText || second == kRunningThreadText;
+}
 
 }  // namespace
 
@@ -34,6 +43,12 @@ Status RenameGuard::begin_lookup(pid_t thread_id, EntryName entry) {
     std::swap(history.previous, history.current);
     history.current.parent = entry.parent;
     history.current.name = entry.name;
+    RestartedCreate& create = history.restarted_create;
+    if (entry == EntryName{create.parent, create.name}
+            ? ++create.lookup_count > kMaxCreateLookupCount
+            : create.lookup_count != 0) {
+      create = {};
+    }
   }
   history.current.node = 0;
   const bool is_restart_pending = std::exchange(history.is_restart_pending, false);
@@ -47,6 +62,10 @@ void RenameGuard::record_reply(pid_t thread_id, NodeId node, const Attributes& a
     current.inode = attributes.id;
     current.mode = attributes.mode;
     current.change_time_ns = attributes.change_time_ns;
+    if (RestartedCreate& create = found->second.restarted_create;
+        create.lookup_count != 0 && attributes.id.is_directory) {
+      create = {};
+    }
   }
 }
 
@@ -57,6 +76,31 @@ void RenameGuard::record_restart(pid_t thread_id, NodeId target_parent) {
   if (target_parent != 0) {
     history.restarted_parent = target_parent;
   }
+}
+
+void RenameGuard::record_restarted_create(pid_t thread_id, EntryName entry, InodeId inode) {
+  const auto drop_reference = [&file_system = file_system_](const InodeId* referenced) {
+    file_system.drop_references(*std::unique_ptr<const InodeId>(referenced), 1);
+  };
+  histories_[thread_id].restarted_create = {
+      entry.parent,
+      std::string(entry.name),
+      {std::make_unique<InodeId>(inode).release(), drop_reference},
+      read_thread_file(thread_id, "syscall"),
+      get_time() + kRestartedCreateLifetime};
+}
+
+std::shared_ptr<const InodeId> RenameGuard::find_inode_of_restarted_create(pid_t thread_id) {
+  const auto found = histories_.find(thread_id);
+  if (found == histories_.end()) {
+    return nullptr;
+  }
+  RestartedCreate& create = found->second.restarted_create;
+  if (create.lookup_count == 0 || get_time() > create.expiry ||
+      !may_be_same_call(create.registers, read_thread_file(thread_id, "syscall"))) {
+    create = {};
+  }
+  return create.inode;
 }
 
 tl::unexpected<Error> RenameGuard::restart_lookup(pid_t thread_id) {

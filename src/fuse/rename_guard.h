@@ -55,6 +55,12 @@ class RenameGuard {
   // Another request than a lookup has been answered with ESTALE. A RENAME names its target's
   // parent.
   void record_restart(pid_t thread_id, NodeId target_parent = 0);
+  // A CREATE has been answered with ESTALE because `entry` had the symbolic link `inode`. Takes
+  // over one reference.
+  void record_restarted_create(pid_t thread_id, EntryName entry, InodeId inode);
+  // For a lookup that has failed. Returns that inode if the lookup is the restarted call's of that
+  // entry. ENOENT would cause a second CREATE, which could not be restarted.
+  std::shared_ptr<const InodeId> find_inode_of_restarted_create(pid_t thread_id);
   // Follows each GETATTR of a directory.
   void record_permission_check(pid_t thread_id);
   // Follows each READLINK.
@@ -80,6 +86,16 @@ class RenameGuard {
     EntryName get_entry_name() const { return {parent, name}; }
   };
 
+  struct RestartedCreate {
+    NodeId parent = 0;
+    std::string name;
+    std::shared_ptr<const InodeId> inode;  // Referenced.
+    // A call can fail without a further request, so these limit what counts as the same call.
+    std::string registers;
+    Instant expiry;
+    int lookup_count = 0;
+  };
+
   // A thread's latest lookups. A system call that sends only lookups has no visible end, so they
   // may belong to earlier calls.
   struct History {
@@ -99,6 +115,7 @@ class RenameGuard {
     // The source and the target's parent of a rename that was restarted for their ancestry.
     NodeId restarted_source = 0;
     NodeId restarted_parent = 0;
+    RestartedCreate restarted_create;
   };
 
   Task<Status> check_history(pid_t thread_id, History history, std::optional<InodeId> inode);

@@ -54,6 +54,37 @@ class MovedDirectoryTest : public ClusterTest {
     create_directories(local / "new");
   }
 
+  // A create checks permissions under the directory's i_rwsem, which the mount's helper needs.
+  void check_moves_during_creates(int round_count, const std::vector<const char*>& names,
+                                  const testing::Matcher<int>& expected_result) {
+    const FileDescriptor directory = open_file(local / "old/d", O_PATH);
+    std::future<void> moves;  // Destroyed after `loops`, whose end also ends a deadlock.
+    std::vector<std::jthread> loops;
+    for (const char* name : names) {
+      loops.push_back(start_loop([&, name] {
+        EXPECT_THAT(get_errno(mknodat(directory.get(), name, S_IFREG, 0)), expected_result);
+        EXPECT_THAT(get_errno(unlinkat(directory.get(), name, 0)), expected_result);
+      }));
+      write_file(local / "old" / name, "");
+      loops.push_back(start_loop([&, name] {
+        EXPECT_EQ(try_rename(local / "old" / name, local / "new" / name), 0);
+        EXPECT_EQ(try_rename(local / "new" / name, local / "old" / name), 0);
+      }));
+    }
+    for (int index = 0; index < 12; ++index) {
+      loops.push_back(start_loop([&, index] {
+        write_range(open_file(local / std::to_string(index), O_CREAT | O_WRONLY | O_SYNC), 0, "x");
+      }));
+    }
+    moves = std::async(std::launch::async, [&] {
+      for (int round = 0; round < round_count; ++round) {
+        EXPECT_EQ(try_rename(remote / "old/d", remote / "new/d"), 0);
+        EXPECT_EQ(try_rename(remote / "new/d", remote / "old/d"), 0);
+      }
+    });
+    EXPECT_EQ(moves.wait_for(std::chrono::seconds(120)), std::future_status::ready);
+  }
+
   Path local;
   Path remote;
   std::vector<Path> other_mounts;
@@ -276,34 +307,8 @@ TEST_F(PrivilegedMoveTest, OnlyTheParentIsUnavailableIfTheMountCannotFollow) {
   EXPECT_EQ(umount2(local.c_str(), MNT_DETACH), 0);
 }
 
-// A create checks permissions under the directory's i_rwsem, which the mount's helper needs.
 TEST_F(PrivilegedMoveTest, MovesFinishWhileABusyMountCreatesFilesInTheDirectory) {
-  const FileDescriptor directory = open_file(local / "old/d", O_PATH);
-  std::future<void> moves;  // Destroyed after `loops`, whose end also ends a deadlock.
-  std::vector<std::jthread> loops;
-  for (const char* name : {"a", "b", "c", "e"}) {
-    loops.push_back(start_loop([&, name] {
-      EXPECT_EQ(get_errno(mknodat(directory.get(), name, S_IFREG, 0)), 0);
-      EXPECT_EQ(get_errno(unlinkat(directory.get(), name, 0)), 0);
-    }));
-    write_file(local / "old" / name, "");
-    loops.push_back(start_loop([&, name] {
-      EXPECT_EQ(try_rename(local / "old" / name, local / "new" / name), 0);
-      EXPECT_EQ(try_rename(local / "new" / name, local / "old" / name), 0);
-    }));
-  }
-  for (int index = 0; index < 12; ++index) {
-    loops.push_back(start_loop([&, index] {
-      write_range(open_file(local / std::to_string(index), O_CREAT | O_WRONLY | O_SYNC), 0, "x");
-    }));
-  }
-  moves = std::async(std::launch::async, [&] {
-    for (int round = 0; round < 15; ++round) {
-      EXPECT_EQ(try_rename(remote / "old/d", remote / "new/d"), 0);
-      EXPECT_EQ(try_rename(remote / "new/d", remote / "old/d"), 0);
-    }
-  });
-  EXPECT_EQ(moves.wait_for(std::chrono::seconds(120)), std::future_status::ready);
+  check_moves_during_creates(15, {"a", "b", "c", "e"}, 0);
 }
 
 TEST_F(PrivilegedMoveTest, RacingMovesThroughTheParentGiveNoSpuriousError) {
@@ -327,6 +332,16 @@ TEST_F(PrivilegedMoveTest, RacingMovesThroughTheParentGiveNoSpuriousError) {
           testing::AnyOf(0, ENOENT, EINVAL));
     }
   });
+}
+
+// The node cannot tell which of these callers hold a kernel lock, and ends each deadlock by ESTALE.
+TEST_F(MovedDirectoryTest, MoveFinishesWhileUnidentifiedCallersKeepTheMountBusy) {
+  if (!can_create_pid_namespace()) {
+    GTEST_SKIP() << "cannot create a PID namespace";
+  }
+  const ContainedNode node(get_config_path(), get_directory() / "contained");
+  local = node.get_mount();
+  check_moves_during_creates(1, {"a"}, testing::AnyOf(0, ESTALE, EEXIST, ENOENT));
 }
 
 // The kernel treats the directory that it has looked up as removed if the call succeeds.

@@ -395,6 +395,21 @@ TEST_F(RenameDecisionTest, RenameOntoItselfSucceedsWhileTheNameChangesItsType) {
   }
 }
 
+TEST_F(RenameDecisionTest, OpenWithCreateIsRestartedOnlyOnceWhileASymbolicLinkRecurs) {
+  write_file(local / "target", "");
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(10);
+  run_in_parallel(6, [&](size_t thread) {
+    while (std::chrono::steady_clock::now() < deadline) {
+      if (thread < 2) {
+        ASSERT_EQ(try_open(local / "name", O_WRONLY | O_CREAT), 0);
+      } else {
+        ASSERT_THAT(get_errno(unlink((remote / "name").c_str())), AnyOf(0, ENOENT));
+        ASSERT_THAT(get_errno(symlink("target", (remote / "name").c_str())), AnyOf(0, EEXIST));
+      }
+    }
+  });
+}
+
 TEST_F(RenameDecisionTest, PlainDeliveryInspectsNoSystemCall) {
   create_directories(local / "mail/tmp");
   create_directories(local / "mail/new");

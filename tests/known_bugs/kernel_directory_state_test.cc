@@ -1,0 +1,108 @@
+// State that the kernel keeps without asking the node.
+
+#include <sys/xattr.h>
+
+#include <csignal>
+#include <thread>
+
+#include "cluster/hidden_callers.h"
+#include "known_bugs/known_bug.h"
+
+namespace tandemfs {
+namespace {
+
+using std::filesystem::create_directories;
+using testing::AnyOf;
+
+class KernelDirectoryStateTest : public ClusterTest {
+ protected:
+  void SetUp() override {
+    start_cluster({.node_count = 2, .lock_server_count = 1});
+    local = get_mount(0);
+    remote = get_mount(1);
+    create_directories(local / "a/inner");
+    create_directories(local / "b/inner");
+  }
+
+  Path local;
+  Path remote;
+};
+
+TEST_F(KernelDirectoryStateTest, WorkingDirectoryHasNoOldPathOnAPausedNode) {
+  Path path;
+  run_in_parallel(1, [&](size_t) {
+    ASSERT_EQ(unshare(CLONE_FS), 0);
+    std::filesystem::current_path(local / "a");
+    pause_process("node-0");
+    EXPECT_EQ(try_rename(remote / "a", remote / "c"), 0);
+    std::error_code error;
+    path = std::filesystem::current_path(error);
+    signal_process("node-0", SIGCONT);
+  });
+  EXPECT_KNOWN_BUG(30, path != local / "a");
+}
+
+TEST_F(KernelDirectoryStateTest, DescriptorHasNoOldAclOnAPausedNode) {
+  const FileDescriptor directory = open_file(local / "a", O_DIRECTORY);
+  const auto try_read_acl = [&] {
+    return get_errno(fgetxattr(directory.get(), "system.posix_acl_access", nullptr, 0));
+  };
+  // The first reply is not cached if the node lacks the inode's lock.
+  ASSERT_EQ(try_read_acl(), ENODATA);
+  ASSERT_EQ(try_read_acl(), ENODATA);
+  pause_process("node-0");
+  run_checked_command({"setfacl", "-m", "u:1000:r", remote / "a"});
+  const std::jthread resumer([&] {
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+    signal_process("node-0", SIGCONT);
+  });
+  const int error = try_read_acl();
+  ASSERT_THAT(error, AnyOf(0, ENODATA));
+  EXPECT_INTERMITTENT_BUG(58, error == 0);
+}
+
+TEST_F(KernelDirectoryStateTest, MountSurvivesAnExchangeDuringLookups) {
+  if (geteuid() != 0) {
+    GTEST_SKIP() << "mounting requires root";
+  }
+  bool is_mounted = true;
+  run_in_parallel(1, [&](size_t) {
+    mount_private_tmpfs(local / "a/inner");
+    write_file(local / "a/inner/file", "");
+    const std::jthread walker([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        ASSERT_EQ(try_open(local / "a/inner", O_PATH), 0);
+      }
+    });
+    for (int round = 0; round < 20 && is_mounted; ++round) {
+      ASSERT_EQ(try_rename(remote / "a", remote / "b", RENAME_EXCHANGE), 0);
+      is_mounted = std::filesystem::exists(local / (round % 2 == 0 ? "b" : "a") / "inner/file");
+    }
+  });
+  EXPECT_INTERMITTENT_BUG(59, is_mounted);
+}
+
+TEST_F(KernelDirectoryStateTest, DirectoryStaysUsableIfAnUnidentifiedRemovalRacesItsMove) {
+  if (!can_create_pid_namespace()) {
+    GTEST_SKIP() << "cannot create a PID namespace";
+  }
+  const ContainedNode node(get_config_path(), get_directory() / "contained");
+  int error = 0;
+  for (int round = 0; round < 30 && error == 0; ++round) {
+    const Path base = std::to_string(round);
+    create_directories(remote / base / "spool/child");
+    create_directories(remote / base / "rotated");
+    const FileDescriptor directory = open_file(node.get_mount() / base / "spool", O_PATH);
+    const std::jthread mover([&] {
+      EXPECT_EQ(try_rename(remote / base / "spool", remote / base / "rotated", RENAME_EXCHANGE), 0);
+    });
+    while (get_errno(rmdir((node.get_mount() / base / "spool").c_str())) == ENOTEMPTY &&
+           !HasFailure()) {
+    }
+    error = get_errno(mkdirat(directory.get(), "new", 0755));
+  }
+  EXPECT_INTERMITTENT_BUG(55, error == 0);
+}
+
+}  // namespace
+}  // namespace tandemfs
