@@ -130,8 +130,7 @@ Task<Status> FuseAdapter::look_up_entry(fuse_req_t request, const Credentials& c
   const Result<Attributes> attributes = co_await look_up_inode(caller, entry);
   if (!attributes) {
     CO_TRY(co_await rename_guard_.check_lookup(thread_id, std::nullopt));
-    if (attributes.error().code == ENOENT &&
-        co_await defer_lookup_error(request, entry, start_time)) {
+    if (attributes.error().code == ENOENT && co_await defer_lookup_error(request, entry)) {
       co_return {};
     }
     co_return tl::unexpected(attributes.error());

@@ -102,8 +102,7 @@ class FuseAdapter {
   Task<Status> look_up_for_mover(fuse_req_t request, EntryName entry);
   // For a lookup that has found no entry. Replies and returns true if ENOENT can be left to the
   // thread's next request (deferred_lookup_error.h).
-  Task<bool> defer_lookup_error(fuse_req_t request, EntryName entry,
-                                NodeTable::Clock::time_point start_time);
+  Task<bool> defer_lookup_error(fuse_req_t request, EntryName entry);
   // Precedes the reply to a lookup that arrived at `start_time`. `inode` is empty for an error.
   void record_lookup_result(EntryName entry, InodeId inode,
                             NodeTable::Clock::time_point start_time);

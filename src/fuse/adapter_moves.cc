@@ -125,10 +125,9 @@ Task<Status> FuseAdapter::look_up_for_mover(fuse_req_t request, EntryName entry)
   co_return make_error(EINTR);
 }
 
-Task<bool> FuseAdapter::defer_lookup_error(fuse_req_t request, EntryName entry,
-                                           NodeTable::Clock::time_point start_time) {
+Task<bool> FuseAdapter::defer_lookup_error(fuse_req_t request, EntryName entry) {
   const pid_t thread_id = get_thread_id(request);
-  const std::vector<NodeId> ids = nodes_.find_revalidated_directories(entry, start_time);
+  const std::vector<NodeId> ids = nodes_.find_revalidated_directories(entry, /*start_time=*/{});
   if (ids.empty()) {
     co_return false;
   }

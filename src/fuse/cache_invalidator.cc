@@ -43,8 +43,9 @@ void CacheInvalidator::evict_unlinked_inode(InodeId inode) {
 }
 
 Task<bool> CacheInvalidator::drop_unused_dentries(Instant deadline) {
-  co_return co_await run_blocking_call(remount_thread_slots, deadline,
-                                       std::bind_front(remount_unchanged, root_)) == 0;
+  const std::optional<int> result = co_await run_blocking_call(
+      remount_thread_slots, deadline, std::bind_front(remount_unchanged, root_));
+  co_return result.value_or(0) == 0;
 }
 
 Task<> CacheInvalidator::run_evictions() {

@@ -22,7 +22,8 @@ class CacheInvalidator {
   void enforce_node_limit();
   // Evicts the nodes of `inode`, each as soon as it is no longer open.
   void evict_unlinked_inode(InodeId inode);
-  // Keeps working directories and mounts. Returns false at `deadline`, and without CAP_SYS_ADMIN.
+  // Keeps working directories and mounts. Waits until `deadline` at most. Returns false without
+  // CAP_SYS_ADMIN.
   Task<bool> drop_unused_dentries(Instant deadline);
 
  private:
