@@ -1,0 +1,37 @@
+# Racing directory renames gave ESTALE
+
+## Found by
+
+An independent tester who checked recorded histories.
+
+## Symptom
+
+Six nodes moved six directories into each other through `..`. About 5 calls in 3,300 failed with ESTALE.
+
+## Cause
+
+The kernel restarts a call only once, and two mechanisms could each use a restart.
+
+- A rename through `..` waited for the helper thread while it held the rename mutex; see
+  `64-move-deadlocks-mount.md`.
+- After a restart for an outdated ancestor, `RenameGuard` could take the new attempt's target lookup for the
+  repetition of a failed revalidation, and answered ESTALE again.
+
+## Fix
+
+A caller that holds a lock no longer waits. The guard forgets its restart at the thread's next different
+lookup.
+
+## Test
+
+`PrivilegedMoveTest.RacingMovesThroughTheParentGiveNoSpuriousError` saw ESTALE without the fix. The original
+case had none in 16,718 calls without a fault, and none in 10,767 with block server restarts.
+
+## Cost
+
+None.
+
+## Failed attempts and wrong guesses
+
+The deadlock was taken for the only cause. With only that fixed, 3 of 11,835 calls still failed. A log of
+every ESTALE then showed the guard as the sole source.

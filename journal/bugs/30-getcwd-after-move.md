@@ -1,0 +1,39 @@
+# getcwd gave ENOENT after a move
+
+## Found by
+
+An independent audit of the documents.
+
+## Symptom
+
+While other threads looked up both names, `getcwd` gave ENOENT after one in eight moves by another node, often
+for good.
+
+## Cause
+
+A failed revalidation of the old name unhashed the dentry. A lookup of the new name gave the directory a
+second dentry, and whichever was moved last took the name.
+
+## Fix
+
+The revalidation no longer fails; see `59-mounts-detached.md`. Where it still does, the helper rehashes the
+dentry after 50 ms and after 1 s. Of two dentries, the unused one is dropped. If both are in use the older
+gets the name, the other gets only the right parent, and its subdirectories move to the older one.
+
+Still open: `getcwd` sends no request, so it gives the old path on a paused node
+(`KernelDirectoryStateTest.WorkingDirectoryHasNoOldPathOnAPausedNode`) and while two mounts move directories
+at once. A process that is in the younger of two used dentries gets ENOENT.
+
+## Test
+
+`PrivilegedMoveTest.MountAndWorkingDirectorySurviveLookupsOfBothNames` checks `getcwd` after each of 200
+moves. Without the fix it failed at its check of the mount. The original case had the right path after each of
+706 moves.
+
+## Cost
+
+See `59-mounts-detached.md`.
+
+## Failed attempts and wrong guesses
+
+None.

@@ -1,0 +1,40 @@
+# A path led to another directory after a move
+
+## Found by
+
+An independent tester of the FUSE adapter.
+
+## Symptom
+
+One node moved `box/new` to `archive/N`. After that call had returned, another node's
+`unlink(archive/N/index)` deleted `box/new/index`, in 23 of 58 moves. Deliveries into the directory got
+ESTALE.
+
+## Cause
+
+A mount follows a move by a rename of its own, whose lookups the node answers. A cached entry answered one of
+them instead, so the kernel moved the dentry of the directory that had taken the old name.
+
+## Fix
+
+Every entry and every attribute reply has timeout 0. The entry cache, the entry and attribute locks, the guard
+against walks after a lost lease, and the restart of renames of cached entries are deleted. `directory_cache`
+in `disable` is accepted and ignored.
+
+## Test
+
+`BusyDirectoryTest.PathsLeadToTheExchangedDirectoriesDuringDeliveries` saw the other directory's inode number
+without the fix. `BusyDirectoryTest` replaces `EntryCacheTest`: it keeps the checks of results, and requires
+that no path resolves under `RESOLVE_CACHED`. Three tests of the cache's timeouts, and `EntryLockTest`, are
+deleted.
+
+The original cases, each by exchange and by rename: no wrong deletion in 122 moves, and no ESTALE in about
+19,800 deliveries.
+
+## Cost
+
+Two or three FUSE requests for each component of every path. It was not measured separately.
+
+## Failed attempts and wrong guesses
+
+None.

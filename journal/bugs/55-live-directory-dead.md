@@ -1,0 +1,39 @@
+# A moved directory listed as empty
+
+## Found by
+
+An independent tester of the FUSE adapter.
+
+## Symptom
+
+A rename or `rmdir` raced another node's move of the directory at that name. The moved directory then listed
+as empty on the first mount and refused creates.
+
+## Cause
+
+The node acted on the name. The kernel sets `S_DEAD` on the inode that it had looked up (`vfs_rename`,
+`vfs_rmdir`). The node table also took the name from every earlier directory at that entry, after which their
+parents were no longer checked.
+
+## Fix
+
+The transaction checks that the looked-up directory still has the name. If it has moved, the node answers
+ESTALE without a change, and the kernel repeats the call. Only the dentries that the call looked up lose or
+change their names in the node table.
+
+A call that has been restarted already, or whose caller is outside the node's PID namespace, takes effect
+instead. Paths then lead to a new kernel inode, and the dead one fails with ESTALE. That remains open
+(`KernelDirectoryStateTest.DirectoryStaysUsableIfAnUnidentifiedRemovalRacesItsMove`).
+
+## Test
+
+`MovedDirectoryTest.DirectoryStaysUsableIfItsMoveRacesARemovalOfItsName` saw an empty listing in round 6
+without the fix. The original case passed 289 rounds by rename and 288 by exchange.
+
+## Cost
+
+One restart of a call that loses this race.
+
+## Failed attempts and wrong guesses
+
+Replacing the kernel inode alone repaired paths, but left descriptors of the directory with ESTALE.

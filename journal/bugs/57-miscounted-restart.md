@@ -1,0 +1,44 @@
+# Spurious errors around symbolic links and repeated lookups
+
+## Found by
+
+An independent tester of the FUSE adapter.
+
+## Symptom
+
+- A rename of a busy directory through a symbolic link gave ESTALE.
+- The loser of a `RENAME_NOREPLACE` claim through a symbolic link got EEXIST.
+- `rename(x, x)` gave ENOTDIR while another node exchanged `x` between a file and a directory.
+- `open(O_CREAT)` gave ESTALE while another node created and removed a symbolic link at that name.
+
+## Cause
+
+- READLINK erased the record that the call had been restarted.
+- The node recognized a rename's target lookup by repeating the caller's walk, which followed no symbolic
+  link. It then needed a restart, which it could believe to be used up.
+- The two lookups of one name found different inodes.
+- The restarted call found the name absent again, and its second CREATE found a link again.
+
+## Fix
+
+- READLINK keeps the record, and no rename is restarted for a cached entry any more.
+- Without cached attributes, a GETATTR precedes every lookup of a walk. A lookup that directly follows another
+  is therefore a rename's target. The repeated walk is deleted.
+- The second lookup of `rename(x, x)` gets the node of the first.
+- If the restarted `open` finds the name absent, it gets the link that its CREATE found. That does not cover a
+  file that only the kernel may open, or a caller outside the node's PID namespace.
+
+## Test
+
+Without the fix, in `RenameDecisionTest`: `ClaimsThroughASymbolicLinkGiveNoSpuriousError` counted 18 restarts
+(it saw no EEXIST in that run), `RenameOntoItselfSucceedsWhileTheNameChangesItsType` saw ENOTDIR, and
+`OpenWithCreateIsRestartedOnlyOnceWhileASymbolicLinkRecurs` saw ESTALE. The four original cases pass.
+
+## Cost
+
+One more lookup for a CREATE that is restarted.
+
+## Failed attempts and wrong guesses
+
+The link was first kept for one lookup only. The original case passed, but the new test failed: an `open` can
+look its last name up twice, without and with the parent's lock.

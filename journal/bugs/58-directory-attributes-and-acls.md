@@ -1,0 +1,40 @@
+# Wrong directory attributes, and replaced ACLs
+
+## Found by
+
+An independent tester of the FUSE adapter.
+
+## Symptom
+
+`stat` of an unchanged directory gave link count 1, size 0 and an old mtime. `getxattr` returned an ACL that
+another node had replaced.
+
+## Cause
+
+A lookup's reply omits a directory's times and counts. With cached attributes, `stat` read the kernel's inode,
+which such a reply could overwrite at that moment. The kernel caches ACLs without a timeout, and drops them
+only at a lookup, a permission check or an inode invalidation.
+
+## Fix
+
+With timeout 0, `stat` reports only the reply to its own request. After each read of an ACL, `AclInvalidator`
+keeps the inode's lock shared and invalidates the kernel's inode before it releases the lock.
+
+Still open: a paused or fenced node invalidates nothing until it rejoins, so `fgetxattr` there returns the old
+ACL (`KernelDirectoryStateTest.DescriptorHasNoOldAclOnAPausedNode`).
+
+## Test
+
+Without the fix, `BusyDirectoryTest.StatIsStableDuringLookups` saw link count 1 instead of 4, and
+`DescriptorSeesEveryChangeOfAnAcl` saw no ACL after `setfacl`. The original cases: 0 wrong results in 106,895
+calls of `stat`, and 0 old ACLs in 40.
+
+## Cost
+
+One coroutine for each kernel inode whose ACL has been read.
+
+## Failed attempts and wrong guesses
+
+An invalidation before every reply would keep the kernel from caching any ACL, on a paused node too. It was
+not built: `fuse_reverse_inval_inode` also makes the kernel discard concurrent attribute replies, so
+permission checks could go on using an old mode.

@@ -1,0 +1,49 @@
+# Mounts inside the volume were detached
+
+## Found by
+
+An independent tester of faults, and one of the FUSE adapter.
+
+## Symptom
+
+A mount below a directory vanished when another node renamed the directory in quick succession. A bind mount
+on a file vanished once 4,096 other files had been used.
+
+## Cause
+
+`d_invalidate` detaches every mount below a dentry. The node caused it in five ways:
+
+- The helper thread repeated its lookup after 50 ms, and got ENOENT if the directory had moved again.
+- It followed an exchange by replacing one dentry with the other.
+- It invalidated the old dentry to learn whether that was in use.
+- Another thread's lookup of the old name got ENOENT.
+- The eviction of files fell back to an entry invalidation.
+
+## Fix
+
+- The helper's lookups are answered from its plan, or with EINTR, which invalidates nothing.
+- An exchange is followed by an exchange.
+- Unused dentries are dropped by pruning or by a remount.
+- The revalidation of the old name succeeds, and the GETATTR that the same call sends next gets the ENOENT.
+  The node does that only if the caller's stack and registers prove that this request follows.
+
+Still open: a lookup of the old name during the move detaches the mounts if that name has another inode by
+then (`KernelDirectoryStateTest.MountSurvivesAnExchangeDuringLookups`), if no GETATTR follows, or if the stack
+is unreadable. A walk through the new name during the move can see the covered directory. An exchange of a
+mount point itself still replaces a dentry.
+
+## Test
+
+Without the fix, the three tests `PrivilegedMoveTest.MountAndWorkingDirectorySurvive*` lost the mount in
+rounds 0, 3 and 8, and `NodeEvictionTest.KeepsABindMountOnAFile` read the covered file. They also pass on
+Linux 6.1 and 6.12. The original cases pass, including 48 moves under lookups.
+
+## Cost
+
+A move during which the new name is looked up causes a remount, which drops the mount's unused dentries. A
+failed lookup of one of the last 64 former names of directories reads procfs.
+
+## Failed attempts and wrong guesses
+
+None was built. Answering the next GETATTR with ESTALE would cover a replaced name, but would use up the only
+restart of a call by absolute path.

@@ -1,0 +1,42 @@
+# A directory move deadlocked a busy mount
+
+## Found by
+
+An independent tester who checked recorded histories.
+
+## Symptom
+
+While one mount created files in a directory, another node moved it. Every rename between directories on both
+nodes hung until the load stopped.
+
+## Cause
+
+Every permission check of a moved directory waited for the helper thread, because `..` might follow. A create
+makes such a check under the directory's `i_rwsem`, for which the helper waited with the rename mutex held.
+The timeout counted only time in which the mount had no other request. Without a usable procfs it never
+counted.
+
+## Fix
+
+Only a path walk can take `..`, and it holds no such lock. The node reads the caller's kernel stack and delays
+the reply only under `link_path_walk`. That wait has no timeout.
+
+If the stack is unreadable, the timeout remains, and now also counts on a busy mount and without procfs. When
+it ends, a call that is known to have no `..` proceeds, and any other gets ESTALE. Callers outside the node's
+PID namespace can therefore still stall renames, for up to 10 s each.
+
+## Test
+
+`PrivilegedMoveTest.MovesFinishWhileABusyMountCreatesFilesInTheDirectory` had not finished after 120 s without
+the fix, and takes about 2 s. `MovedDirectoryTest.MoveFinishesWhileUnidentifiedCallersKeepTheMountBusy` covers
+the timeout. In the original case the longest delivery took 0.1 s, over 74 moves.
+
+## Cost
+
+Four reads of procfs for each request on a directory whose move has not been followed yet.
+
+## Failed attempts and wrong guesses
+
+The first version still hung on a node in its own PID namespace, for 300 s in the second test: it could not
+read its helper's state, and took that as running. That test then had four creating threads. It has one now,
+because each can add 10 s.

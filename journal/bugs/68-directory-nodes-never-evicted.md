@@ -1,0 +1,31 @@
+# Directories with a failed lookup were never evicted
+
+## Found by
+
+An independent tester of the FUSE adapter.
+
+## Symptom
+
+After a failed lookup in each of 120,000 directories, an idle node had 297 MiB resident.
+
+## Cause
+
+The dentry of a missing name keeps its directory in use, and has no node that `FUSE_NOTIFY_PRUNE` could name.
+
+## Fix
+
+If a directory survives pruning, the node drops all unused dentries by a remount that changes no option, as it
+already did on kernels without pruning. That needs `CAP_SYS_ADMIN`, so the bug remains on other nodes.
+
+## Test
+
+`NodeEvictionTest.EvictsDirectoriesWithAFailedLookup` timed out waiting for evictions without the fix. The
+original case ends at 36 MiB.
+
+## Cost
+
+Such a remount also drops the mount's other unused dentries.
+
+## Failed attempts and wrong guesses
+
+None.
