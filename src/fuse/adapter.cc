@@ -146,6 +146,9 @@ Task<Status> FuseAdapter::reply_to_lookup(fuse_req_t request, EntryName entry,
                                           const Attributes& attributes,
                                           NodeTable::Clock::time_point start_time) {
   const pid_t thread_id = get_thread_id(request);
+  if (const KernelNode* node = nodes_.find_node(entry, attributes.id)) {
+    co_await kernel_sizes_.prepare_lookup_reply(node->id, attributes);
+  }
   CO_TRY(co_await rename_guard_.check_lookup(thread_id, attributes.id));
   if (const NodeId id = co_await rename_guard_.find_repeated_node(thread_id, attributes.id);
       nodes_.find_node(id) != nullptr) {
@@ -166,7 +169,6 @@ Task<Status> FuseAdapter::reply_to_lookup(fuse_req_t request, EntryName entry,
   }
   record_lookup_result(entry, attributes.id, start_time);
   const fuse_entry_param parameters = add_entry(entry, attributes);
-  nodes_.get_node(parameters.ino).uncovered_thread_id = 0;
   reply_with_entry(request, parameters);
   rename_guard_.record_reply(thread_id, parameters.ino, attributes);
   if (is_anonymous) {
@@ -183,7 +185,7 @@ fuse_entry_param FuseAdapter::add_entry(EntryName entry, const Attributes& attri
   // A lookup returns no link count for a directory, and the kernel takes 0 for a removed inode.
   // stat does not show this value: with timeout 0 it always sends GETATTR.
   parameters.attr.st_nlink = std::max(attributes.link_count, 1U);
-  kernel_sizes_.record_reply(parameters.ino, attributes.size);
+  kernel_sizes_.record_reply(parameters.ino, attributes);
   if (attributes.id.is_directory) {
     move_follower_.watch_node(nodes_.get_node(parameters.ino));
   }
@@ -211,9 +213,6 @@ void FuseAdapter::forget_lookups(NodeId node, uint64_t count) {
 }
 
 Task<Status> FuseAdapter::get_attributes(fuse_req_t request, NodeId node) {
-  if (auto& thread_id = nodes_.get_node(node).uncovered_thread_id) {
-    thread_id = get_thread_id(request);
-  }
   if (get_inode(node).is_directory) {
     CO_TRY(check_directory_node(get_thread_id(request), node));
     const Attributes attributes = CO_TRY(
@@ -224,7 +223,7 @@ Task<Status> FuseAdapter::get_attributes(fuse_req_t request, NodeId node) {
     co_return reply_with_attributes(request, attributes);
   }
   const Attributes attributes = CO_TRY(co_await file_system_.get_attributes(get_inode(node)));
-  co_await kernel_sizes_.prepare_attribute_reply(node, attributes.size);
+  co_await kernel_sizes_.prepare_attribute_reply(node, attributes);
   co_return reply_with_attributes(request, attributes);
 }
 

@@ -161,7 +161,7 @@ void FuseAdapter::reply_with_known_node(fuse_req_t request, NodeId node,
                                         const Attributes& attributes) {
   file_system_.add_reference(attributes.id);
   ++nodes_.get_node(node).lookup_count;
-  kernel_sizes_.record_reply(node, attributes.size);
+  kernel_sizes_.record_reply(node, attributes);
   reply_with_entry(request, {.ino = node, .attr = convert_to_stat(attributes)});
 }
 

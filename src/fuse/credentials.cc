@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "base/counter.h"
+#include "fuse/request.h"
 #include "fuse/thread_files.h"
 
 namespace tandemfs {
@@ -55,7 +56,11 @@ Credentials get_credentials(fuse_req_t request) {
     }
     return std::nullopt;
   };
-  caller.is_kernel_check_final = [=](InodeId) {
+  caller.is_kernel_check_final = [=,
+                                  &sizes = get_adapter(request).get_kernel_sizes()](InodeId inode) {
+    if (sizes.has_stale_permissions(inode)) {
+      return false;
+    }
     const auto privileges = read_privileges(thread_id, uid);
     return !privileges || privileges->capability_mask != 0;
   };

@@ -76,6 +76,17 @@ Task<> KernelSize::wait_for_write_call() {
   }
 }
 
+Task<> KernelSize::update_permissions() { co_await tasks_.run(wait_for_permissions()); }
+
+Task<> KernelSize::wait_for_permissions() {
+  const uint64_t update_count = request_update();
+  bool has_timed_out = false;
+  while (has_stale_permissions_ && finished_update_count_ < update_count &&
+         (is_changing_ || !has_timed_out)) {
+    has_timed_out = !co_await state_changed_.wait_for(kKernelLockTimeout);
+  }
+}
+
 Task<> KernelSize::raise_size(uint64_t size) {
   co_await tasks_.run(store_size(size, /*needs_update=*/true));
 }

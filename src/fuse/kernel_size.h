@@ -43,6 +43,12 @@ class KernelSize final : public KernelFile {
   // The kernel may take `size` from a reply.
   void record_reply(uint64_t size);
 
+  // The kernel ignores the mode and the owner in any reply whose size it ignores, so these also
+  // need the SETATTR of SizeChannel. The object may be destroyed during the update.
+  bool has_stale_permissions() const { return has_stale_permissions_; }
+  void set_stale_permissions(bool is_stale) { has_stale_permissions_ = is_stale; }
+  Task<> update_permissions();
+
   // The kernel takes `size`, under no lock, at some time before the first use of `handle`.
   void record_opening_size(uint64_t handle, uint64_t size);
   void record_release(uint64_t handle) { opening_sizes_.erase(handle); }
@@ -71,6 +77,7 @@ class KernelSize final : public KernelFile {
     bool needs_update = false;  // False if it completes within a request that holds i_rwsem.
   };
 
+  Task<> wait_for_permissions();
   Task<bool> has_current_size(Instant deadline);
   Task<Result<Attributes>> store_current_size();
   Task<> store_size(uint64_t size, bool needs_update);
@@ -98,6 +105,7 @@ class KernelSize final : public KernelFile {
       0;  // Of the last request under i_rwsem, if that was such a WRITE.
 
   bool is_changing_ = false;
+  bool has_stale_permissions_ = false;
   bool is_reading_size_ = false;
   // No request under i_rwsem has arrived since the last SETATTR reply that had a size.
   bool has_unconfirmed_reply_ = false;

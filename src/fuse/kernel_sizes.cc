@@ -23,7 +23,33 @@ void KernelSizes::record_release(NodeId node, uint64_t handle) {
   }
 }
 
-void KernelSizes::record_reply(NodeId node, uint64_t size) {
+void KernelSizes::record_permissions(NodeId node, const Attributes& attributes) {
+  const std::array permissions{attributes.mode, attributes.uid, attributes.gid};
+  const bool has_changed =
+      std::exchange(nodes_.get_node(node).permissions, permissions) != permissions;
+  if (KernelSize* kernel_size = find_size(node); kernel_size != nullptr && has_changed) {
+    kernel_size->set_stale_permissions(true);
+  }
+}
+
+Task<> KernelSizes::prepare_lookup_reply(NodeId node, const Attributes& attributes) {
+  record_permissions(node, attributes);
+  if (KernelSize* kernel_size = find_size(node);
+      kernel_size != nullptr && kernel_size->has_stale_permissions()) {
+    co_await kernel_size->update_permissions();
+  }
+}
+
+bool KernelSizes::has_stale_permissions(InodeId inode) {
+  return std::ranges::any_of(nodes_.find_nodes_of_inode(inode), [this](NodeId node) {
+    const KernelSize* kernel_size = find_size(node);
+    return kernel_size != nullptr && kernel_size->has_stale_permissions();
+  });
+}
+
+void KernelSizes::record_reply(NodeId node, const Attributes& attributes) {
+  record_permissions(node, attributes);
+  const uint64_t size = attributes.size;
   if (KernelSize* kernel_size = find_size(node)) {
     if (size > nodes_.get_node(node).kernel_size.min && kernel_size->can_update()) {
       channel_.invalidate_attributes(node);
@@ -34,13 +60,14 @@ void KernelSizes::record_reply(NodeId node, uint64_t size) {
   }
 }
 
-Task<> KernelSizes::prepare_attribute_reply(NodeId node, uint64_t size) {
+Task<> KernelSizes::prepare_attribute_reply(NodeId node, const Attributes& attributes) {
+  const uint64_t size = attributes.size;
   if (KernelSize* kernel_size = find_size(node)) {
     co_await kernel_size->raise_size(size);
   } else if (size > nodes_.get_node(node).kernel_size.min) {
     co_await notifier_.extend_size(node, size);
   }
-  record_reply(node, size);
+  record_reply(node, attributes);
 }
 
 Task<Result<Attributes>> KernelSizes::read_reply_attributes(NodeId node) {
@@ -82,13 +109,19 @@ Task<Result<Attributes>> KernelSizes::set_attributes(const Credentials& caller, 
     attributes = co_await read_reply_attributes(node);
   }
   if (KernelSize* kernel_size = find_size(node)) {
-    const bool omits_size = is_own_request && attributes && attributes->size >= previous_max_size;
+    const bool omits_size = is_own_request && attributes && attributes->size >= previous_max_size &&
+                            !kernel_size->has_stale_permissions();
     kernel_size->end_attribute_change(attributes ? std::optional(attributes->size) : std::nullopt,
                                       /*is_size_in_reply=*/attributes && !omits_size);
     if (omits_size) {
       co_return make_error(SizeChannel::kSizeIsCurrent);
     }
+    if (attributes) {
+      record_permissions(node, *attributes);
+      kernel_size->set_stale_permissions(false);
+    }
   } else if (attributes) {
+    record_permissions(node, *attributes);
     // Until the caller has processed the reply, a stat can still find the kernel's old size.
     SizeBounds& bounds = nodes_.get_node(node).kernel_size;
     bounds = {std::min(bounds.min, attributes->size), attributes->size};

@@ -24,17 +24,22 @@ class KernelSizes {
   // Requires that `node` is open.
   KernelSize& get_size(NodeId node) { return *sizes_.at(node); }
 
-  // The kernel may take `size` from a reply.
-  void record_reply(NodeId node, uint64_t size);
+  // The kernel may take `attributes` from a reply.
+  void record_reply(NodeId node, const Attributes& attributes);
+  // Precedes the reply to LOOKUP, after which the kernel checks the mode and the owner.
+  Task<> prepare_lookup_reply(NodeId node, const Attributes& attributes);
+  // Whether the kernel may be checking an earlier mode or owner of `inode`.
+  bool has_stale_permissions(InodeId inode);
   // Precedes the reply to GETATTR. While another call holds the inode's i_rwsem, Linux 7.3 gives
   // stat no size above its own.
-  Task<> prepare_attribute_reply(NodeId node, uint64_t size);
+  Task<> prepare_attribute_reply(NodeId node, const Attributes& attributes);
   // Serves SETATTR. The reply must follow without a suspension.
   Task<Result<Attributes>> set_attributes(const Credentials& caller, NodeId node,
                                           AttributeChanges changes);
 
  private:
   Task<Result<Attributes>> read_reply_attributes(NodeId node);
+  void record_permissions(NodeId node, const Attributes& attributes);
   KernelSize* find_size(NodeId node);
 
   FileSystem& file_system_;

@@ -55,14 +55,6 @@ bool NodeTable::is_ancestor(NodeId ancestor, NodeId descendant) const {
   return false;
 }
 
-bool NodeTable::may_be_mount_point(EntryName entry, pid_t thread_id) const {
-  const auto [begin, end] = nodes_.get<ByName>().equal_range(entry);
-  return std::any_of(begin, end, [&](const KernelNode& node) {
-    return !node.is_superseded && node.uncovered_thread_id &&
-           (thread_id == 0 || *node.uncovered_thread_id != thread_id);
-  });
-}
-
 void NodeTable::set_dentry_parent(NodeId id, NodeId parent) {
   if (const KernelNode* node = find_node(id)) {
     node->dentry_parent = parent;

@@ -50,15 +50,13 @@ struct KernelNode {
   // The table does not index these members.
   mutable uint64_t lookup_count = 0;  // Equals the filesystem references held for this node.
   mutable SizeBounds kernel_size;
+  mutable std::array<uint32_t, 3> permissions{};  // The mode, user and group of the latest reply.
   // The dentry's parent. Unlike `parent`, it remains when the dentry loses its name. 0 if it is
   // unknown.
   mutable NodeId dentry_parent = 0;
   mutable uint32_t open_count = 0;
   mutable boost::container::flat_set<uint64_t> read_write_handles;
   mutable uint32_t child_count = 0;
-  // A mount on the node needs a LOOKUP, and hides it from GETATTR. This is unset before the first
-  // LOOKUP, 0 after each, and then the thread of the latest GETATTR.
-  mutable std::optional<pid_t> uncovered_thread_id;
   mutable bool is_superseded = false;     // The latest lookup of its name returned another node.
   mutable bool is_retired = false;        // No lookup returns it again.
   mutable bool is_unhashed = false;       // The kernel may have dropped its name since.
@@ -121,7 +119,6 @@ class NodeTable {
 
   // Whether the dentry of `ancestor` is that of `descendant` or one of its ancestors.
   bool is_ancestor(NodeId ancestor, NodeId descendant) const;
-  bool may_be_mount_point(EntryName entry, pid_t thread_id) const;
   // These ignore a node that the kernel has forgotten.
   void set_dentry_parent(NodeId id, NodeId parent);
   void retire_node(NodeId id);

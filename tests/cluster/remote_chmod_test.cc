@@ -1,0 +1,34 @@
+#include <thread>
+
+#include "cluster/local_cluster.h"
+
+namespace tandemfs {
+namespace {
+
+using RemoteChmodTest = ClusterTest;
+
+// The kernel ignores the attributes of a reply if a WRITE has completed since the request.
+TEST_F(RemoteChmodTest, IsSeenWhileTheFileIsBeingWritten) {
+  if (geteuid() != 0) {
+    GTEST_SKIP() << "changing the user ID requires root";
+  }
+  start_cluster({.node_count = 2});
+  const Path path = get_mount(1) / "file";
+  const FileDescriptor file = open_file(path, O_CREAT | O_WRONLY);
+  const std::jthread writer([&](const std::stop_token& token) {
+    while (!token.stop_requested()) {
+      write_range(file, 0, "x");
+    }
+  });
+  for (int round = 0; round < 100; ++round) {
+    const bool is_readable = round % 2 == 1;
+    ASSERT_EQ(chmod((get_mount(0) / "file").c_str(), is_readable ? 0644 : 0600), 0);
+    run_as_user({5001, 6001}, [&] {
+      EXPECT_EQ(get_errno(access(path.c_str(), R_OK)), is_readable ? 0 : EACCES);
+      EXPECT_EQ(try_open(path, O_RDONLY), is_readable ? 0 : EACCES);
+    });
+  }
+}
+
+}  // namespace
+}  // namespace tandemfs
