@@ -11,6 +11,17 @@
 namespace tandemfs {
 namespace {
 
+TEST_F(SharedMappingTest, ProcessOnAPausedNodeKeepsItsStores) {
+  const Mapping mapping(open_on(0), kPageBytes);
+  mapping.store(0, "kept");
+  pause_process("node-0");
+  write_range(open_on(1), 4, "remote");
+  signal_process("node-0", SIGCONT);
+  std::ignore = mapping.sync();
+  ASSERT_EQ(read_range(open_on(1), 4, 6), "remote");
+  EXPECT_KNOWN_BUG(42, read_range(open_on(1), 0, 4) == "kept");
+}
+
 TEST_F(SharedMappingTest, SurvivorSeesNoStoreWithoutTheEarlierOnes) {
   constexpr size_t kFileBytes = 4096 * kPageBytes;
   const FileDescriptor file = open_on(0);

@@ -1,0 +1,41 @@
+# Mappings stayed stale on a paused node, or without the notifier
+
+## Found by
+
+Independent testers of recorded histories and of faults.
+
+## Symptom
+
+On a paused node, one pending page fault kept all later pages readable after another node's write. After
+`tandemfs-notify` had died, all mappings stayed stale.
+
+## Cause
+
+The notifier sent one invalidation for the whole file, which stops at the first locked page. Without a
+notifier, the daemon took each invalidation for complete.
+
+## Fix
+
+`ExpiredPageDropper` splits a range that blocks, and continues on a new thread. A node whose notifier has
+exited completes no invalidation, drops the pages itself and exits with a failure.
+
+By reading, three cases remain: more than about 2,000 locked pages; so many that the splitting outlasts the
+tenth of the lease by which the pages expire early; and a notifier that dies while the daemon is paused.
+
+## Test
+
+Without the fixes, `PageCacheTest.FaultThatWaitsForAPausedNodeKeepsNoOtherPageReadable` and
+`PageCacheTest.NodeDropsItsPagesAndExitsWhenItsNotifierIsKilled` both read the old bytes. They also pass on
+Linux 6.1 and 6.12.
+
+With shared mappings enabled, the first original script passes for mappings and `sendfile`. The second would
+now get SIGBUS, so a copy of its two mapping cases accesses the page by a system call, and accepts EFAULT but
+no old byte. It passes.
+
+## Cost
+
+One blocked thread for each locked page of a paused node. The notifier's death ends the mount.
+
+## Failed attempts and wrong guesses
+
+None.
