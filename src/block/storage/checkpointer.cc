@@ -79,7 +79,7 @@ void Checkpointer::run_checkpoints() {
   prctl(PR_SET_NAME, "block-writeback");
   const auto start_bytes = static_cast<uint64_t>(kLogStartFraction * double(log_.get_ring_bytes()));
   bool has_failed = false;
-  uint64_t stamped_position = log_.get_head_position();
+  uint64_t stamped_position = 0;
   Clock::time_point stamp_time;
   for (auto start_time = Clock::now(); sleep_briefly(5ms);) {
     if (const uint64_t position = log_.get_head_position();
