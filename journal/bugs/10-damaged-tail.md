@@ -1,0 +1,24 @@
+# 10: damage was read as the end of a journal or log
+
+**Found by** an independent audit of the documents.
+
+**Symptom.** One flipped bit in the last journal record or log group dropped a returned rename, or put older data over newer. fsck was clean.
+
+**Cause.** Only a later record could show that an invalid one had been durable.
+
+**Fix.** Each record and group ends in 8 bytes of parity, which locate one wrong byte. A wrong bit in a record's header or a group's length is found by trial.
+The checksum verifies every correction. For larger damage, the journal header and the image's stamp state what is durable about 100 ms after a commit, and replay fails if it ends earlier.
+
+Larger damage to the last 100 ms before a crash, or to records written during a checkpoint that the crash interrupted, can still look like a torn write.
+Telling them apart would take a second durable write before each call returns.
+
+**Test.** `ReplayTest.CorrectsAFlippedBitAnywhereInTheLastRecord` and `FailsInsteadOfUndoingAnErasedLastRecordThatIsAtHome`, and `ImageStoreTest.FlippedBitInTheLastGroupIsCorrected` and
+`ErasedLastGroupIsDetectedBeforeAnyCheckpoint`. All failed without the fix. The script's three cases pass.
+
+Existing tests that flipped one bit to make a record invalid now flip two. An earlier copy of a log is refused with EUCLEAN instead of EXDEV if it looks like one
+that has lost its end. `BackgroundWriteMergesAdjacentPagesAndDoesNotFlush` also expects the header's write.
+
+**Cost.** One more pass over each record and group, and up to ten sector writes a second for each busy node and for the block server. The effect on throughput was not measured.
+
+**Failed attempts and wrong guesses.** Reporting a single wrong byte as damage was rejected: a torn sector can differ from its old content in one byte, and a power loss would then need a repair. Correcting it is right in both cases.
+The thread that updates the stamp first missed a group that was committed before it started, which a repetition of its test showed.

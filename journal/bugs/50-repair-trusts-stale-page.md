@@ -1,0 +1,17 @@
+# 50: a repair trusted an earlier version of a page
+
+**Found by** an independent tester of the operator's tools.
+
+**Symptom.** After one lost write to a chunk header, the repair deleted intact files. After one to a directory's root, all 500 names were lost.
+
+**Cause.** A header was trusted if its default kind matched the summary, although it lacked later conversions. Live pages that a well-formed root did not reach were freed.
+The same held for the extent nodes, xattr pages and directory pages of a stale inode.
+
+**Fix.** No header of a chunk that the check finds inconsistent is trusted. A directory with unreached, allocated pages is rebuilt; where leaves overlap, the newer one's names are restored first,
+and only to inodes that lack a name. An inode gets its newer pages back.
+
+**Test.** `StalePageTest`. Without the fix every case failed, except the chunk headers of a volume without converted blocks. Both of the tester's scripts pass.
+
+**Cost.** A repair reads every inconsistent chunk whole.
+
+**Failed attempts and wrong guesses.** At first any newer page won, also one in free space, which made bug 82 worse. Bugs 89 and 94 are cases that this fix missed.
