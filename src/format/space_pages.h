@@ -93,11 +93,14 @@ using ReservationPage = Page<PageType::kReservation, ReservationFields, Run>;
 // Units that a node has freed and not yet returned to the bitmaps.
 using FreeQueuePage = Page<PageType::kFreeQueue, ReservedFields, Run>;
 
-// An inode with no link. It is freed when no node references it.
+// An inode with no link, which is freed when no node references it, or an unfinished truncation.
 struct Orphan {
   uint64_t address = 0;
   uint32_t generation = 0;
-  uint32_t is_directory = 0;
+  uint16_t is_directory = 0;
+  // 1: only the blocks beyond the size of a file are to be freed, whatever its links. The entry
+  // may be a duplicate, and may outlive the truncation and the inode.
+  uint16_t is_truncation = 0;
 
   bool operator==(const Orphan&) const = default;
 };

@@ -33,8 +33,11 @@ inline constexpr uint64_t kFeatureUnwrittenExtents = 2;
 inline constexpr uint64_t kFeatureGrown = 4;
 // A directory may have kUnknownSubdirectoryCount.
 inline constexpr uint64_t kFeatureUncountedSubdirectories = 8;
-inline constexpr uint64_t kKnownFeatures =
-    kFeatureUncountedSubdirectories | kFeatureGrown | kFeatureXattrs | kFeatureUnwrittenExtents;
+// An orphan table may have entries with is_truncation.
+inline constexpr uint64_t kFeatureTruncationEntries = 16;
+inline constexpr uint64_t kKnownFeatures = kFeatureTruncationEntries |
+                                           kFeatureUncountedSubdirectories | kFeatureGrown |
+                                           kFeatureXattrs | kFeatureUnwrittenExtents;
 // Set while the volume is inconsistent because of a repair in progress.
 inline constexpr uint64_t kFeatureRepairPending = uint64_t{1} << 63;
 

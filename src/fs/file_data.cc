@@ -5,6 +5,7 @@
 #include "base/counter.h"
 #include "fs/data_change.h"
 #include "fs/extent_tree.h"
+#include "fs/features.h"
 
 namespace tandemfs {
 namespace {
@@ -68,24 +69,11 @@ Task<Result<bool>> free_blocks_beyond_size(Transaction& transaction, Inode& inod
 }
 
 Task<Status> finish_truncation(Session& session, InodeId id) {
-  const auto body = [id](Transaction& transaction) -> Task<Result<bool>> {
-    Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kExclusive));
-    if ((inode.flags & kInodeFlagTruncating) == 0) {
-      co_return true;
-    }
-    const bool is_done = CO_TRY(co_await free_blocks_beyond_size(transaction, inode));
-    inode.store(transaction);
-    co_return is_done;
-  };
+  const auto body = [id](Transaction& transaction) { return continue_truncation(transaction, id); };
   for (bool is_done = false; !is_done;) {
     is_done = CO_TRY(co_await run_transaction(session, body));
   }
   co_return {};
-}
-
-Task<> finish_truncation_in_background(Session& session, InodeId id) {
-  // ESTALE means that the file has been freed, and corruption has been logged.
-  std::ignore = co_await finish_truncation(session, id);
 }
 
 // Maps the holes among `addresses` and returns their new addresses, with 0 for the other blocks.
@@ -142,7 +130,7 @@ Task<Result<StagedWrite>> pad_to_blocks(Session& session, const Inode& inode,
 
 // The part of write_file_data that changes the extents, the size and the journal.
 Task<Result<StagedWrite>> stage_file_data(Transaction& transaction, Inode& inode, uint64_t offset,
-                                          ByteSpan data) {
+                                          ByteSpan data, bool is_atomic) {
   Session& session = transaction.get_session();
   const uint64_t first_block = offset / kBlockBytes;
   const uint64_t head_bytes = offset % kBlockBytes;
@@ -153,6 +141,9 @@ Task<Result<StagedWrite>> stage_file_data(Transaction& transaction, Inode& inode
   BlockAddresses new_addresses =
       CO_TRY(co_await allocate_holes(transaction, inode, first_block, old_addresses, 0));
   const size_t block_count = old_addresses.size();
+  if (is_atomic && block_count * kBlockBytes - head_bytes < data.size()) {
+    co_return make_error(ENOSPC);
+  }
   // From here on, unwritten blocks are new blocks too.
   for (const Extent& extent : unwritten_extents) {
     if (const Extent part = clip_extent(extent, first_block, first_block + block_count);
@@ -168,8 +159,9 @@ Task<Result<StagedWrite>> stage_file_data(Transaction& transaction, Inode& inode
       CO_TRY(co_await pad_to_blocks(session, inode, old_addresses, head_bytes, data));
 
   const uint64_t hole_bytes = std::ranges::count(old_addresses, 0) * kBlockBytes;
+  const uint64_t max_bytes = session.superblock.get_max_write_bytes();
   const bool is_direct =
-      hole_bytes > std::min(kMaxJournaledHoleBytes, session.superblock.get_max_write_bytes() / 2);
+      hole_bytes > (data.size() > max_bytes ? 0 : std::min(kMaxJournaledHoleBytes, max_bytes / 2));
   for (size_t index = 0; index < block_count; ++index) {
     if (old_addresses[index] != 0 || !is_direct) {
       co_await journal_block(transaction, inode, old_addresses[index] | new_addresses[index],
@@ -183,6 +175,34 @@ Task<Result<StagedWrite>> stage_file_data(Transaction& transaction, Inode& inode
   co_return write;
 }
 
+// Like stage_file_data, for an atomic write that a small journal may not hold. It then replaces the
+// blocks that it would overwrite.
+Task<Result<StagedWrite>> stage_oversized_write(Transaction& transaction, Inode& inode,
+                                                uint64_t offset, ByteSpan data) {
+  Session& session = transaction.get_session();
+  const uint64_t first_block = offset / kBlockBytes;
+  const uint64_t end_block = divide_rounding_up(offset + data.size(), kBlockBytes);
+  const auto addresses = CO_TRY(co_await map_blocks(transaction, inode, first_block, end_block));
+  const uint64_t overwritten_count = addresses.size() - std::ranges::count(addresses, 0);
+  if (overwritten_count * kBlockBytes <= session.superblock.get_max_write_bytes()) {
+    co_return co_await stage_file_data(transaction, inode, offset, data, /*is_atomic=*/true);
+  }
+  StagedWrite write =
+      CO_TRY(co_await pad_to_blocks(session, inode, addresses, offset % kBlockBytes, data));
+  const uint64_t reached_block =
+      CO_TRY(co_await free_extent_range(transaction, inode, first_block, end_block));
+  if (reached_block < end_block) {
+    co_return make_error(ENOSPC);  // The range empties too many nodes of the extent tree.
+  }
+  const uint64_t size = std::max(inode.size, offset + data.size());
+  const StagedWrite replacement = CO_TRY(co_await stage_file_data(
+      transaction, inode, first_block * kBlockBytes, write.blocks, /*is_atomic=*/true));
+  co_await end_data_epoch(session, inode);
+  inode.size = size;
+  write.addresses = replacement.addresses;
+  co_return write;
+}
+
 }  // namespace
 
 Task<> end_data_epoch(Session& session, Inode& inode) {
@@ -193,6 +213,17 @@ Task<> end_data_epoch(Session& session, Inode& inode) {
   }
   inode.data_epoch = 0;
   inode.data_journal_id = 0;
+}
+
+Task<Result<bool>> continue_truncation(Transaction& transaction, InodeId id) {
+  Result<Inode> loaded = co_await load_inode(transaction, id, LockMode::kExclusive);
+  if (loaded ? (loaded->flags & kInodeFlagTruncating) == 0 : loaded.error().code == ESTALE) {
+    co_return true;
+  }
+  Inode inode = CO_TRY(std::move(loaded));
+  const bool is_done = CO_TRY(co_await free_blocks_beyond_size(transaction, inode));
+  inode.store(transaction);
+  co_return is_done;
 }
 
 Status require_finished_truncation(Transaction& transaction, const Inode& inode) {
@@ -263,7 +294,11 @@ Task<Result<uint64_t>> write_file_data(Transaction& transaction, Inode& inode, u
   CO_TRY(require_finished_truncation(transaction, inode));
   const ByteRange range{offset, offset + data.size()};
   CO_TRY(co_await prepare_data_change(transaction, inode, range, std::max(inode.size, range.end)));
-  const StagedWrite write = CO_TRY(co_await stage_file_data(transaction, inode, offset, data));
+  auto staging =
+      data.size() > transaction.get_session().superblock.get_max_write_bytes()
+          ? stage_oversized_write(transaction, inode, offset, data)
+          : stage_file_data(transaction, inode, offset, data, data.size() <= kMaxAtomicWriteBytes);
+  const StagedWrite write = CO_TRY(co_await std::move(staging));
   if (!write.addresses.empty()) {
     co_await write_file_blocks_durably(transaction.get_session(), write.addresses, write.blocks);
   }
@@ -288,10 +323,10 @@ Task<Status> resize_file(Transaction& transaction, Inode& inode, uint64_t size) 
       CO_TRY(co_await zero_block_part(transaction, inode, size, round_up(size, kBlockBytes)));
     }
     if (!is_done) {
-      transaction.run_after_commit([&session, id = inode.id] {
-        deferred_truncation_count.add();
-        session.scope.spawn(finish_truncation_in_background(session, id));
-      });
+      CO_TRY(co_await require_feature(session, kFeatureTruncationEntries));
+      transaction.ledger_changes.added_orphan = {
+          .address = inode.get_address(), .generation = inode.generation, .is_truncation = 1};
+      transaction.run_after_commit([] { deferred_truncation_count.add(); });
     }
   }
   store_changed_data(transaction, inode);

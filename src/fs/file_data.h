@@ -16,14 +16,19 @@ Task<Result<BlockAddresses>> map_file_blocks(Transaction& transaction, const Ino
 Task<Result<Bytes>> read_file_data(Transaction& transaction, const Inode& inode, uint64_t offset,
                                    uint64_t length);
 
-// Writes at most Superblock::get_max_write_bytes, updates and stores the inode, and returns the
-// byte count, which is short only if space is.
+// Writes at most Superblock::get_max_write_bytes or kMaxAtomicWriteBytes, updates and stores the
+// inode, and returns the byte count. That is short only if space is, and only above
+// kMaxAtomicWriteBytes.
 Task<Result<uint64_t>> write_file_data(Transaction& transaction, Inode& inode, uint64_t offset,
                                        ByteSpan data);
 
 // Sets the size, and updates and stores the inode. Blocks that one transaction cannot free are
-// freed in the background, and before the file next grows.
+// freed through an entry of the orphan table, and before the file next grows.
 Task<Status> resize_file(Transaction& transaction, Inode& inode, uint64_t size);
+
+// Frees the next blocks that a truncation has left. Returns true if none remain, or if the inode
+// has been freed.
+Task<Result<bool>> continue_truncation(Transaction& transaction, InodeId id);
 
 // Restarts the transaction, after freeing them, if a truncation has left blocks beyond the size.
 Status require_finished_truncation(Transaction& transaction, const Inode& inode);

@@ -178,10 +178,11 @@ class ClusterFileSystem final : public FileSystem {
                                   std::optional<uint64_t> offset, ByteSpan data,
                                   OpenFile file) override {
     WriteResult total{.end_offset = offset.value_or(0)};
+    const uint64_t max_part_bytes =
+        data.size() <= kMaxAtomicWriteBytes ? data.size() : node_.superblock.get_max_write_bytes();
     while (total.byte_count < data.size()) {
-      const ByteSpan part = data.subspan(
-          total.byte_count,
-          std::min(data.size() - total.byte_count, node_.superblock.get_max_write_bytes()));
+      const ByteSpan part =
+          data.subspan(total.byte_count, std::min(data.size() - total.byte_count, max_part_bytes));
       const auto position = offset ? std::optional(total.end_offset) : std::nullopt;
       const Result<WriteResult> written = co_await write_latency.measure(
           change_data(inode, make_writer(caller, file), [&](Transaction& transaction) {
@@ -191,9 +192,6 @@ class ClusterFileSystem final : public FileSystem {
         co_return total.byte_count > 0 ? total : written;
       }
       total = {total.byte_count + written->byte_count, written->end_offset};
-      if (written->byte_count < part.size() && data.size() <= kMaxAtomicWriteBytes) {
-        break;
-      }
     }
     co_return total;
   }

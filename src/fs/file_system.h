@@ -128,9 +128,8 @@ class FileSystem {
   // A fill of the page cache passes no `file`.
   virtual Task<Result<Bytes>> read(InodeId inode, uint64_t offset, uint64_t length,
                                    OpenFile file = {}) = 0;
-  // Appends if `offset` is nullopt. Atomic up to 256 KiB, or Superblock::get_max_write_bytes if
-  // that is less. Writes fewer bytes only if space is short or a later part of a longer write
-  // fails.
+  // Appends if `offset` is nullopt. Up to 256 KiB, it takes effect whole or fails. A longer
+  // write may be short.
   virtual Task<Result<WriteResult>> write(const Credentials& caller, InodeId inode,
                                           std::optional<uint64_t> offset, ByteSpan data,
                                           OpenFile file = {}) = 0;

@@ -79,7 +79,12 @@ size_t Ledger::count_reservation_runs() const {
 }
 
 size_t Ledger::get_run_capacity(ChunkKind kind) const {
-  const size_t run_count = available_[kind].size() + std::ranges::count(claimed_, kind, &Run::kind);
+  size_t run_count = available_[kind].size() + std::ranges::count(claimed_, kind, &Run::kind);
+  // Only data can be claimed short. A transaction must not wait for its own claims of metadata.
+  if (kind != ChunkKind::kData && !claim_requests.empty() && claim_requests.front().kind == kind) {
+    run_count -= std::ranges::count(*claim_requests.front().claims, kind,
+                                    [](const Claim& claim) { return claim.run.kind; });
+  }
   return std::min(kMaxRunCounts[kind] - std::min(run_count, kMaxRunCounts[kind]),
                   ReservationPage::kCapacity - count_reservation_runs());
 }
@@ -117,7 +122,7 @@ void Ledger::release_claims(std::vector<Claim>& claims) {
 
 bool Ledger::can_serve_request(const ClaimRequest& request) const {
   const uint64_t available_count = get_available_unit_count(request.kind);
-  if (available_count == 0 || request.kind != ChunkKind::kData) {
+  if (request.kind != ChunkKind::kData) {
     return available_count > 0;
   }
   return available_count >= request.unit_count ||

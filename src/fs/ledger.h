@@ -51,7 +51,7 @@ struct LedgerChanges {
 struct ClaimRequest : ListHook {
   ChunkKind kind = ChunkKind::kFree;
   uint64_t unit_count = 0;
-  std::vector<Claim>* claims = nullptr;  // Receives from 1 to unit_count units.
+  std::vector<Claim>* claims = nullptr;  // Receives at most unit_count units.
   Instant start_time;
   Status status;
   Event completed;
@@ -59,10 +59,9 @@ struct ClaimRequest : ListHook {
 
 class Ledger {
  public:
-  // The most runs that one transaction may free.
-  static constexpr size_t kMaxFreedRunCount = 64;
-  // The most runs of pages in the reservation. A transaction that insists on more pages than this
-  // waits forever if they are scattered, because its own claims occupy the reservation.
+  // The most runs that one transaction may free. An atomic write may replace 65 extents.
+  static constexpr size_t kMaxFreedRunCount = 84;
+  // The most runs of pages in the reservation, apart from the claims of the first request.
   static constexpr size_t kMaxPageRunCount = 32;
 
   Ledger(const Superblock& superblock, uint32_t slot, const ReservationPage& reservation,
@@ -90,7 +89,7 @@ class Ledger {
   void claim_units(ChunkKind kind, uint64_t unit_count, std::vector<Claim>& claims);
   // Makes the unused part of each claim available again, and clears `claims`.
   void release_claims(std::vector<Claim>& claims);
-  // Whether the available units meet `request`, or enough of it for an atomic write.
+  // Whether the available units meet `request`, or suffice with its claims for an atomic write.
   bool can_serve_request(const ClaimRequest& request) const;
   // Releases what the requests after the first have claimed so far. They claim it again later.
   void release_claims_of_later_requests();
@@ -99,6 +98,8 @@ class Ledger {
   size_t get_queued_run_count() const { return queued_.size() + draining_.size(); }
   // Returns the queued runs, in address order. Later frees do not merge with them.
   std::vector<Run> begin_drain();
+  // The runs of begin_drain that have not been returned.
+  const std::vector<Run>& get_draining_runs() const { return draining_; }
 
   size_t get_orphan_count() const { return orphans.size(); }
   size_t get_orphan_capacity() const { return orphans.get_capacity(); }
@@ -112,6 +113,8 @@ class Ledger {
   IntrusiveList<ClaimRequest> claim_requests;
   // When each kind was last claimed.
   PerKind<Instant> claim_times;
+  // The runs that the last drain failed to return; 0 during a drain.
+  size_t unreturned_run_count = 0;
   // Transactions that wait for room in the free queue.
   WaitQueue free_queue_waiters;
   WaitQueue reservation_changed;

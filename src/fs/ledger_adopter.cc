@@ -1,6 +1,7 @@
 #include "fs/ledger_adopter.h"
 
 #include "base/counter.h"
+#include "fs/transaction.h"
 
 namespace tandemfs {
 namespace {
@@ -31,22 +32,28 @@ Task<> LedgerAdopter::watch_views() {
     while (lowest_slot < session_.node.options.node_id && is_absent(lowest_slot)) {
       ++lowest_slot;
     }
+    has_unreadable_ledger_ = false;
     if (lowest_slot == session_.node.options.node_id && views.get_view().is_reclaim_paused == 0) {
-      co_await release_absent_space();
+      co_await release_absent_space(/*is_shortage=*/false);
     }
-    if (views.get_view().epoch == epoch) {
+    if (views.get_view().epoch == epoch && !has_unreadable_ledger_) {
       co_await views.wait_for_change();
     }
   }
 }
 
-Task<> LedgerAdopter::release_absent_space() {
+Task<> LedgerAdopter::release_absent_space(bool is_shortage) {
   for (uint32_t slot = 0; slot < session_.superblock.slot_count; ++slot) {
-    if (is_absent(slot) && adoptions_.try_emplace(slot, false).second) {
+    if (is_absent(slot) && adoptions_.try_emplace(slot).second) {
       scope_.spawn(adopt_ledger(slot));
     }
   }
-  while (!std::ranges::all_of(adoptions_, [](const auto& adoption) { return adoption.second; })) {
+  for (auto& [slot, adoption] : adoptions_) {
+    adoption = {.is_release_requested = true, .is_shortage = adoption.is_shortage || is_shortage};
+  }
+  adoption_changed_.notify_all();
+  while (!std::ranges::all_of(adoptions_,
+                              [](const auto& entry) { return entry.second.is_released; })) {
     co_await adoption_changed_.wait();
   }
 }
@@ -59,7 +66,9 @@ Task<> LedgerAdopter::adopt_ledger(uint32_t slot) {
       2 * session_.node.options.cluster.lease);
   if (guard) {
     guard->return_when_idle();
-    if (const auto ledger = co_await load_ledger(session_, slot); ledger && !(*ledger)->empty()) {
+    const auto ledger = co_await load_ledger(session_, slot);
+    has_unreadable_ledger_ |= !ledger && !is_corruption(ledger.error());
+    if (ledger && !(*ledger)->empty()) {
       TaskScope work;
       TaskScope watcher;
       watcher.spawn(close_when_contended(*guard, work));
@@ -75,9 +84,23 @@ Task<> LedgerAdopter::adopt_ledger(uint32_t slot) {
 Task<> LedgerAdopter::drain_ledger(uint32_t slot, Ledger& ledger) {
   adoption_count.add();
   LedgerService service(session_, ledger);
-  co_await service.release_all_space();
-  adoptions_[slot] = true;
-  adoption_changed_.notify_all();
+  Adoption& adoption = adoptions_.at(slot);
+  const auto serve_request = [&]() -> Task<> {
+    while (!std::exchange(adoption.is_release_requested, false)) {
+      co_await adoption_changed_.wait();
+    }
+    co_await service.release_all_space(std::exchange(adoption.is_shortage, false));
+    adoption.is_released = !adoption.is_release_requested;
+    adoption_changed_.notify_all();
+  };
+  const auto serve_later_requests = [&]() -> Task<> {
+    for (;;) {
+      co_await serve_request();
+    }
+  };
+  co_await serve_request();
+  TaskScope scope;
+  scope.spawn(serve_later_requests());
   co_await service.wait_until_empty();
 }
 

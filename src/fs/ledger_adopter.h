@@ -13,17 +13,23 @@ class LedgerAdopter {
   explicit LedgerAdopter(Session& session);
 
   // Returns when the space that absent nodes hold is in the bitmaps, except referenced orphans.
-  Task<> release_absent_space();
+  Task<> release_absent_space(bool is_shortage);
 
  private:
+  struct Adoption {
+    bool is_release_requested = false;
+    bool is_shortage = false;  // Of the requested release.
+    bool is_released = false;
+  };
+
   bool is_absent(uint32_t slot) const;
   Task<> watch_views();
   Task<> adopt_ledger(uint32_t slot);
   Task<> drain_ledger(uint32_t slot, Ledger& ledger);
 
   Session& session_;
-  // For each slot being adopted, whether its space has been released.
-  std::map<uint32_t, bool> adoptions_;
+  std::map<uint32_t, Adoption> adoptions_;  // By slot.
+  bool has_unreadable_ledger_ = false;
   WaitQueue adoption_changed_;
   TaskScope scope_;
 };

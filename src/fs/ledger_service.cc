@@ -1,10 +1,13 @@
 #include "fs/ledger_service.h"
 
+#include <ranges>
+
 #include "base/counter.h"
 #include "format/directory_page.h"
 #include "format/page_address.h"
 #include "fs/block_io.h"
 #include "fs/extent_tree.h"
+#include "fs/file_data.h"
 #include "fs/regions.h"
 #include "fs/xattr_store.h"
 
@@ -28,13 +31,11 @@ constexpr Duration kSweepQuietTime = milliseconds(200);
 constexpr Duration kMaxSweepDelay = std::chrono::seconds(3);
 constexpr size_t kOrphansPerSweepStep = 32;
 constexpr Duration kRetryDelay = std::chrono::seconds(1);
+constexpr Duration kMaxRetryDelay = std::chrono::seconds(30);
 // The kernel forgets an inode that it unlinked itself well within this time.
 constexpr Duration kDereferenceTimeout = milliseconds(100);
 // Long enough for another node's kernel to forget an inode on request.
 constexpr Duration kOrphanProgressTimeout = milliseconds(150);
-// On a full volume every allocation makes all nodes release their space. If no orphan changes, a
-// node waits for the referenced ones only this often.
-constexpr Duration kOrphanWaitInterval = std::chrono::seconds(2);
 
 bool are_valid_runs(const Superblock& superblock, const std::vector<Run>& runs) {
   return std::ranges::all_of(runs, [&](const Run& run) { return is_valid_run(superblock, run); });
@@ -167,10 +168,11 @@ LedgerService::LedgerService(Session& session, Ledger& ledger)
 Task<> LedgerService::wait_for_grace_period() {
   const View& view = session_.node.membership->get_view_tracker().get_view();
   const Duration poll_interval = session_.node.options.cluster.lease / 4;
-  while (view.is_reclaim_paused != 0 && !ledger_.orphans.is_nearly_full() &&
-         !co_await is_urgent_.wait(get_time() + poll_interval)) {
+  while (view.is_reclaim_paused != 0 &&
+         ledger_.get_orphan_count() < ledger_.get_orphan_capacity() &&
+         !co_await is_shortage_.wait(get_time() + poll_interval)) {
   }
-  if (view.is_reclaim_paused != 0 && !is_urgent_.is_set()) {
+  if (view.is_reclaim_paused != 0 && !is_shortage_.is_set()) {
     early_orphan_count.add();
   }
 }
@@ -202,10 +204,8 @@ Task<> LedgerService::grow_orphan_table() {
   }
 }
 
-Task<> LedgerService::collect_orphan(size_t page_index, Orphan orphan) {
-  const InodeId id{orphan.address / kSectorBytes, orphan.generation, orphan.is_directory != 0};
+Task<> LedgerService::wait_until_unreferenced(InodeId id) {
   const ResourceId resource = get_inode_resource(id);
-  next_orphan_wait_time_ = Instant::min();
   // With no link left, the inode can gain no reference, except from a node that rejoins.
   ReferenceTable& references = session_.node.references;
   if (!co_await references.wait_until_dereferenced(resource, get_time() + kDereferenceTimeout)) {
@@ -215,30 +215,45 @@ Task<> LedgerService::collect_orphan(size_t page_index, Orphan orphan) {
   const View& view = session_.node.membership->get_view_tracker().get_view();
   for (uint32_t epoch = 0; epoch != view.epoch;) {
     epoch = view.epoch;
-    next_orphan_wait_time_ = Instant::min();
-    co_await wait_for_grace_period();
+    co_await wait_as_referenced(wait_for_grace_period());
     co_await wait_as_referenced(session_.locks->wait_until_sole_holder(resource));
-    next_orphan_wait_time_ = Instant::min();
     if (!session_.node.options.optimizations.disables_orphan_batching) {
       has_unreferenced_orphans_.set();
-      co_await unreferenced_orphans_[orphan.address].wait();
+      co_await unreferenced_orphans_[get_inode_address(id)].wait();
     }
   }
+}
 
+Task<> LedgerService::collect_orphan(size_t page_index, Orphan orphan) {
+  const InodeId id{orphan.address / kSectorBytes, orphan.generation, orphan.is_directory != 0};
+  if (orphan.is_truncation == 0) {
+    co_await wait_until_unreferenced(id);
+  }
+  const auto free_next_part = orphan.is_truncation != 0 ? continue_truncation : free_orphan;
   const auto body = [&](Transaction& transaction) -> Task<Result<bool>> {
-    const bool is_freed = CO_TRY(co_await free_orphan(transaction, id));
+    const bool is_freed = CO_TRY(co_await free_next_part(transaction, id));
     if (is_freed) {
       transaction.ledger_changes.removed_orphan = {page_index, orphan};
     }
     co_return is_freed;
   };
-  // A corrupt orphan stays in the table for fsck.
-  for (Result<bool> is_freed = false; is_freed && !*is_freed;) {
-    is_freed = co_await run_transaction(session_, body, &ledger_);
-    next_orphan_wait_time_ = Instant::min();
+  for (Duration delay = kRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    Result<bool> is_freed = false;
+    ++freeing_count_;
+    while (is_freed && !*is_freed) {
+      is_freed = co_await run_transaction(session_, body, &ledger_);
+    }
+    --freeing_count_;
+    // A corrupt orphan stays in the table for fsck.
+    if (is_freed || is_corruption(is_freed.error())) {
+      break;
+    }
+    co_await release_started_.wait_for(delay);
   }
-  session_.node.incomplete_inodes.erase(id);
-  freed_orphan_count.add();
+  if (orphan.is_truncation == 0) {
+    session_.node.incomplete_inodes.erase(id);
+    freed_orphan_count.add();
+  }
 }
 
 Task<> LedgerService::sweep_orphans() {
@@ -281,17 +296,43 @@ Task<> LedgerService::drain_free_queue() {
     }
     drain_count.add();
     ++started_drain_count_;
-    const std::vector<Run> runs = ledger_.begin_drain();
-    // No write to a freed unit may be pending when another node reserves it.
-    co_await session_.journal->write_all_home();
-    return_inode_locks(*session_.locks, runs);
-    const Status status = co_await return_runs(session_, ledger_, runs);
+    ledger_.unreturned_run_count = 0;
+    ledger_.unreturned_run_count = co_await return_queued_runs();
     ++finished_drain_count_;
     drain_finished_.notify_all();
-    if (!status) {
+    if (ledger_.unreturned_run_count > 0) {
+      ledger_.free_queue_waiters.notify_all();
+      ledger_.free_queue_changed.notify_all();
       co_await sleep_for(kRetryDelay);
     }
   }
+}
+
+Task<size_t> LedgerService::return_queued_runs() {
+  const std::vector<Run> runs = ledger_.begin_drain();
+  // No write to a freed unit may be pending when another node reserves it.
+  co_await session_.journal->write_all_home();
+  return_inode_locks(*session_.locks, runs);
+  if (co_await return_runs(session_, ledger_, runs)) {
+    co_return 0;
+  }
+  // One chunk fails the transaction of several.
+  std::map<uint64_t, std::vector<Run>> runs_by_chunk;
+  for (const Run& run : ledger_.get_draining_runs()) {
+    runs_by_chunk[session_.superblock.get_chunk_index(run.address)].push_back(run);
+  }
+  for (const std::vector<Run>& chunk_runs : std::views::values(runs_by_chunk)) {
+    const Status status = co_await return_runs(session_, ledger_, chunk_runs);
+    // Only a repair makes the chunk usable again, and that frees every unit with no owner.
+    if (!status && is_corruption(status.error())) {
+      const auto drop_runs = [&](Transaction& transaction) -> Task<Status> {
+        transaction.ledger_changes.returned = chunk_runs;
+        co_return {};
+      };
+      std::ignore = co_await run_transaction(session_, drop_runs, &ledger_);
+    }
+  }
+  co_return ledger_.get_draining_runs().size();
 }
 
 Task<> LedgerService::wait_for_drain() {
@@ -307,34 +348,37 @@ Task<> LedgerService::release_reservation(ChunkKind kind) {
     transaction.free_available_units(kind);
     co_return {};
   };
-  while (!ledger_.get_available_runs(kind).empty()) {
-    std::ignore = co_await run_transaction(session_, body, &ledger_);
+  while (!ledger_.get_available_runs(kind).empty() &&
+         co_await run_transaction(session_, body, &ledger_)) {
   }
 }
 
 // Stops waiting for orphans that stay referenced, or that keep arriving.
 Task<> LedgerService::wait_for_orphans() {
   for (size_t remaining_count = ledger_.get_orphan_count();
-       remaining_count > 0 && ledger_.get_orphan_count() > 0; --remaining_count) {
-    if (!co_await ledger_.orphan_removed.wait_for(kOrphanProgressTimeout) &&
-        ledger_.free_queue_waiters.empty() && started_drain_count_ == finished_drain_count_) {
+       remaining_count > 0 && ledger_.get_orphan_count() > 0;) {
+    if (co_await ledger_.orphan_removed.wait_for(kOrphanProgressTimeout)) {
+      --remaining_count;
+    } else if (freeing_count_ == 0) {
       break;
     }
   }
 }
 
-Task<> LedgerService::release_all_space() {
+Task<> LedgerService::release_all_space(bool is_shortage) {
   is_urgent_.set();
+  if (is_shortage) {
+    is_shortage_.set();
+  }
+  release_started_.notify_all();
+  co_await wait_for_orphans();
   for (const ChunkKind kind : kUnitKinds) {
     co_await release_reservation(kind);
-  }
-  if (get_time() >= next_orphan_wait_time_) {
-    next_orphan_wait_time_ = get_time() + kOrphanWaitInterval;
-    co_await wait_for_orphans();
   }
   co_await wait_for_drain();
   co_await session_.journal->write_all_home();
   is_urgent_.reset();
+  is_shortage_.reset();
 }
 
 Task<> LedgerService::wait_until_empty() {

@@ -15,11 +15,11 @@ class LedgerService {
  public:
   LedgerService(Session& session, Ledger& ledger);
 
-  // Frees the orphans that no node references, and returns them and the reservation to the
-  // bitmaps. Ignores the grace period after a node's failure.
-  Task<> release_all_space();
+  // Finishes the truncations, frees the orphans that no node references, and returns their space
+  // and the reservation to the bitmaps. `is_shortage` ends the grace period after a node's failure.
+  Task<> release_all_space(bool is_shortage);
 
-  // Returns the available units of `kind` to the free queue.
+  // Returns the available units of `kind` to the free queue, unless read errors have filled that.
   Task<> release_reservation(ChunkKind kind);
 
   // Waits until the orphan table and the free queue are empty.
@@ -27,6 +27,7 @@ class LedgerService {
 
  private:
   Task<> collect_orphan(size_t page_index, Orphan orphan);
+  Task<> wait_until_unreferenced(InodeId id);
   // Counts an orphan as referenced until `wait` ends.
   template <typename T>
   Task<> wait_as_referenced(Task<T> wait);
@@ -34,14 +35,18 @@ class LedgerService {
   Task<> wait_for_grace_period();
   Task<> sweep_orphans();
   Task<> drain_free_queue();
+  // Returns the count of the runs that stay in the free queue.
+  Task<size_t> return_queued_runs();
   Task<> wait_for_drain();
   Task<> wait_for_orphans();
 
   Session& session_;
   Ledger& ledger_;
   Event is_urgent_;
-  // Each step of an orphan towards being freed resets it.
-  Instant next_orphan_wait_time_ = Instant::min();
+  Event is_shortage_;
+  WaitQueue release_started_;
+  // The entries of the orphan table whose transactions are running.
+  size_t freeing_count_ = 0;
   // The orphans that no node references, by address, each waiting for the next sweep.
   std::map<uint64_t, WaitQueue> unreferenced_orphans_;
   Event has_unreferenced_orphans_;

@@ -18,10 +18,6 @@ OrphanTable::OrphanTable(const Superblock& superblock, uint32_t slot, std::vecto
   }
 }
 
-bool OrphanTable::is_nearly_full() const {
-  return orphan_count_ - referenced_count >= get_unreferenced_capacity() * 3 / 4;
-}
-
 bool OrphanTable::needs_growth() const {
   return get_unreferenced_capacity() < get_slot_capacity() / 2 &&
          overflow_addresses_.size() < kMaxOrphanOverflowPageCount;

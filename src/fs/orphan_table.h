@@ -31,8 +31,6 @@ class OrphanTable {
   }
   bool has_overflow_pages() const { return !overflow_addresses_.empty(); }
 
-  // Whether the unreferenced orphans take three quarters of the capacity that the others leave.
-  bool is_nearly_full() const;
   bool needs_growth() const;
   bool can_shrink() const;
 
@@ -43,7 +41,7 @@ class OrphanTable {
   // Returns the page's address, which the caller frees. Requires can_shrink().
   uint64_t remove_overflow_page(const PageWriter& write_page);
 
-  // The orphans that are waiting for a node to drop its references.
+  // The orphans that are waiting for a node to drop its references, or to rejoin.
   size_t referenced_count = 0;
 
  private:

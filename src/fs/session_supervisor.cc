@@ -290,13 +290,15 @@ Task<Status> SessionSupervisor::open_session(Registration admission) {
   if (previous_tail_ && !journal_outcomes_.contains(previous_tail_->journal_id)) {
     CO_TRY(co_await read_previous_outcome());
   }
+  session.scope.spawn(restore_references(session));
+  // Before the journal is opened; see space_manager.h.
+  LockGuard space_guard = co_await session.locks->acquire(kSpaceResource, LockMode::kShared);
   session.journal = CO_TRY(
       co_await Journal::open(*session.device, node_.superblock, slot, node_.options.journal));
-  session.scope.spawn(restore_references(session));
   session.ledger_guard = co_await session.locks->acquire(
       Ledger::get_resource(node_.superblock, slot), LockMode::kExclusive);
   session.ledger = CO_TRY(co_await load_ledger(session, slot));
-  space_manager_ = std::make_unique<SpaceManager>(session);
+  space_manager_ = std::make_unique<SpaceManager>(session, std::move(space_guard));
   if (session.locks->get_file_locks().has_locks()) {
     co_await node_.reclaim_file_locks(session);
   }

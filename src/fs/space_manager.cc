@@ -3,6 +3,8 @@
 #include <set>
 
 #include "base/counter.h"
+#include "fs/block_io.h"
+#include "journal/journal_area.h"
 
 namespace tandemfs {
 namespace {
@@ -23,7 +25,28 @@ constexpr Duration kSearchInterval = seconds(10);
 constexpr uint64_t kRegionsPerSearchInterval = 1024;
 constexpr uint64_t kPrefetchedInodeCount = 32;
 
-constexpr ResourceId kSpaceResource = make_resource(ResourceClass::kSpace, 0);
+// Whether each other node is absent, or has taken the space lock under its current admission.
+Task<bool> have_all_nodes_joined(Session& session) {
+  const View& view = session.node.membership->get_view_tracker().get_view();
+  for (uint32_t slot = 0; slot < session.superblock.slot_count; ++slot) {
+    if (slot == session.node.options.node_id || view.nodes[slot].state == NodeState::kAbsent) {
+      continue;
+    }
+    if (view.nodes[slot].state != NodeState::kActive) {
+      co_return false;
+    }
+    const JournalArea area(*session.device, session.superblock, slot);
+    const Result<JournalHeader> header = co_await area.read_header();
+    if (!header && header.error().code == ENOTCONN) {
+      co_await wait_for_cancellation();
+    }
+    // A damaged header must not block every call that deserves ENOSPC.
+    if (header && header->state != JournalState::kOpen) {
+      co_return false;
+    }
+  }
+  co_return true;
+}
 
 Task<> watch_contention(const LockGuard& guard, bool& is_contended, WaitQueue& waiters) {
   co_await guard.wait_until_contended();
@@ -33,14 +56,14 @@ Task<> watch_contention(const LockGuard& guard, bool& is_contended, WaitQueue& w
 
 }  // namespace
 
-SpaceManager::SpaceManager(Session& session)
+SpaceManager::SpaceManager(Session& session, LockGuard space_guard)
     : session_(session), ledger_(*session.ledger), service_(session, ledger_), adopter_(session) {
   for (const ChunkKind kind : kUnitKinds) {
     kinds_[kind].candidate.region =
         session.node.options.node_id % session.superblock.get_region_count();
     ledger_.claim_times[kind] = get_time();
   }
-  scope_.spawn(manage_reservation());
+  scope_.spawn(manage_reservation(std::move(space_guard)));
   scope_.spawn(prefetch_inode_locks());
 }
 
@@ -52,19 +75,21 @@ void SpaceManager::reset_targets() {
 
 Task<> SpaceManager::release_all_space() {
   scope_.close();
-  co_await service_.release_all_space();
+  co_await service_.release_all_space(/*is_shortage=*/false);
 }
 
-Task<> SpaceManager::manage_reservation() {
+Task<> SpaceManager::manage_reservation(LockGuard guard) {
   for (;;) {
-    LockGuard guard = co_await session_.locks->acquire(kSpaceResource, LockMode::kShared);
     const bool is_short = co_await serve_while_uncontended(guard);
     reset_targets();
-    if (is_short) {
-      guard = {};
-      co_await serve_exclusively();
-    } else {
-      co_await service_.release_all_space();
+    // Only for requests made before this time will all nodes have returned everything.
+    const Instant request_time = get_time();
+    co_await service_.release_all_space(/*is_shortage=*/true);
+    guard = {};
+    const bool is_deferred = is_short && !co_await serve_exclusively(request_time);
+    guard = co_await session_.locks->acquire(kSpaceResource, LockMode::kShared);
+    if (is_deferred) {
+      co_await sleep_for(session_.node.options.cluster.lease / 40);
     }
   }
 }
@@ -95,29 +120,29 @@ Task<bool> SpaceManager::serve_while_uncontended(const LockGuard& guard) {
   }
 }
 
-Task<> SpaceManager::serve_exclusively() {
+Task<bool> SpaceManager::serve_exclusively(Instant request_time) {
   shortage_count.add();
-  // Only for requests made before this time have the other nodes returned everything.
-  const Instant request_time = get_time();
-  // A node that waits here has given up its shared hold, so it must hold no space either.
-  co_await service_.release_all_space();
   const LockGuard guard = co_await session_.locks->acquire(kSpaceResource, LockMode::kExclusive);
-  co_await adopter_.release_absent_space();
+  const bool is_all_space_released = co_await have_all_nodes_joined(session_);
+  co_await adopter_.release_absent_space(/*is_shortage=*/true);
   while (!ledger_.claim_requests.empty() &&
          ledger_.claim_requests.front().start_time <= request_time) {
-    co_await serve_first_request(true);
+    if (!co_await serve_first_request(is_all_space_released)) {
+      co_return false;
+    }
   }
+  co_return true;
 }
 
-Task<bool> SpaceManager::serve_first_request(bool is_exclusive) {
+Task<bool> SpaceManager::serve_first_request(bool is_all_space_released) {
   const ChunkKind kind = ledger_.claim_requests.front().kind;
   const uint64_t unit_count = ledger_.claim_requests.front().unit_count;
-  if (!is_exclusive) {
+  if (!is_all_space_released) {
     kinds_[kind].target_unit_count =
         std::max(kinds_[kind].target_unit_count, kMinTargetUnitCounts[kind]);
   }
   const Result<bool> is_filled = co_await fill_reservation(kind, unit_count);
-  if (is_filled && !*is_filled && !is_exclusive) {
+  if (is_filled && !*is_filled && !is_all_space_released) {
     co_return false;
   }
   // The request may have been cancelled meanwhile.
@@ -131,7 +156,7 @@ Task<bool> SpaceManager::serve_first_request(bool is_exclusive) {
     ledger_.claim_units(kind, request.unit_count, *request.claims);
   } else if (!is_filled) {
     request.status = tl::unexpected(is_filled.error());
-  } else if (!*is_filled) {
+  } else if (!*is_filled || request.claims->size() == ReservationPage::kCapacity) {
     request.status = make_error(ENOSPC);
   } else {
     co_await make_room_in_reservation(kind);

@@ -5,16 +5,20 @@
 //
 // ENOSPC must mean that the volume is full. Every node therefore holds the space lock shared while
 // it has a reservation. A node that finds nothing in the bitmaps takes that lock exclusively, which
-// makes the others return all that they hold, and searches again.
+// makes the others return all that they hold, and searches again. A node takes the lock before it
+// opens its journal, so a closed journal shows a member that the lock does not cover yet.
 
 #include "fs/ledger_adopter.h"
 #include "fs/regions.h"
 
 namespace tandemfs {
 
+inline constexpr ResourceId kSpaceResource = make_resource(ResourceClass::kSpace, 0);
+
 class SpaceManager {
  public:
-  explicit SpaceManager(Session& session);
+  // `space_guard` holds kSpaceResource in kShared.
+  SpaceManager(Session& session, LockGuard space_guard);
 
   // Stops reserving, and returns all space that the node holds.
   Task<> release_all_space();
@@ -28,16 +32,18 @@ class SpaceManager {
     Instant next_attempt_time;  // Of a refill that nobody waits for.
   };
 
-  Task<> manage_reservation();
+  Task<> manage_reservation(LockGuard guard);
   // Returns true if a request cannot be met from the bitmaps, and false once the space lock is
   // contended.
   Task<bool> serve_while_uncontended(const LockGuard& guard);
-  Task<> serve_exclusively();
+  // Serves the requests that started by `request_time`. Returns false if one has to wait for the
+  // space of a node that is being recovered or is joining.
+  Task<bool> serve_exclusively(Instant request_time);
   // Refills until `unit_count` units are available or the reservation can take no more. Returns
   // false if the bitmaps ran out.
   Task<Result<bool>> fill_reservation(ChunkKind kind, uint64_t unit_count);
-  // Returns false if the request must be served under the exclusive space lock instead.
-  Task<bool> serve_first_request(bool is_exclusive);
+  // Returns false if the bitmaps cannot meet the request, unless `is_all_space_released`.
+  Task<bool> serve_first_request(bool is_all_space_released);
   // Claims have filled the reservation page, or the share of `kind` in it.
   Task<> make_room_in_reservation(ChunkKind kind);
   // Refills or releases one kind. Returns when it needs attention next.

@@ -22,6 +22,8 @@ Counter orphan_table_wait_count("fs.waits_for_orphan_table");
 // Limit on the pages cached under one lock besides its value block.
 constexpr size_t kMaxCachedPageCount = 32;
 
+constexpr std::string_view kCorruptionMessage = "corrupt metadata page";
+
 bool is_directory_page(ResourceId resource) {
   const ResourceClass resource_class = get_resource_class(resource);
   return resource_class == ResourceClass::kRoot || resource_class == ResourceClass::kIndex ||
@@ -33,6 +35,9 @@ Task<Status> wait_for_free_queue(Ledger& ledger, size_t run_count) {
   while (!ledger.has_free_queue_capacity(run_count)) {
     ledger.free_queue_changed.notify_all();
     co_await ledger.free_queue_waiters.wait();
+    if (ledger.unreturned_run_count + run_count > FreeQueuePage::kCapacity) {
+      co_return make_error(EIO);
+    }
   }
   co_return {};
 }
@@ -53,10 +58,12 @@ Task<Status> wait_for_orphan_table(Ledger& ledger, Duration timeout) {
 }  // namespace
 
 tl::unexpected<Error> report_corrupt_page(uint64_t address) {
-  std::string message = fmt::format("corrupt metadata page at offset {0} ({0:#x})", address);
+  std::string message = fmt::format("{0} at offset {1} ({1:#x})", kCorruptionMessage, address);
   spdlog::error("{}; run tandemfs fsck", message);
   return make_error(EIO, std::move(message));
 }
+
+bool is_corruption(const Error& error) { return error.message.starts_with(kCorruptionMessage); }
 
 Transaction::Transaction(Session& session, Completion& completion, Ledger* ledger)
     : session_(session),

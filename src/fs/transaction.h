@@ -25,6 +25,8 @@ inline constexpr int kAbsorbed = -2;
 
 // Logs that the page at `address` is corrupt and returns EIO.
 tl::unexpected<Error> report_corrupt_page(uint64_t address);
+// Whether `error` is from report_corrupt_page. Unlike a failed read, it lasts until a repair.
+bool is_corruption(const Error& error);
 
 // What must still happen after a transaction before its result may be given to a caller.
 struct Completion {

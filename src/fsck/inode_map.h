@@ -15,6 +15,7 @@ struct InodeState {
   uint16_t name_count = 0;  // Directory entries found so far. Saturates.
   uint8_t type : 4 = 0;     // The DT_ value. 0: the sector holds no valid inode.
   bool is_orphan : 1 = false;
+  bool needs_truncation_entry : 1 = false;
   bool has_lost_data : 1 = false;  // A repair has unmapped or copied blocks, or dropped xattrs.
   bool is_unverified : 1 = false;  // A repair has inferred the fields.
 };

@@ -56,7 +56,9 @@ Task<Status> InodeTable::load_inodes(std::span<const uint64_t> addresses, ChunkK
     }
     add_inode(address,
               {.link_count = static_cast<uint16_t>(inode->link_count),
-               .type = static_cast<uint8_t>(IFTODT(inode->mode))},
+               .type = static_cast<uint8_t>(IFTODT(inode->mode)),
+               .needs_truncation_entry =
+                   inode->link_count > 0 && (inode->flags & kInodeFlagTruncating) != 0},
               chunk_kind);
     link_count_ += inode->link_count;
     if (S_ISDIR(inode->mode)) {
@@ -94,8 +96,12 @@ Task<Status> InodeTable::mark_orphans(std::span<const Orphan> orphans) {
     if (inode != nullptr) {
       page = CO_TRY(co_await context_.read_page<InodePage>(orphan.address, "inode"));
     }
-    if (!page || page->generation != orphan.generation ||
-        S_ISDIR(page->mode) != (orphan.is_directory != 0)) {
+    if (orphan.is_truncation != 0) {
+      if (page && page->generation == orphan.generation) {
+        inode->needs_truncation_entry = false;
+      }
+    } else if (!page || page->generation != orphan.generation ||
+               S_ISDIR(page->mode) != (orphan.is_directory != 0)) {
       context_.add_error("orphan entry {:#x} with generation {} matches no inode", orphan.address,
                          orphan.generation);
     } else if (inode->is_orphan) {
@@ -122,6 +128,11 @@ void InodeTable::check_link_count(uint64_t address, const InodeState& inode) {
   if (inode.is_orphan != (inode.link_count == 0)) {
     context_.add_error("inode {:#x} has link_count {} and is {} orphan table", address,
                        inode.link_count, inode.is_orphan ? "in an" : "in no");
+  }
+  if (inode.needs_truncation_entry) {
+    context_.add_error(
+        "inode {:#x} keeps the blocks of an unfinished truncation that is in no orphan table",
+        address);
   }
   FsckReport& report = context_.report;
   if (inode.is_orphan) {

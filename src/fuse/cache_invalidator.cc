@@ -42,6 +42,12 @@ void CacheInvalidator::evict_unlinked_inode(InodeId inode) {
   has_evictions_.set();
 }
 
+void CacheInvalidator::record_release(const KernelNode& node) {
+  if (node.open_count == 0 && retried_inodes_.erase(node.inode) != 0) {
+    evict_unlinked_inode(node.inode);
+  }
+}
+
 Task<bool> CacheInvalidator::drop_unused_dentries(Instant deadline) {
   const std::optional<int> result = co_await run_blocking_call(
       remount_thread_slots, deadline, std::bind_front(remount_unchanged, root_));
@@ -53,8 +59,8 @@ Task<> CacheInvalidator::run_evictions() {
     co_await sleep_for(kBatchDelay);
     has_evictions_.reset();
     const std::vector<InodeId> inodes = std::exchange(unlinked_inodes_, {});
+    retried_inodes_.insert(inodes.begin(), inodes.end());
     co_await evict_unlinked_nodes(find_nodes(inodes));
-    retried_inodes_.insert(retried_inodes_.end(), inodes.begin(), inodes.end());
     co_await evict_excess_nodes();
   }
 }

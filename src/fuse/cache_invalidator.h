@@ -3,7 +3,9 @@
 // Makes the kernel forget nodes. It sends FORGET only under memory pressure, so an inode that
 // another node has unlinked would keep its space, and the node table would grow without bound.
 //
-// This is asynchronous, and no result depends on it.
+// This is asynchronous. A shortage of space waits briefly for it; see LedgerService.
+
+#include <set>
 
 #include "fuse/mount_root.h"
 #include "fuse/node_table.h"
@@ -22,6 +24,8 @@ class CacheInvalidator {
   void enforce_node_limit();
   // Evicts the nodes of `inode`, each as soon as it is no longer open.
   void evict_unlinked_inode(InodeId inode);
+  // Follows the decrement of KernelNode::open_count.
+  void record_release(const KernelNode& node);
   // Keeps working directories and mounts. Waits until `deadline` at most. Returns false without
   // CAP_SYS_ADMIN.
   Task<bool> drop_unused_dentries(Instant deadline);
@@ -42,7 +46,7 @@ class CacheInvalidator {
   size_t max_node_count_;
   bool can_prune_ = false;
   std::vector<InodeId> unlinked_inodes_;
-  std::vector<InodeId> retried_inodes_;
+  std::set<InodeId> retried_inodes_;  // The unlinked inodes that may still have a node.
   Event has_evictions_;
   TaskScope tasks_;
 };

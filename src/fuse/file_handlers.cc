@@ -30,6 +30,7 @@ KernelSize& record_open(FuseAdapter& adapter, NodeId node, int open_flags, uint6
 void record_release(FuseAdapter& adapter, NodeId node, uint64_t handle) {
   adapter.get_kernel_pages().record_release(node, handle);
   adapter.get_kernel_sizes().record_release(node, handle);
+  adapter.get_cache_invalidator().record_release(adapter.get_nodes().get_node(node));
 }
 
 Task<Status> open_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, int open_flags) {

@@ -2,6 +2,7 @@
 
 #include <csignal>
 #include <numeric>
+#include <thread>
 
 #include "cluster/local_cluster.h"
 
@@ -93,6 +94,36 @@ TEST_F(SpaceTest, UnlinkedFileKeepsItsSpaceUntilAnotherNodeClosesIt) {
   EXPECT_EQ(read_contents(file).size(), byte_count);
   file = FileDescriptor();
   expect_all_space_is_usable(0);
+}
+
+// Each close follows the previous file's eviction, so a periodic retry alone always takes almost
+// its whole interval of 500 ms. A loaded machine needs to be prompt only once.
+TEST_F(SpaceTest, LastCloseStartsTheEvictionOfAnUnlinkedFile) {
+  using namespace std::chrono_literals;
+  start_small_cluster("32M");
+  const std::string block = generate_data(kBlockBytes, 1);
+  std::vector<FileDescriptor> files(60);
+  for (size_t index = 0; index < files.size(); ++index) {
+    write_file(get_mount(0) / ("target" + std::to_string(index)), "");
+    files[index] = open_file(get_mount(1) / std::to_string(index), O_WRONLY | O_CREAT);
+    ASSERT_EQ(try_write(files[index], block), 0);
+  }
+  const FileDescriptor filler = open_file(get_mount(0) / "filler", O_WRONLY | O_CREAT);
+  for (size_t index = 0; index < files.size(); ++index) {
+    ASSERT_EQ(unlink((get_mount(0) / std::to_string(index)).c_str()), 0);
+  }
+  ASSERT_EQ(posix_fallocate(filler.get(), 0, kGibibyte), ENOSPC);
+  std::this_thread::sleep_for(1s);
+  bool is_prompt = false;
+  for (size_t index = 0; index < files.size() && !is_prompt; ++index) {
+    const auto start_time = std::chrono::steady_clock::now();
+    const FileDescriptor target =
+        open_file(get_mount(0) / ("target" + std::to_string(index)), O_WRONLY);
+    files[index] = FileDescriptor();
+    ASSERT_TRUE(wait_until([&] { return try_write(target, block) == 0; }));
+    is_prompt = index > 0 && std::chrono::steady_clock::now() - start_time < 300ms;
+  }
+  EXPECT_TRUE(is_prompt);
 }
 
 TEST_F(SpaceTest, OrphansAndReservationsOfADeadNodeAreReclaimed) {

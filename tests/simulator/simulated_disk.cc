@@ -63,7 +63,8 @@ Task<Result<Bytes>> SimulatedDisk::read(uint64_t offset, uint64_t length) {
     co_return make_range_error(offset, length);
   }
   ++statistics_.read_count;
-  if (!co_await wait_for_latency() || are_reads_failing_) {
+  if (!co_await wait_for_latency() || are_reads_failing_ ||
+      (offset < failing_read_range_.second && offset + length > failing_read_range_.first)) {
     co_return make_io_error();
   }
   Bytes data = read_immediately(offset, length);

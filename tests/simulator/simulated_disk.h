@@ -66,6 +66,10 @@ class SimulatedDisk final : public BlockDevice {
   // While set, reads, or writes and flushes, fail with EIO.
   void set_reads_failing(bool is_failing) { are_reads_failing_ = is_failing; }
   void set_writes_failing(bool is_failing) { are_writes_failing_ = is_failing; }
+  // Reads that overlap [start_offset, end_offset) fail with EIO.
+  void set_failing_read_range(uint64_t start_offset, uint64_t end_offset) {
+    failing_read_range_ = {start_offset, end_offset};
+  }
   const Statistics& get_statistics() const { return statistics_; }
 
  private:
@@ -106,6 +110,7 @@ class SimulatedDisk final : public BlockDevice {
   std::function<void(uint64_t)> write_observer_;
   bool are_reads_failing_ = false;
   bool are_writes_failing_ = false;
+  std::pair<uint64_t, uint64_t> failing_read_range_;
   Statistics statistics_;
 };
 

@@ -31,6 +31,13 @@ std::vector<Extent> merge_extents(std::vector<Extent> extents) {
   return merged;
 }
 
+void remove_blocks_from(std::vector<Extent>& extents, uint64_t first_block) {
+  std::erase_if(extents, [=](const Extent& extent) { return extent.file_block >= first_block; });
+  for (Extent& extent : extents) {
+    extent.block_count = std::min<uint64_t>(extent.block_count, first_block - extent.file_block);
+  }
+}
+
 }  // namespace
 
 Task<Result<std::optional<DamagedFile>>> FileRepairer::claim_blocks(uint64_t address,
@@ -65,6 +72,12 @@ Task<Result<std::optional<DamagedFile>>> FileRepairer::claim_blocks(uint64_t add
       file.has_lost_data = true;
       tree.extents = CO_TRY(co_await read_surviving_extents(address));
     }
+  }
+  // The rebuilt orphan tables have no truncation entries.
+  if ((file.inode.flags & kInodeFlagTruncating) != 0) {
+    remove_blocks_from(tree.extents, divide_rounding_up(file.inode.size, kBlockBytes));
+    file.inode.flags &= ~kInodeFlagTruncating;
+    is_intact = false;
   }
   is_intact &= claim_extents(file, tree.extents);
   if (!is_intact || stated_block_count != file.inode.block_count + count_blocks(file.extents) +
@@ -197,8 +210,7 @@ bool FileRepairer::claim_extents(DamagedFile& file, std::span<const Extent> exte
     end_block = extent.get_end_block();
     if (extent.is_unwritten()) {
       context_.superblock.required_features |= kFeatureUnwrittenExtents;
-    } else if ((file.inode.flags & kInodeFlagTruncating) == 0 &&
-               end_block > divide_rounding_up(file.inode.size, kBlockBytes)) {
+    } else if (end_block > divide_rounding_up(file.inode.size, kBlockBytes)) {
       file.inode.size = end_block * kBlockBytes;
     }
     if (result == ClaimResult::kClaimed) {

@@ -169,9 +169,15 @@ TEST_F(FsckTest, DetectsInodeAndExtentErrors) {
 }
 
 TEST_F(FsckTest, AllowsBlocksBeyondTheSizeDuringTruncation) {
-  edit_page<InodePage>(file, [](auto& inode) {
+  uint32_t generation = 0;
+  edit_page<InodePage>(file, [&](auto& inode) {
     inode.size = 0;
     inode.flags = kInodeFlagTruncating;
+    generation = inode.generation;
+  });
+  EXPECT_THAT(run_fsck().errors, testing::ElementsAre(testing::HasSubstr("unfinished truncation")));
+  edit_page<OrphanPage>(orphan_table, [&](auto& page) {
+    page.items.push_back({.address = file, .generation = generation, .is_truncation = 1});
   });
   EXPECT_THAT(run_fsck().errors, IsEmpty());
 }
