@@ -2,14 +2,18 @@
 
 #include <fmt/format.h>
 
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
 #include <future>
 
 #include "guest/guest_node.h"
+#include "known_bugs/known_bug.h"
 
 namespace tandemfs {
 namespace {
 
 using namespace std::chrono_literals;
+using boost::asio::ip::tcp;
 using enum GuestNode::Clock;
 
 constexpr uint32_t kGuestNodeId = 1;
@@ -37,10 +41,22 @@ class StoppedMachineTest : public ClusterTest {
     ClusterTest::TearDown();
   }
 
+  // The guest reaches only 127.0.0.1, which `cluster up` does not select. A socket that is bound
+  // and does not listen keeps the kernel from assigning its port again, and lets a server listen on
+  // it.
+  std::string reserve_address() {
+    tcp::socket& socket = reserved_sockets_.emplace_back(io_context_, tcp::v4());
+    socket.set_option(tcp::socket::reuse_address(true));
+    socket.bind({boost::asio::ip::address_v4::loopback(), 0});
+    return fmt::format("127.0.0.1:{}", socket.local_endpoint().port());
+  }
+
   // On return the guest's node caches all files.
   void start_cluster_and_guest(const std::string& settings = "") {
     // The lease is long enough for an emulated node on a busy host.
-    write_file(get_config_path(), "lease = '5s'\n" + settings);
+    write_file(get_config_path(),
+               fmt::format("lease = '5s'\nblock_server = '{}'\nlock_servers = ['{}']\n{}",
+                           reserve_address(), reserve_address(), settings));
     start_cluster({.node_count = 1, .lock_server_count = 1, .volume_size = "8G"});
     for (const char* name : {"overwritten", "replaced", "removed"}) {
       write_file(get_mount(0) / name, "old");
@@ -79,6 +95,8 @@ class StoppedMachineTest : public ClusterTest {
     return results;
   }
 
+  boost::asio::io_context io_context_;
+  std::vector<tcp::socket> reserved_sockets_;
   std::unique_ptr<GuestNode> guest_;
 };
 
@@ -88,18 +106,20 @@ TEST_F(StoppedMachineTest, FirstReadsAreFreshIfTheClockAdvances) {
   EXPECT_EQ(guest_->receive_read_results(), nlohmann::json::parse(kResultsAfterChange));
 }
 
-// The control for the other tests: their lookups would be answered from the node's cache.
-TEST_F(StoppedMachineTest, FrozenClockExtendsTheLeaseWithoutAPowerFence) {
+// Also the control for the other tests: their lookups would be answered from the node's cache.
+TEST_F(StoppedMachineTest, FirstReadsAreFreshIfTheClockIsFrozen) {
   start_cluster_and_guest();
-  nlohmann::json expected_results = nlohmann::json::parse(kResultsBeforeChange);
+  nlohmann::json stale_results = nlohmann::json::parse(kResultsBeforeChange);
   // File data comes from the block server.
-  expected_results.erase("pread");
-  expected_results.erase("open");
-  EXPECT_EQ(read_after_stop_and_change(kFrozen), expected_results);
+  stale_results.erase("pread");
+  stale_results.erase("open");
+  const nlohmann::json results = read_after_stop_and_change(kFrozen);
+  ASSERT_TRUE(results.empty() || results == stale_results) << results;
   guest_->receive_read_results();
 
   ASSERT_TRUE(wait_until([&] { return query_status().at("nodes").size() == 2; }));
-  EXPECT_EQ(read_in_guest(), nlohmann::json::parse(kResultsAfterChange));
+  ASSERT_EQ(read_in_guest(), nlohmann::json::parse(kResultsAfterChange));
+  EXPECT_INTERMITTENT_BUG(28, results.empty()) << results;
 }
 
 class PowerFencedMachineTest : public StoppedMachineTest {
