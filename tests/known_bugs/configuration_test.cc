@@ -1,0 +1,93 @@
+// Settings, the power fence, and the packaged files.
+
+#include <fmt/format.h>
+
+#include "known_bugs/fault_fixture.h"
+
+namespace tandemfs {
+namespace {
+
+using ConfigurationTest = FaultFixture;
+
+TEST_F(ConfigurationTest, NodeWithSwappedLockServersServesOrExits) {
+  start_cluster({.node_count = 1});
+  std::vector<Endpoint> endpoints = read_cluster_config().lock_servers;
+  const size_t coordinator = query_coordinator();
+  std::swap(endpoints[(coordinator + 1) % 3], endpoints[(coordinator + 2) % 3]);
+  start_node(1, {format_lock_servers_flag(endpoints)});
+  const auto write_files = [this] {
+    for (int index = 0; index < 20; ++index) {
+      write_file(get_mount(1) / std::to_string(index), "data");
+    }
+    return 0;
+  };
+  const bool is_serving =
+      wait_for_mount(1, kHangTimeout) && wait_for_result(start_call(write_files)) == 0;
+  EXPECT_INTERMITTENT_BUG(38, is_serving || !is_process_running("node-1"));
+}
+
+TEST_F(ConfigurationTest, StateDirectoryOnANetworkDeviceFormsNoOrderingCycle) {
+  if (run_command({"sh", "-c", "command -v systemd-analyze"}).exit_code != 0) {
+    GTEST_SKIP() << "systemd-analyze is not installed";
+  }
+  const Path unit_path = get_directory() / "tandemfs-block-server.service";
+  std::string unit = read_file(TANDEMFS_PACKAGING_DIRECTORY "/systemd" / unit_path.filename());
+  const std::string command = "ExecStart=tandemfs";
+  write_file(unit_path, unit.replace(unit.find(command), command.size(),
+                                     "ExecStart=" + make_tandemfs_command({}).front()));
+  const auto has_cycle = [&](const std::string& options) {
+    write_file(get_directory() / "var-lib-tandemfs.mount",
+               "[Mount]\nWhat=none\nWhere=/var/lib/tandemfs\nType=tmpfs\nOptions=" + options);
+    return run_command({"systemd-analyze", "verify", "--man=no", unit_path})
+               .error_output.find("ordering cycle") != std::string::npos;
+  };
+  ASSERT_FALSE(has_cycle("defaults"));
+  // The cycle includes units of the installed systemd.
+  EXPECT_INTERMITTENT_BUG(38, !has_cycle("_netdev"));
+}
+
+class PowerFenceTest : public FaultFixture {
+ protected:
+  // `script` receives record_path as $0, and the node's id as $1.
+  void configure_power_fence(const std::string& script) {
+    write_file(record_path, "");
+    write_file(get_config_path(),
+               fmt::format("power_fence_command = ['/bin/sh', '-c', {:?}, {:?}]\n"
+                           "power_fence_timeout = '3s'\n",
+                           script, record_path.string()));
+  }
+
+  bool wait_for_record(const std::string& line, std::chrono::seconds timeout) const {
+    return wait_until([&] { return read_file(record_path).find(line + "\n") != std::string::npos; },
+                      timeout);
+  }
+
+  const Path record_path = get_directory() / "power-fence-calls";
+};
+
+TEST_F(PowerFenceTest, SparesANodeThatStoppedAfterTheLockServers) {
+  configure_power_fence(R"(echo "$1" >>"$0")");
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  Subprocess& node = start_node(1);
+  ASSERT_TRUE(wait_for_mount(1));
+  terminate_process("lock-0");
+  terminate_process("node-1");
+  const int exit_code = node.wait_for_exit().exit_code;
+  stop_cluster();
+  write_file(record_path, "");
+  restart_processes();
+  EXPECT_INTERMITTENT_BUG(77, !wait_for_record("1", kHangTimeout))
+      << "node 1 had exited with " << exit_code;
+}
+
+TEST_F(PowerFenceTest, CommandEndsAtItsTimeoutAfterTheCoordinatorDied) {
+  configure_power_fence(R"(echo started >>"$0"; sleep 5; echo finished >>"$0")");
+  start_cluster({.node_count = 2, .lock_server_count = 1});
+  kill_processes({"node-1"});
+  ASSERT_TRUE(wait_for_record("started", 60s));
+  kill_processes({"lock-0"});
+  EXPECT_INTERMITTENT_BUG(77, !wait_for_record("finished", 10s));
+}
+
+}  // namespace
+}  // namespace tandemfs

@@ -1,0 +1,208 @@
+// Calls whose FUSE requests lack what the node needs to order them with other nodes' calls.
+
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <atomic>
+
+#include "cluster/hidden_callers.h"
+#include "cluster/mapping_fixture.h"
+#include "known_bugs/fault_fixture.h"
+
+namespace tandemfs {
+namespace {
+
+using testing::AnyOf;
+
+constexpr int kNoAppendFlag = 0x20;  // RWF_NOAPPEND of Linux 6.9.
+
+class RacingCallTest : public ClusterTest {
+ protected:
+  void SetUp() override {
+    start_cluster({.node_count = 2, .lock_server_count = 1});
+    write_file(get_mount(0) / "file", "");
+  }
+
+  std::array<FileDescriptor, 2> open_on_both_nodes(int flags) const {
+    return {open_file(get_mount(0) / "file", flags), open_file(get_mount(1) / "file", flags)};
+  }
+
+  // Repeats `is_correct` concurrently for nodes 0 and 1, for 5 s or until it returns false.
+  static bool is_always_correct(const std::function<bool(size_t node)>& is_correct) {
+    const auto deadline = std::chrono::steady_clock::now() + 5s;
+    std::atomic<bool> has_failed = false;
+    run_in_parallel(2, [&](size_t node) {
+      while (!has_failed && std::chrono::steady_clock::now() < deadline) {
+        if (!is_correct(node)) {
+          has_failed = true;
+        }
+      }
+    });
+    return !has_failed;
+  }
+};
+
+TEST_F(RacingCallTest, OffsetAfterAnAppendIsTheEndOfItsRecord) {
+  const auto files = open_on_both_nodes(O_RDWR | O_APPEND);
+  std::atomic<uint64_t> next_record = 10'000'000;
+  const bool are_offsets_correct = is_always_correct([&](size_t node) {
+    const std::string record = std::to_string(next_record++);
+    EXPECT_EQ(try_write(files[node], record), 0);
+    const off_t offset = lseek(files[node].get(), 0, SEEK_CUR);
+    return read_range(files[node], offset - record.size(), record.size()) == record;
+  });
+  EXPECT_INTERMITTENT_BUG(30, are_offsets_correct);
+}
+
+TEST_F(RacingCallTest, SendfileOnAPausedNodeMissesNoAppend) {
+  write_file(get_mount(0) / "file", "old");
+  const auto files = open_on_both_nodes(O_RDWR | O_APPEND);
+  ASSERT_EQ(read_contents(files[1]), "old");
+  pause_process("node-1");
+  EXPECT_EQ(try_write(files[0], "new"), 0);
+  auto copy = std::async(std::launch::async, [&] { return send_file(files[1], 3); });
+  copy.wait_for(2s);
+  signal_process("node-1", SIGCONT);
+  const std::string data = copy.get();
+  ASSERT_THAT(data, AnyOf("", "new"));
+  EXPECT_INTERMITTENT_BUG(30, data == "new");
+}
+
+// The kernel ends a request after 256 segments.
+TEST_F(RacingCallTest, SmallWriteOfManySegmentsIsAtomic) {
+  constexpr int kSegmentCount = 300;
+  std::string segment(16, 'a');
+  const size_t file_bytes = kSegmentCount * segment.size();
+  write_file(get_mount(0) / "file", std::string(file_bytes, 'a'));
+  const auto files = open_on_both_nodes(O_RDWR);
+  const std::vector<iovec> segments(kSegmentCount, {segment.data(), segment.size()});
+  const bool are_writes_atomic = is_always_correct([&](size_t node) {
+    if (node == 0) {
+      std::ranges::fill(segment, segment[0] == 'a' ? 'b' : 'a');
+      EXPECT_EQ(pwritev(files[0].get(), segments.data(), kSegmentCount, 0), file_bytes);
+      return true;
+    }
+    const std::string data = read_range(files[1], 0, file_bytes);
+    return data.at(0) == data.at(file_bytes - 1);
+  });
+  EXPECT_INTERMITTENT_BUG(95, are_writes_atomic);
+}
+
+// The node truncates in CREATE, before the kernel's checks, if another node has created the name.
+TEST_F(RacingCallTest, CreatingOpenTruncatesNothingThatLandlockProtects) {
+  constexpr uint64_t kTruncateAccess = 1 << 14;  // LANDLOCK_ACCESS_FS_TRUNCATE of Linux 6.2.
+  const FileDescriptor ruleset(static_cast<int>(
+      syscall(SYS_landlock_create_ruleset, &kTruncateAccess, sizeof(kTruncateAccess), 0)));
+  if (!ruleset) {
+    GTEST_SKIP() << "Landlock cannot restrict truncation";
+  }
+  write_file(get_mount(1) / "file", "data");
+  bool is_restricted = false;
+  const bool is_content_kept = is_always_correct([&](size_t node) {
+    const Path path = get_mount(node) / "link";
+    if (node == 1) {
+      EXPECT_THAT(get_errno(link((get_mount(1) / "file").c_str(), path.c_str())), AnyOf(0, EEXIST));
+      std::filesystem::remove(path);
+      return get_status(get_mount(1) / "file").st_size != 0;
+    }
+    if (!std::exchange(is_restricted, true)) {
+      EXPECT_EQ(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
+      EXPECT_EQ(syscall(SYS_landlock_restrict_self, ruleset.get(), 0), 0);
+    }
+    try_open(path, O_WRONLY | O_CREAT | O_TRUNC);
+    return true;
+  });
+  EXPECT_INTERMITTENT_BUG(52, is_content_kept);
+}
+
+class RacingIoUringTest : public RacingCallTest {
+ protected:
+  void SetUp() override {
+    if (!is_io_uring_permitted()) {
+      GTEST_SKIP() << "io_uring is not permitted";
+    }
+    RacingCallTest::SetUp();
+  }
+
+  static int submit_write(const FileDescriptor& file, const std::string& data, uint64_t offset,
+                          int flags) {
+    return run_with_io_uring([&](io_uring_sqe* entry) {
+      io_uring_prep_write(entry, file.get(), data.data(), data.size(), offset);
+      entry->rw_flags = flags;
+    });
+  }
+};
+
+TEST_F(RacingIoUringTest, WriteAtTheEndGivesNoEintr) {
+  const auto files = open_on_both_nodes(O_WRONLY);
+  std::atomic<uint64_t> next_offset = 0;
+  const bool has_no_eintr = is_always_correct([&](size_t node) {
+    const int result = submit_write(files[node], "x", next_offset++, 0);
+    EXPECT_THAT(result, AnyOf(1, -EINTR));
+    return result != -EINTR;
+  });
+  EXPECT_INTERMITTENT_BUG(29, has_no_eintr);
+}
+
+TEST_F(RacingIoUringTest, WriteWithNoAppendLandsAtItsOffset) {
+  const auto files = open_on_both_nodes(O_RDWR | O_APPEND);
+  if (submit_write(files[0], "x", 0, kNoAppendFlag) == -EOPNOTSUPP) {
+    GTEST_SKIP() << "RWF_NOAPPEND needs Linux 6.9";
+  }
+  std::atomic<uint64_t> next_index = 0;
+  const bool are_offsets_honored = is_always_correct([&](size_t node) {
+    const uint64_t index = next_index++;
+    const std::string record = std::to_string(10'000'000 + index);
+    const uint64_t offset = index * record.size();
+    const int result = submit_write(files[node], record, offset, kNoAppendFlag);
+    EXPECT_THAT(result, AnyOf(std::ssize(record), -EINTR));
+    return result < 0 || read_range(files[node], offset, record.size()) == record;
+  });
+  EXPECT_INTERMITTENT_BUG(29, are_offsets_honored);
+}
+
+// The test is outside the PID namespace of the second racing node.
+class RacingPidNamespaceTest : public RacingCallTest {
+ protected:
+  void SetUp() override {
+    if (!can_create_pid_namespace()) {
+      GTEST_SKIP() << "cannot create a PID namespace";
+    }
+    RacingCallTest::SetUp();
+  }
+
+  const std::array<Path, 2> mounts = {get_mount(0), get_directory() / "contained"};
+};
+
+TEST_F(RacingPidNamespaceTest, MkdirOfALockDirectoryGivesNoEstale) {
+  const ContainedNode contained_node(get_config_path(), mounts[1]);
+  const bool has_no_estale = is_always_correct([&](size_t node) {
+    const Path path = mounts[node] / "lock";
+    const int error = get_errno(mkdir(path.c_str(), 0755));
+    EXPECT_THAT(error, AnyOf(0, EEXIST, ESTALE));
+    if (node == 0) {
+      std::filesystem::remove(path);
+    }
+    return error != ESTALE;
+  });
+  EXPECT_INTERMITTENT_BUG(29, has_no_estale);
+}
+
+TEST_F(RacingPidNamespaceTest, RenameOfAContestedNameGivesNoEstale) {
+  const ContainedNode contained_node(get_config_path(), mounts[1]);
+  const bool has_no_estale = is_always_correct([&](size_t node) {
+    if (node == 0) {
+      write_file(mounts[0] / "temporary", "");
+      std::filesystem::rename(mounts[0] / "temporary", mounts[0] / "new");
+      std::filesystem::remove(mounts[0] / "claimed");
+    }
+    const int error = try_rename(mounts[node] / "new", mounts[node] / "claimed");
+    EXPECT_THAT(error, AnyOf(0, ENOENT, ESTALE));
+    return error != ESTALE;
+  });
+  EXPECT_INTERMITTENT_BUG(29, has_no_estale);
+}
+
+}  // namespace
+}  // namespace tandemfs
