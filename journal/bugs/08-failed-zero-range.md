@@ -15,3 +15,8 @@ dividing the extents at the two ends can need a page, and the first of those tra
 **Cost.** Each zeroing transaction ends the file's data epoch, as a punch that frees blocks does. A failed call keeps the blocks that it has preallocated, as a failed plain `fallocate` does.
 
 **Not chosen.** Allocating, punching and allocating again: another caller can take the freed blocks in between.
+
+**A bug of the fix.** An independent tester tore 23 writes of 256 KiB in four node kills, with a 30 ms flush. A large write into
+unwritten blocks goes in place, and did not wait for the record that had made them unwritten, so it overwrote live data.
+Freed blocks had been safe because the free queue holds them until their record is durable. Such a write now waits for the
+inode's last record. Test: `ZeroedRangeTest.PowerLossDoesNotTearTheNextWrite`.

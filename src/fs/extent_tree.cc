@@ -259,8 +259,12 @@ Task<Status> insert_extent(Transaction& transaction, Inode& inode, Extent extent
 }
 
 Task<Status> mark_extent_written(Transaction& transaction, Inode& inode, Extent part) {
+  // The caller may write the blocks in place. They are live data until the record that made them
+  // unwritten is durable.
+  co_await transaction.get_session().journal->wait_until_durable(
+      transaction.get_guard(inode.get_resource()).get_cache().visible_sequence);
   part.flags &= ~kExtentFlagUnwritten;
-  return replace_extent_part(transaction, inode, part);
+  co_return co_await replace_extent_part(transaction, inode, part);
 }
 
 Task<Result<uint64_t>> mark_range_unwritten(Transaction& transaction, Inode& inode,
