@@ -11,14 +11,17 @@ itself, and passed every caller with user ID 0.
 in the node's own user namespace. If it cannot tell, the kernel repeats the walk and decides.
 
 The same mistake was in three more rules that the kernel does not apply for the node:
-- a racing create skipped `fs.protected_regular`; another user's file in a sticky directory is now left to the kernel;
+- a racing create skipped `fs.protected_regular`, which the node now reads and applies;
 - a write kept set-ID bits without `CAP_FSETID`;
 - `listxattr` showed `trusted.*` names without `CAP_SYS_ADMIN`.
 
 **Test.** `CapabilityTest.*` failed before: the race opened 73 of 500 files. Its check was then moved into the loop. The tester's script opens none of 1,000.
-`FileSystemTest.CreateOpensNoForeignFileInAStickyDirectory` replaces a cluster test of the sticky case that failed before, but needed the race to occur in order to pass.
+`FileSystemTest.CreateOfAnExistingFileFollowsProtectedRegular` covers the sticky rule, which did not exist before.
 
 **Cost.** User 0 causes a read of procfs wherever the mode alone would deny it. Its writes by io_uring, or from outside
 the node's PID namespace, clear set-ID bits, because its capabilities are then unknown.
 
 **Not chosen.** Leaving every existing file to the kernel. It repeats a walk only once, so two races in one call would give ESTALE to ordinary callers.
+
+**Failed attempt.** The first fix did just that for other users' files in sticky directories, on the guess that two races would be too rare there.
+An independent tester got ESTALE in 38 of 8,478 opens within minutes.

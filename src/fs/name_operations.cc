@@ -121,9 +121,7 @@ Task<Result<Attributes>> open_existing_file(Transaction& transaction, const Cred
   const bool is_truncating = (open_flags & O_TRUNC) != 0;
   const Inode inode = CO_TRY(co_await load_entry_target(
       transaction, target, is_truncating ? LockMode::kExclusive : LockMode::kShared));
-  if ((directory.mode & S_ISVTX) != 0 && inode.uid != caller.uid && inode.uid != directory.uid) {
-    co_return make_error(EEXIST);  // The kernel's setting fs.protected_regular decides.
-  }
+  CO_TRY(check_sticky_open_permission(caller, directory, inode));
   const int access_mode = open_flags & O_ACCMODE;
   CO_TRY(check_permission(
       caller, inode, (access_mode != O_WRONLY ? R_OK : 0) | (access_mode != O_RDONLY ? W_OK : 0)));

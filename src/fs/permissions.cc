@@ -83,6 +83,17 @@ Status check_removal_permission(const Credentials& caller, const Inode& director
   return {};
 }
 
+Status check_sticky_open_permission(const Credentials& caller, const InodeFields& directory,
+                                    const InodeFields& file) {
+  if ((directory.mode & S_ISVTX) == 0 || file.uid == caller.uid || file.uid == directory.uid ||
+      caller.read_protected_regular == nullptr) {
+    return {};
+  }
+  const int level = caller.read_protected_regular();
+  const uint32_t protected_bits = (level >= 1 ? S_IWOTH : 0) | (level >= 2 ? S_IWGRP : 0);
+  return (directory.mode & protected_bits) == 0 ? Status() : make_error(EACCES);
+}
+
 Status check_link_permission(const Credentials& caller, const Inode& inode) {
   const bool is_set_id = (inode.mode & S_ISUID) != 0 || (~inode.mode & (S_ISGID | S_IXGRP)) == 0;
   const bool is_allowed =

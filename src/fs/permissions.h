@@ -23,6 +23,11 @@ Status check_permission(const Credentials& caller, const Inode& inode, int mask)
 Status check_removal_permission(const Credentials& caller, const Inode& directory,
                                 const InodeFields& target);
 
+// Whether O_CREAT may open the existing `file`, by the rule of Linux's fs.protected_regular. Fails
+// with EACCES.
+Status check_sticky_open_permission(const Credentials& caller, const InodeFields& directory,
+                                    const InodeFields& file);
+
 // Whether the caller may add a link to `inode`, by the rule of Linux's fs.protected_hardlinks.
 // Fails with EPERM.
 Status check_link_permission(const Credentials& caller, const Inode& inode);

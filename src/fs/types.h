@@ -37,6 +37,8 @@ struct Credentials {
   // Whether user 0 has a CAP_ value in the node's user namespace, or nullopt if that is unknown.
   // Null: it has all.
   std::function<std::optional<bool>(int capability)> has_capability;
+  // Returns the kernel's setting fs.protected_regular. Null: 0.
+  int (*read_protected_regular)() = nullptr;
 };
 
 // The route by which a caller changes a file, which decides which file locks and cached pages

@@ -1,6 +1,7 @@
 #include "fuse/credentials.h"
 
 #include <algorithm>
+#include <fstream>
 #include <iterator>
 #include <sstream>
 
@@ -40,6 +41,12 @@ std::optional<Privileges> read_privileges(pid_t thread_id, uid_t uid) {
       std::strtoull(std::string(find_status_value(status, "CapEff")).c_str(), nullptr, 16)};
 }
 
+int read_protected_regular() {
+  int level = 2;  // The strictest, if the file cannot be opened.
+  std::ifstream("/proc/sys/fs/protected_regular") >> level;
+  return level;
+}
+
 }  // namespace
 
 Credentials get_credentials(fuse_req_t request) {
@@ -49,7 +56,8 @@ Credentials get_credentials(fuse_req_t request) {
   Credentials caller{.uid = uid,
                      .gid = context.gid,
                      .umask = context.umask,
-                     .thread_id = static_cast<uint32_t>(thread_id)};
+                     .thread_id = static_cast<uint32_t>(thread_id),
+                     .read_protected_regular = read_protected_regular};
   caller.has_supplementary_group = [=](uint32_t gid) -> std::optional<bool> {
     if (const auto privileges = read_privileges(thread_id, uid)) {
       return std::ranges::count(privileges->supplementary_groups, gid) != 0;
