@@ -12,6 +12,7 @@ and only to inodes that lack a name. An inode gets its newer pages back.
 
 **Test.** `StalePageTest`. Without the fix every case failed, except the chunk headers of a volume without converted blocks. Both of the tester's scripts pass.
 
-**Cost.** A repair reads every inconsistent chunk whole.
+**Cost.** A repair reads every inconsistent chunk whole, and the inodes once more.
 
-**Failed attempts and wrong guesses.** At first any newer page won, also one in free space, which made bug 82 worse. Bugs 89 and 94 are cases that this fix missed.
+**Failed attempts and wrong guesses.** At first any newer page won, also one in free space, which made bug 82 worse. An intact inode also adopted a page whose owner field was wrong behind a valid checksum,
+which 2 of 900 cases of the full-size `RandomDamageTest` showed; it now adopts only pages that nothing refers to. Bugs 89 and 94 are cases that this fix missed.

@@ -47,8 +47,7 @@ Task<Result<std::optional<DamagedFile>>> FileRepairer::claim_blocks(uint64_t add
   const uint64_t stated_block_count = std::exchange(inode.block_count, 0);
   DamagedFile file{address, std::move(inode)};
   bool is_intact = !needs_rewrite;
-  if (const uint64_t xattr_address = CO_TRY(co_await find_newer_xattrs(address, version));
-      xattr_address != 0 && xattr_address != file.inode.xattr_address) {
+  if (const uint64_t xattr_address = find_newer_detached_page(address, version, PageType::kXattr)) {
     file.inode.xattr_address = xattr_address;
     is_intact = false;
   }
@@ -67,7 +66,7 @@ Task<Result<std::optional<DamagedFile>>> FileRepairer::claim_blocks(uint64_t add
       is_tree_intact =
           CO_TRY(co_await read_subtree(address, file.inode.items, file.inode.extent_depth, tree));
     }
-    if (!is_tree_intact || has_newer_unreachable_node(address, version, tree)) {
+    if (!is_tree_intact || find_newer_detached_page(address, version, PageType::kExtentNode) != 0) {
       is_intact = false;
       file.has_lost_data = true;
       tree.extents = CO_TRY(co_await read_surviving_extents(address));
@@ -90,31 +89,16 @@ Task<Result<std::optional<DamagedFile>>> FileRepairer::claim_blocks(uint64_t add
   co_return std::nullopt;
 }
 
-bool FileRepairer::has_newer_unreachable_node(uint64_t address, uint64_t version,
-                                              const ExtentTree& tree) const {
-  const std::set<uint64_t> reachable(tree.node_addresses.begin(), tree.node_addresses.end());
-  return std::ranges::any_of(pages_.get_owned_pages(address), [&](const PageSummary& page) {
-    return page.type == PageType::kExtentNode && page.is_leaf &&
-           !reachable.contains(page.address) && page.version > version && !page.is_stated_free;
-  });
-}
-
-Task<Result<uint64_t>> FileRepairer::find_newer_xattrs(uint64_t owner_address, uint64_t version) {
-  std::map<uint64_t, uint64_t> versions;  // By address.
-  std::vector<uint64_t> next_addresses;
+uint64_t FileRepairer::find_newer_detached_page(uint64_t owner_address, uint64_t version,
+                                                PageType type) const {
+  uint64_t address = 0;
   for (const PageSummary& page : pages_.get_owned_pages(owner_address)) {
-    if (page.type == PageType::kXattr && page.version > version && !page.is_stated_free) {
-      versions[page.address] = page.version;
-      const auto xattrs = CO_TRY(co_await context_.read_valid_page<XattrPage>(page.address));
-      next_addresses.push_back(xattrs.next_address);
+    if (page.type == type && page.is_detached && page.version > version) {
+      address = page.address;
+      version = page.version;
     }
   }
-  for (const uint64_t address : next_addresses) {
-    versions.erase(address);
-  }
-  const auto newest =
-      std::ranges::max_element(versions, {}, [](const auto& entry) { return entry.second; });
-  co_return newest == versions.end() ? 0 : newest->first;
+  return address;
 }
 
 Task<Result<bool>> FileRepairer::claim_xattrs(DamagedFile& file) {

@@ -42,9 +42,8 @@ class FileRepairer {
                                   uint64_t depth, ExtentTree& tree);
   bool claim_extents(DamagedFile& file, std::span<const Extent> extents);
 
-  bool has_newer_unreachable_node(uint64_t address, uint64_t version, const ExtentTree& tree) const;
-  // Returns the first page of the owner's newest xattr chain above `version`, or 0.
-  Task<Result<uint64_t>> find_newer_xattrs(uint64_t owner_address, uint64_t version);
+  // Returns the address of the newest one above `version`, or 0.
+  uint64_t find_newer_detached_page(uint64_t owner_address, uint64_t version, PageType type) const;
   Task<Result<std::vector<Extent>>> read_surviving_extents(uint64_t owner_address);
 
   RepairContext& context_;

@@ -90,7 +90,7 @@ bool InodeRepairer::has_newer_directory(uint64_t address, const InodePage& inode
       return false;
     }
     has_newer_page |=
-        page.role == DirectoryRole::kRoot && page.version > version && !page.is_stated_free;
+        page.role == DirectoryRole::kRoot && page.version > version && page.is_detached;
   }
   return has_newer_page;
 }

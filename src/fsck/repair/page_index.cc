@@ -26,18 +26,48 @@ PageSummary summarize_page(ByteSpan image) {
   return summary;
 }
 
+void collect_references(ByteSpan image, std::set<uint64_t>& addresses) {
+  std::vector<Extent> children;
+  if (const auto inode = InodePage::decode(image)) {
+    addresses.insert({inode->xattr_address, inode->directory_root_address});
+    if (inode->extent_depth > 0) {
+      children = inode->items;
+    }
+  } else if (const auto node = ExtentNodePage::decode(image); node && node->depth > 0) {
+    children = node->items;
+  } else if (const auto xattrs = XattrPage::decode(image)) {
+    addresses.insert(xattrs->next_address);
+  }
+  for (const Extent& child : children) {
+    addresses.insert(child.address);
+  }
+}
+
 }  // namespace
 
 Task<Status> PageIndex::load(SpaceRebuilder& space) {
+  std::set<uint64_t> referenced_addresses;
+  const auto add_references = [&](uint64_t, ByteSpan,
+                                  std::optional<ByteSpan> image) -> Task<Status> {
+    if (image) {
+      collect_references(*image, referenced_addresses);
+    }
+    co_return Status();
+  };
+  CO_TRY(co_await space.scan_units(ChunkKind::kInodes, "scanning references", add_references));
   const auto add_page = [&](uint64_t address, ByteSpan,
                             std::optional<ByteSpan> image) -> Task<Status> {
     if (image) {
+      collect_references(*image, referenced_addresses);
       pages_.push_back(summarize_page(*image));
       pages_.back().is_stated_free = space.is_stated_free(address, ChunkKind::kPages);
     }
     co_return Status();
   };
   CO_TRY(co_await space.scan_units(ChunkKind::kPages, "scanning pages", add_page));
+  for (PageSummary& page : pages_) {
+    page.is_detached = !page.is_stated_free && !referenced_addresses.contains(page.address);
+  }
   std::ranges::sort(pages_, {}, [](const PageSummary& page) {
     return std::pair(page.owner_address, page.address);
   });

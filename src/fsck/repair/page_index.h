@@ -16,6 +16,8 @@ struct PageSummary {
   bool is_leaf = false;  // Holds directory entries or extents.
   // Such a page may be from before a restore, so it never overrides an intact structure.
   bool is_stated_free = false;
+  // Allocated, although no valid inode, extent node or xattr page refers to it.
+  bool is_detached = false;
   // The remaining fields are those of a directory page.
   DirectoryRole role{};
   uint32_t owner_generation = 0;
