@@ -45,5 +45,10 @@ failed lookup of one of the last 64 former names of directories reads procfs.
 
 ## Failed attempts and wrong guesses
 
-None was built. Answering the next GETATTR with ESTALE would cover a replaced name, but would use up the only
+The first version lost the mount or the working directory's path in 10 of 16 runs of the test with lookups, when
+four runs shared four processors. The guess was a revalidation that had waited through two moves. Answering it with
+the moved node changed nothing. A log then showed that the helper walked through a replaced second dentry to reach
+its child, and so unhashed the first. It now refuses that, and 56 of 56 such runs passed.
+
+Answering the next GETATTR with ESTALE would cover a replaced name, but would use up the only
 restart of a call by absolute path.

@@ -165,7 +165,13 @@ Task<Status> FuseAdapter::reply_to_lookup(fuse_req_t request, EntryName entry,
     co_return make_error(ESTALE);
   }
   if (attributes.id.is_directory) {
-    co_await dentry_mover_.wait_for_result(attributes.id);
+    if (const NodeId id = co_await find_moved_primary_node(thread_id, entry, attributes.id);
+        id != 0) {
+      reply_with_known_node(request, id, attributes);
+      rename_guard_.record_reply(thread_id, id, attributes);
+      file_system_.drop_references(attributes.id, 1);
+      co_return {};
+    }
   }
   record_lookup_result(entry, attributes.id, start_time);
   const fuse_entry_param parameters = add_entry(entry, attributes);

@@ -103,6 +103,9 @@ class FuseAdapter {
   // For a lookup that has found no entry. Replies and returns true if ENOENT can be left to the
   // thread's next request (deferred_lookup_error.h).
   Task<bool> defer_lookup_error(fuse_req_t request, EntryName entry);
+  // For a lookup that has found `directory`. Returns its primary node if that has another name by
+  // now and the lookup is a revalidation, in which any other node could unhash it. Else returns 0.
+  Task<NodeId> find_moved_primary_node(pid_t thread_id, EntryName entry, InodeId directory);
   // Precedes the reply to a lookup that arrived at `start_time`. `inode` is empty for an error.
   void record_lookup_result(EntryName entry, InodeId inode,
                             NodeTable::Clock::time_point start_time);

@@ -128,10 +128,10 @@ Task<Status> FuseAdapter::look_up_for_mover(fuse_req_t request, EntryName entry)
 Task<bool> FuseAdapter::defer_lookup_error(fuse_req_t request, EntryName entry) {
   const pid_t thread_id = get_thread_id(request);
   const std::vector<NodeId> ids = nodes_.find_revalidated_directories(entry, /*start_time=*/{});
-  if (ids.empty()) {
+  const NodeId id = ids.empty() ? 0 : nodes_.find_primary_node(get_inode(ids.front()));
+  if (id == 0) {
     co_return false;
   }
-  const NodeId id = ids.front();
   const Result<Attributes> attributes = co_await file_system_.get_inode_fields(get_inode(id));
   if (!attributes || attributes->link_count == 0 ||
       !co_await is_revalidation_before_getattr(thread_id) || nodes_.find_node(id) == nullptr) {
@@ -146,6 +146,21 @@ Task<bool> FuseAdapter::defer_lookup_error(fuse_req_t request, EntryName entry) 
   deferred_errors_[thread_id] = id;
   reply_with_known_node(request, id, *attributes);
   co_return true;
+}
+
+Task<NodeId> FuseAdapter::find_moved_primary_node(pid_t thread_id, EntryName entry,
+                                                  InodeId directory) {
+  const auto find_node = [&]() -> NodeId {
+    const KernelNode* const node = nodes_.find_node(nodes_.find_primary_node(directory));
+    return node != nullptr && !node->is_retired && node->get_entry_name() != entry ? node->id : 0;
+  };
+  co_await dentry_mover_.wait_for_result(directory);
+  if (find_node() == 0) {
+    co_return 0;
+  }
+  const std::optional<KernelStack> stack = co_await KernelStack::read_stack(thread_id);
+  co_await dentry_mover_.wait_for_result(directory);
+  co_return stack && stack->is_revalidating() ? find_node() : 0;
 }
 
 void FuseAdapter::record_lookup_result(EntryName entry, InodeId inode,

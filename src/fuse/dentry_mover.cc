@@ -163,10 +163,21 @@ Result<NodeId> DentryMover::select_node(EntryName entry) const {
   for (const NodeId id : active_->old_nodes) {
     const KernelNode* const node = nodes_.find_node(id);
     if (node != nullptr && node->get_entry_name() == entry) {
-      return id;
+      return select_old_node(*node);
     }
   }
   return make_error(EINTR);
+}
+
+// Returning `node` unhashes another dentry of its name, and detaches the mounts below that.
+Result<NodeId> DentryMover::select_old_node(const KernelNode& node) const {
+  const NodeId hashed = nodes_.find_hashed_directory(node.get_entry_name());
+  if (hashed != 0 && hashed != node.id &&
+      (active_->move.method == Method::kLookUpOldName ||
+       hashed == nodes_.find_primary_node(node.inode))) {
+    return make_error(EINTR);
+  }
+  return node.id;
 }
 
 Result<NodeId> DentryMover::select_last_node(EntryName entry) const {
@@ -180,7 +191,7 @@ Result<NodeId> DentryMover::select_last_node(EntryName entry) const {
     return make_error(is_source && !node->is_superseded ? ENOENT : EINTR);
   }
   if (is_source && move.method != Method::kLookUpNewName) {
-    return move.node;
+    return select_old_node(*node);
   }
   const NodeId hashed = nodes_.find_hashed_directory(entry);
   if (!is_in_new_path(entry, node->inode) || (hashed != 0 && hashed != move.replaced_node &&

@@ -90,6 +90,7 @@ class DentryMover {
 
   static Status run_helper(const MountRoot& mount_root, const HelperCalls& calls);
   static Status make_system_calls(const FileDescriptor& root, const HelperCalls& calls);
+  Result<NodeId> select_old_node(const KernelNode& node) const;
   Result<NodeId> select_last_node(EntryName entry) const;
   void record_move(EntryName target);
 

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <csignal>
 #include <future>
+#include <map>
 #include <random>
 #include <thread>
 
@@ -332,6 +333,59 @@ TEST_F(PrivilegedMoveTest, RacingMovesThroughTheParentGiveNoSpuriousError) {
           testing::AnyOf(0, ENOENT, EINVAL));
     }
   });
+}
+
+// Changes and opens directories with few names below `base`. Appends the descriptors to `output`.
+void change_random_directories(const Path& base, uint64_t seed,
+                               std::vector<FileDescriptor>& output) {
+  std::mt19937 random(seed);
+  const auto generate_path = [&] {
+    Path path = base;
+    for (size_t depth = 1 + random() % 5 / 2; depth > 0; --depth) {
+      path /= std::to_string(random() % 3);
+    }
+    return path;
+  };
+  for (int round = 0; round < 20; ++round) {
+    const std::array results = {
+        get_errno(mkdir(generate_path().c_str(), 0755)),
+        try_rename(generate_path(), generate_path()),
+        get_errno(output.emplace_back(open(generate_path().c_str(), O_PATH | O_CLOEXEC)).get()),
+        get_errno(mkdir(generate_path().c_str(), 0755)),
+        try_rename(generate_path(), generate_path(), round % 2 == 0 ? RENAME_EXCHANGE : 0),
+        get_errno(rmdir(generate_path().c_str()))};
+    EXPECT_THAT(results, testing::Each(testing::AnyOf(0, ENOENT, EEXIST, ENOTEMPTY, EINVAL)));
+  }
+}
+
+TEST_F(PrivilegedMoveTest, NoParentIsWrongAfterMovesRaceWithReusesOfTheirNames) {
+  const std::array mounts = {local, remote, other_mounts[1]};
+  size_t checked_count = 0;
+  for (uint64_t round = 0; round < select_size(6, 200); ++round) {
+    const Path base = std::to_string(round);
+    create_directories(local / base);
+    std::array<std::vector<FileDescriptor>, 9> descriptors;
+    run_in_parallel(descriptors.size(), [&](size_t thread) {
+      change_random_directories(mounts[thread % mounts.size()] / base,
+                                round * descriptors.size() + thread, descriptors[thread]);
+    });
+    std::map<ino_t, ino_t> parents;
+    for (const Path& path :
+         std::filesystem::recursive_directory_iterator(Path(remote.string() + ".1") / base)) {
+      parents[get_status(path).st_ino] = get_status(path.parent_path()).st_ino;
+    }
+    for (const std::vector<FileDescriptor>& of_thread : descriptors) {
+      for (const FileDescriptor& directory : of_thread) {
+        // fstat fails if the open has failed, or if one removal has raced two moves (bug 55).
+        if (struct stat status{};
+            fstat(directory.get(), &status) == 0 && parents.contains(status.st_ino)) {
+          ASSERT_EQ(get_inode_number(directory, ".."), parents[status.st_ino]);
+          ++checked_count;
+        }
+      }
+    }
+  }
+  EXPECT_GT(checked_count, 0);
 }
 
 // The node cannot tell which of these callers hold a kernel lock, and ends each deadlock by ESTALE.
