@@ -7,18 +7,18 @@ An independent tester of space allocation.
 After a planned restart, 2,257 of 8,000 files that were open on one node and unlinked by another gave ESTALE.
 
 ## Cause
-Orphans that waited out the grace period counted as unreferenced, and the period ended when those took three quarters of the table. A reloaded table met that condition at once. An unmount also ended the period, which is one half of bug 23.
+Orphans that waited out the grace period counted as unreferenced, and the period ended when those took three quarters of the table. A reloaded table met that condition at once. An unmount also ended the period, which is one half of bug 23. And the period ended one lease after a node's admission, however many references the node had yet to restore.
 
 ## Fix
 Such orphans count as referenced, so the table grows for them. Only a full table or a shortage of space ends the period early.
 
-The period still ends one lease after a node's admission, whether or not that node has restored all its references.
+A joining node holds a lock until it has restored its references. After each change of the view, a node waits for these locks before it frees an orphan.
 
 ## Test
-`ReloadedOrphanTest.OpenFilesSurviveABlockServerRestart` lost 1,305 of 2,000 files without the fix, and `ReclamationTest.UnmountKeepsTheOpenFileOfAnIsolatedNode` lost its file. In the original case all 8,000 are readable.
+`ReloadedOrphanTest.OpenFilesSurviveABlockServerRestart` lost 1,305 of 2,000 files without the fix, and `ReclamationTest.UnmountKeepsTheOpenFileOfAnIsolatedNode` lost its file. `OpenFilesSurviveARestorationThatOutlastsTheGracePeriod` lost 8,688 of 12,000 without the lock. In the original case all 8,000 are readable.
 
 ## Cost
-During a grace period, a node's orphan table and its memory grow with its unlinks, up to the table's limit.
+During a grace period, a node's orphan table and its memory grow with its unlinks, up to the table's limit. A join takes one more round trip.
 
 ## Failed attempts and wrong guesses
 None.

@@ -8,6 +8,7 @@
 #include "fs/block_io.h"
 #include "fs/extent_tree.h"
 #include "fs/file_data.h"
+#include "fs/join_progress.h"
 #include "fs/regions.h"
 #include "fs/xattr_store.h"
 
@@ -158,6 +159,7 @@ LedgerService::LedgerService(Session& session, Ledger& ledger)
       ledger.on_orphan_added(index, orphan);
     }
   }
+  scope_.spawn(advance_restored_epoch());
   scope_.spawn(sweep_orphans());
   scope_.spawn(drain_free_queue());
   if (&ledger == session.ledger.get()) {
@@ -168,12 +170,26 @@ LedgerService::LedgerService(Session& session, Ledger& ledger)
 Task<> LedgerService::wait_for_grace_period() {
   const View& view = session_.node.membership->get_view_tracker().get_view();
   const Duration poll_interval = session_.node.options.cluster.lease / 4;
-  while (view.is_reclaim_paused != 0 &&
-         ledger_.get_orphan_count() < ledger_.get_orphan_capacity() &&
-         !co_await is_shortage_.wait(get_time() + poll_interval)) {
+  while (!is_shortage_ && (view.is_reclaim_paused != 0 || restored_epoch_ != view.epoch)) {
+    if (view.is_reclaim_paused == 0) {
+      needs_restored_epoch_.set();
+    }
+    if (!co_await grace_period_changed_.wait_for(poll_interval) &&
+        ledger_.get_orphan_count() >= ledger_.get_orphan_capacity()) {
+      early_orphan_count.add();
+      break;
+    }
   }
-  if (view.is_reclaim_paused != 0 && !is_shortage_.is_set()) {
-    early_orphan_count.add();
+}
+
+Task<> LedgerService::advance_restored_epoch() {
+  const View& view = session_.node.membership->get_view_tracker().get_view();
+  while (co_await needs_restored_epoch_.wait()) {
+    const uint32_t epoch = view.epoch;
+    co_await wait_for_restored_references(session_);
+    restored_epoch_ = epoch;
+    needs_restored_epoch_.reset();
+    grace_period_changed_.notify_all();
   }
 }
 
@@ -367,9 +383,8 @@ Task<> LedgerService::wait_for_orphans() {
 
 Task<> LedgerService::release_all_space(bool is_shortage) {
   is_urgent_.set();
-  if (is_shortage) {
-    is_shortage_.set();
-  }
+  is_shortage_ = is_shortage;
+  grace_period_changed_.notify_all();
   release_started_.notify_all();
   co_await wait_for_orphans();
   for (const ChunkKind kind : kUnitKinds) {
@@ -378,7 +393,7 @@ Task<> LedgerService::release_all_space(bool is_shortage) {
   co_await wait_for_drain();
   co_await session_.journal->write_all_home();
   is_urgent_.reset();
-  is_shortage_.reset();
+  is_shortage_ = false;
 }
 
 Task<> LedgerService::wait_until_empty() {

@@ -32,7 +32,9 @@ class LedgerService {
   template <typename T>
   Task<> wait_as_referenced(Task<T> wait);
   Task<> grow_orphan_table();
+  // The period lasts until the nodes that have rejoined within it have restored their references.
   Task<> wait_for_grace_period();
+  Task<> advance_restored_epoch();
   Task<> sweep_orphans();
   Task<> drain_free_queue();
   // Returns the count of the runs that stay in the free queue.
@@ -43,7 +45,11 @@ class LedgerService {
   Session& session_;
   Ledger& ledger_;
   Event is_urgent_;
-  Event is_shortage_;
+  bool is_shortage_ = false;
+  // The members of the view with this epoch have restored their references.
+  uint32_t restored_epoch_ = 0;
+  Event needs_restored_epoch_;
+  WaitQueue grace_period_changed_;
   WaitQueue release_started_;
   // The entries of the orphan table whose transactions are running.
   size_t freeing_count_ = 0;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/counter.h"
+#include "fs/join_progress.h"
 #include "fs/page_cache.h"
 #include "fs/size_subscriber.h"
 #include "fs/volume_growth.h"
@@ -14,8 +15,6 @@ namespace {
 Counter rejoin_count("fs.rejoins");
 Counter fatal_error_count("fs.fatal_errors");
 Counter resolved_operation_count("fs.operations_found_committed");
-
-constexpr size_t kRestoredReferencesPerBatch = 256;
 
 // The first reason for which a session must end.
 class SessionEnd {
@@ -48,22 +47,6 @@ Task<Error> wait_for_expulsion(ViewTracker& views, Registration admission) {
     co_await views.wait_for_change();
   }
   co_return Error{ESTALE, "the coordinator has ended its admission"};
-}
-
-// Tells the lock service again of the inodes that the node's callers reference.
-Task<> restore_references(Session& session) {
-  const std::vector<ResourceId> resources = session.node.references.get_referenced_resources();
-  const auto restore = [&](ResourceId resource) -> Task<> {
-    (co_await session.locks->acquire(resource, LockMode::kShared)).return_when_idle();
-  };
-  TaskScope scope;
-  for (size_t index = 0; index < resources.size(); ++index) {
-    scope.spawn(restore(resources[index]));
-    if ((index + 1) % kRestoredReferencesPerBatch == 0) {
-      co_await scope.join();
-    }
-  }
-  co_await scope.join();
 }
 
 }  // namespace
@@ -290,8 +273,8 @@ Task<Status> SessionSupervisor::open_session(Registration admission) {
   if (previous_tail_ && !journal_outcomes_.contains(previous_tail_->journal_id)) {
     CO_TRY(co_await read_previous_outcome());
   }
-  session.scope.spawn(restore_references(session));
-  // Before the journal is opened; see space_manager.h.
+  // Both locks precede the journal; see join_progress.h.
+  co_await start_restoring_references(session);
   LockGuard space_guard = co_await session.locks->acquire(kSpaceResource, LockMode::kShared);
   session.journal = CO_TRY(
       co_await Journal::open(*session.device, node_.superblock, slot, node_.options.journal));

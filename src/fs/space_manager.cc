@@ -3,8 +3,7 @@
 #include <set>
 
 #include "base/counter.h"
-#include "fs/block_io.h"
-#include "journal/journal_area.h"
+#include "fs/join_progress.h"
 
 namespace tandemfs {
 namespace {
@@ -24,29 +23,6 @@ constexpr Duration kIdleTimeout = seconds(3);
 constexpr Duration kSearchInterval = seconds(10);
 constexpr uint64_t kRegionsPerSearchInterval = 1024;
 constexpr uint64_t kPrefetchedInodeCount = 32;
-
-// Whether each other node is absent, or has taken the space lock under its current admission.
-Task<bool> have_all_nodes_joined(Session& session) {
-  const View& view = session.node.membership->get_view_tracker().get_view();
-  for (uint32_t slot = 0; slot < session.superblock.slot_count; ++slot) {
-    if (slot == session.node.options.node_id || view.nodes[slot].state == NodeState::kAbsent) {
-      continue;
-    }
-    if (view.nodes[slot].state != NodeState::kActive) {
-      co_return false;
-    }
-    const JournalArea area(*session.device, session.superblock, slot);
-    const Result<JournalHeader> header = co_await area.read_header();
-    if (!header && header.error().code == ENOTCONN) {
-      co_await wait_for_cancellation();
-    }
-    // A damaged header must not block every call that deserves ENOSPC.
-    if (header && header->state != JournalState::kOpen) {
-      co_return false;
-    }
-  }
-  co_return true;
-}
 
 Task<> watch_contention(const LockGuard& guard, bool& is_contended, WaitQueue& waiters) {
   co_await guard.wait_until_contended();

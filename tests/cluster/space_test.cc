@@ -96,8 +96,8 @@ TEST_F(SpaceTest, UnlinkedFileKeepsItsSpaceUntilAnotherNodeClosesIt) {
   expect_all_space_is_usable(0);
 }
 
-// Each close follows the previous file's eviction, so a periodic retry alone always takes almost
-// its whole interval of 500 ms. A loaded machine needs to be prompt only once.
+// Each close follows the previous file's eviction, so a retry every 500 ms alone needs at least
+// 4.5 s for any 10 files.
 TEST_F(SpaceTest, LastCloseStartsTheEvictionOfAnUnlinkedFile) {
   using namespace std::chrono_literals;
   start_small_cluster("32M");
@@ -115,13 +115,14 @@ TEST_F(SpaceTest, LastCloseStartsTheEvictionOfAnUnlinkedFile) {
   ASSERT_EQ(posix_fallocate(filler.get(), 0, kGibibyte), ENOSPC);
   std::this_thread::sleep_for(1s);
   bool is_prompt = false;
+  std::vector<std::chrono::steady_clock::time_point> start_times;
   for (size_t index = 0; index < files.size() && !is_prompt; ++index) {
-    const auto start_time = std::chrono::steady_clock::now();
+    start_times.push_back(std::chrono::steady_clock::now());
     const FileDescriptor target =
         open_file(get_mount(0) / ("target" + std::to_string(index)), O_WRONLY);
     files[index] = FileDescriptor();
     ASSERT_TRUE(wait_until([&] { return try_write(target, block) == 0; }));
-    is_prompt = index > 0 && std::chrono::steady_clock::now() - start_time < 300ms;
+    is_prompt = index >= 9 && std::chrono::steady_clock::now() - start_times[index - 9] < 4400ms;
   }
   EXPECT_TRUE(is_prompt);
 }

@@ -239,14 +239,24 @@ class ReloadedOrphanTest : public FaultInjectionTest {
  protected:
   ReloadedOrphanTest()
       : FaultInjectionTest({.node_count = 2, .format = {.journal_bytes = 256 * kKibibyte}}) {}
+
+  // Node 0 keeps the files open, and node 1 unlinks them.
+  void create_orphans(size_t file_count) {
+    while (files.size() < file_count) {
+      files.push_back(create_file(0, root, "open"));
+      ASSERT_TRUE(unlink(1, root, "open"));
+    }
+  }
+  int64_t count_lost_files() {
+    return std::ranges::count_if(
+        files, [&](InodeId file) { return !run(0, get_node(0).get_attributes(file)); });
+  }
+
+  std::vector<InodeId> files;
 };
 
 TEST_F(ReloadedOrphanTest, OpenFilesSurviveABlockServerRestart) {
-  std::vector<InodeId> files(2000);
-  for (InodeId& file : files) {
-    file = create_file(0, root, "open");
-    ASSERT_TRUE(unlink(1, root, "open"));
-  }
+  create_orphans(2000);
   expect_faults();
   cluster.kill_process({Role::kBlockServer, 0}, KillMode::kHost);
   cluster.start_all_processes();
@@ -254,9 +264,17 @@ TEST_F(ReloadedOrphanTest, OpenFilesSurviveABlockServerRestart) {
   simulator.run_for(4s);
   end_isolation();
   simulator.run_for(20s);
-  EXPECT_EQ(std::ranges::count_if(
-                files, [&](InodeId file) { return !run(0, get_node(0).get_attributes(file)); }),
-            0);
+  EXPECT_EQ(count_lost_files(), 0);
+}
+
+TEST_F(ReloadedOrphanTest, OpenFilesSurviveARestorationThatOutlastsTheGracePeriod) {
+  create_orphans(12000);
+  isolate_first_node();
+  simulator.get_network().set_latency({.minimum = 40ms, .maximum = 41ms});
+  end_isolation();
+  simulator.run_for(20s);
+  simulator.get_network().set_latency({});
+  EXPECT_EQ(count_lost_files(), 0);
 }
 
 }  // namespace
