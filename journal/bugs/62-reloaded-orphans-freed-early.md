@@ -21,4 +21,4 @@ A joining node holds a lock until it has restored its references. After each cha
 During a grace period, a node's orphan table and its memory grow with its unlinks, up to the table's limit. A join takes one more round trip.
 
 ## Failed attempts and wrong guesses
-None.
+None. The changed timing of a join exposed a race in the set-up of `SharedPeriodTest`: two directory splits were still running, so four fault tests caused no scan. The set-up now lets them finish.

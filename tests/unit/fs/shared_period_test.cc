@@ -38,6 +38,8 @@ class SharedPeriodTest : public FaultInjectionTest {
       }
       co_await create_entries(node, 5);
     });
+    // A split that is still running would revoke the root's lock from the node that a test fails.
+    simulator.run_for(50ms);
     initial_counts_ = Counter::get_all_values();
   }
 
