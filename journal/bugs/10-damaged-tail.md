@@ -14,6 +14,7 @@ Telling them apart would take a second durable write before each call returns.
 
 **Test.** `ReplayTest.CorrectsAFlippedBitAnywhereInTheLastRecord` and `FailsInsteadOfUndoingAnErasedLastRecordThatIsAtHome`, and `ImageStoreTest.FlippedBitInTheLastGroupIsCorrected` and
 `ErasedLastGroupIsDetectedBeforeAnyCheckpoint`. All failed without the fix. The script's three cases pass.
+`LostImageStateTest.DamageToTheLastGroupBeforeACrashIsReported` in `tests/known_bugs` shows what remains.
 
 Existing tests that flipped one bit to make a record invalid now flip two. An earlier copy of a log is refused with EUCLEAN instead of EXDEV if it looks like one
 that has lost its end. `BackgroundWriteMergesAdjacentPagesAndDoesNotFlush` also expects the header's write.

@@ -60,5 +60,20 @@ TEST_F(LostImageStateTest, RepairWithoutTheLogNamesAFileWhoseBlocksWereReused) {
   EXPECT_INTERMITTENT_BUG(88, has_own_data || is_named);
 }
 
+// The damage is reported if the stamp is updated between the rename and the kill.
+TEST_F(LostImageStateTest, DamageToTheLastGroupBeforeACrashIsReported) {
+  const std::string name = "delivered message";
+  write_file(get_mount(0) / "temporary", "body");
+  ASSERT_EQ(try_rename(get_mount(0) / "temporary", get_mount(0) / name), 0);
+  kill_processes(list_process_names());
+  const FileDescriptor log = open_file(get_image_path().string() + ".log", O_RDWR);
+  const size_t offset = read_contents(log).find(name);
+  ASSERT_NE(offset, std::string::npos);
+  write_range(log, offset, std::string(name.size(), 0));
+  const int exit_code = run_fsck().exit_code;
+  write_range(log, offset, name);
+  EXPECT_INTERMITTENT_BUG(10, exit_code != 0);
+}
+
 }  // namespace
 }  // namespace tandemfs
