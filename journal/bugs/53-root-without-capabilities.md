@@ -25,3 +25,4 @@ the node's PID namespace, clear set-ID bits, because its capabilities are then u
 
 **Failed attempt.** The first fix did just that for other users' files in sticky directories, on the guess that two races would be too rare there.
 An independent tester got ESTALE in 38 of 8,478 opens within minutes.
+The same tester compared 3,042 cases with ext4, and found one rule that was missed: a set-group-ID bit without group execution was still kept. It is now in the test of writes.

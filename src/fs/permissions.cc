@@ -103,7 +103,8 @@ Status check_link_permission(const Credentials& caller, const Inode& inode) {
 }
 
 uint32_t restrict_setgid_bit(const Credentials& caller, uint32_t gid, uint32_t mode) {
-  const bool is_kept = (mode & S_ISGID) == 0 || caller.uid == 0 || is_group_member(caller, gid);
+  const bool is_kept = (mode & S_ISGID) == 0 || is_group_member(caller, gid) ||
+                       find_root_capability(caller, CAP_FSETID).value_or(false);
   return is_kept ? mode : mode & ~S_ISGID;
 }
 

@@ -66,7 +66,7 @@ Credentials get_credentials(fuse_req_t request) {
   };
   caller.is_kernel_check_final = [=,
                                   &sizes = get_adapter(request).get_kernel_sizes()](InodeId inode) {
-    if (sizes.has_stale_permissions(inode)) {
+    if (sizes.has_permission_update_failed(inode)) {
       return false;
     }
     const auto privileges = read_privileges(thread_id, uid);

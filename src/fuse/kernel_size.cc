@@ -85,6 +85,9 @@ Task<> KernelSize::wait_for_permissions() {
          (is_changing_ || !has_timed_out)) {
     has_timed_out = !co_await state_changed_.wait_for(kKernelLockTimeout);
   }
+  // A read-only mount refuses the update, but has no write that makes the kernel ignore a reply.
+  has_stale_permissions_ &= has_local_change_ || !has_update_failed_;
+  has_permission_update_failed_ = has_stale_permissions_ && (has_timed_out || has_update_failed_);
 }
 
 Task<> KernelSize::raise_size(uint64_t size) {
@@ -244,6 +247,7 @@ void KernelSize::record_opening_size(uint64_t handle, uint64_t size) {
 
 void KernelSize::begin_change() {
   is_changing_ = true;
+  has_local_change_ = true;
   has_unconfirmed_reply_ = false;
   state_changed_.notify_all();
 }

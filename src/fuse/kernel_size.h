@@ -46,8 +46,12 @@ class KernelSize final : public KernelFile {
   // The kernel ignores the mode and the owner in any reply whose size it ignores, so these also
   // need the SETATTR of SizeChannel. The object may be destroyed during the update.
   bool has_stale_permissions() const { return has_stale_permissions_; }
-  void set_stale_permissions(bool is_stale) { has_stale_permissions_ = is_stale; }
+  void set_stale_permissions(bool is_stale) {
+    has_stale_permissions_ = is_stale;
+    has_permission_update_failed_ &= is_stale;
+  }
   Task<> update_permissions();
+  bool has_permission_update_failed() const { return has_permission_update_failed_; }
 
   // The kernel takes `size`, under no lock, at some time before the first use of `handle`.
   void record_opening_size(uint64_t handle, uint64_t size);
@@ -105,7 +109,9 @@ class KernelSize final : public KernelFile {
       0;  // Of the last request under i_rwsem, if that was such a WRITE.
 
   bool is_changing_ = false;
+  bool has_local_change_ = false;
   bool has_stale_permissions_ = false;
+  bool has_permission_update_failed_ = false;
   bool is_reading_size_ = false;
   // No request under i_rwsem has arrived since the last SETATTR reply that had a size.
   bool has_unconfirmed_reply_ = false;

@@ -40,10 +40,10 @@ Task<> KernelSizes::prepare_lookup_reply(NodeId node, const Attributes& attribut
   }
 }
 
-bool KernelSizes::has_stale_permissions(InodeId inode) {
+bool KernelSizes::has_permission_update_failed(InodeId inode) {
   return std::ranges::any_of(nodes_.find_nodes_of_inode(inode), [this](NodeId node) {
     const KernelSize* kernel_size = find_size(node);
-    return kernel_size != nullptr && kernel_size->has_stale_permissions();
+    return kernel_size != nullptr && kernel_size->has_permission_update_failed();
   });
 }
 

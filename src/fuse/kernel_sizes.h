@@ -28,8 +28,8 @@ class KernelSizes {
   void record_reply(NodeId node, const Attributes& attributes);
   // Precedes the reply to LOOKUP, after which the kernel checks the mode and the owner.
   Task<> prepare_lookup_reply(NodeId node, const Attributes& attributes);
-  // Whether the kernel may be checking an earlier mode or owner of `inode`.
-  bool has_stale_permissions(InodeId inode);
+  // Whether a lookup has left the kernel with an earlier mode or owner of `inode`.
+  bool has_permission_update_failed(InodeId inode);
   // Precedes the reply to GETATTR. While another call holds the inode's i_rwsem, Linux 7.3 gives
   // stat no size above its own.
   Task<> prepare_attribute_reply(NodeId node, const Attributes& attributes);

@@ -53,6 +53,11 @@ TEST_F(CapabilityTest, WriteKeepsSetIdBitsOnlyWithTheCapability) {
   EXPECT_EQ(get_status(file).st_mode & ALLPERMS, 06755);
   run_without_capabilities([&] { ASSERT_EQ(try_write(file, "x"), 0); });
   EXPECT_EQ(get_status(file).st_mode & ALLPERMS, 0755);
+
+  ASSERT_EQ(fchown(file.get(), 0, kOwner.gid), 0);
+  ASSERT_EQ(fchmod(file.get(), 02666), 0);
+  run_without_capabilities([&] { ASSERT_EQ(try_write(file, "x"), 0); });
+  EXPECT_EQ(get_status(file).st_mode & ALLPERMS, 0666);
 }
 
 TEST_F(CapabilityTest, TrustedAttributesAreListedOnlyWithTheCapability) {

@@ -30,5 +30,22 @@ TEST_F(RemoteChmodTest, IsSeenWhileTheFileIsBeingWritten) {
   }
 }
 
+TEST_F(RemoteChmodTest, CapabilityOverridesEveryModeOfAnOpenFile) {
+  if (geteuid() != 0) {
+    GTEST_SKIP() << "changing the user ID requires root";
+  }
+  start_cluster({.node_count = 2});
+  const Path path = get_mount(1) / "file";
+  const FileDescriptor file = open_file(path, O_CREAT | O_RDONLY, 0600);
+  const std::jthread changer([&](const std::stop_token& token) {
+    for (mode_t mode = 0600; !token.stop_requested(); mode ^= S_IRGRP) {
+      EXPECT_EQ(chmod((get_mount(0) / "file").c_str(), mode), 0);
+    }
+  });
+  run_checked_command({"setpriv", "--reuid=5001", "--regid=6001", "--clear-groups",
+                       "--inh-caps=+dac_read_search", "--ambient-caps=+dac_read_search", "sh",
+                       "-ec", R"(for index in $(seq 200); do true <"$0"; done)", path});
+}
+
 }  // namespace
 }  // namespace tandemfs
