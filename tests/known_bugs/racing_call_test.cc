@@ -5,14 +5,17 @@
 #include <sys/uio.h>
 
 #include <atomic>
+#include <csignal>
+#include <future>
 
 #include "cluster/hidden_callers.h"
 #include "cluster/mapping_fixture.h"
-#include "known_bugs/fault_fixture.h"
+#include "known_bugs/known_bug.h"
 
 namespace tandemfs {
 namespace {
 
+using namespace std::chrono_literals;
 using testing::AnyOf;
 
 constexpr int kNoAppendFlag = 0x20;  // RWF_NOAPPEND of Linux 6.9.
@@ -28,13 +31,14 @@ class RacingCallTest : public ClusterTest {
     return {open_file(get_mount(0) / "file", flags), open_file(get_mount(1) / "file", flags)};
   }
 
-  // Repeats `is_correct` concurrently for nodes 0 and 1, for 5 s or until it returns false.
-  static bool is_always_correct(const std::function<bool(size_t node)>& is_correct) {
+  // Repeats `is_correct` for each index below `thread_count`, for 5 s or until it returns false.
+  static bool is_always_correct(const std::function<bool(size_t)>& is_correct,
+                                size_t thread_count = 2) {
     const auto deadline = std::chrono::steady_clock::now() + 5s;
     std::atomic<bool> has_failed = false;
-    run_in_parallel(2, [&](size_t node) {
+    run_in_parallel(thread_count, [&](size_t index) {
       while (!has_failed && std::chrono::steady_clock::now() < deadline) {
-        if (!is_correct(node)) {
+        if (!is_correct(index)) {
           has_failed = true;
         }
       }
@@ -134,6 +138,29 @@ class RacingIoUringTest : public RacingCallTest {
   }
 };
 
+TEST_F(RacingIoUringTest, RenameOfAContestedNameGivesNoEstale) {
+  for (const char* name : {"tmp", "new", "cur"}) {
+    std::filesystem::create_directory(get_mount(0) / name);
+  }
+  const auto deliver_or_claim = [&](size_t index) {
+    const Path mount = get_mount(index % 2);
+    Path source = mount / "new/message";
+    Path target = mount / "cur/message";
+    if (index < 4) {
+      target = std::exchange(source, mount / "tmp" / std::to_string(index));
+      write_file(source, "");
+    } else {
+      unlink(target.c_str());
+    }
+    const int error = -run_with_io_uring([&](io_uring_sqe* entry) {
+      io_uring_prep_renameat(entry, AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str(), 0);
+    });
+    EXPECT_THAT(error, AnyOf(0, ENOENT, ESTALE));
+    return error != ESTALE;
+  };
+  EXPECT_INTERMITTENT_BUG(29, is_always_correct(deliver_or_claim, 10));
+}
+
 TEST_F(RacingIoUringTest, WriteAtTheEndGivesNoEintr) {
   const auto files = open_on_both_nodes(O_WRONLY);
   std::atomic<uint64_t> next_offset = 0;
@@ -175,33 +202,20 @@ class RacingPidNamespaceTest : public RacingCallTest {
   const std::array<Path, 2> mounts = {get_mount(0), get_directory() / "contained"};
 };
 
-TEST_F(RacingPidNamespaceTest, MkdirOfALockDirectoryGivesNoEstale) {
+TEST_F(RacingPidNamespaceTest, LockingByLinkOrMkdirGivesNoEstale) {
   const ContainedNode contained_node(get_config_path(), mounts[1]);
-  const bool has_no_estale = is_always_correct([&](size_t node) {
-    const Path path = mounts[node] / "lock";
-    const int error = get_errno(mkdir(path.c_str(), 0755));
-    EXPECT_THAT(error, AnyOf(0, EEXIST, ESTALE));
-    if (node == 0) {
-      std::filesystem::remove(path);
-    }
-    return error != ESTALE;
-  });
-  EXPECT_INTERMITTENT_BUG(29, has_no_estale);
-}
-
-TEST_F(RacingPidNamespaceTest, RenameOfAContestedNameGivesNoEstale) {
-  const ContainedNode contained_node(get_config_path(), mounts[1]);
-  const bool has_no_estale = is_always_correct([&](size_t node) {
-    if (node == 0) {
-      write_file(mounts[0] / "temporary", "");
-      std::filesystem::rename(mounts[0] / "temporary", mounts[0] / "new");
-      std::filesystem::remove(mounts[0] / "claimed");
-    }
-    const int error = try_rename(mounts[node] / "new", mounts[node] / "claimed");
-    EXPECT_THAT(error, AnyOf(0, ENOENT, ESTALE));
-    return error != ESTALE;
-  });
-  EXPECT_INTERMITTENT_BUG(29, has_no_estale);
+  const auto lock_and_unlock = [&](size_t index) {
+    const Path& mount = mounts[index % 2];
+    const auto unlock = [](const Path& path, int lock_error) {
+      EXPECT_THAT(lock_error, AnyOf(0, EEXIST, ESTALE));
+      return (lock_error == 0 ? get_errno(std::remove(path.c_str())) : lock_error) != ESTALE;
+    };
+    const Path file = mount / "lock";
+    const Path directory = mount / "lock.d";
+    return unlock(file, get_errno(link((mount / "file").c_str(), file.c_str()))) &&
+           unlock(directory, get_errno(mkdir(directory.c_str(), 0755)));
+  };
+  EXPECT_INTERMITTENT_BUG(29, is_always_correct(lock_and_unlock, 6));
 }
 
 }  // namespace
