@@ -22,6 +22,10 @@ The kernel restarts a call only once, and two mechanisms could each use a restar
 A caller that holds a lock no longer waits. The guard forgets its restart at the thread's next different
 lookup.
 
+Still open: when nine threads on three mounts create, rename and remove directories with three names, 4 of about
+290,000 calls gave ESTALE (`KernelDirectoryStateTest.RacingChangesOfFewDirectoryNamesGiveNoStaleError`). The cause
+is unknown. In the one logged case the node had sent a single ESTALE for two failed calls.
+
 ## Test
 
 `PrivilegedMoveTest.RacingMovesThroughTheParentGiveNoSpuriousError` saw ESTALE without the fix. The original

@@ -30,6 +30,9 @@ at once. A process that is in the younger of two used dentries gets ENOENT.
 moves. Without the fix it failed at its check of the mount. The original case had the right path after each of
 706 moves.
 
+A later run of the original case failed: 2 of 648 moves gave ENOENT, and the right path 0.5 s later. That remains
+open, and its cause is unknown.
+
 ## Cost
 
 See `59-mounts-detached.md`.

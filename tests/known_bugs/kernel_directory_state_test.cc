@@ -2,10 +2,12 @@
 
 #include <sys/xattr.h>
 
+#include <atomic>
 #include <csignal>
 #include <thread>
 
 #include "cluster/hidden_callers.h"
+#include "cluster/random_directory_changes.h"
 #include "known_bugs/known_bug.h"
 
 namespace tandemfs {
@@ -102,6 +104,18 @@ TEST_F(KernelDirectoryStateTest, DirectoryStaysUsableIfAnUnidentifiedRemovalRace
     error = get_errno(mkdirat(directory.get(), "new", 0755));
   }
   EXPECT_INTERMITTENT_BUG(55, error == 0);
+}
+
+TEST_F(KernelDirectoryStateTest, RacingChangesOfFewDirectoryNamesGiveNoStaleError) {
+  std::atomic<size_t> stale_count = 0;
+  run_in_parallel(8, [&](size_t thread) {
+    std::vector<FileDescriptor> descriptors;
+    for (uint64_t round = 0; round < 4; ++round) {
+      stale_count +=
+          change_random_directories(get_mount(thread % 2), 8 * round + thread, descriptors);
+    }
+  });
+  EXPECT_INTERMITTENT_BUG(16, stale_count == 0);
 }
 
 }  // namespace
