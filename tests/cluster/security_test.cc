@@ -1,5 +1,6 @@
 // The claims of docs/security.md, against the real processes of a local cluster.
 
+#include <arpa/inet.h>
 #include <fmt/format.h>
 #include <netinet/in.h>
 #include <poll.h>
@@ -23,9 +24,9 @@ namespace {
 using namespace std::chrono_literals;
 using testing::HasSubstr;
 
-FileDescriptor connect_to_loopback(uint16_t port) {
+FileDescriptor connect_to_loopback(const Endpoint& endpoint) {
   FileDescriptor connection(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
+  const sockaddr_in address{AF_INET, htons(endpoint.port), {inet_addr(endpoint.host.c_str())}};
   EXPECT_EQ(get_errno(connect(connection.get(), reinterpret_cast<const sockaddr*>(&address),
                               sizeof(address))),
             0);
@@ -84,7 +85,7 @@ TEST_F(NetworkSecurityTest, EveryServiceRefusesAnotherKey) {
 }
 
 TEST_F(NetworkSecurityTest, LockServerRefusesPlainTextAndTlsWithoutAKey) {
-  const FileDescriptor connection = connect_to_loopback(config.lock_servers[0].port);
+  const FileDescriptor connection = connect_to_loopback(config.lock_servers[0]);
   ASSERT_EQ(try_write(connection, std::string("TDFS\1\0\2\0", 8)), 0);
   ASSERT_TRUE(wait_for_hangup(connection));
   std::string reply(4096, '\0');
@@ -110,8 +111,8 @@ TEST_F(NetworkSecurityTest, IdleConnectionsWithoutTheKeyAreClosedAndKeepNoMember
       load_cluster_key(load_settings({.config_file = get_config_path()}).value()).value());
   std::vector<FileDescriptor> connections;
   for (size_t index = 0; index < kMaxPendingHandshakeCount + 100; ++index) {
-    connections.push_back(connect_to_loopback(config.block_server.port));
-    connections.push_back(connect_to_loopback(config.lock_servers[0].port));
+    connections.push_back(connect_to_loopback(config.block_server));
+    connections.push_back(connect_to_loopback(config.lock_servers[0]));
   }
   EXPECT_TRUE(loop.run(connect_to_service(loop, config.lock_servers[0], Service::kStatus)));
   EXPECT_TRUE(loop.run(BlockClient::connect(loop, config.block_server, 30s)));
