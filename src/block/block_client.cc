@@ -260,7 +260,7 @@ class NbdClient final : public BlockClient {
         fmt::format("command {} at offset {} with length {} failed: {}", request.command.value(),
                     request.offset.value(), request.length.value(), Error{code}.to_string());
     if (request.command == nbd::kRead || request.command == nbd::kFence ||
-        request.command == nbd::kExtend) {
+        request.command == nbd::kExtend || request.command == nbd::kTrim) {
       return Error{request.command == nbd::kRead ? EIO : code, std::move(message)};
     }
     return make_error(code, std::move(message));

@@ -22,7 +22,8 @@ struct Registration {
 //
 // The client fails permanently when the connection is lost, the server answers nothing (pings
 // included) for the timeout, the registration is fenced, or a write or flush fails. Pending and
-// later calls then return ENOTCONN. A failed read returns EIO and leaves the client usable.
+// later calls then return ENOTCONN. A failed read returns EIO. It leaves the client usable, as does
+// a failed discard.
 //
 // The server admits writes in the order of the calls. Once one has returned success, every earlier
 // one, answered or not, takes effect before a fence of the slot returns and before a clean stop of

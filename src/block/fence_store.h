@@ -16,7 +16,8 @@ class FenceStore {
   virtual Result<uint64_t> load_boot_id() = 0;
   // Durable on return.
   virtual Status save_boot_id(uint64_t boot_id) = 0;
-  // False while another server may have started on the same volume. Thread-safe.
+  // False while another server may have started on the same volume, and once this one must exit.
+  // The server then holds its replies. Thread-safe.
   virtual bool is_boot_current() const { return true; }
 };
 

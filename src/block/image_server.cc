@@ -68,6 +68,24 @@ class ServerThread {
   std::thread thread_;
 };
 
+// A failed sync may have lost any write since the previous one, like a power loss, so it ends the
+// boot. Clients wait for the next boot, and receive no error that a restart would cure.
+class ImageFenceStore final : public FenceStore {
+ public:
+  ImageFenceStore(VolumeOwnership& ownership, const ImageStore& store)
+      : ownership_(ownership), store_(store) {}
+
+  Result<uint64_t> load_boot_id() override { return ownership_.load_boot_id(); }
+  Status save_boot_id(uint64_t boot_id) override { return ownership_.save_boot_id(boot_id); }
+  bool is_boot_current() const override {
+    return store_.check_no_sync_failed() && ownership_.is_boot_current();
+  }
+
+ private:
+  VolumeOwnership& ownership_;
+  const ImageStore& store_;
+};
+
 class ThreadedImageServer final : public ImageServer {
  public:
   ~ThreadedImageServer() override { stop_threads(); }
@@ -92,8 +110,11 @@ class ThreadedImageServer final : public ImageServer {
       std::ignore = ownership_->undo_acquisition();
       return status;
     }
-    FenceStore& fence_store =
-        ownership_ ? static_cast<FenceStore&>(*ownership_) : read_only_fence_store_;
+    if (ownership_) {
+      fence_store_ = std::make_unique<ImageFenceStore>(*ownership_, *store_);
+    } else {
+      fence_store_ = std::make_unique<MemoryFenceStore>();
+    }
 
     const uint32_t thread_count = options.thread_count != 0
                                       ? options.thread_count
@@ -103,7 +124,7 @@ class ThreadedImageServer final : public ImageServer {
           std::make_unique<ServerThread>(options, *store_, workers_, stream_workers_));
     }
     const Scheduler::Activation wall_clock_source(threads_.front()->get_loop());
-    server_ = TRY(BlockServer::create(threads_.front()->get_device(), fence_store,
+    server_ = TRY(BlockServer::create(threads_.front()->get_device(), *fence_store_,
                                       {.flush_latency = options.flush_latency}));
     boost::system::error_code error;
     if (acceptor_.listen(tcp::acceptor::max_listen_connections, error)) {
@@ -117,8 +138,11 @@ class ThreadedImageServer final : public ImageServer {
 
   Endpoint get_endpoint() const override { return endpoint_; }
 
-  Status check_ownership() const override {
-    return ownership_ ? ownership_->get_lease().check_not_revoked() : Status();
+  Status check_can_serve() const override {
+    if (ownership_) {
+      TRY(ownership_->get_lease().check_not_revoked());
+    }
+    return store_->check_no_sync_failed();
   }
 
   Status stop() override {
@@ -126,7 +150,7 @@ class ThreadedImageServer final : public ImageServer {
       std::this_thread::sleep_for(std::chrono::milliseconds(1));
     }
     stop_threads();
-    TRY(check_ownership());
+    TRY(check_can_serve());
     TRY(store_->close());  // After a failure the log stays, since it may hold the only copy.
     store_.reset();
     if (log_) {
@@ -206,7 +230,7 @@ class ThreadedImageServer final : public ImageServer {
 
   std::unique_ptr<File> image_;
   std::unique_ptr<VolumeOwnership> ownership_;  // Null if the image holds no volume.
-  MemoryFenceStore read_only_fence_store_;
+  std::unique_ptr<FenceStore> fence_store_;
   std::unique_ptr<File> log_;
   std::vector<std::unique_ptr<ServerThread>> threads_;  // The store's threads post to their loops.
   std::unique_ptr<ImageStore> store_;
@@ -234,7 +258,7 @@ Task<Status> serve_until_signal(EventLoop& loop, const BlockServerOptions& optio
     options.on_listening(server->get_endpoint());
   }
   while (!co_await termination.wait(get_time() + kOwnershipCheckInterval)) {
-    CO_TRY(server->check_ownership());
+    CO_TRY(server->check_can_serve());
   }
   co_return server->stop();
 }

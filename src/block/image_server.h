@@ -37,8 +37,9 @@ class ImageServer {
 
   virtual Endpoint get_endpoint() const = 0;
 
-  // Fails once the volume has been taken over. The server then writes and answers nothing.
-  virtual Status check_ownership() const = 0;
+  // Fails once the volume has been taken over or a sync has failed. The server then answers
+  // nothing, and its process must exit.
+  virtual Status check_can_serve() const = 0;
 
   // Completes the admitted writes, closes all connections, makes the image durable, removes the
   // intent log and releases the volume. Call it once.

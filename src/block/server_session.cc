@@ -88,6 +88,7 @@ Task<> ServerSession::serve_requests() {
     spdlog::log(is_malformed ? spdlog::level::warn : spdlog::level::debug,
                 "closing the connection from {}: {}", peer_name, status.error().to_string());
     stream_.close();
+    is_closed_ = true;
   }
   co_await operations_.join();
   co_await stream_.wait_for_send_buffer(0);
@@ -107,7 +108,8 @@ Task<Status> ServerSession::receive_requests() {
     if (request.command == nbd::kDisconnect) {
       co_return Status();
     }
-    if (request.command == nbd::kPing) {
+    // Otherwise it waits like any request, so that the client leaves a server that may be replaced.
+    if (request.command == nbd::kPing && fence_store_.is_boot_current()) {
       send_reply(request, get_error_code(check_not_fenced(registration_)));
       continue;
     }
@@ -153,10 +155,12 @@ Task<> ServerSession::run_operation(Operation operation) {
     lazy_reply_counter.add();
     co_await lazy_reply_waiters_.wait();
   }
-  while (!fence_store_.is_boot_current()) {
+  while (!is_closed_ && !fence_store_.is_boot_current()) {
     co_await sleep_for(kOwnershipPollInterval);
   }
-  send_reply(operation.request, get_error_code(result), result ? *result : ByteSpan());
+  if (!is_closed_) {
+    send_reply(operation.request, get_error_code(result), result ? *result : ByteSpan());
+  }
   --requests_in_flight_;
   bytes_in_flight_ -= operation.request.get_transfer_bytes();
   capacity_waiters_.notify_all();
@@ -170,6 +174,9 @@ Task<Result<Bytes>> ServerSession::execute(const Operation& operation) {
     co_return make_error(nbd::kErrorInvalid);
   }
   switch (request.command) {
+    case nbd::kPing:
+      CO_TRY(check_not_fenced(operation.registration));
+      co_return Bytes();
     case nbd::kRead:
       co_return co_await read(operation);
     case nbd::kFence:
@@ -184,10 +191,10 @@ Task<Result<Bytes>> ServerSession::execute(const Operation& operation) {
     default:
       co_return make_error(nbd::kErrorInvalid);
   }
-  if (!operation.registration) {
-    co_return make_error(nbd::kErrorNotPermitted);
-  }
   if (request.command != nbd::kFlush) {
+    if (!operation.registration) {
+      co_return make_error(nbd::kErrorNotPermitted);
+    }
     CO_TRY(co_await modify(operation));
   }
   if (request.command == nbd::kFlush ||

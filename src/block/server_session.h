@@ -56,6 +56,7 @@ class ServerSession {
   const FenceStore& fence_store_;
   const Duration flush_latency_;
   std::optional<Registration> registration_;
+  bool is_closed_ = false;
   uint32_t requests_in_flight_ = 0;
   uint32_t durable_requests_in_flight_ = 0;
   uint64_t bytes_in_flight_ = 0;

@@ -269,6 +269,10 @@ Result<std::unique_ptr<File>> open_file(const std::filesystem::path& path, FileA
   uint64_t alignment = 1;
   if (is_device || access == FileAccess::kDirect) {
     alignment = TRY(enable_direct_io(descriptor.get(), kind, attributes, path));
+    // A failed sync of the previous process leaves clean pages whose content is not on the disk.
+    if (alignment == 1) {
+      posix_fadvise(descriptor.get(), 0, 0, POSIX_FADV_DONTNEED);
+    }
   }
   return std::make_unique<SystemFile>(path, std::move(descriptor), kind, id,
                                       makedev(attributes.stx_rdev_major, attributes.stx_rdev_minor),

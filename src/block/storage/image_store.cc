@@ -120,11 +120,13 @@ Status ImageStore::discard(uint64_t offset, uint64_t length) {
   TRY(check_writable(offset, length));
   const uint64_t begin = round_up(offset, kBlockBytes);
   const uint64_t end = round_down(offset + length, kBlockBytes);
-  if (begin >= end || !TRY(image_.discard(begin, end - begin))) {
-    return {};
+  const Result<bool> is_discarded = begin < end ? image_.discard(begin, end - begin) : false;
+  // A failed call may have deallocated a part of the range.
+  if (is_discarded.value_or(true)) {
+    cache_->invalidate_range(begin, end - begin);
+    TRY(revoke_records(begin, end - begin));
   }
-  cache_->invalidate_range(begin, end - begin);
-  return revoke_records(begin, end - begin);
+  return is_discarded ? Status() : tl::unexpected(is_discarded.error());
 }
 
 Status ImageStore::revoke_records(uint64_t offset, uint64_t length) {

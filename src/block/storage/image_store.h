@@ -30,6 +30,7 @@ class ImageStore {
   uint64_t get_size() const { return round_down(image_.get_size(), kSectorBytes); }
   // A commit makes durable every write that returned before it started.
   GroupCommitter& get_committer() { return committer_; }
+  Status check_no_sync_failed() const;
 
   // Returns false if the caller must use `read`.
   bool read_if_cached(uint64_t offset, std::span<uint8_t> output);
@@ -51,8 +52,8 @@ class ImageStore {
   ImageStore(File& image, std::unique_ptr<BlockCache> cache, std::unique_ptr<LogWriter> log,
              ImageStoreOptions options);
 
-  Status check_no_sync_failed() const;
-  // Also fails for a read-only store, and for a range that overlaps the reserved area.
+  // Fails after a failed sync, for a read-only store, and for a range that overlaps the reserved
+  // area.
   Status check_writable(uint64_t offset, uint64_t length) const;
   Status get_checkpoint_status() const;
   Status wait_for_space();

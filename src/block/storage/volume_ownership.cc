@@ -11,6 +11,8 @@ namespace {
 constexpr auto kRenewalInterval = kOwnerLeaseDuration / 8;
 // The excess lets the writes complete that the previous owner has started under its lease.
 constexpr auto kTakeoverDelay = kOwnerLeaseDuration + std::chrono::seconds(1);
+// In a row. Waiting is safe, because the lease expires meanwhile.
+constexpr int kMaxFailedRenewalCount = 20;
 
 }  // namespace
 
@@ -116,11 +118,17 @@ void VolumeOwnership::run_renewals(const std::stop_token& stop_token) {
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any stop_requested;
+  int failure_count = 0;
   while (!stop_requested.wait_for(lock, stop_token, kRenewalInterval,
                                   [&] { return stop_token.stop_requested(); })) {
-    if (const Status status = renew_lease(); !status) {
+    if (const Status status = renew_lease()) {
+      failure_count = 0;
+    } else if (status.error().code == EBUSY || ++failure_count == kMaxFailedRenewalCount) {
       lease_.revoke(status.error());
       return;
+    } else if (failure_count == 1) {
+      spdlog::warn("reading the owner record failed, and is retried: {}",
+                   status.error().to_string());
     }
   }
 }

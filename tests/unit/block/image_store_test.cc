@@ -287,6 +287,23 @@ TEST_F(ImageStoreTest, ZerosWrittenAfterADiscardAreDurable) {
   EXPECT_EQ(recover_without_unsynced_writes()[kDataOffset], 0);
 }
 
+TEST_F(ImageStoreTest, CacheAgreesWithTheDiskAfterAPartlyFailedDiscard) {
+  open_store(DurabilityMode::kGroupSync);
+  ASSERT_TRUE(write(kDataOffset, Bytes(kBlockBytes, 1)));
+  ASSERT_TRUE(commit());
+  {
+    const std::lock_guard lock(disk.mutex);
+    image.overwrite(kDataOffset, Bytes(kSectorBytes));  // The part that the discard deallocates.
+    disk.on_request = [caller = std::this_thread::get_id()](const File&, bool) {
+      return std::this_thread::get_id() == caller ? make_error(EIO) : Status();
+    };
+  }
+  ASSERT_FALSE(store->discard(kDataOffset, kBlockBytes));
+  Bytes sector(kSectorBytes);
+  ASSERT_TRUE(store->read(kDataOffset, sector));
+  EXPECT_EQ(sector, Bytes(kSectorBytes));
+}
+
 TEST_F(ImageStoreTest, OldLogIsRefusedAsSoonAsACheckpointHasWrittenLaterData) {
   open_store();
   const Bytes old_log = log.get_visible_content();
