@@ -23,6 +23,9 @@ Status run_status(const Arguments& arguments) {
   } else {
     print_status_report(report);
   }
+  if (const auto problems = report["problems"].get<std::vector<std::string>>(); !problems.empty()) {
+    return make_error(EAGAIN, fmt::format("calls cannot complete: {}", fmt::join(problems, "; ")));
+  }
   return {};
 }
 

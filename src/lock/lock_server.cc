@@ -29,6 +29,8 @@ class ConnectionDispatcher {
   LockServerStatus get_status() {
     LockServerStatus status = locks_.get_status();
     status.members = membership_.report_members();
+    status.responsive_node_count = membership_.count_responsive_nodes();
+    status.has_coordinator_lease = membership_.has_coordinator_lease();
     return status;
   }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/chrono.h>
 
+#include <set>
+
 #include "base/gauge.h"
 #include "lock/lock_protocol.h"
 #include "runtime/task_scope.h"
@@ -13,11 +15,15 @@ namespace {
 // ContendedResource entries.
 constexpr uint16_t kStatusFrameType = 1;
 
+constexpr Duration kVerificationInterval = std::chrono::seconds(2);
+
 struct StatusHeader {
   uint64_t server_id = 0;
   uint64_t instance = 0;
   LockCounts counts;
   uint64_t member_count = 0;
+  uint32_t responsive_node_count = 0;
+  uint32_t has_coordinator_lease = 0;
 };
 
 Gauge shard_gauge("lock.server.shards");
@@ -36,7 +42,9 @@ Result<LockServerStatus> decode_status(const Frame& frame) {
   LockServerStatus status{.server_id = static_cast<uint32_t>(header->server_id),
                           .instance = header->instance,
                           .view = view,
-                          .counts = header->counts};
+                          .counts = header->counts,
+                          .responsive_node_count = header->responsive_node_count,
+                          .has_coordinator_lease = header->has_coordinator_lease != 0};
   while (status.members.size() < header->member_count) {
     const auto member = reader.read_struct<MemberReport>();
     if (!member || member->node_id >= kMaxNodeCount) {
@@ -75,7 +83,8 @@ void set_lock_gauges(const LockCounts& counts) {
 void send_lock_server_status(Stream& stream, const LockServerStatus& status) {
   Bytes body;
   append_struct(
-      body, StatusHeader{status.server_id, status.instance, status.counts, status.members.size()});
+      body, StatusHeader{status.server_id, status.instance, status.counts, status.members.size(),
+                         status.responsive_node_count, status.has_coordinator_lease ? 1U : 0U});
   append_struct(body, status.view);
   for (const MemberReport& member : status.members) {
     append_struct(body, member);
@@ -103,6 +112,30 @@ Task<std::vector<Result<LockServerStatus>>> query_all_lock_servers(Network& netw
   }
   co_await scope.join();
   co_return replies;
+}
+
+Status check_server_id(const ClusterConfig& config, size_t index, const LockServerStatus& status) {
+  if (status.server_id != index) {
+    return make_error(EINVAL,
+                      fmt::format("entry {} of lock_servers is {}, but that is lock server {}; the "
+                                  "order must be the same on every machine",
+                                  index, config.lock_servers[index].to_string(), status.server_id));
+  }
+  return {};
+}
+
+Task<Status> verify_server_ids(Network& network, ClusterConfig config) {
+  std::set<size_t> verified_ids;
+  while (verified_ids.size() < config.lock_servers.size()) {
+    const auto replies = co_await query_all_lock_servers(network, config, kVerificationInterval);
+    for (size_t index = 0; index < replies.size(); ++index) {
+      if (replies[index] && verified_ids.insert(index).second) {
+        CO_TRY(check_server_id(config, index, *replies[index]));
+      }
+    }
+    co_await sleep_for(kVerificationInterval);
+  }
+  co_return Status();
 }
 
 }  // namespace tandemfs

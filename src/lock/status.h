@@ -39,7 +39,15 @@ struct LockServerStatus {
   // At most kMaxContendedResourceCount, in descending order of revocation_count.
   std::vector<ContendedResource> contended_resources;
   std::vector<MemberReport> members;
+  uint32_t responsive_node_count = 0;  // Includes the nodes that wait for admission.
+  bool has_coordinator_lease = false;
 };
+
+// Fails if `status`, the reply from config.lock_servers[index], has another id than `index`.
+Status check_server_id(const ClusterConfig& config, size_t index, const LockServerStatus& status);
+
+// Queries the lock servers until each has answered once, or one fails check_server_id.
+Task<Status> verify_server_ids(Network& network, ClusterConfig config);
 
 // Publishes the sizes among `counts` as metrics.
 void set_lock_gauges(const LockCounts& counts);

@@ -22,6 +22,7 @@ class Coordinator {
   // Invites the other lock servers to take over, and continues the term until one does. Returns
   // whether the record has the invitation yet.
   bool resign();
+  bool has_lease() const { return publisher_.has_lease(); }
 
   std::optional<Duration> get_remaining_lease(const Peer& peer) {
     return is_node_of_volume(peer) ? nodes_.get_remaining_lease(peer.heartbeat) : std::nullopt;

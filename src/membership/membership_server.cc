@@ -17,6 +17,7 @@ constexpr size_t kMaxPeerCount = size_t{2} * (kMaxNodeCount + kMaxLockServerCoun
 constexpr size_t kMaxSendBufferBytes = 64 * kKibibyte;
 
 Gauge coordinator_gauge("membership.is_coordinator");
+Gauge availability_gauge("membership.is_cluster_available");
 Gauge epoch_gauge("membership.epoch");
 Gauge active_node_gauge("membership.active_nodes");
 Gauge recovering_node_gauge("membership.recovering_nodes");
@@ -29,6 +30,11 @@ void set_view_gauges(const View& view, uint64_t own_instance) {
   recovering_node_gauge.set(
       std::ranges::count(view.nodes, NodeState::kRecovering, &NodeEntry::state));
   lock_server_gauge.set(kMaxLockServerCount - std::ranges::count(view.lock_server_instances, 0));
+}
+
+bool needs_replay(const View& view) {
+  return view.needs_full_replay != 0 ||
+         std::ranges::count(view.nodes, NodeState::kRecovering, &NodeEntry::state) > 0;
 }
 
 class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
@@ -62,6 +68,8 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
 
   ViewTracker& get_view_tracker() override { return views_; }
   uint64_t get_instance() const override { return instance_; }
+  uint32_t count_responsive_nodes() override { return peers_.count_responsive_nodes(); }
+  bool has_coordinator_lease() const override { return coordinator_ && coordinator_->has_lease(); }
 
   std::vector<MemberReport> report_members() override {
     std::vector<MemberReport> reports;
@@ -198,6 +206,7 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
       if (coordinator_) {
         coordinator_->handle_tick();
       }
+      availability_gauge.set(has_coordinator_lease() && !needs_replay(views_.get_view()) ? 1 : 0);
     }
   }
 

@@ -26,6 +26,10 @@ class MembershipServer {
   virtual uint64_t get_instance() const = 0;
 
   virtual std::vector<MemberReport> report_members() = 0;
+  // Includes the nodes that wait for admission.
+  virtual uint32_t count_responsive_nodes() = 0;
+  // Whether this process can admit nodes and renew their leases now.
+  virtual bool has_coordinator_lease() const = 0;
 
   // Passes this server's shards, and the coordinator's role, to the other lock servers without a
   // timeout on their side. The server must keep serving until this returns, and should then exit.

@@ -157,6 +157,38 @@ TEST_F(AdministrationTest, StatusShowsLeasesSpaceAndTheContendedDirectory) {
   }));
 }
 
+TEST_F(AdministrationTest, StatusAndTheAvailabilityMetricFollowAnOutage) {
+  start_cluster_with({});
+  const auto wait_for_availability = [&](bool is_available) {
+    return wait_until([&] {
+      const bool is_reported =
+          std::ranges::any_of(list_process_names(), [&](const std::string& name) {
+            return name.starts_with("lock-") &&
+                   scrape_metrics(name)["tandemfs_membership_is_cluster_available"] > 0;
+          });
+      return is_reported == is_available &&
+             run_with_config({"status"}).exit_code == (is_available ? 0 : 1);
+    });
+  };
+  ASSERT_TRUE(wait_for_availability(true));
+  kill_processes({"block"});
+  EXPECT_TRUE(wait_for_availability(false));
+  const ProcessResult result = run_with_config({"status"});
+  EXPECT_THAT(result.output, HasSubstr("lock servers"));
+  EXPECT_THAT(result.error_output, HasSubstr("the coordinator's lease"));
+  EXPECT_THAT(result.error_output, HasSubstr("the volume is unavailable"));
+  restart_processes();
+  EXPECT_TRUE(wait_for_availability(true));
+
+  // No node is left to replay the journals.
+  std::vector<std::string> nodes = list_process_names();
+  std::erase_if(nodes, [](const std::string& name) { return !name.starts_with("node-"); });
+  kill_processes(nodes);
+  EXPECT_TRUE(wait_for_availability(false));
+  restart_processes();
+  EXPECT_TRUE(wait_for_availability(true));
+}
+
 TEST_F(AdministrationTest, StatusAndLogSayWhoWasFencedAndWhy) {
   start_cluster_with({});
   kill_processes({"node-1"});

@@ -207,11 +207,16 @@ uint64_t ClusterTest::query_counter(const std::string& name, const std::string& 
 
 nlohmann::json ClusterTest::query_status() const {
   const auto run_status = [this] {
-    return run_checked_command(
-        make_tandemfs_command({"status", "--json", "--config", get_config_path()}));
+    return run_command(make_tandemfs_command({"status", "--json", "--config", get_config_path()}));
   };
-  return nlohmann::json::parse(
-      post(get_isolated_thread(), boost::asio::use_future(run_status)).get().output);
+  const ProcessResult result =
+      post(get_isolated_thread(), boost::asio::use_future(run_status)).get();
+  if (result.output.empty()) {
+    throw std::runtime_error("status printed no report: " + result.error_output);
+  }
+  nlohmann::json report = nlohmann::json::parse(result.output);
+  EXPECT_EQ(result.exit_code, report["problems"].empty() ? 0 : 1) << result.error_output;
+  return report;
 }
 
 bool ClusterTest::wait_until_node_is_absent(size_t node) const {

@@ -109,6 +109,38 @@ Json describe_recovery(const RecoveryEntry& entry) {
   return recovery;
 }
 
+// Returns the reasons for which calls cannot complete now, as far as the lock servers know them.
+Json list_problems(const ClusterConfig& config, const std::vector<Reply>& replies,
+                   const View& view) {
+  Json problems = Json::array();
+  if (std::ranges::none_of(
+          replies, [](const Reply& reply) { return reply && reply->has_coordinator_lease; })) {
+    problems.push_back("no reachable lock server has the coordinator's lease");
+  }
+  for (size_t id = 0; id < replies.size(); ++id) {
+    const uint64_t instance = view.lock_server_instances[id];
+    if (const Status status = replies[id] ? check_server_id(config, id, *replies[id]) : Status();
+        !status) {
+      problems.push_back(status.error().to_string());
+    } else if (instance != 0 && (!replies[id] || replies[id]->instance != instance)) {
+      problems.push_back(fmt::format("lock server {} does not serve its shards", id));
+    }
+  }
+  // Only a node replays, so the flag is normal until the first one mounts.
+  if (view.needs_full_replay != 0 && std::ranges::any_of(replies, [](const Reply& reply) {
+        return reply && reply->responsive_node_count > 0;
+      })) {
+    problems.push_back("the journals of all nodes need a replay");
+  }
+  for (uint32_t id = 0; id < view.nodes.size(); ++id) {
+    const NodeState state = view.nodes[id].state;
+    if (state != NodeState::kAbsent && state != NodeState::kActive) {
+      problems.push_back(fmt::format("node {} is recovering", id));
+    }
+  }
+  return problems;
+}
+
 struct ContendedLock : ContendedResource {
   LockLocation location;
 };
@@ -164,7 +196,8 @@ Task<Status> inspect_volume(Network& network, Endpoint block_server, Json& repor
     report["recoveries"].push_back(describe_recovery(entry));
   }
   co_await run_with_timeout(locate_locks(*device, superblock, locks), kQueryTimeout);
-  co_return Status();
+  // The block server's cache answers reads even if its disk takes no writes.
+  co_return co_await device->flush();
 }
 
 }  // namespace
@@ -179,7 +212,8 @@ Task<Result<StatusReport>> collect_status_report(Network& network, const Cluster
                  {"is_replaying_all_journals", view.needs_full_replay != 0},
                  {"nodes", describe_nodes(replies, view)},
                  {"lock_servers", Json::array()},
-                 {"contended_locks", Json::array()}};
+                 {"contended_locks", Json::array()},
+                 {"problems", list_problems(config, replies, view)}};
   for (size_t id = 0; id < replies.size(); ++id) {
     report["lock_servers"].push_back(
         describe_lock_server(id, config.lock_servers[id], replies[id], view));
@@ -193,6 +227,7 @@ Task<Result<StatusReport>> collect_status_report(Network& network, const Cluster
             .value_or(make_error(ETIMEDOUT, "the block server's disk does not answer"));
     if (!status) {
       report["volume_error"] = status.error().to_string();
+      report["problems"].push_back("the volume is unavailable: " + status.error().to_string());
     }
   }
   for (const ContendedLock& lock : locks) {
