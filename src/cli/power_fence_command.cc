@@ -8,8 +8,8 @@
 
 #include <csignal>
 #include <future>
-#include <thread>
 
+#include "base/detached_thread.h"
 #include "base/file_descriptor.h"
 #include "cli/local/process.h"
 
@@ -62,10 +62,11 @@ Task<Status> run_power_fence_command(EventLoop& loop, std::vector<std::string> c
   const std::unique_ptr<Poller::Watcher> watcher = loop.watch_input(loop_socket.get());
   std::promise<Status> promise;
   std::future<Status> result = promise.get_future();
-  std::thread([command = std::move(command), thread_socket = FileDescriptor(sockets[1]),
-               promise = std::move(promise)]() mutable {
+  auto run_command = [command = std::move(command), thread_socket = FileDescriptor(sockets[1]),
+                      promise = std::move(promise)]() mutable {
     promise.set_value(run_until_cancelled(command, thread_socket.get()));
-  }).detach();
+  };
+  CO_TRY(start_detached_thread(std::move(run_command)));
   while (result.wait_for(Duration::zero()) != std::future_status::ready) {
     co_await watcher->wait_for_event();
   }

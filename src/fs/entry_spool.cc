@@ -5,7 +5,8 @@
 
 #include <algorithm>
 #include <climits>
-#include <thread>
+
+#include "base/detached_thread.h"
 
 namespace tandemfs {
 namespace {
@@ -30,7 +31,10 @@ tl::unexpected<Error> report_file_error() {
 
 // Freeing the file's pages would stop the event loop for about 15 ms for each million entries.
 void EntrySpool::FileCloser::operator()(std::FILE* file) const {
-  std::thread(&std::fclose, file).detach();
+  const auto close_file = [file] { std::ignore = std::fclose(file); };
+  if (!start_detached_thread(close_file)) {
+    close_file();
+  }
 }
 
 Status EntrySpool::write_last_segment() {

@@ -112,8 +112,8 @@ Task<> SessionSupervisor::supervise() {
     }
     if (!reason) {
       if (node_.has_rejoined) {
-        spdlog::critical("node {} cannot rejoin, and fails all operations: {}",
-                         node_.options.node_id, reason.error().to_string());
+        const Error error{reason.error().code, "it cannot rejoin: " + reason.error().to_string()};
+        co_await fail_as_crashed(error);
       }
       refusal_ = reason.error();
       state_changed_.notify_all();

@@ -2,37 +2,48 @@
 
 // Runs a function that may wait for this daemon's own replies, which the event loop must not do.
 
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <future>
 #include <optional>
 #include <semaphore>
-#include <thread>
 
+#include "base/detached_thread.h"
 #include "runtime/wait.h"
 
 namespace tandemfs {
 
 inline constexpr Duration kBlockingCallPollInterval = std::chrono::microseconds(100);
+inline constexpr Duration kThreadStartRetryInterval = std::chrono::seconds(1);
 
-// Calls `function` on a new thread, as soon as `thread_slots` has a unit for it. Returns nullopt at
-// `deadline`. The thread may outlive the task, so `function` must own its data and `thread_slots`
-// must be static.
+// Calls `function` on a new thread, as soon as `thread_slots` has a unit and the system permits a
+// thread. Returns nullopt at `deadline`. The thread may outlive the task, so `function` must own
+// its data and `thread_slots` must be static.
 //
 // The thread shares no descriptor with the daemon. After SIGKILL it would otherwise keep the FUSE
 // device open, and wait forever for the reply to its own request.
 template <typename Function>
 Task<std::optional<std::invoke_result_t<Function>>> run_blocking_call(
     std::counting_semaphore<>& thread_slots, Instant deadline, Function function) {
-  std::packaged_task<std::invoke_result_t<Function>()> task(std::move(function));
-  auto result = task.get_future();
+  const auto task =
+      std::make_shared<std::packaged_task<std::invoke_result_t<Function>()>>(std::move(function));
+  auto result = task->get_future();
+  const auto run_task = [&thread_slots, task] {
+    close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE);
+    (*task)();
+    thread_slots.release();
+  };
+  bool has_started = false;
   while (get_time() < deadline) {
-    if (task.valid() && thread_slots.try_acquire()) {
-      std::thread([&thread_slots, started_task = std::exchange(task, {})]() mutable {
-        close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE);
-        started_task();
+    if (!has_started && thread_slots.try_acquire()) {
+      if (const Status status = start_detached_thread(run_task); !status) {
         thread_slots.release();
-      }).detach();
+        spdlog::warn("a request is delayed: {}", status.error().to_string());
+        co_await sleep_until(std::min(deadline, get_time() + kThreadStartRetryInterval));
+        continue;
+      }
+      has_started = true;
     }
     co_await sleep_for(kBlockingCallPollInterval);
     if (result.wait_for(Duration::zero()) == std::future_status::ready) {

@@ -10,6 +10,7 @@
 #include "fs/file_locks.h"
 #include "fuse/lock_holder_monitor.h"
 #include "fuse/session.h"
+#include "lock/status.h"
 
 namespace tandemfs {
 namespace {
@@ -17,12 +18,30 @@ namespace {
 // Covers a caller's wakeup and next request, or a round trip to a lock server on a fast network.
 constexpr Duration kSpareCpuPollingDuration = std::chrono::microseconds(150);
 
+// `umount --force` aborts the connection before it removes the mount.
+constexpr Duration kForcedUnmountTimeout = std::chrono::seconds(1);
+
 using Notifiers = std::vector<std::unique_ptr<Notifier>>;
 
 // Whether `path` is a FUSE mount whose daemon has exited, or exits during this call.
 bool is_disconnected_mount(const std::filesystem::path& path) {
   struct statfs statistics{};
   return statfs(path.c_str(), &statistics) != 0 && (errno == ENOTCONN || errno == ECONNABORTED);
+}
+
+// Tells an unmount from an abort, for which the device reports the same error.
+Task<Status> check_unmounted(const MountRoot& root) {
+  for (const Instant deadline = get_time() + kForcedUnmountTimeout; root.is_in_mount_table();) {
+    if (get_time() < deadline) {
+      co_await sleep_for(kForcedUnmountTimeout / 50);
+    } else if (is_disconnected_mount(root.get_mount_point())) {
+      co_return make_error(ECONNABORTED, fmt::format("the FUSE connection of {} was aborted",
+                                                     root.get_mount_point().string()));
+    } else {
+      break;  // The mount is another process's.
+    }
+  }
+  co_return Status();
 }
 
 class NodeProcess {
@@ -33,6 +52,7 @@ class NodeProcess {
   Task<Status> run_until_stopped(MountOptions mount_options) {
     TaskScope signal_scope;
     signal_scope.spawn(stop_on_signal());
+    signal_scope.spawn(stop_on_wrong_server_id(mount_options.cluster));
     TaskScope notifier_scope;
     for (const std::unique_ptr<Notifier>& notifier : notifiers_) {
       notifier_scope.spawn(stop_on_notifier_exit(*notifier));
@@ -46,6 +66,7 @@ class NodeProcess {
     const uint32_t node_id = mount_options.node_id;
     auto joined = co_await stoppable_.run(FileSystem::mount(loop_, std::move(mount_options)));
     if (!joined) {
+      CO_TRY(server_id_status_);
       co_return notifier_status_;
     }
     const std::unique_ptr<FileSystem> file_system = CO_TRY(std::move(*joined));
@@ -73,6 +94,7 @@ class NodeProcess {
         (co_await run_with_timeout(leave_cluster(*file_system), options_.unmount_timeout))
             .has_value();
     sessions_.clear();
+    CO_TRY(server_id_status_);
     if (!has_left) {
       co_return make_error(ETIMEDOUT,
                            "timed out leaving the cluster; this node's journal will be replayed");
@@ -104,7 +126,13 @@ class NodeProcess {
     Status status;
     Event has_ended;
     const auto serve_session = [&](FuseSession& session) -> Task<> {
-      status = co_await session.serve_requests();
+      Status result = co_await session.serve_requests();
+      if (result) {
+        result = co_await check_unmounted(session.get_mount_root());
+      }
+      if (status) {
+        status = std::move(result);
+      }
       has_ended.set();
     };
     TaskScope scope;
@@ -124,6 +152,18 @@ class NodeProcess {
   Task<> stop_on_signal() {
     const int signal_number = co_await loop_.wait_for_termination_signal();
     spdlog::info("stopping on signal {}", signal_number);
+    co_await stop_serving();
+  }
+
+  // Lock requests to a server that has other shards would wait indefinitely.
+  Task<> stop_on_wrong_server_id(ClusterConfig config) {
+    server_id_status_ = co_await verify_server_ids(loop_, std::move(config));
+    if (!server_id_status_) {
+      co_await stop_serving();
+    }
+  }
+
+  Task<> stop_serving() {
     co_await run_with_timeout(sync_dirty_pages(), options_.unmount_timeout);
     stoppable_.close();
   }
@@ -149,6 +189,7 @@ class NodeProcess {
   const FuseOptions& options_;
   std::list<FuseSession> sessions_;
   Status notifier_status_;  // An error once a notifier process has exited.
+  Status server_id_status_;
   TaskScope stoppable_;
 };
 

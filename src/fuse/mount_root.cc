@@ -7,6 +7,7 @@
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 
+#include <algorithm>
 #include <climits>
 #include <memory>
 
@@ -21,6 +22,20 @@ dev_t get_device(const FileDescriptor& file) {
   struct statx status{};
   statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status);
   return makedev(status.stx_dev_major, status.stx_dev_minor);
+}
+
+std::vector<std::filesystem::path> list_tandemfs_mount_points() {
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "re"),
+                                                    endmntent);
+  std::vector<std::filesystem::path> paths;
+  mntent entry{};
+  char buffer[4 * PATH_MAX];
+  while (table && getmntent_r(table.get(), &entry, buffer, sizeof(buffer)) != nullptr) {
+    if (std::string_view(entry.mnt_type) == "fuse.tandemfs") {
+      paths.emplace_back(entry.mnt_dir);
+    }
+  }
+  return paths;
 }
 
 }  // namespace
@@ -52,17 +67,16 @@ FileDescriptor MountRoot::open_mount_point() const {
   return root && get_device(root) == device_ ? std::move(root) : FileDescriptor();
 }
 
+bool MountRoot::is_in_mount_table() const {
+  return std::ranges::count(list_tandemfs_mount_points(), mount_point_) > 0;
+}
+
 FileDescriptor MountRoot::open_through_bind_mount() const {
-  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "re"),
-                                                    endmntent);
-  mntent entry{};
-  char buffer[4 * PATH_MAX];
-  while (table && getmntent_r(table.get(), &entry, buffer, sizeof(buffer)) != nullptr) {
-    if (std::string_view(entry.mnt_type) != "fuse.tandemfs" ||
-        get_device(open_path(entry.mnt_dir)) != device_) {
+  for (const std::filesystem::path& path : list_tandemfs_mount_points()) {
+    if (get_device(open_path(path)) != device_) {
       continue;
     }
-    const FileDescriptor mount(open(entry.mnt_dir, O_DIRECTORY | O_CLOEXEC));
+    const FileDescriptor mount(open(path.c_str(), O_DIRECTORY | O_CLOEXEC));
     if (get_device(mount) == device_) {
       Bytes handle = handle_;
       return FileDescriptor(open_by_handle_at(

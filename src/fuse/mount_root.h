@@ -26,6 +26,9 @@ class MountRoot {
   // Returns an O_PATH descriptor, which is empty if the mount point leads to another filesystem.
   FileDescriptor open_mount_point() const;
   dev_t get_device_number() const { return device_; }
+  const std::filesystem::path& get_mount_point() const { return mount_point_; }
+  // Whether any process has a tandemfs mount on the mount point. Does not make that mount busy.
+  bool is_in_mount_table() const;
 
  private:
   FileDescriptor open_through_bind_mount() const;

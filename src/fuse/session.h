@@ -21,6 +21,7 @@ class FuseSession : boost::noncopyable {
   Task<Status> serve_requests();
 
   FuseAdapter& get_adapter() { return *adapter_; }
+  const MountRoot& get_mount_root() const { return mount_root_; }
 
  private:
   void unmount();

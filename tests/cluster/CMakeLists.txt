@@ -7,7 +7,7 @@ target_compile_definitions(tandemfs_cluster_fixture
 add_dependencies(tandemfs_cluster_fixture tandemfs)
 
 pkg_check_modules(liburing REQUIRED IMPORTED_TARGET liburing)
-add_test_program(cluster tandemfs_cluster_fixture tandemfs_cli PkgConfig::liburing)
+add_test_program(cluster tandemfs_fault_fixture PkgConfig::liburing)
 target_sources(cluster_test PRIVATE random_operations.cc)
 set_source_files_properties(
   compatibility_test.cc

@@ -9,23 +9,6 @@ namespace {
 
 using ConfigurationTest = FaultFixture;
 
-TEST_F(ConfigurationTest, NodeWithSwappedLockServersServesOrExits) {
-  start_cluster({.node_count = 1});
-  std::vector<Endpoint> endpoints = read_cluster_config().lock_servers;
-  const size_t coordinator = query_coordinator();
-  std::swap(endpoints[(coordinator + 1) % 3], endpoints[(coordinator + 2) % 3]);
-  start_node(1, {format_lock_servers_flag(endpoints)});
-  const auto write_files = [this] {
-    for (int index = 0; index < 20; ++index) {
-      write_file(get_mount(1) / std::to_string(index), "data");
-    }
-    return 0;
-  };
-  const bool is_serving =
-      wait_for_mount(1, kHangTimeout) && wait_for_result(start_call(write_files)) == 0;
-  EXPECT_INTERMITTENT_BUG(38, is_serving || !is_process_running("node-1"));
-}
-
 TEST_F(ConfigurationTest, StateDirectoryOnANetworkDeviceFormsNoOrderingCycle) {
   if (run_command({"sh", "-c", "command -v systemd-analyze"}).exit_code != 0) {
     GTEST_SKIP() << "systemd-analyze is not installed";
