@@ -1,0 +1,38 @@
+# 39: daemons exited for transient faults, and ran on after permanent ones
+
+## Found by
+
+An independent tester of process and disk faults.
+
+## Symptom
+
+One read error of the owner sector ended the block server, and one failed thread start aborted a node. A node whose id
+had been reused, or that met a coordinator with another lease, failed every call for ever without exiting.
+
+## Cause
+
+Any failed renewal revoked the owner lease. Nothing caught the exception of `std::thread`. A refused rejoin only set a
+flag.
+
+## Fix
+
+The block server exits after 20 failed reads in a row. Its lease still expires 2 s after the last good one. A node
+retries the start of a helper thread each second. The closing of a listing's file and the power fence handle that
+failure too. A refused rejoin ends the node with exit code 1 and the reason.
+
+**Open:** a full `/tmp` gives a large `readdir` EIO. From the code, a failed thread start in `tandemfs-notify` still
+ends that process, and so its node, with a failure.
+
+## Test
+
+These fail without the fix: `DiskErrorTest.ServerSurvivesOneFailedReadOfTheOwnerRecord`, and in `NodeExitTest`
+`FailedThreadStartIsRetried`, `ReuseOfItsIdIsAFailure` and `LockServerWithAnotherLeaseIsAFailureThatARestartCures`.
+`ServerExitsIfTheOwnerRecordStaysUnreadable` is a control. The four original cases pass.
+
+## Cost
+
+A refused node's mount gives ENOTCONN instead of EIO until its restart. A server that has lost its disk exits 5 s later.
+
+## Failed attempts and wrong guesses
+
+None.

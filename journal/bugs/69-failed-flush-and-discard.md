@@ -1,0 +1,43 @@
+# 69: a failed flush failed all reads, and a failed discard fenced the node
+
+## Found by
+
+An independent tester of disk faults.
+
+## Symptom
+
+After one failed flush every read gave EIO, and the block server ran on, so systemd did not restart it. One failed
+discard made its node rejoin.
+
+## Cause
+
+A failed sync is rightly permanent, since it may have lost any earlier write, but nothing ended the process. The client
+treated a failed discard like a failed write.
+
+## Fix
+
+After a failed sync the server holds all replies and exits with the error. Callers wait, and the restart recovers as
+from a power loss. A failed discard leaves the connection usable.
+
+Two related changes came from reading the code. A failed discard may have deallocated a part of its range, so the cache
+now drops the range. A server without direct I/O asks the kernel to drop the files' cached pages at its start, because a
+failed sync leaves them clean but unwritten. No test covers the second.
+
+**Open:** a block that stays unwritable fails every commit in `group_sync` mode, and so stalls all nodes.
+
+## Test
+
+`DiskErrorTest.FailedFlushEndsTheServerAndCallsWaitForItsRestart` (the old server still ran after 60 s) and
+`FailedDiscardFencesNoNode` fail without the fix. `ImageStoreTest.CacheAgreesWithTheDiskAfterAPartlyFailedDiscard` was
+run only with it.
+
+The original discard case passes. The flush case has no supervisor, so it still fails, with its reads waiting. In a copy
+that restarts a failed server each second, as the systemd unit does, all 20 reads succeed.
+
+## Cost
+
+The block server needs a supervisor to resume by itself. `cluster up` has none.
+
+## Failed attempts and wrong guesses
+
+None.
