@@ -47,7 +47,7 @@ Task<Status> open_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, in
     }
   };
   if (PageCache* cache = adapter.get_kernel_pages().find_cache(node);
-      cache != nullptr && (open_flags & O_ACCMODE) == O_RDWR) {
+      cache != nullptr && adapter.get_nodes().get_node(node).read_write_handles.contains(file.fh)) {
     co_await cache->prepare_for_dirty_pages();
   }
   co_await kernel_size.verify_size();

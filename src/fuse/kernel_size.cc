@@ -31,8 +31,9 @@ KernelSize::KernelSize(FileSystem& file_system, Notifier& notifier, SizeChannel&
 }
 
 Task<> KernelSize::update_size() {
-  const uint64_t update_count = request_update();
   const Instant deadline = get_time() + kKernelLockTimeout;
+  co_await wait_for_outdated_stores(deadline);
+  const uint64_t update_count = request_update();
   while (finished_update_count_ < update_count && !is_changing_) {
     if (get_time() >= deadline) {
       update_timeout_count.add();
@@ -47,6 +48,18 @@ Task<> KernelSize::update_size() {
     if (const Result<Attributes> attributes = co_await file_system_.get_attributes(node_.inode)) {
       co_await raise_size(attributes->size);
     }
+  }
+}
+
+// A store of the size before a truncation would undo the update.
+Task<> KernelSize::wait_for_outdated_stores(Instant deadline) {
+  while (!pending_store_sizes_.empty() && !is_changing_ && get_time() < deadline) {
+    const Result<Attributes> attributes = co_await file_system_.get_attributes(node_.inode);
+    if (!attributes ||
+        pending_store_sizes_.upper_bound(attributes->size) == pending_store_sizes_.end()) {
+      co_return;
+    }
+    co_await state_changed_.wait_for(kSizePollInterval);
   }
 }
 
@@ -118,7 +131,7 @@ Task<> KernelSize::store_size(uint64_t size, bool needs_update) {
     co_return;
   }
   add_possible_size(size);
-  ++pending_store_count_;
+  pending_store_sizes_.insert(size);
   const auto store = std::make_shared<PendingStore>();
   store->needs_update = needs_update;
   tasks_.spawn(run_store(size, store));
@@ -136,7 +149,7 @@ Task<> KernelSize::run_store(uint64_t size, std::shared_ptr<PendingStore> store)
     co_await state_changed_.wait();
   }
   co_await notifier_.extend_size(node_.id, size);
-  --pending_store_count_;
+  pending_store_sizes_.erase(pending_store_sizes_.find(size));
   if (store->needs_update) {
     request_update();
   }
@@ -150,6 +163,8 @@ Task<> KernelSize::prepare_short_fill(uint64_t end_offset) {
   const Instant deadline = get_time() + kKernelLockTimeout;
   while (finished_update_count_ < update_count && !is_changing_ &&
          (co_await read_kernel_size(deadline)).value_or(0) > end_offset) {
+    // The update may be waiting for its own turn in read_kernel_size.
+    co_await sleep_for(Duration::zero());
   }
   record_reply(std::min(end_offset, node_.kernel_size.max));
 }
@@ -294,7 +309,7 @@ void KernelSize::record_extension(uint64_t min_size) {
 void KernelSize::end_attribute_change(std::optional<uint64_t> size, bool is_size_in_reply) {
   end_change();
   has_unconfirmed_reply_ = is_size_in_reply;
-  if (size && pending_store_count_ > 0) {
+  if (size && !pending_store_sizes_.empty()) {
     add_possible_size(*size);
   } else if (size) {
     node_.kernel_size = {*size, *size};

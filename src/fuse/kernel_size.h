@@ -82,6 +82,7 @@ class KernelSize final : public KernelFile {
   };
 
   Task<> wait_for_permissions();
+  Task<> wait_for_outdated_stores(Instant deadline);
   Task<bool> has_current_size(Instant deadline);
   Task<Result<Attributes>> store_current_size();
   Task<> store_size(uint64_t size, bool needs_update);
@@ -116,7 +117,7 @@ class KernelSize final : public KernelFile {
   // No request under i_rwsem has arrived since the last SETATTR reply that had a size.
   bool has_unconfirmed_reply_ = false;
   uint64_t max_added_size_ = 0;  // Since store_current_size began to read the inode.
-  uint32_t pending_store_count_ = 0;
+  boost::container::flat_multiset<uint64_t> pending_store_sizes_;
   uint64_t requested_update_count_ = 0;
   uint64_t started_update_count_ = 0;
   uint64_t finished_update_count_ = 0;

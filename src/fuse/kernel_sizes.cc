@@ -104,12 +104,12 @@ Task<Result<Attributes>> KernelSizes::set_attributes(const Credentials& caller, 
     attributes = co_await file_system_.set_attributes(caller, inode, changes);
   }
   // Another node may have changed the size of an open file while this change was being announced.
-  const uint64_t previous_max_size = nodes_.get_node(node).kernel_size.max;
   if (attributes ? find_size(node) != nullptr : attributes.error().code == kNotAtEndOfFile) {
     attributes = co_await read_reply_attributes(node);
   }
   if (KernelSize* kernel_size = find_size(node)) {
-    const bool omits_size = is_own_request && attributes && attributes->size >= previous_max_size &&
+    const bool omits_size = is_own_request && attributes &&
+                            attributes->size >= nodes_.get_node(node).kernel_size.max &&
                             !kernel_size->has_stale_permissions();
     kernel_size->end_attribute_change(attributes ? std::optional(attributes->size) : std::nullopt,
                                       /*is_size_in_reply=*/attributes && !omits_size);

@@ -3,6 +3,7 @@
 #include <sys/mount.h>
 
 #include <atomic>
+#include <future>
 #include <thread>
 
 #include "cluster/mapping_fixture.h"
@@ -11,6 +12,14 @@ namespace tandemfs {
 namespace {
 
 constexpr size_t kRecordBytes = 100;
+
+std::jthread repeat_in_background(std::function<void()> function) {
+  return std::jthread([function = std::move(function)](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      ASSERT_NO_THROW(function());
+    }
+  });
+}
 
 // Reads the last record that fstat shows through `reader`, while `writer` appends.
 void check_records_during_appends(const FileDescriptor& writer, const FileDescriptor& reader) {
@@ -54,6 +63,39 @@ TEST_F(PageCacheTest, LocalAttributeChangesDoNotZeroCachedRecordsOfRemoteAppends
     }
   });
   check_records_during_appends(open_on(0, O_WRONLY | O_APPEND), reader);
+}
+
+TEST_F(PageCacheTest, RemoteTruncationAfterGrowthReachesSendfileDuringStatCalls) {
+  const std::string content(10 * kPageBytes, 'r');
+  create_file("");
+  const FileDescriptor writer = open_on(0);
+  const FileDescriptor reader = open_on(1, O_RDONLY);
+  const std::array threads = {repeat_in_background([&] { get_status(get_mount(1) / "file"); }),
+                              repeat_in_background([&] { get_status(reader); }),
+                              repeat_in_background([&] { send_file(reader); })};
+  for (size_t round = 1; round <= 200; ++round) {
+    const size_t size = round * 7919 % content.size();
+    ASSERT_EQ(pwrite(writer.get(), content.data(), content.size(), 0), content.size());
+    ASSERT_EQ(ftruncate(writer.get(), static_cast<off_t>(size)), 0);
+    ASSERT_EQ(send_file(reader).size(), size) << "round " << round;
+  }
+}
+
+TEST_F(PageCacheTest, OpenForReadingAndWritingReturnsWhilePagesAreFilled) {
+  create_file(std::string(kPageBytes, 'r'));
+  const FileDescriptor reader = open_on(0, O_RDONLY);
+  // Each private mapping makes the kernel drop the file's pages.
+  const std::jthread filler =
+      repeat_in_background([&] { Mapping(reader, 1, PROT_READ, MAP_PRIVATE).try_load(0, 1); });
+  const std::future<void> opens = std::async(std::launch::async, [&] {
+    for (int round = 0; round < 500; ++round) {
+      open_on(0, O_RDWR);
+    }
+  });
+  if (opens.wait_for(std::chrono::seconds(60)) != std::future_status::ready) {
+    ADD_FAILURE() << "open with O_RDWR has not returned";
+    kill_processes({"node-0"});
+  }
 }
 
 TEST_F(SharedMappingTest, StoresToTheLastPageKeepRemoteAppends) {
