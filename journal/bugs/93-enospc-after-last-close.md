@@ -24,4 +24,4 @@ While open, unlinked files exist, a call takes up to 0.3 s to get ENOSPC. Concur
 
 ## Failed attempts and wrong guesses
 Removing the 2 s interval satisfied the simulated tests, but the original case still gave 11 of 20. Timing it showed the 500 ms period.
-The first mounted test needed only one prompt close, and passed without the fix.
+The mounted test first used files of one block and needed only one prompt close. It passed without the fix.

@@ -101,12 +101,13 @@ TEST_F(SpaceTest, UnlinkedFileKeepsItsSpaceUntilAnotherNodeClosesIt) {
 TEST_F(SpaceTest, LastCloseStartsTheEvictionOfAnUnlinkedFile) {
   using namespace std::chrono_literals;
   start_small_cluster("32M");
-  const std::string block = generate_data(kBlockBytes, 1);
+  // More than the freed inodes and directory pages add up to.
+  const std::string data = generate_data(128 * kKibibyte, 1);
   std::vector<FileDescriptor> files(60);
   for (size_t index = 0; index < files.size(); ++index) {
     write_file(get_mount(0) / ("target" + std::to_string(index)), "");
     files[index] = open_file(get_mount(1) / std::to_string(index), O_WRONLY | O_CREAT);
-    ASSERT_EQ(try_write(files[index], block), 0);
+    ASSERT_EQ(try_write(files[index], data), 0);
   }
   const FileDescriptor filler = open_file(get_mount(0) / "filler", O_WRONLY | O_CREAT);
   for (size_t index = 0; index < files.size(); ++index) {
@@ -121,7 +122,7 @@ TEST_F(SpaceTest, LastCloseStartsTheEvictionOfAnUnlinkedFile) {
     const FileDescriptor target =
         open_file(get_mount(0) / ("target" + std::to_string(index)), O_WRONLY);
     files[index] = FileDescriptor();
-    ASSERT_TRUE(wait_until([&] { return try_write(target, block) == 0; }));
+    ASSERT_TRUE(wait_until([&] { return try_write(target, data) == 0; }));
     is_prompt = index >= 9 && std::chrono::steady_clock::now() - start_times[index - 9] < 4400ms;
   }
   EXPECT_TRUE(is_prompt);
