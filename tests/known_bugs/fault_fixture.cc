@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
+
 namespace tandemfs {
 
 int wait_for_result(const BackgroundCall& call, std::chrono::milliseconds timeout) {
@@ -81,17 +83,22 @@ void FaultFixture::kill_cluster() {
   if (!std::filesystem::exists(get_directory() / "run")) {
     return;
   }
-  const std::vector<std::string> names = list_process_names();
-  for (const std::string& name : names) {
-    if (is_process_running(name)) {
+  for (const std::string& name : list_process_names()) {
+    std::string command_line;
+    std::getline(std::ifstream(fmt::format("/proc/{}/cmdline", get_process_id(name))),
+                 command_line);
+    if (command_line.find(get_directory()) != std::string::npos) {
       kill(get_process_id(name), SIGKILL);
+    } else if (!command_line.empty()) {
+      // The process has exited by itself, and an unrelated one has its id.
+      std::filesystem::remove(get_directory() / "run" / (name + ".pid"));
     }
   }
-  for (const std::string& name : names) {
+  daemons_.clear();
+  for (const std::string& name : list_process_names()) {
     wait_for_process_exit(name);
   }
   calls_.clear();
-  daemons_.clear();
 }
 
 pid_t FaultFixture::get_process_id(const std::string& name) const {
