@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "base/counter.h"
+#include "format/directory_page.h"
 #include "fs/page_cache.h"
 #include "fs/session_supervisor.h"
 #include "lock/node_file_locks.h"
@@ -91,7 +92,8 @@ FileLocks::FileLocks(SessionSupervisor& supervisor)
 
 std::string FileLocks::get_node_name() const {
   const LocalNode& node = supervisor_.get_node();
-  return fmt::format("{:016x}.{}", node.superblock.volume_id, node.options.node_id);
+  // Any user can read this name, and could forge metadata pages with the volume id.
+  return fmt::format("{:016x}.{}", hash_name(node.superblock, "/"), node.options.node_id);
 }
 
 uint64_t FileLocks::create_handle() { return ++supervisor_.get_node().last_file_handle; }
@@ -165,10 +167,8 @@ Task<Result<FileLockMessage>> FileLocks::send_request(Session& session, FileLock
 
 Status FileLocks::record_grant(const FileLockRequest& request) {
   if (recorder_ != nullptr) {
-    // The process outlives the thread, but flock does not name it.
-    const uint32_t locker_id =
-        request.lock.process_id != 0 ? request.lock.process_id : request.thread_id;
-    if (const Status status = recorder_->record_holder(get_owner(request), locker_id); !status) {
+    if (const Status status = recorder_->record_holder(get_owner(request), request.thread_id);
+        !status) {
       spdlog::error("refusing a file lock: {}", status.error().to_string());
       return make_error(ENOLCK);
     }
@@ -177,6 +177,7 @@ Status FileLocks::record_grant(const FileLockRequest& request) {
   holder.handles.insert(request.handle);
   holder.uid = request.uid;
   holder.process_id = request.lock.process_id;
+  holder.thread_id = request.thread_id;
   owners_by_handle_.emplace(request.handle, get_owner(request));
   return {};
 }

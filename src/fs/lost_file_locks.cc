@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/counter.h"
 
 namespace tandemfs {
@@ -127,23 +129,45 @@ LostFileLocks::Relation LostFileLocks::classify_process(const CallerProcess& pro
   }
   Relation relation = Relation::kUnrelated;
   for (const auto& [owner, lock] : locks_) {
-    for (const uint64_t handle : lock.holder.handles) {
-      if (handles.contains(handle)) {
-        if (lock.is_of_description || lock.holder.process_id == process.get_id()) {
-          return Relation::kFormerHolder;
-        }
-        continue;
+    const FileLockHolder& holder = lock.holder;
+    const bool is_locker = holder.process_id != 0 ? holder.process_id == process.get_id()
+                                                  : thread_ids.contains(holder.thread_id);
+    if ((lock.is_of_description || is_locker) &&
+        std::ranges::any_of(holder.handles,
+                            [&](uint64_t handle) { return handles.contains(handle); })) {
+      if (is_locker || holder.uid == 0 || snapshot.uids.contains(holder.uid)) {
+        return Relation::kFormerHolder;
       }
-      // A mapping keeps the description, and its locks, without a descriptor.
-      const auto users = page_users_.find({owner.inode, handle});
-      if ((users != page_users_.end() && users->second.last_reader &&
-           thread_ids.contains(users->second.last_reader->thread_id)) ||
-          (snapshot.has_unknown_handle && lock.holder.process_id == process.get_id())) {
-        relation = Relation::kPossibleHolder;
-      }
+      relation = Relation::kPossibleHolder;
     }
   }
   return relation;
+}
+
+// A mapping keeps a description, and its locks, without a descriptor. procfs names only its inode.
+Task<bool> LostFileLocks::may_hold_lock_by_mapping(const CallerProcess& process, uint32_t thread_id,
+                                                   std::set<uint64_t> descriptor_handles) {
+  const std::set<uint32_t> thread_ids = process.list_thread_ids();
+  std::set<uint64_t> inode_numbers;
+  for (const auto& [owner, lock] : locks_) {
+    for (const uint64_t handle : lock.holder.handles) {
+      if (descriptor_handles.contains(handle)) {
+        continue;
+      }
+      const auto users = page_users_.find({owner.inode, handle});
+      if (thread_ids.contains(lock.holder.thread_id) ||
+          (users != page_users_.end() && users->second.last_reader &&
+           thread_ids.contains(users->second.last_reader->thread_id))) {
+        inode_numbers.insert(owner.inode.number);
+      }
+    }
+  }
+  for (const uint64_t inode_number : inode_numbers) {
+    if (co_await inspector_->may_have_mapping(thread_id, inode_number)) {
+      co_return true;
+    }
+  }
+  co_return false;
 }
 
 Task<LostFileLocks::Relation> LostFileLocks::inspect_caller(Writer caller) {
@@ -172,13 +196,18 @@ Task<LostFileLocks::Relation> LostFileLocks::inspect_caller(Writer caller) {
     terminate_process(process);
     co_return relation;
   }
-  if (relation == Relation::kPossibleHolder) {
+  const auto is_own_lock = [&](const auto& entry) {
+    return entry.second.holder.process_id == process->get_id();
+  };
+  if ((snapshot && snapshot->has_unknown_handle && std::ranges::any_of(locks_, is_own_lock)) ||
+      co_await may_hold_lock_by_mapping(*process, caller.thread_id,
+                                        snapshot.value_or(ProcessSnapshot()).handles)) {
     spdlog::warn("process {} may have lost a file lock; its calls fail with EIO",
                  process->get_id());
     refuse_calls(process);
     co_return relation;
   }
-  if (snapshot && snapshot->has_disconnected_file) {
+  if (relation == Relation::kPossibleHolder || (snapshot && snapshot->has_disconnected_file)) {
     co_return Relation::kPossibleHolder;
   }
   const bool is_identified =

@@ -5,7 +5,8 @@
 // Programs are written to survive their own crash, and not a revoked lock. The node therefore kills
 // each *former holder*, and fails the calls that it still makes. That is the process that set a
 // process's lock, and each process that has the open file description of any other lock. A caller
-// that may be a former holder, but cannot be identified as one, is not killed and gets EIO. See
+// that may be a former holder, but cannot be identified as one, is not killed and gets EIO. So does
+// one that the lock's user may not signal, since any user can pass a description on. See
 // journal/bugs/44-former-lock-holder.md.
 
 #include <map>
@@ -50,6 +51,7 @@ struct ProcessSnapshot {
   bool has_unknown_handle = false;  // `handles` omits one of those descriptors.
   // It has a descriptor of a file that was locked when an earlier process of the node ended.
   bool has_disconnected_file = false;
+  std::set<uint32_t> uids;  // The real and the saved user ID, whose users may signal it.
 };
 
 // The processes of the node's machine.
@@ -63,6 +65,8 @@ class ProcessInspector {
   // Evaluates to nullopt if the thread has exited or the node may not inspect it.
   virtual Task<std::optional<ProcessSnapshot>> inspect_process(
       uint32_t thread_id, std::set<uint64_t> inode_numbers) = 0;
+  // Evaluates to false only if the thread has no mapping of the inode.
+  virtual Task<bool> may_have_mapping(uint32_t thread_id, uint64_t inode_number) = 0;
 };
 
 // Who has set the locks of one owner.
@@ -70,6 +74,7 @@ struct FileLockHolder {
   std::set<uint64_t> handles;  // Through which it has set a lock.
   uint32_t uid = 0;
   uint32_t process_id = 0;  // 0 for flock, and outside the node's PID namespace.
+  uint32_t thread_id = 0;
 };
 
 class LostFileLocks {
@@ -153,6 +158,8 @@ class LostFileLocks {
   Task<Relation> classify_writer(Writer writer);
   Task<Relation> inspect_caller(Writer caller);
   Relation classify_process(const CallerProcess& process, const ProcessSnapshot& snapshot) const;
+  Task<bool> may_hold_lock_by_mapping(const CallerProcess& process, uint32_t thread_id,
+                                      std::set<uint64_t> descriptor_handles);
   bool may_be_former_holder(uint32_t uid) const;
   void refuse_calls(const std::shared_ptr<CallerProcess>& process);
   bool is_refused(uint32_t thread_id) const;

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <sstream>
 
 #include "base/counter.h"
 #include "base/file_descriptor.h"
@@ -21,9 +22,13 @@ constexpr ptrdiff_t kMaxRunningInspectionCount = 4;
 // A thread outlives its inspection while the close of a duplicate waits for the kernel's inode
 // lock, which a caller that awaits an inspection may hold. Beyond this count, handles stay unknown.
 constexpr size_t kMaxThreadCount = 256;
+constexpr int kPidfdThreadFlag = O_EXCL;  // PIDFD_THREAD of Linux 6.9.
+// A read of the mappings can wait for a page fault, whose request waits for that read.
+constexpr Duration kMappingReadTimeout = std::chrono::seconds(1);
 
 Counter inspection_count("fuse.descriptor_inspections");
 std::counting_semaphore<> inspection_slots(kMaxRunningInspectionCount);
+std::counting_semaphore<> mapping_read_slots(kMaxThreadCount);
 std::atomic<size_t> thread_count;
 
 // It is thread-local, so that the descriptors are closed after the result has been delivered.
@@ -79,14 +84,58 @@ bool find_disconnected_file(uint32_t thread_id, const FileSet& files) {
   });
 }
 
-// pidfd_open accepts only the leader, which usually has the lowest ID.
-FileDescriptor open_pidfd(const std::set<uint32_t>& thread_ids) {
-  for (const uint32_t thread_id : thread_ids) {
-    if (FileDescriptor process{static_cast<int>(syscall(SYS_pidfd_open, thread_id, 0))}) {
+std::set<uint32_t> list_sibling_threads(uint32_t thread_id) {
+  return list_numeric_names(fmt::format("/proc/{}/task", thread_id));
+}
+
+// A main thread that has exited stays listed, without its process's descriptors and mappings.
+uint32_t find_running_thread(uint32_t thread_id) {
+  const auto is_running = [](uint32_t id) {
+    char byte = 0;
+    return readlink(fmt::format("/proc/{}/exe", id).c_str(), &byte, 1) > 0;
+  };
+  if (!is_running(thread_id)) {
+    for (const uint32_t id : list_sibling_threads(thread_id)) {
+      if (is_running(id)) {
+        return id;
+      }
+    }
+  }
+  return thread_id;
+}
+
+FileDescriptor open_pidfd(uint32_t thread_id) {
+  if (FileDescriptor thread{
+          static_cast<int>(syscall(SYS_pidfd_open, thread_id, kPidfdThreadFlag))}) {
+    return thread;
+  }
+  // Older kernels accept only the leader, which usually has the lowest ID.
+  for (const uint32_t id : list_sibling_threads(thread_id)) {
+    if (FileDescriptor process{static_cast<int>(syscall(SYS_pidfd_open, id, 0))}) {
       return process;
     }
   }
   return FileDescriptor();
+}
+
+std::set<uint32_t> read_real_and_saved_uids(uint32_t thread_id) {
+  const std::string status = read_thread_file(static_cast<pid_t>(thread_id), "status");
+  std::istringstream values{std::string(find_status_value(status, "Uid"))};
+  uint32_t real_uid = 0;
+  uint32_t effective_uid = 0;
+  uint32_t saved_uid = 0;
+  values >> real_uid >> effective_uid >> saved_uid;
+  return {real_uid, saved_uid};
+}
+
+// Returns true if the mappings are not readable.
+bool find_mapping(uint32_t thread_id, const std::set<dev_t>& devices, uint64_t inode_number) {
+  const auto running_id = static_cast<pid_t>(find_running_thread(thread_id));
+  const std::string mappings = read_thread_table(running_id, "maps");
+  return !open_thread_file(running_id, "maps") || std::ranges::any_of(devices, [&](dev_t device) {
+    return mappings.find(fmt::format(" {:02x}:{:02x} {} ", major(device), minor(device),
+                                     inode_number)) != std::string::npos;
+  });
 }
 
 std::optional<ProcessSnapshot> read_snapshot(uint32_t thread_id, const FileSet& files) {
@@ -97,10 +146,8 @@ std::optional<ProcessSnapshot> read_snapshot(uint32_t thread_id, const FileSet& 
   // Before Linux 5.9 the thread shares the descriptors of the node.
   const bool may_duplicate = thread_count <= kMaxThreadCount &&
                              close_range(STDERR_FILENO + 1, UINT_MAX, CLOSE_RANGE_UNSHARE) == 0;
-  const FileDescriptor process =
-      may_duplicate ? open_pidfd(list_numeric_names(fmt::format("/proc/{}/task", thread_id)))
-                    : FileDescriptor();
-  ProcessSnapshot snapshot;
+  const FileDescriptor process = may_duplicate ? open_pidfd(thread_id) : FileDescriptor();
+  ProcessSnapshot snapshot{.uids = read_real_and_saved_uids(thread_id)};
   for (const auto& [descriptor, path] : find_descriptors(thread_id, files)) {
     const auto duplicate = static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), descriptor, 0));
     duplicates.descriptors.emplace_back(duplicate);
@@ -116,9 +163,11 @@ std::optional<ProcessSnapshot> read_snapshot(uint32_t thread_id, const FileSet& 
 
 }  // namespace
 
-Task<bool> has_disconnected_file(uint32_t thread_id, FileSet files) {
-  auto inspect = std::bind_front(find_disconnected_file, thread_id, std::move(files));
-  co_return *co_await run_blocking_call(inspection_slots, Instant::max(), std::move(inspect));
+Task<bool> has_disconnected_file(uint32_t thread_id, FileSet files, Instant deadline) {
+  auto inspect =
+      std::bind_front(find_disconnected_file, find_running_thread(thread_id), std::move(files));
+  co_return (co_await run_blocking_call(inspection_slots, deadline, std::move(inspect)))
+      .value_or(true);
 }
 
 Status DescriptorInspector::add_mount(const std::filesystem::path& mount_point) {
@@ -136,7 +185,8 @@ Task<std::optional<ProcessSnapshot>> DescriptorInspector::inspect_process(
     co_return ProcessSnapshot();
   }
   inspection_count.add();
-  auto inspect = [thread_id, files = FileSet{devices_, std::move(inode_numbers)},
+  auto inspect = [thread_id = find_running_thread(thread_id),
+                  files = FileSet{devices_, std::move(inode_numbers)},
                   disconnected_files = disconnected_files_] {
     std::optional<ProcessSnapshot> snapshot = read_snapshot(thread_id, files);
     if (snapshot) {
@@ -146,6 +196,13 @@ Task<std::optional<ProcessSnapshot>> DescriptorInspector::inspect_process(
   };
   co_return (co_await run_blocking_call(inspection_slots, Instant::max(), std::move(inspect)))
       .value_or(std::nullopt);
+}
+
+Task<bool> DescriptorInspector::may_have_mapping(uint32_t thread_id, uint64_t inode_number) {
+  auto inspect = std::bind_front(find_mapping, thread_id, devices_, inode_number);
+  co_return (co_await run_blocking_call(mapping_read_slots, get_time() + kMappingReadTimeout,
+                                        std::move(inspect)))
+      .value_or(true);
 }
 
 bool DescriptorInspector::is_inspecting_thread(pid_t thread_id) {

@@ -18,8 +18,10 @@ struct FileSet {
   std::set<uint64_t> inode_numbers;
 };
 
-// Whether the thread has a descriptor of one of `files`, on a mount whose daemon has exited.
-Task<bool> has_disconnected_file(uint32_t thread_id, FileSet files);
+// Whether the thread has a descriptor of one of `files`, on a mount whose daemon has exited, or
+// has not answered by `deadline`.
+Task<bool> has_disconnected_file(uint32_t thread_id, FileSet files,
+                                 Instant deadline = Instant::max());
 
 class DescriptorInspector final : public ProcessInspector {
  public:
@@ -35,6 +37,7 @@ class DescriptorInspector final : public ProcessInspector {
   }
   Task<std::optional<ProcessSnapshot>> inspect_process(uint32_t thread_id,
                                                        std::set<uint64_t> inode_numbers) override;
+  Task<bool> may_have_mapping(uint32_t thread_id, uint64_t inode_number) override;
 
   // Whether a GETLK of `thread_id` must be answered with a lock that starts at the file's handle.
   // Its FLUSH has no effect.

@@ -13,7 +13,7 @@ enum class RecordType : uint32_t { kFree, kDevice, kHolder };
 
 struct Record {
   uint64_t number = 0;  // Of the device or the inode.
-  uint32_t thread_id = 0;
+  uint32_t process_id = 0;
   RecordType type = RecordType::kFree;
 };
 
@@ -44,19 +44,25 @@ Result<AbandonedLocks> read_abandoned_locks(std::string_view node_name) {
     }
     const FileDescriptor file(
         open(entry->path().c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
-    if (struct stat status{}; fstat(file.get(), &status) != 0 || status.st_uid != geteuid() ||
-                              status.st_nlink != 1 || flock(file.get(), LOCK_SH | LOCK_NB) != 0) {
+    if (struct stat status{};
+        fstat(file.get(), &status) != 0 || status.st_uid != geteuid() || status.st_nlink != 1) {
       continue;
     }
-    locks.paths.push_back(entry->path());
+    const bool is_abandoned = flock(file.get(), LOCK_SH | LOCK_NB) == 0;
+    FileSet& files = is_abandoned ? locks.files : locks.files_of_running_writers;
+    if (is_abandoned) {
+      locks.paths.push_back(entry->path());
+    }
     const std::string content = read_thread_file(file);
     ByteReader reader(as_byte_span(content));
     while (const auto record = reader.read_struct<Record>()) {
       if (record->type == RecordType::kDevice) {
-        locks.files.devices.insert(record->number);
+        files.devices.insert(record->number);
       } else if (record->type == RecordType::kHolder) {
-        locks.files.inode_numbers.insert(record->number);
-        locks.inode_numbers_by_locker[record->thread_id].insert(record->number);
+        files.inode_numbers.insert(record->number);
+        if (is_abandoned) {
+          locks.inode_numbers_by_locker[record->process_id].insert(record->number);
+        }
       }
     }
   }
@@ -99,8 +105,11 @@ Status LockHolderFile::record_holder(const FileLockOwner& owner, uint32_t thread
   if (free_indexes_.empty()) {
     free_indexes_.push_back(devices_.size() + record_indexes_.size());
   }
-  TRY(write_record(file_, path_, free_indexes_.back(),
-                   {owner.inode.number, thread_id, RecordType::kHolder}));
+  // The process can outlive the thread.
+  const std::shared_ptr<CallerProcess> process = open_process(thread_id);
+  TRY(write_record(
+      file_, path_, free_indexes_.back(),
+      {owner.inode.number, process ? process->get_id() : thread_id, RecordType::kHolder}));
   record_indexes_.emplace(owner, free_indexes_.back());
   free_indexes_.pop_back();
   return {};

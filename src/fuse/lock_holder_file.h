@@ -13,7 +13,9 @@ namespace tandemfs {
 struct AbandonedLocks {
   std::vector<std::filesystem::path> paths;
   FileSet files;
-  std::map<uint32_t, std::set<uint64_t>> inode_numbers_by_locker;  // By thread ID.
+  std::map<uint32_t, std::set<uint64_t>> inode_numbers_by_locker;  // By process ID.
+  // The locked files of writers that still run: a paused predecessor, or a node of a volume's copy.
+  FileSet files_of_running_writers;
 };
 
 // `node_name` identifies the volume and the node.

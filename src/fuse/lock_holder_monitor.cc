@@ -8,6 +8,23 @@ namespace {
 constexpr Duration kClosePollInterval = std::chrono::seconds(1);
 // One scan can miss a descriptor that passes from an exiting parent to its child.
 constexpr int kRequiredEmptyScanCount = 2;
+constexpr Duration kUnresponsiveMountTimeout = std::chrono::seconds(5);
+
+// A paused predecessor kills no holder, and its mount would block each inspection of one.
+Task<Status> check_running_writers(FileSet files) {
+  if (files.inode_numbers.empty()) {
+    co_return {};
+  }
+  for (const uint32_t process_id : list_process_ids()) {
+    if (co_await has_disconnected_file(process_id, files, get_time() + kUnresponsiveMountTimeout)) {
+      co_return make_error(
+          EBUSY, fmt::format("process {} has a locked file open through an earlier "
+                             "daemon of this node, which does not answer; kill that daemon",
+                             process_id));
+    }
+  }
+  co_return {};
+}
 
 }  // namespace
 
@@ -19,6 +36,7 @@ LockHolderMonitor::LockHolderMonitor(FileLocks& locks)
 
 Task<Status> LockHolderMonitor::terminate_abandoned_holders() {
   AbandonedLocks abandoned = CO_TRY(read_abandoned_locks(locks_.get_node_name()));
+  CO_TRY(co_await check_running_writers(abandoned.files_of_running_writers));
   if (abandoned.paths.empty()) {
     co_return {};
   }

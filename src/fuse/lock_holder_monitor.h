@@ -13,7 +13,8 @@ class LockHolderMonitor {
 
   // Kills each process that set a lock through an earlier mount and still has the file open. That
   // mount can no longer identify descriptions, so the calls of any other process that has the file
-  // open fail until it closes it. Call it before mounting.
+  // open fail until it closes it. Fails while an earlier process that has holders is paused. Call
+  // it before mounting.
   Task<Status> terminate_abandoned_holders();
   Status add_mount(const std::filesystem::path& mount_point) {
     return inspector_.add_mount(mount_point);

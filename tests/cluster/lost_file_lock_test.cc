@@ -4,6 +4,9 @@
 #include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/prctl.h>
+#include <sys/sendfile.h>
+#include <sys/syscall.h>
+#include <sys/utsname.h>
 #include <sys/wait.h>
 #include <sys/xattr.h>
 
@@ -11,6 +14,7 @@
 #include <deque>
 #include <fstream>
 #include <future>
+#include <thread>
 
 #include "clients/shared_mappings.h"
 #include "cluster/hidden_callers.h"
@@ -276,6 +280,121 @@ TEST_F(FormerHolderTest, InheritedDescriptionLockCountsAndItsLockerAfterACloseDo
   lose_lock();
   EXPECT_EQ(holder.wait_for_exit(), kKilledExitCode);
   EXPECT_EQ(try_write_file(get_mount(0) / "journal", "later"), 0);
+}
+
+TEST_F(FormerHolderTest, ProcessThatTheLockerMayNotSignalIsRefusedAndNotKilled) {
+  const SuspendedProcess supervisor([&](const Suspend& suspend) {
+    FileDescriptor file = open_on(0);
+    const SuspendedProcess worker([&](const Suspend& suspend_worker) {
+      if (setuid(5001) == 0 && flock(file.get(), LOCK_EX) == 0) {
+        suspend_worker();
+      }
+      return 0;
+    });
+    suspend();
+    EXPECT_EQ(worker.wait_for_exit(), kKilledExitCode);
+    EXPECT_EQ(try_write(file, "stale"), EIO);
+    EXPECT_EQ(get_errno(ftruncate(file.get(), 0)), EIO);
+    EXPECT_EQ(try_write_file(get_mount(0) / "journal", "stale"), EIO);
+    EXPECT_EQ(try_rename(get_mount(0) / "first", get_mount(0) / "renamed"), EIO);
+    file = FileDescriptor();
+    EXPECT_EQ(try_write_file(get_mount(0) / "journal", "later"), 0);
+    return HasFailure() ? 1 : 0;
+  });
+  lose_lock();
+  supervisor.resume();
+  EXPECT_EQ(supervisor.wait_for_exit(), 0);
+}
+
+TEST_F(FormerHolderTest, RootProcessThatLockedWithAnotherEffectiveUserIsKilled) {
+  const SuspendedProcess holder([&](const Suspend& suspend) {
+    const FileDescriptor file = open_on(0);
+    if (seteuid(5001) == 0 && flock(file.get(), LOCK_EX) == 0 && seteuid(0) == 0) {
+      suspend();
+    }
+    return 0;
+  });
+  lose_lock();
+  EXPECT_EQ(holder.wait_for_exit(), kKilledExitCode);
+}
+
+TEST_F(FormerHolderTest, HolderWhoseMainThreadHasExitedIsKilled) {
+  if (utsname system{}; uname(&system) == 0 && strverscmp(system.release, "6.9") < 0) {
+    GTEST_SKIP() << "PIDFD_THREAD needs Linux 6.9";
+  }
+  const SuspendedProcess holder([&](const Suspend& suspend) {
+    const FileDescriptor file = open_on(0);
+    const std::jthread locker([&] {
+      if (wait_until([] { return access("/proc/self/cwd", F_OK) != 0; }) &&
+          flock(file.get(), LOCK_EX) == 0) {
+        suspend();
+      }
+    });
+    return static_cast<int>(syscall(SYS_exit, 0));
+  });
+  lose_lock();
+  EXPECT_EQ(holder.wait_for_exit(), kKilledExitCode);
+}
+
+TEST_F(FormerHolderTest, HolderWhoseLockingThreadHasExitedIsKilledAtARestart) {
+  const SuspendedProcess holder([&](const Suspend& suspend) {
+    const FileDescriptor file = open_on(0);
+    if (std::async(std::launch::async, [&] { return flock(file.get(), LOCK_EX); }).get() == 0) {
+      suspend();
+    }
+    return 0;
+  });
+  kill_processes({"node-0"});
+  restart_processes();
+  holder.resume();
+  EXPECT_EQ(holder.wait_for_exit(), kKilledExitCode);
+}
+
+TEST_F(FormerHolderTest, NodeIsNotMountedWhileItsPausedPredecessorHasHolders) {
+  const auto command = start_script(R"(flock lock sh -c "$SUSPEND")");
+  take_lock_from_paused_node();
+  const Path mount = get_directory() / "successor";
+  std::filesystem::create_directory(mount);
+  CommandLine successor = make_tandemfs_command(
+      {"mount", mount, "--id", "0", "--config", get_config_path(), "--metrics-address", "off"});
+  successor.insert(successor.begin(), {"timeout", "30"});
+  const ProcessResult result = run_command(successor);
+  kill_processes({"node-0"});
+  restart_processes();
+  EXPECT_EQ(result.exit_code, 1);
+  EXPECT_THAT(result.error_output, testing::HasSubstr("has a locked file open"));
+  EXPECT_EQ(command->wait_for_exit().exit_code, kKilledExitCode);
+}
+
+TEST_F(FormerHolderTest, EarlierSendfileThroughTheDescriptionDoesNotCount) {
+  FileDescriptor file = open_on(0);
+  ASSERT_EQ(sendfile(open_file("/dev/null", O_WRONLY).get(), file.get(), nullptr, 1), 1);
+  const SuspendedProcess holder([&](const Suspend& suspend) {
+    if (try_lock(file, F_SETLK, F_WRLCK) == 0) {
+      suspend();
+    }
+    return 0;
+  });
+  file = FileDescriptor();
+  lose_lock();
+  EXPECT_EQ(holder.wait_for_exit(), kKilledExitCode);
+  EXPECT_EQ(try_write_file(get_mount(0) / "journal", "later"), 0);
+}
+
+TEST_F(LostFileLockTest, ProcessWhoseUnreadMappingKeptTheLockFailsItsCalls) {
+  const SuspendedProcess holder([&](const Suspend& suspend) {
+    FileDescriptor file = open_on(0, "lock", O_RDONLY);
+    if (mmap(nullptr, 1, PROT_READ, MAP_PRIVATE, file.get(), 0) != MAP_FAILED &&
+        flock(file.get(), LOCK_EX) == 0) {
+      file = FileDescriptor();
+      suspend();
+    }
+    return try_write_file(get_mount(0) / "journal", "stale");
+  });
+  lose_lock();
+  holder.resume();
+  EXPECT_EQ(holder.wait_for_exit(), EIO);
+  EXPECT_EQ(read_file(get_mount(0) / "journal"), "valid");
 }
 
 TEST_F(FormerHolderTest, StoresOfAKilledHolderAreDiscarded) {

@@ -50,6 +50,9 @@ struct FakeInspector final : ProcessInspector {
     co_await sleep_for(1ms);
     co_return ProcessSnapshot{processes.at(thread_id)->handles};
   }
+  Task<bool> may_have_mapping(uint32_t /*thread_id*/, uint64_t /*inode_number*/) override {
+    co_return false;
+  }
   FakeProcess& get_process(uint32_t id) {
     FakeProcess& process =
         *processes.try_emplace(id, std::make_shared<FakeProcess>()).first->second;
