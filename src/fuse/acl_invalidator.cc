@@ -6,7 +6,15 @@
 
 namespace tandemfs {
 
-void AclInvalidator::watch_node(const KernelNode& node) {
+Task<> AclInvalidator::prepare_read(pid_t thread_id, const KernelNode& node,
+                                    std::string_view name) {
+  if (name != kAccessAclName && name != kDefaultAclName) {
+    co_return;
+  }
+  if (name == kAccessAclName &&
+      (thread_id == 0 || co_await detector_.is_checking_permission(thread_id))) {
+    co_return;
+  }
   if (TaskScope& watch = watches_[node.id]; watch.get_task_count() == 0) {
     watch.spawn(invalidate_before_change(node.id, node.inode));
   }

@@ -250,8 +250,13 @@ Task<bool> MoveFollower::prepare_replacement(DentryMover::Move move, const Corre
     co_return !co_await mover_.run_move(move);
   }
   const std::shared_ptr<Correction> replaced_correction = start_correction(move.replaced_node);
-  co_await replaced_correction->is_finished.wait(get_time() + kReplacedMoveTimeout);
-  co_return true;
+  if (co_await replaced_correction->is_finished.wait(get_time() + kReplacedMoveTimeout)) {
+    co_return true;
+  }
+  // Each exchange shortens a cycle of moves by one.
+  const Status status = co_await mover_.run_move(move);
+  start_correction(move.replaced_node);
+  co_return !status;
 }
 
 Task<Status> MoveFollower::move_dentry(DentryMover::Move move) {

@@ -67,8 +67,25 @@ void NodeTable::retire_node(NodeId id) {
   }
 }
 
+// An inotify watch keeps an inode without its dentry, so the kernel can forget the parent, which
+// then gets a new ID. Moves such a node of `inode` to `entry` and returns it, or returns null.
+const KernelNode* NodeTable::reattach_node(EntryName entry, InodeId inode) {
+  for (const NodeId id : find_nodes_of_inode(inode)) {
+    if (const KernelNode& node = get_node(id);
+        node.name == entry.name && !node.is_retired && !node.is_superseded &&
+        find_node(node.parent) == nullptr && find_node(node.dentry_parent) == nullptr) {
+      set_entry_names({id}, entry);
+      return &node;
+    }
+  }
+  return nullptr;
+}
+
 const KernelNode& NodeTable::add_lookup(EntryName entry, InodeId inode) {
   const KernelNode* existing = find_node(entry, inode);
+  if (existing == nullptr) {
+    existing = reattach_node(entry, inode);
+  }
   for (const KernelNode& node :
        boost::make_iterator_range(nodes_.get<ByName>().equal_range(entry))) {
     node.is_superseded = &node != existing;

@@ -51,6 +51,10 @@ struct KernelNode {
   mutable uint64_t lookup_count = 0;  // Equals the filesystem references held for this node.
   mutable SizeBounds kernel_size;
   mutable std::array<uint32_t, 3> permissions{};  // The mode, user and group of the latest reply.
+  // The change time of the latest lookup, and RenameGuard's lookup count when it first had that
+  // one.
+  mutable int64_t change_time_ns = 0;
+  mutable uint64_t unchanged_since_lookup = UINT64_MAX;
   // The dentry's parent. Unlike `parent`, it remains when the dentry loses its name. 0 if it is
   // unknown.
   mutable NodeId dentry_parent = 0;
@@ -151,6 +155,7 @@ class NodeTable {
     Clock::time_point end_time;
   };
 
+  const KernelNode* reattach_node(EntryName entry, InodeId inode);
   std::vector<NodeId> find_affected_nodes(EntryName entry, std::span<const NodeId> excluded) const;
   void set_entry_names(const std::vector<NodeId>& ids, EntryName entry);
   void adjust_child_count(NodeId parent, int difference);

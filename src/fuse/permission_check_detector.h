@@ -11,7 +11,8 @@ namespace tandemfs {
 
 class PermissionCheckDetector {
  public:
-  // Requires a thread with an unanswered GETATTR of a directory. Returns false if unknown.
+  // Requires a thread with an unanswered GETXATTR, or GETATTR of a directory. Returns false if
+  // unknown.
   Task<bool> is_checking_permission(pid_t thread_id);
 
  private:

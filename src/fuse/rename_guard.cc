@@ -51,12 +51,24 @@ Status RenameGuard::begin_lookup(pid_t thread_id, EntryName entry) {
     }
   }
   history.current.node = 0;
+  history.current.number = ++lookup_count_;
   const bool is_restart_pending = std::exchange(history.is_restart_pending, false);
   return is_restart_pending && history.is_repeated ? make_error(ESTALE) : Status();
 }
 
 void RenameGuard::record_reply(pid_t thread_id, NodeId node, const Attributes& attributes) {
-  if (const auto found = histories_.find(thread_id); found != histories_.end()) {
+  const KernelNode* const replied = nodes_.find_node(node);
+  if (replied == nullptr) {
+    return;
+  }
+  if (std::exchange(replied->change_time_ns, attributes.change_time_ns) !=
+      attributes.change_time_ns) {
+    replied->unchanged_since_lookup = lookup_count_;
+  }
+  // Callers with ID 0 share a history, so its current lookup may be another caller's.
+  if (const auto found = histories_.find(thread_id);
+      found != histories_.end() &&
+      (thread_id != 0 || found->second.current.get_entry_name() == replied->get_entry_name())) {
     Lookup& current = found->second.current;
     current.node = node;
     current.inode = attributes.id;
@@ -145,6 +157,10 @@ void RenameGuard::record_symbolic_link(pid_t thread_id) {
   History& history = histories_[thread_id];
   history.current = history.previous = {};
   history.has_symbolic_link = true;
+  if (history.restarted_create.lookup_count != 0) {
+    // The call is following that link, and may end without a further request.
+    history.restarted_create = {};
+  }
 }
 
 RenameGuard::RenameLookups RenameGuard::get_rename_lookups(pid_t thread_id, EntryName source,
@@ -264,7 +280,7 @@ Task<Status> RenameGuard::check_source_ancestry(pid_t thread_id, const History& 
 Task<Status> RenameGuard::check_source_change(pid_t thread_id, const History& history,
                                               InodeId inode) {
   const bool has_source_changed = co_await has_changed(history.previous);
-  if (!has_source_changed) {
+  if (!has_source_changed || co_await have_coexisted(history, inode)) {
     co_return {};
   }
   const SystemCall call = co_await inspect_system_call(thread_id);
@@ -286,6 +302,32 @@ Task<Status> RenameGuard::check_source_change(pid_t thread_id, const History& hi
   co_return restart_lookup(thread_id);
 }
 
+// Whether the source, which has changed, and the known target `inode` provably had their names at
+// one time. Hiding that target would detach the mounts on and below it.
+Task<bool> RenameGuard::have_coexisted(const History& history, InodeId inode) {
+  Lookup target = history.current;
+  const KernelNode* const node = nodes_.find_node(target.get_entry_name(), inode);
+  if (node == nullptr || inode == history.previous.inode) {
+    co_return false;
+  }
+  target.node = node->id;
+  target.inode = inode;
+  target.change_time_ns = node->change_time_ns;
+  if (node->unchanged_since_lookup < history.previous.number && !co_await has_changed(target)) {
+    co_return true;
+  }
+  const Result<Attributes> found_target = co_await repeat_lookup(target);
+  if (!found_target || found_target->id != inode) {
+    co_return false;
+  }
+  target.change_time_ns = found_target->change_time_ns;
+  const Result<Attributes> source = co_await repeat_lookup(history.previous);
+  if (!source || source->id != history.previous.inode || nodes_.find_node(target.node) == nullptr) {
+    co_return false;
+  }
+  co_return !co_await has_changed(target);
+}
+
 // Every rename and unlink sets the inode's change time. A file is checked by its inode, which needs
 // no lock on a contended directory, and a directory by its name, which needs no scan for its times.
 Task<bool> RenameGuard::has_changed(const Lookup& lookup) {
@@ -301,13 +343,16 @@ Task<bool> RenameGuard::has_changed(const Lookup& lookup) {
       actual->change_time_ns != lookup.change_time_ns;
 }
 
-Task<bool> RenameGuard::is_name_absent(const Lookup& lookup) {
+Task<Result<Attributes>> RenameGuard::repeat_lookup(const Lookup& lookup) {
   const KernelNode* const parent = nodes_.find_node(lookup.parent);
   if (parent == nullptr) {
-    co_return false;
+    co_return make_error(ESTALE);
   }
-  const Result<Attributes> found =
-      co_await look_up_unreferenced(file_system_, parent->inode, lookup.name);
+  co_return co_await look_up_unreferenced(file_system_, parent->inode, lookup.name);
+}
+
+Task<bool> RenameGuard::is_name_absent(const Lookup& lookup) {
+  const Result<Attributes> found = co_await repeat_lookup(lookup);
   co_return !found && found.error().code == ENOENT;
 }
 

@@ -9,9 +9,9 @@
 //   descendants. If only the target's lookup reveals the other parent, the call is restarted.
 // - A rename of a directory onto another dentry of itself changes nothing, but the kernel then
 //   treats the target as removed. The target's node is retired too, so that nobody is using it.
-// - EEXIST, EISDIR and ENOTDIR follow from the two lookups together. If the source has changed
-//   since its lookup, the target is reported as absent. If the call may be an exchange and the
-//   source's name still exists, the call is restarted instead.
+// - EEXIST, EISDIR and ENOTDIR follow from the two lookups together. If the two names may never
+//   have existed at one time, the target is reported as absent. If the call may be an exchange and
+//   the source's name still exists, the call is restarted instead.
 //
 // Each lookup of a path walk follows a permission check, which sends GETATTR. Only a rename's
 // target is looked up directly after another name.
@@ -82,6 +82,7 @@ class RenameGuard {
     InodeId inode;
     uint32_t mode = 0;
     int64_t change_time_ns = 0;
+    uint64_t number = 0;  // Its position among the mount's lookups.
 
     EntryName get_entry_name() const { return {parent, name}; }
   };
@@ -125,12 +126,15 @@ class RenameGuard {
   Task<> retire_if_stale_ancestor(pid_t thread_id, const History& history, InodeId directory);
   Task<Status> check_source_ancestry(pid_t thread_id, const History& history);
   Task<Status> check_source_change(pid_t thread_id, const History& history, InodeId inode);
+  Task<bool> have_coexisted(const History& history, InodeId inode);
   Task<bool> has_changed(const Lookup& lookup);
+  Task<Result<Attributes>> repeat_lookup(const Lookup& lookup);
   Task<bool> is_name_absent(const Lookup& lookup);
 
   FileSystem& file_system_;
   NodeTable& nodes_;
   boost::unordered_flat_map<pid_t, History> histories_;
+  uint64_t lookup_count_ = 0;
   bool is_move_in_progress_ = false;
 };
 

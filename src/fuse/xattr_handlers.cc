@@ -25,6 +25,8 @@ Status reply_with_value(fuse_req_t request, std::string_view value, size_t buffe
 Task<Status> get_xattr(FuseAdapter& adapter, fuse_req_t request, NodeId node, std::string name,
                        size_t buffer_bytes) {
   const Credentials caller = get_credentials(request);
+  co_await adapter.get_acl_invalidator().prepare_read(get_thread_id(request),
+                                                      adapter.get_nodes().get_node(node), name);
   const std::string value =
       CO_TRY(co_await adapter.get_file_system().get_xattr(caller, adapter.get_inode(node), name));
   co_return reply_with_value(request, value, buffer_bytes);
@@ -61,9 +63,6 @@ void add_xattr_operations(fuse_lowlevel_ops& operations) {
                            size_t buffer_bytes) {
     read_count.add();
     FuseAdapter& adapter = get_adapter(request);
-    if (name == kAccessAclName || name == kDefaultAclName) {
-      adapter.get_acl_invalidator().watch_node(adapter.get_nodes().get_node(node));
-    }
     adapter.start_attribute_request(request, node,
                                     get_xattr(adapter, request, node, name, buffer_bytes));
   };

@@ -448,6 +448,35 @@ TEST_F(BusyDirectoryTest, StatIsStableDuringLookups) {
   });
 }
 
+// Each check by another user than the owner also reads the ACL.
+TEST_F(BusyDirectoryTest, PermissionCheckUsesTheNewModeWhileTheTimesChange) {
+  if (geteuid() != 0) {
+    GTEST_SKIP() << "switching users requires root";
+  }
+  const Path base = create_tree({"inner"});
+  const FileDescriptor directory = open_file(local / base, O_DIRECTORY);
+  std::atomic<int> step = 1;  // Odd during chmod, and a multiple of 4 while access is denied.
+  const std::jthread checker([&](const std::stop_token& stop) {
+    run_as_user(kUser, [&] {
+      while (!stop.stop_requested()) {
+        const int first_step = step;
+        const int error =
+            get_errno(faccessat(directory.get(), "", R_OK, AT_EMPTY_PATH | AT_EACCESS));
+        if (first_step == step && first_step % 2 == 0) {
+          ASSERT_EQ(error, first_step % 4 == 0 ? EACCES : 0) << "step " << first_step;
+        }
+      }
+    });
+  });
+  for (; step < 600 && !HasFailure(); ++step) {
+    ASSERT_EQ(chmod((remote / base).c_str(), step % 4 == 1 ? 0755 : 0750), 0);
+    ++step;
+    for (int count = 0; count < 3; ++count) {
+      ASSERT_EQ(utimensat(AT_FDCWD, (remote / base).c_str(), nullptr, 0), 0);
+    }
+  }
+}
+
 TEST_F(BusyDirectoryTest, DescriptorSeesEveryChangeOfAnAcl) {
   const auto read_acl = [](const FileDescriptor& file, const char* name) {
     std::string value(256, '\0');

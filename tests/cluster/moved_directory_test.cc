@@ -287,6 +287,34 @@ TEST_F(PrivilegedMoveTest, MountAndWorkingDirectorySurviveLookupsOfBothNames) {
   check_renames_above_mount("old/e", /*has_lookups=*/true);
 }
 
+TEST_F(PrivilegedMoveTest, MountsSurviveARotationOfNamesWhileTheNodeWasFenced) {
+  run_in_parallel(1, [&](size_t) {
+    std::vector<FileDescriptor> directories;
+    for (const char* name : {"x", "y", "z"}) {
+      create_directories(local / name / "inner");
+      mount_private_tmpfs(local / name / "inner");
+      write_file(local / name / "inner/file", "");
+    }
+    for (const char* name : {"x", "y", "z"}) {
+      directories.push_back(open_file(local / name, O_PATH));
+    }
+    pause_process("node-0");
+    for (const auto& [source, target] : {std::pair{"x", "t"}, {"y", "x"}, {"z", "y"}, {"t", "z"}}) {
+      EXPECT_EQ(try_rename(remote / source, remote / target), 0);
+    }
+    signal_process("node-0", SIGCONT);
+    const auto has_name = [&](size_t index, const char* name) {
+      return std::filesystem::read_symlink(
+                 "/proc/self/fd/" + std::to_string(directories[index].get())) == local / name;
+    };
+    ASSERT_TRUE(
+        wait_until([&] { return has_name(0, "z") && has_name(1, "x") && has_name(2, "y"); }));
+    for (const char* name : {"x", "y", "z"}) {
+      EXPECT_EQ(try_open(local / name / "inner/file", O_PATH), 0) << name;
+    }
+  });
+}
+
 TEST_F(PrivilegedMoveTest, WorkingDirectoryFollowsItsMoveBelowABindMountOfItsAncestor) {
   const Path bound = local / "old";
   ASSERT_EQ(mount(bound.c_str(), bound.c_str(), nullptr, MS_BIND, nullptr), 0);

@@ -1,5 +1,7 @@
 // The limit on the number of inodes that a mount's kernel holds.
 
+#include <sys/inotify.h>
+
 #include "cluster/hidden_callers.h"
 
 namespace tandemfs {
@@ -34,6 +36,18 @@ TEST_F(NodeEvictionTest, EvictsDirectoriesWithAFailedLookup) {
     EXPECT_EQ(get_errno(mkdir(path.c_str(), 0755)), 0);
     EXPECT_EQ(try_open(path / "missing", O_PATH), ENOENT);
   });
+}
+
+// A watch keeps its inode, but neither its dentry nor its ancestors.
+TEST_F(NodeEvictionTest, InotifyWatchSurvivesTheEvictionOfItsParent) {
+  const Path watched = get_mount(0) / "user/Maildir/new";
+  std::filesystem::create_directories(watched);
+  const FileDescriptor watch(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
+  ASSERT_GE(inotify_add_watch(watch.get(), watched.c_str(), IN_CREATE), 0);
+  create_inodes_until_eviction([](const Path& path) { EXPECT_EQ(try_open(path, O_CREAT), 0); });
+  write_file(watched / "message", "");
+  std::array<char, 4096> events{};
+  EXPECT_GT(read(watch.get(), events.data(), events.size()), 0);
 }
 
 TEST_F(NodeEvictionTest, KeepsABindMountOnAFile) {

@@ -1,6 +1,7 @@
 // Rename errors that the kernel would derive from its own dentries, without sending RENAME.
 
 #include <sched.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <barrier>
@@ -44,6 +45,13 @@ int rename_in_pid_namespace(int from, const char* source, int to, const char* ta
   return WEXITSTATUS(status);
 }
 
+// A node keeps the lock of a directory that it has changed this many times in a row.
+void take_directory_lock(const Path& directory) {
+  for (int count = 0; count < 16; ++count) {
+    write_file(directory / std::to_string(count), "");
+  }
+}
+
 class RenameDecisionTest : public ClusterTest {
  protected:
   struct Race {
@@ -82,10 +90,7 @@ class RenameDecisionTest : public ClusterTest {
     const FileDescriptor from = open_file(local / base / "from", O_PATH);
     const FileDescriptor to = open_file(local / base / "to", O_PATH);
     // The target's lookup waits for the lock that node 2 holds, and runs again after the rejoin.
-    // A node keeps the lock of a directory that it has changed this many times in a row.
-    for (int count = 0; count < 16; ++count) {
-      write_file(get_mount(2) / base / "to" / std::to_string(count), "");
-    }
+    take_directory_lock(get_mount(2) / base / "to");
     pause_process("node-2");
     auto result = std::async(std::launch::async, [&] {
       const auto get_argument = [&](const Path& path) {
@@ -408,6 +413,103 @@ TEST_F(RenameDecisionTest, OpenWithCreateIsRestartedOnlyOnceWhileASymbolicLinkRe
       }
     }
   });
+}
+
+// The link leads out of the volume, so no request shows the end of a restarted call.
+TEST_F(RenameDecisionTest, OpenWithCreateFollowsNoLinkThatWasRemovedBeforeTheCall) {
+  const Path path = local / "name";
+  // Every call has the same argument registers.
+  const auto create_file = [&] {
+    return FileDescriptor(static_cast<int>(
+        syscall(SYS_openat, AT_FDCWD, path.c_str(), O_CREAT | O_WRONLY | O_CLOEXEC, 0644, 0L, 0L)));
+  };
+  std::barrier step(2);
+  run_in_parallel(2, [&](size_t thread) {
+    for (uint64_t round = 0; round < round_count / 2; ++round) {
+      if (thread == 0) {
+        std::this_thread::sleep_for(std::chrono::microseconds(round % 10 * 50));
+        EXPECT_TRUE(create_file());
+        step.arrive_and_wait();
+        step.arrive_and_wait();
+        EXPECT_TRUE(create_file());
+        EXPECT_EQ(get_errno(unlink((remote / "name").c_str())), 0) << "round " << round;
+      } else {
+        EXPECT_THAT(get_errno(symlink("/dev/null", (remote / "name").c_str())), AnyOf(0, EEXIST));
+        step.arrive_and_wait();
+        EXPECT_EQ(get_errno(unlink((remote / "name").c_str())), 0);
+        step.arrive_and_wait();
+      }
+      step.arrive_and_wait();
+    }
+  });
+}
+
+// mv makes this call before it moves a file into a directory.
+TEST_F(RenameDecisionTest, MountBelowTheTargetSurvivesAChangeOfTheSource) {
+  if (geteuid() != 0) {
+    GTEST_SKIP() << "mounting requires root";
+  }
+  for (const bool removes_source : {false, true}) {
+    const Path base = make_directory_name();
+    create_directories(local / base / "from");
+    create_directories(local / base / "to/target/mounted");
+    write_file(remote / base / "from/source", "");
+    run_in_parallel(1, [&](size_t) {
+      mount_private_tmpfs(local / base / "to/target/mounted");
+      write_file(local / base / "to/target/mounted/file", "");
+      if (!removes_source) {
+        ASSERT_EQ(chmod((remote / base / "to/target").c_str(), 0700), 0);
+      }
+      take_directory_lock(get_mount(2) / base / "to");
+      pause_process("node-2");
+      auto result = std::async(std::launch::async, try_rename, local / base / "from/source",
+                               local / base / "to/target", RENAME_NOREPLACE);
+      result.wait_for(std::chrono::milliseconds(200));
+      const Path source = remote / base / "from/source";
+      EXPECT_EQ(removes_source ? unlink(source.c_str()) : truncate(source.c_str(), 1), 0);
+      signal_process("node-2", SIGCONT);
+      EXPECT_THAT(result.get(), AnyOf(EEXIST, removes_source ? ENOENT : EEXIST));
+      EXPECT_EQ(try_open(local / base / "to/target/mounted/file", O_PATH), 0) << removes_source;
+    });
+  }
+}
+
+// All callers have thread ID 0. The reply for "directory" comes between the target's and RENAME.
+TEST_F(RenameDecisionTest, UnidentifiedRenameLeavesAnotherCallersDirectoryUsable) {
+  if (!can_create_pid_namespace()) {
+    GTEST_SKIP() << "cannot create a PID namespace";
+  }
+  constexpr std::chrono::milliseconds kStallTime(200);
+  const ContainedNode node(get_config_path(), get_directory() / "contained");
+  for (const char* name : {"from", "to", "directory"}) {
+    create_directories(remote / name);
+  }
+  write_file(node.get_mount() / "from/source", "");
+  write_file(node.get_mount() / "to/target", "");
+  const FileDescriptor from = open_file(node.get_mount() / "from", O_PATH);
+  const FileDescriptor to = open_file(node.get_mount() / "to", O_PATH);
+  ASSERT_EQ(chmod((get_mount(1) / "directory").c_str(), 0700), 0);
+  ASSERT_EQ(chmod((get_mount(2) / "to/target").c_str(), 0600), 0);
+  // The node caches the times of both parents, which its permission checks need.
+  get_status(from);
+  get_status(to);
+  pause_process("node-1");
+  pause_process("node-2");
+  auto lookup = std::async(std::launch::async,
+                           [&] { return open_file(node.get_mount() / "directory", O_PATH); });
+  lookup.wait_for(kStallTime);
+  auto result =
+      std::async(std::launch::async, rename_directly, from.get(), "source", to.get(), "target", 0);
+  result.wait_for(kStallTime);
+  take_directory_lock(local / "from");  // The permission check that precedes RENAME needs it.
+  pause_process("node-0");
+  signal_process("node-2", SIGCONT);
+  result.wait_for(kStallTime);
+  signal_process("node-1", SIGCONT);
+  const FileDescriptor directory = lookup.get();
+  signal_process("node-0", SIGCONT);
+  EXPECT_EQ(result.get(), 0);
+  EXPECT_EQ(try_write_file(node.get_mount() / "directory/file", ""), 0);
 }
 
 TEST_F(RenameDecisionTest, PlainDeliveryInspectsNoSystemCall) {

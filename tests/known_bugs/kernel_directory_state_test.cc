@@ -63,6 +63,21 @@ TEST_F(KernelDirectoryStateTest, DescriptorHasNoOldAclOnAPausedNode) {
   EXPECT_INTERMITTENT_BUG(58, error == 0);
 }
 
+TEST_F(KernelDirectoryStateTest, DescriptorHasNoOldAclFromAPermissionCheck) {
+  if (geteuid() != 0) {
+    GTEST_SKIP() << "switching users requires root";
+  }
+  const FileDescriptor root = open_file(local, O_PATH);
+  FileDescriptor directory;
+  run_as_user({1000, 1000, {}}, [&] {
+    directory = FileDescriptor(openat(root.get(), "a", O_DIRECTORY | O_CLOEXEC));
+  });
+  run_checked_command({"setfacl", "-m", "u:1000:r", remote / "a"});
+  const int error = get_errno(fgetxattr(directory.get(), "system.posix_acl_access", nullptr, 0));
+  ASSERT_THAT(error, AnyOf(0, ENODATA));
+  EXPECT_KNOWN_BUG(58, error == 0);
+}
+
 TEST_F(KernelDirectoryStateTest, MountSurvivesAnExchangeDuringLookups) {
   if (geteuid() != 0) {
     GTEST_SKIP() << "mounting requires root";
@@ -80,6 +95,27 @@ TEST_F(KernelDirectoryStateTest, MountSurvivesAnExchangeDuringLookups) {
       ASSERT_EQ(try_rename(remote / "a", remote / "b", RENAME_EXCHANGE), 0);
       is_mounted = std::filesystem::exists(local / (round % 2 == 0 ? "b" : "a") / "inner/file");
     }
+  });
+  EXPECT_INTERMITTENT_BUG(59, is_mounted);
+}
+
+TEST_F(KernelDirectoryStateTest, MountSurvivesAnInversionOfAncestryOnAPausedNode) {
+  if (geteuid() != 0) {
+    GTEST_SKIP() << "mounting requires root";
+  }
+  create_directories(local / "a/mounted");
+  bool is_mounted = true;
+  run_in_parallel(1, [&](size_t) {
+    mount_private_tmpfs(local / "a/mounted");
+    write_file(local / "a/mounted/file", "");
+    pause_process("node-0");
+    for (const auto& [source, target] : {std::pair{"a/inner", "c"}, {"a", "c/outer"}, {"c", "a"}}) {
+      EXPECT_EQ(try_rename(remote / source, remote / target), 0);
+    }
+    signal_process("node-0", SIGCONT);
+    get_status(local);
+    std::this_thread::sleep_for(std::chrono::seconds(3));  // No lookup races the helper thread.
+    is_mounted = std::filesystem::exists(local / "a/outer/mounted/file");
   });
   EXPECT_INTERMITTENT_BUG(59, is_mounted);
 }
