@@ -217,7 +217,7 @@ little to show in the rate.
 ### Ten minutes
 
 Short runs had hidden how much the host decides. `bench/targets ten-minutes` therefore prints the steal time and the
-disk's write time beside each minute. `docs/performance.md` has the runs of the final code.
+disk's write time beside each minute. `released-figures.md` has the runs of the final code.
 
 | Commit, rate | Steal time | Result |
 | --- | --- | --- |

@@ -50,7 +50,7 @@ index of the large directory, which each new mount reads once.
 A mount makes 10 block requests at each of these sizes. The nodes have no FUSE adapter, whose table
 of kernel references is not in these figures. Their growth matches the index hints, which stop at
 16 MiB. The lock servers were still growing: their page cache stops at 512 MiB, which this run did
-not reach. `docs/performance.md` has the memory after 10 minutes of deliveries through FUSE.
+not reach. `released-figures.md` has the memory after 10 minutes of deliveries through FUSE.
 
 ## Deliveries through FUSE
 

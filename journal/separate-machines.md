@@ -29,7 +29,7 @@ cluster's array took 360 MB/s in one direction and echoed 320 MB/s.
 
 ## Results
 
-Commit c3941dc, on a cluster with a round trip of 1.9 ms; `docs/performance.md` has the rates. Medians of three runs:
+Commit c3941dc, on a cluster with a round trip of 1.9 ms; `released-figures.md` has the rates. Medians of three runs:
 
 | p99 in ms; packets at the array and at the lock servers | One mount | 8 mounts | Preload | Two-phase |
 | --- | --- | --- | --- | --- |

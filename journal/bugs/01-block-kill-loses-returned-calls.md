@@ -67,3 +67,5 @@ eight nodes with a 2 ms round trip deliver 968 messages a second, where the test
 Two new tests on real mounts hung. Their own child process, which was to restart the block server,
 closed an inherited descriptor of the paused node at its `exec`. That child now starts before the
 pause.
+
+**Independent check.** For a new tester, three model-checked loads with 174 faults, power loss included, and a history of 122,809 calls with 73 faults passed. None of 110 observed changes appeared before one flush time. Five volumes from crashes of f7b7a14 opened whole. This also covers bugs 2 to 4, 46 to 48 and 72.

@@ -13,3 +13,5 @@ of [12](12-ioctl-moves-mount-point.md) excludes a second mount. Nothing can show
 `DefaultRenameIoctlTest.PreloadLibraryUsesTheSystemCall` failed before.
 
 **Cost.** The preload library gains nothing until the operator sets that.
+
+**Independent check.** For a new tester, preloaded renames passed in a recorded history and in a comparison with ext4, with the ioctl on. The original scripts of 12 and 13 pass, but run with it off.

@@ -25,3 +25,5 @@ mount's own deliveries into that directory wait too. Other mounts do not.
 
 **Not chosen.** Keeping an entry whose name has a new inode would have fixed this case alone. The
 reconciliation had been argued to be exact, and was wrong twice. No check had combined a large directory with replacing renames.
+
+**Independent check.** For a new tester, all 424 listings of 24,000 names were exact, under renames and 36 faults.

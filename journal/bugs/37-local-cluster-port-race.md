@@ -14,3 +14,5 @@ A dead server's port was free in the same way until its restart, which fault tes
 **Cost.** A script that assumed 127.0.0.1 must read the address from `cluster.toml`, as it already had to for the port.
 
 **Not chosen.** Holding the sockets until the servers have started would not cover a dead server's port.
+
+**Missed at first.** Two security tests and the four guest tests assumed 127.0.0.1, and failed until they used the configured address.

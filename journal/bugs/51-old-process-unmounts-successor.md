@@ -12,3 +12,5 @@ A node that is not root makes the same comparison and then calls `fusermount3`, 
 **Test.** `ReplacedMountTest.DetachedNodeLeavesItsSuccessorMounted` failed before.
 
 **Cost.** A mount that another one covers stays in the mount table, disconnected, after its node has exited.
+
+**Independent check.** For a new tester, six cases of SIGTERM passed, as does the original script.

@@ -12,3 +12,5 @@
 Both cases of the tester's script pass.
 
 **Cost.** One more FUSE request for each truncating open of an existing file.
+
+**Open.** A CREATE that finds another node's new file still truncates it before Landlock's check. Expected failure: `RacingCallTest.CreatingOpenTruncatesNothingThatLandlockProtects`.

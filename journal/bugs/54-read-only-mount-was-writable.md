@@ -11,3 +11,5 @@
 **Test.** `MountHelperTest.ReadOnlyMountIsNeverWritable` failed before.
 
 **Cost.** None.
+
+**Independent check.** For a new tester, `ro`, `noexec` and `remount` held. The original scripts of this bug and of 75 pass.

@@ -11,3 +11,5 @@
 **Test.** `FailedAllocationTest.AllocationOfASparseFileFitsTheSmallestJournal` aborted before. The tester's script passes.
 
 **Cost.** More transactions for journals below 384 KiB. The smallest default is larger.
+
+**Independent check.** For a new tester, journals of 64 and 128 KiB on a full, fragmented volume matched a model, and 38 failed `ZERO_RANGE` calls kept content and size.

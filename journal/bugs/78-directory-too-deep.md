@@ -18,3 +18,5 @@ The level that a shared directory adds below its root had the same mistake.
 **Cost.** Adding a level reads all index pages below the full page, about one for each 200 buckets. That happens once each time a directory grows more than a hundredfold.
 
 **Not chosen.** Merging a narrow index into its parent makes the case rarer, but leaving 125 files of each batch defeats it.
+
+**Independent check.** For a new tester, the original case and a variant of 26 batches on two nodes passed. Neither reached the ENOSPC branch, which no test covers.

@@ -16,3 +16,5 @@ address was never tried. The next attempt now starts after the address that fail
 
 **Cost.** A thread for each host name. With a slow name server, the first attempt after a change of address goes to the old one.
 A short-lived command such as `status` has no previous result, and still times out.
+
+**Independent check.** For a new tester, a dead name server and a slow change of address passed, as did zero-padded numbers (76) and an unaligned `grow` (87).

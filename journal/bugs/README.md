@@ -1,0 +1,132 @@
+# Bugs
+
+One entry for each bug of f7b7a14 and later. A number is only an identifier. [cost.md](cost.md) has the cost of the fixes.
+
+## Open, wholly or in part
+
+The [README](../../README.md#known-issues) says what remains of each, worst first. Each has an expected failure:
+search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as skipped when the bug shows.
+
+| Bug | Entry |
+| --- | --- |
+| 7 | [A dead node process makes Postfix bounce mail](07-daemon-death-bounces-mail.md) |
+| 10 | [Damage was read as the end of a journal or log](10-damaged-tail.md) |
+| 11 | [An older image or a second owner was accepted](11-older-image-and-ownership.md) |
+| 16 | [Racing directory renames gave ESTALE](16-racing-moves-estale.md) |
+| 20 | [One file has several kernel inodes](20-several-kernel-inodes.md) |
+| 23 | [An absent node loses its open, unlinked files](23-open-file-of-an-absent-node.md) |
+| 24 | [A paused node lost locks that nobody had asked for](24-uncontended-lock-lost.md) |
+| 25 | [The new owner's `fchmod` gives EPERM](25-fchmod-after-remote-chown.md) |
+| 26 | [Two nodes hold one directory's flock](26-directory-flock.md) |
+| 28 | [A machine with a stopped clock answers stale lookups](28-stopped-clock.md) |
+| 29 | [Races fail for callers that the node cannot inspect](29-unidentified-callers.md) |
+| 30 | [Getcwd gave ENOENT after a move](30-getcwd-after-move.md) |
+| 31 | [The filesystem under the image fills (partly fixed)](31-full-backing-store.md) |
+| 34 | [Many callers take a node above 256 MiB](34-memory-of-many-callers.md) |
+| 35 | [A killed caller stays in a large `fallocate`](35-killed-caller-stays.md) |
+| 36 | [Overlapping faults stall for more than 3 s](36-long-stalls.md) |
+| 38 | [Swapped `lock_servers` hung a node, and a FUSE abort gave exit code 0](38-swapped-servers-and-fuse-abort.md) |
+| 39 | [Daemons exited for transient faults, and ran on after permanent ones](39-daemon-exits.md) |
+| 40 | [Five faults that hang or block a repair](40-five-hangs.md) |
+| 42 | [A server fault lost stores to a shared mapping](42-server-fault-loses-stores.md) |
+| 43 | [A node's failure leaves only some of its dirty pages](43-partial-write-back.md) |
+| 44 | [The former holder of a file lock ran on](44-former-lock-holder.md) |
+| 45 | [Data that is read into a shared mapping is lost](45-read-into-mapping.md) |
+| 52 | [A failed `open(O_TRUNC)` emptied the file](52-failed-open-truncates.md) |
+| 55 | [A moved directory listed as empty](55-live-directory-dead.md) |
+| 58 | [Wrong directory attributes, and replaced ACLs](58-directory-attributes-and-acls.md) |
+| 59 | [Mounts inside the volume were detached](59-mounts-detached.md) |
+| 60 | [Two processes held one exclusive lock](60-two-lock-holders.md) |
+| 63 | [Five small wrong answers](63-small-differences.md) |
+| 67 | [Killing all of a node's processes hangs its callers](67-killed-service-hangs.md) |
+| 68 | [Directories with a failed lookup were never evicted](68-directory-nodes-never-evicted.md) |
+| 69 | [A failed flush failed all reads, and a failed discard fenced the node](69-failed-flush-and-discard.md) |
+| 71 | [A blocked flock could not be interrupted while the block server was down](71-uninterruptible-flock.md) |
+| 77 | [The power fence turns off healthy machines](77-power-fence-hits-healthy-machine.md) |
+| 88 | [After the loss of log writes, files hold other files' data](88-salvage-exposes-other-files.md) |
+| 92 | [An unreadable, unused journal block blocks recovery](92-unreadable-journal-block.md) |
+| 93 | [ENOSPC just after the last close of an unlinked file](93-enospc-after-last-close.md) |
+| 95 | [A small write of many segments is torn](95-torn-vectored-write.md) |
+
+## Fixed
+
+| Bug | Entry |
+| --- | --- |
+| 1 | [A kill of the block server loses the returned calls of a paused node](01-block-kill-loses-returned-calls.md) |
+| 2 | [Read errors after a power loss lose returned calls](02-read-errors-lose-returned-calls.md) |
+| 3 | [A remote rename publishes a file without its returned write](03-rename-publishes-partial-file.md) |
+| 4 | [A write is lost although syncfs succeeded](04-syncfs-loses-write.md) |
+| 5 | [Replay preferred pages from before a restore](05-pages-from-before-a-restore.md) |
+| 6 | [A refused mkfs detached the intent log](06-refused-mkfs-detaches-log.md) |
+| 8 | [A failed `ZERO_RANGE` had zeroed the data](08-failed-zero-range.md) |
+| 9 | [The documented backups and restores lost data](09-backup-procedures.md) |
+| 12 | [A preloaded rename moved a mount point](12-ioctl-moves-mount-point.md) |
+| 13 | [The rename ioctl allowed more than `rename`](13-ioctl-exceeds-permissions.md) |
+| 14 | [A chain of lock waiters stopped the cluster](14-deadlock-search.md) |
+| 15 | [A listing omitted a name that a delivery replaced](15-listing-omits-replaced-name.md) |
+| 17 | [A lock that nobody held gave EINTR](17-uncontended-lock-eintr.md) |
+| 18 | [A lock outlived its holder's close](18-lock-outlives-close.md) |
+| 19 | [Wrong sizes on a read-only mount, and calls that missed stores](19-kernel-state.md) |
+| 21 | [Writes of up to 256 KiB were split](21-torn-writes.md) |
+| 22 | [Freeing was not resumed](22-unfinished-freeing.md) |
+| 27 | [`status` succeeded during an outage](27-status-during-outage.md) |
+| 32 | [Nodes stayed with a hung block server after a failover](32-failover-from-hung-server.md) |
+| 33 | [A node with many mapped files did not rejoin](33-many-mapped-files.md) |
+| 37 | [Local clusters selected the same port](37-local-cluster-port-race.md) |
+| 41 | [A path led to another directory after a move](41-cached-entry-wrong-directory.md) |
+| 46 | [Writes to a fragmented, preallocated file read as zeros](46-preallocated-writes-lost.md) |
+| 47 | [A rejoin discards a returned write for lack of space](47-rejoin-discards-write.md) |
+| 48 | [A repair or a duplicate node id loses returned calls](48-repair-loses-returned-calls.md) |
+| 49 | [A repair deleted the intent log and printed `clean`](49-repair-deletes-log.md) |
+| 50 | [A repair trusted an earlier version of a page](50-repair-trusts-stale-page.md) |
+| 51 | [A node's old process unmounted its successor](51-old-process-unmounts-successor.md) |
+| 53 | [User 0 without capabilities opened other users' files](53-root-without-capabilities.md) |
+| 54 | [A mount with `-o ro` accepted writes at first](54-read-only-mount-was-writable.md) |
+| 56 | [A listing across a fence omitted the target of a rename](56-fenced-listing-omits-target.md) |
+| 57 | [Spurious errors around symbolic links and repeated lookups](57-miscounted-restart.md) |
+| 61 | [Mappings stayed stale on a paused node, or without the notifier](61-stale-pages.md) |
+| 62 | [Open, unlinked files were freed after a block server restart](62-reloaded-orphans-freed-early.md) |
+| 64 | [A directory move deadlocked a busy mount](64-move-deadlocks-mount.md) |
+| 65 | [A transaction waited for its own claims](65-reservation-livelock.md) |
+| 66 | [`fallocate` aborted a node with a 64 KiB journal](66-small-journal-abort.md) |
+| 70 | [No node rejoined after the repair of an idle journal's header](70-idle-journal-header.md) |
+| 72 | [Fsync confirms an append that a read error has lost](72-fsync-confirms-lost-append.md) |
+| 73 | [A write-back replaced appended records with zeros](73-appends-overwritten-with-zeros.md) |
+| 74 | [Mappings and sendfile returned zeros while another node grew the file](74-zeros-in-growing-file.md) |
+| 75 | [`ro` and `noexec` never reached sandboxed services](75-mount-flags-miss-other-namespaces.md) |
+| 76 | [Zero-padded numbers were octal](76-octal-numbers.md) |
+| 78 | [Growth and shrinking made a directory unreadable](78-directory-too-deep.md) |
+| 79 | [A remote `chmod` was ignored while the file was being written](79-stale-mode-during-writes.md) |
+| 80 | [A moved directory gave ESTALE below a covering mount](80-move-below-covering-mount.md) |
+| 81 | [One dead name server turned any restart into a hang](81-slow-name-server.md) |
+| 82 | [A repair adopted pages from before a restore](82-repair-adopts-abandoned-history.md) |
+| 83 | [One bad chunk header hung all creations on a node](83-bad-chunk-header-hangs-node.md) |
+| 84 | [ENOSPC while another node joined](84-enospc-while-a-node-joins.md) |
+| 85 | [On a full volume, a rename published a file without its stores](85-full-volume-publishes-lost-stores.md) |
+| 86 | [Without procfs, an idle process blocked a directory rename](86-idle-process-blocks-rename.md) |
+| 87 | [`grow` refused a raw device's exact size](87-grow-refuses-device-size.md) |
+| 89 | [A grown volume whose superblock or device had the old size](89-grown-volume-with-old-size.md) |
+| 90 | [An interrupted salvage left a volume that mounted](90-interrupted-salvage.md) |
+| 91 | [A backup and its restore made the image world-readable](91-world-readable-backup.md) |
+| 94 | [A repair linked one user's files into another's directory](94-repair-links-reused-inodes.md) |
+| 96 | [Dovecot marked its index log corrupt, without a fault](96-dovecot-index-log-corrupt.md) |
+| 97 | [`..` was wrong after a move raced with a reuse of the old name](97-wrong-parent-after-name-reuse.md) |
+
+## Leads
+
+From reading, or seen once. None has a test.
+
+- **Directory moves:** a caller outside the node's PID namespace can stall renames for 10 s (64). A node without `CAP_SYS_ADMIN`
+  keeps directories with failed lookups (68). `open(O_CREAT)` can give ESTALE if a file that only the kernel may open appears twice in one call (57).
+- **Kernel state:** a reply that lowers a size can cross a later append, and several waits for the kernel end after 1 s (74). Pages can stay stale
+  if the notifier dies while the node is paused (61). After a local write and `remount,ro`, a remote `chmod` may deny a caller with capabilities (79).
+  User 0 with only `CAP_CHOWN` can change a set-group-ID file's group where ext4 refuses (53).
+- **Space:** ENOSPC may miss an unlink on a node that waits for the space lock. A full orphan table also fails large truncations.
+- **Recovery:** the verification of journals after a block server restart gives up on read errors, and does not match results by peer (11).
+  Sparse restores (5) and the repair of a stale directory page (94) rely on clocks. An earlier version of a journal header can lose changes in a repair.
+- **Operation:** `status` cannot see a hung node that still sends heartbeats, and fails while name lookups take 5 s. A symbolic link as
+  `config=` changes where `key_file` is sought. A failed thread start in `tandemfs-notify` ends the node.
+- **From the [unreleased rewrite](../hot-path-rewrite/README.md):** 2 of 720,000 directory renames gave a wrong ENOENT, and separate machines stalled for 3.2 s.
+  Whether the product shares those causes is unknown.
+
+Not tested independently: nodes that are not root, the units under a real systemd, Postfix under sustained load, and most of the product on Debian 12's kernels.

@@ -1,0 +1,175 @@
+# Figures of the first two releases
+
+"Now" is f7b7a14. [docs/performance.md](../docs/performance.md) has the current figures.
+
+## Method
+
+One virtual machine with 32 AMD EPYC vCPUs and 128 GiB runs all nodes, three lock servers, the block
+server and the load generator, on Linux 7.3. The image is a sparse file on ext4, whose disk takes
+about 0.2 ms for a durable 4 KiB write and writes 1.2 to 1.4 GiB/s. Settings are the defaults, TLS
+included, with `--flush-latency 1ms`. Bodies are 4 KiB with fsync, from 4 threads for each mount. The
+generator is not root, and each final name differs from its temporary one.
+
+Figures are the median (range) of three runs of 2 to 20 seconds, unless stated. The machine's speed
+varies by almost a factor of two over minutes, even without steal time. Commands are in `bench/`.
+
+## Deliveries
+
+`targets hot`, alternating with the first release, commit 618acc0, under the same generator.
+The second row sets `CLUSTER_OPTIONS='--mounts-per-node 8'`.
+
+| Deliveries/s, 64 nodes, one `tmp/` and one `new/` | 618acc0 | Now |
+| --- | --- | --- |
+| One mount for each node | 15,181 (13,889 to 15,399) | 14,478 (12,431 to 14,775) |
+| Eight | 19,749 (18,019 to 20,490) | 15,434 (14,301 to 16,076) |
+
+The difference pays for a create that survives its node's fence (`journal/returned-calls.md`), and for permission
+checks in the kernel (`journal/kernel-permissions.md`). 618acc0 has its whole image in the host's page cache here. The
+current block server uses none, and is 3.3 times as fast as the former one without it (`journal/block-server-engine.md`).
+
+| Other costs of coherence, in single runs on a busy machine | 618acc0 | Now |
+| --- | --- | --- |
+| An append while another node has the file open | 0.04 ms | 2.1 ms |
+| The rename of a directory that another node knows | 1 ms | 9 ms |
+
+## Work for one delivery
+
+One run of `NODE_COUNT=8 PREFILL=100000 counts`. The counts include background work. Every budget is missed.
+
+| | Measured | Budget |
+| --- | --- | --- |
+| C1 instructions in the node | 454,000 | 100,000 |
+| C2 allocations in the node | 641 | 50 |
+| C3 bytes sent to the array | 19.5 kB | 8 kB |
+| C4 sends in all processes: one mount; 8 mounts | 11.7; 10.0 | 8; 4 |
+| C5 FUSE requests: one directory; a Maildir of mode 0700 | 19.6; 19.4 | 9; 14 |
+| C6 bytes that the disk writes for a byte of mail | 2.0 | 1.25 |
+
+## The first release
+
+The remaining figures are of 618acc0, and have not been measured again. Its generator was root and kept the temporary
+names, which makes a delivery cheaper.
+
+![Throughput against nodes, and latency against load](plots/performance.svg)
+
+### Against the baseline
+
+`targets hot cold-start layouts`, alternating with the commit in `journal/baseline.md`. The second round
+gave every minimum of both.
+
+| Deliveries/s | Baseline | 618acc0 |
+| --- | --- | --- |
+| 64 nodes, one `tmp/` and one `new/` | 9,085 (5,891 to 9,790) | 21,810 (13,080 to 23,842) |
+| The first 2 s of those directories | 1,460 (851 to 2,558) | 21,328 (13,073 to 23,814) |
+| 8 nodes, no added latency, `hot` | 3,864 (2,650 to 4,814) | 6,904 (4,940 to 7,554) |
+| The same, `spread` | 5,743 (3,497 to 6,263) | 7,563 (5,665 to 9,717) |
+| The same, `race` | 2,514 (1,448 to 2,865) | 3,908 (3,117 to 4,773) |
+
+### Targets
+
+| | Measure and command | Target | Measured |
+| --- | --- | --- | --- |
+| T1 | 2 million entries, 2% racing. `targets large-directory` | 40,000/s for 10 minutes, p99 25 ms | **Missed.** 20,039/s (16,783 to 20,891) closed loop, for 6 s. For [10 minutes](#ten-minutes), 12,000/s with a p99 of 32 ms (12 to 231) |
+| T2 | Mixed sizes, 4 consumers on each mount. `RATE=4000 targets mailboxes` | as T1 | **Missed.** 7,909/s (7,240 to 8,638) into 100,000 mailboxes, and 5,737/s (5,619 to 6,463) into one directory, with a backlog below 2,000. At 4,000/s into the mailboxes, p99 is 20 ms (14 to 21). Two runs of `targets ten-minutes-mailboxes` held that rate for 10 minutes, with a p99 of 23 and 25 ms and a backlog below 10 |
+| T3 | [Concurrent renames](#concurrent-renames) | 120,000/s; p99 6 ms at 40,000/s | **Missed.** 23,527/s at best |
+| T4 | Durable writes for a rename; flushes for a handoff of committed pages. The nodes' counters during T1 | 1; 0 | Met: 2.01 durable writes for each fsync and rename together, and no flush besides checkpoints |
+| T5 | Longest stall at 10,000/s. `RATE=10000 targets node-kill node-pause lock-server-kill` | 3 s; no error; no healthy node fenced | Met at that load. Node killed: 1.90 s (1.84 to 1.98); paused: 1.93 s (1.88 to 1.93); lock server killed: 0.22 s (0.22 to 0.32). [p99 is normal](benchmark.md) after 4.6, 4.8 and 0.8 s. Partitions and power losses, on 8 separate machines at a lower load: 2.42 s (`journal/independent-review.md`) |
+| T6 | 8 nodes against CephFS and GlusterFS; against ext4 | 20x; 2x | **Missed.** 7.8x to 13x; 1.5x to 1.9x. See [below](#other-filesystems) |
+| T7 | 1 to 64 nodes. `targets nodes hot` | 85% of linear | **Missed.** 88% on 4 nodes, 82% on 16, 60% on 32 and 52% (31 to 57) on 64 |
+| | An empty to a 33-million-entry directory; 1.2 to 100 million files. `scale`, on tmpfs, 4 mounts | within 15% | Met: 1,786/s (1,734 to 1,942) to 1,751/s (1,667 to 1,881); 1,767/s (1,737 to 1,947) to 1,786/s. 300 million files are extrapolated in `journal/scale.md` |
+| T8 | Peak memory of a node; of a lock server. `targets ten-minutes`, `scale` | 256 MiB; 1 GiB | Met: 65 MiB (65 to 68) and 451 MiB (447 to 462) after 10 minutes of T1. At 100 million files, 79 MiB without the FUSE adapter, and 165 MiB (one run) |
+| T9 | Listing 2.2 to 2.5 million entries. `workloads/listing 64 2000000 --rate 8000` | 2 s, first entry in 10 ms, writers lose under 10% | **Missed.** Idle, `ls -f` takes 1.9 s (1.7 to 2.4) and a bare `readdir` loop 1.2 s (0.8 to 1.4). At 8,000/s they take 6.1 s (3.1 to 6.4) and 4.0 s (2.1 to 4.5). The first entry takes 11 ms (10 to 13) and 35 ms (11 to 43), with the start of `ls`. The writers keep their rate, at a p99.9 of 156 ms (19 to 332) |
+| T10 | mkfs of 20 TiB; mount; fsck of 100 million files. `scale`, on tmpfs (one run) | 5 s; 1 s; 1 million/s | Met: 0.04 s; 7 to 9 ms; 2.1 million/s |
+| T11 | 64 nodes onto one name. `targets one-name` | 800/s | Met: 2,523/s (2,334 to 2,680); no node waits over 63 ms |
+| T12 | Mail sizes up to 25 MB. `targets mail-sizes` | 80% of the disk | **Missed.** 8,790/s (8,495 to 8,862), and 457 MB/s (448 to 471), which is 36% of fio's sequential writes. p99 up to 64 KiB is 46 ms at that full load |
+
+#### Ten minutes
+
+`RATE=12000 targets ten-minutes` takes T1's directory from 2 to 9 million entries, through over 100
+checkpoints of the array's log. No run had an error. The first three rows ran on another machine of the same kind.
+
+| Rate held | p50, ms | p99 | p99.9 | Longest stall | p99 of each minute | Steal time |
+| --- | --- | --- | --- | --- | --- | --- |
+| 12,000/s | 6.0 | 12 | 655 | 72 | 10 to 11, then 655 and 238 | to 0.1% |
+| 12,000/s | 6.1 | 32 | 573 | 60 | 10 to 14, but 95 and 573 | to 0.3% |
+| 12,000/s | 8.1 | 231 | 672 | 78 | 16 to 672 | to 3.2% |
+| 10,000/s | 5.1 | 11 | 108 | 140 | 9 to 14, but 108 | to 0.5% |
+
+The slow minutes begin when the disk's writes are slower, usually in the ninth minute. The cause is
+unknown. With 17 to 28% of steal time, 10,000/s is not held. `journal/delivery-cost.md` has more runs.
+
+#### Concurrent renames
+
+`RATE=6000 targets concurrent`, with 8 threads for each node. [Concurrent renames](concurrent-renames.md)
+describes the methods.
+
+| | T1's layout, deliveries/s | p99 at 6,000/s, ms | T2's mailboxes, with consumers that rename |
+| --- | --- | --- | --- |
+| Four mounts | 23,527 (22,951 to 24,747) | 8.0 (7.0 to 9.6) | 7,323 (5,690 to 7,584); the consumers fall behind |
+| Preload library | 20,596 (17,734 to 24,128) | 8.7 (6.8 to 11.5) | 3,048 (2,600 to 5,060); they fall behind, and one run stalled for 2.1 s |
+
+### Bottlenecks
+
+- **CPU time (T1 to T3, T7, T12).** A delivery takes about 1.5 ms of it in all processes, and 40,000/s leaves
+  0.8 ms. About 60% is in the kernel, for 14 FUSE requests and 10 network messages that each wake a
+  thread on another vCPU. A consumed message takes about 4 ms, with 39 FUSE requests.
+- **The kernel's serial section (T1, T6, T7).** A mount runs its creates and renames one at a time:
+  five requests, a lock round trip and a flush. That takes 1.5 ms on an idle machine, and 3 to 4 ms when
+  64 nodes share the CPUs.
+- **The disk (T12).** Bodies up to 64 KiB are journaled, and the block server logs every small write,
+  so the disk writes twice the bytes delivered.
+- **One node's CPU (T9).** The reader starts after the scan, so that a fence cannot make it show a rename
+  twice. The listing node shares its CPU with two others, and each `getdents` alternates with a rename of its mount.
+
+`journal/delivery-cost.md` has the counts, and what each optimization gains alone. Locks on single names
+and forwarding to the lock's holder were slower; see `journal/name-locks-and-forwarding.md`.
+
+### Separate machines
+
+Virtual machines with 2 vCPUs for each node, 4 for each of three lock servers and 8 for the array, 1.7 to
+2.0 ms apart. Their speed varies by up to a factor of two. Each node runs
+`DURATION=4 separate-machines ID COUNT NAME METHOD`, and `roofline` as the method measures the network.
+
+| Nodes | `plain`: one mount | `mounts`: 8 | `preload` |
+| --- | --- | --- | --- |
+| 8 | 1,131 (1,073 to 1,183) | 5,476 (5,192 to 5,702) | 2,377 (2,176 to 2,533) |
+| 32 | 3,929 (3,253 to 4,183) | 11,438 (11,289 to 12,219) | 7,880 (5,700 to 9,712) |
+| 64 | 3,196 (2,899 to 5,314) | 8,093 (6,273 to 9,239) | 7,862 (6,359 to 9,509) |
+
+| Roofline | Deliveries/s | Reached |
+| --- | --- | --- |
+| One mount: two round trips of 1.9 ms and a flush | 206 for each mount | 69%, 60% and 24% on 8, 32 and 64 nodes |
+| The array's network: 17 kB and 3.2 packets for each delivery, at the costs measured on an earlier cluster | about 11,900 | 96% and 68% with 8 mounts on 32 and 64 nodes |
+
+The longest delivery was at most 0.3 s with one mount. Why 64 nodes are
+slower than 32 is not isolated. `journal/separate-machines.md` has the latencies, the packets and the start of new directories.
+
+### Other filesystems
+
+`scripts/compare-peers --duration 4 --repeats 3`: 8 mounts, no added flush latency, one disk, equal
+durability. Medians, in deliveries a second, with 5% of steal time. On a machine whose ext4 made 4,400 to 4,900,
+the ratio to it was 0.7x to 1.4x.
+
+| | hot | spread | race | Errors |
+| --- | --- | --- | --- | --- |
+| tandemfs | 5,730 | 5,844 | 3,218 | none |
+| CephFS | 357 | 443 | 252 | none |
+| GlusterFS | 580 | 448 | 412 | ENOENT and ESTALE in `race` |
+| Local ext4 | 3,340 | 3,070 | 2,150 | none |
+
+### Other workloads
+
+Single runs of `workloads/tree-commands` (27,402 entries) and `large-files 2048`, with no added flush
+latency. The tree commands are bound by FUSE requests, because the kernel caches no name by default.
+
+| | tandemfs | Local ext4 |
+| --- | --- | --- |
+| `cp -a` | 21.0 s | 4.3 s |
+| `find` | 1.3 s | 0.07 s |
+| `stat` of every entry | 4.3 s | 0.11 s |
+| `diff -r` | 19.5 s | 0.8 s |
+| `rm -rf` | 6.9 s | 1.2 s |
+| Write 2 GiB in 1 MiB calls | 682 MiB/s | 1,307 MiB/s; fio 913 |
+| Read it cold | 729 MiB/s | 3,807 MiB/s; fio 1,199 |
+| Overwrite it | 624 MiB/s | 2,081 MiB/s |
+| Write in 4 KiB calls | 116 MiB/s | 450 MiB/s |
