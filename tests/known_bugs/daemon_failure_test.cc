@@ -76,5 +76,19 @@ TEST_F(DaemonFailureTest, ListingNeedsNoSpaceForATemporaryFile) {
   EXPECT_KNOWN_BUG(39, !error);
 }
 
+TEST_F(DaemonFailureTest, MappingIsNotStaleIfTheNotifierDiesDuringAPause) {
+  start_cluster({.node_count = 2, .lock_server_count = 1});
+  write_file(get_mount(0) / "file", "old");
+  const Mapping mapping(open_file(get_mount(1) / "file", O_RDONLY), 3, PROT_READ, MAP_PRIVATE);
+  ASSERT_EQ(mapping.try_load(0, 3), "old");
+  pause_process("node-1");
+  EXPECT_EQ(kill(get_first_child_id(get_process_id("node-1")), SIGKILL), 0);
+  write_range(open_file(get_mount(0) / "file", O_WRONLY), 0, "new");
+  auto load = std::async(std::launch::async, [&] { return mapping.try_load(0, 3); });
+  load.wait_for(kHangTimeout);
+  kill_processes({"node-1"});
+  EXPECT_INTERMITTENT_BUG(61, load.get() != "old");
+}
+
 }  // namespace
 }  // namespace tandemfs

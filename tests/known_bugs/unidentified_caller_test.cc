@@ -6,16 +6,30 @@
 namespace tandemfs {
 namespace {
 
-using UnidentifiedCallerTest = FaultFixture;
+using std::chrono::steady_clock;
+using testing::AnyOf;
+
+// The test is outside the PID namespace of node 1.
+class UnidentifiedCallerTest : public FaultFixture {
+ protected:
+  void SetUp() override {
+    if (!can_create_pid_namespace()) {
+      GTEST_SKIP() << "cannot create a PID namespace";
+    }
+    start_cluster({.node_count = 1, .lock_server_count = 1});
+    start_node(1, {}, {"unshare", "--pid", "--fork", "--kill-child"});
+    ASSERT_TRUE(wait_for_mount(1));
+  }
+
+  // Killing the daemon kills its whole namespace, with the watchdog that would end blocked calls.
+  void TearDown() override {
+    umount2(get_mount(1).c_str(), MNT_FORCE | MNT_DETACH);
+    FaultFixture::TearDown();
+  }
+};
 
 TEST_F(UnidentifiedCallerTest, GetsNoEioForAnotherUsersLostLock) {
-  if (!can_create_pid_namespace()) {
-    GTEST_SKIP() << "cannot create a PID namespace";
-  }
-  start_cluster({.node_count = 1, .lock_server_count = 1});
   ASSERT_EQ(chmod(get_mount(0).c_str(), 0777), 0);
-  start_node(1, {}, {"unshare", "--pid", "--fork", "--kill-child"});
-  ASSERT_TRUE(wait_for_mount(1));
   const auto try_write_as_other_user = [&] {
     int error = 0;
     run_as_user({.uid = 5000, .gid = 5000},
@@ -33,8 +47,28 @@ TEST_F(UnidentifiedCallerTest, GetsNoEioForAnotherUsersLostLock) {
   EXPECT_EQ(flock(open_file(get_mount(0) / "lock", O_RDONLY).get(), LOCK_EX), 0);
   ASSERT_EQ(kill(-get_process_id("node-1"), SIGCONT), 0);
   const int error = try_write_as_other_user();
-  ASSERT_THAT(error, testing::AnyOf(0, EIO));
+  ASSERT_THAT(error, AnyOf(0, EIO));
   EXPECT_INTERMITTENT_BUG(30, error == 0);
+}
+
+TEST_F(UnidentifiedCallerTest, CreatingOpenGivesNoEstaleWhileASymbolicLinkRecurs) {
+  write_file(get_mount(0) / "target", "");
+  const Path link_path = get_mount(0) / "name";
+  const auto deadline = steady_clock::now() + 5s;
+  std::atomic<size_t> estale_count = 0;
+  run_in_parallel(6, [&](size_t index) {
+    while (estale_count == 0 && steady_clock::now() < deadline) {
+      if (index < 2) {
+        const int error = try_open(get_mount(1) / "name", O_WRONLY | O_CREAT);
+        ASSERT_THAT(error, AnyOf(0, ESTALE));
+        estale_count += error == ESTALE ? 1 : 0;
+      } else {
+        ASSERT_THAT(get_errno(unlink(link_path.c_str())), AnyOf(0, ENOENT));
+        ASSERT_THAT(get_errno(symlink("target", link_path.c_str())), AnyOf(0, EEXIST));
+      }
+    }
+  });
+  EXPECT_INTERMITTENT_BUG(57, estale_count == 0);
 }
 
 }  // namespace
