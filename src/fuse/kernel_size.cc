@@ -10,6 +10,7 @@ namespace {
 // Ends a cycle through the kernel's locks: i_rwsem or a page can be held by a call that waits for
 // the node whose change is being announced.
 constexpr Duration kKernelLockTimeout = std::chrono::seconds(1);
+constexpr Duration kMaxFillDelay = 4 * kKernelLockTimeout;
 // The kernel sets its size before it waits for pages, so a slow update may already have taken
 // effect.
 constexpr Duration kSizePollInterval = std::chrono::milliseconds(10);
@@ -34,13 +35,15 @@ Task<> KernelSize::update_size() {
   const Instant deadline = get_time() + kKernelLockTimeout;
   co_await wait_for_outdated_stores(deadline);
   const uint64_t update_count = request_update();
-  while (finished_update_count_ < update_count && !is_changing_) {
-    if (get_time() >= deadline) {
+  while (finished_update_count_ < update_count && !may_be_announcing_) {
+    // A short fill ends a cycle by its own timeout, after which the update can finish.
+    if (get_time() >=
+        std::clamp(last_fill_wait_time_ + kKernelLockTimeout, deadline, deadline + kMaxFillDelay)) {
       update_timeout_count.add();
       break;
     }
     if (!co_await state_changed_.wait_for(kSizePollInterval) &&
-        co_await has_current_size(deadline)) {
+        co_await has_current_size(get_time() + kKernelLockTimeout)) {
       co_return;
     }
   }
@@ -51,12 +54,15 @@ Task<> KernelSize::update_size() {
   }
 }
 
+bool KernelSize::has_pending_store_above(uint64_t size) const {
+  return pending_store_sizes_.upper_bound(size) != pending_store_sizes_.end();
+}
+
 // A store of the size before a truncation would undo the update.
 Task<> KernelSize::wait_for_outdated_stores(Instant deadline) {
-  while (!pending_store_sizes_.empty() && !is_changing_ && get_time() < deadline) {
+  while (!pending_store_sizes_.empty() && !may_be_announcing_ && get_time() < deadline) {
     const Result<Attributes> attributes = co_await file_system_.get_attributes(node_.inode);
-    if (!attributes ||
-        pending_store_sizes_.upper_bound(attributes->size) == pending_store_sizes_.end()) {
+    if (!attributes || !has_pending_store_above(attributes->size)) {
       co_return;
     }
     co_await state_changed_.wait_for(kSizePollInterval);
@@ -116,9 +122,15 @@ Task<> KernelSize::prepare_allocation_reply(uint64_t min_size) {
 }
 
 Task<Result<Attributes>> KernelSize::store_current_size() {
+  const Instant deadline = get_time() + kKernelLockTimeout;
   while (true) {
     max_added_size_ = 0;
     const Attributes attributes = CO_TRY(co_await file_system_.get_attributes(node_.inode));
+    // A store can wait for a short fill, which waits for an update but not for a change.
+    while (is_changing_ && !may_be_announcing_ && has_pending_store_above(attributes.size) &&
+           get_time() < deadline) {
+      co_await state_changed_.wait_for(kSizePollInterval);
+    }
     co_await store_size(attributes.size, /*needs_update=*/false);
     if (max_added_size_ <= attributes.size) {
       co_return attributes;
@@ -154,6 +166,7 @@ Task<> KernelSize::run_store(uint64_t size, std::shared_ptr<PendingStore> store)
     request_update();
   }
   store->is_complete.set();
+  state_changed_.notify_all();
 }
 
 // The update sets the size and then waits for the fill's pages, so its end cannot be awaited.
@@ -163,6 +176,7 @@ Task<> KernelSize::prepare_short_fill(uint64_t end_offset) {
   const Instant deadline = get_time() + kKernelLockTimeout;
   while (finished_update_count_ < update_count && !is_changing_ &&
          (co_await read_kernel_size(deadline)).value_or(0) > end_offset) {
+    last_fill_wait_time_ = get_time();
     // The update may be waiting for its own turn in read_kernel_size.
     co_await sleep_for(Duration::zero());
   }
@@ -260,7 +274,8 @@ void KernelSize::record_opening_size(uint64_t handle, uint64_t size) {
   }
 }
 
-void KernelSize::begin_change() {
+void KernelSize::begin_change(bool may_change_size) {
+  may_be_announcing_ = may_change_size;
   is_changing_ = true;
   has_local_change_ = true;
   has_unconfirmed_reply_ = false;
@@ -274,7 +289,7 @@ void KernelSize::begin_own_request() {
 }
 
 void KernelSize::end_change() {
-  is_changing_ = false;
+  is_changing_ = may_be_announcing_ = false;
   failed_write_handle_ = 0;
   state_changed_.notify_all();
 }

@@ -58,7 +58,7 @@ class KernelSize final : public KernelFile {
   void record_release(uint64_t handle) { opening_sizes_.erase(handle); }
 
   // Starts WRITE, SETATTR or FALLOCATE, which hold i_rwsem and may wait for other nodes.
-  void begin_change();
+  void begin_change(bool may_change_size = true);
   // Starts the SETATTR of SizeChannel.
   void begin_own_request();
   // One of these precedes the reply. The size is nullopt if the request has failed.
@@ -82,6 +82,7 @@ class KernelSize final : public KernelFile {
   };
 
   Task<> wait_for_permissions();
+  bool has_pending_store_above(uint64_t size) const;
   Task<> wait_for_outdated_stores(Instant deadline);
   Task<bool> has_current_size(Instant deadline);
   Task<Result<Attributes>> store_current_size();
@@ -110,10 +111,12 @@ class KernelSize final : public KernelFile {
       0;  // Of the last request under i_rwsem, if that was such a WRITE.
 
   bool is_changing_ = false;
+  bool may_be_announcing_ = false;  // That change may wait for the kernels of other nodes.
   bool has_local_change_ = false;
   bool has_stale_permissions_ = false;
   bool has_permission_update_failed_ = false;
   bool is_reading_size_ = false;
+  Instant last_fill_wait_time_ = Instant::min();
   // No request under i_rwsem has arrived since the last SETATTR reply that had a size.
   bool has_unconfirmed_reply_ = false;
   uint64_t max_added_size_ = 0;  // Since store_current_size began to read the inode.

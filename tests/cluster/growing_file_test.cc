@@ -65,20 +65,32 @@ TEST_F(PageCacheTest, LocalAttributeChangesDoNotZeroCachedRecordsOfRemoteAppends
   check_records_during_appends(open_on(0, O_WRONLY | O_APPEND), reader);
 }
 
-TEST_F(PageCacheTest, RemoteTruncationAfterGrowthReachesSendfileDuringStatCalls) {
+// Alternately grows and truncates the file through `writer`.
+void check_sizes_after_truncations(const FileDescriptor& writer, const FileDescriptor& reader,
+                                   size_t round_count) {
   const std::string content(10 * kPageBytes, 'r');
-  create_file("");
-  const FileDescriptor writer = open_on(0);
-  const FileDescriptor reader = open_on(1, O_RDONLY);
-  const std::array threads = {repeat_in_background([&] { get_status(get_mount(1) / "file"); }),
-                              repeat_in_background([&] { get_status(reader); }),
+  const std::array threads = {repeat_in_background([&] { get_status(reader); }),
                               repeat_in_background([&] { send_file(reader); })};
-  for (size_t round = 1; round <= 200; ++round) {
+  for (size_t round = 1; round <= round_count; ++round) {
     const size_t size = round * 7919 % content.size();
     ASSERT_EQ(pwrite(writer.get(), content.data(), content.size(), 0), content.size());
     ASSERT_EQ(ftruncate(writer.get(), static_cast<off_t>(size)), 0);
     ASSERT_EQ(send_file(reader).size(), size) << "round " << round;
   }
+}
+
+TEST_F(PageCacheTest, RemoteTruncationAfterGrowthReachesSendfileDuringStatCalls) {
+  create_file("");
+  const std::jthread thread = repeat_in_background([&] { get_status(get_mount(1) / "file"); });
+  check_sizes_after_truncations(open_on(0), open_on(1, O_RDONLY), 200);
+}
+
+TEST_F(PageCacheTest, RemoteTruncationAfterGrowthReachesSendfileDuringModeChanges) {
+  create_file("");
+  const FileDescriptor reader = open_on(1, O_RDONLY);
+  const std::jthread thread =
+      repeat_in_background([&] { EXPECT_EQ(fchmod(reader.get(), 0600), 0); });
+  check_sizes_after_truncations(open_on(0), reader, 50);
 }
 
 TEST_F(PageCacheTest, OpenForReadingAndWritingReturnsWhilePagesAreFilled) {
