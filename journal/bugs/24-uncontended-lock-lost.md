@@ -36,3 +36,8 @@ Eight bytes in each file lock message, and protocol version 5.
 ## Failed attempts and wrong guesses
 
 None.
+
+## Independent check
+
+The [tester's lock load](60-two-lock-holders.md#independent-check) passed. It included repeated pauses of
+nodes and restarts of lock servers. It did not check the order of waiters.

@@ -70,3 +70,16 @@ only until it closes the locked file. The kernel then gives no way to tell it fr
 `IndexStaysConsistentWhenItsNodeIsFencedDuringASync` timed out with the fix. Its killed session was never
 replaced, and only a session on the same host removes a dead one's lock file at once. It passes now that its
 client reconnects.
+
+## Independent check
+
+The [tester's lock load](60-two-lock-holders.md#independent-check) passed. With `mmap_disable = yes`, 90 s of
+pauses for each of Maildir, sdbox and mdbox lost no message or flag. Dovecot rebuilt an sdbox and an mdbox
+index after sessions were killed. SQLite with a rollback journal kept every commit through 20 pauses and 20
+kills. The fix [harmed other processes](fix2-lost-lock-harms-other-processes.md), and [missed some
+holders](fix2-former-holders-run-on.md).
+
+The replaced tests are as strict as before, with two exceptions, both by reading. The history checker accepts
+an unanswered increment if its node has a fault, or any lock server is cut off, at any later time of the
+recorder's session; no test covers that rule. `StoresOfAKilledHolderAreDiscarded` probably kills the holder in
+its page fault, before any store.

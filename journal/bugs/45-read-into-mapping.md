@@ -36,3 +36,10 @@ mappings too, because one flag covers both kinds.
 No fix that keeps shared mappings was built. No request tells the node of a pin, and the read can be from
 another filesystem. Invalidation is FUSE's only means to revoke a mapped page, so a node that never
 invalidates could not share the file with another node.
+
+## Independent check
+
+With its defaults, Dovecot failed SELECT and APPEND on Maildir, sdbox and mdbox, and `dovecot-lda` exited with
+75. UIDs and flags were intact afterwards with `mmap_disable = yes`. SQLite accepted `PRAGMA journal_mode =
+WAL`, and then failed each statement until the documented conversion. Its `mmap_size` did no harm. The refusal
+[made `open` hang](fix2-open-hangs.md).

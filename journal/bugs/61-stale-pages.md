@@ -39,3 +39,9 @@ One blocked thread for each locked page of a paused node. The notifier's death e
 ## Failed attempts and wrong guesses
 
 None.
+
+## Independent check
+
+A private mapping kept its copied page and showed each remote write after pauses of its node, and after kills,
+a pause and a stop of servers. A program that ran from the mount gave right answers after each. The tester did
+not kill the notifier, or read during the pause.

@@ -38,3 +38,9 @@ A growing `ftruncate` or `fallocate` takes a round trip to the notifier. Remote 
 ## Failed attempts and wrong guesses
 
 None.
+
+## Independent check
+
+With default settings, private mappings and `sendfile` gave no wrong answer in 39,379 reads during 4,512
+remote appends, with `stat`, `chmod` and `open` calls on the reader's node. On f7b7a14, the same load gave 118
+wrong answers during 432 appends. The fix [broke truncations](fix2-truncation-keeps-old-size.md).
