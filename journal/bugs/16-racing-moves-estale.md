@@ -39,3 +39,9 @@ None.
 
 The deadlock was taken for the only cause. With only that fixed, 3 of 11,835 calls still failed. A log of
 every ESTALE then showed the guard as the sole source.
+
+## Independent check
+
+The original case had no ESTALE in 21,709 calls. Nine users on three nodes made random renames, exchanges,
+creations and removals on a few names by absolute path: about 135,000 calls, 51,000 of them with daemons being
+paused, gave only errors that a local disk has. The order of the results was not checked.

@@ -40,3 +40,9 @@ See `59-mounts-detached.md`.
 ## Failed attempts and wrong guesses
 
 None.
+
+## Independent check
+
+One node moved and exchanged six nested directories at random, while another created and renamed files in
+them. After each of 1,668 rounds, the path of every descriptor and its `..` were right. They were also right
+after 15 rounds of moves during a pause.

@@ -38,3 +38,13 @@ Two or three FUSE requests for each component of every path. It was not measured
 ## Failed attempts and wrong guesses
 
 None.
+
+## Independent check
+
+The original cases passed 61 rotations and 11,365 deliveries. Six processes on three nodes renamed files, and
+then directories, onto one name that three others claimed, through `..` and a symbolic link, with and without
+pauses. None of about 54,000 renames failed. Unidentified callers showed `fix3-unrelated-directory-estale.md`.
+
+`BusyDirectoryTest` keeps every check of a result that its `EntryCacheTest` counterpart had. The deleted tests
+and the counter that `history.EachFaultType` no longer requires concerned only the cache.
+`CrossedRenamesOfDirectoriesFinish` no longer made sure that both mounts knew all paths, and now does again.

@@ -37,3 +37,8 @@ One restart of a call that loses this race.
 ## Failed attempts and wrong guesses
 
 Replacing the kernel inode alone repaired paths, but left descriptors of the directory with ESTALE.
+
+## Independent check
+
+The original case passed 304 rounds. Descriptors stayed usable in 1,701 races of one thread's `rmdir` with
+moves and exchanges. The fix caused `fix3-unrelated-directory-estale.md`.

@@ -42,3 +42,7 @@ One more lookup for a CREATE that is restarted.
 
 The link was first kept for one lookup only. The original case passed, but the new test failed: an `open` can
 look its last name up twice, without and with the parent's lock.
+
+## Independent check
+
+The four original cases pass. The fix for `open(O_CREAT)` caused `fix3-removed-link-followed.md`.

@@ -38,3 +38,9 @@ One coroutine for each kernel inode whose ACL has been read.
 An invalidation before every reply would keep the kernel from caching any ACL, on a paused node too. It was
 not built: `fuse_reverse_inval_inode` also makes the kernel discard concurrent attribute replies, so
 permission checks could go on using an old mode.
+
+## Independent check
+
+Both original cases pass, with 138,471 calls of `stat`. Three readers by descriptor saw no old ACL in about
+213,000 reads during remote changes. The invalidation caused `fix3-old-mode-after-chmod.md`, and no longer
+follows a permission check's read of an ACL.

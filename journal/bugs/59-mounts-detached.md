@@ -52,3 +52,9 @@ its child, and so unhashed the first. It now refuses that, and 56 of 56 such run
 
 Answering the next GETATTR with ESTALE would cover a replaced name, but would use up the only
 restart of a call by absolute path.
+
+## Independent check
+
+The original cases pass. Mounts below six directories survived 1,668 rounds of random remote moves and
+exchanges during deliveries. Two more ways to lose a mount are in `fix3-hidden-target-detaches-mounts.md` and
+`fix3-rotation-detaches-mount.md`. The remount worsened `fix3-inotify-watch-lost.md`.

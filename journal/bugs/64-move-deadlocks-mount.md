@@ -40,3 +40,11 @@ Four reads of procfs for each request on a directory whose move has not been fol
 The first version still hung on a node in its own PID namespace, for 300 s in the second test: it could not
 read its helper's state, and took that as running. That test then had four creating threads. It has one now,
 because each can add 10 s.
+
+## Independent check
+
+In the original case the longest delivery took 0.1 s over 75 moves. None of 1,668 rounds of moves during
+creates took 4 s. With nodes in their own PID namespaces, racing directory renames onto one name did not end
+within the 110 s limit on f7b7a14. They now end, but three consumers made only 21 attempts in 20 s, and one
+got ESTALE. `MoveFinishesWhileUnidentifiedCallersKeepTheMountBusy` accepts such errors, so it shows only that
+the move ends.

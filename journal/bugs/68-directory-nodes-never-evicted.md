@@ -29,3 +29,8 @@ Such a remount also drops the mount's other unused dentries.
 ## Failed attempts and wrong guesses
 
 None.
+
+## Independent check
+
+The original case ended at 36 MiB. Testing the eviction showed `fix3-inotify-watch-lost.md`, which f7b7a14 has
+too.

@@ -34,3 +34,7 @@ After a lazy unmount, each walk through such a directory starts a helper thread.
 ## Failed attempts and wrong guesses
 
 None.
+
+## Independent check
+
+The original case with a bind mount passes. Nothing else was tried.

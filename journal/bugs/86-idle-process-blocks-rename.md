@@ -29,3 +29,7 @@ None of its own.
 ## Failed attempts and wrong guesses
 
 None.
+
+## Independent check
+
+The original case took 0.0 s. Nothing else was tried.

@@ -198,7 +198,9 @@ TEST_F(BusyDirectoryTest, CrossedRenamesOfDirectoriesFinish) {
     const std::vector<Path> paths = {mounts[0] / "a/inner", mounts[0] / "b/inner",
                                      mounts[1] / "a/inner", mounts[1] / "b/inner"};
     const std::array walkers = {start_walker(paths), start_walker(paths)};
-    use_path(paths.front());
+    for (const Path& path : paths) {
+      use_path(path);
+    }
     run_in_parallel(2, [&](size_t index) {
       const char* const name = index == 0 ? "a" : "b";
       EXPECT_EQ(try_rename(mounts[index] / name, mounts[index] / "target" / name), 0);
