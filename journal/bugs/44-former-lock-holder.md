@@ -76,10 +76,15 @@ client reconnects.
 The [tester's lock load](60-two-lock-holders.md#independent-check) passed. With `mmap_disable = yes`, 90 s of
 pauses for each of Maildir, sdbox and mdbox lost no message or flag. Dovecot rebuilt an sdbox and an mdbox
 index after sessions were killed. SQLite with a rollback journal kept every commit through 20 pauses and 20
-kills. The fix [harmed other processes](fix2-lost-lock-harms-other-processes.md), and [missed some
-holders](fix2-former-holders-run-on.md).
+kills. The fix [harmed other processes](100-lost-lock-harms-other-processes.md), and [missed some
+holders](101-former-holders-run-on.md).
 
 The replaced tests are as strict as before, with two exceptions, both by reading. The history checker accepts
 an unanswered increment if its node has a fault, or any lock server is cut off, at any later time of the
 recorder's session; no test covers that rule. `StoresOfAKilledHolderAreDiscarded` probably kills the holder in
 its page fault, before any store.
+
+`PageThatAKilledHolderDirtiedBeforeTheFenceIsDiscarded` now covers such a store. Its first version showed that the
+file's next reader on that node gets EIO, which is open and was not attempted
+(`ExpiredLockTest.DiscardedPageOfAKilledHolderFailsNoLaterReader`). `HiddenLockHolderTest` also shows what remains of
+100 and 101: a process that the lock's user may not signal, and a child that inherited only an unread mapping.

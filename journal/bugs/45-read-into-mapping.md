@@ -42,4 +42,4 @@ invalidates could not share the file with another node.
 With its defaults, Dovecot failed SELECT and APPEND on Maildir, sdbox and mdbox, and `dovecot-lda` exited with
 75. UIDs and flags were intact afterwards with `mmap_disable = yes`. SQLite accepted `PRAGMA journal_mode =
 WAL`, and then failed each statement until the documented conversion. Its `mmap_size` did no harm. The refusal
-[made `open` hang](fix2-open-hangs.md).
+[made `open` hang](98-open-hangs.md).

@@ -56,4 +56,4 @@ each fault during the recovery from the last.
 A tester ran 12 processes on three nodes, which incremented counters under `flock`, process and description
 locks, during 222 pauses, kills and stops of nodes and servers. None of 49,110 increments was confirmed twice
 or lost. The nodes killed 25 holders, none for a server's fault alone, and no process that only had the lock
-file open. [Two kinds of holder](fix2-former-holders-run-on.md) could still use a restarted node.
+file open. [Two kinds of holder](101-former-holders-run-on.md) could still use a restarted node.

@@ -43,4 +43,4 @@ None.
 
 With default settings, private mappings and `sendfile` gave no wrong answer in 39,379 reads during 4,512
 remote appends, with `stat`, `chmod` and `open` calls on the reader's node. On f7b7a14, the same load gave 118
-wrong answers during 432 appends. The fix [broke truncations](fix2-truncation-keeps-old-size.md).
+wrong answers during 432 appends. The fix [broke truncations](99-truncation-keeps-old-size.md).

@@ -111,6 +111,10 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 94 | [A repair linked one user's files into another's directory](94-repair-links-reused-inodes.md) |
 | 96 | [Dovecot marked its index log corrupt, without a fault](96-dovecot-index-log-corrupt.md) |
 | 97 | [`..` was wrong after a move raced with a reuse of the old name](97-wrong-parent-after-name-reuse.md) |
+| 98 | [An open with `O_RDWR` hung during `sendfile` or a page fault](98-open-hangs.md) |
+| 99 | [`sendfile` sent the old length after a remote truncation](99-truncation-keeps-old-size.md) |
+| 100 | [A lost lock killed or disabled processes that had not set it](100-lost-lock-harms-other-processes.md) |
+| 101 | [Four kinds of former lock holder ran on](101-former-holders-run-on.md) |
 
 ## Leads
 

@@ -418,6 +418,28 @@ TEST_F(FormerHolderTest, StoresOfAKilledHolderAreDiscarded) {
   EXPECT_EQ(read_file(get_mount(1) / "journal"), "valid");
 }
 
+TEST_F(FormerHolderTest, PageThatAKilledHolderDirtiedBeforeTheFenceIsDiscarded) {
+  if (!supports_shared_mappings(get_mount(0))) {
+    GTEST_SKIP() << "shared mappings need Linux 6.6";
+  }
+  const SuspendedProcess holder([&](const Suspend& suspend) {
+    const FileDescriptor file = open_on(0);
+    auto* const page = static_cast<char*>(
+        mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED, open_on(0, "journal").get(), 0));
+    if (flock(file.get(), LOCK_EX) == 0) {
+      page[0] = '1';
+      suspend();
+    }
+    return 0;
+  });
+  take_lock_from_paused_node();
+  // The kernel may have written the page before the pause.
+  const std::string content = read_file(get_mount(1) / "journal");
+  resume_node();
+  EXPECT_EQ(holder.wait_for_exit(), kKilledExitCode);
+  EXPECT_EQ(read_file(get_mount(1) / "journal"), content);
+}
+
 TEST_F(LostFileLockTest, ProcessWhoseMappingKeptTheLockFailsItsCallsUntilItExits) {
   const SuspendedProcess holder([&](const Suspend& suspend) {
     FileDescriptor file = open_on(0, "lock", O_RDONLY);
