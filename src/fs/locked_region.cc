@@ -166,20 +166,26 @@ Task<Status> LockedRegion::convert_blocks(size_t index, ChunkMap& map, ChunkKind
   co_return {};
 }
 
-Task<> LockedRegion::raise_version_above_free_pages() {
+Task<> LockedRegion::invalidate_foreign_pages() {
   const std::vector<DiskRange> ranges = std::exchange(unread_ranges_, {});
   // A complete restore overwrites all other space.
   if ((superblock_.required_features & kFeatureGrown) == 0) {
     co_return;
   }
+  std::vector<DiskWrite> erasures;
   const auto visit = [&](size_t index, ByteSpan bytes) {
     for (uint64_t offset = 0; offset < bytes.size(); offset += kSectorBytes) {
       const PageHeader header = get_page_header(bytes.subspan(offset));
       const uint64_t length = get_page_bytes(header.type);
-      if (header.version > session_.highest_version && offset + length <= bytes.size() &&
-          extract_image(bytes.subspan(offset, length), ranges[index].address + offset,
-                        superblock_.volume_id)) {
+      const uint64_t address = ranges[index].address + offset;
+      if (header.version <= session_.highest_version || offset + length > bytes.size() ||
+          !extract_image(bytes.subspan(offset, length), address, superblock_.volume_id)) {
+        continue;
+      }
+      if (address == superblock_.get_chunk_address(superblock_.get_chunk_index(address))) {
         session_.highest_version = header.version;
+      } else {
+        erasures.push_back({address, kSectorBytes, share_bytes(Bytes())});
       }
     }
   };
@@ -188,6 +194,15 @@ Task<> LockedRegion::raise_version_above_free_pages() {
   if (!status && status.error().code == ENOTCONN) {
     co_await wait_for_cancellation();
   }
+  if (erasures.empty()) {
+    co_return;
+  }
+  const Status erasure_status =
+      co_await write_ranges(*session_.device, std::move(erasures), kBulkBurstBytes);
+  if (!erasure_status) {
+    co_await wait_for_cancellation();
+  }
+  co_await flush_array(session_);
 }
 
 Task<Status> LockedRegion::return_runs(std::span<const Run> runs) {

@@ -39,7 +39,9 @@ class LockedRegion {
 
   // Call it before the commit of a reservation or conversion. After a restore, free units may hold
   // valid pages of another history, and replay must prefer the pages that will replace them.
-  Task<> raise_version_above_free_pages();
+  // Versions continue above such a chunk header. Other pages are erased, because they may be the
+  // data of a deleted file, whose owner would otherwise choose the version.
+  Task<> invalidate_foreign_pages();
 
  private:
   uint64_t get_chunk_address(size_t index) const {

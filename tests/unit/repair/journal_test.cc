@@ -159,37 +159,52 @@ TEST_F(RepairTest, NodeThatHasOnlyReadRejoinsAfterTheRepairOfItsJournalHeader) {
   EXPECT_EQ(read_path(0, root, "new"), "new");
 }
 
+class GrownSpaceTest : public RepairTest {
+ protected:
+  // Fills the free chunks with valid pages, whose versions are get_version(address, is_header).
+  void expect_new_files_survive_power_loss(
+      const std::function<uint64_t(uint64_t, bool)>& get_version) {
+    stop_cleanly();
+    Superblock grown = superblock;
+    grown.required_features =
+        simulator.run(read_superblock(disk)).value().required_features | kFeatureGrown;
+    disk.write_immediately(0, encode_superblock(grown));
+    for (uint64_t chunk = 0; chunk < superblock.chunk_count; ++chunk) {
+      const uint64_t start = superblock.get_chunk_address(chunk);
+      if (disk.read_immediately(start, kBlockBytes) != Bytes(kBlockBytes)) {
+        continue;
+      }
+      for (uint64_t address = start; address < start + superblock.chunk_bytes;
+           address += address == start ? kBlockBytes : kSectorBytes) {
+        Bytes image = address == start ? ChunkMap().encode() : InodePage().encode();
+        seal_page(image, address, get_version(address, address == start), superblock.volume_id);
+        disk.write_immediately(address, pad_image(image));
+      }
+    }
+    mount_all_nodes();
+    const InodeId directory = create_directory(0, root, "new");
+    for (int index = 0; index < 300; ++index) {
+      create_file(0, directory, std::to_string(index), "message");
+    }
+    for (const HostId host : cluster.list_hosts()) {
+      cluster.kill_process(host);
+    }
+    disk.lose_power(PowerLossMode::kDropAll);
+    ASSERT_THAT(check_crash_image().errors, testing::IsEmpty());
+    mount_all_nodes();
+    EXPECT_EQ(read_path(1, lookup(1, root, "new").value().id, "299"), "message");
+  }
+};
+
 // The versions are those of a history whose block server had a clock far ahead.
-TEST_F(RepairTest, ReplayPrefersNewPagesToAnyThatARestoreHasLeftInGrownSpace) {
-  stop_cleanly();
-  Superblock grown = superblock;
-  grown.required_features =
-      simulator.run(read_superblock(disk)).value().required_features | kFeatureGrown;
-  disk.write_immediately(0, encode_superblock(grown));
-  for (uint64_t chunk = 0; chunk < superblock.chunk_count; ++chunk) {
-    const uint64_t start = superblock.get_chunk_address(chunk);
-    if (disk.read_immediately(start, kBlockBytes) != Bytes(kBlockBytes)) {
-      continue;
-    }
-    for (uint64_t address = start; address < start + superblock.chunk_bytes;
-         address += address == start ? kBlockBytes : kSectorBytes) {
-      Bytes image = address == start ? ChunkMap().encode() : InodePage().encode();
-      seal_page(image, address, INT64_MAX + address, superblock.volume_id);
-      disk.write_immediately(address, pad_image(image));
-    }
-  }
-  mount_all_nodes();
-  const InodeId directory = create_directory(0, root, "new");
-  for (int index = 0; index < 300; ++index) {
-    create_file(0, directory, std::to_string(index), "message");
-  }
-  for (const HostId host : cluster.list_hosts()) {
-    cluster.kill_process(host);
-  }
-  disk.lose_power(PowerLossMode::kDropAll);
-  ASSERT_THAT(check_crash_image().errors, testing::IsEmpty());
-  mount_all_nodes();
-  EXPECT_EQ(read_path(1, lookup(1, root, "new").value().id, "299"), "message");
+TEST_F(GrownSpaceTest, ReplayPrefersNewPagesToAnyThatARestoreHasLeft) {
+  expect_new_files_survive_power_loss([](uint64_t address, bool) { return INT64_MAX + address; });
+}
+
+// Any block except a chunk header may hold the data of a deleted file.
+TEST_F(GrownSpaceTest, FileDataCannotMakeVersionsOverflow) {
+  expect_new_files_survive_power_loss(
+      [](uint64_t, bool is_header) { return is_header ? kInitialPageVersion : UINT64_MAX - 100; });
 }
 
 }  // namespace
