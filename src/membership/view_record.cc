@@ -22,6 +22,15 @@ uint32_t select_shard_owner(const View& view, uint32_t shard) {
   return best->second;
 }
 
+// The records of earlier releases end before earlier_versions.
+bool has_checksum(const ViewRecord& record, uint64_t checksum, uint64_t volume_id) {
+  const ByteSpan bytes = get_struct_bytes(record);
+  return checksum == compute_checksum(bytes, volume_id) ||
+         (record.earlier_versions == ViewRecord().earlier_versions &&
+          checksum ==
+              compute_checksum(bytes.first(offsetof(ViewRecord, earlier_versions)), volume_id));
+}
+
 }  // namespace
 
 bool ViewRecord::has_diverged_before(RecordVersion version) const {
@@ -52,7 +61,7 @@ std::optional<ViewRecord> decode_view_record(ByteSpan block, uint64_t volume_id)
   ByteReader reader(block);
   const auto checksum = reader.read_struct<uint64_t>();
   const auto record = reader.read_struct<ViewRecord>();
-  if (!record || checksum != compute_checksum(get_struct_bytes(*record), volume_id) ||
+  if (!record || !has_checksum(*record, *checksum, volume_id) ||
       !is_valid_view(record->view, record->settings.lock_server_count)) {
     return std::nullopt;
   }

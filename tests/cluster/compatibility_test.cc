@@ -43,6 +43,7 @@ TEST_P(CompatibilityTest, CrashedVolumeOpensWholeAndStaysWritable) {
 
   start_cluster({.node_count = 2, .lock_server_count = 1});
   expect_all_files(0);
+  EXPECT_THAT(read_log("lock-0"), testing::Not(testing::HasSubstr("corrupt")));
   const std::string content = generate_data(3 * kMebibyte, 1);
   write_file(get_mount(1) / "added", content);
   stop_cluster();
