@@ -52,6 +52,9 @@ struct MountOptions {
   // Called when an inode that this node references has lost its last link. Its space returns
   // once the references are dropped. Must not call the filesystem.
   std::function<void(InodeId)> on_inode_unlinked;
+  // Whether a referenced inode is open, after every close that has returned. A shortage of space
+  // does not wait for the references of such an inode. If unset, every referenced inode is open.
+  std::function<Task<bool>(InodeId)> is_inode_open;
   // Called if the result of a call in progress cannot be determined, or the volume has lost a
   // durable record. The node then answers nothing more, and its process must end as in a crash.
   std::function<void(const Error&)> on_fatal_error;

@@ -37,6 +37,12 @@ constexpr Duration kMaxRetryDelay = std::chrono::seconds(30);
 constexpr Duration kDereferenceTimeout = milliseconds(100);
 // Long enough for another node's kernel to forget an inode on request.
 constexpr Duration kOrphanProgressTimeout = milliseconds(150);
+// Keeps the broadcasts of all ledgers below a shard's limit.
+constexpr size_t kMaxQueriedOrphanCount = 128;
+
+InodeId get_inode_id(const Orphan& orphan) {
+  return {orphan.address / kSectorBytes, orphan.generation, orphan.is_directory != 0};
+}
 
 bool are_valid_runs(const Superblock& superblock, const std::vector<Run>& runs) {
   return std::ranges::all_of(runs, [&](const Run& run) { return is_valid_run(superblock, run); });
@@ -241,7 +247,7 @@ Task<> LedgerService::wait_until_unreferenced(InodeId id) {
 }
 
 Task<> LedgerService::collect_orphan(size_t page_index, Orphan orphan) {
-  const InodeId id{orphan.address / kSectorBytes, orphan.generation, orphan.is_directory != 0};
+  const InodeId id = get_inode_id(orphan);
   if (orphan.is_truncation == 0) {
     co_await wait_until_unreferenced(id);
   }
@@ -369,6 +375,26 @@ Task<> LedgerService::release_reservation(ChunkKind kind) {
   }
 }
 
+Task<bool> LedgerService::are_all_orphans_open() {
+  if (ledger_.get_orphan_count() > kMaxQueriedOrphanCount) {
+    co_return false;
+  }
+  bool are_all_open = true;
+  const auto query_orphan = [&](Orphan orphan) -> Task<> {
+    const bool is_open =
+        co_await session_.is_open_on_any_node(get_inode_resource(get_inode_id(orphan)));
+    are_all_open &= is_open && orphan.is_truncation == 0;
+  };
+  TaskScope queries;
+  for (const OrphanPage& page : ledger_.orphans.get_pages()) {
+    for (const Orphan& orphan : page.items) {
+      queries.spawn(query_orphan(orphan));
+    }
+  }
+  co_await queries.join();
+  co_return are_all_open;
+}
+
 // Stops waiting for orphans that stay referenced, or that keep arriving.
 Task<> LedgerService::wait_for_orphans() {
   for (size_t remaining_count = ledger_.get_orphan_count();
@@ -386,7 +412,13 @@ Task<> LedgerService::release_all_space(bool is_shortage) {
   is_shortage_ = is_shortage;
   grace_period_changed_.notify_all();
   release_started_.notify_all();
-  co_await wait_for_orphans();
+  bool are_all_open = false;
+  if (is_shortage) {
+    are_all_open = co_await are_all_orphans_open();
+  }
+  if (!are_all_open || freeing_count_ > 0) {
+    co_await wait_for_orphans();
+  }
   for (const ChunkKind kind : kUnitKinds) {
     co_await release_reservation(kind);
   }

@@ -40,6 +40,8 @@ class LedgerService {
   // Returns the count of the runs that stay in the free queue.
   Task<size_t> return_queued_runs();
   Task<> wait_for_drain();
+  // False also if there are too many to ask about.
+  Task<bool> are_all_orphans_open();
   Task<> wait_for_orphans();
 
   Session& session_;

@@ -10,6 +10,9 @@ namespace {
 Counter handoff_count("fs.dirty_handoffs");
 Counter handoff_flush_count("fs.handoffs_of_uncommitted_pages");
 
+// The argument of a broadcast. All other values belong to SizeSubscriber.
+constexpr uint64_t kOpenQuery = UINT64_MAX;
+
 }  // namespace
 
 Session::Session(LocalNode& local_node, Network& network, std::unique_ptr<BlockClient> block_client,
@@ -74,8 +77,26 @@ bool Session::is_referenced(ResourceId resource) {
   return node.references.find_referenced_inode(resource).has_value();
 }
 
+Task<bool> Session::is_open_locally(ResourceId resource) {
+  const auto inode = node.references.find_referenced_inode(resource);
+  if (!inode || !node.options.is_inode_open) {
+    co_return inode.has_value();
+  }
+  const bool is_open = co_await node.options.is_inode_open(*inode);
+  // A subscriber that answered false would miss later broadcasts.
+  co_return is_open || node.size_subscribers.contains(resource);
+}
+
+Task<bool> Session::is_open_on_any_node(ResourceId resource) {
+  if (co_await is_open_locally(resource)) {
+    co_return true;
+  }
+  co_return co_await locks->broadcast(resource, kOpenQuery);
+}
+
 Task<bool> Session::handle_broadcast(ResourceId resource, uint64_t argument) {
-  return SizeSubscriber::handle_broadcast(*this, resource, argument);
+  return argument == kOpenQuery ? is_open_locally(resource)
+                                : SizeSubscriber::handle_broadcast(*this, resource, argument);
 }
 
 // The lock servers can hold the small pages of a million directories, and a node those of a few

@@ -33,6 +33,8 @@ class Session final : LockOwner {
 
   // Asks the node's caller to drop its references to the inode under `resource`.
   void request_dereference(ResourceId resource) override;
+  // Whether MountOptions::is_inode_open is true on any node at some time during the call.
+  Task<bool> is_open_on_any_node(ResourceId resource);
 
   LocalNode& node;
   const Superblock& superblock;
@@ -63,6 +65,8 @@ class Session final : LockOwner {
   TaskScope scope;
 
  private:
+  Task<bool> is_open_locally(ResourceId resource);
+
   bool is_dirty(ResourceId resource) override;
   Task<> write_back(ResourceId resource) override;
   bool is_referenced(ResourceId resource) override;

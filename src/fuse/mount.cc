@@ -62,6 +62,7 @@ class NodeProcess {
         session.get_adapter().get_cache_invalidator().evict_unlinked_inode(inode);
       }
     };
+    mount_options.is_inode_open = std::bind_front(&NodeProcess::is_inode_open, this);
     mount_options.on_fatal_error = [](const Error& /*error*/) { std::_Exit(EXIT_FAILURE); };
     const uint32_t node_id = mount_options.node_id;
     auto joined = co_await stoppable_.run(FileSystem::mount(loop_, std::move(mount_options)));
@@ -85,6 +86,7 @@ class NodeProcess {
       status = (co_await stoppable_.run(serve_until_unmounted())).value_or(Status());
     }
     signal_scope.close();
+    stoppable_.close();
     if (!notifier_status_) {
       // Requests may be waiting for the notifier, so the node is recovered as after a crash.
       sessions_.clear();
@@ -119,6 +121,26 @@ class NodeProcess {
       TRY(lock_holders.add_mount(mount_point));
     }
     return {};
+  }
+
+  Task<bool> is_inode_open(InodeId inode) {
+    // The sessions can be destroyed as soon as stoppable_ is closed.
+    co_return (co_await stoppable_.run(is_open_in_any_session(inode))).value_or(false);
+  }
+
+  Task<bool> is_open_in_any_session(InodeId inode) {
+    for (FuseSession& session : sessions_) {
+      FuseAdapter& adapter = session.get_adapter();
+      // close returns once it has queued RELEASE.
+      co_await adapter.get_kernel_pages().wait_for_queued_requests(kRootNodeId);
+      std::vector<NodeId> ids;
+      adapter.get_nodes().append_nodes_of_inode(inode, ids);
+      if (std::ranges::any_of(
+              ids, [&](NodeId id) { return adapter.get_nodes().get_node(id).open_count != 0; })) {
+        co_return true;
+      }
+    }
+    co_return false;
   }
 
   // Returns when the first connection has ended and the others have written their dirty pages.

@@ -63,7 +63,7 @@ class ClusterLockClient final : public LockClient, LockServerLink::Observer {
   Task<> wait_until_sole_holder(ResourceId resource) override {
     return table_.wait_until_sole_holder(resource);
   }
-  Task<> broadcast(ResourceId resource, uint64_t argument) override {
+  Task<bool> broadcast(ResourceId resource, uint64_t argument) override {
     return table_.broadcast(resource, argument);
   }
 

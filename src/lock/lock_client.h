@@ -177,8 +177,8 @@ class LockClient {
 
   // Returns when each other node that holds `resource`, in any mode, has run
   // LockOwner::handle_broadcast at least once or has lost the lock. Revokes nothing, and sends
-  // nothing unless LockGuard::may_have_subscribers.
-  virtual Task<> broadcast(ResourceId resource, uint64_t argument) = 0;
+  // nothing unless LockGuard::may_have_subscribers. Returns whether another node is a subscriber.
+  virtual Task<bool> broadcast(ResourceId resource, uint64_t argument) = 0;
 
   // Applications' file locks, which share the connections and the lifetime of the admission.
   virtual NodeFileLocks& get_file_locks() = 0;

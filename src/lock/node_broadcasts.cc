@@ -4,22 +4,23 @@
 
 namespace tandemfs {
 
-Task<> NodeLockTable::broadcast(ResourceId resource, uint64_t argument) {
+Task<bool> NodeLockTable::broadcast(ResourceId resource, uint64_t argument) {
   const uint64_t sequence = ++last_query_id_;
   LockEntry* entry = find_entry(resource);
   if (entry != nullptr && entry->mode == LockMode::kExclusive) {
     if (!entry->may_have_subscribers()) {
-      co_return;
+      co_return false;
     }
     entry->first_broadcast_sequence = std::min(entry->first_broadcast_sequence, sequence);
   }
   const SharedBytes reply =
       co_await run_query(LockFrameType::kBroadcastQuery, resource, get_struct_bytes(argument));
   entry = find_entry(resource);
-  if (entry != nullptr && entry->first_broadcast_sequence <= sequence &&
-      ByteReader(*reply).read_struct<uint64_t>() == 0) {
+  const bool has_subscriber = ByteReader(*reply).read_struct<uint64_t>() != 0;
+  if (entry != nullptr && entry->first_broadcast_sequence <= sequence && !has_subscriber) {
     entry->has_no_subscriber = true;
   }
+  co_return has_subscriber;
 }
 
 Task<> NodeLockTable::answer_broadcast(ResourceId resource, BroadcastTail notice) {

@@ -38,7 +38,7 @@ class NodeLockTable {
   Task<CollectedChanges> collect_changes(ResourceId resource, int64_t period_id);
   void notify_dereferenced(ResourceId resource);
   Task<> wait_until_sole_holder(ResourceId resource);
-  Task<> broadcast(ResourceId resource, uint64_t argument);
+  Task<bool> broadcast(ResourceId resource, uint64_t argument);
   void close();
 
   // Reports the shard on `stream` and repeats its requests, unless it is already attached to that

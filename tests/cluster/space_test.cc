@@ -85,6 +85,40 @@ TEST_F(SpaceTest, EmptyFilesFillTheVolumeAndTheirSpaceBecomesData) {
   expect_all_space_is_usable(0);
 }
 
+TEST_F(SpaceTest, SpaceIsUsableAfterTheLastCloseOnASlowNode) {
+  using namespace std::chrono_literals;
+  start_cluster({.node_count = 2, .lock_server_count = 1, .volume_size = "32M"});
+  const FileDescriptor target = open_file(get_mount(0) / "target", O_WRONLY | O_CREAT);
+  FileDescriptor filler = open_file(get_mount(1) / "filler", O_WRONLY | O_CREAT);
+  ASSERT_EQ(posix_fallocate(filler.get(), 0, kGibibyte), ENOSPC);
+  std::filesystem::remove(get_mount(0) / "filler");
+  std::this_thread::sleep_for(200ms);
+  filler = FileDescriptor();
+  pause_process("node-1");
+  const std::jthread resumer([this] {
+    std::this_thread::sleep_for(700ms);
+    signal_process("node-1", SIGCONT);
+  });
+  EXPECT_EQ(try_write(target, "data"), 0);
+}
+
+TEST_F(SpaceTest, ShortageDoesNotWaitForAnUnlinkedFileThatIsStillOpen) {
+  using namespace std::chrono_literals;
+  start_small_cluster("32M");
+  const FileDescriptor target = open_file(get_mount(0) / "target", O_WRONLY | O_CREAT);
+  const FileDescriptor filler = open_file(get_mount(1) / "filler", O_WRONLY | O_CREAT);
+  std::filesystem::remove(get_mount(0) / "filler");
+  ASSERT_EQ(posix_fallocate(filler.get(), 0, kGibibyte), ENOSPC);
+  while (try_write(target, generate_data(kBlockBytes, 1)) == 0) {
+  }
+  EXPECT_TRUE(wait_until([&] {
+    const auto start_time = std::chrono::steady_clock::now();
+    // The wait for a closed file lasts 150 ms.
+    return try_write(target, "data") == ENOSPC &&
+           std::chrono::steady_clock::now() - start_time < 150ms;
+  }));
+}
+
 TEST_F(SpaceTest, UnlinkedFileKeepsItsSpaceUntilAnotherNodeClosesIt) {
   start_small_cluster("256M");
   const uint64_t byte_count = fill_with_data(get_mount(0) / "large");

@@ -20,23 +20,5 @@ TEST_F(UnlinkedFileTest, StaysReadableAfterALongPause) {
   EXPECT_INTERMITTENT_BUG(23, error == 0);
 }
 
-TEST_F(UnlinkedFileTest, SpaceIsUsableAfterTheLastCloseOnASlowNode) {
-  start_cluster({.node_count = 2, .lock_server_count = 1, .volume_size = "32M"});
-  const FileDescriptor target = open_file(get_mount(0) / "target", O_WRONLY | O_CREAT);
-  FileDescriptor filler = open_file(get_mount(1) / "filler", O_WRONLY | O_CREAT);
-  ASSERT_EQ(posix_fallocate(filler.get(), 0, kGibibyte), ENOSPC);
-  std::filesystem::remove(get_mount(0) / "filler");
-  std::this_thread::sleep_for(200ms);
-  filler = FileDescriptor();
-  pause_process("node-1");
-  const std::jthread resumer([this] {
-    std::this_thread::sleep_for(700ms);
-    signal_process("node-1", SIGCONT);
-  });
-  const int error = try_write(target, "data");
-  ASSERT_THAT(error, testing::AnyOf(0, ENOSPC));
-  EXPECT_INTERMITTENT_BUG(93, error == 0);
-}
-
 }  // namespace
 }  // namespace tandemfs

@@ -22,6 +22,7 @@ struct ClusterSettings {
   Journal::Options journal;
   OptimizationOptions optimizations;
   std::optional<Duration> discard_delay = kDefaultDiscardDelay;
+  std::function<Task<bool>(InodeId)> is_inode_open;
   LockServerOptions lock_server;
   Duration flush_latency{};
   LatencyDistribution network_latency;

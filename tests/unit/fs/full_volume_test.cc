@@ -28,19 +28,20 @@ class RepeatedShortageTest : public FileSystemTest {
   InodeId file;
 };
 
-TEST_F(RepeatedShortageTest, ConcurrentCallersShareTheWaitForOpenOrphans) {
+TEST_F(RepeatedShortageTest, OpenOrphansAreNotWaitedForEachTime) {
   const Duration start_time = simulator.get_elapsed_time();
-  const auto write_file = [&]() -> Task<> {
-    EXPECT_EQ(get_error(co_await get_node(0).write(caller, file, 0, as_byte_span("data"))), ENOSPC);
-  };
-  const auto write_concurrently = [&]() -> Task<> {
-    TaskScope writers;
-    for (int count = 0; count < 200; ++count) {
-      writers.spawn(write_file());
-    }
-    co_await writers.join();
-  };
-  run(0, write_concurrently());
+  for (int count = 0; count < 200; ++count) {
+    ASSERT_EQ(get_error(write(0, file, 0, "data")), ENOSPC);
+  }
+  EXPECT_LT((simulator.get_elapsed_time() - start_time) / 1ms, 3000);
+}
+
+TEST_F(RepeatedShortageTest, OrphansOpenOnAnotherNodeAreNotWaitedForEachTime) {
+  ASSERT_TRUE(unlink(1, root, "filler"));
+  const Duration start_time = simulator.get_elapsed_time();
+  for (int count = 0; count < 200; ++count) {
+    ASSERT_EQ(get_error(write(0, file, 0, "data")), ENOSPC);
+  }
   EXPECT_LT((simulator.get_elapsed_time() - start_time) / 1ms, 3000);
 }
 

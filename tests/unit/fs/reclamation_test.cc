@@ -12,7 +12,8 @@ using namespace std::chrono_literals;
 // Node 1 has filled the volume with `filler`, which one transaction cannot free.
 class ReclamationTest : public FaultInjectionTest {
  protected:
-  ReclamationTest() : FaultInjectionTest({.node_count = 3}) {}
+  explicit ReclamationTest(const std::function<Task<bool>(InodeId)>& is_inode_open = {})
+      : FaultInjectionTest({.node_count = 3, .is_inode_open = is_inode_open}) {}
 
   void SetUp() override {
     FaultInjectionTest::SetUp();
@@ -139,6 +140,8 @@ TEST_F(ReclamationTest, ShortageWaitsForANodeThatIsStillJoining) {
 
 class LastCloseTest : public ReclamationTest {
  protected:
+  LastCloseTest() : ReclamationTest([this](InodeId) -> Task<bool> { co_return is_open; }) {}
+
   // The kernel drops its reference only after close has returned.
   void expect_space_after_close() {
     simulator.run_for(3s);
@@ -147,10 +150,13 @@ class LastCloseTest : public ReclamationTest {
       co_await sleep_for(20ms);
       get_node(1).drop_references(filler, 1);
     };
+    is_open = false;
     get_process(1).spawn(drop_reference_later());
     EXPECT_TRUE(write(0, file, 0, "data"));
     simulator.run_for(1s);
   }
+
+  bool is_open = true;
 };
 
 TEST_F(LastCloseTest, SpaceIsUsableAtOnce) {
