@@ -4,6 +4,7 @@
 
 #include <ext/pb_ds/assoc_container.hpp>
 #include <functional>
+#include <memory>
 
 #include "lock/file_lock_protocol.h"
 
@@ -57,7 +58,8 @@ class SegmentIndex {
           }
         }
       }
-      const_cast<Subtree&>(node.get_metadata()) = subtree;
+      // The tree does not construct a new node's metadata.
+      std::construct_at(&const_cast<Subtree&>(node.get_metadata()), subtree);
     }
   };
 

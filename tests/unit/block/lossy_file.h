@@ -13,7 +13,7 @@ namespace tandemfs {
 
 // The state that the files of one disk share, so that a crash affects them at one instant.
 struct LossyDisk {
-  std::mutex mutex;
+  std::recursive_mutex mutex;
   // Called with `mutex` locked when a write or sync is in progress. An error fails it.
   std::function<Status(const File& file, bool is_sync)> on_request;
   std::function<void()> after_read;  // Called with `mutex` unlocked.
@@ -34,7 +34,10 @@ class LossyFile final : public File {
     }
     return content;
   }
-  const Bytes& get_visible_content() const { return visible_; }
+  Bytes get_visible_content() const {
+    const std::lock_guard lock(disk_.mutex);
+    return visible_;
+  }
   // Writes beyond this offset fail as on a full filesystem.
   void set_allocated_bytes(uint64_t byte_count) { allocated_bytes_ = byte_count; }
   // A durable write by another host. Lock the disk's mutex first.
