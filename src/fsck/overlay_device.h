@@ -27,6 +27,7 @@ class OverlayDevice final : public BlockDevice {
   void store_sectors(uint64_t offset, ByteSpan data);
   // Forgets the sectors that equal those of `base`, such as the padding of most pages.
   Task<Status> drop_unchanged_sectors();
+  BlockDevice& get_base() const { return base_; }
   const Sectors& get_sectors() const { return sectors_; }
 
  private:

@@ -41,6 +41,7 @@ class DirectoryTrees {
   // In the order given to claim_trees. Callers may append.
   std::deque<DirectoryTree>& get_trees() { return trees_; }
 
+  std::vector<DirectoryEntry> decode_valid_entries(const DirectoryPage& page) const;
   // Returns the valid entries, sorted, with each name once.
   Task<Result<std::vector<OwnedEntry>>> read_entries(const DirectoryTree& tree);
   // Replaces the tree by an intact one that holds `entries`.
@@ -62,7 +63,6 @@ class DirectoryTrees {
   Task<Status> salvage_entries(DirectoryTree& tree, PageReference reference);
   std::vector<PageSummary> list_owned_pages(const DirectoryTree& tree) const;
   Task<Status> collect_surviving_pages(DirectoryTree& tree);
-  std::vector<DirectoryEntry> decode_valid_entries(const DirectoryPage& page) const;
   Result<std::vector<DirectoryChild>> write_level(const DirectoryTree& tree, DirectoryRole role,
                                                   std::span<std::pair<uint64_t, Bytes>> contents);
 

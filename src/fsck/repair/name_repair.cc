@@ -30,11 +30,15 @@ class NameRepairer {
         root_index_(find_directory(context.superblock.root_inode_address)) {}
 
   Task<Result<std::vector<Orphan>>> run_passes(uint64_t orphan_capacity) {
+    std::vector<Leaf> original_leaves;
     for (size_t index = 0; index < directories_.size(); ++index) {
       context_.options.on_progress("checking names", index, directories_.size());
+      for (const uint64_t address : directories_[index].leaf_addresses) {
+        original_leaves.push_back({index, address});
+      }
       CO_TRY(co_await count_names(index));
     }
-    CO_TRY(co_await remove_stale_names());
+    CO_TRY(co_await remove_stale_names(original_leaves));
     CO_TRY(co_await restore_salvaged_entries(&DirectoryTree::superseding_entries));
     CO_TRY(co_await restore_salvaged_entries(&DirectoryTree::salvaged_entries));
     selected_names_ = select_directory_names(directories_.size(), root_index_, names_);
@@ -53,6 +57,11 @@ class NameRepairer {
   }
 
  private:
+  struct Leaf {
+    size_t directory_index = 0;
+    uint64_t address = 0;
+  };
+
   // Reported at the end, when every directory has a path.
   struct Note {
     size_t directory_index = 0;
@@ -75,11 +84,16 @@ class NameRepairer {
     return path.empty() ? "/" : path;
   }
 
+  bool matches_inode(const DirectoryEntry& entry) {
+    const InodeState* inode = inodes_.find_inode(entry.inode_address);
+    return inode != nullptr && inode->type == entry.type &&
+           (!inode->is_unverified || inode->type == DT_DIR);
+  }
+
   // Returns whether the entry is kept. The names of directories are only candidates so far.
   bool count_name(size_t index, const DirectoryEntry& entry) {
     InodeState* inode = inodes_.find_inode(entry.inode_address);
-    if (inode == nullptr || inode->type != entry.type || inode->name_count >= kMaxLinkCount ||
-        (inode->is_unverified && inode->type != DT_DIR)) {
+    if (!matches_inode(entry) || inode->name_count >= kMaxLinkCount) {
       notes_.push_back({index, std::string(entry.name), "removed; its inode is corrupt or absent"});
       return false;
     }
@@ -122,24 +136,27 @@ class NameRepairer {
 
   // An earlier version of a leaf has names whose inodes have since been reused, possibly by another
   // user. The names beyond an inode's link count therefore go, from leaves that last changed before
-  // its creation.
-  Task<Status> remove_stale_names() {
+  // its creation. The leaves are read as they were before count_names rewrote any.
+  Task<Status> remove_stale_names(std::span<const Leaf> leaves) {
     // The leaf's version, the directory's index, the name and the inode's address.
     std::set<std::tuple<uint64_t, size_t, std::string, uint64_t>> candidates;
-    for (size_t index = 0; index < directories_.size(); ++index) {
-      for (const uint64_t address : directories_[index].leaf_addresses) {
-        const auto leaf = CO_TRY(co_await context_.read_valid_page<DirectoryPage>(address));
-        const auto entries = decode_entries(leaf).value_or(std::vector<DirectoryEntry>());
-        for (const DirectoryEntry& entry : entries) {
-          if (!has_excess_names(entry.inode_address)) {
-            continue;
-          }
-          const auto inode =
-              CO_TRY(co_await context_.read_valid_page<InodePage>(entry.inode_address));
-          if (std::max(leaf.change_time_ns, leaf.contention_time_ns) < inode.birth_time_ns) {
-            const uint64_t version = CO_TRY(co_await read_version(address));
-            candidates.emplace(version, index, entry.name, entry.inode_address);
-          }
+    for (const auto& [index, address] : leaves) {
+      const Bytes block = CO_TRY(co_await context_.device.get_base().read(address, kBlockBytes));
+      const auto image = context_.extract_valid_image(block, address);
+      const auto leaf = image ? DirectoryPage::decode(*image) : std::nullopt;
+      if (!leaf) {
+        continue;
+      }
+      const std::vector<DirectoryEntry> entries = trees_.decode_valid_entries(*leaf);
+      for (const DirectoryEntry& entry : entries) {
+        if (!matches_inode(entry) || !has_excess_names(entry.inode_address)) {
+          continue;
+        }
+        const auto inode =
+            CO_TRY(co_await context_.read_valid_page<InodePage>(entry.inode_address));
+        if (std::max(leaf->change_time_ns, leaf->contention_time_ns) < inode.birth_time_ns) {
+          candidates.emplace(get_page_header(block).version, index, entry.name,
+                             entry.inode_address);
         }
       }
     }

@@ -113,5 +113,14 @@ TEST_P(StalePageTest, DeletedNameDoesNotExposeTheFileThatReusedItsInode) {
   EXPECT_THAT(changes, testing::HasSubstr("\"/empty/deleted\": removed"));
 }
 
+TEST_P(StalePageTest, DeletedNameIsAlsoRemovedBesideOneWhoseInodeIsAbsent) {
+  add_entry("/empty", "deleted", "/mail/message-1");
+  add_entry("/empty", "dangling", "/mail/message-2");
+  zero_page({get_address("/mail/message-2"), PageType::kInode});
+  expected_tree.erase("/mail/message-2");
+  EXPECT_TRUE(repair_and_read_tree() == expected_tree) << changes;
+  EXPECT_THAT(changes, testing::HasSubstr("\"/empty/deleted\": removed"));
+}
+
 }  // namespace
 }  // namespace tandemfs
