@@ -17,3 +17,5 @@ On the old program, `RefusalsKeepTheLog`, `LogFitsAgainAfterRefusalsInItsAbsence
 **Cost.** A repair reads the log and the journals once more. Whoever deletes a crashed image must delete its log too.
 
 **Failed attempts and wrong guesses.** The repair's second overlay was first made by the copy constructor by mistake, which the existing tests showed. That constructor is deleted.
+
+**Independent check.** The script passes.

@@ -15,3 +15,5 @@ and a served image. They cannot run against the old manual, which lacks those se
 **Cost.** Restoring an image file needs room for both images.
 
 **Failed attempts and wrong guesses.** The new procedures had bug 91.
+
+**Independent check.** The rewritten `BackupTest` keeps all five earlier cases and their assertions, and checks two more attribute namespaces.

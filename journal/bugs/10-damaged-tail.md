@@ -23,3 +23,7 @@ that has lost its end. `BackgroundWriteMergesAdjacentPagesAndDoesNotFlush` also 
 
 **Failed attempts and wrong guesses.** Reporting a single wrong byte as damage was rejected: a torn sector can differ from its old content in one byte, and a power loss would then need a repair. Correcting it is right in both cases.
 The thread that updates the stamp first missed a group that was committed before it started, which a repetition of its test showed.
+
+**Independent check.** The script passes. Three nodes made 113,000 verified calls through 106 block server kills and power losses, some of them repeated during recovery, on a raw device and on ext4 and XFS,
+where 29 runs of `grow` were started meanwhile. Every restart succeeded, nothing was lost, and no crash was taken for damage. Three volumes that f7b7a14 left after a kill under load, two of them grown, opened whole.
+The changed tests are as strict as before: one flipped bit must now give the right data, and two must still be refused.

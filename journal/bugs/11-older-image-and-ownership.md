@@ -18,3 +18,5 @@ kernel already holds can be stopped only by the array, as with SCSI reservations
 **Cost.** 48 bytes of the view record. A corrupt owner record needs an operator.
 
 **Failed attempts and wrong guesses.** The first check covered only admission at a heartbeat. The tester's script still failed, because the end of a recovery admits waiting nodes directly. The new test had passed with that version.
+
+**Independent check.** The script for (1) passes. The check found bug 107 in this fix.

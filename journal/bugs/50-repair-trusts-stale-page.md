@@ -16,3 +16,5 @@ and only to inodes that lack a name. An inode gets its newer pages back.
 
 **Failed attempts and wrong guesses.** At first any newer page won, also one in free space, which made bug 82 worse. An intact inode also adopted a page whose owner field was wrong behind a valid checksum,
 which 2 of 900 cases of the full-size `RandomDamageTest` showed; it now adopts only pages that nothing refers to. Bugs 89 and 94 are cases that this fix missed.
+
+**Independent check.** On volumes that f7b7a14 had written and both releases had grown, 98 repairs of one earlier page each left a clean volume. None lost anything to a stale chunk header or region page, and each reported the files that it changed or removed.

@@ -115,6 +115,8 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 99 | [`sendfile` sent the old length after a remote truncation](99-truncation-keeps-old-size.md) |
 | 100 | [A lost lock killed or disabled processes that had not set it](100-lost-lock-harms-other-processes.md) |
 | 101 | [Four kinds of former lock holder ran on](101-former-holders-run-on.md) |
+| 106 | [A user's file data corrupted a grown volume](106-file-data-overflows-versions.md) |
+| 107 | [Every upgrade reported a corrupt view record](107-upgrade-reports-corrupt-view-record.md) |
 
 ## Leads
 
@@ -128,6 +130,7 @@ From reading, or seen once. None has a test.
 - **Space:** ENOSPC may miss an unlink on a node that waits for the space lock. A full orphan table also fails large truncations.
 - **Recovery:** the verification of journals after a block server restart gives up on read errors, and does not match results by peer (11).
   Sparse restores (5) and the repair of a stale directory page (94) rely on clocks. An earlier version of a journal header can lose changes in a repair.
+  A user who learns the volume id may forge a page that replay or a repair accepts (106). In the simulator, 1,024 mounts that start in new directories of a grown volume stall for 3 s (5).
 - **Operation:** `status` cannot see a hung node that still sends heartbeats, and fails while name lookups take 5 s. A symbolic link as
   `config=` changes where `key_file` is sought. A failed thread start in `tandemfs-notify` ends the node.
 - **From the [unreleased rewrite](../hot-path-rewrite/README.md):** 2 of 720,000 directory renames gave a wrong ENOENT, and separate machines stalled for 3.2 s.
