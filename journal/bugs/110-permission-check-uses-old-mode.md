@@ -1,0 +1,21 @@
+# 110: a permission check uses the mode from before a remote `chmod`
+
+**Found by** an independent tester of the last fixes.
+
+**Symptom.** No fault. One node alternated `chmod` and `utimensat` on a directory. On another, one process read its ACL in a loop,
+and two others used a descriptor of it. Of the calls that overlapped no `chmod`:
+
+| Call | Wrong results | Without the ACL reader | f7b7a14 |
+| --- | --- | --- | --- |
+| `faccessat` | 11 allowed and 10 denied, of 5,781 | 0 of 9,915 | 1 of 4,627 |
+| `openat` of `.` | 25 denied, of 6,470 | 0 of 9,591 | 0 of 2,989 |
+
+With four concurrent callers, `faccessat` on a file was wrong in 8 of 27,433 calls without an ACL reader.
+No `open` wrongly succeeded, and no call by a full path was wrong.
+
+**Cause.** From reading: the kernel discards an attribute reply that an invalidation or another reply has overtaken,
+and then checks its cached mode. After each read of an ACL, `AclInvalidator` invalidates the inode before its next change.
+
+**Fix.** None. A lock that only a change of the ACL or the mode revokes would avoid most invalidations.
+
+**Test.** `PermissionCheckTest.UsesTheNewModeWhileTheAclIsBeingRead`, an expected failure, showed the bug in 10 of 10 runs.
