@@ -47,6 +47,8 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 92 | [An unreadable, unused journal block blocks recovery](92-unreadable-journal-block.md) |
 | 93 | [ENOSPC just after the last close of an unlinked file](93-enospc-after-last-close.md) |
 | 95 | [A small write of many segments is torn](95-torn-vectored-write.md) |
+| 110 | [A permission check uses the mode from before a remote `chmod`](110-permission-check-uses-old-mode.md) |
+| 111 | [A change of attributes on another node stalls appends for a second](111-attribute-change-stalls-appends.md) |
 
 ## Fixed
 
