@@ -102,7 +102,10 @@ class Ledger {
   const std::vector<Run>& get_draining_runs() const { return draining_; }
 
   size_t get_orphan_count() const { return orphans.size(); }
-  size_t get_orphan_capacity() const { return orphans.get_capacity(); }
+  // The last entry is for truncations, so that referenced inodes cannot block them.
+  bool has_orphan_capacity(bool is_truncation) const {
+    return orphans.size() + (is_truncation ? 0 : 1) < orphans.get_capacity();
+  }
 
   // Applies a transaction, which has checked the capacities, and emits the changed pages.
   void apply_changes(std::vector<Claim>& claims, const LedgerChanges& changes,

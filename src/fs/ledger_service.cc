@@ -181,7 +181,7 @@ Task<> LedgerService::wait_for_grace_period() {
       needs_restored_epoch_.set();
     }
     if (!co_await grace_period_changed_.wait_for(poll_interval) &&
-        ledger_.get_orphan_count() >= ledger_.get_orphan_capacity()) {
+        !ledger_.has_orphan_capacity(/*is_truncation=*/false)) {
       early_orphan_count.add();
       break;
     }

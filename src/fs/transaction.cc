@@ -43,12 +43,12 @@ Task<Status> wait_for_free_queue(Ledger& ledger, size_t run_count) {
 }
 
 // The table stays full only if all its inodes are open. The timeout outlasts a recovery.
-Task<Status> wait_for_orphan_table(Ledger& ledger, Duration timeout) {
+Task<Status> wait_for_orphan_table(Ledger& ledger, bool is_truncation, Duration timeout) {
   orphan_table_wait_count.add();
-  while (ledger.get_orphan_count() >= ledger.get_orphan_capacity()) {
+  while (!ledger.has_orphan_capacity(is_truncation)) {
     if (!co_await ledger.orphan_removed.wait_for(timeout)) {
       spdlog::error("cannot unlink: all {} entries of the orphan table are referenced inodes",
-                    ledger.get_orphan_capacity());
+                    ledger.get_orphan_count());
       co_return make_error(ENOSPC);
     }
   }
@@ -330,9 +330,10 @@ bool Transaction::check_ledger_capacity() {
   if (!ledger_->has_free_queue_capacity(freed_count)) {
     precondition_ = [=, this] { return wait_for_free_queue(*ledger_, freed_count); };
   } else if (ledger_changes.added_orphan &&
-             ledger_->get_orphan_count() >= ledger_->get_orphan_capacity()) {
-    precondition_ = [this] {
-      return wait_for_orphan_table(*ledger_, 10 * session_.node.options.cluster.lease);
+             !ledger_->has_orphan_capacity(ledger_changes.added_orphan->is_truncation != 0)) {
+    precondition_ = [this, is_truncation = ledger_changes.added_orphan->is_truncation != 0] {
+      return wait_for_orphan_table(*ledger_, is_truncation,
+                                   10 * session_.node.options.cluster.lease);
     };
   }
   return !precondition_;

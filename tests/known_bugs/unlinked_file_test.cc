@@ -20,5 +20,49 @@ TEST_F(UnlinkedFileTest, StaysReadableAfterALongPause) {
   EXPECT_INTERMITTENT_BUG(23, error == 0);
 }
 
+TEST_F(UnlinkedFileTest, SpaceIsUsableAfterTheLastCloseOfOneOfManyOrphans) {
+  start_cluster({.node_count = 2, .lock_server_count = 1, .volume_size = "32M"});
+  std::vector<FileDescriptor> files(130);  // More than a shortage asks about.
+  for (FileDescriptor& file : files) {
+    file = open_file(get_mount(0) / "file", O_WRONLY | O_CREAT);
+    std::filesystem::remove(get_mount(0) / "file");
+  }
+  const FileDescriptor target = open_file(get_mount(0) / "target", O_WRONLY | O_CREAT);
+  FileDescriptor filler = open_file(get_mount(1) / "filler", O_WRONLY | O_CREAT);
+  ASSERT_EQ(posix_fallocate(filler.get(), 0, kGibibyte), ENOSPC);
+  std::filesystem::remove(get_mount(0) / "filler");
+  std::this_thread::sleep_for(200ms);
+  filler = FileDescriptor();
+  pause_process("node-1");
+  const std::jthread resumer([this] {
+    std::this_thread::sleep_for(700ms);
+    signal_process("node-1", SIGCONT);
+  });
+  const int error = try_write(target, "data");
+  ASSERT_THAT(error, testing::AnyOf(0, ENOSPC));
+  EXPECT_INTERMITTENT_BUG(93, error == 0);
+}
+
+TEST_F(UnlinkedFileTest, SurvivesAShortageBeforeItsNodeRejoins) {
+  start_cluster({.node_count = 2, .lock_server_count = 1, .volume_size = "32M"});
+  write_file(get_mount(0) / "file", "data");
+  const FileDescriptor file = open_file(get_mount(1) / "file", O_RDONLY);
+  std::filesystem::remove(get_mount(0) / "file");
+  const FileDescriptor filler = open_file(get_mount(0) / "filler", O_WRONLY | O_CREAT);
+  {
+    // Unlike a block server restart, a pause fixes which node rejoins late.
+    pause_process("node-1");
+    const std::jthread resumer([this] {
+      std::this_thread::sleep_for(5s);  // Half of the grace period.
+      signal_process("node-1", SIGCONT);
+    });
+    ASSERT_EQ(posix_fallocate(filler.get(), 0, kGibibyte), ENOSPC);
+  }
+  char byte = 0;
+  const int error = get_errno(read(file.get(), &byte, 1));
+  ASSERT_THAT(error, testing::AnyOf(0, ESTALE));
+  EXPECT_INTERMITTENT_BUG(108, error == 0);
+}
+
 }  // namespace
 }  // namespace tandemfs

@@ -53,5 +53,38 @@ TEST_F(RepeatedShortageTest, SpaceOfAnOrphanIsUsableRightAfterItsClose) {
   }
 }
 
+class FullOrphanTableTest : public FileSystemTest {
+ protected:
+  FullOrphanTableTest()
+      : FileSystemTest(
+            {.node_count = 1,
+             .disk_bytes = 16 * kMebibyte,
+             .format = {.journal_bytes = 64 * kKibibyte, .chunk_bytes = 256 * kKibibyte}}) {}
+};
+
+TEST_F(FullOrphanTableTest, LargeTruncationFreesSpace) {
+  constexpr uint64_t kFileCount = 300;  // More than the orphan table holds.
+  const InodeId log = create_file(0, root, "log");
+  for (uint64_t index = 0; index < kFileCount; ++index) {
+    ASSERT_TRUE(write(0, log, 2 * index * kBlockBytes, "data"));
+    create_file(0, root, std::to_string(index));
+  }
+  const InodeId filler = create_file(0, root, "filler");
+  for (uint64_t offset = 0; write(0, filler, offset, "data");) {
+    offset += kBlockBytes;
+  }
+  for (uint64_t index = kFileCount; create(0, root, std::to_string(index));) {
+    ++index;
+  }
+  int error = 0;
+  for (uint64_t index = 0; error == 0; ++index) {
+    error = get_error(unlink(0, root, std::to_string(index)));
+  }
+  ASSERT_EQ(error, ENOSPC);
+
+  ASSERT_TRUE(set_attributes(0, log, {.size = 0}));
+  EXPECT_TRUE(write(0, log, 0, std::string(kMebibyte, 'x')));
+}
+
 }  // namespace
 }  // namespace tandemfs
