@@ -20,3 +20,6 @@ With a journal below 1 MiB, a large overwrite needs free space, even in a preall
 
 ## Failed attempts and wrong guesses
 None. Refusing small journals in `mkfs` would not have helped existing volumes.
+
+## Independent check
+Five runs of a model-checked load of writes, truncations and `fallocate`, 70 s each, with journals of 64 KiB to 1 MiB, showed no mismatch, leak or hang, and fsck was clean. Between them they had kills, pauses, power losses, read errors and 1,408 ENOSPCs. With a 64 KiB journal, 300 unaligned overwrites of 256 KiB in a file whose 3,000 blocks were written in random order all succeeded and read back. The cost is real: with a 512 KiB journal on a full volume, such an overwrite gives ENOSPC, and f7b7a14 accepts it.

@@ -20,3 +20,6 @@ Older builds refuse a volume after its first truncation of more than 70 extents.
 
 ## Failed attempts and wrong guesses
 None.
+
+## Independent check
+All nodes were killed directly after a truncation of 2,500 extents, four times, three of them followed by `fsck --repair`. fsck was clean, the blocks returned, and the file read as zeros when it was extended. The loads of [21](21-torn-writes.md) leaked no block. The changed fsck test is stricter. The fix caused [109](109-truncation-needs-orphan-entry.md).

@@ -35,3 +35,7 @@ See 69.
 ## Failed attempts and wrong guesses
 
 None.
+
+## Independent check
+
+Only the exit and restart were tested, with failed flushes: see [69](69-failed-flush-and-discard.md). No filesystem was filled. The regression test restarts the server, whereas the expected failure that it replaced required the same process to resume.

@@ -32,3 +32,7 @@ The exit after an abort takes 1 s longer.
 
 Two designs were rejected before they were written. With a check in every heartbeat, one misconfigured lock server would
 end all running nodes. `FUSE_ABORT_ERROR` marks only an abort through `/sys/fs/fuse`.
+
+## Independent check
+
+Both original cases gave exit code 1. The regression tests require more than the expected failures did.

@@ -22,3 +22,6 @@ During a grace period, a node's orphan table and its memory grow with its unlink
 
 ## Failed attempts and wrong guesses
 None. The changed timing of a join exposed a race in the set-up of `SharedPeriodTest`: two directory splits were still running, so four fault tests caused no scan. The set-up now lets them finish.
+
+## Independent check
+On a full volume with no writer, 2,000 open, unlinked files survived three block server restarts. With a writer they did not: see [108](108-shortage-frees-open-files.md). The change to `SharedPeriodTest` lengthens its set-up and alters no assertion.

@@ -20,3 +20,6 @@ None measured.
 
 ## Failed attempts and wrong guesses
 None. The fault for pages was shown with a transaction written for the test, not with a directory split.
+
+## Independent check
+The original case finished 4,505 writes with no blocked node. The loads of [21](21-torn-writes.md) had no hang.

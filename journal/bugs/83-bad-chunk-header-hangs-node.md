@@ -20,3 +20,6 @@ While unreadable headers keep the queue full, that node's truncations can fail, 
 
 ## Failed attempts and wrong guesses
 None.
+
+## Independent check
+The original case passes. A load with 12 periods of read errors had no hang and leaked no block.

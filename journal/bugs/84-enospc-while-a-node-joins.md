@@ -20,3 +20,6 @@ A shortage reads one sector for each active node. On a full volume, ENOSPC waits
 
 ## Failed attempts and wrong guesses
 The first test delayed the join by read errors, and passed without the fix.
+
+## Independent check
+The original case gave 0 of 30. A load with 485 ENOSPCs and 31 kills, stops and pauses had no hang or mismatch; it does not check whether an ENOSPC was justified.

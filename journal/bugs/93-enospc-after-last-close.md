@@ -12,16 +12,20 @@ A node closed an unlinked file that filled the volume. 12 of 20 writes on anothe
 - An adopted ledger released its space only when the adoption began.
 
 ## Fix
-The last close starts the eviction. Every shortage waits for referenced orphans, in adopted ledgers too.
+The last close starts the eviction. Every shortage asks the holders of each orphan, in adopted ledgers too, whether it is open. A holder answers after it has read the closes that its kernel has queued. Unless all are open, the shortage then waits for the references.
 
-The wait still ends after 150 ms without progress, because the kernel reports a close only after the call has returned. A node that takes longer to drop its reference can still cause an early ENOSPC.
+The wait ends after 150 ms without progress, counted from the last answer. From the code: a holder that stalls between its answer and the eviction, or a slow holder of one of more than 128 orphans in a ledger, which are not asked about, can still cause an early ENOSPC.
 
 ## Test
-`LastCloseTest.*`, whose writes failed without the fix, and `SpaceTest.LastCloseStartsTheEvictionOfAnUnlinkedFile`. The original case gives 0 of 20. `RepeatedShortageTest.OpenOrphansAreNotWaitedForEachTime` tested the deleted interval. Its replacement keeps the limit of 3 s for 200 calls, which are now concurrent.
+`LastCloseTest.*`, whose writes failed without the fix, and `SpaceTest.LastCloseStartsTheEvictionOfAnUnlinkedFile`. The original case gives 0 of 20. `SpaceTest.SpaceIsUsableAfterTheLastCloseOnASlowNode` was the expected failure before holders were asked. `UnlinkedFileTest.SpaceIsUsableAfterTheLastCloseOfOneOfManyOrphans` is that of what remains. `LastCloseTest` now tells the node of the close, as a kernel does, and still drops the reference 20 ms later.
 
 ## Cost
-While open, unlinked files exist, a call takes up to 0.3 s to get ENOSPC. Concurrent calls share that time.
+A shortage sends one broadcast for each orphan. With more than 128 in a ledger, or one that is referenced but not open, such as a working directory, each ENOSPC takes up to 0.3 s. Concurrent calls share that time.
 
 ## Failed attempts and wrong guesses
+The first fix waited at every shortage, and weakened `RepeatedShortageTest.OpenOrphansAreNotWaitedForEachTime` to concurrent calls. That test is back, unchanged.
 Removing the 2 s interval satisfied the simulated tests, but the original case still gave 11 of 20. Timing it showed the 500 ms period.
 The mounted test first used files of one block and needed only one prompt close. It passed without the fix.
+
+## Independent check
+A tester found that the first fix made each ENOSPC take 154 ms (median), and added the question to the holders. It then took 3 ms. Of 54 writes directly after a close, with every choice of closing, unlinking and writing node among three, none failed. The original case gave 0 of 20. Nobody else has tested that second change.

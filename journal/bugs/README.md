@@ -47,6 +47,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 92 | [An unreadable, unused journal block blocks recovery](92-unreadable-journal-block.md) |
 | 93 | [ENOSPC just after the last close of an unlinked file](93-enospc-after-last-close.md) |
 | 95 | [A small write of many segments is torn](95-torn-vectored-write.md) |
+| 108 | [A shortage of space frees open files during a rejoin](108-shortage-frees-open-files.md) |
 | 110 | [A permission check uses the mode from before a remote `chmod`](110-permission-check-uses-old-mode.md) |
 | 111 | [A change of attributes on another node stalls appends for a second](111-attribute-change-stalls-appends.md) |
 
@@ -119,6 +120,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 101 | [Four kinds of former lock holder ran on](101-former-holders-run-on.md) |
 | 106 | [A user's file data corrupted a grown volume](106-file-data-overflows-versions.md) |
 | 107 | [Every upgrade reported a corrupt view record](107-upgrade-reports-corrupt-view-record.md) |
+| 109 | [A full orphan table failed large truncations](109-truncation-needs-orphan-entry.md) |
 
 ## Leads
 
@@ -129,7 +131,7 @@ From reading, or seen once. None has a test.
 - **Kernel state:** a reply that lowers a size can cross a later append, and several waits for the kernel end after 1 s (74). Pages can stay stale
   if the notifier dies while the node is paused (61). After a local write and `remount,ro`, a remote `chmod` may deny a caller with capabilities (79).
   User 0 with only `CAP_CHOWN` can change a set-group-ID file's group where ext4 refuses (53).
-- **Space:** ENOSPC may miss an unlink on a node that waits for the space lock. A full orphan table also fails large truncations.
+- **Space:** ENOSPC may miss an unlink on a node that waits for the space lock.
 - **Recovery:** the verification of journals after a block server restart gives up on read errors, and does not match results by peer (11).
   Sparse restores (5) and the repair of a stale directory page (94) rely on clocks. An earlier version of a journal header can lose changes in a repair.
   A user who learns the volume id may forge a page that replay or a repair accepts (106). In the simulator, 1,024 mounts that start in new directories of a grown volume stall for 3 s (5).
