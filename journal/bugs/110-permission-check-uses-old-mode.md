@@ -16,6 +16,9 @@ No `open` wrongly succeeded, and no call by a full path was wrong.
 **Cause.** From reading: the kernel discards an attribute reply that an invalidation or another reply has overtaken,
 and then checks its cached mode. After each read of an ACL, `AclInvalidator` invalidates the inode before its next change.
 
-**Fix.** None. A lock that only a change of the ACL or the mode revokes would avoid most invalidations.
+**Fix.** `AclInvalidator` is deleted, which reopens half of [58](58-directory-attributes-and-acls.md). With the ACL reader, the
+tester's script then had no wrong result in 16,635 calls, and so did its test, which had shown the bug in 10 of 10 runs.
 
-**Test.** `PermissionCheckTest.UsesTheNewModeWhileTheAclIsBeingRead`, an expected failure, showed the bug in 10 of 10 runs.
+**Failed attempt.** Taking the inode's lock before each watch, so that it would not invalidate at once, raised the wrong results from 0.6% to 2.8%.
+
+**Open.** Concurrent callers still overtake each other's replies. Expected failure: `PermissionCheckTest.ConcurrentChecksUseTheNewMode`.

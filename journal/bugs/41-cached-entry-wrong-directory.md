@@ -43,7 +43,7 @@ None.
 
 The original cases passed 61 rotations and 11,365 deliveries. Six processes on three nodes renamed files, and
 then directories, onto one name that three others claimed, through `..` and a symbolic link, with and without
-pauses. None of about 54,000 renames failed. Unidentified callers showed `fix3-unrelated-directory-estale.md`.
+pauses. None of about 54,000 renames failed. Unidentified callers showed `113-unrelated-directory-estale.md`.
 
 `BusyDirectoryTest` keeps every check of a result that its `EntryCacheTest` counterpart had. The deleted tests
 and the counter that `history.EachFaultType` no longer requires concerned only the cache.

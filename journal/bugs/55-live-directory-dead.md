@@ -41,4 +41,4 @@ Replacing the kernel inode alone repaired paths, but left descriptors of the dir
 ## Independent check
 
 The original case passed 304 rounds. Descriptors stayed usable in 1,701 races of one thread's `rmdir` with
-moves and exchanges. The fix caused `fix3-unrelated-directory-estale.md`.
+moves and exchanges. The fix caused `113-unrelated-directory-estale.md`.

@@ -45,4 +45,4 @@ look its last name up twice, without and with the parent's lock.
 
 ## Independent check
 
-The four original cases pass. The fix for `open(O_CREAT)` caused `fix3-removed-link-followed.md`.
+The four original cases pass. The fix for `open(O_CREAT)` caused `105-removed-link-followed.md`.

@@ -42,5 +42,11 @@ permission checks could go on using an old mode.
 ## Independent check
 
 Both original cases pass, with 138,471 calls of `stat`. Three readers by descriptor saw no old ACL in about
-213,000 reads during remote changes. The invalidation caused `fix3-old-mode-after-chmod.md`, and no longer
+213,000 reads during remote changes. The invalidation caused `104-old-mode-after-chmod.md`, and no longer
 follows a permission check's read of an ACL.
+
+## The ACL half is undone
+
+A second tester showed that the remaining invalidations still made permission checks use an old mode
+([110](110-permission-check-uses-old-mode.md)). That is worse than an old ACL through a descriptor, so `AclInvalidator` is deleted.
+`DescriptorSeesEveryChangeOfAnAcl` became the expected failure `KernelDirectoryStateTest.DescriptorSeesARemoteChangeOfAnAcl`.

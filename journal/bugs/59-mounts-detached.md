@@ -56,5 +56,5 @@ restart of a call by absolute path.
 ## Independent check
 
 The original cases pass. Mounts below six directories survived 1,668 rounds of random remote moves and
-exchanges during deliveries. Two more ways to lose a mount are in `fix3-hidden-target-detaches-mounts.md` and
-`fix3-rotation-detaches-mount.md`. The remount worsened `fix3-inotify-watch-lost.md`.
+exchanges during deliveries. Two more ways to lose a mount are in `102-hidden-target-detaches-mounts.md` and
+`112-rotation-detaches-mount.md`. The remount worsened `103-inotify-watch-lost.md`.

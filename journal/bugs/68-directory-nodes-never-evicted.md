@@ -32,5 +32,5 @@ None.
 
 ## Independent check
 
-The original case ended at 36 MiB. Testing the eviction showed `fix3-inotify-watch-lost.md`, which f7b7a14 has
+The original case ended at 36 MiB. Testing the eviction showed `103-inotify-watch-lost.md`, which f7b7a14 has
 too.

@@ -43,7 +43,6 @@ FuseAdapter::FuseAdapter(FileSystem& file_system, Notifier& notifier, size_t max
       invalidator_(nodes_, notifier, mount_root_, max_node_count),
       kernel_pages_(file_system, nodes_, notifier),
       kernel_sizes_(file_system, nodes_, notifier),
-      acl_invalidator_(file_system),
       directory_attributes_(file_system),
       rename_guard_(file_system, nodes_),
       anonymous_rename_guard_(file_system, nodes_, notifier, requests_),
@@ -55,7 +54,6 @@ void FuseAdapter::attach_to_mount(fuse_session* session, const MountRoot& root) 
   mount_root_ = root;
   kernel_pages_.attach_to_session(session);
   kernel_sizes_.get_channel().attach_to_mount(session, root);
-  acl_invalidator_.attach_to_session(session);
 }
 
 void FuseAdapter::use_kernel_features(const fuse_init_in& init) {
@@ -210,7 +208,6 @@ void FuseAdapter::forget_lookups(NodeId node, uint64_t count) {
     const InodeId inode = get_inode(node);
     if (nodes_.get_node(node).lookup_count == count) {
       anonymous_rename_guard_.record_removal(nodes_.get_node(node));
-      acl_invalidator_.record_removal(node);
     }
     nodes_.forget_lookups(node, count);
     move_follower_.record_forget(inode);

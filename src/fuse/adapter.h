@@ -11,7 +11,6 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "fuse/acl_invalidator.h"
 #include "fuse/anonymous_rename_guard.h"
 #include "fuse/cache_invalidator.h"
 #include "fuse/directory_attributes.h"
@@ -43,7 +42,6 @@ class FuseAdapter {
   InodeId get_inode(NodeId node) const { return nodes_.get_node(node).inode; }
   RenameChannel& get_rename_channel() { return rename_channel_; }
   CacheInvalidator& get_cache_invalidator() { return invalidator_; }
-  AclInvalidator& get_acl_invalidator() { return acl_invalidator_; }
   KernelPages& get_kernel_pages() { return kernel_pages_; }
   KernelSizes& get_kernel_sizes() { return kernel_sizes_; }
 
@@ -125,7 +123,6 @@ class FuseAdapter {
   CacheInvalidator invalidator_;
   KernelPages kernel_pages_;
   KernelSizes kernel_sizes_;
-  AclInvalidator acl_invalidator_;
   DirectoryAttributes directory_attributes_;
   RenameGuard rename_guard_;
   AnonymousRenameGuard anonymous_rename_guard_;

@@ -25,8 +25,6 @@ Status reply_with_value(fuse_req_t request, std::string_view value, size_t buffe
 Task<Status> get_xattr(FuseAdapter& adapter, fuse_req_t request, NodeId node, std::string name,
                        size_t buffer_bytes) {
   const Credentials caller = get_credentials(request);
-  co_await adapter.get_acl_invalidator().prepare_read(get_thread_id(request),
-                                                      adapter.get_nodes().get_node(node), name);
   const std::string value =
       CO_TRY(co_await adapter.get_file_system().get_xattr(caller, adapter.get_inode(node), name));
   co_return reply_with_value(request, value, buffer_bytes);

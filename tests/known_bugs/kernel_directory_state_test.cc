@@ -44,13 +44,23 @@ TEST_F(KernelDirectoryStateTest, WorkingDirectoryHasNoOldPathOnAPausedNode) {
   EXPECT_KNOWN_BUG(30, path != local / "a");
 }
 
+TEST_F(KernelDirectoryStateTest, DescriptorSeesARemoteChangeOfAnAcl) {
+  const FileDescriptor directory = open_file(local / "a", O_DIRECTORY);
+  const auto try_read_acl = [&] {
+    return get_errno(fgetxattr(directory.get(), "system.posix_acl_default", nullptr, 0));
+  };
+  ASSERT_EQ(try_read_acl(), ENODATA);
+  run_checked_command({"setfacl", "-m", "d:u:1000:r", remote / "a"});
+  const int error = try_read_acl();
+  ASSERT_THAT(error, AnyOf(0, ENODATA));
+  EXPECT_KNOWN_BUG(58, error == 0);
+}
+
 TEST_F(KernelDirectoryStateTest, DescriptorHasNoOldAclOnAPausedNode) {
   const FileDescriptor directory = open_file(local / "a", O_DIRECTORY);
   const auto try_read_acl = [&] {
     return get_errno(fgetxattr(directory.get(), "system.posix_acl_access", nullptr, 0));
   };
-  // The first reply is not cached if the node lacks the inode's lock.
-  ASSERT_EQ(try_read_acl(), ENODATA);
   ASSERT_EQ(try_read_acl(), ENODATA);
   pause_process("node-0");
   run_checked_command({"setfacl", "-m", "u:1000:r", remote / "a"});

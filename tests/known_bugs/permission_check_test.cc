@@ -34,27 +34,23 @@ class PermissionCheckTest : public ClusterTest {
   }
 };
 
-TEST_F(PermissionCheckTest, UsesTheNewModeWhileTheAclIsBeingRead) {
-  const Path remote_path = get_mount(1) / "directory";
-  std::filesystem::create_directory(remote_path);
-  const FileDescriptor directory = open_file(get_mount(0) / "directory", O_DIRECTORY);
+TEST_F(PermissionCheckTest, ConcurrentChecksUseTheNewMode) {
+  const Path remote_path = get_mount(1) / "file";
+  const FileDescriptor file = open_file(get_mount(0) / "file", O_CREAT | O_RDONLY);
   std::atomic<int> step = 1;  // Odd during chmod, and a multiple of 4 while access is denied.
   std::atomic<int> wrong_result_count = 0;
   const auto check_access = [&] {
     const int first_step = step;
-    const int error = get_errno(faccessat(directory.get(), "", R_OK, AT_EMPTY_PATH | AT_EACCESS));
+    const int error = get_errno(faccessat(file.get(), "", R_OK, AT_EMPTY_PATH | AT_EACCESS));
     ASSERT_THAT(error, testing::AnyOf(0, EACCES));
     if (first_step == step && first_step % 2 == 0 && (error == EACCES) != (first_step % 4 == 0)) {
       ++wrong_result_count;
     }
   };
-  const std::jthread first_checker = repeat_as_other_user(check_access);
-  const std::jthread second_checker = repeat_as_other_user(check_access);
-  const std::jthread acl_reader([path = get_mount(0) / "directory"](const std::stop_token& stop) {
-    while (!stop.stop_requested()) {
-      ASSERT_EQ(get_errno(getxattr(path.c_str(), "system.posix_acl_access", nullptr, 0)), ENODATA);
-    }
-  });
+  std::array<std::jthread, 8> checkers;
+  for (std::jthread& checker : checkers) {
+    checker = repeat_as_other_user(check_access);
+  }
   for (; step < 1200 && wrong_result_count == 0; ++step) {
     ASSERT_EQ(chmod(remote_path.c_str(), step % 4 == 1 ? 0755 : 0750), 0);
     ++step;
