@@ -34,9 +34,11 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 45 | [Data that is read into a shared mapping is lost](45-read-into-mapping.md) |
 | 52 | [A failed `open(O_TRUNC)` emptied the file](52-failed-open-truncates.md) |
 | 55 | [A moved directory listed as empty](55-live-directory-dead.md) |
+| 57 | [Spurious errors around symbolic links and repeated lookups](57-miscounted-restart.md) |
 | 58 | [Wrong directory attributes, and replaced ACLs](58-directory-attributes-and-acls.md) |
 | 59 | [Mounts inside the volume were detached](59-mounts-detached.md) |
 | 60 | [Two processes held one exclusive lock](60-two-lock-holders.md) |
+| 61 | [Mappings stayed stale on a paused node, or without the notifier](61-stale-pages.md) |
 | 63 | [Five small wrong answers](63-small-differences.md) |
 | 67 | [Killing all of a node's processes hangs its callers](67-killed-service-hangs.md) |
 | 68 | [Directories with a failed lookup were never evicted](68-directory-nodes-never-evicted.md) |
@@ -86,8 +88,6 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 53 | [User 0 without capabilities opened other users' files](53-root-without-capabilities.md) |
 | 54 | [A mount with `-o ro` accepted writes at first](54-read-only-mount-was-writable.md) |
 | 56 | [A listing across a fence omitted the target of a rename](56-fenced-listing-omits-target.md) |
-| 57 | [Spurious errors around symbolic links and repeated lookups](57-miscounted-restart.md) |
-| 61 | [Mappings stayed stale on a paused node, or without the notifier](61-stale-pages.md) |
 | 62 | [Open, unlinked files were freed after a block server restart](62-reloaded-orphans-freed-early.md) |
 | 64 | [A directory move deadlocked a busy mount](64-move-deadlocks-mount.md) |
 | 65 | [A transaction waited for its own claims](65-reservation-livelock.md) |
@@ -118,9 +118,15 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 99 | [`sendfile` sent the old length after a remote truncation](99-truncation-keeps-old-size.md) |
 | 100 | [A lost lock killed or disabled processes that had not set it](100-lost-lock-harms-other-processes.md) |
 | 101 | [Four kinds of former lock holder ran on](101-former-holders-run-on.md) |
+| 102 | [Mv of a busy file detached the mounts below its target](102-hidden-target-detaches-mounts.md) |
+| 103 | [An inotify watch stopped reporting](103-inotify-watch-lost.md) |
+| 104 | [Permission checks used the mode from before a chmod](104-old-mode-after-chmod.md) |
+| 105 | [Open(O_CREAT) followed a removed symbolic link](105-removed-link-followed.md) |
 | 106 | [A user's file data corrupted a grown volume](106-file-data-overflows-versions.md) |
 | 107 | [Every upgrade reported a corrupt view record](107-upgrade-reports-corrupt-view-record.md) |
 | 109 | [A full orphan table failed large truncations](109-truncation-needs-orphan-entry.md) |
+| 112 | [A rejoin detached mounts after a cycle of renames](112-rotation-detaches-mount.md) |
+| 113 | [Racing file renames made a directory unusable](113-unrelated-directory-estale.md) |
 
 ## Leads
 
@@ -128,13 +134,12 @@ From reading, or seen once. None has a test.
 
 - **Directory moves:** a caller outside the node's PID namespace can stall renames for 10 s (64). A node without `CAP_SYS_ADMIN`
   keeps directories with failed lookups (68). `open(O_CREAT)` can give ESTALE if a file that only the kernel may open appears twice in one call (57).
-- **Kernel state:** a reply that lowers a size can cross a later append, and several waits for the kernel end after 1 s (74). Pages can stay stale
-  if the notifier dies while the node is paused (61). After a local write and `remount,ro`, a remote `chmod` may deny a caller with capabilities (79).
+- **Kernel state:** a reply that lowers a size can cross a later append, and several waits for the kernel end after 1 s (74).
+  After a local write and `remount,ro`, a remote `chmod` may deny a caller with capabilities (79).
   User 0 with only `CAP_CHOWN` can change a set-group-ID file's group where ext4 refuses (53).
-- **Space:** ENOSPC may miss an unlink on a node that waits for the space lock.
+- **Space:** ENOSPC may miss an unlink on a node that waits for the space lock. A full orphan table also fails large truncations.
 - **Recovery:** the verification of journals after a block server restart gives up on read errors, and does not match results by peer (11).
   Sparse restores (5) and the repair of a stale directory page (94) rely on clocks. An earlier version of a journal header can lose changes in a repair.
-  A user who learns the volume id may forge a page that replay or a repair accepts (106). In the simulator, 1,024 mounts that start in new directories of a grown volume stall for 3 s (5).
 - **Operation:** `status` cannot see a hung node that still sends heartbeats, and fails while name lookups take 5 s. A symbolic link as
   `config=` changes where `key_file` is sought. A failed thread start in `tandemfs-notify` ends the node.
 - **From the [unreleased rewrite](../hot-path-rewrite/README.md):** 2 of 720,000 directory renames gave a wrong ENOENT, and separate machines stalled for 3.2 s.
