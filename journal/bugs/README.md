@@ -52,6 +52,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 108 | [A shortage of space frees open files during a rejoin](108-shortage-frees-open-files.md) |
 | 110 | [A permission check uses the mode from before a remote `chmod`](110-permission-check-uses-old-mode.md) |
 | 111 | [A change of attributes on another node stalls appends for a second](111-attribute-change-stalls-appends.md) |
+| 112 | [ENOSPC after a last close, while other writers are short of space](112-enospc-during-concurrent-shortages.md) |
 
 ## Fixed
 
