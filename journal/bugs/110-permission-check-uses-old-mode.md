@@ -21,4 +21,7 @@ tester's script then had no wrong result in 16,635 calls, and so did its test, w
 
 **Failed attempt.** Taking the inode's lock before each watch, so that it would not invalidate at once, raised the wrong results from 0.6% to 2.8%.
 
-**Open.** Concurrent callers still overtake each other's replies. Expected failure: `PermissionCheckTest.ConcurrentChecksUseTheNewMode`.
+**Test.** `BusyDirectoryTest.PermissionCheckUsesTheNewModeWhileTheTimesChange` now has an ACL reader.
+
+**Wrong guess.** The case of four callers was expected to remain. It then had no wrong result in 65,282 calls, and a test with eight callers had none in five runs.
+It stays a lead, because the kernel's rule permits it.

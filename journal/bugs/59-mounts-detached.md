@@ -57,4 +57,4 @@ restart of a call by absolute path.
 
 The original cases pass. Mounts below six directories survived 1,668 rounds of random remote moves and
 exchanges during deliveries. Two more ways to lose a mount are in `102-hidden-target-detaches-mounts.md` and
-`112-rotation-detaches-mount.md`. The remount worsened `103-inotify-watch-lost.md`.
+`114-rotation-detaches-mount.md`. The remount worsened `103-inotify-watch-lost.md`.

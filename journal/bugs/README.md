@@ -50,9 +50,8 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 93 | [ENOSPC just after the last close of an unlinked file](93-enospc-after-last-close.md) |
 | 95 | [A small write of many segments is torn](95-torn-vectored-write.md) |
 | 108 | [A shortage of space frees open files during a rejoin](108-shortage-frees-open-files.md) |
-| 110 | [A permission check uses the mode from before a remote `chmod`](110-permission-check-uses-old-mode.md) |
 | 111 | [A change of attributes on another node stalls appends for a second](111-attribute-change-stalls-appends.md) |
-| 112 | [ENOSPC after a last close, while other writers are short of space](112-enospc-during-concurrent-shortages.md) |
+| 112 | [ENOSPC after the last close of an unlinked file, while other writers are short of space](112-enospc-during-concurrent-shortages.md) |
 
 ## Fixed
 
@@ -126,8 +125,9 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 106 | [A user's file data corrupted a grown volume](106-file-data-overflows-versions.md) |
 | 107 | [Every upgrade reported a corrupt view record](107-upgrade-reports-corrupt-view-record.md) |
 | 109 | [A full orphan table failed large truncations](109-truncation-needs-orphan-entry.md) |
-| 112 | [A rejoin detached mounts after a cycle of renames](112-rotation-detaches-mount.md) |
+| 110 | [A permission check uses the mode from before a remote `chmod`](110-permission-check-uses-old-mode.md) |
 | 113 | [Racing file renames made a directory unusable](113-unrelated-directory-estale.md) |
+| 114 | [A rejoin detached mounts after a cycle of renames](114-rotation-detaches-mount.md) |
 
 ## Leads
 
@@ -135,10 +135,11 @@ From reading, or seen once. None has a test.
 
 - **Directory moves:** a caller outside the node's PID namespace can stall renames for 10 s (64). A node without `CAP_SYS_ADMIN`
   keeps directories with failed lookups (68). `open(O_CREAT)` can give ESTALE if a file that only the kernel may open appears twice in one call (57).
-- **Kernel state:** a reply that lowers a size can cross a later append, and several waits for the kernel end after 1 s (74).
+- **Kernel state:** concurrent permission checks may discard each other's replies, and use an old mode (110).
+  A reply that lowers a size can cross a later append, and several waits for the kernel end after 1 s (74).
   After a local write and `remount,ro`, a remote `chmod` may deny a caller with capabilities (79).
   User 0 with only `CAP_CHOWN` can change a set-group-ID file's group where ext4 refuses (53).
-- **Space:** ENOSPC may miss an unlink on a node that waits for the space lock. A full orphan table also fails large truncations.
+- **Space:** ENOSPC may miss an unlink on a node that waits for the space lock.
 - **Recovery:** the verification of journals after a block server restart gives up on read errors, and does not match results by peer (11).
   Sparse restores (5) and the repair of a stale directory page (94) rely on clocks. An earlier version of a journal header can lose changes in a repair.
 - **Operation:** `status` cannot see a hung node that still sends heartbeats, and fails while name lookups take 5 s. A symbolic link as

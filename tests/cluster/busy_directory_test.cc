@@ -470,6 +470,12 @@ TEST_F(BusyDirectoryTest, PermissionCheckUsesTheNewModeWhileTheTimesChange) {
       }
     });
   });
+  const std::jthread acl_reader([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      ASSERT_EQ(get_errno(fgetxattr(directory.get(), "system.posix_acl_access", nullptr, 0)),
+                ENODATA);
+    }
+  });
   for (; step < 600 && !HasFailure(); ++step) {
     ASSERT_EQ(chmod((remote / base).c_str(), step % 4 == 1 ? 0755 : 0750), 0);
     ++step;

@@ -34,33 +34,6 @@ class PermissionCheckTest : public ClusterTest {
   }
 };
 
-TEST_F(PermissionCheckTest, ConcurrentChecksUseTheNewMode) {
-  const Path remote_path = get_mount(1) / "file";
-  const FileDescriptor file = open_file(get_mount(0) / "file", O_CREAT | O_RDONLY);
-  std::atomic<int> step = 1;  // Odd during chmod, and a multiple of 4 while access is denied.
-  std::atomic<int> wrong_result_count = 0;
-  const auto check_access = [&] {
-    const int first_step = step;
-    const int error = get_errno(faccessat(file.get(), "", R_OK, AT_EMPTY_PATH | AT_EACCESS));
-    ASSERT_THAT(error, testing::AnyOf(0, EACCES));
-    if (first_step == step && first_step % 2 == 0 && (error == EACCES) != (first_step % 4 == 0)) {
-      ++wrong_result_count;
-    }
-  };
-  std::array<std::jthread, 8> checkers;
-  for (std::jthread& checker : checkers) {
-    checker = repeat_as_other_user(check_access);
-  }
-  for (; step < 1200 && wrong_result_count == 0; ++step) {
-    ASSERT_EQ(chmod(remote_path.c_str(), step % 4 == 1 ? 0755 : 0750), 0);
-    ++step;
-    for (int count = 0; count < 3; ++count) {
-      ASSERT_EQ(utimensat(AT_FDCWD, remote_path.c_str(), nullptr, 0), 0);
-    }
-  }
-  EXPECT_INTERMITTENT_BUG(110, wrong_result_count == 0);
-}
-
 TEST_F(PermissionCheckTest, ChangeOfTimesByAnotherUserDoesNotStallAppends) {
   write_file(get_mount(0) / "log", "");
   const FileDescriptor appended_file = open_file(get_mount(0) / "log", O_WRONLY | O_APPEND);
