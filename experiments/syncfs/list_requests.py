@@ -21,12 +21,12 @@ PAGE_BYTES = 4096
 LIBC = ctypes.CDLL(None, use_errno=True)
 
 
-def pack_attributes(node_id):
+def pack_attributes(node_id: int) -> bytes:
     mode = 0o40755 if node_id == 1 else 0o100644
     return struct.pack("QQ44xII20x", node_id, PAGE_BYTES, mode, 1)
 
 
-def make_reply(opcode, node_id, body, init_flags):
+def make_reply(opcode: int, node_id: int, body: bytes, init_flags: int) -> bytes:
     if opcode == INIT:
         _, minor, _, low_flags, high_flags = struct.unpack_from("5I", body)
         flags = (init_flags | INIT_EXT) & (low_flags | high_flags << 32)
@@ -42,7 +42,7 @@ def make_reply(opcode, node_id, body, init_flags):
     return bytes({OPEN: 16, READ: PAGE_BYTES}.get(opcode, 0))
 
 
-def serve_requests(device, init_flags, is_syncing):
+def serve_requests(device: int, init_flags: int, is_syncing: mmap.mmap) -> None:
     while True:
         request = os.read(device, 1 << 20)
         opcode, unique, node_id = struct.unpack_from("4xIQQ", request)
@@ -56,12 +56,12 @@ def serve_requests(device, init_flags, is_syncing):
             os.write(device, struct.pack("IiQ", 16 + len(reply), 0, unique) + reply)
 
 
-def check_result(result):
+def check_result(result: int) -> None:
     if result != 0:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
 
 
-def measure_syncfs(path, has_dirty_page, is_syncing):
+def measure_syncfs(path: str, has_dirty_page: bool, is_syncing: mmap.mmap) -> None:
     with open(path, "r+b", buffering=0) as file, mmap.mmap(file.fileno(), PAGE_BYTES) as page:
         file.write(b"x")
         if has_dirty_page:
@@ -75,7 +75,8 @@ def measure_syncfs(path, has_dirty_page, is_syncing):
         print(" (waits)" if has_waited else " (does not wait)", flush=True)
 
 
-def run_case(name, filesystem_type="fuse", source="none", init_flags=0, has_dirty_page=False):
+def run_case(name: str, filesystem_type: str = "fuse", source: str = "none", init_flags: int = 0,
+             has_dirty_page: bool = False) -> None:
     print(f"{name}:", end="", flush=True)
     device = os.open("/dev/fuse", os.O_RDWR)
     is_syncing = mmap.mmap(-1, 1)
