@@ -142,6 +142,7 @@ From reading, or seen once. None has a test.
 - **Space:** ENOSPC may miss an unlink on a node that waits for the space lock.
 - **Recovery:** the verification of journals after a block server restart gives up on read errors, and does not match results by peer (11).
   Sparse restores (5) and the repair of a stale directory page (94) rely on clocks. An earlier version of a journal header can lose changes in a repair.
+  A user who learns the volume id may forge a page that replay or a repair accepts (106). In the simulator, 1,024 mounts that start in new directories of a grown volume stall for 3 s (5).
 - **Operation:** `status` cannot see a hung node that still sends heartbeats, and fails while name lookups take 5 s. A symbolic link as
   `config=` changes where `key_file` is sought. A failed thread start in `tandemfs-notify` ends the node.
 - **From the [unreleased rewrite](../hot-path-rewrite/README.md):** 2 of 720,000 directory renames gave a wrong ENOENT, and separate machines stalled for 3.2 s.
