@@ -25,6 +25,7 @@ enum class PlantedBug {
   kReturnBeforeDurable,
   kReplayIgnoresConversion,
   kConvertWithoutTombstones,
+  kSkipAdmissionConfirmation,
 };
 
 #ifdef TANDEMFS_PLANTED_BUGS

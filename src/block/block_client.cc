@@ -89,6 +89,11 @@ class NbdClient final : public BlockClient {
     co_return Status();
   }
 
+  Task<Status> confirm_registration() override {
+    CO_TRY(co_await execute(nbd::kPing, 0, 0, 0));
+    co_return Status();
+  }
+
   Task<Result<Registration>> fence(uint32_t slot) override {
     const Bytes reply = CO_TRY(co_await execute(nbd::kFence, 0, slot, 0));
     const auto next = *nbd::decode_struct<nbd::RegistrationPayload>(reply);
@@ -167,10 +172,31 @@ class NbdClient final : public BlockClient {
                     .offset = offset,
                     .length = static_cast<uint32_t>(length)};
     call.payload = payload;
-    unsent_calls_.push_back(call);
-    send_calls();
+    if (command == nbd::kPing) {
+      unsent_pings_.push_back(call);
+      send_ping();
+    } else {
+      unsent_calls_.push_back(call);
+      send_calls();
+    }
     co_await call.completion.wait();
     co_return std::move(call.result);
+  }
+
+  // Does nothing while a ping is in flight.
+  void send_ping() {
+    if (auto& ping = sent_requests_[kPingCookie].request; !ping) {
+      sent_pings_.splice(sent_pings_.end(), unsent_pings_);
+      ping = nbd::Request{.command = nbd::kPing, .cookie = kPingCookie};
+      stream_->send(get_struct_bytes(*ping));
+      ping_counter.add();
+    }
+  }
+
+  static void complete_calls(IntrusiveList<Call>& calls, const Result<Bytes>& result) {
+    while (!calls.empty()) {
+      calls.front().complete(result);
+    }
   }
 
   void send_calls() {
@@ -240,6 +266,11 @@ class NbdClient final : public BlockClient {
       bytes_in_flight_ -= request.get_transfer_bytes();
       free_cookies_.push_back(reply.cookie);
       send_calls();
+    } else {
+      complete_calls(sent_pings_, Bytes());
+      if (!unsent_pings_.empty()) {
+        send_ping();
+      }
     }
     co_return Status();
   }
@@ -275,10 +306,8 @@ class NbdClient final : public BlockClient {
         timeout_counter.add();
         fail({ETIMEDOUT,
               fmt::format("no reply for {}", duration_cast<std::chrono::milliseconds>(timeout))});
-      } else if (auto& ping = sent_requests_[kPingCookie].request; !ping) {
-        ping = nbd::Request{.command = nbd::kPing, .cookie = kPingCookie};
-        stream_->send(get_struct_bytes(*ping));
-        ping_counter.add();
+      } else {
+        send_ping();
       }
     }
   }
@@ -302,8 +331,8 @@ class NbdClient final : public BlockClient {
         sent.call->complete(make_disconnected_error());
       }
     }
-    while (!unsent_calls_.empty()) {
-      unsent_calls_.front().complete(make_disconnected_error());
+    for (IntrusiveList<Call>* calls : {&unsent_calls_, &sent_pings_, &unsent_pings_}) {
+      complete_calls(*calls, make_disconnected_error());
     }
   }
 
@@ -312,6 +341,8 @@ class NbdClient final : public BlockClient {
   nbd::Export export_;
   std::shared_ptr<Failure> failure_ = std::make_shared<Failure>();
   IntrusiveList<Call> unsent_calls_;
+  IntrusiveList<Call> sent_pings_;    // The calls that started before the ping in flight.
+  IntrusiveList<Call> unsent_pings_;  // Those that started after it.
   std::array<SentRequest, kPingCookie + 1> sent_requests_;  // Indexed by cookie.
   std::vector<uint32_t> free_cookies_ = std::vector<uint32_t>(nbd::kMaxRequestsInFlight);
   uint64_t bytes_in_flight_ = 0;

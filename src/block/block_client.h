@@ -41,6 +41,10 @@ class BlockClient : public BlockDevice {
   // Enables writes on this connection. Fails with ESTALE unless `registration` is current.
   virtual Task<Status> register_writer(Registration registration) = 0;
 
+  // Succeeds only if the registration was current at some time after the start of the call.
+  // Concurrent calls share a ping. Fails only if the client has failed.
+  virtual Task<Status> confirm_registration() = 0;
+
   // Persistently invalidates every registration of `slot`, waits until their writes have
   // drained, and returns the slot's next registration. Needs no registration itself.
   virtual Task<Result<Registration>> fence(uint32_t slot) = 0;

@@ -74,6 +74,7 @@ class Scan {
   }
 
   Task<Status> scan(Session& session) {
+    co_await session.confirm_admission();
     const Instant start_time = get_time();
     if (std::exchange(next_hash_, 0) != 0) {
       resumed_scan_count.add();

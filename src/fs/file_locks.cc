@@ -206,8 +206,11 @@ std::vector<FileLockOwner> FileLocks::list_owners(uint64_t handle) const {
 
 Task<Result<std::optional<FileLock>>> FileLocks::find_conflict(FileLockRequest request) {
   co_await wait_for_running_releases(request.inode);
-  const FileLockMessage reply = CO_TRY(co_await supervisor_.run_in_session(
-      [&](Session& session) { return send_request(session, FileLockOperation::kTest, request); }));
+  const auto test_lock = [&](Session& session) -> Task<Result<FileLockMessage>> {
+    co_await session.confirm_admission();
+    co_return co_await send_request(session, FileLockOperation::kTest, request);
+  };
+  const FileLockMessage reply = CO_TRY(co_await supervisor_.run_in_session(test_lock));
   co_return reply.operation == FileLockOperation::kSuccess ? std::nullopt
                                                            : std::optional(reply.lock);
 }
@@ -264,6 +267,7 @@ Task<Status> FileLocks::raise_lock(FileLockRequest request, TaskScope* interrupt
 
 Task<Status> FileLocks::request_lock(Session& session, FileLockOperation operation,
                                      FileLockRequest request, Instant start_time) {
+  co_await session.confirm_admission();
   // A new description can have the owner ID of one that is being released.
   co_await wait_for_running_releases(request.inode);
   CO_TRY(co_await check_caller(request));
@@ -320,6 +324,7 @@ Task<> FileLocks::lower_lock(Session& session, FileLockRequest request) {
   }
   co_await make_changes_durable(session, request);
   // An unlock must not hide that the lock has been lost.
+  co_await session.confirm_admission();
   co_await session.node.membership->wait_for_lease();
   session.locks->get_file_locks().lower_lock(owner.get_key(), request.lock);
   if (get_held_ranges(session, request).empty()) {

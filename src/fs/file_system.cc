@@ -276,18 +276,21 @@ class ClusterFileSystem final : public FileSystem {
     return supervisor_.run_operation(
         [this, &caller, body = std::move(body)](Transaction& transaction) {
           return node_.lost_file_locks.guard_change(make_writer(caller), {}, body(transaction));
-        });
+        },
+        OperationKind::kChange);
   }
 
   // Runs an operation that may change the data or the size of a file: `inode`, if that is known.
   template <typename Body>
   std::invoke_result_t<Body&, Transaction&> change_data(InodeId inode, Writer writer, Body body) {
     DataChange change{writer.file};
-    auto result = co_await supervisor_.run_operation([&](Transaction& transaction) {
-      transaction.file_handle = writer.file.handle;
-      transaction.data_change = &change;
-      return node_.lost_file_locks.guard_change(writer, inode, body(transaction));
-    });
+    auto result = co_await supervisor_.run_operation(
+        [&](Transaction& transaction) {
+          transaction.file_handle = writer.file.handle;
+          transaction.data_change = &change;
+          return node_.lost_file_locks.guard_change(writer, inode, body(transaction));
+        },
+        OperationKind::kChange);
     if (result && change.needs_finishing()) {
       CO_TRY(co_await finish_data_change(supervisor_, change));
     }

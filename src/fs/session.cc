@@ -1,6 +1,7 @@
 #include "fs/session.h"
 
 #include "base/counter.h"
+#include "base/planted_bug.h"
 #include "fs/block_io.h"
 #include "fs/size_subscriber.h"
 
@@ -42,6 +43,16 @@ void Session::close() {
   device->close();
   bulk_connection.close();
   scope.close();
+}
+
+Task<> Session::confirm_admission() const {
+  if (is_bug_planted(PlantedBug::kSkipAdmissionConfirmation) ||
+      is_bug_planted(PlantedBug::kIgnoreLeaseExpiry)) {
+    co_return;
+  }
+  if (!co_await device->confirm_registration()) {
+    co_await wait_for_cancellation();
+  }
 }
 
 bool Session::is_dirty(ResourceId resource) {

@@ -31,6 +31,10 @@ class Session final : LockOwner {
   // Stops all communication and cancels the tasks of `scope`.
   void close();
 
+  // Returns only if no lock of this session had been reassigned when the call started, whatever
+  // the node's clock did: a reassignment follows a fence or a restart of the block server.
+  Task<> confirm_admission() const;
+
   // Asks the node's caller to drop its references to the inode under `resource`.
   void request_dereference(ResourceId resource) override;
   // Whether MountOptions::is_inode_open is true on any node at some time during the call.

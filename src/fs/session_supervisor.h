@@ -5,6 +5,9 @@
 // When a session ends, all its work is cancelled and the node joins again. The replayed journal
 // tells which records took effect. An operation that waited for such a record returns its result,
 // and any other runs again. A call that has returned was durable, so it needs no repetition.
+//
+// Invariant: an operation returns only after the block server has accepted a request that the
+// session sent after the operation's start. That is a journal write or a ping.
 
 #include <map>
 
@@ -13,6 +16,9 @@
 #include "fs/transaction.h"
 
 namespace tandemfs {
+
+// Determines only whether an operation's admission is confirmed before or after its transaction.
+enum class OperationKind { kQuery, kChange };
 
 class SessionSupervisor {
  public:
@@ -49,19 +55,24 @@ class SessionSupervisor {
 
   // Runs the transaction `body` exactly once, however many sessions that takes.
   template <typename Body>
-  std::invoke_result_t<Body&, Transaction&> run_operation(Body body) {
+  std::invoke_result_t<Body&, Transaction&> run_operation(
+      Body body, OperationKind kind = OperationKind::kQuery) {
     using OperationResult =
         decltype(std::declval<std::invoke_result_t<Body&, Transaction&>>().await_resume());
     std::optional<OperationResult> result;
     std::optional<Completion> completion;
     uint64_t journal_id = 0;
+    bool needs_confirmation = false;
     const auto attempt = [&](Session& session) -> Task<Status> {
       if (result) {
-        if (is_record_committed(journal_id, completion->durable_sequence) &&
+        if (!needs_confirmation && is_record_committed(journal_id, completion->durable_sequence) &&
             !is_bug_planted(PlantedBug::kReexecuteCommittedOperation)) {
           co_return {};
         }
         result.reset();
+      }
+      if (kind == OperationKind::kQuery) {
+        co_await session.confirm_admission();
       }
       journal_id = session.journal->get_id();
       completion.emplace();
@@ -69,6 +80,10 @@ class SessionSupervisor {
         Transaction transaction(session, *completion);
         transaction.has_caller = true;
         result = co_await transaction.run(body);
+      }
+      needs_confirmation = kind == OperationKind::kChange && !completion->has_appended;
+      if (needs_confirmation) {
+        co_await session.confirm_admission();
       }
       if (completion->durable_sequence != 0) {
         co_await session.journal->wait_until_durable(completion->durable_sequence);

@@ -402,6 +402,7 @@ void Transaction::append_to_journal() {
     }
   }
   const uint64_t sequence = journal.append(std::move(updates), std::move(data_));
+  completion_.has_appended = true;
   if (has_caller) {
     session_.last_call_sequence = sequence;
   }

@@ -32,6 +32,7 @@ bool is_corruption(const Error& error);
 struct Completion {
   // The journal record that must yet be durable, or 0. The result is valid only if it takes effect.
   uint64_t durable_sequence = 0;
+  bool has_appended = false;  // Whether the transaction has appended to the journal.
   std::optional<ReferenceTable::Hold> reference;
 };
 

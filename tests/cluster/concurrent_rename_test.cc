@@ -89,31 +89,35 @@ TEST_F(ConcurrentRenameTest, ResultIsTrueWhileAnAncestorMoves) {
   EXPECT_GT(count_renames(), 0);
 }
 
-// No rename can return while the block server is paused, so under the kernel's mutex the second
+using BlockedRenameTest = ClusterTest;
+
+// The first rename cannot return while node 1 is paused, so under the kernel's mutex the second
 // would not reach the node.
-TEST_F(ConcurrentRenameTest, SecondRenameCommitsWhileTheFirstWaitsForItsFlush) {
+TEST_F(BlockedRenameTest, SecondRenameReturnsWhileTheFirstWaitsForALock) {
+  write_file(get_config_path(), "lease = '120s'\n");
+  start_cluster({.node_count = 2, .lock_server_count = 1, .serves_rename_ioctl = true});
   const auto deliver = [&](const Path& name) {
     return std::async(std::launch::async, [=, this] {
       return try_preloaded_rename(get_mount(0) / name / "tmp/file",
                                   get_mount(0) / name / "new/file");
     });
   };
-  const auto count_commits = [&] { return query_counter("node-0", "fs.transaction_commits"); };
+  const auto count_lock_requests = [&] { return query_counter("node-0", "lock.client.requests"); };
   for (const char* name : {"first", "second"}) {
     create_directories(get_mount(0) / name / "tmp");
     create_directories(get_mount(0) / name / "new");
     write_file(get_mount(0) / name / "tmp/file", name);
   }
-  ASSERT_EQ(fsync(open_file(get_mount(0) / "second/tmp/file", O_RDONLY).get()), 0);
-  const uint64_t commit_count = count_commits();
-  pause_process("block");
+  write_file(get_mount(1) / "first/new/file", "old");
+  ASSERT_EQ(try_open(get_mount(0) / "first/new/absent", O_RDONLY), ENOENT);
+  pause_process("node-1");
+  const uint64_t request_count = count_lock_requests();
   auto first = deliver("first");
+  EXPECT_TRUE(wait_until([&] { return count_lock_requests() > request_count; }));
   auto second = deliver("second");
-  EXPECT_TRUE(
-      wait_until([&] { return count_commits() >= commit_count + 2; }, std::chrono::seconds(20)));
+  EXPECT_EQ(second.wait_for(std::chrono::seconds(20)), std::future_status::ready);
   EXPECT_EQ(first.wait_for(std::chrono::seconds(0)), std::future_status::timeout);
-  EXPECT_EQ(second.wait_for(std::chrono::seconds(0)), std::future_status::timeout);
-  signal_process("block", SIGCONT);
+  signal_process("node-1", SIGCONT);
   EXPECT_EQ(first.get(), 0);
   EXPECT_EQ(second.get(), 0);
 }

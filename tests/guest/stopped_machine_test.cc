@@ -7,7 +7,6 @@
 #include <future>
 
 #include "guest/guest_node.h"
-#include "known_bugs/known_bug.h"
 
 namespace tandemfs {
 namespace {
@@ -82,8 +81,8 @@ class StoppedMachineTest : public ClusterTest {
     EXPECT_EQ(chmod((get_mount(0) / "directory").c_str(), 0750), 0);
   }
 
-  // Returns the results of the calls that finish while the network link is down, when only the
-  // node's clock can tell it that its lease has ended.
+  // Returns the results of the calls that finish while the network link is down, when no server
+  // can tell the node that its lease has ended.
   nlohmann::json read_after_stop_and_change(GuestNode::Clock clock) {
     guest_->set_network_link(false);
     guest_->stop_machine(clock);
@@ -106,20 +105,10 @@ TEST_F(StoppedMachineTest, FirstReadsAreFreshIfTheClockAdvances) {
   EXPECT_EQ(guest_->receive_read_results(), nlohmann::json::parse(kResultsAfterChange));
 }
 
-// Also the control for the other tests: their lookups would be answered from the node's cache.
 TEST_F(StoppedMachineTest, FirstReadsAreFreshIfTheClockIsFrozen) {
   start_cluster_and_guest();
-  nlohmann::json stale_results = nlohmann::json::parse(kResultsBeforeChange);
-  // File data comes from the block server.
-  stale_results.erase("pread");
-  stale_results.erase("open");
-  const nlohmann::json results = read_after_stop_and_change(kFrozen);
-  ASSERT_TRUE(results.empty() || results == stale_results) << results;
-  guest_->receive_read_results();
-
-  ASSERT_TRUE(wait_until([&] { return query_status().at("nodes").size() == 2; }));
-  ASSERT_EQ(read_in_guest(), nlohmann::json::parse(kResultsAfterChange));
-  EXPECT_INTERMITTENT_BUG(28, results.empty()) << results;
+  EXPECT_EQ(read_after_stop_and_change(kFrozen), nlohmann::json::object());
+  EXPECT_EQ(guest_->receive_read_results(), nlohmann::json::parse(kResultsAfterChange));
 }
 
 class PowerFencedMachineTest : public StoppedMachineTest {

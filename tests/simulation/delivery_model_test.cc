@@ -27,12 +27,11 @@ TEST_F(DeliveryModelTest, NewDirectoriesBecomeParallelWithinASecond) {
   model.stop_and_verify();
 }
 
-// A mount's serial section is three round trips and two flushes, so eight make at most 1,000 a
-// second. With 256 buckets, waits add about 0.8 ms, and no single bucket has enough to split.
-TEST_F(DeliveryModelTest, WaitsSpreadOverManyBucketsSplitThem) {
+// A mount's serial section is six round trips and two flushes, so eight make at most 571 a second.
+TEST_F(DeliveryModelTest, LockWaitsCostLessThanSevenPercentOfTheRate) {
   DeliveryModel model({.node_count = 8, .round_trip_us = 2000});
   model.run_deliveries(5s);
-  EXPECT_GT(model.run_deliveries(2s).size(), 2 * 930);
+  EXPECT_GT(model.run_deliveries(2s).size(), 2 * 531);
   model.stop_and_verify();
 }
 

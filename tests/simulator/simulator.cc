@@ -22,7 +22,8 @@ SimulatedProcess::SimulatedProcess(Simulator& simulator, std::string host, Proce
 Instant SimulatedProcess::get_time() {
   const Duration elapsed = simulator_.get_elapsed_time();
   const auto drift = static_cast<__int128>(elapsed.count()) * options_.clock_drift_ppm / kMillion;
-  return Instant(clock_origin_ + elapsed + Duration(static_cast<int64_t>(drift)));
+  return stopped_clock_time_.value_or(
+      Instant(clock_origin_ + elapsed + Duration(static_cast<int64_t>(drift))));
 }
 
 int64_t SimulatedProcess::get_wall_time_ns() {
@@ -54,7 +55,15 @@ void SimulatedProcess::kill(KillMode mode) {
   scope_.close();
 }
 
+void SimulatedProcess::pause_with_clock() {
+  stopped_clock_time_ = get_time();
+  pause();
+}
+
 void SimulatedProcess::resume() {
+  if (const std::optional<Instant> time = std::exchange(stopped_clock_time_, std::nullopt)) {
+    clock_origin_ -= get_time() - *time;
+  }
   is_paused_ = false;
   is_due_ = true;
 }

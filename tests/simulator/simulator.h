@@ -65,6 +65,8 @@ class SimulatedProcess final : public Scheduler, public Network {
   void kill(KillMode mode = KillMode::kProcess);
   // A paused process runs nothing. Its clocks advance and its host still accepts bytes.
   void pause() { is_paused_ = true; }
+  // Also stops the monotonic clock, as a hypervisor can.
+  void pause_with_clock();
   void resume();
   void shift_wall_clock(Duration offset) { wall_clock_offset_ += offset; }
 
@@ -84,6 +86,7 @@ class SimulatedProcess final : public Scheduler, public Network {
   std::string host_;
   ProcessOptions options_;
   Duration clock_origin_;
+  std::optional<Instant> stopped_clock_time_;
   Duration wall_clock_offset_{};
   // The earliest simulated time at which a scheduled event makes this process due.
   Duration wakeup_time_ = Duration::max();

@@ -130,7 +130,13 @@ void FaultInjector::pause_host(HostId host, Duration min_duration) {
   const Duration duration = min_duration + draw_fault_duration();
   spdlog::info("fault: pausing {} for {:.3f} s", host.get_name(), to_seconds(duration));
   record_impairment(host, duration);
-  process->pause();
+  // Half of a node's pauses stop its clock.
+  if (host.role == Role::kNode && duration.count() % 2 == 0) {
+    spdlog::info("fault: stopping the clock of {}", host.get_name());
+    process->pause_with_clock();
+  } else {
+    process->pause();
+  }
   schedule(duration, [process] { process->resume(); });
 }
 

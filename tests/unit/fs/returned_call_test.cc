@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 
 class ReturnedCallTest : public FaultInjectionTest {
  protected:
+  using FaultInjectionTest::FaultInjectionTest;
+
   OpenFile open_handle() { return {get_node(0).get_file_locks().create_handle()}; }
   int append(InodeId file, OpenFile handle, std::string_view text) {
     return get_error(
@@ -42,6 +44,15 @@ class ReturnedCallTest : public FaultInjectionTest {
     cluster.spawn_client(node, [](Task<Result<T>> task, std::optional<int>& output) -> Task<> {
       output = get_error(co_await task);
     }(std::move(call), error_code));
+  }
+
+  void start_changes_and_queries(InodeId file, std::array<std::optional<int>, 5>& results) {
+    start_call(0, get_node(0).create(caller, root, "lock", {.mode = S_IFREG}), results[0]);
+    start_call(0, get_node(0).set_attributes(caller, file, {.mode = 0600}), results[1]);
+    simulator.run_for(1ms);
+    start_call(0, get_node(0).lookup(caller, root, "lock"), results[2]);
+    start_call(0, get_node(0).get_attributes(file), results[3]);
+    start_call(0, get_node(0).lookup(caller, root, "absent"), results[4]);
   }
 };
 
@@ -79,21 +90,32 @@ TEST_F(ReturnedCallTest, ClosedFileIsCompleteWhileItsNodeIsFenced) {
   EXPECT_TRUE(read(1, large) == "head" + large_text);
 }
 
-TEST_F(ReturnedCallTest, NoLocalCallerSeesAChangeBeforeItIsDurable) {
+class SlowFlushReturnedCallTest : public ReturnedCallTest {
+ protected:
+  SlowFlushReturnedCallTest() : ReturnedCallTest({.node_count = 2, .flush_latency = 200ms}) {}
+};
+
+TEST_F(SlowFlushReturnedCallTest, NoLocalCallerSeesAChangeBeforeItIsDurable) {
+  const InodeId file = create_shared_file("file");
+  create_file(0, root, "other");
+  std::array<std::optional<int>, 5> results;
+  start_changes_and_queries(file, results);
+  simulator.run_for(100ms);
+  EXPECT_THAT(results,
+              testing::ElementsAre(std::nullopt, std::nullopt, std::nullopt, std::nullopt, ENOENT));
+  simulator.run_for(5s);
+  EXPECT_THAT(results, testing::ElementsAre(0, 0, 0, 0, ENOENT));
+}
+
+TEST_F(ReturnedCallTest, NoCallReturnsWhileTheBlockServerIsUnreachable) {
   const InodeId file = create_shared_file("file");
   create_file(0, root, "other");
   expect_faults();
   simulator.get_network().partition("node0", "block");
   std::array<std::optional<int>, 5> results;
-  start_call(0, get_node(0).create(caller, root, "lock", {.mode = S_IFREG}), results[0]);
-  start_call(0, get_node(0).set_attributes(caller, file, {.mode = 0600}), results[1]);
-  simulator.run_for(1ms);
-  start_call(0, get_node(0).lookup(caller, root, "lock"), results[2]);
-  start_call(0, get_node(0).get_attributes(file), results[3]);
-  start_call(0, get_node(0).lookup(caller, root, "absent"), results[4]);
+  start_changes_and_queries(file, results);
   simulator.run_for(100ms);
-  EXPECT_THAT(results,
-              testing::ElementsAre(std::nullopt, std::nullopt, std::nullopt, std::nullopt, ENOENT));
+  EXPECT_THAT(results, testing::Each(std::nullopt));
   ASSERT_TRUE(create(1, root, "lock"));
   end_isolation();
   simulator.run_for(5s);

@@ -137,12 +137,18 @@ TEST_F(SharedPeriodTest, FailedCallsChangeNoAttribute) {
   expect_stable_attributes(expected);
 }
 
-TEST_F(SharedPeriodTest, StatOfAnIdleDirectorySendsNoMessage) {
+TEST_F(SharedPeriodTest, StatOfAnIdleDirectorySendsOnlyAPing) {
   simulator.run_for(1s);
   read_time_ns(0);
+  for (uint32_t index = 0; index < kLockServerCount; ++index) {
+    simulator.get_network().partition("node0", HostId{Role::kLockServer, index}.get_name());
+  }
+  const uint64_t read_count = get_counter("fs.page_reads");
   const Duration start_time = simulator.get_elapsed_time();
   read_time_ns(0);
-  EXPECT_EQ(simulator.get_elapsed_time(), start_time);
+  const LatencyDistribution latency = cluster.get_settings().network_latency;
+  EXPECT_LE(simulator.get_elapsed_time() - start_time, 2 * (latency.maximum + latency.spike));
+  EXPECT_EQ(get_counter("fs.page_reads"), read_count);
 }
 
 TEST_F(SharedPeriodTest, AttributesAreStableWhileTheBucketsMergeIntoTheRoot) {
