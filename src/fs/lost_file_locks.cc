@@ -15,9 +15,20 @@ namespace {
 constexpr Duration kRelationLifetime = std::chrono::seconds(1);
 constexpr Duration kExitPollInterval = std::chrono::seconds(1);
 constexpr size_t kScanTaskCount = 3;
+constexpr uint32_t kInitProcessId = 1;
 
 Counter refused_call_count("fs.writes_refused_after_lock_loss");
 Counter killed_process_count("fs.killed_processes");
+
+bool is_locker(const FileLockHolder& holder, uint32_t process_id,
+               const std::set<uint32_t>& thread_ids) {
+  return holder.process_id != 0 ? holder.process_id == process_id
+                                : thread_ids.contains(holder.thread_id);
+}
+
+bool may_signal(const FileLockHolder& holder, const ProcessSnapshot& snapshot) {
+  return holder.uid == 0 || snapshot.uids.contains(holder.uid);
+}
 
 }  // namespace
 
@@ -27,6 +38,13 @@ void LostFileLocks::add_lock(const FileLockOwner& owner, const FileLockHolder& h
   owner_ids_.insert(owner.id);
   uids_.insert(holder.uid);
   ++loss_count_;
+  if (inspector_ != nullptr && holder.thread_id == 0 &&
+      hidden_holder_uids_.insert(holder.uid).second) {
+    spdlog::warn(
+        "user {} lost a file lock outside the node's PID namespace; such callers get EIO "
+        "until the node is mounted again; stop the lock's holders first",
+        holder.uid);
+  }
 }
 
 void LostFileLocks::remove_lock(const FileLockOwner& owner) {
@@ -52,33 +70,61 @@ Task<> LostFileLocks::terminate_former_holders(Duration timeout) {
   }
 }
 
-// Repeats the scan after a kill, because the process may have forked meanwhile.
+// Repeats the scan after it has found a holder, because that may have forked meanwhile.
 Task<> LostFileLocks::scan_processes() {
-  std::set<uint32_t> process_ids;
-  const auto inspect_processes = [&]() -> Task<> {
+  ++running_scan_count_;
+  std::set<uint32_t> locker_ids;
+  for (const auto& [owner, lock] : locks_) {
+    locker_ids.insert(lock.holder.process_id);
+  }
+  const std::set<uint32_t> holder_ids = co_await inspect_processes(locker_ids);
+  for (auto& [owner, lock] : locks_) {
+    lock.is_detached_from_locker |=
+        locker_ids.contains(lock.holder.process_id) && !holder_ids.contains(lock.holder.process_id);
+  }
+  uint64_t previous_holder_count = 0;
+  do {
+    previous_holder_count = found_holder_count_;
+    co_await inspect_processes(inspector_->list_process_ids());
+  } while (found_holder_count_ != previous_holder_count);
+  --running_scan_count_;
+}
+
+Task<std::set<uint32_t>> LostFileLocks::inspect_processes(std::set<uint32_t> process_ids) {
+  std::set<uint32_t> holder_ids;
+  const auto run_worker = [&]() -> Task<> {
     while (!process_ids.empty() && !empty()) {
       const Writer caller{.thread_id = process_ids.extract(process_ids.begin()).value()};
-      co_await inspect_caller(caller);
+      if (co_await inspect_caller(caller) == Relation::kFormerHolder) {
+        holder_ids.insert(caller.thread_id);
+      }
     }
   };
   TaskScope scope;
-  uint64_t previous_kill_count = 0;
-  do {
-    previous_kill_count = kill_count_;
-    process_ids = inspector_->list_process_ids();
-    for (size_t index = 0; index < kScanTaskCount; ++index) {
-      scope.spawn(inspect_processes());
-    }
-    co_await scope.join();
-  } while (kill_count_ != previous_kill_count);
+  for (size_t index = 0; index < kScanTaskCount; ++index) {
+    scope.spawn(run_worker());
+  }
+  co_await scope.join();
+  co_return holder_ids;
 }
 
 void LostFileLocks::terminate_process(const std::shared_ptr<CallerProcess>& process) {
-  if (process->send_kill_signal()) {
-    ++kill_count_;
-    killed_process_count.add();
+  if (!process->send_kill_signal()) {
+    add_surviving_holder(process);
+    return;
   }
+  ++found_holder_count_;
+  killed_process_count.add();
   refuse_calls(process);
+}
+
+void LostFileLocks::add_surviving_holder(const std::shared_ptr<CallerProcess>& process) {
+  refuse_calls(process);
+  // Every later service is a descendant of init.
+  if (is_refused(process->get_id()) && process->get_id() != kInitProcessId) {
+    ++found_holder_count_;
+    surviving_holders_.emplace(process->get_id(), process);
+  }
 }
 
 void LostFileLocks::refuse_calls(const std::shared_ptr<CallerProcess>& process) {
@@ -98,7 +144,11 @@ bool LostFileLocks::is_refused(uint32_t thread_id) const {
 Task<> LostFileLocks::erase_exited_threads() {
   while (!refused_threads_.empty()) {
     co_await sleep_for(kExitPollInterval);
-    std::erase_if(refused_threads_, [this](const auto& entry) { return !is_refused(entry.first); });
+    const auto has_exited = [](const auto& entry) {
+      return !entry.second->has_thread(entry.first);
+    };
+    std::erase_if(refused_threads_, has_exited);
+    std::erase_if(surviving_holders_, has_exited);
   }
 }
 
@@ -130,12 +180,11 @@ LostFileLocks::Relation LostFileLocks::classify_process(const CallerProcess& pro
   Relation relation = Relation::kUnrelated;
   for (const auto& [owner, lock] : locks_) {
     const FileLockHolder& holder = lock.holder;
-    const bool is_locker = holder.process_id != 0 ? holder.process_id == process.get_id()
-                                                  : thread_ids.contains(holder.thread_id);
-    if ((lock.is_of_description || is_locker) &&
+    const bool has_set_lock = is_locker(holder, process.get_id(), thread_ids);
+    if ((lock.is_of_description || has_set_lock) &&
         std::ranges::any_of(holder.handles,
                             [&](uint64_t handle) { return handles.contains(handle); })) {
-      if (is_locker || holder.uid == 0 || snapshot.uids.contains(holder.uid)) {
+      if (has_set_lock || may_signal(holder, snapshot)) {
         return Relation::kFormerHolder;
       }
       relation = Relation::kPossibleHolder;
@@ -145,29 +194,52 @@ LostFileLocks::Relation LostFileLocks::classify_process(const CallerProcess& pro
 }
 
 // A mapping keeps a description, and its locks, without a descriptor. procfs names only its inode.
-Task<bool> LostFileLocks::may_hold_lock_by_mapping(const CallerProcess& process, uint32_t thread_id,
-                                                   std::set<uint64_t> descriptor_handles) {
+Task<LostFileLocks::Relation> LostFileLocks::classify_mappings(const CallerProcess& process,
+                                                               uint32_t thread_id,
+                                                               ProcessSnapshot snapshot) {
   const std::set<uint32_t> thread_ids = process.list_thread_ids();
   std::set<uint64_t> inode_numbers;
+  bool has_used_description = false;
   for (const auto& [owner, lock] : locks_) {
+    // A process with a descriptor of its own is taken to have mapped the file through that.
+    const bool may_have_inherited_mapping =
+        (lock.is_of_description || lock.is_detached_from_locker) && snapshot.handles.empty() &&
+        may_signal(lock.holder, snapshot);
     for (const uint64_t handle : lock.holder.handles) {
-      if (descriptor_handles.contains(handle)) {
+      if (snapshot.handles.contains(handle)) {
         continue;
       }
       const auto users = page_users_.find({owner.inode, handle});
-      if (thread_ids.contains(lock.holder.thread_id) ||
-          (users != page_users_.end() && users->second.last_reader &&
-           thread_ids.contains(users->second.last_reader->thread_id))) {
+      const bool has_used_handle = is_locker(lock.holder, process.get_id(), thread_ids) ||
+                                   (users != page_users_.end() && users->second.last_reader &&
+                                    thread_ids.contains(users->second.last_reader->thread_id));
+      has_used_description |= has_used_handle;
+      if (has_used_handle || may_have_inherited_mapping) {
         inode_numbers.insert(owner.inode.number);
       }
     }
   }
-  for (const uint64_t inode_number : inode_numbers) {
-    if (co_await inspector_->may_have_mapping(thread_id, inode_number)) {
-      co_return true;
-    }
+  const std::optional<bool> has_mapping =
+      co_await inspector_->has_mapping(thread_id, std::move(inode_numbers));
+  if (has_mapping.value_or(has_used_description)) {
+    co_return Relation::kPossibleHolder;
   }
-  co_return false;
+  co_return has_mapping.has_value() ? Relation::kUnrelated : Relation::kUnknown;
+}
+
+// Whether the node could not identify a descriptor that may be a lock's.
+bool LostFileLocks::may_be_unidentified_holder(const CallerProcess& process,
+                                               const std::optional<ProcessSnapshot>& snapshot,
+                                               bool is_scanning) const {
+  if (snapshot && !snapshot->has_unknown_handle) {
+    return false;
+  }
+  const std::set<uint32_t> thread_ids = process.list_thread_ids();
+  return std::ranges::any_of(locks_, [&](const auto& entry) {
+    const FileLockHolder& holder = entry.second.holder;
+    return is_locker(holder, process.get_id(), thread_ids) ||
+           (is_scanning && snapshot && may_signal(holder, *snapshot));
+  });
 }
 
 Task<LostFileLocks::Relation> LostFileLocks::inspect_caller(Writer caller) {
@@ -179,6 +251,14 @@ Task<LostFileLocks::Relation> LostFileLocks::inspect_caller(Writer caller) {
   if (is_refused(process->get_id())) {
     co_return Relation::kFormerHolder;
   }
+  if (std::ranges::any_of(surviving_holders_, [&](const auto& entry) {
+        return entry.second->has_later_descendant(caller.thread_id);
+      })) {
+    refuse_calls(process);
+    co_return Relation::kPossibleHolder;
+  }
+  // A process that receives a descriptor only after the scan has never had its lock.
+  const bool is_scanning = running_scan_count_ > 0;
   std::optional<ProcessSnapshot> snapshot;
   if (classify_process(*process, {}) != Relation::kFormerHolder) {
     std::set<uint64_t> inode_numbers;
@@ -196,22 +276,25 @@ Task<LostFileLocks::Relation> LostFileLocks::inspect_caller(Writer caller) {
     terminate_process(process);
     co_return relation;
   }
-  const auto is_own_lock = [&](const auto& entry) {
-    return entry.second.holder.process_id == process->get_id();
-  };
-  if ((snapshot && snapshot->has_unknown_handle && std::ranges::any_of(locks_, is_own_lock)) ||
-      co_await may_hold_lock_by_mapping(*process, caller.thread_id,
-                                        snapshot.value_or(ProcessSnapshot()).handles)) {
-    spdlog::warn("process {} may have lost a file lock; its calls fail with EIO",
+  bool may_be_holder = (is_scanning && relation == Relation::kPossibleHolder) ||
+                       may_be_unidentified_holder(*process, snapshot, is_scanning);
+  Relation mapping_relation = Relation::kUnknown;
+  if (!may_be_holder) {
+    mapping_relation = co_await classify_mappings(*process, caller.thread_id,
+                                                  snapshot.value_or(ProcessSnapshot()));
+    may_be_holder = mapping_relation == Relation::kPossibleHolder;
+  }
+  if (may_be_holder) {
+    spdlog::warn("process {} may have lost a file lock; its calls fail with EIO until it exits",
                  process->get_id());
-    refuse_calls(process);
-    co_return relation;
+    add_surviving_holder(process);
+    co_return Relation::kPossibleHolder;
   }
   if (relation == Relation::kPossibleHolder || (snapshot && snapshot->has_disconnected_file)) {
     co_return Relation::kPossibleHolder;
   }
   const bool is_identified =
-      snapshot && !snapshot->has_unknown_handle &&
+      snapshot && !snapshot->has_unknown_handle && mapping_relation == Relation::kUnrelated &&
       (!handles_.contains(caller.file.handle) || snapshot->handles.contains(caller.file.handle));
   co_return is_identified ? Relation::kUnrelated : Relation::kUnknown;
 }
@@ -219,6 +302,10 @@ Task<LostFileLocks::Relation> LostFileLocks::inspect_caller(Writer caller) {
 Task<LostFileLocks::Relation> LostFileLocks::classify_writer(Writer writer) {
   if (is_refused(writer.thread_id) || owner_ids_.contains(writer.file.lock_owner)) {
     co_return Relation::kFormerHolder;
+  }
+  if (writer.thread_id == 0 &&
+      (hidden_holder_uids_.contains(writer.uid) || hidden_holder_uids_.contains(0))) {
+    co_return Relation::kPossibleHolder;
   }
   if (handles_.contains(writer.file.handle)) {
     const Relation relation = co_await inspect_caller(writer);
@@ -254,7 +341,7 @@ Task<Status> LostFileLocks::check_change(Writer writer, InodeId inode) {
   if (!writer.file.is_write_back) {
     co_return co_await check_call(writer);
   }
-  if (!empty() && co_await is_mapped_by_former_holder(inode)) {
+  if ((!empty() || has_surviving_holders()) && co_await is_mapped_by_former_holder(inode)) {
     refused_call_count.add();
     co_return make_error(EIO);
   }

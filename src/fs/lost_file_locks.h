@@ -6,7 +6,8 @@
 // each *former holder*, and fails the calls that it still makes. That is the process that set a
 // process's lock, and each process that has the open file description of any other lock. A caller
 // that may be a former holder, but cannot be identified as one, is not killed and gets EIO. So does
-// one that the lock's user may not signal, since any user can pass a description on. See
+// one that the lock's user may not signal, since any user can pass a description on. Such a
+// *surviving holder* gets EIO until it exits, and so do the processes that it starts. See
 // journal/bugs/44-former-lock-holder.md.
 
 #include <map>
@@ -65,8 +66,9 @@ class ProcessInspector {
   // Evaluates to nullopt if the thread has exited or the node may not inspect it.
   virtual Task<std::optional<ProcessSnapshot>> inspect_process(
       uint32_t thread_id, std::set<uint64_t> inode_numbers) = 0;
-  // Evaluates to false only if the thread has no mapping of the inode.
-  virtual Task<bool> may_have_mapping(uint32_t thread_id, uint64_t inode_number) = 0;
+  // Whether the thread maps one of `inode_numbers`. Evaluates to nullopt if that is unknown.
+  virtual Task<std::optional<bool>> has_mapping(uint32_t thread_id,
+                                                std::set<uint64_t> inode_numbers) = 0;
 };
 
 // Who has set the locks of one owner.
@@ -102,7 +104,8 @@ class LostFileLocks {
 
   // If false, check_call succeeds.
   bool must_check_calls() const {
-    return !empty() || has_disconnected_files_ || !refused_threads_.empty();
+    return !empty() || has_disconnected_files_ || !refused_threads_.empty() ||
+           has_surviving_holders();
   }
   // Fails with EIO if `caller` may be a former holder.
   Task<Status> check_call(Writer caller);
@@ -134,6 +137,8 @@ class LostFileLocks {
   struct Lock {
     FileLockHolder holder;
     bool is_of_description = false;
+    // The locker has no descriptor of the lock, which is therefore not known to be a process's.
+    bool is_detached_from_locker = false;
   };
   struct PageUsers {
     std::optional<Writer> read_write_opener;
@@ -154,13 +159,22 @@ class LostFileLocks {
 
   Task<Status> check_change(Writer writer, InodeId inode);
   Task<> scan_processes();
+  // Returns the IDs of the former holders among `process_ids`.
+  Task<std::set<uint32_t>> inspect_processes(std::set<uint32_t> process_ids);
   // These two kill a former holder that they find.
   Task<Relation> classify_writer(Writer writer);
   Task<Relation> inspect_caller(Writer caller);
   Relation classify_process(const CallerProcess& process, const ProcessSnapshot& snapshot) const;
-  Task<bool> may_hold_lock_by_mapping(const CallerProcess& process, uint32_t thread_id,
-                                      std::set<uint64_t> descriptor_handles);
+  Task<Relation> classify_mappings(const CallerProcess& process, uint32_t thread_id,
+                                   ProcessSnapshot snapshot);
+  bool may_be_unidentified_holder(const CallerProcess& process,
+                                  const std::optional<ProcessSnapshot>& snapshot,
+                                  bool is_scanning) const;
   bool may_be_former_holder(uint32_t uid) const;
+  bool has_surviving_holders() const {
+    return !surviving_holders_.empty() || !hidden_holder_uids_.empty();
+  }
+  void add_surviving_holder(const std::shared_ptr<CallerProcess>& process);
   void refuse_calls(const std::shared_ptr<CallerProcess>& process);
   bool is_refused(uint32_t thread_id) const;
   Task<> erase_exited_threads();
@@ -178,7 +192,12 @@ class LostFileLocks {
   std::array<CachedRelation, 1024> cached_relations_;
   // By thread ID. erase_exited_threads runs unless it is empty.
   std::map<uint32_t, std::shared_ptr<CallerProcess>> refused_threads_;
-  uint64_t kill_count_ = 0;
+  std::multimap<uint32_t, std::shared_ptr<CallerProcess>> surviving_holders_;  // By process ID.
+  // The users that have lost a lock outside the node's PID namespace. No request reports the exit
+  // of such a holder, so no entry is ever erased.
+  std::set<uint32_t> hidden_holder_uids_;
+  uint64_t found_holder_count_ = 0;
+  size_t running_scan_count_ = 0;
   TaskScope scan_scope_;
   TaskScope cleanup_scope_;
 };

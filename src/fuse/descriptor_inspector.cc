@@ -128,14 +128,24 @@ std::set<uint32_t> read_real_and_saved_uids(uint32_t thread_id) {
   return {real_uid, saved_uid};
 }
 
-// Returns true if the mappings are not readable.
-bool find_mapping(uint32_t thread_id, const std::set<dev_t>& devices, uint64_t inode_number) {
+// Returns nullopt if the mappings are not readable.
+std::optional<bool> read_has_mapping(uint32_t thread_id, const FileSet& files) {
   const auto running_id = static_cast<pid_t>(find_running_thread(thread_id));
-  const std::string mappings = read_thread_table(running_id, "maps");
-  return !open_thread_file(running_id, "maps") || std::ranges::any_of(devices, [&](dev_t device) {
-    return mappings.find(fmt::format(" {:02x}:{:02x} {} ", major(device), minor(device),
-                                     inode_number)) != std::string::npos;
-  });
+  std::istringstream mappings(read_thread_table(running_id, "maps"));
+  for (std::string line; std::getline(mappings, line);) {
+    std::string skipped_field;
+    unsigned major_number = 0;
+    unsigned minor_number = 0;
+    char colon = 0;
+    uint64_t inode_number = 0;
+    std::istringstream(line) >> skipped_field >> skipped_field >> skipped_field >> std::hex >>
+        major_number >> colon >> minor_number >> std::dec >> inode_number;
+    if (files.devices.contains(makedev(major_number, minor_number)) &&
+        files.inode_numbers.contains(inode_number)) {
+      return true;
+    }
+  }
+  return open_thread_file(running_id, "maps") ? std::optional(false) : std::nullopt;
 }
 
 std::optional<ProcessSnapshot> read_snapshot(uint32_t thread_id, const FileSet& files) {
@@ -154,7 +164,8 @@ std::optional<ProcessSnapshot> read_snapshot(uint32_t thread_id, const FileSet& 
     struct flock lock{.l_type = F_WRLCK};
     if (contains_file(files, duplicate, "") && fcntl(duplicate, F_OFD_GETLK, &lock) == 0) {
       snapshot.handles.insert(lock.l_start);
-    } else if (contains_file(files, AT_FDCWD, path)) {
+    } else if ((duplicate < 0 || (fcntl(duplicate, F_GETFL) & O_PATH) == 0) &&
+               contains_file(files, AT_FDCWD, path)) {
       snapshot.has_unknown_handle = true;
     }
   }
@@ -198,11 +209,16 @@ Task<std::optional<ProcessSnapshot>> DescriptorInspector::inspect_process(
       .value_or(std::nullopt);
 }
 
-Task<bool> DescriptorInspector::may_have_mapping(uint32_t thread_id, uint64_t inode_number) {
-  auto inspect = std::bind_front(find_mapping, thread_id, devices_, inode_number);
+Task<std::optional<bool>> DescriptorInspector::has_mapping(uint32_t thread_id,
+                                                           std::set<uint64_t> inode_numbers) {
+  if (inode_numbers.empty() || is_own_thread(static_cast<pid_t>(thread_id))) {
+    co_return false;
+  }
+  auto inspect =
+      std::bind_front(read_has_mapping, thread_id, FileSet{devices_, std::move(inode_numbers)});
   co_return (co_await run_blocking_call(mapping_read_slots, get_time() + kMappingReadTimeout,
                                         std::move(inspect)))
-      .value_or(true);
+      .value_or(std::nullopt);
 }
 
 bool DescriptorInspector::is_inspecting_thread(pid_t thread_id) {

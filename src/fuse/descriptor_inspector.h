@@ -37,7 +37,8 @@ class DescriptorInspector final : public ProcessInspector {
   }
   Task<std::optional<ProcessSnapshot>> inspect_process(uint32_t thread_id,
                                                        std::set<uint64_t> inode_numbers) override;
-  Task<bool> may_have_mapping(uint32_t thread_id, uint64_t inode_number) override;
+  Task<std::optional<bool>> has_mapping(uint32_t thread_id,
+                                        std::set<uint64_t> inode_numbers) override;
 
   // Whether a GETLK of `thread_id` must be answered with a lock that starts at the file's handle.
   // Its FLUSH has no effect.

@@ -5,6 +5,9 @@
 
 #include <charconv>
 #include <csignal>
+#include <iterator>
+#include <sstream>
+#include <vector>
 
 #include "fuse/thread_files.h"
 
@@ -15,6 +18,36 @@ std::optional<uint32_t> parse_number(std::string_view text) {
   uint32_t number = 0;
   const bool is_valid = std::from_chars(text.begin(), text.end(), number).ec == std::errc();
   return is_valid ? std::optional(number) : std::nullopt;
+}
+
+// The current time in the unit of the field starttime of /proc/PID/stat.
+uint64_t get_boot_ticks() {
+  timespec now{};
+  clock_gettime(CLOCK_BOOTTIME, &now);
+  const int64_t ticks_per_second = sysconf(_SC_CLK_TCK);
+  return (now.tv_sec * ticks_per_second) + (now.tv_nsec * ticks_per_second / std::nano::den);
+}
+
+struct ProcessOrigin {
+  uint32_t parent_id = 0;  // 0 if the process has no visible parent, or has been reaped.
+  uint64_t start_ticks = 0;
+};
+
+ProcessOrigin read_origin(uint32_t process_id) {
+  constexpr size_t kParentIndex = 1;
+  constexpr size_t kStartTimeIndex = 19;
+  const std::string text = read_thread_file(static_cast<pid_t>(process_id), "stat");
+  std::istringstream stream(text.substr(text.rfind(')') + 1));
+  const std::vector<std::string> fields(std::istream_iterator<std::string>(stream), {});
+  if (fields.size() <= kStartTimeIndex) {
+    return {};
+  }
+  return {parse_number(fields[kParentIndex]).value_or(0), std::stoull(fields[kStartTimeIndex])};
+}
+
+std::optional<uint32_t> read_process_id(uint32_t thread_id) {
+  const std::string status = read_thread_file(static_cast<pid_t>(thread_id), "status");
+  return parse_number(find_status_value(status, "Tgid"));
 }
 
 // A descriptor of /proc/PID is bound to its process, and serves as a pidfd.
@@ -33,6 +66,14 @@ class ProcfsProcess final : public CallerProcess {
     return faccessat(directory_.get(), fmt::format("task/{}", thread_id).c_str(), F_OK, 0) == 0;
   }
 
+  bool has_later_descendant(uint32_t thread_id) const override {
+    ProcessOrigin origin = read_origin(read_process_id(thread_id).value_or(0));
+    while (origin.parent_id != 0 && origin.parent_id != id_) {
+      origin = read_origin(origin.parent_id);
+    }
+    return origin.parent_id == id_ && origin.start_ticks >= open_ticks_ && has_thread(id_);
+  }
+
   bool send_kill_signal() override {
     return syscall(SYS_pidfd_send_signal, directory_.get(), SIGKILL, nullptr, 0) == 0;
   }
@@ -40,6 +81,7 @@ class ProcfsProcess final : public CallerProcess {
  private:
   uint32_t id_;
   FileDescriptor directory_;
+  uint64_t open_ticks_ = get_boot_ticks();
 };
 
 }  // namespace
@@ -63,8 +105,7 @@ std::set<uint32_t> list_process_ids() {
 }
 
 std::shared_ptr<CallerProcess> open_process(uint32_t thread_id) {
-  const std::string status = read_thread_file(static_cast<pid_t>(thread_id), "status");
-  const std::optional<uint32_t> process_id = parse_number(find_status_value(status, "Tgid"));
+  const std::optional<uint32_t> process_id = read_process_id(thread_id);
   if (!process_id) {
     return nullptr;
   }

@@ -298,7 +298,7 @@ TEST_F(FormerHolderTest, ProcessThatTheLockerMayNotSignalIsRefusedAndNotKilled) 
     EXPECT_EQ(try_write_file(get_mount(0) / "journal", "stale"), EIO);
     EXPECT_EQ(try_rename(get_mount(0) / "first", get_mount(0) / "renamed"), EIO);
     file = FileDescriptor();
-    EXPECT_EQ(try_write_file(get_mount(0) / "journal", "later"), 0);
+    EXPECT_EQ(try_write_file(get_mount(0) / "journal", "stale"), EIO);
     return HasFailure() ? 1 : 0;
   });
   lose_lock();
@@ -503,7 +503,8 @@ TEST_F(LostFileLockTest, CallersOutsideThePidNamespaceAreToldApartByUser) {
   EXPECT_EQ(try_create(owner), EIO);
   EXPECT_EQ(try_create({5002, 6001}), 0);
   holder = FileDescriptor();
-  EXPECT_EQ(try_create(owner), 0);
+  EXPECT_EQ(try_create(owner), EIO);
+  EXPECT_EQ(try_create({5002, 6001}), 0);
 }
 
 TEST_F(LostFileLockTest, LockThatNobodyRequestedSurvivesAFence) {

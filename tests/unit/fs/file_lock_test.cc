@@ -30,6 +30,7 @@ struct FakeProcess final : CallerProcess {
   uint32_t get_id() const override { return id; }
   std::set<uint32_t> list_thread_ids() const override { return {id}; }
   bool has_thread(uint32_t thread_id) const override { return thread_id == id; }
+  bool has_later_descendant(uint32_t /*thread_id*/) const override { return false; }
   bool send_kill_signal() override { return !std::exchange(is_killed, true); }
 
   uint32_t id = 0;
@@ -50,7 +51,8 @@ struct FakeInspector final : ProcessInspector {
     co_await sleep_for(1ms);
     co_return ProcessSnapshot{processes.at(thread_id)->handles};
   }
-  Task<bool> may_have_mapping(uint32_t /*thread_id*/, uint64_t /*inode_number*/) override {
+  Task<std::optional<bool>> has_mapping(uint32_t /*thread_id*/,
+                                        std::set<uint64_t> /*inode_numbers*/) override {
     co_return false;
   }
   FakeProcess& get_process(uint32_t id) {

@@ -1,0 +1,106 @@
+// Former holders of a file lock that the node does not kill.
+
+#include <csignal>
+
+#include "cluster/local_cluster.h"
+
+namespace tandemfs {
+namespace {
+
+using SurvivingLockHolderTest = ClusterTest;
+
+TEST_F(SurvivingLockHolderTest, CloseDoesNotEndTheLossOutsideThePidNamespace) {
+  if (run_command({"unshare", "--pid", "--fork", "true"}).exit_code != 0) {
+    GTEST_SKIP() << "creating a PID namespace requires root";
+  }
+  start_cluster({.node_count = 1});
+  const Path mount = get_directory() / "contained";
+  std::filesystem::create_directory(mount);
+  constexpr const char* kScript = R"sh(
+other=$1; shift
+timeout --signal=KILL 120 unshare --pid --fork --kill-child "$@" &
+until mountpoint -q "$0"; do sleep 0.05; done
+exec 9>"$0/lock"
+flock 9 && kill -STOP -$! && flock "$other/lock" sh -c "kill -CONT -$!"
+mkdir "$0/refused" || echo refused
+exec 9>&-
+mkdir "$0/stale"
+umount --lazy "$0" && wait $!
+)sh";
+  CommandLine command =
+      make_tandemfs_command({"mount", mount, "--config", get_config_path(), "--id", "7"});
+  command.insert(command.begin(), {"sh", "-c", kScript, mount, get_mount(0)});
+  ASSERT_EQ(Subprocess(command).wait_for_exit(std::chrono::seconds(150)).output, "refused\n");
+  EXPECT_FALSE(std::filesystem::exists(get_mount(0) / "stale"));
+}
+
+// The lock's user may not signal the shell, so the node does not kill it.
+TEST_F(SurvivingLockHolderTest, CloseDoesNotEndTheLossOfAnotherUsersLock) {
+  if (geteuid() != 0) {
+    GTEST_SKIP() << "changing the user requires root";
+  }
+  start_cluster({.node_count = 2});
+  const Path marker = get_directory() / "locked";
+  constexpr const char* kScript = R"sh(
+exec 9>"$1/lock"
+setpriv --reuid=5001 flock 9 && touch "$0"
+cat
+mkdir "$1/refused" || echo refused
+exec 9>&-
+mkdir "$1/stale"
+)sh";
+  Subprocess holder({"sh", "-c", kScript, marker, get_mount(0)});
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(marker); }));
+  pause_process("node-0");
+  EXPECT_EQ(run_command({"flock", get_mount(1) / "lock", "true"}).exit_code, 0);
+  signal_process("node-0", SIGCONT);
+  ASSERT_EQ(holder.wait_for_exit().output, "refused\n");
+  EXPECT_FALSE(std::filesystem::exists(get_mount(1) / "stale"));
+  EXPECT_EQ(run_command({"mkdir", get_mount(0) / "unrelated"}).exit_code, 0);
+}
+
+class InheritedMappingTest : public ClusterTest, public testing::WithParamInterface<const char*> {};
+
+TEST_P(InheritedMappingTest, ChildThatInheritedOnlyAnUnreadMappingCannotWrite) {
+  start_cluster({.node_count = 2});
+  write_file(get_mount(0) / "lock", "x");
+  const Path marker = get_directory() / "locked";
+  const std::string lock_script = R"py(
+import fcntl, mmap, os, struct, sys
+descriptor = os.open(sys.argv[2] + "/lock", os.O_RDWR)
+if sys.argv[1] == "flock":
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+else:
+    fcntl.fcntl(descriptor, fcntl.F_OFD_SETLKW, struct.pack("hhqqq", fcntl.F_WRLCK, 0, 0, 0, 0))
+)py";
+  // mmap keeps a duplicate of the descriptor, which closerange closes too.
+  const std::string holder_script = lock_script + R"py(
+mapping = mmap.mmap(descriptor, 1, access=mmap.ACCESS_COPY)
+os.closerange(3, 1024)
+if os.fork() == 0:
+    os.mkdir(sys.argv[3])
+    sys.stdin.read()
+    for _ in range(2):
+        try:
+            os.mkdir(sys.argv[2] + "/stale")
+        except OSError as error:
+            print(error.errno)
+        mapping.close()
+else:
+    os.wait()
+)py";
+  Subprocess holder({"python3", "-c", holder_script, GetParam(), get_mount(0), marker});
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(marker); }));
+  pause_process("node-0");
+  EXPECT_EQ(run_command({"python3", "-c", lock_script, GetParam(), get_mount(1)}).exit_code, 0);
+  signal_process("node-0", SIGCONT);
+  EXPECT_EQ(holder.wait_for_exit().output, "5\n5\n");
+  EXPECT_FALSE(std::filesystem::exists(get_mount(1) / "stale"));
+  EXPECT_EQ(try_write_file(get_mount(0) / "unrelated", "x"), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(LockKinds, InheritedMappingTest, testing::Values("flock", "ofd"),
+                         [](const auto& test) { return std::string(test.param); });
+
+}  // namespace
+}  // namespace tandemfs
