@@ -32,7 +32,7 @@ was killed, and `EarlierSendfileThroughTheDescriptionDoesNotCount` got EIO. The 
 
 ## Cost
 
-A process of another user that relies on an inherited lock can write again after it closes the descriptor. The
+A process of another user that has the description at the rejoin [gets EIO until it exits](44-former-lock-holder.md). The
 locker is known by its ID, so a later process with that ID and the description would be killed.
 
 ## Failed attempts and wrong guesses

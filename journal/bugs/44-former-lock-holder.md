@@ -59,11 +59,29 @@ Holders die that might have recovered by themselves. Their lock files stay, as a
 removes one at once on the same host, and after 2 minutes on another. While a lock is lost, each calling thread
 is inspected once a second.
 
+## Holders that the node does not kill
+
+These got EIO only until they closed the locked file, or never.
+
+| Holder | Now |
+| --- | --- |
+| One that the lock's user may not signal, or whose descriptor the node cannot identify | If it has the descriptor during the scan, it and its later descendants get EIO until it exits |
+| One that has only inherited a mapping | The same. The scan reads the mappings of each process that the lock's user may signal |
+| One outside the node's PID namespace | Every request has the thread ID 0, so nothing reports its exit. Its user gets EIO until the node is mounted again |
+
+`SurvivingLockHolderTest` and `InheritedMappingTest` replace three expected failures. All four cases failed without
+the fix. Two older tests required a write to succeed after the close, and now require EIO. The six cases of the
+tester's lock script that need no restart pass.
+
+The cost is availability. A supervisor whose worker has lost a lock on an inherited descriptor must be restarted.
+So must a process that maps a file without a descriptor, when its user loses a `flock` or a description's lock on it.
+
 ## Still open
 
-A caller that the node cannot see, because it is outside the node's PID namespace, or cannot inspect, gets EIO
-only until it closes the locked file. The kernel then gives no way to tell it from a new process of its user
-(`HiddenLockHolderTest`). A lookup or `stat` that such a caller started before the rejoin is also answered.
+- A child that such a holder starts after the close escapes if it has lost its parent before its first call. procfs
+  keeps no other trace of its origin.
+- A process that inherited a mapping and also has a descriptor of its own of that file is taken to be unrelated.
+- A lookup or `stat` that a surviving holder started before the rejoin is answered.
 
 ## Failed attempts and wrong guesses
 
@@ -86,5 +104,4 @@ its page fault, before any store.
 
 `PageThatAKilledHolderDirtiedBeforeTheFenceIsDiscarded` now covers such a store. Its first version showed that the
 file's next reader on that node gets EIO, which is open and was not attempted
-(`ExpiredLockTest.DiscardedPageOfAKilledHolderFailsNoLaterReader`). `HiddenLockHolderTest` also shows what remains of
-100 and 101: a process that the lock's user may not signal, and a child that inherited only an unread mapping.
+(`ExpiredLockTest.DiscardedPageOfAKilledHolderFailsNoLaterReader`).
