@@ -46,3 +46,17 @@ look its last name up twice, without and with the parent's lock.
 ## Independent check
 
 The four original cases pass. The fix for `open(O_CREAT)` caused `105-removed-link-followed.md`.
+
+## Second fix of `rename(x, x)`
+
+The first fix only narrowed that race. Its test passed in every run before a submission, and then gave ENOTDIR
+in CI, which refused the whole submission. On a loaded machine it failed 1 of 15 runs.
+
+The second lookup got the first one's node only if it had found another inode, and only while that node was
+hashed. Reading the code gave three more ways to a different node: the move follower or another thread's lookup
+unhashes or retires the first; the name is absent for the revalidation and present for the fresh lookup; or the
+inspection gives up on a caller that gets no processor for 1,000 polls. Which of them CI met is unknown.
+
+Now every repeated lookup of such a rename gets the earlier reply, whatever has happened to its node, and the
+inspection waits for a runnable caller without a limit. `RenameOntoItselfGivesNoTypeErrorBesideOtherLookups` failed
+5 of 14 runs without that. The cost is one inspection for each failed revalidation of a directory.

@@ -147,17 +147,17 @@ Task<Status> FuseAdapter::reply_to_lookup(fuse_req_t request, EntryName entry,
   if (const KernelNode* node = nodes_.find_node(entry, attributes.id)) {
     co_await kernel_sizes_.prepare_lookup_reply(node->id, attributes);
   }
-  CO_TRY(co_await rename_guard_.check_lookup(thread_id, attributes.id));
   if (const NodeId id = co_await rename_guard_.find_repeated_node(thread_id, attributes.id);
       nodes_.find_node(id) != nullptr) {
     const Attributes repeated = CO_TRY(co_await file_system_.get_inode_fields(get_inode(id)));
-    if (const KernelNode* node = nodes_.find_node(id); node != nullptr && node->is_hashed()) {
+    if (nodes_.find_node(id) != nullptr) {
       file_system_.drop_references(attributes.id, 1);
       reply_with_known_node(request, id, repeated);
       rename_guard_.record_reply(thread_id, id, repeated);
       co_return {};
     }
   }
+  CO_TRY(co_await rename_guard_.check_lookup(thread_id, attributes.id));
   const bool is_anonymous = rename_guard_.is_anonymous(thread_id);
   if (is_anonymous && co_await anonymous_rename_guard_.must_restart(entry, attributes)) {
     co_return make_error(ESTALE);

@@ -13,13 +13,12 @@ constexpr Duration kPollInterval = std::chrono::microseconds(100);
 // A running thread's stack is empty or truncated. A signal can wake the thread during a read.
 Task<std::optional<KernelStack>> KernelStack::read_stack(pid_t thread_id) {
   while (true) {
-    if (read_thread_file(thread_id, "syscall") != kRunningThreadText) {
-      std::string text = read_thread_file(thread_id, "stack");
-      if (read_thread_file(thread_id, "syscall") != kRunningThreadText &&
-          text == read_thread_file(thread_id, "stack")) {
-        const bool has_symbols = text.find(" fuse_") != std::string::npos;
-        co_return has_symbols ? std::optional(KernelStack(std::move(text))) : std::nullopt;
-      }
+    co_await wait_for_system_call_text(thread_id);
+    std::string text = read_thread_file(thread_id, "stack");
+    if (read_thread_file(thread_id, "syscall") != kRunningThreadText &&
+        text == read_thread_file(thread_id, "stack")) {
+      const bool has_symbols = text.find(" fuse_") != std::string::npos;
+      co_return has_symbols ? std::optional(KernelStack(std::move(text))) : std::nullopt;
     }
     co_await sleep_for(kPollInterval);
   }

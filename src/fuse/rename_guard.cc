@@ -35,8 +35,11 @@ Status RenameGuard::begin_lookup(pid_t thread_id, EntryName entry) {
   // The kernel repeats a failed revalidation as a fresh lookup within the same call.
   const bool is_adjacent = !std::exchange(history.has_permission_check, false);
   history.is_repeated = is_adjacent && entry == history.current.get_entry_name();
-  history.repeated_node = history.is_repeated ? history.current.node : 0;
+  if (history.current.node != 0) {
+    history.repeated_node = history.current.node;
+  }
   if (!history.is_repeated) {
+    history.repeated_node = 0;
     history.is_rename_target = is_adjacent && history.current.node != 0;
     history.restarted_source = 0;
     history.second_previous_node = history.previous.node;
@@ -360,8 +363,7 @@ Task<NodeId> RenameGuard::find_repeated_node(pid_t thread_id, InodeId inode) {
   const auto found = histories_.find(thread_id);
   const NodeId id = found != histories_.end() ? found->second.repeated_node : 0;
   const KernelNode* const node = nodes_.find_node(id);
-  if (node == nullptr || node->inode == inode ||
-      (!node->inode.is_directory && !inode.is_directory)) {
+  if (node == nullptr || (!node->inode.is_directory && !inode.is_directory)) {
     co_return 0;
   }
   const SystemCall call = co_await inspect_system_call(thread_id);

@@ -43,8 +43,10 @@ class RenameGuard {
   // with the error that must replace the reply.
   Status begin_lookup(pid_t thread_id, EntryName entry);
   Task<Status> check_lookup(pid_t thread_id, std::optional<InodeId> inode);
-  // rename(x, x) looks one name up twice. If its second lookup has found another `inode`, returns
-  // the node of the first, with which the call succeeds without a change. Otherwise returns 0.
+  // rename(x, x) looks one name up twice. If `inode` or the result of its first lookup is a
+  // directory, returns the node of the first, whatever has happened to it since. The call then
+  // succeeds without a change. Otherwise returns 0. Precedes check_lookup, which that node has
+  // passed.
   Task<NodeId> find_repeated_node(pid_t thread_id, InodeId inode);
   void record_reply(pid_t thread_id, NodeId node, const Attributes& attributes);
 

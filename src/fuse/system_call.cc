@@ -10,7 +10,6 @@
 #include <bit>
 #include <climits>
 #include <functional>
-#include <thread>
 
 #include "base/counter.h"
 #include "fuse/blocking_call.h"
@@ -22,10 +21,7 @@ namespace {
 using Kind = SystemCall::Kind;
 using Arguments = std::array<uint64_t, 6>;
 
-constexpr Duration kPollInterval = std::chrono::microseconds(100);
 constexpr Duration kInspectionTimeout = std::chrono::seconds(1);
-// A thread that has queued a request runs until it is next scheduled, at the latest.
-constexpr int kMaxAttemptCount = 1000;
 constexpr ptrdiff_t kMaxInspectionThreadCount = 16;
 constexpr uint64_t kMaxControlBlockCount = 4096;
 constexpr uint64_t kWriteFlagMask = kWriteFlagAppend | kWriteFlagNoAppend;
@@ -189,23 +185,10 @@ std::optional<int64_t> find_native_number(const SystemCallRegisters& call) {
   return std::nullopt;
 }
 
-SystemCall read_system_call(pid_t thread_id) {
-  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
-    if (const std::string text = read_thread_file(thread_id, "syscall");
-        text != kRunningThreadText) {
-      const auto call = parse_system_call_registers(text);
-      const auto number = call ? find_native_number(*call) : std::nullopt;
-      if (!number) {
-        return {};
-      }
-      SystemCall result = decode_system_call(thread_id, *number, call->arguments);
-      result.may_have_parent_component =
-          may_have_parent_component(thread_id, *number, call->arguments);
-      return result;
-    }
-    std::this_thread::sleep_for(kPollInterval);
-  }
-  return {};
+SystemCall read_system_call(pid_t thread_id, int64_t number, const Arguments& arguments) {
+  SystemCall result = decode_system_call(thread_id, number, arguments);
+  result.may_have_parent_component = may_have_parent_component(thread_id, number, arguments);
+  return result;
 }
 
 }  // namespace
@@ -216,9 +199,14 @@ Task<SystemCall> inspect_system_call(pid_t thread_id) {
     co_return {};
   }
   inspection_count.add();
-  const std::optional<SystemCall> call =
-      co_await run_blocking_call(inspection_thread_slots, get_time() + kInspectionTimeout,
-                                 std::bind_front(read_system_call, thread_id));
+  const auto registers = parse_system_call_registers(co_await wait_for_system_call_text(thread_id));
+  const auto number = registers ? find_native_number(*registers) : std::nullopt;
+  if (!number) {
+    co_return {};
+  }
+  const std::optional<SystemCall> call = co_await run_blocking_call(
+      inspection_thread_slots, get_time() + kInspectionTimeout,
+      std::bind_front(read_system_call, thread_id, *number, registers->arguments));
   co_return call.value_or(SystemCall());
 }
 

@@ -7,8 +7,12 @@
 
 #include <filesystem>
 
+#include "runtime/wait.h"
+
 namespace tandemfs {
 namespace {
+
+constexpr Duration kPollInterval = std::chrono::microseconds(100);
 
 bool is_procfs_of_own_namespace() {
   std::error_code error;
@@ -64,6 +68,15 @@ std::string_view find_status_value(std::string_view status, std::string_view key
   const size_t index = status.find(prefix);
   status.remove_prefix(index == std::string_view::npos ? status.size() : index + prefix.size());
   return status.substr(0, status.find('\n'));
+}
+
+Task<std::string> wait_for_system_call_text(pid_t thread_id) {
+  while (true) {
+    if (std::string text = read_thread_file(thread_id, "syscall"); text != kRunningThreadText) {
+      co_return text;
+    }
+    co_await sleep_for(kPollInterval);
+  }
 }
 
 std::optional<SystemCallRegisters> parse_system_call_registers(const std::string& text) {

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "base/file_descriptor.h"
+#include "runtime/task.h"
 
 namespace tandemfs {
 
@@ -29,6 +30,9 @@ std::string_view find_status_value(std::string_view status, std::string_view key
 
 // The content of "syscall" until the thread has begun to wait.
 inline constexpr std::string_view kRunningThreadText = "running\n";
+// Returns the first other content. Requires an unanswered synchronous request of the thread. There
+// is no timeout, because a busy machine can delay the thread for any time.
+Task<std::string> wait_for_system_call_text(pid_t thread_id);
 
 struct SystemCallRegisters {
   int64_t number = 0;

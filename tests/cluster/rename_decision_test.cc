@@ -400,6 +400,28 @@ TEST_F(RenameDecisionTest, RenameOntoItselfSucceedsWhileTheNameChangesItsType) {
   }
 }
 
+// The other thread's lookups unhash the source's dentry, and the name is absent at times.
+TEST_F(RenameDecisionTest, RenameOntoItselfGivesNoTypeErrorBesideOtherLookups) {
+  write_file(local / "file", "");
+  create_directories(local / "directory");
+  const std::jthread renamer([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      ASSERT_THAT(try_rename(local / "x", local / "x"), AnyOf(0, ENOENT));
+    }
+  });
+  const std::jthread reader([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      ASSERT_THAT(try_open(local / "x", O_PATH), AnyOf(0, ENOENT));
+    }
+  });
+  for (uint64_t round = 0; round < round_count / 2; ++round) {
+    for (const char* const name : {"file", "directory"}) {
+      ASSERT_EQ(try_rename(remote / name, remote / "x"), 0);
+      ASSERT_EQ(try_rename(remote / "x", remote / name), 0);
+    }
+  }
+}
+
 TEST_F(RenameDecisionTest, OpenWithCreateIsRestartedOnlyOnceWhileASymbolicLinkRecurs) {
   write_file(local / "target", "");
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(10);
