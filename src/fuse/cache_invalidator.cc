@@ -10,6 +10,9 @@ namespace {
 // Collects a batch, and lets FORGET arrive for nodes that the kernel has dropped already.
 constexpr Duration kBatchDelay = std::chrono::milliseconds(20);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(500);
+// An entry invalidation can wait for the directory lock of the very caller that is short of space.
+// The timeout counts intervals of kBatchDelay, so that a pause of this process does not use it up.
+constexpr int kMaxEvictionIntervalCount = 50;
 
 std::counting_semaphore<> remount_thread_slots(1);
 
@@ -40,6 +43,24 @@ void CacheInvalidator::enforce_node_limit() {
 void CacheInvalidator::evict_unlinked_inode(InodeId inode) {
   unlinked_inodes_.push_back(inode);
   has_evictions_.set();
+}
+
+Task<> CacheInvalidator::evict_closed_nodes(std::vector<NodeId> ids) {
+  Event is_finished;
+  const auto evict_nodes = [&]() -> Task<> {
+    if (can_prune_) {
+      co_await notifier_.prune_nodes(ids);
+    } else {
+      co_await invalidate_entries(ids);
+    }
+    co_await notifier_.wait_for_queued_notifications();
+    is_finished.set();
+  };
+  TaskScope scope;
+  scope.spawn(evict_nodes());
+  for (int count = 0; count < kMaxEvictionIntervalCount && !is_finished.is_set(); ++count) {
+    co_await is_finished.wait(get_time() + kBatchDelay);
+  }
 }
 
 void CacheInvalidator::record_release(const KernelNode& node) {

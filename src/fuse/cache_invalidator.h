@@ -3,7 +3,7 @@
 // Makes the kernel forget nodes. It sends FORGET only under memory pressure, so an inode that
 // another node has unlinked would keep its space, and the node table would grow without bound.
 //
-// This is asynchronous. A shortage of space waits briefly for it; see LedgerService.
+// This is asynchronous. A shortage of space uses evict_closed_nodes instead.
 
 #include <set>
 
@@ -24,6 +24,9 @@ class CacheInvalidator {
   void enforce_node_limit();
   // Evicts the nodes of `inode`, each as soon as it is no longer open.
   void evict_unlinked_inode(InodeId inode);
+  // Returns when the kernel has queued FORGET for those of `ids` that nothing uses, or after a
+  // timeout. Their inode has no link.
+  Task<> evict_closed_nodes(std::vector<NodeId> ids);
   // Follows the decrement of KernelNode::open_count.
   void record_release(const KernelNode& node);
   // Keeps working directories and mounts. Waits until `deadline` at most. Returns false without

@@ -21,6 +21,9 @@ constexpr Duration kSpareCpuPollingDuration = std::chrono::microseconds(150);
 // `umount --force` aborts the connection before it removes the mount.
 constexpr Duration kForcedUnmountTimeout = std::chrono::seconds(1);
 
+// This many later requests can overtake a queued FORGET; see fuse_dev_do_read in fs/fuse/dev.c.
+constexpr int kMaxRequestsBeforeForget = 8;
+
 using Notifiers = std::vector<std::unique_ptr<Notifier>>;
 
 // Whether `path` is a FUSE mount whose daemon has exited, or exits during this call.
@@ -42,6 +45,31 @@ Task<Status> check_unmounted(const MountRoot& root) {
     }
   }
   co_return Status();
+}
+
+// Whether the unlinked `inode` is open, or survives an eviction, as a working directory does.
+Task<bool> is_used_by_kernel(FuseAdapter& adapter, InodeId inode) {
+  const auto find_nodes = [&] {
+    std::vector<NodeId> ids;
+    adapter.get_nodes().append_nodes_of_inode(inode, ids);
+    return ids;
+  };
+  // close returns once it has queued RELEASE.
+  co_await adapter.get_kernel_pages().wait_for_queued_requests(kRootNodeId);
+  const std::vector<NodeId> ids = find_nodes();
+  if (std::ranges::any_of(
+          ids, [&](NodeId id) { return adapter.get_nodes().get_node(id).open_count != 0; })) {
+    co_return true;
+  }
+  // The kernel keeps the inode until the reply to RELEASE, which follows the end of its file locks.
+  if (ids.empty() || adapter.get_file_system().get_file_locks().has_lock_state(inode)) {
+    co_return false;
+  }
+  co_await adapter.get_cache_invalidator().evict_closed_nodes(ids);
+  for (int count = 0; count <= kMaxRequestsBeforeForget && !find_nodes().empty(); ++count) {
+    co_await adapter.get_kernel_pages().wait_for_queued_requests(kRootNodeId);
+  }
+  co_return !find_nodes().empty();
 }
 
 class NodeProcess {
@@ -130,13 +158,7 @@ class NodeProcess {
 
   Task<bool> is_open_in_any_session(InodeId inode) {
     for (FuseSession& session : sessions_) {
-      FuseAdapter& adapter = session.get_adapter();
-      // close returns once it has queued RELEASE.
-      co_await adapter.get_kernel_pages().wait_for_queued_requests(kRootNodeId);
-      std::vector<NodeId> ids;
-      adapter.get_nodes().append_nodes_of_inode(inode, ids);
-      if (std::ranges::any_of(
-              ids, [&](NodeId id) { return adapter.get_nodes().get_node(id).open_count != 0; })) {
+      if (co_await is_used_by_kernel(session.get_adapter(), inode)) {
         co_return true;
       }
     }

@@ -98,7 +98,10 @@ void fail_requests_after_daemon_exit(int socket, int device) {
   Bytes notification(kMaxNotificationBytes);
   ssize_t byte_count = 0;
   while ((byte_count = recv(socket, notification.data(), notification.size(), 0)) > 0) {
-    std::ignore = write(device, notification.data(), byte_count);
+    // A PageCompletion is shorter than any notification; see wait_for_queued_notifications.
+    std::ignore = byte_count == sizeof(PageCompletion)
+                      ? send(page_socket, notification.data(), byte_count, MSG_NOSIGNAL)
+                      : write(device, notification.data(), byte_count);
   }
   page_thread.join();
   watchdog_sockets->parent = FileDescriptor();
@@ -168,6 +171,15 @@ Task<> Notifier::invalidate_entry(NodeId parent, std::string name) {
   name.push_back('\0');
   co_await send_notification(FUSE_NOTIFY_INVAL_ENTRY, get_struct_bytes(arguments),
                              as_byte_span(name));
+}
+
+Task<> Notifier::wait_for_queued_notifications() {
+  static_assert(sizeof(PageCompletion) <= sizeof(fuse_out_header));
+  const PageCompletion completion{.id = ++last_command_id_};
+  PendingCommand& pending = pending_commands_[completion.id];
+  BOOST_SCOPE_EXIT_ALL(&) { pending_commands_.erase(completion.id); };
+  co_await send_message(socket_, get_struct_bytes(completion));
+  co_await pending.is_complete.wait();
 }
 
 Task<bool> Notifier::expire_entry(NodeId parent, std::string_view name) {

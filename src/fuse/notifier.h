@@ -50,6 +50,8 @@ class Notifier : boost::noncopyable {
   Task<> prune_nodes(std::span<const NodeId> nodes);
   // Unhashes the dentry. FORGET follows when its last user leaves.
   Task<> invalidate_entry(NodeId parent, std::string name);
+  // Returns when the kernel has processed the queued notifications of those two.
+  Task<> wait_for_queued_notifications();
 
   // Makes the next use of the dentry send LOOKUP. Returns whether the kernel has found it, once the
   // kernel has held the parent's i_rwsem.
