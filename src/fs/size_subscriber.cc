@@ -13,6 +13,8 @@ namespace {
 
 Counter announcement_count("fs.size_announcements");
 
+constexpr size_t kMaxConcurrentVerificationCount = 256;
+
 // The page lock of an address that no inode has.
 ResourceId get_append_resource(InodeId inode) {
   return make_resource(ResourceClass::kPageCache, get_inode_address(inode)) |
@@ -120,13 +122,34 @@ Task<> SizeSubscriber::handle_notice(Notice notice) {
 }
 
 Task<> SizeSubscriber::follow_views(Session& session) {
+  ViewTracker& views = session.node.membership->get_view_tracker();
   while (true) {
+    const uint32_t epoch = views.get_view().epoch;
+    std::vector<std::pair<ResourceId, uint64_t>> pending;  // With the kernel inode id.
     for (const auto& [resource, subscribers] : session.node.size_subscribers) {
-      for (SizeSubscriber* subscriber : subscribers) {
-        subscriber->tasks_.spawn(subscriber->kernel_.verify_size());
+      for (const SizeSubscriber* subscriber : subscribers) {
+        pending.emplace_back(resource, subscriber->kernel_inode_id_);
       }
     }
-    co_await session.node.membership->get_view_tracker().wait_for_change();
+    const auto verify_sizes = [&]() -> Task<> {
+      while (!pending.empty()) {
+        SizeSubscriber* const subscriber =
+            find_subscriber(session, pending.back().first, pending.back().second);
+        pending.pop_back();
+        if (subscriber != nullptr) {
+          co_await subscriber->tasks_.run(subscriber->kernel_.verify_size());
+        }
+        co_await sleep_for(Duration::zero());  // Cached inodes must not delay the heartbeats.
+      }
+    };
+    TaskScope scope;
+    while (scope.get_task_count() < std::min(pending.size(), kMaxConcurrentVerificationCount)) {
+      scope.spawn(verify_sizes());
+    }
+    co_await scope.join();
+    if (views.get_view().epoch == epoch) {
+      co_await views.wait_for_change();
+    }
   }
 }
 
