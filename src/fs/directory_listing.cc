@@ -42,31 +42,10 @@ class Scan {
       co_await progress_.wait();
     }
     CO_TRY(*outcome_);
-    const bool is_read_ahead =
-        next_batch_ && next_batch_->cookie == cookie && next_batch_->entries.size() <= max_count;
-    auto entries = is_read_ahead ? std::move(next_batch_->entries)
-                                 : CO_TRY(spool_.read_entries(cookie, max_count));
-    next_batch_.reset();
-    if (!entries.empty() && entries.back().cookie < spool_.get_last_cookie()) {
-      scope_.spawn(read_next_batch(entries.back().cookie, max_count));
-    }
-    co_return entries;
+    co_return spool_.read_entries(cookie, max_count);
   }
 
  private:
-  struct Batch {
-    uint64_t cookie = 0;
-    std::vector<ListedEntry> entries;
-  };
-
-  // Runs after the reply, while the reader is busy with it. A failure is repeated on demand.
-  Task<> read_next_batch(uint64_t cookie, size_t max_count) {
-    if (auto entries = spool_.read_entries(cookie, max_count)) {
-      next_batch_ = {cookie, std::move(*entries)};
-    }
-    co_return;
-  }
-
   Task<> run(SessionSupervisor& supervisor) {
     outcome_ =
         co_await supervisor.run_in_session([this](Session& session) { return scan(session); });
@@ -153,7 +132,6 @@ class Scan {
 
   InodeId directory_;
   EntrySpool spool_;
-  std::optional<Batch> next_batch_;
   std::vector<uint64_t> file_numbers_;  // For the prefetcher.
   uint64_t next_hash_ = 0;
   std::optional<Status> outcome_;

@@ -20,6 +20,7 @@
 #include "fuse/move_follower.h"
 #include "fuse/rename_channel.h"
 #include "fuse/rename_guard.h"
+#include "fuse/write_limiter.h"
 
 namespace tandemfs {
 
@@ -44,6 +45,7 @@ class FuseAdapter {
   CacheInvalidator& get_cache_invalidator() { return invalidator_; }
   KernelPages& get_kernel_pages() { return kernel_pages_; }
   KernelSizes& get_kernel_sizes() { return kernel_sizes_; }
+  WriteLimiter& get_write_limiter() { return write_limiter_; }
 
   // Runs `handler`, and replies with its error if it fails.
   void start_request(fuse_req_t request, Task<Status> handler);
@@ -129,6 +131,7 @@ class FuseAdapter {
   RenameChannel rename_channel_;
   DentryMover dentry_mover_;
   MoveFollower move_follower_;
+  WriteLimiter write_limiter_{file_system_};
   size_t dependent_request_count_ = 0;  // In wait_for_other_caller.
   uint64_t rename_count_ = 0;
   uint64_t request_count_ = 0;  // By start_request and start_lookup.

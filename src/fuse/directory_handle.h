@@ -6,8 +6,7 @@
 
 namespace tandemfs {
 
-// An open directory. It keeps the listing's last batch, because a reply holds only part of it and
-// the kernel asks again for whatever did not fit in the caller's buffer.
+// An open directory.
 class DirectoryHandle {
  public:
   explicit DirectoryHandle(std::unique_ptr<DirectoryListing> listing)
@@ -18,7 +17,6 @@ class DirectoryHandle {
 
  private:
   std::unique_ptr<DirectoryListing> listing_;
-  std::vector<ListedEntry> batch_;
 };
 
 }  // namespace tandemfs

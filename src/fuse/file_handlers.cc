@@ -79,19 +79,27 @@ Task<Status> read_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, ui
   co_return {};
 }
 
+Task<Result<WriteResult>> run_limited_write(FuseAdapter& adapter, KernelSize& kernel_size,
+                                            DirectWrite write, Bytes data) {
+  WriteLimiter& limiter = adapter.get_write_limiter();
+  CO_TRY(co_await limiter.begin_write(data));
+  BOOST_SCOPE_EXIT_ALL(&) { limiter.end_write(data.size()); };
+  write.data = data;
+  co_return co_await run_direct_write(adapter.get_file_system(), kernel_size, write);
+}
+
 Task<Status> write_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, uint64_t offset,
                         Bytes data, int open_flags, OpenFile file) {
-  FileSystem& file_system = adapter.get_file_system();
   KernelSize& kernel_size = adapter.get_kernel_sizes().get_size(node);
   const DirectWrite write{.caller = get_credentials(request),
                           .thread_id = get_thread_id(request),
                           .inode = adapter.get_inode(node),
                           .file = file,
                           .has_append_flag = (open_flags & O_APPEND) != 0,
-                          .offset = offset,
-                          .data = data};
+                          .offset = offset};
   kernel_size.begin_change();
-  Result<WriteResult> result = co_await run_direct_write(file_system, kernel_size, write);
+  Result<WriteResult> result =
+      co_await run_limited_write(adapter, kernel_size, write, std::move(data));
   kernel_size.end_write(file.handle, offset, result);
   const WriteResult written = CO_TRY(std::move(result));
   fuse_reply_write(request, written.byte_count);

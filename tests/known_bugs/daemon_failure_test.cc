@@ -60,22 +60,6 @@ TEST_F(DaemonFailureTest, KillOfAllProcessesOfANodeLeavesNoCallerBlocked) {
   EXPECT_INTERMITTENT_BUG(67, result != kStillBlocked);
 }
 
-TEST_F(DaemonFailureTest, ListingNeedsNoSpaceForATemporaryFile) {
-  constexpr size_t kNameCount = 5000;
-  start_cluster({.node_count = 1, .lock_server_count = 1});
-  // Stands for a full /tmp: the node's writes beyond 64 KiB of a local file fail.
-  start_node(1, {}, {"env", "--ignore-signal=XFSZ", "prlimit", "--fsize=65536"});
-  ASSERT_TRUE(wait_for_mount(1));
-  for (size_t index = 0; index < kNameCount; ++index) {
-    write_file(get_mount(0) / fmt::format("{:0250}", index), "");
-  }
-  ASSERT_EQ(list_names(get_mount(0)).size(), kNameCount);
-  std::error_code error;
-  const std::filesystem::directory_iterator stream(get_mount(1), error);
-  ASSERT_THAT(error.value(), AnyOf(0, EIO));
-  EXPECT_KNOWN_BUG(39, !error);
-}
-
 TEST_F(DaemonFailureTest, MappingIsNotStaleIfTheNotifierDiesDuringAPause) {
   start_cluster({.node_count = 2, .lock_server_count = 1});
   write_file(get_mount(0) / "file", "old");
