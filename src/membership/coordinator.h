@@ -16,7 +16,9 @@ class Coordinator {
 
   // Acts on the peer's latest heartbeat and returns the reply.
   HeartbeatReply handle_heartbeat(Peer& peer);
-  void handle_replay_result(const ReplayResult& result) { dispatcher_.handle_result(result); }
+  void handle_replay_result(const Peer& sender, const ReplayResult& result) {
+    dispatcher_.handle_result(sender, result);
+  }
   void handle_tick();
 
   // Invites the other lock servers to take over, and continues the term until one does. Returns

@@ -170,7 +170,7 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
       } else if (const auto result =
                      decode_membership_message<ReplayResult>(*frame, kReplayResult)) {
         if (coordinator_) {
-          coordinator_->handle_replay_result(*result);
+          coordinator_->handle_replay_result(peer, *result);
         }
       } else {
         spdlog::warn(

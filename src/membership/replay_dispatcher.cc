@@ -50,8 +50,14 @@ Task<> ReplayDispatcher::restore_journal(PeerTable::PeerId peer_id, ReplayTicket
     if (result) {
       co_return;
     }
-    if (result.error().code == EUCLEAN) {
-      log_lost_durable_writes(ticket.journal_slot);
+    if (const int code = result.error().code; code == EUCLEAN || code == EIO) {
+      if (code == EUCLEAN) {
+        log_lost_durable_writes(ticket.journal_slot);
+      } else {
+        spdlog::warn(
+            "no node is admitted until node {} can read its journal; its log has the cause",
+            ticket.journal_slot);
+      }
       co_await sleep_for(timing.lease);
       deadline = get_time() + timing.peer_timeout;
     } else if (context_.peers.find_peer(peer_id) != nullptr && get_time() < deadline) {
@@ -98,9 +104,10 @@ Task<Status> ReplayDispatcher::wait_for_result(const Assignment& assignment) {
   co_return *assignment.error_code == 0 ? Status() : make_error(*assignment.error_code);
 }
 
-void ReplayDispatcher::handle_result(const ReplayResult& result) {
+void ReplayDispatcher::handle_result(const Peer& sender, const ReplayResult& result) {
   for (Assignment& assignment : assignments_) {
-    if (assignment.ticket.registration == result.registration &&
+    if (context_.peers.find_peer(assignment.peer_id) == &sender &&
+        assignment.ticket.registration == result.registration &&
         assignment.ticket.journal_slot == result.journal_slot) {
       assignment.error_code = static_cast<int>(result.error_code);
       changes_.notify_all();

@@ -16,11 +16,11 @@ class ReplayDispatcher {
 
   // Has each node process verify and trim its journal under `registration`: those that are
   // connected, and those that connect while `is_node_expected` holds. Waits until all have finished
-  // or failed, and for as long as one finds that the volume has lost durable writes. Fence the
-  // registration's slot afterwards.
+  // or failed, and for as long as one cannot read its journal or finds that the volume has lost
+  // durable writes. Fence the registration's slot afterwards.
   Task<> restore_journals(Registration registration, std::function<bool()> is_node_expected);
 
-  void handle_result(const ReplayResult& result);
+  void handle_result(const Peer& sender, const ReplayResult& result);
   // Call after a heartbeat and at each tick.
   void notify_peers_changed() { changes_.notify_all(); }
 

@@ -115,8 +115,12 @@ Task<> TestCluster::run_node(TestNode& node, ClusterConfig node_config) {
       [this, &node](BlockDevice& device, std::optional<uint32_t> slot) {
         return replay_markers(node, device, slot);
       },
-      [this](BlockDevice&) -> Task<Status> {
+      [this, &node](BlockDevice&) -> Task<Status> {
         co_await sleep_for(replay_duration / 10);
+        if (const int code = node.restoration_error_code; code != 0) {
+          co_await sleep_for(replay_duration);  // The successful results arrive first.
+          co_return make_error(code);
+        }
         co_return Status();
       });
   node.client = client.get();

@@ -18,6 +18,7 @@ struct TestNode {
   uint32_t admission_count = 0;
   uint32_t running_replay_count = 0;
   uint32_t remaining_replay_failures = 0;
+  int restoration_error_code = 0;  // Unless 0, each verification of its journal fails with it.
   bool should_leave = false;
   bool has_left = false;
   // Whether the node was ever seen admitted and without a lease.
