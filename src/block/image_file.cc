@@ -44,6 +44,9 @@ class ImageFile final : public OfflineImage {
   }
 
   const std::string& get_log_damage() const override { return log_damage_; }
+  bool has_lost_writes() const override {
+    return !log_damage_.empty() && (!log_reader_ || log_reader_->has_lost_groups());
+  }
 
   uint64_t get_size() const override { return round_down(image_->get_size(), kSectorBytes); }
 

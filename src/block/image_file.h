@@ -19,6 +19,8 @@ class OfflineImage : public BlockDevice {
  public:
   // Describes the damage that ImageAccess::kSalvage has accepted. Empty if there is none.
   virtual const std::string& get_log_damage() const = 0;
+  // Whether that damage may include committed writes.
+  virtual bool has_lost_writes() const = 0;
 };
 
 // The device's calls block and never suspend. It includes the writes that a block server which

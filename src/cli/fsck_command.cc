@@ -47,6 +47,7 @@ Result<RepairReport> check_or_repair_image(Arguments arguments) {
   const auto device =
       TRY(open_image_file(path, arguments.should_repair ? repair_access : ImageAccess::kReadOnly));
   arguments.options.device_damage = device->get_log_damage();
+  arguments.options.has_lost_writes = device->has_lost_writes();
   EventLoop loop(generate_cluster_key());
   if (arguments.should_repair) {
     return add_image_context(path, loop.run(repair_volume(*device, arguments.options)));

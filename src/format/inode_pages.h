@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/checksum.h"
 #include "format/page.h"
 
 namespace tandemfs {
@@ -60,8 +61,24 @@ struct InodeFields {
   uint64_t xattr_address = 0;   // The first XattrPage, or 0.
   // 1 once a shared mapping could dirty the file's pages.
   uint64_t reads_need_page_lock = 0;
-  uint64_t reserved[3] = {};
+  // The XOR of compute_data_checksum over the written blocks. Only a repair verifies it.
+  uint64_t data_checksum = 0;
+  // data_change_count + 1 while data_checksum is valid. Earlier releases do not advance it.
+  uint64_t data_checksum_version = 0;
+  uint64_t reserved = 0;
+
+  bool has_data_checksum() const { return data_checksum_version == data_change_count + 1; }
+  void invalidate_data_checksum() { data_checksum_version = 0; }
 };
+
+// `blocks` holds whole blocks, the first of which is block `file_block` of its file.
+inline uint64_t compute_data_checksum(uint64_t file_block, ByteSpan blocks) {
+  uint64_t checksum = 0;
+  for (; !blocks.empty(); blocks = blocks.subspan(kBlockBytes)) {
+    checksum ^= compute_checksum(blocks.first(kBlockBytes), file_block++);
+  }
+  return checksum;
+}
 
 // The items are the root of the extent tree.
 using InodePage = Page<PageType::kInode, InodeFields, Extent>;

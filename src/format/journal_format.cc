@@ -27,6 +27,29 @@ bool is_valid_header(const RecordHeader& header, uint64_t journal_id) {
          header.record_bytes <= kMaxJournalBytes;
 }
 
+// Returns `value` with at most one bit inverted so that `is_valid` holds, or nullopt.
+template <typename T, typename Predicate>
+std::optional<T> correct_bit(const T& value, std::string_view description,
+                             const Predicate& is_valid) {
+  if (is_valid(value)) {
+    return value;
+  }
+  for (size_t bit = 0; bit < sizeof(T) * CHAR_BIT; ++bit) {
+    auto flipped = std::bit_cast<std::array<uint8_t, sizeof(T)>>(value);
+    flipped[bit / CHAR_BIT] ^= 1 << (bit % CHAR_BIT);
+    if (const auto candidate = std::bit_cast<T>(flipped); is_valid(candidate)) {
+      spdlog::warn("corrected a bit in {}", description);
+      return candidate;
+    }
+  }
+  return std::nullopt;
+}
+
+struct JournalHeaderSector {
+  JournalHeader header;
+  std::array<uint8_t, kSectorBytes - sizeof(JournalHeader)> padding{};
+};
+
 // `record` lacks only its parity.
 void append_parity(Bytes& record) {
   append_struct(record, compute_byte_parity(ByteSpan(record).subspan(sizeof(RecordHeader))));
@@ -45,8 +68,15 @@ Bytes encode_journal_header(const Superblock& superblock, uint32_t slot, Journal
 
 Result<JournalHeader> decode_journal_header(const Superblock& superblock, uint32_t slot,
                                             ByteSpan sector) {
-  const auto header = ByteReader(sector).read_struct<JournalHeader>();
-  if (!header || header->checksum != compute_header_checksum(sector, superblock.volume_id + slot) ||
+  auto stored = ByteReader(sector).read_struct<JournalHeaderSector>();
+  if (stored) {
+    stored = correct_bit(*stored, "a journal header", [&](const JournalHeaderSector& candidate) {
+      return candidate.header.checksum ==
+             compute_header_checksum(get_struct_bytes(candidate), superblock.volume_id + slot);
+    });
+  }
+  const JournalHeader* header = stored ? &stored->header : nullptr;
+  if (header == nullptr ||
       (header->state != JournalState::kClosed && header->state != JournalState::kOpen) ||
       header->start_sequence == 0 || header->start_position % kSectorBytes != 0 ||
       header->start_position > INT64_MAX) {
@@ -91,19 +121,19 @@ std::optional<RecordHeader> decode_record_header(ByteSpan bytes, uint64_t journa
   if (!header || journal_id == 0 || std::popcount(header->journal_id ^ journal_id) > 1) {
     return std::nullopt;
   }
-  if (is_valid_header(*header, journal_id)) {
-    return header;
-  }
-  for (size_t bit = 0; bit < sizeof(RecordHeader) * CHAR_BIT; ++bit) {
-    auto flipped = std::bit_cast<std::array<uint8_t, sizeof(RecordHeader)>>(*header);
-    flipped[bit / CHAR_BIT] ^= 1 << (bit % CHAR_BIT);
-    if (const auto candidate = std::bit_cast<RecordHeader>(flipped);
-        is_valid_header(candidate, journal_id)) {
-      spdlog::warn("corrected a bit in the header of journal record {}", candidate.sequence);
-      return candidate;
+  return correct_bit(*header, "the header of a journal record", [&](const RecordHeader& candidate) {
+    return is_valid_header(candidate, journal_id);
+  });
+}
+
+uint64_t find_journal_id(ByteSpan bytes) {
+  for (; !bytes.empty(); bytes = bytes.subspan(kSectorBytes)) {
+    const auto header = *ByteReader(bytes).read_struct<RecordHeader>();
+    if (header.journal_id != 0 && decode_record_header(bytes, header.journal_id)) {
+      return header.journal_id;
     }
   }
-  return std::nullopt;
+  return 0;
 }
 
 bool is_intact_record(const RecordHeader& header, ByteSpan record) {

@@ -20,12 +20,15 @@ struct JournalHeader {
   uint64_t start_position = 0;
   // Every record up to this one was durable before the write of this header started.
   uint64_t durable_sequence = 0;
-  // 1 if a repair has replaced a corrupt header. journal_id may then be that of an earlier journal.
+  // 1 if this header has replaced a corrupt one. journal_id may then be that of an earlier journal.
   uint64_t is_rebuilt = 0;
+  // 1 from when a repair has skipped committed records until it has verified the files' data.
+  uint64_t has_lost_records = 0;
 };
 
 Bytes encode_journal_header(const Superblock& superblock, uint32_t slot, JournalHeader header);
-// Fails with EIO and a message that names the slot and the header's address.
+// Corrects one wrong bit. Fails with EIO and a message that names the slot and the header's
+// address.
 Result<JournalHeader> decode_journal_header(const Superblock& superblock, uint32_t slot,
                                             ByteSpan sector);
 
@@ -74,6 +77,11 @@ Bytes encode_record(uint64_t journal_id, uint64_t sequence, uint64_t durable_seq
 // Returns nullopt unless `bytes` starts with a header of the journal `journal_id` in which at most
 // one bit is wrong.
 std::optional<RecordHeader> decode_record_header(ByteSpan bytes, uint64_t journal_id);
+
+// Returns the journal id of the first record header that starts a sector of `bytes`, or 0. Each
+// journal starts at the beginning of its ring, so the first record of a ring is of the newest
+// journal.
+uint64_t find_journal_id(ByteSpan bytes);
 
 // Whether `record`, of header.record_bytes bytes, was written completely.
 bool is_intact_record(const RecordHeader& header, ByteSpan record);

@@ -22,7 +22,16 @@ struct StagedWrite {
   BlockAddresses addresses;
   ByteSpan blocks;  // The caller's data, or padded_data.
   Bytes padded_data;
+  // Of the blocks that the write replaces. nullopt if one of them has not been read.
+  std::optional<uint64_t> replaced_checksum;
 };
+
+void reset_checksum_if_empty(Inode& inode) {
+  if (inode.size == 0) {
+    inode.data_checksum = 0;
+    inode.data_checksum_version = inode.data_change_count + 1;
+  }
+}
 
 // `addresses` starts at `first_block`, and includes the blocks of `extent`.
 void set_addresses(BlockAddresses& addresses, uint64_t first_block, const Extent& extent) {
@@ -109,11 +118,13 @@ Task<Result<BlockAddresses>> allocate_holes(Transaction& transaction, Inode& ino
 
 // Completes the first and last block of a write with their content at `old_addresses`.
 Task<Result<StagedWrite>> pad_to_blocks(Session& session, const Inode& inode,
-                                        const BlockAddresses& old_addresses, uint64_t head_bytes,
+                                        const BlockAddresses& old_addresses, uint64_t offset,
                                         ByteSpan data) {
+  const uint64_t head_bytes = offset % kBlockBytes;
   StagedWrite write{.byte_count = data.size(), .blocks = data};
+  BlockAddresses partial_blocks(old_addresses.size());
+  uint64_t checksum = 0;
   if (data.size() != old_addresses.size() * kBlockBytes) {
-    BlockAddresses partial_blocks(old_addresses.size());
     if (head_bytes != 0) {
       partial_blocks.front() = old_addresses.front();
     }
@@ -121,9 +132,19 @@ Task<Result<StagedWrite>> pad_to_blocks(Session& session, const Inode& inode,
       partial_blocks.back() = old_addresses.back();
     }
     write.padded_data =
-        CO_TRY(co_await read_file_blocks(session, inode.get_resource(), std::move(partial_blocks)));
+        CO_TRY(co_await read_file_blocks(session, inode.get_resource(), partial_blocks));
+    for (size_t index = 0; index < partial_blocks.size(); ++index) {
+      if (partial_blocks[index] != 0) {
+        checksum ^= compute_data_checksum(
+            offset / kBlockBytes + index,
+            ByteSpan(write.padded_data).subspan(index * kBlockBytes, kBlockBytes));
+      }
+    }
     std::ranges::copy(data, &write.padded_data[head_bytes]);
     write.blocks = write.padded_data;
+  }
+  if (partial_blocks == old_addresses) {
+    write.replaced_checksum = checksum;
   }
   co_return write;
 }
@@ -155,8 +176,13 @@ Task<Result<StagedWrite>> stage_file_data(Transaction& transaction, Inode& inode
   }
   data = data.first(std::min(data.size(), block_count * kBlockBytes - head_bytes));
 
-  StagedWrite write =
-      CO_TRY(co_await pad_to_blocks(session, inode, old_addresses, head_bytes, data));
+  StagedWrite write = CO_TRY(co_await pad_to_blocks(session, inode, old_addresses, offset, data));
+  if (write.replaced_checksum) {
+    inode.data_checksum ^=
+        *write.replaced_checksum ^ compute_data_checksum(first_block, write.blocks);
+  } else {
+    inode.invalidate_data_checksum();
+  }
 
   const uint64_t hole_bytes = std::ranges::count(old_addresses, 0) * kBlockBytes;
   const uint64_t max_bytes = session.superblock.get_max_write_bytes();
@@ -187,8 +213,8 @@ Task<Result<StagedWrite>> stage_oversized_write(Transaction& transaction, Inode&
   if (overwritten_count * kBlockBytes <= session.superblock.get_max_write_bytes()) {
     co_return co_await stage_file_data(transaction, inode, offset, data, /*is_atomic=*/true);
   }
-  StagedWrite write =
-      CO_TRY(co_await pad_to_blocks(session, inode, addresses, offset % kBlockBytes, data));
+  StagedWrite write = CO_TRY(co_await pad_to_blocks(session, inode, addresses, offset, data));
+  inode.invalidate_data_checksum();
   const uint64_t reached_block =
       CO_TRY(co_await free_extent_range(transaction, inode, first_block, end_block));
   if (reached_block < end_block) {
@@ -236,6 +262,7 @@ Status require_finished_truncation(Transaction& transaction, const Inode& inode)
 }
 
 void store_changed_data(Transaction& transaction, Inode& inode) {
+  inode.data_checksum_version += inode.has_data_checksum() ? 1 : 0;
   ++inode.data_change_count;
   inode.modification_time_ns = inode.change_time_ns = get_wall_time_ns();
   inode.store(transaction);
@@ -262,6 +289,7 @@ Task<Result<uint64_t>> preallocate_blocks(Transaction& transaction, Inode& inode
   std::vector<Extent> unwritten_extents;
   BlockAddresses addresses =
       CO_TRY(co_await map_blocks(transaction, inode, first_block, end_block, &unwritten_extents));
+  reset_checksum_if_empty(inode);
   CO_TRY(co_await allocate_holes(transaction, inode, first_block, addresses, kExtentFlagUnwritten));
   co_return addresses.size();
 }
@@ -294,6 +322,7 @@ Task<Result<uint64_t>> write_file_data(Transaction& transaction, Inode& inode, u
   CO_TRY(require_finished_truncation(transaction, inode));
   const ByteRange range{offset, offset + data.size()};
   CO_TRY(co_await prepare_data_change(transaction, inode, range, std::max(inode.size, range.end)));
+  reset_checksum_if_empty(inode);
   auto staging =
       data.size() > transaction.get_session().superblock.get_max_write_bytes()
           ? stage_oversized_write(transaction, inode, offset, data)
@@ -313,6 +342,7 @@ Task<Status> resize_file(Transaction& transaction, Inode& inode, uint64_t size) 
   CO_TRY(require_finished_truncation(transaction, inode));
   CO_TRY(co_await prepare_data_change(transaction, inode, {.start = size}, size));
   Session& session = transaction.get_session();
+  reset_checksum_if_empty(inode);
   // An unchanged size frees the blocks that are preallocated beyond it.
   if (const uint64_t old_size = std::exchange(inode.size, size); size <= old_size) {
     const bool is_done = CO_TRY(co_await free_blocks_beyond_size(transaction, inode));
@@ -320,6 +350,7 @@ Task<Status> resize_file(Transaction& transaction, Inode& inode, uint64_t size) 
       co_await end_data_epoch(session, inode);
     }
     if (size < old_size) {
+      inode.invalidate_data_checksum();
       CO_TRY(co_await zero_block_part(transaction, inode, size, round_up(size, kBlockBytes)));
     }
     if (!is_done) {

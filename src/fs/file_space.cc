@@ -79,6 +79,7 @@ Task<Result<uint64_t>> punch_inode_range(Transaction& transaction, const Credent
     CO_TRY(co_await zero_block_part(transaction, inode, tail_start, end_offset));
   }
   inode.size = std::max(inode.size, min_size);
+  inode.invalidate_data_checksum();
   store_changed_data(transaction, inode);
   co_return is_done ? end_offset : reached_block* kBlockBytes;
 }

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "format/page.h"
 #include "format/superblock.h"
 #include "fsck/fsck.h"
@@ -13,7 +15,14 @@ struct CheckContext {
   BlockDevice& device;
   Superblock superblock;
   ProgressCallback on_progress;
+  std::span<const uint64_t> unnamed_addresses;  // See check_volume.
   FsckReport report;
+
+  // The superblock is the root directory's link.
+  bool has_implicit_link(uint64_t address) const {
+    return address == superblock.root_inode_address ||
+           std::ranges::binary_search(unnamed_addresses, address);
+  }
 
   template <typename... Arguments>
   void add_error(fmt::format_string<Arguments...> format, Arguments&&... arguments) {

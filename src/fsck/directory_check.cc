@@ -73,7 +73,11 @@ class DirectoryChecker {
           root_address);
       return;
     }
-    tallies_[root_index].reachability = Reachability::kReachable;
+    for (size_t index = 0; index < directories_.size(); ++index) {
+      if (context_.has_implicit_link(directories_[index].address)) {
+        tallies_[index].reachability = Reachability::kReachable;
+      }
+    }
     for (size_t index = 0; index < directories_.size(); ++index) {
       const uint64_t address = directories_[index].address;
       if (!resolve_reachability(index) && inodes_.find_inode(address)->link_count != 0) {

@@ -31,10 +31,11 @@ Task<> check_journals(CheckContext& context) {
 
 }  // namespace
 
-Task<Result<FsckReport>> check_volume(BlockDevice& device, ProgressCallback on_progress) {
+Task<Result<FsckReport>> check_volume(BlockDevice& device, ProgressCallback on_progress,
+                                      std::span<const uint64_t> unnamed_addresses) {
   OverlayDevice overlay(device);
   const Superblock superblock = CO_TRY(co_await read_superblock(overlay));
-  CheckContext context{overlay, superblock, std::move(on_progress)};
+  CheckContext context{overlay, superblock, std::move(on_progress), unnamed_addresses};
   co_await check_journals(context);
 
   SpaceMap space(context);

@@ -30,7 +30,9 @@ struct FsckReport {
 
 // Checks an offline volume as it will be after replay of all journals, and never writes to it.
 // Fails if the device cannot be read or has no valid superblock; other damage is in the report.
+// The inodes at `unnamed_addresses`, which ascend, count as having a name that is reachable.
 Task<Result<FsckReport>> check_volume(BlockDevice& device,
-                                      ProgressCallback on_progress = ignore_progress);
+                                      ProgressCallback on_progress = ignore_progress,
+                                      std::span<const uint64_t> unnamed_addresses = {});
 
 }  // namespace tandemfs

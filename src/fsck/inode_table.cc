@@ -118,9 +118,7 @@ void InodeTable::check_link_counts() {
 }
 
 void InodeTable::check_link_count(uint64_t address, const InodeState& inode) {
-  // The superblock is the root directory's link.
-  const uint64_t link_count =
-      inode.name_count + (address == context_.superblock.root_inode_address ? 1 : 0);
+  const uint64_t link_count = inode.name_count + (context_.has_implicit_link(address) ? 1 : 0);
   if (inode.link_count != link_count) {
     context_.add_error("inode {:#x} has link_count {}, but {} links", address, inode.link_count,
                        link_count);

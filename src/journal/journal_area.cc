@@ -52,6 +52,27 @@ Task<Status> JournalArea::read_ring(uint64_t position, std::span<uint8_t> output
   co_return co_await run_concurrently(parts.size(), parts.size(), std::cref(read_part));
 }
 
+Task<Status> JournalArea::read_available_blocks(uint64_t position, std::span<uint8_t> output,
+                                                std::set<uint64_t>& unreadable_positions) const {
+  // Direct I/O reports a medium error as ENODATA.
+  if (Status status = co_await read_ring(position, output);
+      status || (status.error().code != EIO && status.error().code != ENODATA)) {
+    co_return status;
+  }
+  const uint64_t first_block = position / kBlockBytes;
+  const uint64_t end_block = divide_rounding_up(position + output.size(), kBlockBytes);
+  if (end_block - first_block == 1) {
+    std::ranges::fill(output, 0);
+    unreadable_positions.insert(first_block * kBlockBytes);
+    co_return Status();
+  }
+  const uint64_t middle = (first_block + end_block) / 2 * kBlockBytes;
+  CO_TRY(co_await read_available_blocks(position, output.first(middle - position),
+                                        unreadable_positions));
+  co_return co_await read_available_blocks(middle, output.subspan(middle - position),
+                                           unreadable_positions);
+}
+
 Task<Status> JournalArea::write_ring(uint64_t position, ByteSpan bytes,
                                      Durability durability) const {
   const auto parts = split_transfer(position, bytes.size());

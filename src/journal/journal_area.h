@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <set>
 
 #include "block/block_device.h"
 #include "format/journal_format.h"
@@ -37,6 +38,10 @@ class JournalArea {
   Task<Status> write_header(JournalHeader header) const;
 
   Task<Status> read_ring(uint64_t position, std::span<uint8_t> output) const;
+  // Fills each block that the disk cannot read with zeros, and adds its position, a multiple of
+  // kBlockBytes, to `unreadable_positions`.
+  Task<Status> read_available_blocks(uint64_t position, std::span<uint8_t> output,
+                                     std::set<uint64_t>& unreadable_positions) const;
   Task<Status> write_ring(uint64_t position, ByteSpan bytes, Durability durability) const;
 
  private:

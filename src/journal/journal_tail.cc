@@ -32,6 +32,10 @@ uint64_t generate_journal_id(uint64_t previous_id) {
   return std::max<uint64_t>(previous_id + step, 1);
 }
 
+bool is_recent_successor_id(uint64_t id, uint64_t earlier_id) {
+  return id != 0 && (earlier_id == 0 || id - earlier_id - 1 < 256 * kMaxJournalIdStep);
+}
+
 Task<Status> verify_journal_tail(const JournalArea& area, const JournalTail& tail) {
   const JournalHeader header = CO_TRY(co_await area.read_header());
   const bool is_complete = CO_TRY(co_await has_durable_records(area, header, tail));

@@ -18,6 +18,9 @@ struct JournalTail {
 // The ids of a slot rise by random steps modulo 2^64, so they are both unique and ordered.
 uint64_t generate_journal_id(uint64_t previous_id);
 
+// Whether generate_journal_id can have reached `id` from `earlier_id` within 256 journals.
+bool is_recent_successor_id(uint64_t id, uint64_t earlier_id);
+
 // Fails with EUCLEAN if the volume lacks a durable record of `tail`, as an older copy of it does.
 Task<Status> verify_journal_tail(const JournalArea& area, const JournalTail& tail);
 

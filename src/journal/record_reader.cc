@@ -19,11 +19,13 @@ Counter discarded_record_count("replay.discarded_records");
 
 Task<Result<std::optional<RecordBody>>> RecordReader::read_record() {
   const auto header = CO_TRY(co_await read_record_header(next_.start_position));
+  CO_TRY(check_record_readable(kSectorBytes));
   if (!header || header->sequence != next_.start_sequence) {
     co_return std::nullopt;
   }
   const std::span<uint8_t> record =
       CO_TRY(co_await read_bytes(next_.start_position, header->record_bytes));
+  CO_TRY(check_record_readable(record.size()));
   if (!is_intact_record(*header, record) && !correct_record(*header, record)) {
     co_return std::nullopt;
   }
@@ -70,7 +72,8 @@ Task<Result<std::span<uint8_t>>> RecordReader::read_bytes(uint64_t position, uin
     const uint64_t kept_bytes = buffer_.size();
     read_ahead_bytes_ = std::clamp(2 * read_ahead_bytes_, kMinReadAheadBytes, kMaxReadAheadBytes);
     buffer_.resize(std::min(std::max(length, read_ahead_bytes_), limit_position_ - position));
-    CO_TRY(co_await area_.read_ring(position + kept_bytes, std::span(buffer_).subspan(kept_bytes)));
+    CO_TRY(co_await area_.read_available_blocks(
+        position + kept_bytes, std::span(buffer_).subspan(kept_bytes), unreadable_positions_));
   }
   co_return std::span(buffer_).subspan(position - buffer_position_, end_position - position);
 }
@@ -78,6 +81,16 @@ Task<Result<std::span<uint8_t>>> RecordReader::read_bytes(uint64_t position, uin
 Task<Result<std::optional<RecordHeader>>> RecordReader::read_record_header(uint64_t position) {
   const ByteSpan sector = CO_TRY(co_await read_bytes(position, kSectorBytes));
   co_return decode_record_header(sector, next_.journal_id);
+}
+
+Status RecordReader::check_record_readable(uint64_t length) const {
+  const auto position =
+      unreadable_positions_.lower_bound(round_down(next_.start_position, kBlockBytes));
+  if (position != unreadable_positions_.end() && *position < next_.start_position + length) {
+    return make_error(EIO, fmt::format("cannot read the block at {:#x}, which may hold {}",
+                                       area_.get_ring_address(*position), describe_next_record()));
+  }
+  return {};
 }
 
 std::string RecordReader::describe_next_record() const {

@@ -27,6 +27,7 @@ namespace {
 
 // Bounds memory: each journal in progress holds a read buffer and what it is about to write.
 constexpr size_t kJournalConcurrency = 8;
+constexpr uint64_t kRingScanBytes = 256 * kKibibyte;
 
 Counter replayed_journal_count("replay.journals");
 Counter replayed_record_count("replay.records");
@@ -50,6 +51,44 @@ struct OpenJournal {
   }
 };
 
+// The reservation page lies between the header and the ring, so damage that has erased both of
+// those has erased it too.
+Task<Result<bool>> is_ring_unused(BlockDevice& device, const JournalArea& area) {
+  const Superblock& superblock = area.get_superblock();
+  const uint64_t address = superblock.get_reservation_address(area.get_slot());
+  const Bytes page = CO_TRY(co_await device.read(address, kBlockBytes));
+  bool is_unused = extract_image(page, address, superblock.volume_id).has_value();
+  for (uint64_t position = 0; is_unused && position < area.get_ring_bytes();
+       position += kRingScanBytes) {
+    Bytes bytes(std::min(kRingScanBytes, area.get_ring_bytes() - position));
+    CO_TRY(co_await area.read_ring(position, bytes));
+    is_unused = std::ranges::all_of(bytes, [](uint8_t byte) { return byte == 0; });
+  }
+  co_return is_unused;
+}
+
+// Replaces the corrupt header of a journal that has never had a record.
+Task<Result<JournalHeader>> read_or_rebuild_header(BlockDevice& device, const JournalArea& area) {
+  Result<JournalHeader> header = co_await area.read_header();
+  if (header || header.error().code != EIO) {
+    co_return header;
+  }
+  // A read error is no evidence of corruption.
+  const Bytes sector = CO_TRY(co_await device.read(
+      area.get_superblock().get_journal_header_address(area.get_slot()), kSectorBytes));
+  header = decode_journal_header(area.get_superblock(), area.get_slot(), sector);
+  if (header) {
+    co_return header;
+  }
+  const bool is_unused = CO_TRY(co_await is_ring_unused(device, area));
+  if (is_unused) {
+    spdlog::warn("{}; it is replaced, because its ring is empty", header.error().message);
+    header = JournalHeader{.is_rebuilt = 1};
+    CO_TRY(co_await area.write_header(*header));
+  }
+  co_return header;
+}
+
 Task<Result<std::vector<OpenJournal>>> find_open_journals(BlockDevice& device,
                                                           const Superblock& superblock,
                                                           std::optional<uint32_t> slot) {
@@ -60,7 +99,7 @@ Task<Result<std::vector<OpenJournal>>> find_open_journals(BlockDevice& device,
   std::vector<JournalHeader> headers(slot_count);
   const auto read_header = [&](size_t index) -> Task<Status> {
     const JournalArea area = get_area(index);
-    headers[index] = CO_TRY(co_await area.read_header());
+    headers[index] = CO_TRY(co_await read_or_rebuild_header(device, area));
     co_return Status();
   };
   CO_TRY(co_await run_concurrently(slot_count, slot_count, read_header));

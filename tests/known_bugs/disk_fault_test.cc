@@ -2,7 +2,6 @@
 
 #include <sys/mount.h>
 
-#include "cli/image.h"
 #include "known_bugs/disk_fault_fixture.h"
 
 namespace tandemfs {
@@ -12,17 +11,7 @@ namespace fs = std::filesystem;
 using enum DiskOperation;
 using testing::AnyOf;
 
-class DiskFaultTest : public DiskFaultFixture {
- protected:
-  // Node 0 has written far less than 2 MiB of its ring.
-  void kill_node_with_unreadable_unused_journal_block() {
-    const uint64_t address =
-        read_image_superblock(backing_path).value().get_journal_ring_offset(0) + 2 * kMebibyte -
-        kBlockBytes;
-    disk->inject_fault({.operation = kRead, .begin = address, .end = address + kBlockBytes});
-    kill_processes({"node-0"});
-  }
-};
+using DiskFaultTest = DiskFaultFixture;
 
 TEST_F(DiskFaultTest, UnwritableInodeBlocksNoOtherNode) {
   start_cluster_on_disk();
@@ -41,25 +30,6 @@ TEST_F(DiskFaultTest, UnwritableInodeBlocksNoOtherNode) {
                       }),
                       2s + kHangTimeout);
   EXPECT_INTERMITTENT_BUG(69, result != kStillBlocked);
-}
-
-TEST_F(DiskFaultTest, RecoveryIgnoresAnUnreadableUnusedJournalBlock) {
-  start_cluster_on_disk();
-  kill_node_with_unreadable_unused_journal_block();
-  const int result = wait_for_result(start_read(get_mount(1) / "file"));
-  ASSERT_THAT(result, AnyOf(0, kStillBlocked));
-  EXPECT_INTERMITTENT_BUG(92, result == 0);
-}
-
-TEST_F(DiskFaultTest, RepairIgnoresAnUnreadableUnusedJournalBlock) {
-  start_cluster_on_disk();
-  kill_node_with_unreadable_unused_journal_block();
-  kill_cluster();
-  const ProcessResult repair =
-      run_command(make_tandemfs_command({"fsck", "--repair", get_image_path()}));
-  ASSERT_TRUE(repair.exit_code <= 1 || repair.error_output.find("cannot read") != std::string::npos)
-      << repair.error_output;
-  EXPECT_KNOWN_BUG(92, repair.exit_code <= 1) << repair.error_output;
 }
 
 class FullImageFilesystemTest : public FaultFixture {

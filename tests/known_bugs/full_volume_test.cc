@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "cli/image.h"
 #include "known_bugs/fault_fixture.h"
 
 namespace tandemfs {
@@ -71,22 +70,6 @@ TEST_F(FullVolumeTest, OpenUnlinkedFilesPreventNoOtherUnlink) {
       start_call([this] { return get_errno(unlink((get_mount(0) / "filler").c_str())); }), 3s);
   ASSERT_THAT(result, AnyOf(0, ENOSPC, kStillBlocked));
   EXPECT_INTERMITTENT_BUG(40, result == 0) << *unlink_count << " open files are unlinked";
-}
-
-TEST_F(FullVolumeTest, DamagedDirectoryIsRepaired) {
-  start_full_cluster(1000);
-  stop_cluster();
-  std::string image = read_file(get_image_path());
-  for (size_t position = read_image_superblock(get_image_path()).value().chunks_offset;
-       (position = image.find("message-", position)) != std::string::npos;) {
-    image.replace(round_down(position, kBlockBytes), kBlockBytes, kBlockBytes, '\0');
-  }
-  const Path damaged_path = get_directory() / "damaged.img";
-  write_file(damaged_path, image);
-  ASSERT_EQ(run_command(make_tandemfs_command({"fsck", damaged_path})).exit_code, 4);
-  const ProcessResult repair =
-      run_command(make_tandemfs_command({"fsck", "--repair", damaged_path}));
-  EXPECT_INTERMITTENT_BUG(40, repair.exit_code == 1) << repair.error_output;
 }
 
 }  // namespace

@@ -41,25 +41,6 @@ TEST_F(LostImageStateTest, WriteThatLandsAfterATakeoverUndoesNothing) {
   EXPECT_KNOWN_BUG(11, read_file(get_mount(0) / "message") == "new and longer");
 }
 
-// A checkpoint between the deletion and the kill hides the bug.
-TEST_F(LostImageStateTest, RepairWithoutTheLogNamesAFileWhoseBlocksWereReused) {
-  constexpr size_t kFileBytes = 18 * kMebibyte;  // More than half of the volume.
-  write_file(get_mount(0) / "alice", std::string(kFileBytes, 'a'));
-  stop_cluster();
-  restart_processes();
-  std::filesystem::resize_file(get_mount(0) / "alice", 0);
-  write_file(get_mount(0) / "bob", std::string(kFileBytes, 'b'));
-  kill_processes(list_process_names());
-  std::filesystem::remove(get_image_path().string() + ".log");
-  const ProcessResult repair =
-      run_command(make_tandemfs_command({"fsck", "--repair", "--salvage-log", get_image_path()}));
-  ASSERT_EQ(repair.exit_code, 1);
-  restart_processes();
-  const bool has_own_data = read_file(get_mount(0) / "alice").find('b') == std::string::npos;
-  const bool is_named = repair.output.find("/alice") != std::string::npos;
-  EXPECT_INTERMITTENT_BUG(88, has_own_data || is_named);
-}
-
 // The damage is reported if the stamp is updated between the rename and the kill.
 TEST_F(LostImageStateTest, DamageToTheLastGroupBeforeACrashIsReported) {
   const std::string name = "delivered message";

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "cli/image.h"
 #include "known_bugs/fault_fixture.h"
 #include "known_bugs/tcp_proxy.h"
 
@@ -11,7 +10,6 @@ namespace {
 
 namespace fs = std::filesystem;
 using std::chrono::steady_clock;
-using testing::AnyOf;
 
 constexpr auto kMaxStall = 3s;
 
@@ -82,29 +80,6 @@ TEST_F(StallTest, KilledCallerLeavesALargeAllocation) {
   const bool has_exited = wait_until([&] { return !is_process_running("caller"); }, kMaxStall);
   kill_cluster();
   EXPECT_INTERMITTENT_BUG(35, has_exited);
-}
-
-TEST_F(StallTest, CorruptHeaderOfAnUnusedJournalBlocksNoRestart) {
-  start_cluster({.node_count = 1, .lock_server_count = 1, .volume_size = "2G"});
-  write_file(get_mount(0) / "file", "data");
-  terminate_process("block");
-  const uint64_t address =
-      read_image_superblock(get_image_path()).value().get_journal_header_address(7) + 100;
-  const auto flip_bit = [&] {
-    const FileDescriptor image = open_file(get_image_path(), O_RDWR);
-    std::string byte = read_range(image, address, 1);
-    byte.at(0) ^= 1;
-    write_range(image, address, byte);
-  };
-  flip_bit();
-  restart_processes();
-  const int result = wait_for_result(start_read(get_mount(0) / "file"));
-  kill_cluster();
-  if (run_fsck().exit_code != 0) {
-    flip_bit();
-  }
-  ASSERT_THAT(result, AnyOf(0, kStillBlocked));
-  EXPECT_INTERMITTENT_BUG(40, result == 0);
 }
 
 TEST_F(StallTest, BrokenLinkToOneLockServerDoesNotBlockANode) {

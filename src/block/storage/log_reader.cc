@@ -198,15 +198,21 @@ Result<std::optional<LogReader>> LogReader::open_damaged(File& log, File& image)
                     .ring_bytes = round_down(log.get_size(), kBlockBytes) - kBlockBytes,
                     .image_bytes = image.get_size()});
   const std::map<uint64_t, uint64_t> groups = TRY(reader.find_valid_groups());
-  uint64_t tail_position = has_header ? stored.tail_position : stamp.tail_position;
-  auto group = groups.lower_bound(tail_position);
-  // The stamp's tail can be durable before the checkpoint's other writes.
-  while (!has_header && group != groups.begin() && std::prev(group)->second == tail_position) {
-    tail_position = (--group)->first;
+  const uint64_t min_position = has_header ? stored.tail_position : 0;
+  uint64_t position = std::max(stamp.tail_position, min_position);
+  auto group = groups.lower_bound(position);
+  // The stamp's tail can be durable before the checkpoint's other writes. A group before a gap
+  // below that tail would replace what the checkpoint has written with older data.
+  while (position > min_position && group != groups.begin() &&
+         std::prev(group)->second == position) {
+    position = (--group)->first;
   }
+  reader.has_lost_groups_ = has_header && position != min_position;
   for (; group != groups.end(); ++group) {
     reader.salvaged_positions_.push_back(group->first);
+    reader.has_lost_groups_ |= std::exchange(position, group->second) != group->first;
   }
+  reader.has_lost_groups_ |= position < stamp.head_position;
   return reader.salvaged_positions_.empty() ? std::nullopt : std::optional(std::move(reader));
 }
 

@@ -39,6 +39,8 @@ class LogReader {
   Result<uint64_t> scan_records(const RawVisitor& visit) const;
 
   const LogHeader& get_header() const { return header_; }
+  // Whether open_damaged has found that a committed group is absent or corrupt.
+  bool has_lost_groups() const { return has_lost_groups_; }
   Status read_ring(uint64_t position, std::span<uint8_t> output) const;
 
  private:
@@ -55,6 +57,7 @@ class LogReader {
   File* image_;
   LogHeader header_;
   std::vector<uint64_t> salvaged_positions_;  // Ascending. Empty except after open_damaged.
+  bool has_lost_groups_ = false;
 };
 
 }  // namespace tandemfs

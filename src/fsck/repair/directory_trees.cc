@@ -208,6 +208,13 @@ Result<std::vector<DirectoryChild>> DirectoryTrees::write_level(
   return children;
 }
 
+bool DirectoryTrees::has_space_for_directory(uint64_t entry_count) const {
+  // The inode, the partly filled pages, and the growth of the parent's tree.
+  constexpr uint64_t kFixedBlockCount = 8;
+  constexpr uint64_t kMinEntriesPerPage = 64;  // Including the index pages.
+  return space_.has_free_blocks(kFixedBlockCount + entry_count / kMinEntriesPerPage);
+}
+
 // The pages are filled completely, so the new tree fits in the space of the old one.
 Task<Status> DirectoryTrees::write_entries(DirectoryTree& tree, std::vector<OwnedEntry> entries) {
   for (auto* addresses : {&tree.leaf_addresses, &tree.index_addresses}) {

@@ -44,6 +44,8 @@ class DirectoryTrees {
   std::vector<DirectoryEntry> decode_valid_entries(const DirectoryPage& page) const;
   // Returns the valid entries, sorted, with each name once.
   Task<Result<std::vector<OwnedEntry>>> read_entries(const DirectoryTree& tree);
+  // Whether a new directory of `entry_count` names of up to 32 bytes fits, with its own name.
+  bool has_space_for_directory(uint64_t entry_count) const;
   // Replaces the tree by an intact one that holds `entries`.
   Task<Status> write_entries(DirectoryTree& tree, std::vector<OwnedEntry> entries);
   // Removes, in place, the invalid entries and those for which `is_kept` returns false.

@@ -79,6 +79,13 @@ Task<Result<std::optional<DamagedFile>>> FileRepairer::claim_blocks(uint64_t add
     is_intact = false;
   }
   is_intact &= claim_extents(file, tree.extents);
+  if (context_.should_verify_data) {
+    std::vector<Extent> extents = file.extents;
+    extents.insert(extents.end(), file.shared_extents.begin(), file.shared_extents.end());
+    const bool is_data_intact =
+        CO_TRY(co_await verifier_.verify_file(address, file.inode, std::move(extents)));
+    is_intact &= is_data_intact;
+  }
   if (!is_intact || stated_block_count != file.inode.block_count + count_blocks(file.extents) +
                                               tree.node_addresses.size()) {
     co_return std::move(file);

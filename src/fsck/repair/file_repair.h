@@ -2,7 +2,7 @@
 
 // The blocks of one inode: its extents, its extent nodes and its extended attributes.
 
-#include "format/inode_pages.h"
+#include "fsck/repair/data_verifier.h"
 #include "fsck/repair/page_index.h"
 
 namespace tandemfs {
@@ -18,8 +18,9 @@ struct DamagedFile {
 
 class FileRepairer {
  public:
-  FileRepairer(RepairContext& context, SpaceRebuilder& space, const PageIndex& pages)
-      : context_(context), space_(space), pages_(pages) {}
+  FileRepairer(RepairContext& context, SpaceRebuilder& space, const PageIndex& pages,
+               DataVerifier& verifier)
+      : context_(context), space_(space), pages_(pages), verifier_(verifier) {}
 
   // Claims the blocks that the inode keeps. Returns nullopt if it needs no change, unless
   // `needs_rewrite` is set. It also keeps its pages that are newer than `version` and that it
@@ -49,6 +50,7 @@ class FileRepairer {
   RepairContext& context_;
   SpaceRebuilder& space_;
   const PageIndex& pages_;
+  DataVerifier& verifier_;
 };
 
 }  // namespace tandemfs

@@ -130,6 +130,7 @@ Task<Status> InodeRepairer::add_inode(uint64_t address, InodePage inode, uint64_
   }
   if (auto file =
           CO_TRY(co_await files_.claim_blocks(address, std::move(inode), version, needs_rewrite))) {
+    state.type = static_cast<uint8_t>(IFTODT(file->inode.mode));
     state.has_lost_data = file->has_lost_data;
     damaged_files_.push_back(std::move(*file));
   }
@@ -162,7 +163,7 @@ Task<Status> InodeRepairer::rewrite_damaged_inodes() {
     CO_TRY(co_await files_.rewrite_file(file));
   }
   damaged_files_.clear();
-  co_return Status();
+  co_return co_await verifier_.restrict_root_if_unverified();
 }
 
 Result<DirectoryRecord> InodeRepairer::create_directory() {

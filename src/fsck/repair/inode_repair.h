@@ -21,7 +21,8 @@ class InodeRepairer {
       : context_(context),
         space_(space),
         pages_(pages),
-        files_(context, space, pages),
+        verifier_(context),
+        files_(context, space, pages, verifier_),
         inodes_(context.superblock) {}
 
   // Claims the inodes and the blocks of their files. The root directory exists afterwards.
@@ -45,6 +46,7 @@ class InodeRepairer {
   RepairContext& context_;
   SpaceRebuilder& space_;
   const PageIndex& pages_;
+  DataVerifier verifier_;
   FileRepairer files_;
   InodeMap inodes_;
   std::vector<DirectoryRecord> directories_;

@@ -2,11 +2,15 @@
 
 #include "fsck/repair/excluded_updates.h"
 #include "journal/batch_io.h"
-#include "journal/journal_area.h"
+#include "journal/journal_tail.h"
+#include "journal/record_reader.h"
 #include "journal/replay_plan.h"
 
 namespace tandemfs {
 namespace {
+
+// Holds the rest of a record that has wrapped, and the whole next one.
+constexpr uint64_t kStaleHeaderScanBytes = 4 * kMebibyte;
 
 // The usable records of one journal.
 struct SalvagedJournal {
@@ -16,17 +20,6 @@ struct SalvagedJournal {
   bool has_valid_header = false;
   uint64_t lost_record_count = 0;
 };
-
-// Each journal starts at the beginning of the ring, so the first record is of the newest.
-uint64_t find_journal_id(ByteSpan ring) {
-  for (; !ring.empty(); ring = ring.subspan(kSectorBytes)) {
-    const uint64_t journal_id = ByteReader(ring).read_struct<RecordHeader>()->journal_id;
-    if (journal_id != 0 && decode_record_header(ring, journal_id)) {
-      return journal_id;
-    }
-  }
-  return 0;
-}
 
 // Returns the highest sequence that the header or any record states to be durable.
 uint64_t collect_records(const Superblock& superblock, SalvagedJournal& journal) {
@@ -49,16 +42,62 @@ uint64_t collect_records(const Superblock& superblock, SalvagedJournal& journal)
   return durable_sequence;
 }
 
+// Whether the ring starts with a record of this volume from a later journal than that of `header`,
+// which is then an earlier version. mkfs leaves the records of an earlier volume in the ring.
+Task<Result<bool>> is_header_stale(const JournalArea& area, const JournalHeader& header) {
+  Bytes bytes(std::min(kStaleHeaderScanBytes, area.get_ring_bytes()));
+  std::set<uint64_t> unreadable_positions;
+  CO_TRY(co_await area.read_available_blocks(0, bytes, unreadable_positions));
+  for (ByteSpan rest = bytes; !rest.empty(); rest = rest.subspan(kSectorBytes)) {
+    const auto record = ByteReader(rest).read_struct<RecordHeader>();
+    if (is_recent_successor_id(record->journal_id, header.journal_id) &&
+        record->record_bytes >= kSectorBytes && record->record_bytes <= rest.size() &&
+        decode_record_header(rest, record->journal_id)) {
+      const ByteSpan content = rest.first(record->record_bytes);
+      if (is_intact_record(*record, content)) {
+        co_return record->page_count > 0 &&
+            decode_record_body(area.get_superblock(), *record, content);
+      }
+    }
+  }
+  co_return false;
+}
+
+// Fails unless ordinary replay, which needs every record to be readable, agrees with `journal`.
+Task<Status> check_records_readable(const JournalArea& area, const JournalHeader& header,
+                                    const SalvagedJournal& journal) {
+  RecordReader reader(area, header);
+  for (bool has_record = true; has_record;) {
+    has_record = CO_TRY(co_await reader.read_record()).has_value();
+  }
+  if (journal.lost_record_count > 0 ||
+      reader.get_cursor().start_sequence != journal.closed_header.start_sequence) {
+    co_return make_error(
+        EIO, fmt::format("the journal of slot {} has both corrupt records and unreadable blocks",
+                         area.get_slot()));
+  }
+  co_return Status();
+}
+
 // Returns nullopt for a closed journal.
 Task<Result<std::optional<SalvagedJournal>>> read_journal(const JournalArea& area) {
-  const Result<JournalHeader> header = co_await area.read_header();
-  if (header && header->state == JournalState::kClosed) {
-    co_return std::nullopt;
+  Result<JournalHeader> header = co_await area.read_header();
+  if (header) {
+    const bool is_stale = CO_TRY(co_await is_header_stale(area, *header));
+    if (is_stale) {
+      header = make_error(
+          EIO, fmt::format("the journal header of slot {} is an earlier version", area.get_slot()));
+    } else if (header->state == JournalState::kClosed) {
+      co_return std::nullopt;
+    }
   }
   SalvagedJournal journal{.ring = Bytes(2 * area.get_ring_bytes()),
                           .has_valid_header = header.has_value()};
   const std::span ring(journal.ring.data(), area.get_ring_bytes());
-  CO_TRY(co_await area.read_ring(0, ring));
+  std::set<uint64_t> unreadable_positions;
+  auto reading =
+      header ? area.read_available_blocks(0, ring, unreadable_positions) : area.read_ring(0, ring);
+  CO_TRY(co_await std::move(reading));
   std::ranges::copy(ring, ring.data() + ring.size());
   JournalHeader& closed = journal.closed_header;
   closed = header ? *header : JournalHeader{.journal_id = find_journal_id(ring), .is_rebuilt = 1};
@@ -75,6 +114,10 @@ Task<Result<std::optional<SalvagedJournal>>> read_journal(const JournalArea& are
   journal.records.erase(journal.records.lower_bound(end_sequence), journal.records.end());
   journal.lost_record_count = end_sequence - closed.start_sequence - journal.records.size();
   closed.start_sequence = end_sequence;
+  closed.has_lost_records = journal.lost_record_count > 0 ? 1 : 0;
+  if (!unreadable_positions.empty()) {
+    CO_TRY(co_await check_records_readable(area, *header, journal));
+  }
   co_return std::move(journal);
 }
 
@@ -101,8 +144,8 @@ Task<Status> drop_blocks_at_home(BlockDevice& device, const Superblock& superblo
 Task<Status> plan_journal(BlockDevice& device, const RepairContext& context, uint32_t slot,
                           SalvagedJournal& journal, ReplayPlan& plan) {
   if (!journal.has_valid_header) {
-    context.report_change("the journal header of slot {} is corrupt; found {} records", slot,
-                          journal.records.size());
+    context.report_change("the journal header of slot {} is corrupt or stale; found {} records",
+                          slot, journal.records.size());
   }
   if (journal.lost_record_count > 0) {
     context.report_change("the journal of slot {} has lost {} committed records", slot,

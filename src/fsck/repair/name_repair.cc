@@ -29,7 +29,7 @@ class NameRepairer {
         directories_(trees.get_trees()),
         root_index_(find_directory(context.superblock.root_inode_address)) {}
 
-  Task<Result<std::vector<Orphan>>> run_passes(uint64_t orphan_capacity) {
+  Task<Result<NameRepairResult>> run_passes(uint64_t orphan_capacity) {
     std::vector<Leaf> original_leaves;
     for (size_t index = 0; index < directories_.size(); ++index) {
       context_.options.on_progress("checking names", index, directories_.size());
@@ -43,17 +43,21 @@ class NameRepairer {
     CO_TRY(co_await restore_salvaged_entries(&DirectoryTree::salvaged_entries));
     selected_names_ = select_directory_names(directories_.size(), root_index_, names_);
     CO_TRY(co_await remove_unselected_names());
-    const auto [orphans, lost_addresses] =
-        CO_TRY(co_await classify_unnamed_inodes(orphan_capacity));
-    if (!lost_addresses.empty()) {
-      CO_TRY(co_await link_lost_inodes(lost_addresses));
+    NameRepairResult result = CO_TRY(co_await classify_unnamed_inodes(orphan_capacity));
+    if (!result.unnamed_addresses.empty()) {
+      if (trees_.has_space_for_directory(result.unnamed_addresses.size())) {
+        CO_TRY(co_await link_lost_inodes(result.unnamed_addresses));
+        result.unnamed_addresses.clear();
+      } else {
+        keep_unnamed_inodes(result.unnamed_addresses);
+      }
     }
     CO_TRY(co_await store_link_counts());
     CO_TRY(co_await store_directory_fields());
     for (const Note& note : notes_) {
       context_.report_change("{:?}: {}", format_path(note.directory_index, note.name), note.text);
     }
-    co_return orphans;
+    co_return std::move(result);
   }
 
  private:
@@ -81,6 +85,9 @@ class NameRepairer {
     for (; selected_names_[index] != kNoName; index = names_[selected_names_[index]].parent_index) {
       path.insert(0, "/" + names_[selected_names_[index]].name);
     }
+    if (index != root_index_) {
+      path.insert(0, fmt::format("#{}", get_inode_number(directories_[index].address)));
+    }
     return path.empty() ? "/" : path;
   }
 
@@ -101,6 +108,7 @@ class NameRepairer {
     if (inode->has_lost_data) {
       notes_.push_back({index, std::string(entry.name), kLostDataText});
     }
+    add_inode_note(index, entry.name, entry.inode_address);
     if (inode->type == DT_DIR) {
       const size_t child_index = find_directory(entry.inode_address);
       names_.push_back({index, child_index, std::string(entry.name),
@@ -239,8 +247,7 @@ class NameRepairer {
   }
 
   // An inode that states no link was deleted while it was open, unless it has entries.
-  Task<Result<std::pair<std::vector<Orphan>, std::vector<uint64_t>>>> classify_unnamed_inodes(
-      uint64_t orphan_capacity) {
+  Task<Result<NameRepairResult>> classify_unnamed_inodes(uint64_t orphan_capacity) {
     std::vector<Orphan> orphans;
     std::vector<uint64_t> lost_addresses;
     inodes_.visit_inodes([&](uint64_t address, const InodeState& inode) {
@@ -259,7 +266,25 @@ class NameRepairer {
       const auto inode = CO_TRY(co_await context_.read_valid_page<InodePage>(orphan.address));
       orphan.generation = inode.generation;
     }
-    co_return std::pair(std::move(orphans), std::move(lost_addresses));
+    co_return NameRepairResult{std::move(orphans), std::move(lost_addresses)};
+  }
+
+  // Each keeps a link count of 1, so that no node frees it and the next repair links it.
+  void keep_unnamed_inodes(std::span<const uint64_t> addresses) {
+    for (const uint64_t address : addresses) {
+      ++inodes_.find_inode(address)->name_count;
+    }
+    context_.report_change(
+        "{} inodes are kept without a name, because the volume has no space for lost+found; mount "
+        "it, free space, and repeat the repair",
+        addresses.size());
+  }
+
+  // Adds the inode's entry of RepairContext::inode_notes, if it has one.
+  void add_inode_note(size_t index, std::string_view name, uint64_t address) {
+    if (const auto note = context_.inode_notes.find(address); note != context_.inode_notes.end()) {
+      notes_.push_back({index, std::string(name), note->second});
+    }
   }
 
   OwnedEntry add_name(size_t parent_index, const std::string& name, uint64_t address,
@@ -316,6 +341,7 @@ class NameRepairer {
       notes_.push_back(
           {index, name,
            inode.is_unverified || inode.has_lost_data ? kLostDataText : "linked; it had no name"});
+      add_inode_note(index, name, address);
     }
     co_return co_await trees_.write_entries(directories_[index], std::move(entries));
   }
@@ -384,8 +410,8 @@ class NameRepairer {
 
 }  // namespace
 
-Task<Result<std::vector<Orphan>>> repair_names(RepairContext& context, InodeRepairer& inodes,
-                                               DirectoryTrees& trees, uint64_t orphan_capacity) {
+Task<Result<NameRepairResult>> repair_names(RepairContext& context, InodeRepairer& inodes,
+                                            DirectoryTrees& trees, uint64_t orphan_capacity) {
   NameRepairer repairer(context, inodes, trees);
   co_return co_await repairer.run_passes(orphan_capacity);
 }

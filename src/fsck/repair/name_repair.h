@@ -4,9 +4,15 @@
 
 namespace tandemfs {
 
+struct NameRepairResult {
+  std::vector<Orphan> orphans;
+  // The inodes that belong in lost+found, if the volume has no space for their names.
+  std::vector<uint64_t> unnamed_addresses;
+};
+
 // Removes the entries that refer to no inode, gives each directory exactly one path from the root,
-// links what has lost its name into lost+found, and sets the link counts. Returns the orphans.
-Task<Result<std::vector<Orphan>>> repair_names(RepairContext& context, InodeRepairer& inodes,
-                                               DirectoryTrees& trees, uint64_t orphan_capacity);
+// links what has lost its name into lost+found, and sets the link counts.
+Task<Result<NameRepairResult>> repair_names(RepairContext& context, InodeRepairer& inodes,
+                                            DirectoryTrees& trees, uint64_t orphan_capacity);
 
 }  // namespace tandemfs

@@ -11,12 +11,15 @@
 #include "fsck/repair/name_repair.h"
 #include "fsck/repair/redo_log.h"
 #include "fsck/repair/superblock_repair.h"
+#include "journal/journal_area.h"
 #include "journal/replay.h"
 
 namespace tandemfs {
 namespace {
 
-Task<Status> rebuild_metadata(RepairContext& context, const FsckReport& report) {
+// Returns NameRepairResult::unnamed_addresses.
+Task<Result<std::vector<uint64_t>>> rebuild_metadata(RepairContext& context,
+                                                     const FsckReport& report) {
   context.superblock.format_version = kFormatVersion;
   SpaceRebuilder space(context);
   CO_TRY(co_await space.load(report.inconsistent_chunks));
@@ -29,10 +32,25 @@ Task<Status> rebuild_metadata(RepairContext& context, const FsckReport& report) 
 
   // Everything that is kept has an owner now, so the remaining passes may allocate.
   CO_TRY(co_await inodes.rewrite_damaged_inodes());
-  const std::vector<Orphan> orphans =
+  NameRepairResult names =
       CO_TRY(co_await repair_names(context, inodes, trees, space.get_orphan_capacity()));
   pages.free_unclaimed_pages(space);
-  co_return co_await space.store(orphans);
+  CO_TRY(co_await space.store(names.orphans));
+  co_return std::move(names.unnamed_addresses);
+}
+
+// Returns whether any header had the flag. It stays on the device until the redo log is applied.
+Task<Result<bool>> clear_lost_record_flags(RepairContext& context) {
+  bool has_lost_records = false;
+  for (uint32_t slot = 0; slot < context.superblock.slot_count; ++slot) {
+    const JournalArea area(context.device, context.superblock, slot);
+    JournalHeader header = CO_TRY(co_await area.read_header());
+    if (std::exchange(header.has_lost_records, 0) != 0) {
+      has_lost_records = true;
+      CO_TRY(co_await area.write_header(header));
+    }
+  }
+  co_return has_lost_records;
 }
 
 Task<Status> replay_in_memory(BlockDevice& device) {
@@ -61,15 +79,22 @@ Task<Result<FsckReport>> repair_in_memory(OverlayDevice& replayed, RepairContext
   // Also if replay would succeed: it would believe a wrong chunk header.
   CO_TRY(co_await salvage_journals(replayed, context));
   FsckReport report = CO_TRY(co_await check_volume(replayed, context.options.on_progress));
-  if (report.error_count == 0) {
+  const bool has_lost_records = CO_TRY(co_await clear_lost_record_flags(context));
+  context.should_verify_data = has_lost_records || context.options.has_lost_writes;
+  if (context.should_verify_data) {
+    context.report_change("writes are lost, so the data of every file is verified");
+  } else if (report.error_count == 0) {
     co_return std::move(report);
   }
-  context.report_change("found {} inconsistencies, the first: {}", report.error_count,
-                        report.errors.front());
-  CO_TRY(co_await rebuild_metadata(context, report));
+  if (report.error_count > 0) {
+    context.report_change("found {} inconsistencies, the first: {}", report.error_count,
+                          report.errors.front());
+  }
+  const std::vector<uint64_t> unnamed_addresses =
+      CO_TRY(co_await rebuild_metadata(context, report));
   context.device.store_sectors(0, encode_superblock(context.superblock));  // For new features.
   CO_TRY(co_await context.device.drop_unchanged_sectors());
-  co_return co_await check_volume(context.device, context.options.on_progress);
+  co_return co_await check_volume(context.device, context.options.on_progress, unnamed_addresses);
 }
 
 // The redo log overwrites the rings, so the journals are replayed and closed first.
@@ -104,9 +129,6 @@ Task<Result<RepairReport>> repair_volume(BlockDevice& device, RepairOptions opti
   RepairContext context{overlay, loaded.superblock, options, copy.history};
   if (!options.device_damage.empty()) {
     context.report_change("{}", options.device_damage);
-    context.report_change(
-        "any file that was written or deleted in the last minute before the crash may be damaged, "
-        "and may hold another file's data");
   }
   if (loaded.state == SuperblockState::kRepairPending) {
     context.report_change("resuming an interrupted repair");

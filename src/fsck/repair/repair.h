@@ -7,8 +7,10 @@ namespace tandemfs {
 struct RepairOptions {
   // Restore the superblock from a copy although sector 0 has no magic, as in a foreign image.
   bool restores_missing_superblock = false;
-  // Describes writes that the device is known to have lost. Empty if there are none.
+  // Describes known damage to the device. Empty if there is none.
   std::string device_damage;
+  // The device has lost durable writes, so the repair verifies the data of every file.
+  bool has_lost_writes = false;
   // The only user with access to lost+found and to inodes whose owner is unknown.
   uint32_t owner_uid = 0;
   uint32_t owner_gid = 0;

@@ -20,6 +20,10 @@ struct RepairContext {
   GrowthHistory history;
   // At least the version of every page that has been read or written.
   uint64_t highest_version = 0;
+  // Set after a loss of durable writes, when any file may map blocks that hold another's data.
+  bool should_verify_data = false;
+  // By inode address, a text to report with each of the inode's paths.
+  std::map<uint64_t, std::string> inode_notes;
 
   template <typename... Arguments>
   void report_change(fmt::format_string<Arguments...> format, Arguments&&... arguments) const {

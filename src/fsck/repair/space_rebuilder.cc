@@ -256,6 +256,18 @@ std::optional<uint64_t> SpaceRebuilder::find_free_unit(ChunkKind kind, bool may_
   return std::nullopt;
 }
 
+bool SpaceRebuilder::has_free_blocks(uint64_t block_count) const {
+  const Superblock& superblock = context_.superblock;
+  for (uint64_t address = superblock.chunks_offset;
+       block_count > 0 && address < superblock.get_volume_bytes(); address += kBlockBytes) {
+    if (is_unit_address(superblock, ChunkKind::kPages, address) &&
+        (get_default_kind(address) == ChunkKind::kFree || !is_block_claimed(address))) {
+      --block_count;
+    }
+  }
+  return block_count == 0;
+}
+
 Result<uint64_t> SpaceRebuilder::allocate_unit(ChunkKind kind) {
   for (const bool may_convert : {false, true}) {
     if (const auto address = find_free_unit(kind, may_convert)) {

@@ -42,6 +42,7 @@ class SpaceRebuilder {
   bool is_block_claimed(uint64_t address) const {
     return get_chunk(address).map.allocated.intersects_block(address);
   }
+  bool has_free_blocks(uint64_t block_count) const;
   // Claims a unit that has no owner. Fails with ENOSPC.
   Result<uint64_t> allocate_unit(ChunkKind kind);
   // Ends the claim, if any, and marks the 4 KiB page as freed.

@@ -73,6 +73,30 @@ TEST_F(ImageStampTest, CopiesFromDifferentCheckpointsAreRefused) {
   EXPECT_EQ(replay_copies(old_image, old_log), 1);
 }
 
+TEST_F(ImageStampTest, SalvageIgnoresACopyOfTheLogFromBeforeACheckpoint) {
+  start_log();
+  log_value(1);
+  LossyFile old_log(disk, "old log", log.get_visible_content());
+  log_value(2);
+  run_checkpoint(2);
+  EXPECT_FALSE(require_value(LogReader::open_damaged(old_log, image)).has_value());
+}
+
+TEST_F(ImageStampTest, SalvageReportsWhetherAnyGroupIsLost) {
+  start_log();
+  for (uint8_t value = 1; value <= 3; ++value) {
+    log_value(value);
+  }
+  require_value(writer->stamp_head_position());
+  for (uint64_t block = 0; block <= 3; ++block) {  // The header, and then each group.
+    Bytes content = log.get_visible_content();
+    std::fill_n(&content[block * kBlockBytes], kBlockBytes, 0);
+    LossyFile damaged_log(disk, "damaged log", std::move(content));
+    EXPECT_EQ(require_value(LogReader::open_damaged(damaged_log, image)).value().has_lost_groups(),
+              block > 0);
+  }
+}
+
 TEST_F(ImageStampTest, PowerLossAtAnyRequestLeavesAMatchingPair) {
   Random random(1);
   int crash_count = 0;

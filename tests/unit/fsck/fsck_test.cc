@@ -89,8 +89,10 @@ TEST_F(FsckTest, TakesUnreplayedJournalsIntoAccount) {
 }
 
 TEST_F(FsckTest, DetectsJournalDamage) {
-  expect_error("journal header of slot 2",
-               [&] { flip_bit(superblock.get_journal_header_address(2)); });
+  expect_error("journal header of slot 2", [&] {
+    flip_bit(superblock.get_journal_header_address(2));
+    flip_bit(superblock.get_journal_header_address(2) + 1);
+  });
   expect_error("states that it was durable", [&] {
     const auto journal = open_journal(0);
     commit(*journal, {make_inode(file, 3, 0)});

@@ -182,7 +182,9 @@ TEST_P(ReplayTest, FailsInsteadOfUndoingAnErasedLastRecordThatIsAtHome) {
 }
 
 TEST_P(ReplayTest, FailsOnACorruptJournalHeader) {
+  commit(*journal, {make_page(page, 2)});
   flip_bit(superblock.get_journal_header_address(0) + 300);
+  flip_bit(superblock.get_journal_header_address(0) + 301);
   EXPECT_THAT(crash_and_replay().error().message, HasSubstr("journal header of slot 0 at 0x10000"));
 }
 

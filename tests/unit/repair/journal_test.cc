@@ -67,6 +67,52 @@ TEST_F(JournalRepairTest, CorruptJournalHeadersLoseNothing) {
   expect_volume_is_usable();
 }
 
+TEST_F(JournalRepairTest, EarlierVersionOfAJournalHeaderLosesNothing) {
+  const JournalArea area(disk, superblock, 0);
+  const uint64_t journal_id = simulator.run(area.read_header()).value().journal_id;
+  ASSERT_TRUE(simulator.run(area.write_header({.journal_id = journal_id - 1000})));
+  EXPECT_EQ(repair_and_read_tree(), tree);
+  EXPECT_THAT(changes, HasSubstr("header of slot 0 is corrupt or stale"));
+}
+
+TEST_F(JournalRepairTest, FlippedBitInAJournalHeaderNeedsNoRepair) {
+  flip_bit(superblock.get_journal_header_address(0) + offsetof(JournalHeader, start_sequence));
+  ASSERT_THAT(check_crash_image().errors, testing::IsEmpty());
+  mount_all_nodes();
+  EXPECT_EQ(read_tree(), tree);
+}
+
+TEST_F(JournalRepairTest, ErasedSlotIsNotTakenForAnUnusedOne) {
+  const auto image = disk.create_crash_image();
+  const uint64_t address = superblock.get_journal_header_address(0);
+  image->write_immediately(address, Bytes(superblock.get_journal_header_address(1) - address));
+  EXPECT_EQ(get_error(simulator.run(replay_journals(*image, std::nullopt))), EIO);
+}
+
+TEST_F(JournalRepairTest, UnreadableRecordIsNotTakenForTheEndOfTheJournal) {
+  const uint64_t address = find_record(get_address("/empty/9"));
+  disk.set_failing_read_range(address, address + kMebibyte);
+  const uint64_t write_count = disk.get_statistics().write_count;
+  EXPECT_THAT(simulator.run(replay_journals(disk, std::nullopt)).error().message,
+              HasSubstr("cannot read the block at"));
+  EXPECT_EQ(get_error(simulator.run(repair_volume(disk, {}))), EIO);
+  EXPECT_EQ(disk.get_statistics().write_count, write_count);
+  disk.set_failing_read_range(0, 0);
+}
+
+TEST_F(JournalRepairTest, FileWhoseDataWasInALostRecordIsListed) {
+  // Unlike SetUp's state, the inode is at home, and its block holds a deleted file's data.
+  const uint64_t address = get_address("/empty/4");
+  const auto replayed = disk.create_crash_image();
+  ASSERT_TRUE(simulator.run(replay_journals(*replayed, std::nullopt)));
+  disk.write_immediately(address, replayed->read_immediately(address, kSectorBytes));
+  disk.write_immediately(edit_page<InodePage>(address).items.at(0).address,
+                         Bytes(kBlockBytes, 'x'));
+  damage_record(find_record(address, 1));
+  EXPECT_EQ(repair_and_read_tree().at("/empty/4").mode, S_IFREG | 0600);
+  EXPECT_THAT(changes, HasSubstr("\"/empty/4\": damaged"));
+}
+
 TEST_F(JournalRepairTest, CorruptChunkHeadersLoseNothing) {
   for (const StoredPage& page : pages) {
     if (page.type == PageType::kChunkHeader) {

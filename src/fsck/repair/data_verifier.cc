@@ -1,0 +1,56 @@
+#include "fsck/repair/data_verifier.h"
+
+#include <sys/stat.h>
+
+namespace tandemfs {
+namespace {
+
+// Bounds the memory for a volume of an earlier release, in which no file has a checksum.
+constexpr uint64_t kMaxListedFileCount = 1'000'000;
+
+}  // namespace
+
+Task<Result<bool>> DataVerifier::verify_file(uint64_t address, InodePage& inode,
+                                             std::vector<Extent> extents) {
+  std::erase_if(extents, std::mem_fn(&Extent::is_unwritten));
+  if (!inode.has_data_checksum()) {
+    if (!extents.empty() && ++unverified_file_count_ <= kMaxListedFileCount) {
+      context_.inode_notes[address] = "unverified; it has no checksum";
+    }
+    co_return true;
+  }
+  uint64_t checksum = 0;
+  for (const Extent& extent : extents) {
+    const Bytes blocks =
+        CO_TRY(co_await context_.device.read(extent.address, extent.block_count * kBlockBytes));
+    checksum ^= compute_data_checksum(extent.file_block, blocks);
+  }
+  if (checksum == inode.data_checksum) {
+    co_return true;
+  }
+  context_.inode_notes[address] =
+      "damaged; it may hold another file's data; " + restrict_access(inode);
+  co_return false;
+}
+
+Task<Status> DataVerifier::restrict_root_if_unverified() {
+  if (unverified_file_count_ == 0) {
+    co_return Status();
+  }
+  co_return co_await context_.edit_page<InodePage>(
+      context_.superblock.root_inode_address, [this](InodePage& inode) {
+        context_.report_change("\"/\": {} unverified files may hold other files' data; {}",
+                               unverified_file_count_, restrict_access(inode));
+      });
+}
+
+// No mode protects the target of a symbolic link, so that becomes a regular file.
+std::string DataVerifier::restrict_access(InodePage& inode) const {
+  std::string description =
+      fmt::format("made private, from owner {} and mode {:04o}", inode.uid, inode.mode & ALLPERMS);
+  inode.uid = context_.options.owner_uid;
+  inode.mode = S_ISDIR(inode.mode) ? S_IFDIR | 0700 : S_IFREG | 0600;
+  return description;
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,141 @@
+// Damaged storage stops only what depends on it, and exposes no user's data to another.
+
+#include <fmt/format.h>
+
+#include "cli/image.h"
+#include "known_bugs/disk_fault_fixture.h"
+
+namespace tandemfs {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+constexpr auto kRecoveryTimeout = 60s;
+
+class StorageDamageTest : public DiskFaultFixture {
+ protected:
+  void start_cluster_with_log() const {
+    run_checked_command(
+        make_tandemfs_command({"cluster", "up", get_directory(), "--nodes", "1", "--lock-servers",
+                               "1", "--size", "32M", "--durability-mode", "intent_log"}));
+  }
+
+  // Node 0 has written far less than 1 MiB of its ring.
+  void kill_node_with_unreadable_unused_journal_block() {
+    const uint64_t address =
+        read_image_superblock(backing_path).value().get_journal_ring_offset(0) + 2 * kMebibyte -
+        kBlockBytes;
+    disk->inject_fault(
+        {.operation = DiskOperation::kRead, .begin = address, .end = address + kBlockBytes});
+    kill_processes({"node-0"});
+  }
+
+  ProcessResult run_repair() const {
+    return run_command(make_tandemfs_command({"fsck", "--repair", get_image_path()}));
+  }
+
+  void fill_volume() const {
+    const FileDescriptor filler = open_file(get_mount(0) / "filler", O_WRONLY | O_CREAT);
+    for (const uint64_t length : {kMebibyte, 64 * kKibibyte, 4 * kKibibyte}) {
+      while (try_write(filler, std::string(length, 'x')) == 0) {
+      }
+    }
+    int error = 0;
+    for (size_t index = 0; error == 0; ++index) {
+      error = try_write_file(get_mount(0) / std::to_string(index), "");
+    }
+    EXPECT_EQ(error, ENOSPC);
+  }
+};
+
+// A checkpoint between the truncation and the kill leaves the file empty instead.
+TEST_F(StorageDamageTest, RepairWithoutTheLogRestrictsAFileWhoseBlocksWereReused) {
+  constexpr size_t kFileBytes = 18 * kMebibyte;  // More than half of the volume.
+  start_cluster_with_log();
+  const Path path = get_mount(0) / "alice";
+  write_file(path, std::string(kFileBytes, 'a'));
+  ASSERT_EQ(chown(path.c_str(), 1000, 1000), 0);
+  stop_cluster();
+  restart_processes();
+  fs::resize_file(path, 0);
+  write_file(get_mount(0) / "bob", std::string(kFileBytes, 'b'));
+  kill_processes(list_process_names());
+  fs::remove(get_image_path().string() + ".log");
+  const ProcessResult repair =
+      run_command(make_tandemfs_command({"fsck", "--repair", "--salvage-log", get_image_path()}));
+  ASSERT_EQ(repair.exit_code, 1) << repair.output << repair.error_output;
+  restart_processes();
+  if (read_file(path).find('b') != std::string::npos) {
+    EXPECT_THAT(repair.output, HasSubstr("\"/alice\": damaged"));
+    EXPECT_EQ(get_status(path).st_uid, geteuid());
+    EXPECT_EQ(get_status(path).st_mode, S_IFREG | 0600);
+  }
+}
+
+TEST_F(StorageDamageTest, RecoveryIgnoresAnUnreadableUnusedJournalBlock) {
+  start_cluster_on_disk();
+  kill_node_with_unreadable_unused_journal_block();
+  EXPECT_EQ(wait_for_result(start_read(get_mount(1) / "file"), kRecoveryTimeout), 0);
+  EXPECT_TRUE(disk->has_failed_operation());
+}
+
+TEST_F(StorageDamageTest, RepairIgnoresAnUnreadableUnusedJournalBlock) {
+  start_cluster_on_disk();
+  kill_node_with_unreadable_unused_journal_block();
+  kill_cluster();
+  const ProcessResult repair = run_repair();
+  EXPECT_EQ(repair.exit_code, 0) << repair.error_output;
+}
+
+TEST_F(StorageDamageTest, CorruptHeadersOfUnusedJournalsStopNoRestart) {
+  start_cluster({.node_count = 1, .lock_server_count = 1, .volume_size = "2G"});
+  write_file(get_mount(0) / "file", "data");
+  terminate_process("block");
+  const Superblock superblock = read_image_superblock(get_image_path()).value();
+  write_range(open_file(get_image_path(), O_WRONLY), superblock.get_journal_header_address(7) + 100,
+              "\x01");
+  write_range(open_file(get_image_path(), O_WRONLY), superblock.get_journal_header_address(8),
+              std::string(kSectorBytes, 'x'));
+  restart_processes();
+  EXPECT_EQ(wait_for_result(start_read(get_mount(0) / "file"), kRecoveryTimeout), 0);
+}
+
+TEST_F(StorageDamageTest, FullVolumeIsRepairedWithoutLosingAFile) {
+  constexpr size_t kDirectoryCount = 8;
+  constexpr size_t kMessageCount = 1000;
+  start_cluster({.node_count = 1, .lock_server_count = 1, .volume_size = "64M"});
+  run_in_parallel(kDirectoryCount, [&](size_t first_index) {
+    const Path directory = get_mount(0) / fmt::format("inbox-{}", first_index);
+    fs::create_directories(directory / "a" / "b");
+    // Most names are shorter than those in lost+found, so that a repair needs further pages.
+    for (size_t index = first_index; index < kMessageCount; index += kDirectoryCount) {
+      write_file(directory / fmt::format("{}{}", index == 0 ? "message-" : "", index), "");
+    }
+  });
+  fill_volume();
+  stop_cluster();
+  std::string image = read_file(get_image_path());
+  for (size_t position = read_image_superblock(get_image_path()).value().chunks_offset;
+       (position = image.find("message-", position)) != std::string::npos;) {
+    image.replace(round_down(position, kBlockBytes), kBlockBytes, kBlockBytes, '\0');
+  }
+  write_file(get_image_path(), image);
+  ASSERT_EQ(run_fsck().exit_code, 4);
+  const ProcessResult repair = run_repair();
+  ASSERT_EQ(repair.exit_code, 1) << repair.output << repair.error_output;
+  EXPECT_THAT(repair.output, HasSubstr("kept without a name"));
+  restart_processes();
+  fs::remove(get_mount(0) / "filler");
+  run_checked_command(make_tandemfs_command({"cluster", "down", get_directory()}));
+  ASSERT_EQ(run_repair().exit_code, 1);
+  restart_processes();
+  size_t message_count = 0;
+  for (fs::recursive_directory_iterator entry(get_mount(0)), end; entry != end; ++entry) {
+    message_count += entry.depth() > 0 && entry->is_regular_file() ? 1 : 0;
+  }
+  EXPECT_EQ(message_count, kMessageCount);
+}
+
+}  // namespace
+}  // namespace tandemfs
