@@ -36,8 +36,14 @@ byte coordinator_lease;
 byte deposed_lease; /* The longest among the deposed coordinators that still grant. */
 byte write_lease;   /* What the compare-and-write in flight can yield, counted from its start. */
 
+/* SilentNode::lease_age, in ticks. */
+byte sent_age;      /* Of the compare-and-write in flight. */
+byte stored_age;    /* On the disk. */
+byte confirmed_age; /* Of the latest compare-and-write that has been answered. */
+
 bool is_heartbeat_answered;
 bool is_write_applied;
+bool is_write_answered = true;
 bool is_expelling; /* In the coordinator's memory only. */
 bool is_expelled;  /* In the view record. */
 bool has_coordinator_changed;
@@ -73,10 +79,26 @@ active proctype run_node() {
 
 active proctype run_coordinators() {
   do
-  :: d_step { write_lease = COORDINATOR_LEASE; is_write_applied = false }
-  :: is_write_applied = true
-  :: d_step { is_write_applied -> coordinator_lease = MAX(coordinator_lease, write_lease) }
   :: d_step {
+       is_write_answered ->
+       write_lease = COORDINATOR_LEASE; sent_age = LEASE - expulsion_timer;
+       is_write_applied = false; is_write_answered = false
+     }
+  :: d_step { !is_write_applied -> sent_age = 0 } /* The node need not be listed. */
+  :: d_step { !is_write_answered -> is_write_applied = true; stored_age = sent_age }
+  :: d_step {
+       is_write_applied ->
+       coordinator_lease = MAX(coordinator_lease, write_lease); confirmed_age = sent_age;
+       is_write_answered = true
+     }
+  :: d_step { !is_expelling -> expulsion_timer = LEASE } /* A heartbeat that gets no grant. */
+  :: d_step {
+#ifndef MUTATE_GRANT_TO_LISTED_NODE
+       confirmed_age == 0 &&
+#endif
+#ifndef MUTATE_GRANT_DURING_LISTING
+       sent_age == 0 &&
+#endif
        coordinator_lease > 0 && !is_expelling && !is_expelled ->
        expulsion_timer = MAX(expulsion_timer, LEASE);
        GRANT(coordinator_lease)
@@ -99,12 +121,13 @@ active proctype run_coordinators() {
   :: d_step { /* A takeover. The predecessor's write in flight fails unless it has been applied. */
        !is_expelled ->
        coordinator_lease = MAX(coordinator_lease, (is_write_applied -> write_lease : 0));
-       deposed_lease = MAX(deposed_lease, (is_expelling -> 0 : coordinator_lease));
+       deposed_lease = MAX(deposed_lease, (is_expelling || stored_age > 0 -> 0 : coordinator_lease));
 #ifdef MUTATE_SHORT_TAKEOVER_WAIT
        expulsion_timer = LEASE - 1;
 #else
-       expulsion_timer = LEASE;
+       expulsion_timer = LEASE - stored_age;
 #endif
+       is_write_answered = true;
        coordinator_lease = 0; write_lease = 0; is_write_applied = false; is_expelling = false;
        has_coordinator_changed = true
      }

@@ -15,6 +15,7 @@
 // 5. A node that asks to keep its file locks is admitted only if no view since its last admission
 //    has shown it absent, not even one that a power loss has reverted.
 // 6. No lock of an expelled node is reassigned before PowerFencer::fence_node has returned for it.
+// 7. No lease is granted to a node that the record on the disk may list in silent_nodes.
 //
 // All progress is in the view record. A successor repeats an unfinished recovery from the fence.
 
@@ -91,16 +92,9 @@ NodeManager::NodeManager(ServerContext& context, ViewPublisher& publisher,
       dispatcher_(dispatcher),
       draft_(publisher.get_draft()),
       history_(context.array, context.volume_id) {
-  // A node gets peer_timeout to reach this server even if its lease ends sooner.
-  const Duration lease_wait =
-      std::max(predecessor.lease_horizon - get_time(), context_.timing.peer_timeout);
+  inherit_leases(predecessor);
   const Duration now = get_listening_time();
-  const bool has_unknown_leases = !predecessor.record || draft_.has_stale_leases != 0;
   for (uint32_t node_id = 0; node_id < context_.slot_count; ++node_id) {
-    // A recovering node has no lease, but may have records to verify.
-    if (has_unknown_leases || draft_.view.nodes[node_id].state != NodeState::kAbsent) {
-      slots_[node_id].lease_end = now + lease_wait;
-    }
     slots_[node_id].reclaim_pause_end = now + context_.timing.max_reclaim_pause;
     slots_[node_id].rejoin_deadline = now + context_.timing.lease;
     slots_[node_id].final_rejoin_deadline = slots_[node_id].reclaim_pause_end;
@@ -108,10 +102,83 @@ NodeManager::NodeManager(ServerContext& context, ViewPublisher& publisher,
   if (!predecessor.record || predecessor.record->view.boot_id != draft_.view.boot_id) {
     void_admissions(predecessor);
   }
+  update_silent_nodes();
   if (draft_.view.needs_full_replay != 0) {
     scope_.spawn(recover_volume(find_full_replay_reason(predecessor.record)));
   }
   scope_.spawn(history_.write_entries());
+}
+
+void NodeManager::inherit_leases(const Predecessor& predecessor) {
+  const MembershipTiming& timing = context_.timing;
+  const Duration lease_wait = predecessor.lease_horizon - get_time();
+  const Duration now = get_listening_time();
+  const bool has_unknown_leases = !predecessor.record || draft_.has_stale_leases != 0;
+  for (uint32_t node_id = 0; node_id < context_.slot_count; ++node_id) {
+    // A recovering node has no lease, but may have records to verify.
+    if (has_unknown_leases || draft_.view.nodes[node_id].state != NodeState::kAbsent) {
+      // A node gets peer_timeout to reach this server even if its lease ends sooner.
+      slots_[node_id].lease_end = now + std::max(lease_wait, timing.peer_timeout);
+    }
+  }
+  if (has_unknown_leases || predecessor.record->view.boot_id != draft_.view.boot_id ||
+      predecessor.record->settings != context_.settings) {
+    return;
+  }
+  for (const SilentNode node : draft_.silent_nodes) {
+    if (node.lease_age != 0) {
+      slots_[node.node_id].lease_end =
+          now + lease_wait - timing.lease * node.lease_age / SilentNode::kAgeUnitsPerLease;
+    }
+  }
+  for (const auto& [peer_id, peer] : context_.peers.get_peers()) {
+    if (peer.is_node() && draft_.admits(peer.heartbeat)) {
+      Duration& lease_end = slots_[peer.heartbeat.id].lease_end;
+      lease_end = std::max(lease_end, peer.heartbeat_time + timing.lease);
+    }
+  }
+}
+
+void NodeManager::extend_lease(uint32_t node_id) {
+  // Never shortened: an earlier coordinator may have granted a lease that ends later.
+  Duration& lease_end = slots_[node_id].lease_end;
+  lease_end = std::max(lease_end, get_listening_time() + context_.timing.lease);
+  if (std::ranges::any_of(draft_.silent_nodes, [=](SilentNode node) {
+        return node.node_id == node_id && node.lease_age != 0;
+      })) {
+    update_silent_nodes();
+    scope_.spawn(repeat_reply(node_id));
+  }
+}
+
+void NodeManager::update_silent_nodes() {
+  for (const SilentNode node : std::exchange(draft_.silent_nodes, {})) {
+    if (node.lease_age != 0) {
+      slots_[node.node_id].min_write_count = draft_.write_count + 1;
+    }
+  }
+  const MembershipTiming& timing = context_.timing;
+  const Duration now = get_listening_time();
+  size_t entry_count = 0;
+  for (uint32_t node_id = 0; node_id < context_.slot_count; ++node_id) {
+    const Duration age = timing.lease - std::max(slots_[node_id].lease_end - now, Duration());
+    if (draft_.is_active(node_id) && age >= timing.recent_heartbeat_age &&
+        entry_count < draft_.silent_nodes.size()) {
+      draft_.silent_nodes[entry_count++] = {
+          static_cast<uint8_t>(node_id),
+          static_cast<uint8_t>(age * SilentNode::kAgeUnitsPerLease / timing.lease)};
+    }
+  }
+}
+
+Task<> NodeManager::repeat_reply(uint32_t node_id) {
+  co_await publisher_.commit_draft();
+  for (auto& [peer_id, peer] : context_.peers.get_peers()) {
+    if (peer.is_node() && peer.heartbeat.id == node_id &&
+        context_.peers.has_heartbeat_within(peer, context_.timing.recent_heartbeat_age)) {
+      context_.peers.send_reply(peer, make_reply(peer.heartbeat));
+    }
+  }
 }
 
 void NodeManager::void_admissions(const Predecessor& predecessor) {
@@ -210,8 +277,7 @@ void NodeManager::handle_heartbeat(const Heartbeat& heartbeat) {
   }
   const bool is_admitted = draft_.admits(heartbeat);
   if (is_admitted) {
-    // Never shortened: an earlier coordinator may have granted a lease that ends later.
-    slot.lease_end = std::max(slot.lease_end, get_listening_time() + context_.timing.lease);
+    extend_lease(node_id);
   }
   if (!publisher_.has_lease()) {
     return;
@@ -239,11 +305,14 @@ HeartbeatReply NodeManager::make_reply(const Heartbeat& heartbeat) {
   // A member was told of its admission by a coordinator that had made it durable.
   const bool is_durable =
       heartbeat.state == PeerState::kMember || (durable && durable->view.nodes[node_id] == entry);
-  Slot& slot = slots_[node_id];
+  const Slot& slot = slots_[node_id];
   if (!publisher_.has_lease() || slot.is_busy || !draft_.admits(heartbeat) || !is_durable) {
     return {};
   }
-  slot.lease_end = std::max(slot.lease_end, get_listening_time() + context_.timing.lease);
+  extend_lease(node_id);
+  if (publisher_.get_written_record().write_count < slot.min_write_count) {
+    return {};
+  }
   return {.outcome = HeartbeatOutcome::kLeaseGranted,
           .admission = {draft_.view.boot_id, node_id, entry.generation},
           .lease_ns = publisher_.get_grantable_lease().count()};
@@ -273,6 +342,7 @@ std::string NodeManager::describe_lease_expiry(uint32_t node_id) {
 }
 
 void NodeManager::check_deadlines() {
+  update_silent_nodes();
   const Duration now = get_listening_time();
   if (!are_servers_available()) {
     last_server_fault_time_ = now;

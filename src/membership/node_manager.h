@@ -32,6 +32,8 @@ class NodeManager {
     bool is_busy = false;
     // No lease for this node id lasts beyond this time.
     Duration lease_end{};
+    // No lease is granted before this write, because an earlier one may list the node as silent.
+    uint64_t min_write_count = 0;
     // The join token of an admission from before the block server's restart.
     std::optional<uint32_t> stale_join_token;
     Duration reclaim_pause_end{};
@@ -41,6 +43,11 @@ class NodeManager {
     Duration final_rejoin_deadline{};
   };
 
+  void inherit_leases(const Predecessor& predecessor);
+  void extend_lease(uint32_t node_id);
+  void update_silent_nodes();
+  // Answers the node's latest heartbeat again after the next write.
+  Task<> repeat_reply(uint32_t node_id);
   void void_admissions(const Predecessor& predecessor);
   // Whether the sender of `heartbeat` is the process whose file locks its rejoining slot holds.
   bool has_reserved_file_locks(const Heartbeat& heartbeat) const;

@@ -24,11 +24,11 @@ uint32_t select_shard_owner(const View& view, uint32_t shard) {
 
 // The records of earlier releases end before earlier_versions.
 bool has_checksum(const ViewRecord& record, uint64_t checksum, uint64_t volume_id) {
+  constexpr size_t kEarlierRecordBytes = offsetof(ViewRecord, earlier_versions);
   const ByteSpan bytes = get_struct_bytes(record);
   return checksum == compute_checksum(bytes, volume_id) ||
-         (record.earlier_versions == ViewRecord().earlier_versions &&
-          checksum ==
-              compute_checksum(bytes.first(offsetof(ViewRecord, earlier_versions)), volume_id));
+         (std::ranges::none_of(bytes.subspan(kEarlierRecordBytes), std::identity()) &&
+          checksum == compute_checksum(bytes.first(kEarlierRecordBytes), volume_id));
 }
 
 }  // namespace

@@ -9,6 +9,15 @@ inline constexpr uint32_t kFirstLockServerSlot = kMaxNodeCount;
 inline constexpr uint32_t kFullReplaySlot = kFirstLockServerSlot + kMaxLockServerCount;
 inline constexpr uint32_t kGrowthSlot = kFullReplaySlot + 1;
 
+// An active node whose lease ends sooner than one lease after the write that contains this entry.
+struct SilentNode {
+  static constexpr int kAgeUnitsPerLease = 128;
+
+  uint8_t node_id = 0;
+  uint8_t lease_age = 0;  // How much sooner. 0 in an unused entry.
+};
+static_assert(kMaxNodeCount <= UINT8_MAX + 1);
+
 // The content of the block at kViewRecordOffset: the view, and what a successor needs to continue
 // the coordinator's work. The block is a checksum, this structure and zeros. A newly formatted
 // volume has only zeros.
@@ -31,6 +40,8 @@ struct ViewRecord {
   // The last version of this record in each earlier boot of the block server, newest first. Unused
   // elements are zero.
   std::array<RecordVersion, 3> earlier_versions{};
+  // Valid only within view.boot_id, because the write that removes an entry is not flushed.
+  std::array<SilentNode, 8> silent_nodes{};
 
   RecordVersion get_version() const { return {view.boot_id, write_count}; }
   // Whether the volume went on from an earlier state than `version`, as a restored copy does.
