@@ -11,6 +11,8 @@ constexpr uint32_t kDisconnectedTimeoutPolls = 3;
 constexpr uint32_t kTimeoutPolls = 8;
 constexpr uint32_t kIsolatedCandidateTimeoutPolls = 16;
 constexpr uint32_t kIsolatedCoordinatorPolls = 3;
+// Longer than a node needs to reconnect to a reachable coordinator.
+constexpr uint32_t kBrokenLinkPolls = 14;
 constexpr uint32_t kRefusalLogPolls = 20;
 // Writes by a conflicting coordinator that prove that it is alive.
 constexpr uint32_t kConflictWriteCount = 3;
@@ -27,6 +29,7 @@ void log_lost_durable_writes(uint64_t node_id) {
 struct Election::Observation : Predecessor {
   uint32_t unchanged_poll_count = 0;
   uint32_t isolated_poll_count = 0;
+  uint32_t broken_link_poll_count = 0;
   uint32_t conflict_write_count = 0;
 };
 
@@ -69,6 +72,10 @@ Task<Status> Election::poll_record(Observation& observation) {
         is_isolated(record->heard_node_count, context_.peers.count_responsive_nodes());
     observation.isolated_poll_count =
         is_coordinator_isolated ? observation.isolated_poll_count + 1 : 0;
+    const bool hears_more_nodes =
+        context_.peers.count_responsive_nodes() > record->heard_node_count;
+    observation.broken_link_poll_count =
+        hears_more_nodes ? observation.broken_link_poll_count + 1 : 0;
     if (record->view.boot_id == context_.array.get_boot_id() &&
         record->settings == context_.settings) {
       context_.views.offer_view(record->view);
@@ -136,6 +143,9 @@ const char* Election::find_takeover_reason(const Observation& observation) {
   }
   if (observation.isolated_poll_count >= kIsolatedCoordinatorPolls) {
     return "the coordinator is cut off from most nodes";
+  }
+  if (observation.broken_link_poll_count >= kBrokenLinkPolls) {
+    return "a node cannot reach the coordinator";
   }
   uint32_t timeout_polls = kTimeoutPolls;
   if (record.count_active_nodes() > 0 &&

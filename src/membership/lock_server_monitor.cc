@@ -20,6 +20,9 @@ void LockServerMonitor::update_live_servers() {
 }
 
 uint64_t LockServerMonitor::select_instance(uint32_t server_id, uint64_t current_instance) {
+  if (context_.peers.has_broken_link(server_id)) {
+    return 0;
+  }
   const Duration now = context_.peers.get_listening_time();
   uint64_t selected = 0;
   for (const auto& [peer_id, peer] : context_.peers.get_peers()) {

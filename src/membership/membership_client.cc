@@ -148,12 +148,26 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
     return fmt::format("no admission from the coordinator, lock server {}", view.coordinator);
   }
 
+  uint32_t find_silent_servers() const {
+    const Instant latest_reply_time =
+        std::ranges::max_element(links_, {}, &ServerLink::get_reply_time)->get_reply_time();
+    uint32_t mask = 0;
+    for (uint32_t server_id = 0; const ServerLink& link : links_) {
+      if (latest_reply_time - link.get_reply_time() > timing_.recent_heartbeat_age) {
+        mask |= 1U << server_id;
+      }
+      ++server_id;
+    }
+    return mask;
+  }
+
   Heartbeat make_heartbeat() override {
     return {.state = state_,
             .instance = instance_,
             .id = node_id_,
             .join_count = join_count_,
             .keeps_file_locks = keeps_file_locks_ ? 1U : 0U,
+            .silent_server_mask = find_silent_servers(),
             .geometry = geometry_,
             .durable_record = durable_record_,
             .abandonment_reason = abandonment_reason_};

@@ -55,9 +55,11 @@ struct Heartbeat {
   uint32_t join_count = 0;
   uint32_t heard_node_count = 0;  // Of a lock server.
   uint32_t is_handing_over = 0;   // Of a lock server that exits once the view omits it.
-  uint64_t keeps_file_locks = 0;  // Of a node that accepts no admission once it is absent.
-  KnownGeometry geometry;         // Of a node.
-  RecordVersion durable_record;   // Of a node: the latest that a coordinator has reported to it.
+  uint32_t keeps_file_locks = 0;  // Of a node that accepts no admission once it is absent.
+  // Of a node: a bit for each lock server that has been silent while another has answered.
+  uint32_t silent_server_mask = 0;
+  KnownGeometry geometry;        // Of a node.
+  RecordVersion durable_record;  // Of a node: the latest that a coordinator has reported to it.
   FixedText<160> abandonment_reason;
 
   bool is_from_node() const { return state != PeerState::kLockServer; }

@@ -19,6 +19,13 @@ void PeerTable::record_heartbeat(Peer& peer, const Heartbeat& heartbeat) {
   const uint64_t id_limit = heartbeat.is_from_node() ? kMaxNodeCount : settings_.lock_server_count;
   peer.heartbeat = heartbeat;
   peer.is_compatible = heartbeat.settings == settings_ && heartbeat.id < id_limit;
+  const Duration interval =
+      std::min(get_listening_time() - peer.heartbeat_time, timing_.heartbeat_interval);
+  for (uint32_t server_id = 0; server_id < kMaxLockServerCount; ++server_id) {
+    Duration& duration = peer.silence_durations[server_id];
+    duration =
+        (heartbeat.silent_server_mask >> server_id & 1) != 0 ? duration + interval : Duration();
+  }
   peer.heartbeat_time = get_listening_time();
   peer.known_view_version =
       std::max(peer.known_view_version, {heartbeat.view_boot_id, heartbeat.view_epoch});
@@ -42,6 +49,17 @@ bool PeerTable::is_lock_server_responsive(uint64_t instance) {
     const Peer& peer = entry.second;
     return peer.is_lock_server() && peer.heartbeat.instance == instance &&
            has_heartbeat_within(peer, timing_.peer_timeout);
+  });
+}
+
+// The end of a partition can precede a node's next connection attempt by peer_timeout.
+bool PeerTable::has_broken_link(uint32_t server_id) {
+  return std::ranges::any_of(peers_, [&](const auto& entry) {
+    const Peer& peer = entry.second;
+    return peer.is_node() &&
+           peer.silence_durations[server_id] >
+               timing_.peer_timeout + 3 * timing_.heartbeat_interval / 2 &&
+           has_heartbeat_within(peer, timing_.lease);
   });
 }
 

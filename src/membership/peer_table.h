@@ -36,6 +36,8 @@ struct Peer {
   Duration heartbeat_time{};
   // Of a lock server: its latest heartbeat at which it heard enough nodes to serve locks.
   std::optional<Duration> reachable_time;
+  // Of a node: how long its heartbeats have continuously reported each lock server as silent.
+  std::array<Duration, kMaxLockServerCount> silence_durations{};
   std::pair<uint64_t, uint32_t> known_view_version;  // Boot id and epoch.
   // Heartbeats that the coordinator has since received from another process with this peer's id.
   uint32_t conflict_count = 0;
@@ -85,6 +87,8 @@ class PeerTable {
   }
   uint32_t count_responsive_nodes();
   bool is_lock_server_responsive(uint64_t instance);
+  // Whether some responsive node cannot reach lock server `server_id`.
+  bool has_broken_link(uint32_t server_id);
   // Whether the lock server `instance` has announced its exit.
   bool is_handing_over(uint64_t instance) const;
   // Whether there is a lock server that could take over this one's work.

@@ -78,6 +78,7 @@ Task<Error> ServerLink::receive_messages() {
       if (reply->sequence == latest_heartbeat_.sequence) {
         is_answered_.set();
       }
+      reply_time_ = get_time();
       owner_.handle_reply(latest_heartbeat_, *reply);
     } else if (const auto ticket = decode_membership_message<ReplayTicket>(*frame, kReplayTicket)) {
       owner_.handle_ticket(*this, *ticket);

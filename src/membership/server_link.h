@@ -34,6 +34,8 @@ class ServerLink {
 
   // Does nothing while disconnected; the coordinator then issues a new ticket.
   void send_replay_result(const ReplayResult& result);
+  // Of the latest heartbeat reply; initially the time of construction.
+  Instant get_reply_time() const { return reply_time_; }
 
  private:
   Task<> maintain_connection();
@@ -49,6 +51,7 @@ class ServerLink {
 
   std::unique_ptr<Stream> stream_;
   Heartbeat latest_heartbeat_;
+  Instant reply_time_ = get_time();
   Event is_answered_;
   Event is_heartbeat_requested_;
   TaskScope scope_;
