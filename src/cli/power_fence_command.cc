@@ -16,16 +16,17 @@
 namespace tandemfs {
 namespace {
 
-// Blocks until the command has exited. Kills it once the peer of `socket` is closed.
-Status run_until_cancelled(const std::vector<std::string>& command, int socket) {
-  // The command must not inherit a server's real-time priority.
-  const sched_param parameters{};
-  sched_setscheduler(0, SCHED_OTHER, &parameters);
-  const pid_t pid = TRY(spawn_process(command, /*log_path=*/{}));
+// Blocks until the command has exited. Kills `process_group` once the peer of `socket` is closed.
+Status run_until_cancelled(const std::vector<std::string>& command, pid_t process_group,
+                           int socket) {
+  const pid_t pid =
+      TRY(spawn_process(command, /*log_path=*/{}, /*inherited_fd=*/-1, process_group));
   const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
   std::array<pollfd, 2> events{{{process.get(), POLLIN, 0}, {socket, POLLIN, 0}}};
   TEMP_FAILURE_RETRY(poll(events.data(), events.size(), -1));
   if (events[0].revents == 0) {
+    // The command may have started a group of its own, as timeout(1) does.
+    kill(-process_group, SIGKILL);
     kill(-pid, SIGKILL);
   }
   siginfo_t exit_info{};
@@ -35,6 +36,19 @@ Status run_until_cancelled(const std::vector<std::string>& command, int socket) 
     return make_error(EIO, fmt::format("{:?} {}", command[0], exit_description));
   }
   return {};
+}
+
+// The leader of the command's process group kills that group when this process dies.
+Status run_with_watchdog(const std::vector<std::string>& command, int socket) {
+  // The command must not inherit a server's real-time priority.
+  const sched_param parameters{};
+  sched_setscheduler(0, SCHED_OTHER, &parameters);
+  const pid_t watchdog = TRY(spawn_process({"/bin/sh", "-c", "read -r line <&3; kill -KILL 0"},
+                                           /*log_path=*/{}, socket, /*process_group=*/0));
+  Status status = run_until_cancelled(command, watchdog, socket);
+  kill(watchdog, SIGKILL);
+  reap_child(watchdog);
+  return status;
 }
 
 }  // namespace
@@ -64,7 +78,7 @@ Task<Status> run_power_fence_command(EventLoop& loop, std::vector<std::string> c
   std::future<Status> result = promise.get_future();
   auto run_command = [command = std::move(command), thread_socket = FileDescriptor(sockets[1]),
                       promise = std::move(promise)]() mutable {
-    promise.set_value(run_until_cancelled(command, thread_socket.get()));
+    promise.set_value(run_with_watchdog(command, thread_socket.get()));
   };
   CO_TRY(start_detached_thread(std::move(run_command)));
   while (result.wait_for(Duration::zero()) != std::future_status::ready) {

@@ -55,7 +55,8 @@ void signal_process(const std::filesystem::path& pid_path, int signal_number) {
 }
 
 Result<pid_t> spawn_process(std::vector<std::string> arguments,
-                            const std::filesystem::path& log_path, int inherited_fd) {
+                            const std::filesystem::path& log_path, int inherited_fd,
+                            std::optional<pid_t> process_group) {
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   if (inherited_fd != -1) {
@@ -77,8 +78,10 @@ Result<pid_t> spawn_process(std::vector<std::string> arguments,
   posix_spawnattr_setsigmask(&attributes, &signals);
   sigfillset(&signals);
   posix_spawnattr_setsigdefault(&attributes, &signals);
+  posix_spawnattr_setpgroup(&attributes, process_group.value_or(0));
   posix_spawnattr_setflags(&attributes,
-                           POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
+                           (process_group ? POSIX_SPAWN_SETPGROUP : POSIX_SPAWN_SETSID) |
+                               POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
 
   std::vector<char*> argument_pointers(arguments.size() + 1);
   for (size_t index = 0; index < arguments.size(); ++index) {

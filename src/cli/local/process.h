@@ -7,6 +7,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <optional>
 #include <vector>
 
 #include "base/result.h"
@@ -26,9 +27,11 @@ void signal_process(const std::filesystem::path& pid_path, int signal_number);
 
 // Starts `arguments`, whose first element is searched in PATH, in a new session. Its output is
 // appended to `log_path`, or to this process's standard error if that is empty. It inherits no
-// other descriptor except `inherited_fd`, if that is not -1.
+// other descriptor except `inherited_fd`, if that is not -1. With `process_group`, it joins that
+// group of the caller's session instead, or leads a new one if the value is 0.
 Result<pid_t> spawn_process(std::vector<std::string> arguments,
-                            const std::filesystem::path& log_path, int inherited_fd = -1);
+                            const std::filesystem::path& log_path, int inherited_fd = -1,
+                            std::optional<pid_t> process_group = {});
 
 // Like spawn_process, and writes and locks `pid_path`.
 Result<pid_t> spawn_daemon(std::vector<std::string> arguments,
