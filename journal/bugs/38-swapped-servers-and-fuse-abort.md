@@ -33,6 +33,14 @@ The exit after an abort takes 1 s longer.
 Two designs were rejected before they were written. With a check in every heartbeat, one misconfigured lock server would
 end all running nodes. `FUSE_ABORT_ERROR` marks only an abort through `/sys/fs/fuse`.
 
+## The ordering cycle
+
+`StateDirectory=` ordered the block server after the mount of `/var/lib/tandemfs`. A `_netdev` mount follows
+`remote-fs-pre.target`, which follows the block server. The unit no longer has that setting: the deployment guide
+creates the directory, and a server that starts before its image is mounted fails and is restarted.
+`ServiceUnitTest.StateDirectoryOnANetworkDeviceFormsNoOrderingCycle` was the expected failure. Like the original
+case, it asks `systemd-analyze verify` and does not boot.
+
 ## Independent check
 
 Both original cases gave exit code 1. The regression tests require more than the expected failures did.

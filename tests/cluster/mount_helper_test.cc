@@ -1,4 +1,4 @@
-// The flags of packaging/mount.tandemfs.
+// The flags of packaging/mount.tandemfs, and the order of the systemd units.
 
 #include <sys/mount.h>
 #include <sys/statvfs.h>
@@ -67,6 +67,27 @@ TEST_F(MountHelperTest, ReadOnlyRemountReachesEveryCopyOfTheMount) {
   ASSERT_EQ(mount(mount_point.c_str(), bind_mount_point.c_str(), nullptr, MS_BIND, nullptr), 0);
   run_helper("remount,ro");
   EXPECT_EQ(try_write_file(bind_mount_point / "file", ""), EROFS);
+}
+
+using ServiceUnitTest = ClusterTest;
+
+TEST_F(ServiceUnitTest, StateDirectoryOnANetworkDeviceFormsNoOrderingCycle) {
+  if (run_command({"sh", "-c", "command -v systemd-analyze"}).exit_code != 0) {
+    GTEST_SKIP() << "systemd-analyze is not installed";
+  }
+  const Path unit_path = get_directory() / "tandemfs-block-server.service";
+  std::string unit = read_file(TANDEMFS_PACKAGING_DIRECTORY "/systemd" / unit_path.filename());
+  const std::string command = "ExecStart=tandemfs";
+  write_file(unit_path, unit.replace(unit.find(command), command.size(),
+                                     "ExecStart=" + make_tandemfs_command({}).front()));
+  const auto has_cycle = [&](const std::string& options) {
+    write_file(get_directory() / "var-lib-tandemfs.mount",
+               "[Mount]\nWhat=none\nWhere=/var/lib/tandemfs\nType=tmpfs\nOptions=" + options);
+    return run_command({"systemd-analyze", "verify", "--man=no", unit_path})
+               .error_output.find("ordering cycle") != std::string::npos;
+  };
+  ASSERT_FALSE(has_cycle("defaults"));
+  EXPECT_FALSE(has_cycle("_netdev"));
 }
 
 }  // namespace

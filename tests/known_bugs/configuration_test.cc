@@ -1,4 +1,4 @@
-// Settings, the power fence, and the packaged files.
+// The power fence.
 
 #include <fmt/format.h>
 
@@ -6,28 +6,6 @@
 
 namespace tandemfs {
 namespace {
-
-using ConfigurationTest = FaultFixture;
-
-TEST_F(ConfigurationTest, StateDirectoryOnANetworkDeviceFormsNoOrderingCycle) {
-  if (run_command({"sh", "-c", "command -v systemd-analyze"}).exit_code != 0) {
-    GTEST_SKIP() << "systemd-analyze is not installed";
-  }
-  const Path unit_path = get_directory() / "tandemfs-block-server.service";
-  std::string unit = read_file(TANDEMFS_PACKAGING_DIRECTORY "/systemd" / unit_path.filename());
-  const std::string command = "ExecStart=tandemfs";
-  write_file(unit_path, unit.replace(unit.find(command), command.size(),
-                                     "ExecStart=" + make_tandemfs_command({}).front()));
-  const auto has_cycle = [&](const std::string& options) {
-    write_file(get_directory() / "var-lib-tandemfs.mount",
-               "[Mount]\nWhat=none\nWhere=/var/lib/tandemfs\nType=tmpfs\nOptions=" + options);
-    return run_command({"systemd-analyze", "verify", "--man=no", unit_path})
-               .error_output.find("ordering cycle") != std::string::npos;
-  };
-  ASSERT_FALSE(has_cycle("defaults"));
-  // The cycle includes units of the installed systemd.
-  EXPECT_INTERMITTENT_BUG(38, !has_cycle("_netdev"));
-}
 
 class PowerFenceTest : public FaultFixture {
  protected:
