@@ -179,13 +179,42 @@ Status FileLocks::record_grant(const FileLockRequest& request) {
   holder.process_id = request.lock.process_id;
   holder.thread_id = request.thread_id;
   owners_by_handle_.emplace(request.handle, get_owner(request));
+  if (RestartRecorder* const recorder = supervisor_.get_node().options.restart_recorder) {
+    recorder->record_lock_holder(
+        {get_owner(request), request.handle, holder.uid, holder.process_id, holder.thread_id});
+  }
   return {};
+}
+
+void FileLocks::inherit_lost_locks(std::span<const LockHolderRecord> records) {
+  for (const auto& [owner, handle, uid, process_id, thread_id] : records) {
+    Holder& holder = holders_[owner];
+    holder.handles.insert(handle);
+    holder.uid = uid;
+    holder.process_id = process_id;
+    holder.thread_id = thread_id;
+    owners_by_handle_.emplace(handle, owner);
+  }
+  for (const auto& [owner, holder] : holders_) {
+    lost_holder_count.add();
+    lost_locks_.add_lock(owner, holder);
+    if (recorder_ != nullptr) {
+      std::ignore = recorder_->record_holder(owner, holder.thread_id);
+    }
+  }
+}
+
+void FileLocks::erase_holder_handle(const FileLockOwner& owner, uint64_t handle) {
+  owners_by_handle_.erase({handle, owner});
+  if (RestartRecorder* const recorder = supervisor_.get_node().options.restart_recorder) {
+    recorder->erase_lock_holder(owner, handle);
+  }
 }
 
 void FileLocks::erase_holder(const FileLockOwner& owner) {
   if (const auto holder = holders_.extract(owner)) {
     for (const uint64_t handle : holder.mapped().handles) {
-      owners_by_handle_.erase({handle, owner});
+      erase_holder_handle(owner, handle);
     }
     lost_locks_.remove_lock(owner);
     if (recorder_ != nullptr) {
@@ -311,6 +340,9 @@ Task<> FileLocks::answer_probe(FileLockMessage probe) {
 }
 
 Task<> FileLocks::lower_lock(Session& session, FileLockRequest request) {
+  if (get_held_ranges(session, request).empty()) {
+    erase_holder(get_owner(request));  // See inherit_lost_locks.
+  }
   const FileLockType type = request.lock.type;
   const FileLockType next_type =
       type == FileLockType::kUnlocked ? FileLockType::kShared : FileLockType::kExclusive;
@@ -353,6 +385,9 @@ Task<Status> FileLocks::close_descriptor(InodeId inode, Writer closer,
   }
   const auto marker = lost_locks_.closing_descriptors.emplace(closer.thread_id, file.handle);
   BOOST_SCOPE_EXIT_ALL(&) { lost_locks_.closing_descriptors.erase(marker); };
+  if (lost_locks_.contains_handle(file.handle)) {
+    lost_locks_.terminate_closing_holder(closer.thread_id);
+  }
   const auto apply_close = [&](Session& session) -> Task<Status> {
     co_await lower_lock(session, make_unlock_request(process));
     if (lost_locks_.contains_handle(file.handle)) {
@@ -389,7 +424,7 @@ std::vector<FileLockOwner> FileLocks::detach_handle(uint64_t handle) {
       return false;
     }
     handles.erase(handle);
-    owners_by_handle_.erase({handle, owner});
+    erase_holder_handle(owner, handle);
     return true;
   });
   return owners;

@@ -14,7 +14,7 @@
 #include <map>
 #include <set>
 
-#include "fs/lost_file_locks.h"
+#include "fs/restart_state.h"
 #include "runtime/task_scope.h"
 
 namespace tandemfs {
@@ -68,6 +68,8 @@ class FileLocks {
   // handles that are now released.
   Task<Status> release_handle(InodeId inode, uint64_t handle);
 
+  // Records the locks of the node's previous process as lost. Call it before any other call.
+  void inherit_lost_locks(std::span<const LockHolderRecord> records);
   LostFileLocks& get_lost_locks() { return lost_locks_; }
   void set_recorder(FileLockRecorder& recorder) { recorder_ = &recorder; }
   // Identifies the volume and the node.
@@ -98,6 +100,7 @@ class FileLocks {
   Task<> lower_lock(Session& session, FileLockRequest request);
   Status record_grant(const FileLockRequest& request);
   void erase_holder(const FileLockOwner& owner);
+  void erase_holder_handle(const FileLockOwner& owner, uint64_t handle);
   std::vector<FileLockOwner> list_owners(uint64_t handle) const;
   // Removes `handle` from the owners that have another one, and returns the others.
   std::vector<FileLockOwner> detach_handle(uint64_t handle);

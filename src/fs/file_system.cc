@@ -78,8 +78,8 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Result<Attributes>> set_attributes(const Credentials& caller, InodeId inode,
                                           AttributeChanges changes) override {
-    return set_attributes_latency.measure(change_data(
-        inode, make_writer(caller, changes.file), [=, &caller](Transaction& transaction) {
+    return set_attributes_latency.measure(
+        change_data(inode, caller, changes.file, [=, &caller](Transaction& transaction) {
           return set_inode_attributes(transaction, caller, inode, changes);
         }));
   }
@@ -123,7 +123,7 @@ class ClusterFileSystem final : public FileSystem {
                                           std::string_view name, uint32_t mode,
                                           int open_flags) override {
     return create_latency.measure(change_data(
-        {}, make_writer(caller),
+        {}, caller, {},
         [=, &caller, inode = NewInode{S_IFREG | (mode & 07777)}](Transaction& transaction) {
           return create_inode(transaction, caller, directory, name, inode, open_flags);
         }));
@@ -184,9 +184,12 @@ class ClusterFileSystem final : public FileSystem {
       const ByteSpan part =
           data.subspan(total.byte_count, std::min(data.size() - total.byte_count, max_part_bytes));
       const auto position = offset ? std::optional(total.end_offset) : std::nullopt;
-      const Result<WriteResult> written = co_await write_latency.measure(
-          change_data(inode, make_writer(caller, file), [&](Transaction& transaction) {
-            return write_inode(transaction, caller, inode, position, part);
+      const Result<WriteResult> written = co_await write_latency.measure(change_data(
+          inode, caller, file, [&](Transaction& transaction) -> Task<Result<WriteResult>> {
+            const WriteResult result =
+                CO_TRY(co_await write_inode(transaction, caller, inode, position, part));
+            transaction.written_byte_count = result.byte_count;
+            co_return result;
           }));
       if (!written) {
         co_return total.byte_count > 0 ? total : written;
@@ -208,19 +211,17 @@ class ClusterFileSystem final : public FileSystem {
     }
     const uint64_t end_offset = offset + length;
     for (uint64_t next = offset; action != FALLOC_FL_PUNCH_HOLE && next < end_offset;) {
-      next = CO_TRY(
-          co_await change_data(inode, make_writer(caller, file), [&](Transaction& transaction) {
-            return allocate_inode_range(transaction, caller, inode, next, end_offset,
-                                        /*keeps_size=*/mode != 0);
-          }));
+      next = CO_TRY(co_await change_data(inode, caller, file, [&](Transaction& transaction) {
+        return allocate_inode_range(transaction, caller, inode, next, end_offset,
+                                    /*keeps_size=*/mode != 0);
+      }));
     }
     for (uint64_t next = offset; action != 0 && next < end_offset;) {
-      next = CO_TRY(
-          co_await change_data(inode, make_writer(caller, file), [&](Transaction& transaction) {
-            return punch_inode_range(transaction, caller, inode, next, end_offset,
-                                     /*keeps_blocks=*/action == FALLOC_FL_ZERO_RANGE,
-                                     /*keeps_size=*/mode != FALLOC_FL_ZERO_RANGE);
-          }));
+      next = CO_TRY(co_await change_data(inode, caller, file, [&](Transaction& transaction) {
+        return punch_inode_range(transaction, caller, inode, next, end_offset,
+                                 /*keeps_blocks=*/action == FALLOC_FL_ZERO_RANGE,
+                                 /*keeps_size=*/mode != FALLOC_FL_ZERO_RANGE);
+      }));
     }
     co_return {};
   }
@@ -275,6 +276,7 @@ class ClusterFileSystem final : public FileSystem {
   std::invoke_result_t<Body&, Transaction&> run_change(const Credentials& caller, Body body) {
     return supervisor_.run_operation(
         [this, &caller, body = std::move(body)](Transaction& transaction) {
+          transaction.report_change_to(caller);
           return node_.lost_file_locks.guard_change(make_writer(caller), {}, body(transaction));
         },
         OperationKind::kChange);
@@ -282,12 +284,15 @@ class ClusterFileSystem final : public FileSystem {
 
   // Runs an operation that may change the data or the size of a file: `inode`, if that is known.
   template <typename Body>
-  std::invoke_result_t<Body&, Transaction&> change_data(InodeId inode, Writer writer, Body body) {
+  std::invoke_result_t<Body&, Transaction&> change_data(InodeId inode, const Credentials& caller,
+                                                        OpenFile file, Body body) {
+    const Writer writer = make_writer(caller, file);
     DataChange change{writer.file};
     auto result = co_await supervisor_.run_operation(
         [&](Transaction& transaction) {
           transaction.file_handle = writer.file.handle;
           transaction.data_change = &change;
+          transaction.report_change_to(caller);
           return node_.lost_file_locks.guard_change(writer, inode, body(transaction));
         },
         OperationKind::kChange);

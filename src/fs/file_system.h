@@ -14,6 +14,7 @@
 #include <string_view>
 
 #include "fs/optimization_options.h"
+#include "fs/restart_state.h"
 #include "fs/types.h"
 #include "journal/journal.h"
 #include "lock/lock_client.h"
@@ -58,6 +59,8 @@ struct MountOptions {
   // Called if the result of a call in progress cannot be determined, or the volume has lost a
   // durable record. The node then answers nothing more, and its process must end as in a crash.
   std::function<void(const Error&)> on_fatal_error;
+  RestartRecorder* restart_recorder = nullptr;
+  std::optional<InheritedState> inherited_state;
 };
 
 class FileSystem {

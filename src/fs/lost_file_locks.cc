@@ -108,6 +108,15 @@ Task<std::set<uint32_t>> LostFileLocks::inspect_processes(std::set<uint32_t> pro
   co_return holder_ids;
 }
 
+void LostFileLocks::terminate_closing_holder(uint32_t thread_id) {
+  const auto process = inspector_ == nullptr ? nullptr : inspector_->open_process(thread_id);
+  if (process && !is_refused(thread_id) &&
+      classify_process(*process, {}) == Relation::kFormerHolder) {
+    spdlog::warn("killing process {}, which has lost a file lock", process->get_id());
+    terminate_process(process);
+  }
+}
+
 void LostFileLocks::terminate_process(const std::shared_ptr<CallerProcess>& process) {
   if (!process->send_kill_signal()) {
     add_surviving_holder(process);

@@ -99,6 +99,8 @@ class LostFileLocks {
   // Kills the former holders. After `timeout` the search continues in the background, because the
   // inspection of a process in execve waits for its closes.
   Task<> terminate_former_holders(Duration timeout);
+  // Kills the thread's process if closing_descriptors shows that it is a former holder.
+  void terminate_closing_holder(uint32_t thread_id);
   // Sends SIGKILL, and fails each pending or later call of the process.
   void terminate_process(const std::shared_ptr<CallerProcess>& process);
 

@@ -5,7 +5,7 @@
 namespace tandemfs {
 
 ReferenceTable::Hold::Hold(ReferenceTable& table, InodeId inode) : table_(&table), inode_(inode) {
-  table.add_reference(inode);
+  table.add_references(inode, 1);
 }
 
 ReferenceTable::Hold::~Hold() {
@@ -14,13 +14,13 @@ ReferenceTable::Hold::~Hold() {
   }
 }
 
-void ReferenceTable::add_reference(InodeId inode) {
+void ReferenceTable::add_references(InodeId inode, uint64_t count) {
   auto& references = entries_[get_inode_resource(inode)].references;
   const auto found = std::ranges::find(references, inode, &Reference::inode);
   if (found == references.end()) {
-    references.push_back({inode, 1});
+    references.push_back({inode, count});
   } else {
-    ++found->count;
+    found->count += count;
   }
 }
 

@@ -31,6 +31,7 @@ class ReferenceTable {
   // Called when the last reference under a lock has been dropped.
   std::function<void(ResourceId)> on_dereferenced;
 
+  void add_references(InodeId inode, uint64_t count);
   void drop_references(InodeId inode, uint64_t count);
   void drop_all_references();
 
@@ -51,8 +52,6 @@ class ReferenceTable {
     boost::container::small_vector<Reference, 1> references;
     std::unique_ptr<WaitQueue> waiters;
   };
-
-  void add_reference(InodeId inode);
 
   boost::unordered_flat_map<ResourceId, Entry> entries_;
 };

@@ -54,6 +54,16 @@ Task<Error> wait_for_expulsion(ViewTracker& views, Registration admission) {
 SessionSupervisor::SessionSupervisor(Network& network, MountOptions options)
     : network_(network), node_{.options = std::move(options)} {
   node_.options.locks.sends_values = !node_.options.optimizations.disables_value_block;
+  if (const auto state = std::exchange(node_.options.inherited_state, std::nullopt)) {
+    node_.has_rejoined = true;
+    node_.last_file_handle = state->last_file_handle;
+    for (const auto& [inode, count] : state->reference_counts) {
+      node_.references.add_references(inode, count);
+    }
+    for (const auto& [inode, handle] : state->mapped_handles) {
+      node_.incomplete_inodes.record_loss(inode, /*last_handle=*/0, handle);
+    }
+  }
 }
 
 SessionSupervisor::~SessionSupervisor() {
@@ -272,6 +282,11 @@ Task<Status> SessionSupervisor::open_session(Registration admission) {
   session.scope.spawn(session.discards.discard_continuously());
   if (previous_tail_ && !journal_outcomes_.contains(previous_tail_->journal_id)) {
     CO_TRY(co_await read_previous_outcome());
+  }
+  if (RestartRecorder* const recorder = node_.options.restart_recorder) {
+    const JournalOutcome outcome =
+        CO_TRY(co_await Journal::read_outcome(*session.device, node_.superblock, slot));
+    recorder->record_journal_outcome(outcome);
   }
   // Both locks precede the journal; see join_progress.h.
   co_await start_restoring_references(session);

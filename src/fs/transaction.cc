@@ -402,6 +402,10 @@ void Transaction::append_to_journal() {
     }
   }
   const uint64_t sequence = journal.append(std::move(updates), std::move(data_));
+  if (reported_caller_ != nullptr && reported_caller_->on_change_journaled) {
+    reported_caller_->on_change_journaled(
+        {journal.get_id(), sequence, referenced_inode_.value_or(InodeId()), written_byte_count});
+  }
   completion_.has_appended = true;
   if (has_caller) {
     session_.last_call_sequence = sequence;

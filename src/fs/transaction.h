@@ -135,6 +135,8 @@ class Transaction {
   // The caller is answered only once record `sequence` is durable.
   void depend_on_record(uint64_t sequence) { dependency_ = std::max(dependency_, sequence); }
   void add_reference(InodeId inode) { referenced_inode_ = inode; }
+  // Makes a commit that changes a page call `caller.on_change_journaled`.
+  void report_change_to(const Credentials& caller) { reported_caller_ = &caller; }
   void record_name_change(NameKey name) { changed_names_.push_back(name); }
   // The result depends on `name` and on nothing else in any directory's pages. It then does not
   // wait for the records that have changed other names in those pages.
@@ -151,6 +153,7 @@ class Transaction {
   }
 
   LedgerChanges ledger_changes;
+  uint64_t written_byte_count = 0;    // For JournaledChange::byte_count.
   uint64_t file_handle = 0;           // The OpenFile::handle through which the caller acts, if any.
   DataChange* data_change = nullptr;  // Set if a caller changes file data.
   const OverwrittenName* absorbable_name = nullptr;  // Set while its bucket is being locked.
@@ -202,6 +205,7 @@ class Transaction {
   Session& session_;
   Completion& completion_;
   Ledger* ledger_;
+  const Credentials* reported_caller_ = nullptr;
   boost::container::small_vector<HeldLock, 8> locks_;
   boost::container::small_vector<ResourceId, 2> retryable_resources_;
   std::vector<BufferedPage> pages_;

@@ -23,6 +23,14 @@ struct InodeId {
   auto operator<=>(const InodeId&) const = default;
 };
 
+// A caller's change, which takes effect if and only if its journal record does.
+struct JournaledChange {
+  uint64_t journal_id = 0;
+  uint64_t sequence = 0;
+  InodeId referenced_inode;  // Of a creation or link.
+  uint64_t byte_count = 0;   // Of a write.
+};
+
 struct Credentials {
   uint32_t uid = 0;
   uint32_t gid = 0;
@@ -39,6 +47,8 @@ struct Credentials {
   std::function<std::optional<bool>(int capability)> has_capability;
   // Returns the kernel's setting fs.protected_regular. Null: 0.
   int (*read_protected_regular)() = nullptr;
+  // If set, called for each change of this caller before its record is sent.
+  std::function<void(const JournaledChange&)> on_change_journaled;
 };
 
 // The route by which a caller changes a file, which decides which file locks and cached pages

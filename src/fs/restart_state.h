@@ -1,0 +1,37 @@
+#pragma once
+
+// What a node's process leaves to its successor, which serves the same callers after a crash.
+
+#include "fs/lost_file_locks.h"
+#include "journal/journal.h"
+
+namespace tandemfs {
+
+// One handle through which `owner` has set a file lock.
+struct LockHolderRecord {
+  FileLockOwner owner;
+  uint64_t handle = 0;
+  uint32_t uid = 0;
+  uint32_t process_id = 0;
+  uint32_t thread_id = 0;
+};
+
+class RestartRecorder {
+ public:
+  virtual ~RestartRecorder() = default;
+
+  // Decides each earlier JournaledChange. Precedes the opening of each journal, which overwrites
+  // `outcome` on the volume.
+  virtual void record_journal_outcome(const JournalOutcome& outcome) = 0;
+  virtual void record_lock_holder(const LockHolderRecord& holder) = 0;
+  virtual void erase_lock_holder(const FileLockOwner& owner, uint64_t handle) = 0;
+};
+
+struct InheritedState {
+  std::vector<std::pair<InodeId, uint64_t>> reference_counts;
+  // The handles through which a shared mapping may have had dirty pages.
+  std::vector<std::pair<InodeId, uint64_t>> mapped_handles;
+  uint64_t last_file_handle = 0;
+};
+
+}  // namespace tandemfs
