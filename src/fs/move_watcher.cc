@@ -1,5 +1,7 @@
 #include "fs/move_watcher.h"
 
+#include <boost/scope_exit.hpp>
+
 #include "base/counter.h"
 #include "fs/inode.h"
 #include "fs/session_supervisor.h"
@@ -12,8 +14,6 @@ namespace {
 constexpr Duration kMoveLockHeadStart = std::chrono::milliseconds(5);
 // It only ends a deadlock. A failed node is recovered, and a slow one answers, long before.
 constexpr Duration kAnnouncementTimeout = std::chrono::seconds(60);
-// After a rejoin, each watch costs lock requests and disk reads, which must not delay callers.
-constexpr Duration kResumeInterval = std::chrono::milliseconds(2);
 
 Counter timeout_count("fs.timed_out_move_announcements");
 
@@ -46,10 +46,6 @@ Task<> MoveWatcher::watch_directory(InodeId directory, const Follower& follower)
 
 Task<Status> MoveWatcher::watch_in_session(Session& session, InodeId directory,
                                            const Follower& follower, bool has_rejoined) {
-  if (has_rejoined) {
-    next_resume_time_ = std::max(next_resume_time_, get_time()) + kResumeInterval;
-    co_await sleep_until(next_resume_time_);
-  }
   const ResourceId resource = get_inode_resource(directory);
   LockGuard guard =
       has_rejoined ? LockGuard() : session.locks->try_acquire(resource, LockMode::kShared);
@@ -58,6 +54,14 @@ Task<Status> MoveWatcher::watch_in_session(Session& session, InodeId directory,
   while (true) {
     TaskScope follower_scope;
     if (!guard) {
+      const size_t increment = std::exchange(has_rejoined, false) ? 1 : 0;
+      resuming_count_ += increment;
+      BOOST_SCOPE_EXIT_ALL(&) {
+        resuming_count_ -= increment;
+        if (resuming_count_ == 0) {
+          watches_resumed_.notify_all();
+        }
+      };
       guard = co_await session.locks->acquire(resource, LockMode::kShared);
       follower_scope.spawn(follow_and_release(follower, directory, move_lock_scope));
     }
@@ -68,6 +72,12 @@ Task<Status> MoveWatcher::watch_in_session(Session& session, InodeId directory,
       co_await granted.wait_for(kMoveLockHeadStart);
     }
     guard = {};
+  }
+}
+
+Task<> MoveWatcher::wait_for_resumed_watches() {
+  while (resuming_count_ != 0) {
+    co_await watches_resumed_.wait();
   }
 }
 

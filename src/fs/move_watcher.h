@@ -15,6 +15,7 @@
 #include "base/result.h"
 #include "fs/types.h"
 #include "runtime/task_scope.h"
+#include "runtime/wait.h"
 
 namespace tandemfs {
 
@@ -35,6 +36,8 @@ class MoveWatcher {
   // Until the task is cancelled, calls `follower` after each change of the directory's inode and
   // each rejoin.
   Task<> watch_directory(InodeId directory, const Follower& follower);
+  // After a rejoin, returns when every move waits for this node again.
+  Task<> wait_for_resumed_watches();
   // Follows a rename or removal through the mount of `origin`. Waits for the other mounts of all
   // nodes.
   Task<> announce_move(InodeId directory, const Follower& origin);
@@ -53,7 +56,8 @@ class MoveWatcher {
 
   SessionSupervisor& supervisor_;
   std::list<const Follower*> followers_;
-  Instant next_resume_time_;
+  size_t resuming_count_ = 0;  // The watches that have not had their lock since a rejoin.
+  WaitQueue watches_resumed_;
 };
 
 }  // namespace tandemfs

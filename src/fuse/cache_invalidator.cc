@@ -1,8 +1,12 @@
 #include "fuse/cache_invalidator.h"
 
 #include <sys/mount.h>
+#include <sys/stat.h>
+
+#include <variant>
 
 #include "fuse/blocking_call.h"
+#include "fuse/mount.h"
 
 namespace tandemfs {
 namespace {
@@ -15,12 +19,24 @@ constexpr Duration kRetryInterval = std::chrono::milliseconds(500);
 constexpr int kMaxEvictionIntervalCount = 50;
 
 std::counting_semaphore<> remount_thread_slots(1);
+std::counting_semaphore<> refresh_thread_slots(kMaxMountPointCount);
 
 // A remount that changes no option drops every unused dentry. It needs CAP_SYS_ADMIN.
 int remount_unchanged(const MountRoot& root) {
   const FileDescriptor context(
       fspick(root.open_root().get(), "", FSPICK_EMPTY_PATH | FSPICK_CLOEXEC));
   return fsconfig(context.get(), FSCONFIG_CMD_RECONFIGURE, nullptr, nullptr, 0);
+}
+
+// An inotify watch keeps its inode until the kernel drops a dentry of it while it knows that the
+// link count is 0. The dentry of open_by_handle_at is dropped at its close.
+std::monostate refresh_link_counts(const MountRoot& root, const std::vector<NodeId>& ids) {
+  const FileDescriptor mount(openat(root.open_root().get(), ".", O_DIRECTORY | O_CLOEXEC));
+  for (const NodeId id : ids) {
+    struct stat status{};
+    fstat(open_node(mount, id).get(), &status);
+  }
+  return {};
 }
 
 bool is_in_use(const KernelNode& node) { return node.open_count != 0 || node.child_count != 0; }
@@ -105,7 +121,20 @@ Task<> CacheInvalidator::retry_unlinked_inodes() {
 // parent directory's i_rwsem.
 Task<> CacheInvalidator::evict_unlinked_nodes(std::vector<NodeId> ids) {
   co_await prune_nodes(ids);
-  co_await invalidate_entries(std::move(ids));
+  co_await invalidate_entries(ids);
+  if (ids.empty()) {
+    co_return;
+  }
+  co_await sleep_for(kBatchDelay);
+  std::erase_if(ids, [&](NodeId id) {
+    const KernelNode* const node = nodes_.find_node(id);
+    return node == nullptr || node->open_count != 0 ||
+           std::exchange(node->has_refreshed_link_count, true);
+  });
+  if (!ids.empty()) {
+    co_await run_blocking_call(refresh_thread_slots, Instant::max(),
+                               std::bind_front(refresh_link_counts, root_, std::move(ids)));
+  }
 }
 
 // These inodes still have their names. The node cannot tell whether one is a working directory or a
@@ -140,7 +169,7 @@ Task<> CacheInvalidator::invalidate_entries(std::vector<NodeId> ids) {
   for (const NodeId id : ids) {
     const KernelNode* const node = nodes_.find_node(id);
     if (node != nullptr && node->open_count == 0 && node->parent != 0 &&
-        !nodes_.is_superseded_by_directory(*node)) {
+        !nodes_.has_lost_name(*node)) {
       co_await notifier_.invalidate_entry(node->parent, node->name);
     }
   }

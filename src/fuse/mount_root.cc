@@ -8,8 +8,11 @@
 #include <sys/sysmacros.h>
 
 #include <algorithm>
+#include <array>
 #include <climits>
 #include <memory>
+
+#include "fuse/node_table.h"
 
 namespace tandemfs {
 namespace {
@@ -47,15 +50,18 @@ FileDescriptor resolve_path(const FileDescriptor& directory, const std::filesyst
       static_cast<int>(syscall(SYS_openat2, directory.get(), path.c_str(), &how, sizeof(how))));
 }
 
-MountRoot::MountRoot(const std::filesystem::path& mount_point)
-    : mount_point_(mount_point),
-      device_(get_device(open_path(mount_point))),
-      handle_(sizeof(file_handle) + MAX_HANDLE_SZ) {
-  auto* const handle = reinterpret_cast<file_handle*>(handle_.data());
-  handle->handle_bytes = MAX_HANDLE_SZ;
-  int mount_id = 0;
-  name_to_handle_at(AT_FDCWD, mount_point.c_str(), handle, &mount_id, 0);
+FileDescriptor open_node(const FileDescriptor& mount, uint64_t node_id) {
+  constexpr uint32_t kHandleType = 0x81;  // FILEID_INO64_GEN, as in fuse_encode_fh.
+  // A struct file_handle: the payload's size and type, the node ID and its generation.
+  std::array<uint32_t, 5> handle = {3 * sizeof(uint32_t), kHandleType,
+                                    static_cast<uint32_t>(node_id >> 32),
+                                    static_cast<uint32_t>(node_id), 0};
+  return FileDescriptor(open_by_handle_at(
+      mount.get(), reinterpret_cast<file_handle*>(handle.data()), O_PATH | O_CLOEXEC));
 }
+
+MountRoot::MountRoot(const std::filesystem::path& mount_point)
+    : mount_point_(mount_point), device_(get_device(open_path(mount_point))) {}
 
 FileDescriptor MountRoot::open_root() const {
   FileDescriptor root = open_mount_point();
@@ -78,9 +84,7 @@ FileDescriptor MountRoot::open_through_bind_mount() const {
     }
     const FileDescriptor mount(open(path.c_str(), O_DIRECTORY | O_CLOEXEC));
     if (get_device(mount) == device_) {
-      Bytes handle = handle_;
-      return FileDescriptor(open_by_handle_at(
-          mount.get(), reinterpret_cast<file_handle*>(handle.data()), O_PATH | O_CLOEXEC));
+      return open_node(mount, kRootNodeId);
     }
   }
   return FileDescriptor();

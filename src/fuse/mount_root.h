@@ -2,7 +2,6 @@
 
 #include <filesystem>
 
-#include "base/bytes.h"
 #include "base/file_descriptor.h"
 
 namespace tandemfs {
@@ -11,6 +10,10 @@ namespace tandemfs {
 // RESOLVE_ values of openat2.
 FileDescriptor resolve_path(const FileDescriptor& directory, const std::filesystem::path& path,
                             uint64_t flags = 0);
+
+// Returns an O_PATH descriptor of a node that the kernel holds, or an empty one. `mount` is a
+// descriptor of its mount, without O_PATH. Needs CAP_DAC_READ_SEARCH.
+FileDescriptor open_node(const FileDescriptor& mount, uint64_t node_id);
 
 // Leads the daemon's helper threads to the root of one of its mounts. It keeps no descriptor, which
 // would make umount fail.
@@ -35,7 +38,6 @@ class MountRoot {
 
   std::filesystem::path mount_point_;
   dev_t device_ = 0;
-  Bytes handle_;  // A struct file_handle of the root.
 };
 
 }  // namespace tandemfs

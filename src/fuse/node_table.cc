@@ -208,11 +208,12 @@ std::vector<NodeId> NodeTable::find_nodes_of_inode(InodeId inode) const {
   return ids;
 }
 
-bool NodeTable::is_superseded_by_directory(const KernelNode& node) const {
+bool NodeTable::has_lost_name(const KernelNode& node) const {
   const auto [begin, end] = nodes_.get<ByName>().equal_range(node.get_entry_name());
-  return std::any_of(begin, end, [&](const KernelNode& other) {
-    return other.id > node.id && other.inode.is_directory;
-  });
+  return (node.inode.is_directory && !node.is_hashed()) ||
+         std::any_of(begin, end, [&](const KernelNode& other) {
+           return other.inode != node.inode && other.is_hashed();
+         });
 }
 
 const KernelNode& NodeTable::rotate_oldest_node() {

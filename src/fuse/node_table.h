@@ -67,6 +67,7 @@ struct KernelNode {
   mutable bool is_changing_name = false;  // Its RENAME or RMDIR is unanswered.
   // The kernel treats this directory as removed (S_DEAD), although the volume removed another.
   mutable bool is_wrongly_removed = false;
+  mutable bool has_refreshed_link_count = false;  // By CacheInvalidator, after the last unlink.
 
   EntryName get_entry_name() const { return {parent, name}; }
   bool is_hashed() const { return !is_superseded && !is_unhashed; }
@@ -129,8 +130,8 @@ class NodeTable {
 
   void append_nodes_of_inode(InodeId inode, std::vector<NodeId>& output) const;
   std::vector<NodeId> find_nodes_of_inode(InodeId inode) const;
-  // Whether a later lookup of the node's name has returned a directory.
-  bool is_superseded_by_directory(const KernelNode& node) const;
+  // Whether an invalidation of the node's name would not reach its dentry, but may reach another.
+  bool has_lost_name(const KernelNode& node) const;
   // Returns the least recently used node, and marks it as the most recently used.
   const KernelNode& rotate_oldest_node();
 

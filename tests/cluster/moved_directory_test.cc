@@ -315,6 +315,49 @@ TEST_F(PrivilegedMoveTest, MountsSurviveARotationOfNamesWhileTheNodeWasFenced) {
   });
 }
 
+TEST_F(PrivilegedMoveTest, MountSurvivesAMoveJustAfterARejoinWithManyDirectories) {
+  // The directory that moves is neither among the first nor among the last that the node knows.
+  const auto create_many_directories = [&](const Path& parent) {
+    create_directories(parent);
+    run_in_parallel(8, [&](size_t thread) {
+      for (int index = 0; index < 200; ++index) {
+        create_directories(parent / std::to_string(thread) / std::to_string(index));
+      }
+    });
+  };
+  run_in_parallel(1, [&](size_t) {
+    create_many_directories(local / "first");
+    create_directories(local / "source/inner");
+    mount_private_tmpfs(local / "source/inner");
+    write_file(local / "source/inner/file", "");
+    create_many_directories(local / "last");
+    pause_process("node-0");
+    EXPECT_TRUE(wait_until_node_is_absent(0));
+    signal_process("node-0", SIGCONT);
+    current_path(local / "source");
+    ASSERT_EQ(try_rename(remote / "source", remote / "target"), 0);
+    std::error_code error;
+    EXPECT_EQ(current_path(error), local / "target");
+    EXPECT_EQ(try_open(local / "target/inner/file", O_PATH), 0);
+  });
+}
+
+TEST_F(PrivilegedMoveTest, MountSurvivesAMoveToTheNameOfARemovedDirectoryThatIsInUse) {
+  run_in_parallel(1, [&](size_t) {
+    mount_private_tmpfs(local / "old/d/inner");
+    write_file(local / "old/d/inner/file", "");
+    current_path(local / "old/d");
+    const FileDescriptor removed = open_file(local / "new", O_PATH);
+    ASSERT_EQ(get_errno(rmdir((remote / "new").c_str())), 0);
+    ASSERT_EQ(try_rename(remote / "old/d", remote / "new"), 0);
+    // The node tries to evict the removed directory twice a second.
+    std::this_thread::sleep_for(std::chrono::seconds(3));
+    std::error_code error;
+    EXPECT_EQ(current_path(error), local / "new");
+    EXPECT_EQ(try_open(local / "new/inner/file", O_PATH), 0);
+  });
+}
+
 TEST_F(PrivilegedMoveTest, WorkingDirectoryFollowsItsMoveBelowABindMountOfItsAncestor) {
   const Path bound = local / "old";
   ASSERT_EQ(mount(bound.c_str(), bound.c_str(), nullptr, MS_BIND, nullptr), 0);

@@ -1,4 +1,4 @@
-// The limit on the number of inodes that a mount's kernel holds.
+// The inodes that a mount's kernel holds: their limit, and those that have lost their last name.
 
 #include <sys/inotify.h>
 
@@ -65,6 +65,26 @@ TEST_F(NodeEvictionTest, KeepsABindMountOnAFile) {
     create_inodes_until_eviction([](const Path& path) { EXPECT_EQ(try_open(path, O_CREAT), 0); });
     EXPECT_EQ(read_file(covered), "mounted");
   });
+}
+
+using UnlinkedNodeEvictionTest = ClusterTest;
+
+TEST_F(UnlinkedNodeEvictionTest, InotifyWatchDoesNotKeepTheSpaceOfARemovedFile) {
+  if (geteuid() != 0) {
+    GTEST_SKIP() << "open_by_handle_at requires root";
+  }
+  constexpr uint64_t kFileSize = 64 << 20;
+  start_cluster({.node_count = 2, .lock_server_count = 1});
+  const uint64_t initial_free_bytes = get_free_bytes(get_mount(1));
+  write_file(get_mount(1) / "file", std::string(kFileSize, 'x'));
+  const auto is_space_free = [&] {
+    return get_free_bytes(get_mount(1)) + kFileSize / 2 > initial_free_bytes;
+  };
+  ASSERT_TRUE(wait_until(std::not_fn(is_space_free)));
+  const FileDescriptor watch(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
+  ASSERT_GE(inotify_add_watch(watch.get(), (get_mount(0) / "file").c_str(), IN_DELETE_SELF), 0);
+  ASSERT_EQ(get_errno(unlink((get_mount(1) / "file").c_str())), 0);
+  EXPECT_TRUE(wait_until(is_space_free));
 }
 
 }  // namespace

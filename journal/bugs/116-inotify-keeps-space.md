@@ -1,0 +1,17 @@
+# 116: an inotify watch kept a removed file's space
+
+**Found by** an independent tester of the core.
+
+**Symptom.** One node watched a closed file and another unlinked it. The empty volume gave ENOSPC until the watch ended.
+
+**Cause.** A watch keeps the kernel's inode until a dentry is dropped while `i_nlink` is 0. The node evicted the dentry, but the
+kernel's link count was still 1, so FORGET never came.
+
+**Fix.** If an unlinked inode survives its eviction without being open, a helper thread opens it by handle, calls `fstat` and closes it.
+The watcher gets `IN_DELETE_SELF`.
+
+**Test.** `UnlinkedNodeEvictionTest.InotifyWatchDoesNotKeepTheSpaceOfARemovedFile` failed without the fix. The original case passes, also with a hard link.
+
+**Cost.** 20 ms more for each batch of evictions. `open_by_handle_at` needs `CAP_DAC_READ_SEARCH`, so a node that is not root still has the bug.
+
+**Failed attempts and wrong guesses.** `FUSE_NOTIFY_DELETE` clears the link count, but was not tried: it needs a dentry, which a watch does not keep.
