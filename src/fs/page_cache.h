@@ -59,6 +59,8 @@ class PageCache {
   // Runs `read`, which fills the pages of `range`. `may_be_dirtied` says whether the kernel
   // inode is open for both reading and writing.
   Task<Result<Bytes>> run_fill(ByteRange range, bool may_be_dirtied, Task<Result<Bytes>> read);
+  // Whether an invalidation may be waiting for a running fill.
+  bool is_dropping_pages() const { return is_dropping_; }
   // Precedes an open for both reading and writing.
   Task<> prepare_for_dirty_pages();
   // Runs the write of dirty pages, which the page lock waits for.

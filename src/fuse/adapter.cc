@@ -215,7 +215,7 @@ void FuseAdapter::forget_lookups(NodeId node, uint64_t count) {
   }
 }
 
-Task<Status> FuseAdapter::get_attributes(fuse_req_t request, NodeId node) {
+Task<Status> FuseAdapter::get_attributes(fuse_req_t request, NodeId node, bool has_handle) {
   if (get_inode(node).is_directory) {
     CO_TRY(check_directory_node(get_thread_id(request), node));
     const Attributes attributes = CO_TRY(
@@ -225,8 +225,8 @@ Task<Status> FuseAdapter::get_attributes(fuse_req_t request, NodeId node) {
     }
     co_return reply_with_attributes(request, attributes);
   }
-  const Attributes attributes = CO_TRY(co_await file_system_.get_attributes(get_inode(node)));
-  co_await kernel_sizes_.prepare_attribute_reply(node, attributes);
+  const Attributes attributes =
+      CO_TRY(co_await kernel_sizes_.get_attributes(get_thread_id(request), node, has_handle));
   co_return reply_with_attributes(request, attributes);
 }
 

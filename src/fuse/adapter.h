@@ -60,7 +60,7 @@ class FuseAdapter {
   Task<> wait_for_requests() { return requests_.join(); }
 
   // Each handler replies if and only if it succeeds.
-  Task<Status> get_attributes(fuse_req_t request, NodeId node);
+  Task<Status> get_attributes(fuse_req_t request, NodeId node, bool has_handle);
   Task<Status> set_attributes(fuse_req_t request, NodeId node, AttributeChanges changes);
   Task<Status> create_inode(fuse_req_t request, NodeId parent, std::string name, NewInode inode);
   Task<Status> create_and_open(fuse_req_t request, NodeId parent, std::string name, uint32_t mode,

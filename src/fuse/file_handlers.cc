@@ -59,21 +59,33 @@ Task<Status> open_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, in
 }
 
 Task<Status> read_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, uint64_t offset,
-                       size_t length, uint64_t handle, bool fills_page_cache) {
-  Task<Result<Bytes>> read =
-      fills_page_cache ? adapter.get_kernel_pages().read_pages(node, offset, length)
-                       : adapter.get_file_system().read(adapter.get_inode(node), offset, length,
-                                                        make_open_file(request, node, {}));
-  const Bytes data = CO_TRY(co_await read);
+                       size_t length, uint64_t handle) {
+  const Bytes data = CO_TRY(co_await adapter.get_file_system().read(
+      adapter.get_inode(node), offset, length, make_open_file(request, node, {})));
   // The reader believes that its lock excludes writers.
-  if (!fills_page_cache && get_lost_locks(adapter).contains_handle(handle)) {
+  if (get_lost_locks(adapter).contains_handle(handle)) {
     co_return make_error(EIO);
   }
-  KernelSize& kernel_size = adapter.get_kernel_sizes().get_size(node);
-  if (fills_page_cache && data.size() < length) {
-    co_await kernel_size.prepare_short_fill(offset + data.size());
-  } else if (!fills_page_cache && !data.empty()) {
-    co_await kernel_size.raise_size(offset + data.size());
+  if (!data.empty()) {
+    co_await adapter.get_kernel_sizes().get_size(node).raise_size(offset + data.size());
+  }
+  fuse_reply_buf(request, reinterpret_cast<const char*>(data.data()), data.size());
+  co_return {};
+}
+
+Task<Status> read_pages(FuseAdapter& adapter, fuse_req_t request, NodeId node, uint64_t offset,
+                        size_t length, uint64_t handle) {
+  KernelPages& pages = adapter.get_kernel_pages();
+  const KernelPages::FillId fill_id = pages.begin_fill(handle);
+  BOOST_SCOPE_EXIT_ALL(&) { pages.end_fill(fill_id); };
+  const Bytes data = CO_TRY(co_await pages.read_pages(node, offset, length));
+  const uint64_t end_offset = offset + data.size();
+  // The kernel would serve pages of zeros. It repeats a failed readahead one page at a time.
+  if (data.size() < length &&
+      !co_await adapter.get_kernel_sizes().get_size(node).prepare_short_fill(
+          end_offset, *pages.find_cache(node)) &&
+      round_to_pages({offset, end_offset}).end < offset + length) {
+    co_return make_error(EINTR);
   }
   fuse_reply_buf(request, reinterpret_cast<const char*>(data.data()), data.size());
   co_return {};
@@ -154,9 +166,10 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
     // Only direct reads carry a lock owner.
     if (FuseAdapter& adapter = get_adapter(request); file->lock_owner == 0) {
       get_lost_locks(adapter).record_page_read(adapter.get_inode(node), get_writer(request, *file));
+      start_handler(read_pages, request, node, offset, length, file->fh);
+    } else {
+      start_handler(read_file, request, node, offset, length, file->fh);
     }
-    start_handler(read_file, request, node, offset, length, file->fh,
-                  /*fills_page_cache=*/file->lock_owner == 0);
   };
   operations.write = [](fuse_req_t request, fuse_ino_t node, const char* data, size_t length,
                         off_t offset, fuse_file_info* file) {

@@ -123,6 +123,25 @@ Task<> KernelPages::wait_for_queued_requests(NodeId node) {
   }
 }
 
+KernelPages::FillId KernelPages::begin_fill(uint64_t handle) {
+  return *running_fills_.emplace(handle, ++started_fill_count_).first;
+}
+
+void KernelPages::end_fill(FillId id) {
+  running_fills_.erase(id);
+  fill_finished_.notify_all();
+}
+
+// Readahead outlives its caller's close. The kernel queues the RELEASE with its last reply.
+Task<> KernelPages::wait_for_release(NodeId node, uint64_t handle) {
+  co_await wait_for_queued_requests(node);
+  const FillId last_id{handle, started_fill_count_};
+  while (running_fills_.lower_bound({handle, 0}) != running_fills_.upper_bound(last_id)) {
+    co_await fill_finished_.wait();
+  }
+  co_await wait_for_queued_requests(node);
+}
+
 void KernelPages::record_marker() {
   ++received_marker_count_;
   marker_received_.notify_all();

@@ -6,6 +6,7 @@
 #include <fuse_lowlevel.h>
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <set>
 
 #include "fs/file_system.h"
 #include "fs/page_cache.h"
@@ -36,6 +37,12 @@ class KernelPages {
                            OpenFile file);
   // Returns when the requests that the kernel has queued for `node` have been read.
   Task<> wait_for_queued_requests(NodeId node);
+  // These two enclose a READ that fills the page cache, up to its reply.
+  using FillId = std::pair<uint64_t, uint64_t>;  // The handle and a sequence number.
+  FillId begin_fill(uint64_t handle);
+  void end_fill(FillId id);
+  // Returns when the RELEASE has been read, if the last close of `handle` has returned.
+  Task<> wait_for_release(NodeId node, uint64_t handle);
   // Handles NOTIFY_REPLY.
   void record_marker();
 
@@ -61,6 +68,9 @@ class KernelPages {
   uint64_t sent_marker_count_ = 0;
   uint64_t received_marker_count_ = 0;
   WaitQueue marker_received_;
+  uint64_t started_fill_count_ = 0;
+  std::set<FillId> running_fills_;
+  WaitQueue fill_finished_;
   boost::unordered_flat_map<NodeId, std::unique_ptr<CachedInode>> inodes_;
 };
 

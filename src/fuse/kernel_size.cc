@@ -1,8 +1,12 @@
 #include "fuse/kernel_size.h"
 
+#include <sys/syscall.h>
+
 #include <boost/scope_exit.hpp>
 
 #include "base/counter.h"
+#include "fs/page_cache.h"
+#include "fuse/system_call.h"
 
 namespace tandemfs {
 namespace {
@@ -15,6 +19,11 @@ constexpr Duration kMaxFillDelay = 4 * kKernelLockTimeout;
 // effect.
 constexpr Duration kSizePollInterval = std::chrono::milliseconds(10);
 constexpr size_t kMaxRecentSizeCount = 64;
+constexpr std::array kStatCalls = {
+#ifdef SYS_open
+    SYS_stat, SYS_lstat,
+#endif
+    SYS_fstat, SYS_newfstatat, SYS_statx};
 
 Counter update_timeout_count("fuse.size_update_timeouts");
 
@@ -33,7 +42,6 @@ KernelSize::KernelSize(FileSystem& file_system, Notifier& notifier, SizeChannel&
 
 Task<> KernelSize::update_size() {
   const Instant deadline = get_time() + kKernelLockTimeout;
-  co_await wait_for_outdated_stores(deadline);
   const uint64_t update_count = request_update();
   while (finished_update_count_ < update_count && !may_be_announcing_) {
     // A short fill ends a cycle by its own timeout, after which the update can finish.
@@ -49,24 +57,13 @@ Task<> KernelSize::update_size() {
   }
   if (finished_update_count_ < update_count || has_update_failed_) {
     if (const Result<Attributes> attributes = co_await file_system_.get_attributes(node_.inode)) {
-      co_await raise_size(attributes->size);
+      co_await store_size(attributes->size, /*needs_update=*/true, get_time() + kKernelLockTimeout);
     }
   }
 }
 
-bool KernelSize::has_pending_store_above(uint64_t size) const {
-  return pending_store_sizes_.upper_bound(size) != pending_store_sizes_.end();
-}
-
-// A store of the size before a truncation would undo the update.
-Task<> KernelSize::wait_for_outdated_stores(Instant deadline) {
-  while (!pending_store_sizes_.empty() && !may_be_announcing_ && get_time() < deadline) {
-    const Result<Attributes> attributes = co_await file_system_.get_attributes(node_.inode);
-    if (!attributes || !has_pending_store_above(attributes->size)) {
-      co_return;
-    }
-    co_await state_changed_.wait_for(kSizePollInterval);
-  }
+bool KernelSize::has_unapplied_store_above(uint64_t size) const {
+  return unapplied_stores_.upper_bound(size) != unapplied_stores_.end();
 }
 
 Task<bool> KernelSize::has_current_size(Instant deadline) {
@@ -113,6 +110,10 @@ Task<> KernelSize::raise_size(uint64_t size) {
   co_await tasks_.run(store_size(size, /*needs_update=*/true));
 }
 
+Task<> KernelSize::prepare_attribute_reply(pid_t thread_id, uint64_t size) {
+  co_await tasks_.run(store_size_for_getattr(thread_id, size));
+}
+
 Task<std::optional<Result<Attributes>>> KernelSize::prepare_attribute_change_reply() {
   co_return co_await tasks_.run(store_current_size());
 }
@@ -122,14 +123,12 @@ Task<> KernelSize::prepare_allocation_reply(uint64_t min_size) {
 }
 
 Task<Result<Attributes>> KernelSize::store_current_size() {
-  const Instant deadline = get_time() + kKernelLockTimeout;
   while (true) {
     max_added_size_ = 0;
     const Attributes attributes = CO_TRY(co_await file_system_.get_attributes(node_.inode));
-    // A store can wait for a short fill, which waits for an update but not for a change.
-    while (is_changing_ && !may_be_announcing_ && has_pending_store_above(attributes.size) &&
-           get_time() < deadline) {
-      co_await state_changed_.wait_for(kSizePollInterval);
+    // A store of the size before a truncation would undo the reply.
+    while (has_unapplied_store_above(attributes.size) && max_added_size_ <= attributes.size) {
+      co_await state_changed_.wait();
     }
     co_await store_size(attributes.size, /*needs_update=*/false);
     if (max_added_size_ <= attributes.size) {
@@ -138,49 +137,134 @@ Task<Result<Attributes>> KernelSize::store_current_size() {
   }
 }
 
-Task<> KernelSize::store_size(uint64_t size, bool needs_update) {
+Task<> KernelSize::store_size(uint64_t size, bool needs_update, Instant confirmation_deadline) {
+  co_await wait_for_store(start_store(size, needs_update), confirmation_deadline);
+}
+
+// The confirmation needs i_rwsem, which utimensat and setxattr hold during their permission checks.
+Task<> KernelSize::store_size_for_getattr(pid_t thread_id, uint64_t size) {
+  const std::shared_ptr<PendingStore> store = start_store(size, /*needs_update=*/true);
+  Instant deadline = Instant::max();
+  if (store && has_unconfirmed_reply_) {
+    const SystemCall call = co_await inspect_system_call(thread_id);
+    if (!call.number) {
+      deadline = get_time() + kKernelLockTimeout;
+    } else if (std::ranges::count(kStatCalls, *call.number) == 0) {
+      co_return;
+    }
+  }
+  co_await wait_for_store(store, deadline);
+}
+
+std::shared_ptr<KernelSize::PendingStore> KernelSize::start_store(uint64_t size,
+                                                                  bool needs_update) {
   if (size <= node_.kernel_size.min) {
-    co_return;
+    return nullptr;
   }
   add_possible_size(size);
-  pending_store_sizes_.insert(size);
-  const auto store = std::make_shared<PendingStore>();
-  store->needs_update = needs_update;
-  tasks_.spawn(run_store(size, store));
-  const Instant deadline = get_time() + kKernelLockTimeout;
-  while (!co_await store->is_complete.wait(get_time() + kSizePollInterval) &&
-         get_time() < deadline && (co_await read_kernel_size(deadline)).value_or(0) < size) {
+  if (size <= stored_size_) {
+    return nullptr;
   }
-  store->needs_update = true;
+  const auto [entry, is_new] =
+      unapplied_stores_.try_emplace(size, std::make_shared<PendingStore>());
+  std::shared_ptr<PendingStore> store = entry->second;
+  store->needs_update |= needs_update;
+  if (is_new) {
+    tasks_.spawn(run_store(size, store));
+  }
+  return store;
+}
+
+Task<> KernelSize::wait_for_store(std::shared_ptr<PendingStore> store,
+                                  Instant confirmation_deadline) {
+  while (store && !store->is_applied) {
+    if (!has_unconfirmed_reply_) {
+      co_await state_changed_.wait();
+    } else if (!co_await state_changed_.wait_until(confirmation_deadline)) {
+      update_timeout_count.add();
+      co_return;
+    }
+  }
 }
 
 // A store takes no i_rwsem, so it may overtake a truncation. The update corrects that.
 Task<> KernelSize::run_store(uint64_t size, std::shared_ptr<PendingStore> store) {
-  while (has_unconfirmed_reply_) {
-    request_update();
+  // Only one store is sent at a time, so that the kernel's size shows whether it has been applied.
+  while (has_unconfirmed_reply_ || std::exchange(is_storing_, true)) {
+    if (has_unconfirmed_reply_) {
+      request_update();
+    }
     co_await state_changed_.wait();
   }
-  co_await notifier_.extend_size(node_.id, size);
-  pending_store_sizes_.erase(pending_store_sizes_.find(size));
+  const uint64_t reply_count = reply_count_;
+  const auto mark_applied = [&] {
+    if (!std::exchange(store->is_applied, true)) {
+      is_storing_ = false;
+      unapplied_stores_.erase(size);
+      stored_size_ = std::max(stored_size_, reply_count_ == reply_count ? size : 0);
+      state_changed_.notify_all();
+    }
+  };
+  // The store's page can be locked by a fill that waits for the store's waiter.
+  const auto poll_size = [&]() -> Task<> {
+    const Instant deadline = get_time() + kKernelLockTimeout;
+    for (Result<uint64_t> kernel_size = 0;
+         kernel_size ? *kernel_size < size : get_time() < deadline;) {
+      co_await sleep_for(kSizePollInterval);
+      kernel_size = co_await read_kernel_size(get_time() + kKernelLockTimeout);
+    }
+    store->needs_update = true;
+    mark_applied();
+  };
+  if (size > stored_size_) {
+    TaskScope poller;
+    poller.spawn(poll_size());
+    co_await notifier_.extend_size(node_.id, size);
+  }
   if (store->needs_update) {
     request_update();
   }
-  store->is_complete.set();
-  state_changed_.notify_all();
+  mark_applied();
 }
 
 // The update sets the size and then waits for the fill's pages, so its end cannot be awaited.
-Task<> KernelSize::prepare_short_fill(uint64_t end_offset) {
-  const uint64_t update_count =
-      node_.kernel_size.max > end_offset ? request_update() : requested_update_count_;
-  const Instant deadline = get_time() + kKernelLockTimeout;
-  while (finished_update_count_ < update_count && !is_changing_ &&
-         (co_await read_kernel_size(deadline)).value_or(0) > end_offset) {
+Task<bool> KernelSize::prepare_short_fill(uint64_t end_offset, const PageCache& cache) {
+  const uint64_t update_count = node_.kernel_size.max > end_offset || has_unconfirmed_reply_
+                                    ? request_update()
+                                    : requested_update_count_;
+  Instant deadline = get_time() + kKernelLockTimeout;
+  bool is_blocked = false;
+  while (finished_update_count_ < update_count) {
+    const Result<uint64_t> size = co_await read_kernel_size(get_time() + kKernelLockTimeout);
+    if (finished_update_count_ >= update_count ||
+        (size ? *size <= end_offset : size.error().code != ETIMEDOUT)) {
+      break;
+    }
     last_fill_wait_time_ = get_time();
-    // The update may be waiting for its own turn in read_kernel_size.
-    co_await sleep_for(Duration::zero());
+    if (is_blocked) {
+      record_reply(std::min(end_offset, node_.kernel_size.max));
+      co_return false;
+    }
+    if (is_changing_) {
+      // The change may need the invalidation, which waits for the fill.
+      is_blocked = !co_await wait_for_change_end(get_time() + kSizePollInterval) &&
+                   cache.is_dropping_pages();
+      deadline = get_time() + kKernelLockTimeout;
+    } else {
+      is_blocked = get_time() >= deadline;
+      update_timeout_count.add(is_blocked ? 1 : 0);
+      // The update may be waiting for its own turn in read_kernel_size.
+      co_await sleep_for(Duration::zero());
+    }
   }
   record_reply(std::min(end_offset, node_.kernel_size.max));
+  co_return true;
+}
+
+Task<bool> KernelSize::wait_for_change_end(Instant deadline) {
+  while (is_changing_ && co_await state_changed_.wait_until(deadline)) {
+  }
+  co_return !is_changing_;
 }
 
 Task<Result<uint64_t>> KernelSize::read_kernel_size(Instant deadline) {
@@ -257,8 +341,26 @@ void KernelSize::reset_recent_sizes() {
   has_unrecorded_sizes_ = !node_.kernel_size.is_exact();
 }
 
+void KernelSize::limit_stored_size(uint64_t size) {
+  if (size < node_.kernel_size.max) {
+    stored_size_ = std::min(stored_size_, size);
+    ++reply_count_;
+  }
+}
+
+void KernelSize::record_unlocked_reply(uint64_t size) {
+  if (!can_update()) {
+    record_reply(size);
+  } else if (node_.kernel_size != SizeBounds{size, size}) {
+    channel_.invalidate_attributes(node_.id);
+    add_possible_size(size);
+    request_update();
+  }
+}
+
 void KernelSize::record_reply(uint64_t size) {
   if (node_.kernel_size != SizeBounds{size, size}) {
+    limit_stored_size(size);
     add_possible_size(size);
     request_update();
   }
@@ -274,30 +376,31 @@ void KernelSize::record_opening_size(uint64_t handle, uint64_t size) {
   }
 }
 
+void KernelSize::confirm_last_reply() {
+  has_unconfirmed_reply_ = false;
+  state_changed_.notify_all();
+}
+
 void KernelSize::begin_change(bool may_change_size) {
   may_be_announcing_ = may_change_size;
   is_changing_ = true;
   has_local_change_ = true;
-  has_unconfirmed_reply_ = false;
-  state_changed_.notify_all();
+  confirm_last_reply();
 }
 
 void KernelSize::begin_own_request() {
   ++own_request_count_;
-  has_unconfirmed_reply_ = false;
-  state_changed_.notify_all();
+  confirm_last_reply();
 }
 
 void KernelSize::end_change() {
   is_changing_ = may_be_announcing_ = false;
-  failed_write_handle_ = 0;
   state_changed_.notify_all();
 }
 
 void KernelSize::end_write(uint64_t handle, uint64_t offset, const Result<WriteResult>& result) {
   end_change();
   if (!result) {
-    failed_write_handle_ = handle;
     request_update();
     return;
   }
@@ -324,9 +427,8 @@ void KernelSize::record_extension(uint64_t min_size) {
 void KernelSize::end_attribute_change(std::optional<uint64_t> size, bool is_size_in_reply) {
   end_change();
   has_unconfirmed_reply_ = is_size_in_reply;
-  if (size && !pending_store_sizes_.empty()) {
-    add_possible_size(*size);
-  } else if (size) {
+  if (size) {
+    limit_stored_size(*size);
     node_.kernel_size = {*size, *size};
     reset_recent_sizes();
   }
@@ -339,6 +441,11 @@ void KernelSize::end_allocation(std::optional<uint64_t> min_size) {
   } else {
     request_update();
   }
+}
+
+void KernelSize::end_seek(uint64_t size) {
+  has_unconfirmed_reply_ = size < node_.kernel_size.max;
+  record_reply(size);
 }
 
 bool KernelSize::may_be_append_offset(uint64_t offset) const {
@@ -361,8 +468,20 @@ Task<bool> KernelSize::confirm_append_offset(uint64_t offset) {
   co_return is_recent();
 }
 
-bool KernelSize::may_be_rollback(uint64_t handle, uint64_t size) const {
-  return handle != 0 && handle == failed_write_handle_ && node_.kernel_size.contains(size);
+bool KernelSize::may_be_rollback(const AttributeChanges& changes) const {
+  return changes.size && changes.file.handle != 0 && may_be_append_offset(*changes.size);
+}
+
+Task<Result<bool>> KernelSize::is_rollback(pid_t thread_id, uint64_t size) {
+  if (const SystemCall call = co_await inspect_system_call(thread_id); call.number) {
+    co_return *call.number != SYS_ftruncate;
+  }
+  if (!co_await confirm_append_offset(size) || !node_.kernel_size.contains(size)) {
+    co_return false;
+  }
+  // The kernel ignores the error of a rollback.
+  request_update();
+  co_return make_error(can_update() ? EINTR : EIO);
 }
 
 }  // namespace tandemfs

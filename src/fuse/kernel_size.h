@@ -8,7 +8,8 @@
 //
 // A reply that changes the kernel's size makes it zero cached bytes around the end of the file, at
 // an unknown later time. Only a store therefore raises the size, and only while the kernel is not
-// processing a SETATTR reply, which would lower it again.
+// processing a reply that could lower it again. Only a reply under i_rwsem may lower it, because
+// the next request under i_rwsem proves that the kernel has finished with that reply.
 
 #include <boost/container/flat_map.hpp>
 #include <boost/container/flat_set.hpp>
@@ -19,6 +20,8 @@
 #include "fuse/size_channel.h"
 
 namespace tandemfs {
+
+class PageCache;
 
 class KernelSize final : public KernelFile {
  public:
@@ -32,16 +35,19 @@ class KernelSize final : public KernelFile {
   // Precedes a reply that shows data up to `size`, which a mapping must then be able to reach.
   // The object may be destroyed meanwhile.
   Task<> raise_size(uint64_t size);
+  // The same for a GETATTR of `thread_id`, which may be a permission check under i_rwsem.
+  Task<> prepare_attribute_reply(pid_t thread_id, uint64_t size);
   // Precedes the reply to a fill that ends early, at `end_offset`. The kernel may ignore that end,
-  // and would then serve zeros up to its own size.
-  Task<> prepare_short_fill(uint64_t end_offset);
+  // and would then serve zeros up to its own size. Returns false if that size may still be larger.
+  Task<bool> prepare_short_fill(uint64_t end_offset, const PageCache& cache);
   // Returns the attributes for the reply to SETATTR, whose size the kernel has at least, or nullopt
   // if the object is destroyed meanwhile.
   Task<std::optional<Result<Attributes>>> prepare_attribute_change_reply();
   // Precedes the reply to a FALLOCATE after which the file has at least `min_size` bytes.
   Task<> prepare_allocation_reply(uint64_t min_size);
-  // The kernel may take `size` from a reply.
-  void record_reply(uint64_t size);
+  // Precedes a reply with `size` to a request that may not hold i_rwsem. Makes the kernel ignore
+  // the reply if it could change the size.
+  void record_unlocked_reply(uint64_t size);
 
   // The kernel ignores the mode and the owner in any reply whose size it ignores, so these also
   // need the SETATTR of SizeChannel. The object may be destroyed during the update.
@@ -57,6 +63,8 @@ class KernelSize final : public KernelFile {
   void record_opening_size(uint64_t handle, uint64_t size);
   void record_release(uint64_t handle) { opening_sizes_.erase(handle); }
 
+  // Starts any request that holds i_rwsem.
+  void confirm_last_reply();
   // Starts WRITE, SETATTR or FALLOCATE, which hold i_rwsem and may wait for other nodes.
   void begin_change(bool may_change_size = true);
   // Starts the SETATTR of SizeChannel.
@@ -65,6 +73,7 @@ class KernelSize final : public KernelFile {
   void end_write(uint64_t handle, uint64_t offset, const Result<WriteResult>& result);
   void end_attribute_change(std::optional<uint64_t> size, bool is_size_in_reply);
   void end_allocation(std::optional<uint64_t> min_size);
+  void end_seek(uint64_t size);
 
   // Whether the offset of the current WRITE may be the kernel's size.
   bool may_be_append_offset(uint64_t offset) const;
@@ -73,22 +82,34 @@ class KernelSize final : public KernelFile {
   // Whether the kernel learns the size before a repetition of the current call.
   bool can_update() const { return !has_update_failed_; }
   // Whether the current SETATTR may be the kernel's own, which undoes a failed asynchronous write.
-  bool may_be_rollback(uint64_t handle, uint64_t size) const;
+  // Its request equals that of an ftruncate to the kernel's size, and may follow no WRITE.
+  bool may_be_rollback(const AttributeChanges& changes) const;
+  // Decides that by procfs. Fails if it cannot be decided.
+  Task<Result<bool>> is_rollback(pid_t thread_id, uint64_t size);
 
  private:
   struct PendingStore {
-    Event is_complete;
+    bool is_applied = false;    // The kernel raises its size before it waits for the store's page.
     bool needs_update = false;  // False if it completes within a request that holds i_rwsem.
   };
 
   Task<> wait_for_permissions();
-  bool has_pending_store_above(uint64_t size) const;
-  Task<> wait_for_outdated_stores(Instant deadline);
+  bool has_unapplied_store_above(uint64_t size) const;
   Task<bool> has_current_size(Instant deadline);
   Task<Result<Attributes>> store_current_size();
-  Task<> store_size(uint64_t size, bool needs_update);
+  Task<> store_size(uint64_t size, bool needs_update,
+                    Instant confirmation_deadline = Instant::max());
+  Task<> store_size_for_getattr(pid_t thread_id, uint64_t size);
+  // Returns null if the kernel has at least `size`.
+  std::shared_ptr<PendingStore> start_store(uint64_t size, bool needs_update);
+  // `confirmation_deadline` ends only a wait for has_unconfirmed_reply_.
+  Task<> wait_for_store(std::shared_ptr<PendingStore> store, Instant confirmation_deadline);
   Task<> run_store(uint64_t size, std::shared_ptr<PendingStore> store);
+  // The kernel may take `size` from a reply.
+  void record_reply(uint64_t size);
+  Task<bool> wait_for_change_end(Instant deadline);
   Task<Result<uint64_t>> read_kernel_size(Instant deadline);
+  void limit_stored_size(uint64_t size);
   void end_change();
   void record_extension(uint64_t min_size);
   void add_recent_size(uint64_t size);
@@ -107,8 +128,6 @@ class KernelSize final : public KernelFile {
   boost::container::small_flat_set<uint64_t, 2> recent_sizes_;
   bool has_unrecorded_sizes_ = false;
   boost::container::small_flat_map<uint64_t, uint64_t, 1> opening_sizes_;  // By handle.
-  uint64_t failed_write_handle_ =
-      0;  // Of the last request under i_rwsem, if that was such a WRITE.
 
   bool is_changing_ = false;
   bool may_be_announcing_ = false;  // That change may wait for the kernels of other nodes.
@@ -116,11 +135,16 @@ class KernelSize final : public KernelFile {
   bool has_stale_permissions_ = false;
   bool has_permission_update_failed_ = false;
   bool is_reading_size_ = false;
+  bool is_storing_ = false;
   Instant last_fill_wait_time_ = Instant::min();
-  // No request under i_rwsem has arrived since the last SETATTR reply that had a size.
+  // No request under i_rwsem has arrived since the last reply that could lower the size.
   bool has_unconfirmed_reply_ = false;
   uint64_t max_added_size_ = 0;  // Since store_current_size began to read the inode.
-  boost::container::flat_multiset<uint64_t> pending_store_sizes_;
+  boost::container::flat_map<uint64_t, std::shared_ptr<PendingStore>>
+      unapplied_stores_;  // By size.
+  // The largest size that a store has set since the last reply that could lower it.
+  uint64_t stored_size_ = 0;
+  uint64_t reply_count_ = 0;  // Of such replies.
   uint64_t requested_update_count_ = 0;
   uint64_t started_update_count_ = 0;
   uint64_t finished_update_count_ = 0;

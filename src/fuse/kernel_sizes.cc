@@ -51,23 +51,31 @@ void KernelSizes::record_reply(NodeId node, const Attributes& attributes) {
   record_permissions(node, attributes);
   const uint64_t size = attributes.size;
   if (KernelSize* kernel_size = find_size(node)) {
-    if (size > nodes_.get_node(node).kernel_size.min && kernel_size->can_update()) {
-      channel_.invalidate_attributes(node);
-    }
-    kernel_size->record_reply(size);
+    kernel_size->record_unlocked_reply(size);
   } else {
     nodes_.get_node(node).kernel_size.include_size(size);
   }
 }
 
-Task<> KernelSizes::prepare_attribute_reply(NodeId node, const Attributes& attributes) {
-  const uint64_t size = attributes.size;
+Task<Result<Attributes>> KernelSizes::get_attributes(pid_t thread_id, NodeId node,
+                                                     bool has_handle) {
+  if (has_handle && find_size(node) != nullptr) {
+    get_size(node).confirm_last_reply();
+    const Attributes attributes = CO_TRY(co_await read_reply_attributes(node));
+    record_permissions(node, attributes);
+    get_size(node).end_seek(attributes.size);
+    co_return attributes;
+  }
+  const Attributes attributes =
+      CO_TRY(co_await file_system_.get_attributes(nodes_.get_node(node).inode));
   if (KernelSize* kernel_size = find_size(node)) {
-    co_await kernel_size->raise_size(size);
-  } else if (size > nodes_.get_node(node).kernel_size.min) {
-    co_await notifier_.extend_size(node, size);
+    co_await kernel_size->prepare_attribute_reply(thread_id, attributes.size);
+  } else if (attributes.size > nodes_.get_node(node).kernel_size.min) {
+    // While another call holds i_rwsem, Linux 7.3 gives stat no size above its own.
+    co_await notifier_.extend_size(node, attributes.size);
   }
   record_reply(node, attributes);
+  co_return attributes;
 }
 
 Task<Result<Attributes>> KernelSizes::read_reply_attributes(NodeId node) {
@@ -96,12 +104,22 @@ Task<Result<Attributes>> KernelSizes::set_attributes(const Credentials& caller, 
   } else if (kernel_size != nullptr) {
     kernel_size->begin_change(/*may_change_size=*/changes.size.has_value());
     // A rollback to the kernel's size must not remove what another node has appended.
-    changes.file.requires_end_of_file =
-        changes.size && kernel_size->may_be_rollback(changes.file.handle, *changes.size);
+    changes.file.requires_end_of_file = kernel_size->may_be_rollback(changes);
   }
   Result<Attributes> attributes = make_error(kNotAtEndOfFile);
   if (!is_own_request) {
     attributes = co_await file_system_.set_attributes(caller, inode, changes);
+  }
+  if (changes.file.requires_end_of_file && !attributes &&
+      attributes.error().code == kNotAtEndOfFile) {
+    const Result<bool> is_rollback =
+        co_await get_size(node).is_rollback(static_cast<pid_t>(caller.thread_id), *changes.size);
+    changes.file.requires_end_of_file = false;
+    if (!is_rollback) {
+      attributes = tl::unexpected(is_rollback.error());
+    } else if (!*is_rollback) {
+      attributes = co_await file_system_.set_attributes(caller, inode, changes);
+    }
   }
   // Another node may have changed the size of an open file while this change was being announced.
   if (attributes ? find_size(node) != nullptr : attributes.error().code == kNotAtEndOfFile) {

@@ -30,9 +30,8 @@ class KernelSizes {
   Task<> prepare_lookup_reply(NodeId node, const Attributes& attributes);
   // Whether a lookup has left the kernel with an earlier mode or owner of `inode`.
   bool has_permission_update_failed(InodeId inode);
-  // Precedes the reply to GETATTR. While another call holds the inode's i_rwsem, Linux 7.3 gives
-  // stat no size above its own.
-  Task<> prepare_attribute_reply(NodeId node, const Attributes& attributes);
+  // Serves GETATTR. Only that of lseek has a handle, and its caller holds i_rwsem.
+  Task<Result<Attributes>> get_attributes(pid_t thread_id, NodeId node, bool has_handle);
   // Serves SETATTR. The reply must follow without a suspension.
   Task<Result<Attributes>> set_attributes(const Credentials& caller, NodeId node,
                                           AttributeChanges changes);

@@ -76,12 +76,13 @@ void add_name_operations(fuse_lowlevel_ops& operations) {
 }
 
 void add_attribute_operations(fuse_lowlevel_ops& operations) {
-  operations.getattr = [](fuse_req_t request, fuse_ino_t node, fuse_file_info*) {
+  operations.getattr = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
     if (SizeChannel::answer_attribute_request(request, node)) {
       return;
     }
     FuseAdapter& adapter = get_adapter(request);
-    adapter.start_attribute_request(request, node, adapter.get_attributes(request, node));
+    adapter.start_attribute_request(request, node,
+                                    adapter.get_attributes(request, node, file != nullptr));
   };
   operations.setattr = [](fuse_req_t request, fuse_ino_t node, struct stat* values, int field_mask,
                           fuse_file_info* file) {

@@ -207,7 +207,9 @@ Task<SystemCall> inspect_system_call(pid_t thread_id) {
   const std::optional<SystemCall> call = co_await run_blocking_call(
       inspection_thread_slots, get_time() + kInspectionTimeout,
       std::bind_front(read_system_call, thread_id, *number, registers->arguments));
-  co_return call.value_or(SystemCall());
+  SystemCall result = call.value_or(SystemCall());
+  result.number = number;
+  co_return result;
 }
 
 }  // namespace tandemfs

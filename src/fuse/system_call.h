@@ -6,6 +6,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <optional>
 
 #include "runtime/task.h"
 
@@ -36,6 +37,7 @@ struct SystemCall {
   std::filesystem::path target;
   // False only if the paths are known to have no component "..".
   bool may_have_parent_component = true;
+  std::optional<int64_t> number;  // It can be known even if `kind` is kUnknown.
 };
 
 // Requires that the thread is waiting, or about to wait, for an unanswered request.

@@ -1,6 +1,7 @@
 // The kernel's cached pages of a file whose size another node changes.
 
 #include <sys/mount.h>
+#include <sys/xattr.h>
 
 #include <atomic>
 #include <future>
@@ -90,7 +91,34 @@ TEST_F(PageCacheTest, RemoteTruncationAfterGrowthReachesSendfileDuringModeChange
   const FileDescriptor reader = open_on(1, O_RDONLY);
   const std::jthread thread =
       repeat_in_background([&] { EXPECT_EQ(fchmod(reader.get(), 0600), 0); });
-  check_sizes_after_truncations(open_on(0), reader, 50);
+  check_sizes_after_truncations(open_on(0), reader, 200);
+}
+
+// A cycle through i_rwsem causes dozens of timeouts. A stall of the whole machine can cause a few.
+constexpr uint64_t kMaxTimeoutCount = 4;
+
+TEST_F(PageCacheTest, PermissionChecksUnderTheInodeLockDoNotStallRemoteAppends) {
+  create_file("");
+  const FileDescriptor reader = open_on(1, O_RDONLY);
+  const std::jthread thread = repeat_in_background([&] {
+    EXPECT_EQ(futimens(reader.get(), nullptr), 0);
+    EXPECT_EQ(fsetxattr(reader.get(), "user.key", "v", 1, 0), 0);
+  });
+  check_records_during_appends(open_on(0, O_WRONLY | O_APPEND), reader);
+  EXPECT_LE(query_counter("node-1", "fuse.size_update_timeouts"), kMaxTimeoutCount);
+}
+
+TEST_F(PageCacheTest, SeekToTheEndAfterAModeChangeFindsEachRemoteAppend) {
+  create_file("");
+  const FileDescriptor writer = open_on(0, O_WRONLY | O_APPEND);
+  const FileDescriptor reader = open_on(1, O_RDONLY);
+  const std::jthread thread = repeat_in_background([&] { EXPECT_EQ(try_write(writer, "r"), 0); });
+  for (int round = 0; round < 300; ++round) {
+    ASSERT_EQ(fchmod(reader.get(), 0600), 0);
+    const off_t size = get_status(writer).st_size;
+    ASSERT_GE(lseek(reader.get(), 0, SEEK_END), size) << "round " << round;
+  }
+  EXPECT_LE(query_counter("node-1", "fuse.size_update_timeouts"), kMaxTimeoutCount);
 }
 
 TEST_F(PageCacheTest, OpenForReadingAndWritingReturnsWhilePagesAreFilled) {

@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
+#include <atomic>
 #include <csignal>
 #include <future>
 #include <map>
@@ -59,6 +60,11 @@ off_t get_cached_size(const FileDescriptor& file) {
   int remaining_bytes = 0;
   EXPECT_EQ(ioctl(file.get(), FIONREAD, &remaining_bytes), 0);
   return lseek(file.get(), 0, SEEK_CUR) + remaining_bytes;
+}
+
+bool is_in_system_call(pid_t thread_id, int64_t number) {
+  return thread_id != 0 && read_file(Path("/proc") / std::to_string(thread_id) / "syscall")
+                               .starts_with(std::to_string(number) + ' ');
 }
 
 // Counts the records by their first byte, and those with different bytes under '?'.
@@ -151,10 +157,8 @@ TEST_F(KernelSizeTest, FirstUseAfterARemoteAppendFindsTheNewData) {
   }
 }
 
-TEST_F(KernelSizeTest, SendfileThatOverlapsARemoteTruncationReturnsNoZeros) {
-  const FileDescriptor writer = open_on(0);
-  const FileDescriptor reader = open_on(1, O_RDONLY);
-  for (uint64_t round = 0; round < select_size(40, 1000) && !HasFailure(); ++round) {
+void check_sendfile_during_truncations(const FileDescriptor& writer, const FileDescriptor& reader) {
+  for (uint64_t round = 0; round < select_size(40, 1000) && !testing::Test::HasFailure(); ++round) {
     write_range(writer, 0, std::string(4 * kPageBytes, 'x'));
     auto truncation = std::async(std::launch::async, [&] { return ftruncate(writer.get(), 0); });
     for (std::string data; !(data = send_file(reader)).empty();) {
@@ -162,6 +166,78 @@ TEST_F(KernelSizeTest, SendfileThatOverlapsARemoteTruncationReturnsNoZeros) {
     }
     EXPECT_EQ(truncation.get(), 0);
   }
+}
+
+TEST_F(KernelSizeTest, SendfileThatOverlapsARemoteTruncationReturnsNoZeros) {
+  check_sendfile_during_truncations(open_on(0), open_on(1, O_RDONLY));
+}
+
+TEST_F(KernelSizeTest, SendfileThatOverlapsALocalTruncationReturnsNoZeros) {
+  // The announcement to node 1 delays the reply after the truncation has taken effect.
+  const FileDescriptor remote_file = open_on(1, O_RDONLY);
+  const FileDescriptor file = open_on(0);
+  check_sendfile_during_truncations(file, file);
+}
+
+// The write fails before it sends a request, and the kernel then truncates to its own size.
+TEST_F(KernelSizeTest, AsynchronousWriteThatFailsInTheKernelRemovesNoRemoteAppend) {
+  const FileDescriptor file = open_on(1, O_WRONLY | O_APPEND | O_DIRECT);
+  aio_context_t context = 0;
+  ASSERT_EQ(syscall(SYS_io_setup, 1, &context), 0);
+  pause_process("node-1");
+  write_range(open_on(0), 0, "kept");
+  std::atomic<pid_t> thread_id = 0;
+  auto result = std::async(std::launch::async, [&] {
+    iocb block{.aio_lio_opcode = IOCB_CMD_PWRITE,
+               .aio_fildes = static_cast<uint32_t>(file.get()),
+               .aio_nbytes = 1};
+    iocb* blocks[] = {&block};
+    io_event event{};
+    thread_id = gettid();
+    EXPECT_TRUE(syscall(SYS_io_submit, context, 1, blocks) == 1 &&
+                syscall(SYS_io_getevents, context, 1, 1, &event, nullptr) == 1);
+    return event.res;
+  });
+  EXPECT_TRUE(wait_until([&] { return is_in_system_call(thread_id, SYS_io_submit); }));
+  signal_process("node-1", SIGCONT);
+  EXPECT_EQ(result.get(), -EFAULT);
+  EXPECT_EQ(read_file(get_mount(0) / "file"), "kept");
+}
+
+TEST_F(KernelSizeTest, FailedIoUringWritesRemoveNoRemoteAppend) {
+  if (!is_io_uring_permitted()) {
+    GTEST_SKIP() << "io_uring is not permitted";
+  }
+  const FileDescriptor file = open_on(1, O_WRONLY | O_APPEND | O_DIRECT);
+  const std::jthread failing_writer([&](const std::stop_token& stop) {
+    IoUring ring;
+    while (!stop.stop_requested()) {
+      ASSERT_EQ(ring.run_operation([&](io_uring_sqe* entry) {
+        io_uring_prep_write(entry, file.get(), nullptr, 1, 0);
+      }),
+                -EFAULT);
+    }
+  });
+  const FileDescriptor appender = open_on(0, O_WRONLY | O_APPEND);
+  for (int count = 0; count < 300; ++count) {
+    ASSERT_EQ(try_write(appender, "r"), 0);
+  }
+  EXPECT_EQ(get_status(appender).st_size, 300);
+}
+
+TEST_F(KernelSizeTest, TruncationToTheKernelsOutdatedSizeTakesEffect) {
+  const FileDescriptor file = open_on(1);
+  pause_process("node-1");
+  write_range(open_on(0), 0, "removed");
+  std::atomic<pid_t> thread_id = 0;
+  auto error = std::async(std::launch::async, [&] {
+    thread_id = gettid();
+    return get_errno(ftruncate(file.get(), 0));
+  });
+  EXPECT_TRUE(wait_until([&] { return is_in_system_call(thread_id, SYS_ftruncate); }));
+  signal_process("node-1", SIGCONT);
+  EXPECT_EQ(error.get(), 0);
+  EXPECT_EQ(read_file(get_mount(0) / "file"), "");
 }
 
 TEST_F(KernelSizeTest, ReopeningWithoutALookupFindsTheCurrentSize) {
