@@ -24,6 +24,8 @@ struct JournalHeader {
   uint64_t is_rebuilt = 0;
   // 1 from when a repair has skipped committed records until it has verified the files' data.
   uint64_t has_lost_records = 0;
+  // 1 once the process that opened this journal has unmounted. It then needs no power fence.
+  uint64_t has_unmounted = 0;
 };
 
 Bytes encode_journal_header(const Superblock& superblock, uint32_t slot, JournalHeader header);

@@ -81,6 +81,7 @@ Task<Status> SessionSupervisor::start() {
 
 Task<> SessionSupervisor::stop() {
   node_.references.drop_all_references();
+  scope_.spawn(record_unmount_between_sessions());
   const Status status = co_await run_in_session([this](Session& session) -> Task<Status> {
     co_await space_manager_->release_all_space();
     co_await session.discards.discard_remaining(std::chrono::seconds(1));
@@ -94,6 +95,37 @@ Task<> SessionSupervisor::stop() {
     co_await node_.membership->leave();
   }
   refusal_ = Error{ESHUTDOWN};
+}
+
+Task<> SessionSupervisor::record_unmount_between_sessions() {
+  for (;; co_await session_ended_.wait()) {
+    if (session_) {
+      continue;
+    }
+    if (const Status status = co_await record_unmount(); !status) {
+      spdlog::warn("node {} cannot record its unmount in its journal header: {}",
+                   node_.options.node_id, status.error().to_string());
+    }
+  }
+}
+
+Task<Status> SessionSupervisor::record_unmount() {
+  const ClusterConfig& cluster = node_.options.cluster;
+  const Registration admission = last_admission_;
+  const std::unique_ptr<BlockClient> device =
+      CO_TRY(co_await BlockClient::connect(network_, cluster.block_server, cluster.lease * 3 / 4));
+  CO_TRY(co_await device->register_writer(admission));
+  const uint64_t address = node_.superblock.get_journal_header_address(admission.slot);
+  // The ended session's write of the header may still be in flight.
+  for (bool is_written = false; !is_written;) {
+    const Bytes sector = CO_TRY(co_await device->read(address, kSectorBytes));
+    JournalHeader header = CO_TRY(decode_journal_header(node_.superblock, admission.slot, sector));
+    header.has_unmounted = 1;
+    const Bytes replacement = encode_journal_header(node_.superblock, admission.slot, header);
+    is_written = CO_TRY(
+        co_await device->compare_and_write(address, sector, replacement, Durability::kDurable));
+  }
+  co_return {};
 }
 
 Task<Status> SessionSupervisor::wait_for_state_change() {
@@ -225,6 +257,7 @@ Task<Result<Error>> SessionSupervisor::run_session() {
   if (device->get_boot_id() != admission.boot_id) {
     device = CO_TRY(co_await connect_to_array());
   }
+  last_admission_ = admission;
   session_ = std::make_unique<Session>(node_, network_, std::move(device), admission);
 
   SessionEnd end;

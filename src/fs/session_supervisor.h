@@ -114,9 +114,13 @@ class SessionSupervisor {
   // This node's part of the recovery from a block-server restart: verifies and trims its journal.
   Task<Status> restore_journal(BlockDevice& device);
   void end_session();
+  // Sets JournalHeader::has_unmounted whenever there is no session that could close the journal.
+  Task<> record_unmount_between_sessions();
+  Task<Status> record_unmount();
 
   Network& network_;
   LocalNode node_;
+  Registration last_admission_;
   // Of the last journal that this process has had, other than that of session_.
   std::optional<JournalTail> previous_tail_;
   // The last sequence that took effect, for each earlier journal of this process.

@@ -377,7 +377,8 @@ class RingJournal final : public Journal {
                                .state = is_closed_ ? JournalState::kClosed : JournalState::kOpen,
                                .start_sequence = start.sequence + 1,
                                .start_position = start.position,
-                               .durable_sequence = durable_.sequence});
+                               .durable_sequence = durable_.sequence,
+                               .has_unmounted = is_close_requested_ ? 1U : 0U});
   }
 
   Task<Status> write_checkpoint() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "format/superblock.h"
 #include "membership/peer_table.h"
 #include "membership/view_record.h"
 
@@ -13,6 +14,7 @@ struct ServerContext {
   const uint64_t instance;
   const uint64_t volume_id;
   const uint32_t slot_count;
+  const Superblock& superblock;
   BlockClient& array;
   ViewTracker& views;
   PeerTable& peers;

@@ -252,6 +252,7 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
                           .instance = instance_,
                           .volume_id = superblock->volume_id,
                           .slot_count = std::min(superblock->slot_count, kMaxNodeCount),
+                          .superblock = *superblock,
                           .array = **array,
                           .views = views_,
                           .peers = peers_,

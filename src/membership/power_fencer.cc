@@ -11,6 +11,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/counter.h"
+#include "format/journal_format.h"
 #include "runtime/task_scope.h"
 
 namespace tandemfs {
@@ -42,8 +43,21 @@ bool PowerFencer::has_ended_admission(uint32_t node_id, ViewVersion expulsion_ve
          report.unadmitted_view_version >= expulsion_version;
 }
 
+// A node serves nothing before it has opened its journal, which a fenced one can no longer do.
+Task<bool> PowerFencer::has_unmounted(uint32_t node_id) {
+  const Result<Bytes> sector = co_await context_.array.read(
+      context_.superblock.get_journal_header_address(node_id), kSectorBytes);
+  const Result<JournalHeader> header =
+      decode_journal_header(context_.superblock, node_id, sector.value_or(Bytes(kSectorBytes)));
+  co_return header.has_value() && header->has_unmounted != 0;
+}
+
 Task<> PowerFencer::fence_node(uint32_t node_id) {
   if (!context_.power_fence.power_off) {
+    co_return;
+  }
+  if (co_await has_unmounted(node_id)) {
+    spdlog::info("node {} is not powered off, because it has unmounted", node_id);
     co_return;
   }
   const MembershipTiming& timing = context_.timing;

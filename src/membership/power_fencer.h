@@ -28,6 +28,7 @@ class PowerFencer {
   };
 
   bool has_ended_admission(uint32_t node_id, ViewVersion expulsion_version) const;
+  Task<bool> has_unmounted(uint32_t node_id);
   Task<Status> power_off_node(uint32_t node_id);
 
   ServerContext& context_;
