@@ -73,26 +73,6 @@ TEST_F(RacingCallTest, SendfileOnAPausedNodeMissesNoAppend) {
   EXPECT_INTERMITTENT_BUG(30, data == "new");
 }
 
-// The kernel ends a request after 256 segments.
-TEST_F(RacingCallTest, SmallWriteOfManySegmentsIsAtomic) {
-  constexpr int kSegmentCount = 300;
-  std::string segment(16, 'a');
-  const size_t file_bytes = kSegmentCount * segment.size();
-  write_file(get_mount(0) / "file", std::string(file_bytes, 'a'));
-  const auto files = open_on_both_nodes(O_RDWR);
-  const std::vector<iovec> segments(kSegmentCount, {segment.data(), segment.size()});
-  const bool are_writes_atomic = is_always_correct([&](size_t node) {
-    if (node == 0) {
-      std::ranges::fill(segment, segment[0] == 'a' ? 'b' : 'a');
-      EXPECT_EQ(pwritev(files[0].get(), segments.data(), kSegmentCount, 0), file_bytes);
-      return true;
-    }
-    const std::string data = read_range(files[1], 0, file_bytes);
-    return data.at(0) == data.at(file_bytes - 1);
-  });
-  EXPECT_INTERMITTENT_BUG(95, are_writes_atomic);
-}
-
 // The node truncates in CREATE, before the kernel's checks, if another node has created the name.
 TEST_F(RacingCallTest, CreatingOpenTruncatesNothingThatLandlockProtects) {
   constexpr uint64_t kTruncateAccess = 1 << 14;  // LANDLOCK_ACCESS_FS_TRUNCATE of Linux 6.2.

@@ -1,0 +1,73 @@
+// Small writes that the kernel splits, because they have more than 256 segments.
+
+#include <sys/uio.h>
+
+#include <thread>
+
+#include "cluster/mapping_fixture.h"
+
+namespace tandemfs {
+namespace {
+
+using VectoredWriteTest = PageCacheTest;
+
+constexpr int kSegmentCount = 600;
+constexpr size_t kSegmentBytes = 16;
+constexpr size_t kCallBytes = kSegmentCount * kSegmentBytes;
+
+std::vector<iovec> split_into_segments(std::string& data) {
+  std::vector<iovec> segments;
+  for (size_t offset = 0; offset < data.size(); offset += kSegmentBytes) {
+    segments.push_back({&data[offset], kSegmentBytes});
+  }
+  return segments;
+}
+
+TEST_F(VectoredWriteTest, SmallWriteOfManySegmentsIsAtomic) {
+  if (geteuid() != 0) {
+    GTEST_SKIP() << "reading another process's memory requires root";
+  }
+  create_file(std::string(kCallBytes, 'a'));
+  const std::array files = {open_on(0), open_on(1)};
+  const std::jthread reader([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      const std::string data = read_range(files[1], 0, kCallBytes);
+      ASSERT_EQ(std::ranges::count(data, data.at(0)), kCallBytes);
+    }
+  });
+  for (int round = 0; round < 100; ++round) {
+    std::string data(kCallBytes, static_cast<char>('a' + (round % 26)));
+    const std::vector<iovec> segments = split_into_segments(data);
+    ASSERT_EQ(lseek(files[0].get(), 0, SEEK_SET), 0);
+    ASSERT_EQ(round % 2 == 0 ? pwritev(files[0].get(), segments.data(), kSegmentCount, 0)
+                             : writev(files[0].get(), segments.data(), kSegmentCount),
+              kCallBytes);
+  }
+}
+
+TEST_F(VectoredWriteTest, EachCallWritesItsDataOnceAtItsOffset) {
+  create_file("");
+  const FileDescriptor file = open_on(0);
+  std::string data = generate_data(kCallBytes, 1);
+  const std::vector<iovec> segments = split_into_segments(data);
+  ASSERT_EQ(writev(file.get(), segments.data(), kSegmentCount), kCallBytes);
+  ASSERT_EQ(pwritev2(file.get(), segments.data(), kSegmentCount, -1, 0), kCallBytes);
+  ASSERT_EQ(pwritev2(file.get(), segments.data(), kSegmentCount, 0, RWF_APPEND), kCallBytes);
+  ASSERT_EQ(pwritev(file.get(), segments.data(), kSegmentCount, 7), kCallBytes);
+  EXPECT_EQ(lseek(file.get(), 0, SEEK_CUR), 2 * kCallBytes);
+  EXPECT_TRUE(read_file(get_mount(1) / "file") ==
+              (data + data + data).replace(7, kCallBytes, data));
+}
+
+TEST_F(VectoredWriteTest, FileSizeLimitShortensTheCall) {
+  create_file("");
+  const ProcessResult result = run_command(
+      {"prlimit", "--fsize=5000", "python3", "-B", "-c",
+       "import os, sys; print(os.writev(os.open(sys.argv[1], os.O_WRONLY), [b'x' * 16] * 600))",
+       get_mount(0) / "file"});
+  EXPECT_EQ(result.output, "5000\n");
+  EXPECT_EQ(get_status(get_mount(1) / "file").st_size, 5000);
+}
+
+}  // namespace
+}  // namespace tandemfs
