@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <unordered_map>
 
 #include "block/storage/log_file.h"
 #include "block/storage/log_reader.h"
@@ -54,9 +54,9 @@ class ImageFile final : public OfflineImage {
     CO_TRY(check_range(offset, length));
     Bytes data(length);
     CO_TRY(image_->read(offset, data));
-    for (uint64_t done = 0; done < length && !log_positions_.empty(); done += kSectorBytes) {
-      if (const auto entry = log_positions_.find(offset + done); entry != log_positions_.end()) {
-        CO_TRY(log_reader_->read_ring(entry->second, std::span(data).subspan(done, kSectorBytes)));
+    for (uint64_t done = 0; done < length && !logged_sectors_.empty(); done += kSectorBytes) {
+      if (const auto entry = logged_sectors_.find(offset + done); entry != logged_sectors_.end()) {
+        std::ranges::copy(entry->second, &data[done]);
       }
     }
     co_return std::move(data);
@@ -121,7 +121,7 @@ class ImageFile final : public OfflineImage {
     log_damage_ = fmt::format(
         "the intent log {} is corrupt, and is kept as {}; its intact groups hold {} sectors, and "
         "the writes of any others are lost",
-        log_path.string(), choose_damaged_log_path(*image_).string(), log_positions_.size());
+        log_path.string(), choose_damaged_log_path(*image_).string(), logged_sectors_.size());
     return {};
   }
 
@@ -130,9 +130,9 @@ class ImageFile final : public OfflineImage {
     if (!log_reader_) {
       return {};
     }
-    TRY(log_reader_->visit_records([this](uint64_t offset, ByteSpan data, uint64_t position) {
+    TRY(log_reader_->visit_records([this](uint64_t offset, ByteSpan data) {
       for (uint64_t done = 0; done < data.size(); done += kSectorBytes) {
-        log_positions_[offset + done] = position + done;
+        std::copy_n(&data[done], kSectorBytes, logged_sectors_[offset + done].begin());
       }
       return Status();
     }));
@@ -150,7 +150,7 @@ class ImageFile final : public OfflineImage {
     if (!log_damage_.empty()) {
       TRY(salvage_image(*image_, log_reader_));
     }
-    log_positions_.clear();
+    logged_sectors_.clear();
     log_reader_.reset();
     log_.reset();
     return recover_image(*image_);
@@ -182,7 +182,8 @@ class ImageFile final : public OfflineImage {
   std::string log_damage_;
   std::unique_ptr<File> log_;
   std::optional<LogReader> log_reader_;
-  boost::unordered_flat_map<uint64_t, uint64_t> log_positions_;  // By the sector's image offset.
+  // By image offset. They differ from the log's file where the reader has corrected a byte.
+  std::unordered_map<uint64_t, std::array<uint8_t, kSectorBytes>> logged_sectors_;
 };
 
 }  // namespace

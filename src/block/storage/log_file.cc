@@ -79,7 +79,7 @@ std::filesystem::path choose_damaged_log_path(const File& image) {
 
 Status salvage_image(File& image, const std::optional<LogReader>& reader) {
   if (reader) {
-    TRY(reader->visit_records([&](uint64_t offset, ByteSpan data, uint64_t) {
+    TRY(reader->visit_records([&](uint64_t offset, ByteSpan data) {
       return image.write(offset, data, Durability::kVolatile);
     }));
     TRY(image.sync());

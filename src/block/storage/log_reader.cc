@@ -263,8 +263,7 @@ Result<uint64_t> LogReader::visit_records(const RecordVisitor& visit) const {
         const uint64_t end_offset = record.image_offset + data.size();
         const auto visit_part = [&](uint64_t begin, uint64_t end) {
           const uint64_t index = begin - record.image_offset;
-          return begin < end ? visit(begin, data.subspan(index, end - begin), position + index)
-                             : Status();
+          return begin < end ? visit(begin, data.subspan(index, end - begin)) : Status();
         };
         uint64_t offset = record.image_offset;
         for (const auto& [range, revocation_position] : boost::make_iterator_range(

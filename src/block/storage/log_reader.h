@@ -23,8 +23,7 @@ class LogReader {
   // needs. Returns nullopt if there is none.
   static Result<std::optional<LogReader>> open_damaged(File& log, File& image);
 
-  using RecordVisitor =
-      std::function<Status(uint64_t image_offset, ByteSpan data, uint64_t data_position)>;
+  using RecordVisitor = std::function<Status(uint64_t image_offset, ByteSpan data)>;
 
   // Visits, in order, the parts of the committed records that have not been revoked. Fails with
   // EUCLEAN, before the first visit, if a committed group is corrupt, and with EXDEV if the

@@ -14,7 +14,7 @@ Result<uint64_t> replay_with_write_back(const LogReader& reader, BlockCache& cac
   for (const uint64_t offset : cache.take_queued_offsets()) {
     cache.invalidate_range(offset, kBlockBytes);
   }
-  return reader.visit_records([&](uint64_t offset, ByteSpan data, uint64_t) {
+  return reader.visit_records([&](uint64_t offset, ByteSpan data) {
     for (size_t done = cache.write_some(offset, data, nullptr); done < data.size();) {
       // On a full filesystem, the blocks that can be written may make enough room.
       Status status = cache.write_back_all();

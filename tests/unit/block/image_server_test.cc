@@ -289,6 +289,14 @@ TEST_F(ImageServerTest, ReadOnlyAccessOverlaysTheLogAndRestartReplaysIt) {
   EXPECT_EQ(connect_writer().read(kDataOffset, kBlockBytes), ones);
 }
 
+TEST_F(ImageServerTest, OfflineAccessReadsTheCorrectedLog) {
+  crash_with_logged_write();
+  const Bytes log = read_file(log_path, 0, kMebibyte);
+  const size_t offset = as_string_view(log).find(as_string_view(ones));
+  std::fstream(log_path).seekp(std::streamoff(offset + 100)) << '\x03';
+  EXPECT_EQ(read_offline(ImageAccess::kReadOnly, kDataOffset), ones);
+}
+
 TEST_F(ImageServerTest, ExclusiveAccessAppliesAndRemovesTheLog) {
   crash_with_logged_write();
   EXPECT_EQ(read_offline(ImageAccess::kExclusive, kDataOffset), ones);
