@@ -57,7 +57,10 @@ class VolumeGrower {
     const Registration registration = CO_TRY(co_await device_.fence(kGrowthSlot));
     CO_TRY(co_await device_.register_writer(registration));
     superblock_ = CO_TRY(co_await read_superblock(device_));
-    CO_TRY(validate_device_size(superblock_, device_bytes));
+    SuperblockCopy copy = CO_TRY(co_await read_superblock_copy(device_, superblock_));
+    // The storage has lost the superblock's write of an earlier run, whose chunks may be in use.
+    const bool is_superblock_stale = copy.superblock.chunk_count > superblock_.chunk_count;
+    CO_TRY(validate_device_size(is_superblock_stale ? copy.superblock : superblock_, device_bytes));
     if (const Status status = co_await device_.extend(device_bytes); !status) {
       co_return make_error(
           status.error().code,
@@ -66,7 +69,9 @@ class VolumeGrower {
                       device_.get_size(), device_bytes, Error{status.error().code}.to_string()));
     }
     const uint64_t chunk_count = get_addressable_chunk_count(superblock_, device_bytes);
-    SuperblockCopy copy = CO_TRY(co_await read_superblock_copy(device_, superblock_));
+    if (is_superblock_stale) {
+      CO_TRY(co_await commit_superblock(copy.superblock.chunk_count));
+    }
     if (chunk_count > superblock_.chunk_count) {
       CO_TRY(co_await write_region_pages(chunk_count));
       copy.history.add_growth({superblock_.chunk_count, device_.get_boot_id()});
