@@ -139,7 +139,7 @@ class NameRepairer {
 
   bool has_excess_names(uint64_t address) {
     const InodeState& inode = *inodes_.find_inode(address);
-    return inode.type != DT_DIR && inode.link_count > 0 && inode.name_count > inode.link_count;
+    return inode.type != DT_DIR && inode.name_count > inode.link_count;
   }
 
   // An earlier version of a leaf has names whose inodes have since been reused, possibly by another

@@ -113,6 +113,15 @@ TEST_P(StalePageTest, DeletedNameDoesNotExposeTheFileThatReusedItsInode) {
   EXPECT_THAT(changes, testing::HasSubstr("\"/empty/deleted\": removed"));
 }
 
+TEST_P(StalePageTest, DeletedNameDoesNotExposeTheOrphanThatReusedItsInode) {
+  add_entry("/empty", "deleted", "/small-2");
+  remove_entry("", "small-2");
+  edit_page<InodePage>(get_address("/small-2"), [](InodePage& inode) { inode.link_count = 0; });
+  expected_tree.erase("/small-2");
+  EXPECT_TRUE(repair_and_read_tree() == expected_tree) << changes;
+  EXPECT_THAT(changes, testing::HasSubstr("\"/empty/deleted\": removed"));
+}
+
 TEST_P(StalePageTest, DeletedNameIsAlsoRemovedBesideOneWhoseInodeIsAbsent) {
   add_entry("/empty", "deleted", "/mail/message-1");
   add_entry("/empty", "dangling", "/mail/message-2");
