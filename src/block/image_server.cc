@@ -6,6 +6,7 @@
 #include <boost/asio/ip/tcp.hpp>
 
 #include "base/file_descriptor.h"
+#include "block/storage/boot_id_file.h"
 #include "block/storage/log_file.h"
 #include "block/storage/loop_device.h"
 #include "block/storage/volume_ownership.h"
@@ -126,6 +127,7 @@ class ThreadedImageServer final : public ImageServer {
     const Scheduler::Activation wall_clock_source(threads_.front()->get_loop());
     server_ = TRY(BlockServer::create(threads_.front()->get_device(), *fence_store_,
                                       {.flush_latency = options.flush_latency}));
+    update_boot_id_file(boot_id_path_, server_->get_boot_id());
     boost::system::error_code error;
     if (acceptor_.listen(tcp::acceptor::max_listen_connections, error)) {
       return make_system_error(error.value(), "cannot listen on " + endpoint_.to_string());
@@ -156,7 +158,13 @@ class ThreadedImageServer final : public ImageServer {
     if (log_) {
       TRY(remove_file(log_->get_path()));
     }
-    return ownership_ ? ownership_->release() : Status();
+    if (ownership_) {
+      // The increment tells the final state from a copy that was made while the server ran.
+      const uint64_t final_boot_id = server_->get_boot_id() + 1;
+      TRY(ownership_->release(final_boot_id));
+      update_boot_id_file(boot_id_path_, final_boot_id);
+    }
+    return {};
   }
 
  private:
@@ -188,6 +196,8 @@ class ThreadedImageServer final : public ImageServer {
         image_->get_kind() == FileKind::kDiskFile ? DurabilityMode::kIntentLog
                                                   : DurabilityMode::kGroupSync);
     TRY(check_log_present(*image_));
+    boot_id_path_ = options.boot_id_path;
+    TRY(check_boot_id_file(boot_id_path_, *image_, TRY(ownership_->load_boot_id())));
     if (mode == DurabilityMode::kIntentLog) {
       const uint64_t default_bytes = std::min(image_->get_size() / 32, kMaxDefaultLogBytes);
       log_ = TRY(open_or_create_log_file(
@@ -230,6 +240,7 @@ class ThreadedImageServer final : public ImageServer {
 
   std::unique_ptr<File> image_;
   std::unique_ptr<VolumeOwnership> ownership_;  // Null if the image holds no volume.
+  std::filesystem::path boot_id_path_;
   std::unique_ptr<FenceStore> fence_store_;
   std::unique_ptr<File> log_;
   std::vector<std::unique_ptr<ServerThread>> threads_;  // The store's threads post to their loops.

@@ -19,8 +19,9 @@ struct BlockServerOptions {
   uint32_t thread_count = 0;    // Event loops; 0 selects a number from the count of CPUs.
   Duration polling_duration{};  // See EventLoop::set_polling_duration.
   std::optional<DurabilityMode> durability_mode;  // The default depends on the image's kind.
-  uint64_t log_bytes = 0;    // 0 selects 1/32 of the image, from 16 MiB to 512 MiB.
-  uint64_t cache_bytes = 0;  // 0 selects 1 GiB.
+  uint64_t log_bytes = 0;              // 0 selects 1/32 of the image, from 16 MiB to 512 MiB.
+  uint64_t cache_bytes = 0;            // 0 selects 1 GiB.
+  std::filesystem::path boot_id_path;  // See storage/boot_id_file.h.
   // Called once, when the server accepts connections.
   std::function<void(const Endpoint&)> on_listening;
 };

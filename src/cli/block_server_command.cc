@@ -25,6 +25,21 @@ Result<Endpoint> get_listen_address(const Arguments& arguments, const Settings& 
   return settings.cluster.block_server;
 }
 
+// Empty if there is no state directory, or the image holds no volume.
+std::filesystem::path get_boot_id_path(const Settings& settings,
+                                       const std::filesystem::path& image_path) {
+  std::filesystem::path directory = settings.state_directory;
+  if (const char* unit_directory = std::getenv("STATE_DIRECTORY");
+      directory.empty() && unit_directory != nullptr) {
+    directory = unit_directory;
+  }
+  const Result<Superblock> superblock = read_image_superblock(image_path);
+  if (directory.empty() || !superblock) {
+    return {};
+  }
+  return directory / fmt::format("boot-id-{:016x}", superblock->volume_id);
+}
+
 Status run_block_server_command(const Arguments& arguments) {
   const Settings settings = TRY(load_settings(arguments.sources));
   BlockServerOptions options{
@@ -40,6 +55,7 @@ Status run_block_server_command(const Arguments& arguments) {
     return make_error(EINVAL, "missing IMAGE, or image in the configuration file");
   }
   TRY(require_whole_volume(options.image_path));
+  options.boot_id_path = get_boot_id_path(settings, options.image_path);
   options.endpoint = TRY(get_listen_address(arguments, settings));
   options.key = TRY(load_cluster_key(settings));
   return run_as_daemon(settings, MetricsPortOffset::kBlockServer, 0, [&] {

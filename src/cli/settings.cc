@@ -254,7 +254,7 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
     {"power_fence_timeout", "DURATION", "Timeout of one run of that command (default: 60s)",
      parse_power_fence_timeout},
     {"image", "FILE", "Image file or raw device", parse_path<&Settings::image>},
-    {"state_directory", "DIRECTORY", "Ignored; the volume holds the block server's state",
+    {"state_directory", "DIRECTORY", "Where the block server records which state it has served",
      parse_path<&Settings::state_directory>},
     {"mount_points", "DIRECTORY,...", "The mount points", parse_mount_points},
     {"shared_mappings", "MODE",
@@ -403,6 +403,9 @@ std::string format_config_file(const Settings& settings) {
     if (settings.durability_mode == mode) {
       table.insert("durability_mode", name);
     }
+  }
+  if (!settings.state_directory.empty()) {
+    table.insert("state_directory", settings.state_directory.string());
   }
   if (settings.allows_shared_mappings) {
     table.insert("shared_mappings", "unsafe");

@@ -151,8 +151,18 @@ class OlderImageTest : public ClusterTest {
     wait_for_process_exit("block");
   }
 
+  // As on another host, the block server then cannot recognize an older image itself.
+  void remove_boot_id_file() const {
+    for (const std::string& name : list_names(get_directory())) {
+      if (name.starts_with("boot-id-")) {
+        std::filesystem::remove(get_directory() / name);
+      }
+    }
+  }
+
   void exchange_images() {
     stop_block_server();
+    remove_boot_id_file();
     ASSERT_EQ(try_rename(get_image_path(), other_image_path, RENAME_EXCHANGE), 0);
   }
 
@@ -200,6 +210,7 @@ TEST_F(OlderImageTest, ReaderThatConnectsAfterTheElectionIsNotAdmitted) {
   pause_process("node-1");
   kill_processes({"block", "lock-0", "node-0"});
   copy_image(other_image_path, get_image_path());
+  remove_boot_id_file();
   const size_t log_bytes = read_log("lock-0").size();
   std::optional<Subprocess> restart(make_tandemfs_command({"cluster", "up", get_directory()}));
   EXPECT_TRUE(wait_until([&] {

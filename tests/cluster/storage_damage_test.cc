@@ -73,6 +73,24 @@ TEST_F(StorageDamageTest, RepairWithoutTheLogRestrictsAFileWhoseBlocksWereReused
   }
 }
 
+TEST_F(StorageDamageTest, EarlierCopyOfTheImageNeedsATakeover) {
+  start_cluster_with_log();
+  stop_cluster();
+  const std::string older_image = read_file(get_image_path());
+  restart_processes();
+  write_file(get_mount(0) / "message", "body");
+  stop_cluster();
+  write_file(get_image_path(), older_image);
+  const ProcessResult start =
+      run_command(make_tandemfs_command({"cluster", "up", get_directory()}));
+  ASSERT_EQ(start.exit_code, 1);
+  EXPECT_THAT(start.error_output, HasSubstr("is an earlier copy"));
+  EXPECT_TRUE(read_file(get_image_path()) == older_image);
+  run_checked_command(make_tandemfs_command({"take-over", get_image_path()}));
+  restart_processes();
+  EXPECT_FALSE(fs::exists(get_mount(0) / "message"));
+}
+
 TEST_F(StorageDamageTest, RecoveryIgnoresAnUnreadableUnusedJournalBlock) {
   start_cluster_on_disk();
   kill_node_with_unreadable_unused_journal_block();

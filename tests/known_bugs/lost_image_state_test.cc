@@ -13,18 +13,6 @@ class LostImageStateTest : public ClusterTest {
   }
 };
 
-TEST_F(LostImageStateTest, OlderImageIsRefusedAfterAllProcessesHaveStopped) {
-  stop_cluster();
-  const std::string older_image = read_file(get_image_path());
-  restart_processes();
-  write_file(get_mount(0) / "message", "body");
-  stop_cluster();
-  write_file(get_image_path(), older_image);
-  const ProcessResult start =
-      run_command(make_tandemfs_command({"cluster", "up", get_directory()}));
-  EXPECT_KNOWN_BUG(11, start.exit_code != 0);
-}
-
 // The test stands in for a disk path that delivers a write of the previous owner late.
 TEST_F(LostImageStateTest, WriteThatLandsAfterATakeoverUndoesNothing) {
   write_file(get_mount(0) / "message", "old");
@@ -39,21 +27,6 @@ TEST_F(LostImageStateTest, WriteThatLandsAfterATakeoverUndoesNothing) {
   write_range(old_path, address, delayed_sector);
   restart_processes();
   EXPECT_KNOWN_BUG(11, read_file(get_mount(0) / "message") == "new and longer");
-}
-
-// The damage is reported if the stamp is updated between the rename and the kill.
-TEST_F(LostImageStateTest, DamageToTheLastGroupBeforeACrashIsReported) {
-  const std::string name = "delivered message";
-  write_file(get_mount(0) / "temporary", "body");
-  ASSERT_EQ(try_rename(get_mount(0) / "temporary", get_mount(0) / name), 0);
-  kill_processes(list_process_names());
-  const FileDescriptor log = open_file(get_image_path().string() + ".log", O_RDWR);
-  const size_t offset = read_contents(log).find(name);
-  ASSERT_NE(offset, std::string::npos);
-  write_range(log, offset, std::string(name.size(), 0));
-  const int exit_code = run_fsck().exit_code;
-  write_range(log, offset, name);
-  EXPECT_INTERMITTENT_BUG(10, exit_code != 0);
 }
 
 }  // namespace

@@ -228,6 +228,20 @@ size_t BlockCache::write_some(uint64_t offset, ByteSpan data, LogWriter* log) {
   });
 }
 
+bool BlockCache::try_log_block(uint64_t block_offset, LogWriter& log) {
+  Shard& shard = get_shard(block_offset);
+  const std::lock_guard lock(shard.mutex);
+  const CachePage* const page = shard.find_page(block_offset);
+  if (page == nullptr) {
+    return true;
+  }
+  std::vector<LogWriter::Record> records;
+  visit_sector_runs(page->valid_sectors, [&](uint64_t offset, uint64_t length) {
+    records.push_back({block_offset + offset, ByteSpan(*page->data).subspan(offset, length)});
+  });
+  return log.try_append(records, /*may_use_reserve=*/true);
+}
+
 Result<size_t> BlockCache::write_through_some(uint64_t offset, ByteSpan data) {
   std::vector<uint64_t> block_offsets;
   const uint64_t max_length = std::min(data.size(), kBatchBytes - offset % kBlockBytes);
@@ -278,13 +292,15 @@ double BlockCache::get_queued_fraction() const {
   return is_exhausted_ ? 1 : double(queued_count_) / double(memory_.size());
 }
 
-Status BlockCache::write_back(std::span<const uint64_t> block_offsets) {
+Status BlockCache::write_back(std::span<const uint64_t> block_offsets,
+                              std::vector<uint64_t>* failed_offsets) {
   Status status;
   for (size_t index = 0; index < block_offsets.size(); index += kBatchBlockCount) {
     const auto batch =
         block_offsets.subspan(index, std::min(kBatchBlockCount, block_offsets.size() - index));
     for (std::vector pending_offsets(batch.begin(), batch.end()); true;) {
-      if (Status result = write_batch(std::exchange(pending_offsets, {}), pending_offsets);
+      if (Status result =
+              write_batch(std::exchange(pending_offsets, {}), pending_offsets, failed_offsets);
           !result) {
         status = std::move(result);
       }
@@ -298,7 +314,8 @@ Status BlockCache::write_back(std::span<const uint64_t> block_offsets) {
 }
 
 Status BlockCache::write_batch(std::span<const uint64_t> block_offsets,
-                               std::vector<uint64_t>& busy_offsets) {
+                               std::vector<uint64_t>& busy_offsets,
+                               std::vector<uint64_t>* failed_offsets) {
   AlignedBuffer buffer(block_offsets.size() * kBlockBytes);
   std::vector<CachePage*> pages;
   std::vector<RangeWrite> writes;
@@ -331,7 +348,10 @@ Status BlockCache::write_batch(std::span<const uint64_t> block_offsets,
       image_byte_counter.add(write.data.size());
       continue;
     }
-    visit_blocks(write.offset, write.data.size(), [this](Shard& shard, const BlockPart& part) {
+    visit_blocks(write.offset, write.data.size(), [&](Shard& shard, const BlockPart& part) {
+      if (failed_offsets != nullptr) {
+        failed_offsets->push_back(part.block_offset);
+      }
       CachePage& page = *shard.find_page(part.block_offset);
       page.dirty_sectors |= part.get_sectors();
       queue_page(shard, page);

@@ -32,6 +32,9 @@ class BlockCache {
   // Writes a prefix of `data`, appends what that changes to `log` unless it is null, and queues its
   // blocks for write-back. Returns its length, which is short if the cache or the log is full.
   size_t write_some(uint64_t offset, ByteSpan data, LogWriter* log);
+  // Appends the cached sectors of a block to `log`, even to its reserve. Returns false if it is
+  // full.
+  bool try_log_block(uint64_t block_offset, LogWriter& log);
 
   // Empties the write-back queue, and returns its block offsets in ascending order.
   std::vector<uint64_t> take_queued_offsets();
@@ -43,8 +46,10 @@ class BlockCache {
 
   Status read(uint64_t offset, std::span<uint8_t> output);
   // On success, the image has every earlier write to these blocks, but is not synced. A block whose
-  // write fails is queued again, and does not keep the others from being written.
-  Status write_back(std::span<const uint64_t> block_offsets);
+  // write fails is queued again and added to `failed_offsets`, and does not keep the others from
+  // being written.
+  Status write_back(std::span<const uint64_t> block_offsets,
+                    std::vector<uint64_t>* failed_offsets = nullptr);
   Status write_back_all() { return write_back(take_queued_offsets()); }
   // Writes a prefix of `data` to the image, without logging or keeping it, and returns its length.
   Result<size_t> write_through_some(uint64_t offset, ByteSpan data);
@@ -70,7 +75,8 @@ class BlockCache {
   void queue_page(Shard& shard, CachePage& page);
   Status read_batch(uint64_t offset, std::span<uint8_t> output, bool should_cache);
   // Adds the blocks that another thread is writing to `busy_offsets`.
-  Status write_batch(std::span<const uint64_t> block_offsets, std::vector<uint64_t>& busy_offsets);
+  Status write_batch(std::span<const uint64_t> block_offsets, std::vector<uint64_t>& busy_offsets,
+                     std::vector<uint64_t>* failed_offsets);
 
   File& image_;
   const std::span<AlignedBlock> memory_;

@@ -27,8 +27,8 @@ constexpr double kPlannedFraction = 0.8;
 constexpr auto kMaxStartInterval = 10s;
 constexpr auto kMaxSweepTime = 5s;
 constexpr auto kRetryInterval = 1s;
-// The stamp's head position tells the loss of the last groups from the end of the log.
-constexpr auto kStampInterval = 100ms;
+// Each may take a group of its own, which has two blocks.
+constexpr size_t kMaxUnwritableBlockCount = kLogReserveBytes / (2 * kBlockBytes) - 1;
 
 // Spreads a sweep evenly over the log space, the cache space or the time that it may use.
 class SweepPacer {
@@ -41,11 +41,12 @@ class SweepPacer {
 
   // Returns the fraction of the sweep that should be complete by now, at most 1.
   double compute_due_fraction() const {
-    if (free_log_bytes_ <= kMaxLogGroupBytes) {
+    if (free_log_bytes_ <= kMaxLogGroupBytes + kLogReserveBytes) {
       return 1;
     }
     const double space_fraction =
-        std::max(double(log_.get_head_position() - start_position_) / double(free_log_bytes_),
+        std::max(double(log_.get_head_position() - start_position_) /
+                     double(free_log_bytes_ - kLogReserveBytes),
                  cache_.get_queued_fraction() / (1 - kCacheStartFraction));
     const double time_fraction =
         std::chrono::duration<double>(Clock::now() - start_time_) / kMaxSweepTime;
@@ -62,8 +63,8 @@ class SweepPacer {
 
 }  // namespace
 
-Checkpointer::Checkpointer(BlockCache& cache, LogWriter& log)
-    : cache_(cache), log_(log), thread_([this] { run_checkpoints(); }) {}
+Checkpointer::Checkpointer(BlockCache& cache, LogWriter& log, GroupCommitter& committer)
+    : cache_(cache), log_(log), committer_(committer), thread_([this] { run_checkpoints(); }) {}
 
 Status Checkpointer::get_status() const {
   const std::lock_guard lock(status_mutex_);
@@ -79,14 +80,7 @@ void Checkpointer::run_checkpoints() {
   prctl(PR_SET_NAME, "block-writeback");
   const auto start_bytes = static_cast<uint64_t>(kLogStartFraction * double(log_.get_ring_bytes()));
   bool has_failed = false;
-  uint64_t stamped_position = 0;
-  Clock::time_point stamp_time;
   for (auto start_time = Clock::now(); sleep_briefly(5ms);) {
-    if (const uint64_t position = log_.get_head_position();
-        position != stamped_position && Clock::now() - stamp_time >= kStampInterval) {
-      stamp_time = Clock::now();
-      stamped_position = log_.stamp_head_position() ? position : stamped_position;
-    }
     const uint64_t used_bytes = log_.get_head_position() - log_.get_tail_position();
     const auto interval = Clock::now() - start_time;
     const bool is_due = used_bytes >= (interval < kMaxStartInterval ? start_bytes : 1) ||
@@ -107,11 +101,26 @@ void Checkpointer::run_checkpoints() {
   }
 }
 
+Result<bool> Checkpointer::keep_blocks_in_log(std::span<const uint64_t> block_offsets) {
+  for (const uint64_t offset : block_offsets) {
+    if (!cache_.try_log_block(offset, log_)) {
+      TRY(committer_.run_commit());  // Makes room, unless the ring is full.
+      if (!cache_.try_log_block(offset, log_)) {
+        return false;
+      }
+    }
+  }
+  TRY(committer_.run_commit());
+  return true;
+}
+
 Status Checkpointer::run_checkpoint() {
   const uint64_t start_position = log_.get_head_position();
   const std::vector<uint64_t> offsets = cache_.take_queued_offsets();
   const SweepPacer pacer(cache_, log_);
-  Status status;
+  Status stamp_status;
+  Status write_status;
+  std::vector<uint64_t> failed_offsets;
   for (size_t index = 0; index < offsets.size();) {
     const auto due_index =
         static_cast<size_t>(pacer.compute_due_fraction() * double(offsets.size()));
@@ -123,15 +132,24 @@ Status Checkpointer::run_checkpoint() {
     // The blocks have left the queue, so a stop must complete the sweep.
     const auto slice =
         std::span(offsets).subspan(index, (is_stopping_ ? offsets.size() : end_index) - index);
-    for (const Status& result : {log_.stamp_head_position(), cache_.write_back(slice)}) {
-      if (!result) {
-        status = result;
-      }
+    if (Status result = log_.stamp_head_position(); !result) {
+      stamp_status = std::move(result);
+    }
+    if (Status result = cache_.write_back(slice, &failed_offsets); !result) {
+      write_status = std::move(result);
     }
     index += slice.size();
     slice_counter.add();
   }
-  TRY(status);
+  TRY(stamp_status);
+  if (!write_status) {
+    if (failed_offsets.size() > kMaxUnwritableBlockCount ||
+        !TRY(keep_blocks_in_log(failed_offsets))) {
+      return write_status;
+    }
+    spdlog::error("{} unwritable blocks stay in the intent log, the first at offset {}: {}",
+                  failed_offsets.size(), failed_offsets.front(), write_status.error().to_string());
+  }
   TRY(log_.advance_tail(start_position));
   checkpoint_counter.add();
   return {};

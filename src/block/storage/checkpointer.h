@@ -5,18 +5,20 @@
 // Writing them all at once would queue hundreds of megabytes in front of the log's next commit. A
 // checkpoint instead sweeps them in address order, a small slice at a time, just fast enough to
 // finish before the log or the cache is full. It then moves the log's tail to where the head was
-// when the sweep began. A sweep that fails leaves its blocks in both, and is repeated.
+// when the sweep began. It logs a few unwritable blocks again, so that they stop nothing. If there
+// are more, the tail stays, and the sweep is repeated.
 
 #include <thread>
 
 #include "block/storage/block_cache.h"
+#include "block/storage/group_committer.h"
 
 namespace tandemfs {
 
 // Thread-safe.
 class Checkpointer {
  public:
-  Checkpointer(BlockCache& cache, LogWriter& log);
+  Checkpointer(BlockCache& cache, LogWriter& log, GroupCommitter& committer);
   ~Checkpointer() { is_stopping_ = true; }
 
   // The result of the latest checkpoint.
@@ -25,11 +27,14 @@ class Checkpointer {
  private:
   void run_checkpoints();
   Status run_checkpoint();
+  // Commits the blocks at the head of the log. Returns false if it has no room.
+  Result<bool> keep_blocks_in_log(std::span<const uint64_t> block_offsets);
   // Returns false if the checkpointer is stopping.
   bool sleep_briefly(Duration duration) const;
 
   BlockCache& cache_;
   LogWriter& log_;
+  GroupCommitter& committer_;
   mutable std::mutex status_mutex_;
   Status status_;  // Guarded by status_mutex_.
   std::atomic<bool> is_stopping_ = false;

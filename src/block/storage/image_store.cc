@@ -51,7 +51,7 @@ ImageStore::ImageStore(File& image, std::unique_ptr<BlockCache> cache,
       log_(std::move(log)),
       committer_([this] { return commit(); }, options.min_commit_interval) {
   if (log_) {
-    checkpointer_.emplace(*cache_, *log_);
+    checkpointer_.emplace(*cache_, *log_, committer_);
   }
 }
 

@@ -65,8 +65,8 @@ class ImageStore {
   const bool is_read_only_;
   const std::unique_ptr<BlockCache> cache_;
   const std::unique_ptr<LogWriter> log_;
-  std::optional<Checkpointer> checkpointer_;
   GroupCommitter committer_;
+  std::optional<Checkpointer> checkpointer_;
 };
 
 // How often a write that has found the cache or the log full tries again.

@@ -35,6 +35,21 @@ struct LogHeader {
   std::array<uint64_t, 2> run_ids{};
 };
 
+// In the second sector of the header's block. It is durable after each group and before the group's
+// commit ends, so an invalid group before head_position is damaged, and not torn.
+struct LogCommitRecord {
+  uint64_t checksum = 0;  // Of head_position, seeded with the log id.
+  uint64_t head_position = 0;
+
+  bool operator==(const LogCommitRecord&) const = default;
+};
+
+inline constexpr uint64_t kLogCommitRecordOffset = kSectorBytes;
+
+inline LogCommitRecord make_commit_record(uint64_t log_id, uint64_t head_position) {
+  return {compute_checksum(get_struct_bytes(head_position), log_id), head_position};
+}
+
 // Tells the image from an earlier or later copy of itself, onto which the log must not be replayed.
 // Version 2 of the log leaves the last three fields zero.
 struct ImageStamp {

@@ -212,7 +212,7 @@ Result<std::optional<LogReader>> LogReader::open_damaged(File& log, File& image)
     reader.salvaged_positions_.push_back(group->first);
     reader.has_lost_groups_ |= std::exchange(position, group->second) != group->first;
   }
-  reader.has_lost_groups_ |= position < stamp.head_position;
+  reader.has_lost_groups_ |= position < TRY(reader.read_durable_position(stamp));
   return reader.salvaged_positions_.empty() ? std::nullopt : std::optional(std::move(reader));
 }
 
@@ -237,6 +237,13 @@ Result<std::map<uint64_t, uint64_t>> LogReader::find_valid_groups() const {
     }
   }
   return groups;
+}
+
+// The logs of earlier releases have no commit record.
+Result<uint64_t> LogReader::read_durable_position(const ImageStamp& stamp) const {
+  const auto record = TRY(read_sector_struct<LogCommitRecord>(*log_, kLogCommitRecordOffset));
+  const bool is_valid = record == make_commit_record(header_.log_id, record.head_position);
+  return std::max(stamp.head_position, is_valid ? record.head_position : 0);
 }
 
 Status LogReader::read_ring(uint64_t position, std::span<uint8_t> output) const {
@@ -336,11 +343,12 @@ Result<uint64_t> LogReader::scan_records(const RawVisitor& visit) const {
   if (position < stamp.tail_position) {
     return make_mismatch_error(*log_, *image_);
   }
-  if (position < stamp.head_position) {
+  if (const uint64_t durable_position = TRY(read_durable_position(stamp));
+      position < durable_position) {
     return make_log_damage_error(
         log_->get_path(),
         fmt::format("is corrupt at position {}, or is an earlier copy: it was durable up to {}",
-                    position, stamp.head_position));
+                    position, durable_position));
   }
   return position;
 }

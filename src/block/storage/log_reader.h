@@ -46,6 +46,8 @@ class LogReader {
   LogReader(File& log, File& image, const LogHeader& header)
       : log_(&log), image_(&image), header_(header) {}
 
+  // The position up to which the commit record or `stamp` states that the log was durable.
+  Result<uint64_t> read_durable_position(const ImageStamp& stamp) const;
   // By position, the end position of each valid group in the ring.
   Result<std::map<uint64_t, uint64_t>> find_valid_groups() const;
   Status visit_group(uint64_t position, ByteSpan group, const ImageStamp& stamp,

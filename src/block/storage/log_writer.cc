@@ -77,7 +77,7 @@ Status LogWriter::change_run_id(uint64_t run_id) {
   return write_header();
 }
 
-bool LogWriter::try_append(std::span<const Record> records) {
+bool LogWriter::try_append(std::span<const Record> records, bool may_use_reserve) {
   uint64_t record_bytes = 0;
   for (const Record& record : records) {
     record_bytes += sizeof(LogRecordHeader) + record.data.size();
@@ -88,7 +88,8 @@ bool LogWriter::try_append(std::span<const Record> records) {
     full_buffer_counter.add();
     return false;
   }
-  if (open_position_ + group_bytes > tail_position_ + ring_.ring_bytes) {
+  if (open_position_ + group_bytes + (may_use_reserve ? 0 : kLogReserveBytes) >
+      tail_position_ + ring_.ring_bytes) {
     full_log_counter.add();
     return false;
   }
@@ -127,7 +128,8 @@ Status LogWriter::commit() {
                           }));
   logged_byte_counter.add(group.size());
   head_position_ = header.position + group.size();
-  return {};
+  const std::lock_guard lock(header_block_mutex_);
+  return write_header_block();
 }
 
 uint64_t LogWriter::pad_in_first_lap(uint64_t position, uint64_t group_bytes) {
@@ -181,9 +183,15 @@ Status LogWriter::advance_tail(uint64_t position) {
 
 Status LogWriter::write_header() {
   header_.checksum = compute_header_checksum(header_);
-  alignas(kBlockBytes) std::array<uint8_t, kBlockBytes> block{};
-  copy_bytes(get_struct_bytes(header_), block.data());
-  return log_.write(0, block, Durability::kDurable);
+  const std::lock_guard lock(header_block_mutex_);
+  copy_bytes(get_struct_bytes(header_), header_block_->data());
+  return write_header_block();
+}
+
+Status LogWriter::write_header_block() {
+  copy_bytes(get_struct_bytes(make_commit_record(ring_.log_id, head_position_)),
+             header_block_->data() + kLogCommitRecordOffset);
+  return log_.write(0, *header_block_, Durability::kDurable);
 }
 
 }  // namespace tandemfs

@@ -10,6 +10,9 @@
 
 namespace tandemfs {
 
+// For the unwritable blocks that a checkpoint logs again, so that it can free a full ring.
+inline constexpr uint64_t kLogReserveBytes = kMebibyte;
+
 // Thread-safe, but only one thread may commit.
 class LogWriter {
  public:
@@ -28,7 +31,8 @@ class LogWriter {
                                                    uint64_t head_position, bool pads_first_lap);
 
   // Buffers all of `records`, or none and returns false if the next group or the ring is full.
-  bool try_append(std::span<const Record> records);
+  // Only with `may_use_reserve` can they take the last kLogReserveBytes of the ring.
+  bool try_append(std::span<const Record> records, bool may_use_reserve = false);
 
   // Makes the appended records durable.
   Status commit();
@@ -62,6 +66,8 @@ class LogWriter {
   // Returns the length to write for the group in committing_buffer_, which it may pad with zeros.
   uint64_t pad_in_first_lap(uint64_t position, uint64_t group_bytes);
   Status attach_image();
+  // Durably writes header_block_ with the current head position. Requires header_block_mutex_.
+  Status write_header_block();
   // These require header_mutex_.
   Status change_run_id(uint64_t run_id);
   Status write_header();
@@ -87,6 +93,9 @@ class LogWriter {
   ImageStamp stamp_;
   uint64_t completed_sync_count_ = 0;
   std::atomic<uint64_t> started_sync_count_ = 0;  // Equals stamp_.sync_count.
+
+  std::mutex header_block_mutex_;  // Unlike header_mutex_, never held during a sync of the image.
+  const std::unique_ptr<AlignedBlock> header_block_ = std::make_unique<AlignedBlock>();
 };
 
 }  // namespace tandemfs

@@ -43,6 +43,10 @@ Status VolumeOwnership::replace_previous_owner(ForeignOwnerPolicy policy) {
                                          path, previous_record_.describe_owner()));
   }
   record_.boot_id = previous_record_.is_valid() ? previous_record_.boot_id : 0;
+  if (policy == ForeignOwnerPolicy::kTakeOver) {  // Makes a restored copy the latest state.
+    const auto wall_time = std::chrono::system_clock::now().time_since_epoch();
+    record_.boot_id = std::max<uint64_t>(record_.boot_id, wall_time / std::chrono::nanoseconds(1));
+  }
   previous_claim_token_ = TRY(read_sector_struct<uint64_t>(image_, kClaimTokenOffset));
   TRY(write_sector_struct(image_, kClaimTokenOffset, record_.token, Durability::kDurable));
   if (TRY(read_sector_struct<OwnerRecord>(image_, kOwnerRecordOffset)) != previous_record_) {
@@ -72,8 +76,9 @@ Status VolumeOwnership::save_boot_id(uint64_t boot_id) {
   return write_record(OwnerState::kOwned);
 }
 
-Status VolumeOwnership::release() {
+Status VolumeOwnership::release(uint64_t min_boot_id) {
   OwnerRecord record = record_;
+  record.boot_id = std::max(record.boot_id, min_boot_id);
   record.state = OwnerState::kReleased;
   record.update_checksum();
   return write_final_record(record);

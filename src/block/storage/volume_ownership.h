@@ -35,7 +35,7 @@ class VolumeOwnership final : public FenceStore {
   ~VolumeOwnership() override;
 
   // Lets any host acquire the volume. All writes must be durable. Later ones fail.
-  Status release();
+  Status release(uint64_t min_boot_id = 0);
   // Restores the previous record, for a caller that has written nothing.
   Status undo_acquisition();
 

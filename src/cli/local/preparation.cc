@@ -132,6 +132,10 @@ Result<Settings> prepare_cluster(const ClusterDirectory& directory,
 Status save_cluster_settings(const ClusterDirectory& directory, Settings settings) {
   // Relative, so that the directory can be moved or copied.
   settings.key_file = settings.key_file.lexically_proximate(directory.get_path());
+  settings.state_directory =
+      settings.state_directory.empty()
+          ? "."
+          : settings.state_directory.lexically_proximate(directory.get_path());
   return write_text_file(directory.get_config_path(), format_config_file(settings), 0644,
                          IfExists::kReplace);
 }

@@ -297,6 +297,17 @@ TEST_F(ImageServerTest, OfflineAccessReadsTheCorrectedLog) {
   EXPECT_EQ(read_offline(ImageAccess::kReadOnly, kDataOffset), ones);
 }
 
+TEST_F(ImageServerTest, CopyOfARunningServersImageIsRefusedAfterItsStop) {
+  options.boot_id_path = directory.get_path("boot-id");
+  options.durability_mode = DurabilityMode::kGroupSync;
+  start_server();
+  const Bytes old_content = read_file(image_path, 0, kReservedAreaEnd);
+  require_value(server->stop());
+  server.reset();
+  overwrite_image(0, old_content);
+  EXPECT_EQ(get_error_code(ImageServer::start(options)), ESTALE);
+}
+
 TEST_F(ImageServerTest, ExclusiveAccessAppliesAndRemovesTheLog) {
   crash_with_logged_write();
   EXPECT_EQ(read_offline(ImageAccess::kExclusive, kDataOffset), ones);

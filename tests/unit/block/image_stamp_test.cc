@@ -111,7 +111,7 @@ TEST_F(ImageStampTest, PowerLossAtAnyRequestLeavesAMatchingPair) {
   start_log();
   log_value(1);
   run_checkpoint(1);
-  EXPECT_EQ(crash_count, 11);
+  EXPECT_EQ(crash_count, 12);
 }
 
 TEST_F(ImageStampTest, CopyFromBeforeAWriteThatBypassedTheLogIsRefused) {

@@ -350,18 +350,26 @@ TEST_F(ImageStoreTest, FlippedBitInTheLastGroupIsCorrected) {
   }
 }
 
-TEST_F(ImageStoreTest, ErasedLastGroupIsDetectedBeforeAnyCheckpoint) {
+TEST_F(ImageStoreTest, ErasedLastGroupIsDetectedAsSoonAsItsCommitHasEnded) {
   open_store();
+  const Bytes image_content = image.get_visible_content();
   ASSERT_TRUE(write(kDataOffset, Bytes(kSectorBytes, 1)) && commit());
-  Bytes corrupt_log = log.get_visible_content();
-  std::fill_n(&corrupt_log[kBlockBytes], kBlockBytes, 0);
-  ASSERT_TRUE(wait_until([&] {
-    return require_value(read_sector_struct<ImageStamp>(image, kImageStampOffset)).head_position >
-           0;
-  }));
   store.reset();
-  EXPECT_EQ(image.get_visible_content()[kDataOffset], 0);
-  EXPECT_EQ(get_error_code(recover(image.get_visible_content(), corrupt_log)), EUCLEAN);
+  Bytes corrupt_log = log.create_crash_content(crash_random, 0);
+  std::fill_n(&corrupt_log[kBlockBytes], kBlockBytes, 0);
+  EXPECT_EQ(get_error_code(recover(image_content, corrupt_log)), EUCLEAN);
+}
+
+TEST_F(ImageStoreTest, UnwritableBlockStaysInTheLogAndFailsNoWrite) {
+  open_store();
+  image.set_allocated_bytes(kImageBytes - kBlockBytes);
+  ASSERT_TRUE(write(kImageBytes - kBlockBytes, Bytes(kBlockBytes, 1)));
+  for (uint64_t value = 1; value <= 3 * kMinLogBytes / kMebibyte; ++value) {
+    ASSERT_TRUE(write(kMebibyte, Bytes(kMebibyte, value)) && commit());
+  }
+  EXPECT_EQ(get_error_code(store->close()), ENOSPC);
+  store.reset();
+  EXPECT_EQ(recover_without_unsynced_writes().back(), 1);
 }
 
 TEST(GroupCommitterTest, CallbackReportsItsOwnCommitWheneverItIsAdded) {

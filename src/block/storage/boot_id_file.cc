@@ -1,0 +1,43 @@
+#include "block/storage/boot_id_file.h"
+
+#include <spdlog/spdlog.h>
+
+#include "block/storage/reserved_area.h"
+
+namespace tandemfs {
+namespace {
+
+Status write_boot_id_file(const std::filesystem::path& path, uint64_t boot_id) {
+  if (Status status = create_file(path, kSectorBytes, Allocation::kSparse);
+      !status && status.error().code != EEXIST) {
+    return status;
+  }
+  return write_sector_struct(*TRY(open_file(path, FileAccess::kReadWrite)), 0, boot_id,
+                             Durability::kDurable);
+}
+
+}  // namespace
+
+Status check_boot_id_file(const std::filesystem::path& path, const File& image, uint64_t boot_id) {
+  const auto file = open_file(path, FileAccess::kReadOnly);
+  if (!file) {
+    return file.error().code == ENOENT ? Status() : tl::unexpected(file.error());
+  }
+  // A crash during its creation leaves the file empty.
+  if ((*file)->get_size() == 0 || TRY(read_sector_struct<uint64_t>(**file, 0)) <= boot_id) {
+    return {};
+  }
+  return make_error(
+      ESTALE,
+      fmt::format("{0} is an earlier copy of a volume that this host has served, according to {1}; "
+                  "serve the current image, or run `tandemfs take-over {0}` to accept this one",
+                  image.get_path().string(), path.string()));
+}
+
+void update_boot_id_file(const std::filesystem::path& path, uint64_t boot_id) {
+  if (const Status status = path.empty() ? Status() : write_boot_id_file(path, boot_id); !status) {
+    spdlog::warn("an earlier copy of the volume may go undetected: {}", status.error().to_string());
+  }
+}
+
+}  // namespace tandemfs
