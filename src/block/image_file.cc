@@ -94,7 +94,7 @@ class ImageFile final : public OfflineImage {
   Status release_volume() {
     TRY(image_->sync());
     if (!log_damage_.empty() && *preparation_status_) {
-      TRY(write_sector_struct(*image_, kImageStampOffset, ImageStamp(), Durability::kDurable));
+      TRY(write_image_stamp(*image_, ImageStamp(), Durability::kDurable));
     }
     return ownership_->release();
   }

@@ -196,6 +196,7 @@ class ThreadedImageServer final : public ImageServer {
         image_->get_kind() == FileKind::kDiskFile ? DurabilityMode::kIntentLog
                                                   : DurabilityMode::kGroupSync);
     TRY(check_log_present(*image_));
+    TRY(open_initialized_log(*image_, FileAccess::kReadOnly));  // No takeover cures its errors.
     boot_id_path_ = options.boot_id_path;
     TRY(check_boot_id_file(boot_id_path_, *image_, TRY(ownership_->load_boot_id())));
     if (mode == DurabilityMode::kIntentLog) {

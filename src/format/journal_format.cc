@@ -5,6 +5,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "base/bit_correction.h"
 #include "base/checksum.h"
 #include "format/page_address.h"
 
@@ -25,24 +26,6 @@ bool is_valid_header(const RecordHeader& header, uint64_t journal_id) {
          header.header_checksum == compute_header_checksum(get_struct_bytes(header), journal_id) &&
          header.record_bytes != 0 && header.record_bytes % kSectorBytes == 0 &&
          header.record_bytes <= kMaxJournalBytes;
-}
-
-// Returns `value` with at most one bit inverted so that `is_valid` holds, or nullopt.
-template <typename T, typename Predicate>
-std::optional<T> correct_bit(const T& value, std::string_view description,
-                             const Predicate& is_valid) {
-  if (is_valid(value)) {
-    return value;
-  }
-  for (size_t bit = 0; bit < sizeof(T) * CHAR_BIT; ++bit) {
-    auto flipped = std::bit_cast<std::array<uint8_t, sizeof(T)>>(value);
-    flipped[bit / CHAR_BIT] ^= 1 << (bit % CHAR_BIT);
-    if (const auto candidate = std::bit_cast<T>(flipped); is_valid(candidate)) {
-      spdlog::warn("corrected a bit in {}", description);
-      return candidate;
-    }
-  }
-  return std::nullopt;
 }
 
 struct JournalHeaderSector {

@@ -180,10 +180,17 @@ TEST_F(CrashedImageTest, TruncatedImageIsRefused) {
 
 TEST_F(CrashedImageTest, LogOfAnotherStateIsNeverApplied) {
   flip_bit(image_path, kImageStampOffset);
+  flip_bit(image_path, kImageStampOffset + 1);
   const std::string message = "earlier or later state";
   expect_server_and_fsck_refusals(message);
   expect_refusal({"fsck", "--repair", "--salvage-log", image_path}, message);
   expect_refusal({"mkfs", "--force", image_path}, message);
+  flip_bit(image_path, kImageStampOffset);
+  flip_bit(image_path, kImageStampOffset + 1);
+  expect_all_messages();
+}
+
+TEST_F(CrashedImageTest, FlippedBitInTheStampLosesNothing) {
   flip_bit(image_path, kImageStampOffset);
   expect_all_messages();
 }

@@ -23,8 +23,9 @@ Status check_boot_id_file(const std::filesystem::path& path, const File& image, 
   if (!file) {
     return file.error().code == ENOENT ? Status() : tl::unexpected(file.error());
   }
-  // A crash during its creation leaves the file empty.
-  if ((*file)->get_size() == 0 || TRY(read_sector_struct<uint64_t>(**file, 0)) <= boot_id) {
+  // An erased owner record has the id 0, and a crash during its creation leaves the file empty.
+  if (boot_id == 0 || (*file)->get_size() == 0 ||
+      TRY(read_sector_struct<uint64_t>(**file, 0)) <= boot_id) {
     return {};
   }
   return make_error(

@@ -44,7 +44,7 @@ Result<std::unique_ptr<File>> open_or_create_log_file(File& image, uint64_t log_
 }
 
 Status check_log_present(File& image) {
-  if (TRY(read_sector_struct<ImageStamp>(image, kImageStampOffset)).run_id == 0) {
+  if (TRY(read_image_stamp(image)).run_id == 0) {
     return {};
   }
   if (TRY(open_initialized_log(image, FileAccess::kReadOnly))) {
@@ -91,8 +91,7 @@ Status salvage_image(File& image, const std::optional<LogReader>& reader) {
     return make_system_error(error.value(), "cannot rename " + log_path.string());
   }
   TRY(sync_parent_directory(log_path));
-  return write_sector_struct(image, kImageStampOffset, ImageStamp{.run_id = 1},
-                             Durability::kDurable);
+  return write_image_stamp(image, ImageStamp{.run_id = 1}, Durability::kDurable);
 }
 
 }  // namespace tandemfs

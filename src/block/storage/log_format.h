@@ -6,6 +6,7 @@
 
 #include <array>
 
+#include "base/bit_correction.h"
 #include "base/byte_parity.h"
 #include "base/checksum.h"
 #include "block/storage/reserved_area.h"
@@ -51,7 +52,7 @@ inline LogCommitRecord make_commit_record(uint64_t log_id, uint64_t head_positio
 }
 
 // Tells the image from an earlier or later copy of itself, onto which the log must not be replayed.
-// Version 2 of the log leaves the last three fields zero.
+// Version 2 of the log leaves the last four fields zero.
 struct ImageStamp {
   uint64_t log_id = 0;
   uint64_t tail_position = 0;  // Durable here before the log's own tail advances.
@@ -59,7 +60,26 @@ struct ImageStamp {
   // Random for each start of a server. 0 if the image is complete without a log.
   uint64_t run_id = 0;
   uint64_t sync_count = 0;  // Rises with each sync of the image.
+  uint64_t checksum = 0;    // Of the other fields. Earlier releases leave it zero.
 };
+
+inline uint64_t compute_stamp_checksum(const ImageStamp& stamp) {
+  return compute_checksum(get_struct_bytes(stamp).first(offsetof(ImageStamp, checksum)), 0);
+}
+
+// Corrects one wrong bit.
+inline Result<ImageStamp> read_image_stamp(File& image) {
+  const auto stored = TRY(read_sector_struct<ImageStamp>(image, kImageStampOffset));
+  const auto is_valid = [](const ImageStamp& stamp) {
+    return stamp.checksum == compute_stamp_checksum(stamp);
+  };
+  return correct_bit(stored, "the image's stamp", is_valid).value_or(stored);
+}
+
+inline Status write_image_stamp(File& image, ImageStamp stamp, Durability durability) {
+  stamp.checksum = compute_stamp_checksum(stamp);
+  return write_sector_struct(image, kImageStampOffset, stamp, durability);
+}
 
 struct LogGroupHeader {
   uint64_t checksum = 0;  // Of the rest of the group, without its padding.

@@ -127,7 +127,7 @@ Result<bool> belongs_to_image(const LogHeader& header, const File& log, File& im
     return false;
   }
   if (header.version != kUnstampedLogVersion) {
-    const auto stamp = TRY(read_sector_struct<ImageStamp>(image, kImageStampOffset));
+    const auto stamp = TRY(read_image_stamp(image));
     return stamp.log_id == header.log_id && stamp.tail_position >= header.tail_position &&
            (header.version == kLogVersion ? std::ranges::count(header.run_ids, stamp.run_id) > 0
                                           : stamp.run_id == 0);
@@ -187,7 +187,7 @@ Result<std::optional<LogReader>> LogReader::open(File& log, File& image) {
 }
 
 Result<std::optional<LogReader>> LogReader::open_damaged(File& log, File& image) {
-  const auto stamp = TRY(read_sector_struct<ImageStamp>(image, kImageStampOffset));
+  const auto stamp = TRY(read_image_stamp(image));
   if (log.get_size() < kBlockBytes + kMaxLogGroupBytes) {
     return std::nullopt;
   }
@@ -311,7 +311,7 @@ Status LogReader::visit_group(uint64_t position, ByteSpan group, const ImageStam
 }
 
 Result<uint64_t> LogReader::scan_records(const RawVisitor& visit) const {
-  const auto stamp = TRY(read_sector_struct<ImageStamp>(*image_, kImageStampOffset));
+  const auto stamp = TRY(read_image_stamp(*image_));
   uint64_t position = header_.tail_position;
   GroupReader group_reader(*this);
   if (!salvaged_positions_.empty()) {

@@ -47,7 +47,7 @@ Result<std::unique_ptr<LogWriter>> LogWriter::resume(File& log, File& image,
   writer->head_position_ = head_position;
   writer->open_position_ = head_position;
   writer->tail_position_ = header.tail_position;
-  writer->stamp_ = TRY(read_sector_struct<ImageStamp>(image, kImageStampOffset));
+  writer->stamp_ = TRY(read_image_stamp(image));
   TRY(writer->attach_image());
   return writer;
 }
@@ -144,7 +144,7 @@ uint64_t LogWriter::pad_in_first_lap(uint64_t position, uint64_t group_bytes) {
 
 Status LogWriter::write_stamp() {
   stamp_.head_position = head_position_;
-  return write_sector_struct(image_, kImageStampOffset, stamp_, Durability::kVolatile);
+  return write_image_stamp(image_, stamp_, Durability::kVolatile);
 }
 
 Status LogWriter::stamp_head_position() {
