@@ -42,20 +42,26 @@ Task<> LedgerAdopter::watch_views() {
   }
 }
 
-Task<> LedgerAdopter::release_absent_space(bool is_shortage) {
+Task<bool> LedgerAdopter::release_absent_space(bool is_shortage) {
+  const uint64_t initial_interrupted_count = interrupted_adoption_count_;
   for (uint32_t slot = 0; slot < session_.superblock.slot_count; ++slot) {
     if (is_absent(slot) && adoptions_.try_emplace(slot).second) {
       scope_.spawn(adopt_ledger(slot));
     }
   }
   for (auto& [slot, adoption] : adoptions_) {
-    adoption = {.is_release_requested = true, .is_shortage = adoption.is_shortage || is_shortage};
+    adoption.is_release_requested = true;
+    adoption.is_shortage |= is_shortage;
+    adoption.is_released = false;
   }
   adoption_changed_.notify_all();
   while (!std::ranges::all_of(adoptions_,
                               [](const auto& entry) { return entry.second.is_released; })) {
     co_await adoption_changed_.wait();
   }
+  co_return interrupted_adoption_count_ ==
+      initial_interrupted_count&& std::ranges::all_of(
+          adoptions_, [](const auto& entry) { return entry.second.is_complete; });
 }
 
 Task<> LedgerAdopter::adopt_ledger(uint32_t slot) {
@@ -72,7 +78,9 @@ Task<> LedgerAdopter::adopt_ledger(uint32_t slot) {
       TaskScope work;
       TaskScope watcher;
       watcher.spawn(close_when_contended(*guard, work));
-      co_await work.run(drain_ledger(slot, **ledger));
+      if (!co_await work.run(drain_ledger(slot, **ledger))) {
+        ++interrupted_adoption_count_;
+      }
       // The ledger's next holder drains its free queue, and waits only for its own home writes.
       co_await session_.journal->write_all_home();
     }
@@ -89,7 +97,11 @@ Task<> LedgerAdopter::drain_ledger(uint32_t slot, Ledger& ledger) {
     while (!std::exchange(adoption.is_release_requested, false)) {
       co_await adoption_changed_.wait();
     }
-    co_await service.release_all_space(std::exchange(adoption.is_shortage, false));
+    if (std::exchange(adoption.is_shortage, false)) {
+      adoption.is_complete = co_await service.release_space_for_shortage();
+    } else {
+      co_await service.release_all_space();
+    }
     adoption.is_released = !adoption.is_release_requested;
     adoption_changed_.notify_all();
   };

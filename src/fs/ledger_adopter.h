@@ -13,13 +13,15 @@ class LedgerAdopter {
   explicit LedgerAdopter(Session& session);
 
   // Returns when the space that absent nodes hold is in the bitmaps, except referenced orphans.
-  Task<> release_absent_space(bool is_shortage);
+  // Returns false if an orphan was kept for a rejoining node, or another node has taken a ledger.
+  Task<bool> release_absent_space(bool is_shortage);
 
  private:
   struct Adoption {
     bool is_release_requested = false;
     bool is_shortage = false;  // Of the requested release.
     bool is_released = false;
+    bool is_complete = true;
   };
 
   bool is_absent(uint32_t slot) const;
@@ -28,7 +30,8 @@ class LedgerAdopter {
   Task<> drain_ledger(uint32_t slot, Ledger& ledger);
 
   Session& session_;
-  std::map<uint32_t, Adoption> adoptions_;  // By slot.
+  std::map<uint32_t, Adoption> adoptions_;   // By slot.
+  uint64_t interrupted_adoption_count_ = 0;  // Another node has requested their ledgers.
   bool has_unreadable_ledger_ = false;
   WaitQueue adoption_changed_;
   TaskScope scope_;

@@ -1,5 +1,6 @@
 #include "fs/ledger_service.h"
 
+#include <boost/scope_exit.hpp>
 #include <ranges>
 
 #include "base/counter.h"
@@ -18,7 +19,6 @@ namespace {
 using std::chrono::milliseconds;
 
 Counter freed_orphan_count("fs.orphans_freed");
-Counter early_orphan_count("fs.grace_periods_ended_by_full_table");
 Counter overflow_page_count("fs.orphan_overflow_pages_added");
 Counter drain_count("fs.free_queue_drains");
 
@@ -38,7 +38,7 @@ constexpr Duration kDereferenceTimeout = milliseconds(100);
 // Long enough for another node's kernel to forget an inode on request.
 constexpr Duration kOrphanProgressTimeout = milliseconds(150);
 // Keeps the broadcasts of all ledgers below a shard's limit.
-constexpr size_t kMaxQueriedOrphanCount = 128;
+constexpr size_t kMaxConcurrentQueryCount = 128;
 
 InodeId get_inode_id(const Orphan& orphan) {
   return {orphan.address / kSectorBytes, orphan.generation, orphan.is_directory != 0};
@@ -158,7 +158,8 @@ Task<Result<std::unique_ptr<Ledger>>> load_ledger(Session& session, uint32_t slo
 LedgerService::LedgerService(Session& session, Ledger& ledger)
     : session_(session), ledger_(ledger) {
   ledger.on_orphan_added = [this](size_t page_index, Orphan orphan) {
-    scope_.spawn(collect_orphan(page_index, orphan));
+    collections_[++last_collection_id_].inode = get_inode_id(orphan);
+    scope_.spawn(collect_orphan(last_collection_id_, page_index, orphan));
   };
   for (size_t index = 0; index < ledger.orphans.get_pages().size(); ++index) {
     for (const Orphan& orphan : ledger.orphans.get_pages()[index].items) {
@@ -173,25 +174,25 @@ LedgerService::LedgerService(Session& session, Ledger& ledger)
   }
 }
 
-Task<> LedgerService::wait_for_grace_period() {
+bool LedgerService::is_in_grace_period() const {
   const View& view = session_.node.membership->get_view_tracker().get_view();
-  const Duration poll_interval = session_.node.options.cluster.lease / 4;
-  while (!is_shortage_ && (view.is_reclaim_paused != 0 || restored_epoch_ != view.epoch)) {
-    if (view.is_reclaim_paused == 0) {
-      needs_restored_epoch_.set();
-    }
-    if (!co_await grace_period_changed_.wait_for(poll_interval) &&
-        !ledger_.has_orphan_capacity(/*is_truncation=*/false)) {
-      early_orphan_count.add();
-      break;
-    }
+  return view.is_reclaim_paused != 0 || restored_epoch_ != view.epoch;
+}
+
+Task<> LedgerService::wait_for_grace_period() {
+  while (is_in_grace_period()) {
+    needs_restored_epoch_.set();
+    co_await grace_period_changed_.wait();
   }
 }
 
 Task<> LedgerService::advance_restored_epoch() {
-  const View& view = session_.node.membership->get_view_tracker().get_view();
+  ViewTracker& views = session_.node.membership->get_view_tracker();
   while (co_await needs_restored_epoch_.wait()) {
-    const uint32_t epoch = view.epoch;
+    while (views.get_view().is_reclaim_paused != 0) {
+      co_await views.wait_for_change();
+    }
+    const uint32_t epoch = views.get_view().epoch;
     co_await wait_for_restored_references(session_);
     restored_epoch_ = epoch;
     needs_restored_epoch_.reset();
@@ -246,8 +247,9 @@ Task<> LedgerService::wait_until_unreferenced(InodeId id) {
   }
 }
 
-Task<> LedgerService::collect_orphan(size_t page_index, Orphan orphan) {
-  const InodeId id = get_inode_id(orphan);
+Task<> LedgerService::collect_orphan(uint64_t collection_id, size_t page_index, Orphan orphan) {
+  Collection& collection = collections_.at(collection_id);
+  const InodeId id = collection.inode;
   if (orphan.is_truncation == 0) {
     co_await wait_until_unreferenced(id);
   }
@@ -261,17 +263,21 @@ Task<> LedgerService::collect_orphan(size_t page_index, Orphan orphan) {
   };
   for (Duration delay = kRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
     Result<bool> is_freed = false;
+    collection.state = Collection::State::kFreeing;
     ++freeing_count_;
     while (is_freed && !*is_freed) {
       is_freed = co_await run_transaction(session_, body, &ledger_);
     }
     --freeing_count_;
+    collection.attempt_finished.notify_all();
     // A corrupt orphan stays in the table for fsck.
     if (is_freed || is_corruption(is_freed.error())) {
       break;
     }
+    collection.state = Collection::State::kFailed;
     co_await release_started_.wait_for(delay);
   }
+  collections_.erase(collection_id);
   if (orphan.is_truncation == 0) {
     session_.node.incomplete_inodes.erase(id);
     freed_orphan_count.add();
@@ -375,24 +381,29 @@ Task<> LedgerService::release_reservation(ChunkKind kind) {
   }
 }
 
-Task<bool> LedgerService::are_all_orphans_open() {
-  if (ledger_.get_orphan_count() > kMaxQueriedOrphanCount) {
-    co_return false;
-  }
-  bool are_all_open = true;
-  const auto query_orphan = [&](Orphan orphan) -> Task<> {
-    const bool is_open =
-        co_await session_.is_open_on_any_node(get_inode_resource(get_inode_id(orphan)));
-    are_all_open &= is_open && orphan.is_truncation == 0;
+Task<bool> LedgerService::wait_for_collection(uint64_t collection_id) {
+  const ResourceId resource = get_inode_resource(collections_.at(collection_id).inode);
+  const auto has_state = [&](Collection::State state) {
+    const auto found = collections_.find(collection_id);
+    return found != collections_.end() && found->second.state == state;
   };
-  TaskScope queries;
-  for (const OrphanPage& page : ledger_.orphans.get_pages()) {
-    for (const Orphan& orphan : page.items) {
-      queries.spawn(query_orphan(orphan));
+  // The query is repeated because a node can restore a reference after it.
+  while (has_state(Collection::State::kWaiting)) {
+    if (co_await session_.is_open_on_any_node(resource)) {
+      co_return true;
     }
+    if (!has_state(Collection::State::kWaiting)) {
+      break;
+    }
+    if (is_in_grace_period()) {
+      co_return false;
+    }
+    co_await collections_.at(collection_id).attempt_finished.wait_for(kOrphanProgressTimeout);
   }
-  co_await queries.join();
-  co_return are_all_open;
+  if (has_state(Collection::State::kFreeing)) {
+    co_await collections_.at(collection_id).attempt_finished.wait();
+  }
+  co_return true;
 }
 
 // Stops waiting for orphans that stay referenced, or that keep arriving.
@@ -407,25 +418,56 @@ Task<> LedgerService::wait_for_orphans() {
   }
 }
 
-Task<> LedgerService::release_all_space(bool is_shortage) {
+void LedgerService::begin_release() {
+  ++release_count_;
   is_urgent_.set();
-  is_shortage_ = is_shortage;
-  grace_period_changed_.notify_all();
   release_started_.notify_all();
-  bool are_all_open = false;
-  if (is_shortage) {
-    are_all_open = co_await are_all_orphans_open();
+}
+
+void LedgerService::end_release() {
+  if (--release_count_ == 0) {
+    is_urgent_.reset();
   }
-  if (!are_all_open || freeing_count_ > 0) {
-    co_await wait_for_orphans();
+}
+
+Task<> LedgerService::release_all_space() {
+  begin_release();
+  BOOST_SCOPE_EXIT_ALL(&) { end_release(); };
+  co_await wait_for_orphans();
+  co_await release_unused_space();
+}
+
+Task<bool> LedgerService::release_space_for_shortage() {
+  begin_release();
+  BOOST_SCOPE_EXIT_ALL(&) { end_release(); };
+  bool is_complete = true;
+  const uint64_t last_id = last_collection_id_;
+  uint64_t previous_id = 0;
+  const auto wait_for_collections = [&]() -> Task<> {
+    for (auto next = collections_.upper_bound(previous_id);
+         is_complete && next != collections_.end() && next->first <= last_id;
+         next = collections_.upper_bound(previous_id)) {
+      previous_id = next->first;
+      if (!co_await wait_for_collection(previous_id)) {
+        is_complete = false;
+      }
+    }
+  };
+  TaskScope queries;
+  while (queries.get_task_count() < std::min(collections_.size(), kMaxConcurrentQueryCount)) {
+    queries.spawn(wait_for_collections());
   }
+  co_await queries.join();
+  co_await release_unused_space();
+  co_return is_complete;
+}
+
+Task<> LedgerService::release_unused_space() {
   for (const ChunkKind kind : kUnitKinds) {
     co_await release_reservation(kind);
   }
   co_await wait_for_drain();
   co_await session_.journal->write_all_home();
-  is_urgent_.reset();
-  is_shortage_ = false;
 }
 
 Task<> LedgerService::wait_until_empty() {

@@ -16,8 +16,13 @@ class LedgerService {
   LedgerService(Session& session, Ledger& ledger);
 
   // Finishes the truncations, frees the orphans that no node references, and returns their space
-  // and the reservation to the bitmaps. `is_shortage` ends the grace period after a node's failure.
-  Task<> release_all_space(bool is_shortage);
+  // and the reservation to the bitmaps. It waits only briefly for references.
+  Task<> release_all_space();
+  // The same, but it waits for every orphan that is not open. Returns false if it has kept one for
+  // a node that is rejoining. It must not wait for that node, which needs the space lock.
+  Task<bool> release_space_for_shortage();
+  // Returns the reservation and the free queue to the bitmaps.
+  Task<> release_unused_space();
 
   // Returns the available units of `kind` to the free queue, unless read errors have filled that.
   Task<> release_reservation(ChunkKind kind);
@@ -26,13 +31,23 @@ class LedgerService {
   Task<> wait_until_empty();
 
  private:
-  Task<> collect_orphan(size_t page_index, Orphan orphan);
+  // The progress of one collect_orphan.
+  struct Collection {
+    enum class State : uint8_t { kWaiting, kFreeing, kFailed };
+
+    InodeId inode;
+    State state = State::kWaiting;
+    WaitQueue attempt_finished;
+  };
+
+  Task<> collect_orphan(uint64_t collection_id, size_t page_index, Orphan orphan);
   Task<> wait_until_unreferenced(InodeId id);
   // Counts an orphan as referenced until `wait` ends.
   template <typename T>
   Task<> wait_as_referenced(Task<T> wait);
   Task<> grow_orphan_table();
-  // The period lasts until the nodes that have rejoined within it have restored their references.
+  // Whether a node that has lost its locks may be about to restore its references.
+  bool is_in_grace_period() const;
   Task<> wait_for_grace_period();
   Task<> advance_restored_epoch();
   Task<> sweep_orphans();
@@ -40,14 +55,20 @@ class LedgerService {
   // Returns the count of the runs that stay in the free queue.
   Task<size_t> return_queued_runs();
   Task<> wait_for_drain();
-  // False also if there are too many to ask about.
-  Task<bool> are_all_orphans_open();
+  void begin_release();
+  void end_release();
+  // Waits until the orphan is found open, or an attempt to free it has finished. Returns false,
+  // without waiting, in a grace period.
+  Task<bool> wait_for_collection(uint64_t collection_id);
   Task<> wait_for_orphans();
 
   Session& session_;
   Ledger& ledger_;
-  Event is_urgent_;
-  bool is_shortage_ = false;
+  std::map<uint64_t, Collection> collections_;  // By id.
+  uint64_t last_collection_id_ = 0;
+  // The calls of release_all_space and release_space_for_shortage in progress.
+  size_t release_count_ = 0;
+  Event is_urgent_;  // Set while release_count_ > 0.
   // The members of the view with this epoch have restored their references.
   uint32_t restored_epoch_ = 0;
   Event needs_restored_epoch_;

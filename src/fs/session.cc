@@ -11,8 +11,9 @@ namespace {
 Counter handoff_count("fs.dirty_handoffs");
 Counter handoff_flush_count("fs.handoffs_of_uncommitted_pages");
 
-// The argument of a broadcast. All other values belong to SizeSubscriber.
+// Arguments of a broadcast. All other values belong to SizeSubscriber.
 constexpr uint64_t kOpenQuery = UINT64_MAX;
+constexpr uint64_t kShortageNotice = UINT64_MAX - 1;
 
 }  // namespace
 
@@ -93,19 +94,42 @@ Task<bool> Session::is_open_locally(ResourceId resource) {
   if (!inode || !node.options.is_inode_open) {
     co_return inode.has_value();
   }
-  const bool is_open = co_await node.options.is_inode_open(*inode);
   // A subscriber that answered false would miss later broadcasts.
-  co_return is_open || node.size_subscribers.contains(resource);
+  if (co_await node.options.is_inode_open(*inode) || node.size_subscribers.contains(resource)) {
+    co_return true;
+  }
+  // A call that holds a reference may be waiting for space itself.
+  co_return !co_await node.references.wait_until_dereferenced(
+      resource, get_time() + node.options.cluster.lease);
 }
 
 Task<bool> Session::is_open_on_any_node(ResourceId resource) {
   if (co_await is_open_locally(resource)) {
     co_return true;
   }
+  // Under such a lock a broadcast sends nothing, although another node may use the inode.
+  if (const LockGuard guard = locks->try_acquire(resource, LockMode::kExclusive);
+      guard && !guard.is_sole_holder() && !guard.may_have_subscribers()) {
+    guard.return_when_idle();
+  }
   co_return co_await locks->broadcast(resource, kOpenQuery);
 }
 
+Task<bool> Session::request_space_release(uint32_t slot) const {
+  co_return !co_await locks->broadcast(Ledger::get_resource(superblock, slot), kShortageNotice);
+}
+
+Task<bool> Session::handle_shortage() const {
+  if (!release_space_for_shortage) {
+    co_return true;
+  }
+  co_return !co_await release_space_for_shortage();
+}
+
 Task<bool> Session::handle_broadcast(ResourceId resource, uint64_t argument) {
+  if (argument == kShortageNotice) {
+    return handle_shortage();
+  }
   return argument == kOpenQuery ? is_open_locally(resource)
                                 : SizeSubscriber::handle_broadcast(*this, resource, argument);
 }

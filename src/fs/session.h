@@ -39,6 +39,8 @@ class Session final : LockOwner {
   void request_dereference(ResourceId resource) override;
   // Whether MountOptions::is_inode_open is true on any node at some time during the call.
   Task<bool> is_open_on_any_node(ResourceId resource);
+  // Runs release_space_for_shortage on the node that holds the ledger of `slot`, if any.
+  Task<bool> request_space_release(uint32_t slot) const;
 
   LocalNode& node;
   const Superblock& superblock;
@@ -48,6 +50,8 @@ class Session final : LockOwner {
   const std::unique_ptr<LockClient> locks;
   LockGuard ledger_guard;
   std::unique_ptr<Ledger> ledger;
+  // That of the LedgerService of `ledger`, while it exists.
+  std::function<Task<bool>()> release_space_for_shortage;
   // The changes of names that no caller may see before they are durable.
   ChangeSequences<NameKey> hidden_name_changes;
   DirectoryHints hints;
@@ -70,6 +74,8 @@ class Session final : LockOwner {
 
  private:
   Task<bool> is_open_locally(ResourceId resource);
+  // Returns whether some space has not been released.
+  Task<bool> handle_shortage() const;
 
   bool is_dirty(ResourceId resource) override;
   Task<> write_back(ResourceId resource) override;

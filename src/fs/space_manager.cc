@@ -39,6 +39,8 @@ SpaceManager::SpaceManager(Session& session, LockGuard space_guard)
         session.node.options.node_id % session.superblock.get_region_count();
     ledger_.claim_times[kind] = get_time();
   }
+  session.release_space_for_shortage =
+      std::bind_front(&LedgerService::release_space_for_shortage, &service_);
   scope_.spawn(manage_reservation(std::move(space_guard)));
   scope_.spawn(prefetch_inode_locks());
 }
@@ -51,7 +53,7 @@ void SpaceManager::reset_targets() {
 
 Task<> SpaceManager::release_all_space() {
   scope_.close();
-  co_await service_.release_all_space(/*is_shortage=*/false);
+  co_await service_.release_all_space();
 }
 
 Task<> SpaceManager::manage_reservation(LockGuard guard) {
@@ -60,7 +62,7 @@ Task<> SpaceManager::manage_reservation(LockGuard guard) {
     reset_targets();
     // Only for requests made before this time will all nodes have returned everything.
     const Instant request_time = get_time();
-    co_await service_.release_all_space(/*is_shortage=*/true);
+    co_await service_.release_unused_space();
     guard = {};
     const bool is_deferred = is_short && !co_await serve_exclusively(request_time);
     guard = co_await session_.locks->acquire(kSpaceResource, LockMode::kShared);
@@ -96,11 +98,32 @@ Task<bool> SpaceManager::serve_while_uncontended(const LockGuard& guard) {
   }
 }
 
+Task<bool> SpaceManager::release_space_of_all_ledgers() {
+  const View& view = session_.node.membership->get_view_tracker().get_view();
+  const uint32_t epoch = view.epoch;
+  bool is_complete = co_await have_all_nodes_joined(session_);
+  const auto run_release = [&](Task<bool> release) -> Task<> {
+    if (!co_await release) {
+      is_complete = false;
+    }
+  };
+  TaskScope releases;
+  for (uint32_t slot = 0; slot < session_.superblock.slot_count; ++slot) {
+    if (slot != session_.node.options.node_id && view.nodes[slot].state == NodeState::kActive) {
+      releases.spawn(run_release(session_.request_space_release(slot)));
+    }
+  }
+  releases.spawn(run_release(service_.release_space_for_shortage()));
+  releases.spawn(run_release(adopter_.release_absent_space(/*is_shortage=*/true)));
+  co_await releases.join();
+  // A member that has left or failed meanwhile has not answered.
+  co_return is_complete&& view.epoch == epoch;
+}
+
 Task<bool> SpaceManager::serve_exclusively(Instant request_time) {
   shortage_count.add();
   const LockGuard guard = co_await session_.locks->acquire(kSpaceResource, LockMode::kExclusive);
-  const bool is_all_space_released = co_await have_all_nodes_joined(session_);
-  co_await adopter_.release_absent_space(/*is_shortage=*/true);
+  const bool is_all_space_released = co_await release_space_of_all_ledgers();
   while (!ledger_.claim_requests.empty() &&
          ledger_.claim_requests.front().start_time <= request_time) {
     if (!co_await serve_first_request(is_all_space_released)) {

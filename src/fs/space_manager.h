@@ -5,8 +5,9 @@
 //
 // ENOSPC must mean that the volume is full. Every node therefore holds the space lock shared while
 // it has a reservation. A node that finds nothing in the bitmaps takes that lock exclusively, which
-// makes the others return all that they hold, and searches again. A node takes the lock before it
-// opens its journal, so a closed journal shows a member that the lock does not cover yet.
+// makes the others return their reservations. It then asks each member, by a broadcast on the lock
+// of its ledger, to free every orphan that is not open, and searches again. A node takes the space
+// lock before it opens its journal, so a closed journal shows a member that it does not cover yet.
 
 #include "fs/ledger_adopter.h"
 #include "fs/regions.h"
@@ -19,6 +20,9 @@ class SpaceManager {
  public:
   // `space_guard` holds kSpaceResource in kShared.
   SpaceManager(Session& session, LockGuard space_guard);
+  SpaceManager(const SpaceManager&) = delete;
+  SpaceManager& operator=(const SpaceManager&) = delete;
+  ~SpaceManager() { session_.release_space_for_shortage = nullptr; }
 
   // Stops reserving, and returns all space that the node holds.
   Task<> release_all_space();
@@ -39,6 +43,8 @@ class SpaceManager {
   // Serves the requests that started by `request_time`. Returns false if one has to wait for the
   // space of a node that is being recovered or is joining.
   Task<bool> serve_exclusively(Instant request_time);
+  // Requires the space lock in kExclusive. Returns whether all unused space is in the bitmaps.
+  Task<bool> release_space_of_all_ledgers();
   // Refills until `unit_count` units are available or the reservation can take no more. Returns
   // false if the bitmaps ran out.
   Task<Result<bool>> fill_reservation(ChunkKind kind, uint64_t unit_count);

@@ -43,10 +43,6 @@ Result<FsckReport> check_consistency(const Result<FsckReport>& report, std::stri
   return report;
 }
 
-uint64_t get_early_orphan_count() {
-  return Counter::get_all_values().at("fs.grace_periods_ended_by_full_table");
-}
-
 uint64_t get_invalid_value_count() {
   return Counter::get_all_values().at("lock.client.invalid_values");
 }
@@ -75,7 +71,6 @@ class Simulation {
     spdlog::info("{}", scenario_.describe());
     const uint64_t invalid_value_count = get_invalid_value_count();
     const Status status = run_phases();
-    record_full_orphan_tables();
     // A wrong result explains a later failure better than that failure does.
     for (const Workload& workload : workloads_) {
       TRY(check_linearizability(workload.history, cluster_.get_fault_log()));
@@ -102,16 +97,6 @@ class Simulation {
     TRY(audit_workloads());
     TRY(remove_all_files());
     return check_space_is_returned(empty_volume);
-  }
-
-  // Covers the time since the previous call.
-  void record_full_orphan_tables() {
-    const Duration now = simulator_.get_elapsed_time();
-    const Duration start = std::exchange(orphan_sample_time_, now);
-    const uint64_t count = get_early_orphan_count();
-    if (std::exchange(early_orphan_count_, count) != count) {
-      cluster_.get_fault_log().full_orphan_tables.push_back({.start = start, .end = now});
-    }
   }
 
   Status wait_until(std::string_view goal, const std::function<bool()>& condition) {
@@ -290,7 +275,6 @@ class Simulation {
         crash_images.push_back(cluster_.get_disk().create_crash_image());
       }
       simulator_.run_for(interval - delay);
-      record_full_orphan_tables();
     }
     is_stopping_ = true;
     cluster_.on_mounted = nullptr;
@@ -378,8 +362,6 @@ class Simulation {
   std::list<Workload> workloads_;
   std::list<Workload> removals_;
   bool is_stopping_ = false;
-  uint64_t early_orphan_count_ = get_early_orphan_count();
-  Duration orphan_sample_time_{};
   std::shared_ptr<int> client_token_ = std::make_shared<int>();
 };
 

@@ -36,11 +36,7 @@ bool FaultLog::may_have_lost_references(const Operation& operation) const {
       return false;
     }
     const Duration start = failure.timestamp.time;
-    const bool has_filled_orphan_table =
-        std::ranges::any_of(full_orphan_tables, [&](const Impairment& period) {
-          return period.affects(failure.node, start, operation.return_time->time);
-        });
-    if (may_run_out_of_space || has_filled_orphan_table || !failure.readmission_time ||
+    if (!failure.readmission_time ||
         *failure.readmission_time > start + kGracePeriodLeases * lease) {
       return true;
     }

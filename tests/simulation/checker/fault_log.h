@@ -40,8 +40,6 @@ struct FaultLog {
   std::vector<Impairment> impairments;
   Duration lease{};
   bool may_run_out_of_space = false;
-  // Periods in which a node freed orphans within a grace period, because its table was nearly full.
-  std::vector<Impairment> full_orphan_tables;
   // Periods in which a node unmounts. It then frees its orphans without a grace period.
   std::vector<Impairment> unmounts;
   // The greatest difference between two readings of wall clocks that is not elapsed time.

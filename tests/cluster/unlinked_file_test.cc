@@ -16,13 +16,12 @@ TEST_F(UnlinkedFileTest, StaysReadableAfterALongPause) {
   signal_process("node-0", SIGCONT);
   char byte = 0;
   const int error = get_errno(read(file.get(), &byte, 1));
-  ASSERT_THAT(error, testing::AnyOf(0, ESTALE));
-  EXPECT_INTERMITTENT_BUG(23, error == 0);
+  EXPECT_EQ(error, 0);
 }
 
 TEST_F(UnlinkedFileTest, SpaceIsUsableAfterTheLastCloseOfOneOfManyOrphans) {
   start_cluster({.node_count = 2, .lock_server_count = 1, .volume_size = "32M"});
-  std::vector<FileDescriptor> files(130);  // More than a shortage asks about.
+  std::vector<FileDescriptor> files(130);  // More than a shortage asks about at once.
   for (FileDescriptor& file : files) {
     file = open_file(get_mount(0) / "file", O_WRONLY | O_CREAT);
     std::filesystem::remove(get_mount(0) / "file");
@@ -39,8 +38,7 @@ TEST_F(UnlinkedFileTest, SpaceIsUsableAfterTheLastCloseOfOneOfManyOrphans) {
     signal_process("node-1", SIGCONT);
   });
   const int error = try_write(target, "data");
-  ASSERT_THAT(error, testing::AnyOf(0, ENOSPC));
-  EXPECT_INTERMITTENT_BUG(93, error == 0);
+  EXPECT_EQ(error, 0);
 }
 
 TEST_F(UnlinkedFileTest, SurvivesAShortageBeforeItsNodeRejoins) {
@@ -60,8 +58,23 @@ TEST_F(UnlinkedFileTest, SurvivesAShortageBeforeItsNodeRejoins) {
   }
   char byte = 0;
   const int error = get_errno(read(file.get(), &byte, 1));
-  ASSERT_THAT(error, testing::AnyOf(0, ESTALE));
-  EXPECT_INTERMITTENT_BUG(108, error == 0);
+  EXPECT_EQ(error, 0);
+}
+
+// The kernel cannot forget either inode, although neither is open.
+TEST_F(UnlinkedFileTest, ShortageEndsWhileUnlinkedInodesHavePathDescriptors) {
+  start_cluster({.node_count = 2, .lock_server_count = 1, .volume_size = "32M"});
+  std::filesystem::create_directory(get_mount(0) / "directory");
+  FileDescriptor writer = open_file(get_mount(0) / "file", O_WRONLY | O_CREAT);
+  const FileDescriptor filler = open_file(get_mount(0) / "filler", O_WRONLY | O_CREAT);
+  const FileDescriptor directory = open_file(get_mount(1) / "directory", O_PATH);
+  const FileDescriptor file = open_file(get_mount(1) / "file", O_PATH);
+  std::filesystem::remove(get_mount(0) / "directory");
+  std::filesystem::remove(get_mount(0) / "file");
+  ASSERT_EQ(try_write(writer, "data"), 0);  // Node 0 learns that node 1 is no subscriber.
+  writer = FileDescriptor();
+  EXPECT_EQ(posix_fallocate(filler.get(), 0, kGibibyte), ENOSPC);
+  EXPECT_EQ(get_status(file).st_size, 4);
 }
 
 }  // namespace

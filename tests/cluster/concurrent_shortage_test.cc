@@ -3,7 +3,6 @@
 #include <thread>
 
 #include "cluster/local_cluster.h"
-#include "known_bugs/known_bug.h"
 
 namespace tandemfs {
 namespace {
@@ -52,7 +51,7 @@ TEST_F(ConcurrentShortageTest, SpaceIsUsableAfterTheLastClose) {
     std::this_thread::sleep_for(50ms);
     ASSERT_EQ(ftruncate(target.get(), 0), 0);
   }
-  EXPECT_INTERMITTENT_BUG(112, error == 0);
+  EXPECT_EQ(error, 0);
 }
 
 }  // namespace

@@ -1,0 +1,93 @@
+// ENOSPC follows the freeing of every closed orphan, and never costs a rejoining node a file.
+
+#include "recovery_fixture.h"
+
+namespace tandemfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The volume is full. Node 1 has `orphan` open, which is in the ledger of node 2.
+class ShortageTest : public FaultInjectionTest {
+ protected:
+  ShortageTest()
+      : FaultInjectionTest({.node_count = 3, .is_inode_open = [this](InodeId inode) -> Task<bool> {
+                              co_return inode != closed_inode;
+                            }}) {}
+
+  void SetUp() override {
+    FaultInjectionTest::SetUp();
+    file = create_file(0, root, "file");
+    orphan = create_file(1, root, "orphan", "content");
+    ASSERT_EQ(get_error(run(1, get_node(1).allocate_range(caller, orphan, 0, 0, kGibibyte))),
+              ENOSPC);
+    ASSERT_TRUE(unlink(2, root, "orphan"));
+    simulator.run_for(5s);
+  }
+
+  void isolate_holder_for(Duration duration) {
+    expect_faults();
+    simulator.get_network().isolate("node1");
+    get_process(0).spawn(end_isolation_after(duration));
+  }
+  Task<> end_isolation_after(Duration delay) {
+    co_await sleep_for(delay);
+    end_isolation();
+  }
+  Task<> drop_reference_after(Duration delay) {
+    co_await sleep_for(delay);
+    get_node(1).drop_references(orphan, 1);
+  }
+  void expect_orphan_survives_shortage() {
+    EXPECT_EQ(get_error(write(0, file, 0, "data")), ENOSPC);
+    simulator.run_for(20s);
+    EXPECT_TRUE(run(1, get_node(1).read(orphan, 0, 7)));
+  }
+
+  InodeId file;
+  InodeId orphan;
+  InodeId closed_inode;
+};
+
+TEST_F(ShortageTest, KeepsTheOpenFileOfARejoiningNode) {
+  isolate_holder_for(8s);
+  expect_orphan_survives_shortage();
+}
+
+TEST_F(ShortageTest, KeepsAnOpenFileInAnAdoptedLedger) {
+  cluster.request_unmount(2);
+  ASSERT_TRUE(simulator.run_until([&] { return !cluster.find_process({Role::kNode, 2}); }));
+  isolate_holder_for(8s);
+  expect_orphan_survives_shortage();
+}
+
+TEST_F(ShortageTest, KeepsAnOpenFileThroughABlockServerRestart) {
+  isolate_holder_for(8s);
+  cluster.kill_process({Role::kBlockServer, 0});
+  cluster.start_all_processes();
+  expect_orphan_survives_shortage();
+}
+
+TEST_F(ShortageTest, WaitsForTheSpaceOfADeadNodesOpenFile) {
+  expect_faults();
+  cluster.kill_process({Role::kNode, 1});
+  EXPECT_TRUE(write(0, file, 0, "data"));
+}
+
+TEST_F(ShortageTest, DoesNotWaitForAGracePeriodIfAllOrphansAreOpen) {
+  expect_faults();
+  cluster.kill_process({Role::kNode, 2});
+  const Duration start_time = simulator.get_elapsed_time();
+  EXPECT_EQ(get_error(write(0, file, 0, "data")), ENOSPC);
+  EXPECT_LT((simulator.get_elapsed_time() - start_time) / 1ms, 3000);
+}
+
+TEST_F(ShortageTest, WaitsForASlowEvictionAfterTheLastClose) {
+  closed_inode = orphan;
+  get_process(1).spawn(drop_reference_after(1s));
+  EXPECT_TRUE(write(0, file, 0, "data"));
+  simulator.run_for(1s);
+}
+
+}  // namespace
+}  // namespace tandemfs
