@@ -3,20 +3,58 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <charconv>
+#include <csignal>
+
+#include "format/inode_pages.h"
 #include "fuse/conversions.h"
 #include "fuse/file_handlers.h"
 #include "fuse/request.h"
+#include "fuse/thread_files.h"
 
 namespace tandemfs {
 namespace {
 
+// The kernel interrupts a request for any signal. A fatal one makes SIGKILL pending in each thread.
+bool is_caller_killed(fuse_req_t request) {
+  if (fuse_req_interrupted(request) == 0) {
+    return false;
+  }
+  const std::string status = read_thread_file(get_thread_id(request), "status");
+  const std::string_view digits = find_status_value(status, "SigPnd");
+  uint64_t pending_mask = 0;
+  std::from_chars(digits.begin(), digits.end(), pending_mask, 16);
+  return (pending_mask >> (SIGKILL - 1) & 1) != 0;
+}
+
+// Most blocks of a long range are allocated first, which changes neither the content nor the size.
+// The call itself then skips them, or meets the same error.
+Task<Status> run_killable_allocation(FileSystem& file_system, fuse_req_t request, InodeId inode,
+                                     int mode, uint64_t offset, uint64_t length, OpenFile file) {
+  constexpr uint64_t kStepBytes = 32 * kMebibyte;
+  const Credentials caller = get_credentials(request);
+  const uint64_t end_offset = offset + length;
+  const bool allocates_blocks =
+      (mode & ~(FALLOC_FL_KEEP_SIZE | FALLOC_FL_ZERO_RANGE)) == 0 && end_offset <= kMaxFileBytes;
+  for (uint64_t next = offset; allocates_blocks && end_offset - next > kStepBytes;
+       next += kStepBytes) {
+    if (!co_await file_system.allocate_range(caller, inode, FALLOC_FL_KEEP_SIZE, next, kStepBytes,
+                                             file)) {
+      break;
+    }
+    if (is_caller_killed(request)) {
+      co_return make_error(EINTR);
+    }
+  }
+  co_return co_await file_system.allocate_range(caller, inode, mode, offset, length, file);
+}
+
 Task<Status> allocate_range(FuseAdapter& adapter, fuse_req_t request, NodeId node, int mode,
                             uint64_t offset, uint64_t length, OpenFile file) {
-  const Credentials caller = get_credentials(request);
   KernelSize& kernel_size = adapter.get_kernel_sizes().get_size(node);
   kernel_size.begin_change();
-  const Status status = co_await adapter.get_file_system().allocate_range(
-      caller, adapter.get_inode(node), mode, offset, length, file);
+  const Status status = co_await run_killable_allocation(
+      adapter.get_file_system(), request, adapter.get_inode(node), mode, offset, length, file);
   const uint64_t min_size = (mode & FALLOC_FL_KEEP_SIZE) == 0 ? offset + length : 0;
   if (status) {
     co_await kernel_size.prepare_allocation_reply(min_size);

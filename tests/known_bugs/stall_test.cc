@@ -67,21 +67,6 @@ TEST_F(StallTest, CoordinatorRestartsDoNotPostponeARecovery) {
   EXPECT_INTERMITTENT_BUG(71, stall < kHangTimeout) << stall / 1ms << " ms";
 }
 
-TEST_F(StallTest, KilledCallerLeavesALargeAllocation) {
-  write_file(get_config_path(), "flush_latency = '5ms'\n");
-  start_cluster({.node_count = 1, .lock_server_count = 1, .volume_size = "200G"});
-  const uint64_t initial_free_bytes = get_free_bytes(get_mount(0));
-  const Subprocess caller(CommandLine{"sh", "-c",
-                                      R"(echo $$ >"$0"; exec fallocate --length 190G "$1")",
-                                      get_directory() / "run/caller.pid", get_mount(0) / "file"});
-  ASSERT_TRUE(wait_until(
-      [&] { return get_free_bytes(get_mount(0)) < initial_free_bytes - 256 * kMebibyte; }));
-  caller.send_signal(SIGKILL);
-  const bool has_exited = wait_until([&] { return !is_process_running("caller"); }, kMaxStall);
-  kill_cluster();
-  EXPECT_INTERMITTENT_BUG(35, has_exited);
-}
-
 TEST_F(StallTest, BrokenLinkToOneLockServerDoesNotBlockANode) {
   start_cluster({.node_count = 1});
   std::vector<Endpoint> endpoints = read_cluster_config().lock_servers;
