@@ -89,5 +89,28 @@ TEST_F(ShortageTest, WaitsForASlowEvictionAfterTheLastClose) {
   simulator.run_for(1s);
 }
 
+TEST_F(ShortageTest, LaterOrphansDoNotEndTheWaitForAnEarlierOne) {
+  constexpr int kFileCount = 20;
+  drop_reference(1, orphan);
+  for (int index = 0; index < kFileCount; ++index) {
+    drop_reference(2, create_file(2, root, std::to_string(index)));
+  }
+  orphan = closed_inode = create_file(1, root, "orphan");
+  ASSERT_EQ(get_error(run(1, get_node(1).allocate_range(caller, orphan, 0, 0, kGibibyte))), ENOSPC);
+  ASSERT_TRUE(unlink(2, root, "orphan"));
+  const auto unlink_files = [&]() -> Task<> {
+    for (int index = 0; index < kFileCount; ++index) {
+      co_await sleep_for(3ms);
+      const std::string name = std::to_string(index);
+      const Status status = co_await get_node(2).unlink(caller, root, name);
+      EXPECT_TRUE(status);
+    }
+  };
+  get_process(2).spawn(unlink_files());
+  get_process(1).spawn(drop_reference_after(140ms));
+  EXPECT_TRUE(write(0, file, 0, "data"));
+  simulator.run_for(2s);
+}
+
 }  // namespace
 }  // namespace tandemfs
