@@ -33,7 +33,8 @@ Task<> LedgerAdopter::watch_views() {
       ++lowest_slot;
     }
     has_unreadable_ledger_ = false;
-    if (lowest_slot == session_.node.options.node_id && views.get_view().is_reclaim_paused == 0) {
+    if (lowest_slot == session_.node.options.node_id &&
+        views.get_view().is_reclaim_paused != kGracePeriod) {
       co_await release_absent_space(/*is_shortage=*/false);
     }
     if (views.get_view().epoch == epoch && !has_unreadable_ledger_) {

@@ -39,6 +39,8 @@ constexpr Duration kDereferenceTimeout = milliseconds(100);
 constexpr Duration kOrphanProgressTimeout = milliseconds(150);
 // Keeps the broadcasts of all ledgers below a shard's limit.
 constexpr size_t kMaxConcurrentQueryCount = 128;
+// Bounds the memory that an overdue node can occupy on each other node. The earliest orphans stay.
+constexpr size_t kMaxRetainedOrphanCount = 32768;
 
 InodeId get_inode_id(const Orphan& orphan) {
   return {orphan.address / kSectorBytes, orphan.generation, orphan.is_directory != 0};
@@ -176,20 +178,30 @@ LedgerService::LedgerService(Session& session, Ledger& ledger)
 
 bool LedgerService::is_in_grace_period() const {
   const View& view = session_.node.membership->get_view_tracker().get_view();
-  return view.is_reclaim_paused != 0 || restored_epoch_ != view.epoch;
+  return view.is_reclaim_paused == kGracePeriod || restored_epoch_ != view.epoch;
 }
 
 Task<> LedgerService::wait_for_grace_period() {
-  while (is_in_grace_period()) {
+  const View& view = session_.node.membership->get_view_tracker().get_view();
+  bool is_retained = false;
+  for (;; co_await grace_period_changed_.wait()) {
+    if (!is_in_grace_period()) {
+      if (view.is_reclaim_paused != kOverdueNode || shortage_count_ > 0 ||
+          (!is_retained && retained_count_ == kMaxRetainedOrphanCount)) {
+        break;
+      }
+      retained_count_ += std::exchange(is_retained, true) ? 0 : 1;
+    }
     needs_restored_epoch_.set();
-    co_await grace_period_changed_.wait();
   }
+  retained_count_ -= is_retained ? 1 : 0;
 }
 
 Task<> LedgerService::advance_restored_epoch() {
   ViewTracker& views = session_.node.membership->get_view_tracker();
   while (co_await needs_restored_epoch_.wait()) {
-    while (views.get_view().is_reclaim_paused != 0) {
+    while (views.get_view().is_reclaim_paused == kGracePeriod ||
+           views.get_view().epoch == restored_epoch_) {
       co_await views.wait_for_change();
     }
     const uint32_t epoch = views.get_view().epoch;
@@ -439,7 +451,12 @@ Task<> LedgerService::release_all_space() {
 
 Task<bool> LedgerService::release_space_for_shortage() {
   begin_release();
-  BOOST_SCOPE_EXIT_ALL(&) { end_release(); };
+  ++shortage_count_;
+  grace_period_changed_.notify_all();
+  BOOST_SCOPE_EXIT_ALL(&) {
+    --shortage_count_;
+    end_release();
+  };
   bool is_complete = true;
   const uint64_t last_id = last_collection_id_;
   uint64_t previous_id = 0;

@@ -48,6 +48,7 @@ class LedgerService {
   Task<> grow_orphan_table();
   // Whether a node that has lost its locks may be about to restore its references.
   bool is_in_grace_period() const;
+  // Then also waits for an overdue node, unless space is short or too many orphans do so already.
   Task<> wait_for_grace_period();
   Task<> advance_restored_epoch();
   Task<> sweep_orphans();
@@ -68,7 +69,9 @@ class LedgerService {
   uint64_t last_collection_id_ = 0;
   // The calls of release_all_space and release_space_for_shortage in progress.
   size_t release_count_ = 0;
-  Event is_urgent_;  // Set while release_count_ > 0.
+  size_t shortage_count_ = 0;  // Those of the latter.
+  size_t retained_count_ = 0;  // The orphans that wait for an overdue node.
+  Event is_urgent_;            // Set while release_count_ > 0.
   // The members of the view with this epoch have restored their references.
   uint32_t restored_epoch_ = 0;
   Event needs_restored_epoch_;

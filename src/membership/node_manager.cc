@@ -192,7 +192,7 @@ void NodeManager::void_admissions(const Predecessor& predecessor) {
       slots_[node_id].stale_join_token = draft_.join_tokens[node_id];
     }
     if (!previous || was_present) {
-      draft_.has_recent_failure[node_id] = 1;
+      draft_.has_recent_failure[node_id] = kGracePeriod;
       draft_.has_stale_leases = 1;
     }
     entry = {was_present ? NodeState::kRejoining : NodeState::kAbsent};
@@ -377,6 +377,10 @@ void NodeManager::update_reclaim_pause(uint32_t node_id, Duration now) {
   Duration& pause_end = slots_[node_id].reclaim_pause_end;
   if (draft_.is_active(node_id)) {
     pause_end = std::min(pause_end, now + context_.timing.lease);
+  } else if ((now >= pause_end || draft_.has_recent_failure[node_id] == kOverdueNode) &&
+             context_.peers.is_node_connected(node_id)) {
+    draft_.has_recent_failure[node_id] = kOverdueNode;
+    pause_end = now + context_.timing.max_reclaim_pause;
   }
   if (now >= pause_end) {
     draft_.has_recent_failure[node_id] = 0;
@@ -434,7 +438,7 @@ Task<> NodeManager::recover_node(uint32_t node_id, std::string reason) {
                                    .generation = draft_.view.nodes[node_id].generation,
                                    .coordinator = context_.server_id,
                                    .reason = FixedText<256>(reason)});
-  draft_.has_recent_failure[node_id] = 1;
+  draft_.has_recent_failure[node_id] = kGracePeriod;
   const uint32_t replayer = co_await replay_until_complete(node_id);
   co_await power_fencer_.fence_node(node_id);
   // A live node may not yet have connected to a server that has just started.

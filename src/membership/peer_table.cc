@@ -95,10 +95,17 @@ void PeerTable::send_reply(Peer& peer, HeartbeatReply reply) {
   send_membership_message(*peer.stream, MembershipMessage::kHeartbeatReply, reply);
 }
 
+bool PeerTable::is_node_connected(uint32_t node_id) const {
+  return std::ranges::any_of(peers_, [&](const auto& entry) {
+    return entry.second.is_node() && entry.second.heartbeat.id == node_id;
+  });
+}
+
 void PeerTable::close_idle_connections() {
   const Duration oldest_time = get_listening_time() - timing_.idle_connection_timeout;
   for (auto& [id, peer] : peers_) {
-    if (peer.heartbeat_time < oldest_time) {
+    if (peer.heartbeat_time < oldest_time &&
+        !(peer.is_node() && peer.stream->is_peer_host_responsive())) {
       peer.stream->close();
     }
   }

@@ -101,6 +101,8 @@ class PeerTable {
   // Sends the current view as above, then `reply` as the answer to the peer's latest heartbeat.
   void send_reply(Peer& peer, HeartbeatReply reply);
 
+  bool is_node_connected(uint32_t node_id) const;
+  // Keeps that of a paused node, which shows that its process still exists.
   void close_idle_connections();
 
  private:

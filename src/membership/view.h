@@ -48,6 +48,12 @@ struct ShardEntry {
   bool operator==(const ShardEntry&) const = default;
 };
 
+// Values of View::is_reclaim_paused.
+// A node has failed recently. No orphan is freed, and a call that needs their space waits.
+inline constexpr uint8_t kGracePeriod = 1;
+// A node is still away after that period, but its process exists. Orphans are freed when needed.
+inline constexpr uint8_t kOverdueNode = 2;
+
 // The cluster's membership. The coordinator publishes each view by compare-and-write before it
 // tells anyone, so any process may forward a view and any process may adopt a newer one.
 struct View {
@@ -56,8 +62,8 @@ struct View {
   uint32_t coordinator = 0;
   // Nonzero from a block-server restart until all journals have been replayed.
   uint32_t needs_full_replay = 0;
-  // Nonzero for a grace period after a node's failure, so that it can rejoin and still find its
-  // reserved space and its open, unlinked files.
+  // Nonzero after a node's failure, so that it can rejoin and still find its open, unlinked files.
+  // kGracePeriod takes precedence over another node's kOverdueNode.
   uint32_t is_reclaim_paused = 0;
   // A random value for each live lock-server process; 0 for a dead one.
   std::array<uint64_t, kMaxLockServerCount> lock_server_instances{};

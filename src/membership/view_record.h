@@ -35,7 +35,7 @@ struct ViewRecord {
   // Heartbeat::get_join_token of each node's latest admission. It is durably 0 before the file
   // locks of an expelled node are reassigned.
   std::array<uint32_t, kMaxNodeCount> join_tokens{};
-  // Nonzero for each node for which View::is_reclaim_paused is set.
+  // The value of View::is_reclaim_paused that each node requires.
   std::array<uint8_t, kMaxNodeCount> has_recent_failure{};
   // The last version of this record in each earlier boot of the block server, newest first. Unused
   // elements are zero.

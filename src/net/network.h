@@ -50,6 +50,9 @@ class Stream {
 
   virtual std::string get_peer_name() const = 0;
 
+  // Whether the peer's host acknowledges what is sent, as it does while its process is paused.
+  virtual bool is_peer_host_responsive() const = 0;
+
   // A time, no later than now, by which the bytes that receive has returned had reached this host.
   virtual Instant get_arrival_time() const { return get_time(); }
 };

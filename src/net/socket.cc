@@ -19,6 +19,7 @@ constexpr int kMaxRtoMilliseconds = 1000;  // The least that it accepts.
 // Leases detect failures. Keepalive only frees the connections of peers that lost power.
 constexpr int kKeepaliveIdleSeconds = 60;
 constexpr int kKeepaliveIntervalSeconds = 10;
+constexpr int kMaxRetransmissionCount = 2;
 
 // The most that one system call of read_buffered returns.
 constexpr size_t kReadAheadBytes = 128 * kKibibyte;
@@ -126,6 +127,13 @@ size_t Socket::send_bytes(ByteSpan bytes) {
   }
   is_writable_ = byte_count == std::ssize(bytes);
   return std::max<ssize_t>(byte_count, 0);
+}
+
+bool Socket::is_peer_host_responsive() const {
+  tcp_info info{};
+  socklen_t length = sizeof(info);
+  return getsockopt(descriptor_.get(), IPPROTO_TCP, TCP_INFO, &info, &length) == 0 &&
+         info.tcpi_state == TCP_ESTABLISHED && info.tcpi_retransmits <= kMaxRetransmissionCount;
 }
 
 void Socket::close() {

@@ -38,6 +38,8 @@ class Socket final : Poller::DeferredOutput {
 
   // The errno value that ended the input, or 0. The end of the stream is ECONNRESET.
   int get_error() const { return error_; }
+  // False after several retransmissions of a segment that is still unacknowledged.
+  bool is_peer_host_responsive() const;
   bool is_open() const { return static_cast<bool>(descriptor_); }
   void close();
 

@@ -5,6 +5,20 @@ namespace {
 
 using UnlinkedFileTest = ClusterTest;
 
+TEST_F(UnlinkedFileTest, StaysReadableAfterALongPause) {
+  start_cluster({.node_count = 2, .lock_server_count = 1});
+  write_file(get_mount(1) / "file", "data");
+  const FileDescriptor file = open_file(get_mount(0) / "file", O_RDONLY);
+  std::filesystem::remove(get_mount(1) / "file");
+  pause_process("node-0");
+  EXPECT_TRUE(wait_until_node_is_absent(0));
+  std::this_thread::sleep_for(12s);  // Longer than the grace period of 5 leases.
+  signal_process("node-0", SIGCONT);
+  char byte = 0;
+  const int error = get_errno(read(file.get(), &byte, 1));
+  EXPECT_EQ(error, 0);
+}
+
 TEST_F(UnlinkedFileTest, SpaceIsUsableAfterTheLastCloseOfOneOfManyOrphans) {
   start_cluster({.node_count = 2, .lock_server_count = 1, .volume_size = "32M"});
   std::vector<FileDescriptor> files(130);  // More than a shortage asks about at once.

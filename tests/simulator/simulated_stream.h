@@ -44,6 +44,11 @@ class SimulatedStream final : public Stream {
   Task<Status> start_tls() override;
   void close() override { network_.close_socket(socket_); }
   std::string get_peer_name() const override { return socket_->peer_host; }
+  bool is_peer_host_responsive() const override {
+    const std::string& host = socket_->process->get_host();
+    return network_.is_reachable(host, socket_->peer_host) &&
+           network_.is_reachable(socket_->peer_host, host);
+  }
 
  private:
   size_t get_send_buffer_bytes() const;

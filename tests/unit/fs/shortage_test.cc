@@ -68,6 +68,34 @@ TEST_F(ShortageTest, KeepsAnOpenFileThroughABlockServerRestart) {
   expect_orphan_survives_shortage();
 }
 
+TEST_F(ShortageTest, PausedNodeKeepsItsOpenFileWithoutAShortage) {
+  expect_faults();
+  get_process(1).pause();
+  simulator.run_for(300s);
+  get_process(1).resume();
+  EXPECT_TRUE(run(1, get_node(1).read(orphan, 0, 7)));
+  drop_reference(1, orphan);
+  simulator.run_for(10s);
+  EXPECT_EQ(check_crash_image().orphan_count, 0U);
+}
+
+TEST_F(ShortageTest, FreesTheOpenFileOfANodeThatStaysPaused) {
+  expect_faults();
+  get_process(1).pause();
+  EXPECT_TRUE(write(0, file, 0, "data"));
+  get_process(1).resume();
+}
+
+TEST_F(ShortageTest, SpaceReturnsWhenAPausedNodeIsKilled) {
+  expect_faults();
+  get_process(1).pause();
+  simulator.run_for(60s);
+  ASSERT_EQ(check_crash_image().orphan_count, 1U);
+  cluster.kill_process({Role::kNode, 1});
+  simulator.run_for(15s);
+  EXPECT_EQ(check_crash_image().orphan_count, 0U);
+}
+
 TEST_F(ShortageTest, WaitsForTheSpaceOfADeadNodesOpenFile) {
   expect_faults();
   cluster.kill_process({Role::kNode, 1});
