@@ -1,0 +1,125 @@
+// What the node cannot learn about the callers that use the kernel's copy of a file.
+
+#include <sys/uio.h>
+#include <sys/xattr.h>
+
+#include <csignal>
+#include <thread>
+
+#include "cluster/hidden_callers.h"
+#include "cluster/mapping_fixture.h"
+#include "known_bugs/known_bug.h"
+
+namespace tandemfs {
+namespace {
+
+using namespace std::chrono_literals;
+using std::chrono::steady_clock;
+
+using KernelFileStateTest = PageCacheTest;
+
+std::jthread repeat_in_background(std::function<void()> function) {
+  return std::jthread([function = std::move(function)](const std::stop_token& stop) {
+    while (!stop.stop_requested() && !testing::Test::HasFailure()) {
+      function();
+    }
+  });
+}
+
+// Repeats `is_correct` for 5 s, or until it returns false.
+bool is_always_correct(const std::function<bool()>& is_correct) {
+  for (const auto deadline = steady_clock::now() + 5s; steady_clock::now() < deadline;) {
+    if (!is_correct()) {
+      return false;
+    }
+  }
+  return true;
+}
+
+TEST_F(KernelFileStateTest, SmallIoUringWriteOfManySegmentsIsAtomic) {
+  if (!is_io_uring_permitted()) {
+    GTEST_SKIP() << "io_uring is not permitted";
+  }
+  constexpr int kSegmentCount = 300;
+  create_file(std::string(kSegmentCount, 'a'));
+  const std::array files = {open_on(0), open_on(1)};
+  char byte = 'a';
+  const std::vector<iovec> segments(kSegmentCount, {&byte, 1});
+  const std::jthread writer = repeat_in_background([&] {
+    byte = byte == 'a' ? 'b' : 'a';
+    EXPECT_EQ(run_with_io_uring([&](io_uring_sqe* entry) {
+                io_uring_prep_writev(entry, files[0].get(), segments.data(), kSegmentCount, 0);
+              }),
+              kSegmentCount);
+  });
+  const bool are_writes_atomic = is_always_correct([&] {
+    const std::string data = read_range(files[1], 0, kSegmentCount);
+    return data.at(0) == data.at(kSegmentCount - 1);
+  });
+  EXPECT_INTERMITTENT_BUG(95, are_writes_atomic);
+}
+
+TEST_F(KernelFileStateTest, PermissionCheckOutsideThePidNamespaceStallsNoAppend) {
+  if (!can_create_pid_namespace()) {
+    GTEST_SKIP() << "creating a PID namespace requires root";
+  }
+  create_file("");
+  const ContainedNode node(get_config_path(), get_directory() / "contained");
+  const FileDescriptor writer = open_on(0, O_WRONLY | O_APPEND);
+  const FileDescriptor file = open_file(node.get_mount() / "file", O_RDONLY);
+  const std::jthread thread = repeat_in_background([&] {
+    EXPECT_EQ(futimens(file.get(), nullptr), 0);
+    EXPECT_EQ(fsetxattr(file.get(), "user.key", "v", 1, 0), 0);
+  });
+  const bool are_appends_prompt = is_always_correct([&] {
+    const auto start_time = steady_clock::now();
+    EXPECT_EQ(try_write(writer, "r"), 0);
+    return steady_clock::now() - start_time < 900ms;
+  });
+  EXPECT_INTERMITTENT_BUG(111, are_appends_prompt);
+}
+
+TEST_F(KernelFileStateTest, SendfileIsCorrectWhileTwoNodesRewriteTheFile) {
+  create_file("");
+  const std::array files = {open_on(0), open_on(1)};
+  const auto rewrite_file = [&](size_t node) {
+    EXPECT_EQ(ftruncate(files.at(node).get(), 0), 0);
+    write_range(files.at(node), 0, std::string(4 * kPageBytes, 'x'));
+  };
+  const std::array threads = {repeat_in_background([&] { rewrite_file(0); }),
+                              repeat_in_background([&] { rewrite_file(1); })};
+  const bool are_copies_correct = is_always_correct([&] {
+    const FileDescriptor copy(memfd_create("copy", MFD_CLOEXEC));
+    off_t offset = 0;
+    const int error = get_errno(sendfile(copy.get(), files[0].get(), &offset, kMebibyte));
+    EXPECT_THAT(error, testing::AnyOf(0, EINTR));
+    return error == 0 && read_contents(copy).find('\0') == std::string::npos;
+  });
+  EXPECT_INTERMITTENT_BUG(123, are_copies_correct);
+}
+
+// The lock's user may not signal the inner shell, so the node does not kill it.
+TEST_F(KernelFileStateTest, OrphanOfASurvivingLockHolderCannotWrite) {
+  if (geteuid() != 0) {
+    GTEST_SKIP() << "changing the user requires root";
+  }
+  const Path marker = get_directory() / "locked";
+  constexpr const char* kScript = R"sh(
+exec 9>"$1/lock"
+setpriv --reuid=5001 flock 9 && touch "$0"
+cat
+mkdir "$1/refused" || echo refused
+exec 9>&-
+(while kill -0 $$; do sleep 0.01; done; mkdir "$1/stale") &
+)sh";
+  Subprocess holder({"sh", "-c", R"(sh -c "$0" "$@" | cat)", kScript, marker, get_mount(0)});
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(marker); }));
+  pause_process("node-0");
+  EXPECT_EQ(run_command({"flock", get_mount(1) / "lock", "true"}).exit_code, 0);
+  signal_process("node-0", SIGCONT);
+  ASSERT_EQ(holder.wait_for_exit().output, "refused\n");
+  EXPECT_INTERMITTENT_BUG(44, !std::filesystem::exists(get_mount(1) / "stale"));
+}
+
+}  // namespace
+}  // namespace tandemfs
