@@ -48,7 +48,7 @@ which the transaction checks at no cost. An offset that the kernel's size has no
 EINTR: nothing was written, most runtimes repeat the call, and the size is current by then.
 
 The source shows that this error, like ENOSPC, could itself lose data. After a failed asynchronous write, `fuse_direct_IO` calls `fuse_do_truncate` with
-the kernel's size, which would remove the other node's append. Such a truncation now applies only at the true size.
+the kernel's size, which would remove the other node's append. Such a truncation [applies only at the true size](bugs/115-rollback-removes-appends.md).
 
 ## Split appends
 

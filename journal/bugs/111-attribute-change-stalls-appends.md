@@ -11,6 +11,22 @@ and `sendfile` saw every append that had returned.
 `KernelSize::raise_size` for a store. After a reply to SETATTR, that store waits for an update, which needs `i_rwsem`.
 `kKernelLockTimeout` ends the cycle.
 
-**Fix.** None.
+**Fix.** `lseek` to the end had the same cycle, and then returned an old size.
 
-**Test.** `PermissionCheckTest.ChangeOfTimesByAnotherUserDoesNotStallAppends`, an expected failure, showed the bug in 10 of 10 runs.
+- A GETATTR with a handle is that of `lseek`. It holds `i_rwsem`, so it confirms the last reply itself.
+- For any other GETATTR that would have to wait, the node reads the system call from procfs. Only a `stat` waits, with no timeout.
+- The kernel is made to ignore a smaller size in a LOOKUP or `stat` reply, which could cross a later append. That was found by reading.
+- The node sends one store at a time, and each SETATTR reply follows the stores of larger sizes. A short fill no longer lowers the size
+  during a `chmod`. That ends the [stalls of a truncation](99-truncation-keeps-old-size.md) beside `chmod` and `sendfile`.
+
+**Test.** With the first two changes disabled, `PageCacheTest.PermissionChecksUnderTheInodeLockDoNotStallRemoteAppends` counted 120
+timeouts, and `SeekToTheEndAfterAModeChangeFindsEachRemoteAppend` got an old size. The tester's script made 891 and 599 appends in its
+two cases, with no stall. `RemoteTruncationAfterGrowthReachesSendfileDuringModeChanges` now runs 200 rounds instead of 50.
+
+**Cost.** A read of procfs for a GETATTR that races both a local change of attributes and a remote append.
+
+**Still open.** A hidden caller's permission check cannot be told from a `stat`, and still ends by the timeout
+(`KernelFileStateTest.PermissionCheckOutsideThePidNamespaceStallsNoAppend`). A change of the size still stops waiting for a kernel
+whose `i_rwsem` is held for seconds: without that timeout, a truncation of a file with dirty pages could deadlock two nodes.
+
+**Failed attempts and wrong guesses.** None.

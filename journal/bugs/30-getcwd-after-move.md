@@ -46,3 +46,11 @@ None.
 One node moved and exchanged six nested directories at random, while another created and renamed files in
 them. After each of 1,668 rounds, the path of every descriptor and its `..` were right. They were also right
 after 15 rounds of moves during a pause.
+
+## The offset after racing appends
+
+This stays open (`RacingCallTest.OffsetAfterAnAppendIsTheEndOfItsRecord`), and nothing was built. `generic_write_checks` takes the
+offset from the kernel's size before any request, so two kernels can both have chosen it when the nodes first hear of
+the calls. `fuse_direct_io` then adds the reply's byte count, which may not exceed the request's, and the reply has no other
+field. The second append can therefore only return a wrong offset or fail. No reply restarts a call, so the failure would reach
+programs such as a shell's `>>`, which would lose their records.

@@ -52,3 +52,12 @@ node skipped the test, and the write-back replaced that node's write.
 
 Failing a discarded write-back was not tried again: the kernel gives that error to the file's next caller,
 even a reader, which `LostStoresFailEveryWriterAndNoReader` forbids.
+
+A later prototype kept a copy of each filled page, and merged the changed bytes of a late write-back into the file.
+It kept the stores of the expected failure, but it is wrong. Each of two nodes set its own flag and then read the
+other's, the second during the first's pause. Both read zero, both `msync` calls succeeded, and the file had both
+flags. No order of the accesses gives that, so the merge replaces a reported loss by a silent wrong answer.
+
+Keeping the stores is impossible while others go on: they exist only in the paused machine's memory, so the others
+must either wait without a bound or read the file without them. Killing the processes that map the file, as for a lost
+lock, would make the loss look like a crash. That has not been built.

@@ -38,6 +38,15 @@ A prototype wrote the file's first page last. The original script then passed 40
 not kept: it fits only SQLite's layout, and the kernel chooses the order for `msync`, `munmap` and background
 write-back.
 
-One transaction for all pages was not built. An invalidation waits for each page's reply before it sends the
-next, so the node would have to acknowledge pages that it holds only in memory, and a journal record is
-bounded.
+A second prototype acknowledged the write-backs of an invalidation from memory, and then wrote them by one call. The
+expected failure passed 9 of 9 runs. The first original script passed 25 kills and 15 pauses, and the second 15 rounds.
+It was not kept, because it only narrows the window:
+
+- The kernel also writes pages without an invalidation. After a store to page 2, one to page 0, a `sync_file_range`
+  of page 0 and a kill, the survivor saw only the later store, 3 times of 3. Background write-back takes the same path.
+- The node cannot complete such a write-back to a consistent state before it answers. Only an invalidation stops further
+  stores, and that waits for the write-back of a page that is dirty again (`fuse_launder_folio`).
+- A write of more than 256 KiB is several transactions, and the prototype's memory had no bound.
+
+Holding back every write-back until an invalidation has completed it, in blocks that one transaction then publishes,
+has not been tried.

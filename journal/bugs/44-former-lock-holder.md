@@ -79,7 +79,7 @@ So must a process that maps a file without a descriptor, when its user loses a `
 ## Still open
 
 - A child that such a holder starts after the close escapes if it has lost its parent before its first call. procfs
-  keeps no other trace of its origin.
+  keeps no other trace of its origin (`KernelFileStateTest.OrphanOfASurvivingLockHolderCannotWrite`).
 - A process that inherited a mapping and also has a descriptor of its own of that file is taken to be unrelated.
 - A lookup or `stat` that a surviving holder started before the rejoin is answered.
 

@@ -33,9 +33,19 @@ mappings too, because one flag covers both kinds.
 
 ## Failed attempts and wrong guesses
 
-No fix that keeps shared mappings was built. No request tells the node of a pin, and the read can be from
-another filesystem. Invalidation is FUSE's only means to revoke a mapped page, so a node that never
-invalidates could not share the file with another node.
+No request tells the node of a pin, and the read can be from another filesystem. The best that a node could do is never
+to drop a pinned page. A prototype tried that limit: it sent no invalidation at all, and opened each file with
+`FOPEN_KEEP_CACHE`. While a read into the mapping was pending, the same node made one other call on the file:
+
+| Call | Data | Invalidation by the kernel itself |
+| --- | --- | --- |
+| `flock` and unlock, as in the expected failure | Kept | None |
+| A second `mmap` | Lost | `fuse_file_mmap`, for a file with `FOPEN_DIRECT_IO` |
+| A write to other bytes of the page | Lost | `fuse_direct_io` |
+| `ftruncate` to a larger size and back | Lost | `fuse_do_setattr`, whenever the size changes |
+
+The node's count of invalidations was 0 in the last three. The first two of those need no request, so no daemon can
+delay them. Only giving up `FOPEN_DIRECT_IO`, on which the coherence of `read` and `write` rests, would avoid them.
 
 ## Independent check
 

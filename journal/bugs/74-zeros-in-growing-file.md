@@ -21,8 +21,7 @@ unless the size must fall. Any other SETATTR or FALLOCATE reply follows a store,
 ignore a larger size in a LOOKUP reply. After a SETATTR reply with a size, no store starts until the next
 request under `i_rwsem` shows that the kernel has finished with it.
 
-By reading, a GETATTR or LOOKUP reply that lowers the size can still cross the store for a later append. The
-waits for a store still end after 1 s.
+The fix of [111](111-attribute-change-stalls-appends.md) extends this to replies that lower the size.
 
 ## Test
 

@@ -6,6 +6,16 @@
 
 **Cause.** The kernel ends a request after 256 segments, and each request is a transaction.
 
-**Open.** No fix has been attempted.
+**Fix.** If procfs shows a vectored write of many segments and up to 256 KiB, the node reads them from the caller's memory, and
+writes all in the first request's transaction. It acknowledges the later requests after comparing their data.
 
-**Expected failure.** `RacingCallTest.SmallWriteOfManySegmentsIsAtomic`.
+**Test.** `VectoredWriteTest.SmallWriteOfManySegmentsIsAtomic` failed without the fix. Two more tests cover offsets and
+`RLIMIT_FSIZE`. The tester's script saw 2,696 whole reads and no torn one.
+
+**Cost.** One read of procfs for each write from 256 bytes to 256 KiB without `O_APPEND`. It was not measured.
+
+**Still open.** procfs does not show the call of io_uring, a 32-bit program, or a process outside the node's PID namespace or ptrace
+access (`KernelFileStateTest.SmallIoUringWriteOfManySegmentsIsAtomic`). A reader can also see a prefix of such an append.
+
+**Not built.** Holding back the first request's data until the last arrives would lose it if a later segment is unreadable, because the
+call then returns the acknowledged length. Writing an append in advance would duplicate its end if the node restarted between two requests.

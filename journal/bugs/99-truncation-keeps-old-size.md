@@ -39,7 +39,7 @@ answer in 5,659 rounds.
 A `chmod` reply can still reach the kernel with the size before a truncation. The caller then waits for a page
 whose fill waits for the update, until the fill's timeout of 1 s. The slowest of those rounds took 3 s. By
 reading, a `sendfile` that overlaps that truncation can get zeros, and the wait for the size still ends after
-5 s.
+5 s. The fix of [111](111-attribute-change-stalls-appends.md) later removed that cycle.
 
 ## Failed attempts and wrong guesses
 

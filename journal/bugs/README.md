@@ -52,6 +52,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 108 | [A shortage of space frees open files during a rejoin](108-shortage-frees-open-files.md) |
 | 111 | [A change of attributes on another node stalls appends for a second](111-attribute-change-stalls-appends.md) |
 | 112 | [ENOSPC after the last close of an unlinked file, while other writers are short of space](112-enospc-during-concurrent-shortages.md) |
+| 123 | [`cp` and `sendfile` return zeros while the same mount rewrites the file](123-zeros-during-local-truncation.md) |
 
 ## Fixed
 
@@ -128,6 +129,8 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 110 | [A permission check uses the mode from before a remote `chmod`](110-permission-check-uses-old-mode.md) |
 | 113 | [Racing file renames made a directory unusable](113-unrelated-directory-estale.md) |
 | 114 | [A rejoin detached mounts after a cycle of renames](114-rotation-detaches-mount.md) |
+| 115 | [A failed asynchronous write removes another node's appends](115-rollback-removes-appends.md) |
+| 124 | [A lock outlives `close` after a partial `sendfile`](124-readahead-keeps-lock.md) |
 
 ## Leads
 
@@ -136,7 +139,7 @@ From reading, or seen once. None has a test.
 - **Directory moves:** a caller outside the node's PID namespace can stall renames for 10 s (64). A node without `CAP_SYS_ADMIN`
   keeps directories with failed lookups (68). `open(O_CREAT)` can give ESTALE if a file that only the kernel may open appears twice in one call (57).
 - **Kernel state:** concurrent permission checks may discard each other's replies, and use an old mode (110).
-  A reply that lowers a size can cross a later append, and several waits for the kernel end after 1 s (74).
+  A change of a size stops waiting for a kernel whose inode lock is held for seconds (111).
   After a local write and `remount,ro`, a remote `chmod` may deny a caller with capabilities (79).
   User 0 with only `CAP_CHOWN` can change a set-group-ID file's group where ext4 refuses (53).
 - **Space:** ENOSPC may miss an unlink on a node that waits for the space lock.

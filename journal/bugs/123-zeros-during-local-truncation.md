@@ -1,0 +1,24 @@
+# 123: `cp` and `sendfile` return zeros while the same mount rewrites the file
+
+**Found by** an independent tester of the clients.
+
+**Symptom.** No fault. One process repeated `open(O_TRUNC)` and a write. 116 of 2,264 copies on that mount had zeros.
+
+**Cause.** A fill that ended early did not wait for the kernel's size to fall while a local change was in progress. During a
+truncation the kernel ignores the end of a short fill, and serves the padded pages.
+
+**Fix.** The fill also waits then. If the holder of `i_rwsem` may be waiting for the fill, a fill of pages beyond the end fails with
+EINTR. It used to succeed. The kernel repeats a failed readahead, so the caller sees only a second failure.
+
+**Test.** `KernelSizeTest.SendfileThatOverlapsALocalTruncationReturnsNoZeros` failed 4 of 4 runs without the fix. The tester's
+script found no zeros in 1,668 copies by its three methods.
+
+**Still open.** If two nodes rewrite the file at once, `sendfile` on one of them can give EINTR
+(`KernelFileStateTest.SendfileIsCorrectWhileTwoNodesRewriteTheFile`). Only a reply under `i_rwsem` reliably lowers the size, and the
+writer that holds it waits for the fill's page. By reading, the rest of the file's last page can then still be sent as zeros.
+
+**Cost.** In 8 s of that load, 73 of 136 copies gave EINTR, none had zeros, and 8 of 34 rewrites took 1 to 3 s. Before, 181 of 436
+copies had zeros, and 14 of 112 rewrites took over 1 s.
+
+**Failed attempts and wrong guesses.** The first test paused another node to delay the truncation's reply. That part passed
+without the fix, and was removed.
