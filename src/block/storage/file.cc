@@ -11,6 +11,7 @@
 #include <sys/uio.h>
 #include <sys/vfs.h>
 
+#include <array>
 #include <thread>
 
 #include "base/file_descriptor.h"
@@ -55,6 +56,11 @@ class SystemFile final : public File {
 
   Result<bool> discard(uint64_t offset, uint64_t length) override {
     const Status status = run_gated_write([&] {
+      if (kind_ == FileKind::kRawDevice) {
+        // On a device, FALLOC_FL_PUNCH_HOLE writes zeros, which dm-thin does not support.
+        const std::array range = {offset, length};
+        return check_result(ioctl(descriptor_.get(), BLKDISCARD, range.data()), "deallocate in");
+      }
       return check_result(fallocate(descriptor_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
                                     static_cast<off_t>(offset), static_cast<off_t>(length)),
                           "deallocate in");
