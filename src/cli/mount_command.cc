@@ -1,6 +1,7 @@
 #include "cli/commands.h"
 #include "cli/daemon.h"
 #include "fuse/mount.h"
+#include "fuse/restart/supervisor.h"
 
 namespace tandemfs {
 namespace {
@@ -9,10 +10,11 @@ struct Arguments {
   SettingSources sources;
   std::vector<std::string> mount_points;
   std::vector<std::string> mount_flags;
+  std::string pid_path;
   uint32_t node_id = 0;
 };
 
-Status run_mount_command(const Arguments& arguments) {
+Result<int> run_mount_command(const Arguments& arguments) {
   const Settings settings = TRY(load_settings(arguments.sources));
   TRY(require_block_server(settings));
   TRY(require_lock_servers(settings));
@@ -20,8 +22,7 @@ Status run_mount_command(const Arguments& arguments) {
                            .polling_duration = settings.polling_duration,
                            .allows_shared_mappings = settings.allows_shared_mappings,
                            .serves_rename_ioctl = settings.serves_rename_ioctl,
-                           .mount_flags = arguments.mount_flags,
-                           .on_mounted = notify_readiness};
+                           .mount_flags = arguments.mount_flags};
   if (!arguments.mount_points.empty()) {
     fuse_options.mount_points = {arguments.mount_points.begin(), arguments.mount_points.end()};
   }
@@ -29,21 +30,32 @@ Status run_mount_command(const Arguments& arguments) {
     return make_error(EINVAL, "missing DIRECTORY, or mount_points in the configuration file");
   }
   const ClusterKey key = TRY(load_cluster_key(settings));
-  return run_as_daemon(settings, MetricsPortOffset::kNode, arguments.node_id, [&] {
-    return run_mount(key,
-                     {.cluster = settings.cluster,
-                      .node_id = arguments.node_id,
-                      .optimizations = settings.optimizations,
-                      .discard_delay = settings.discard_delay},
-                     fuse_options);
-  });
+  const auto run_node = [&](SupervisorLink& link) {
+    return report_status(run_as_daemon(settings, MetricsPortOffset::kNode, arguments.node_id, [&] {
+      return run_mount(key,
+                       {.cluster = settings.cluster,
+                        .node_id = arguments.node_id,
+                        .optimizations = settings.optimizations,
+                        .discard_delay = settings.discard_delay},
+                       fuse_options, link);
+    }));
+  };
+  return run_supervisor({.mount_points = fuse_options.mount_points,
+                         .pid_path = arguments.pid_path,
+                         .on_mounted = notify_readiness,
+                         .run_node = run_node});
 }
 
 }  // namespace
 
 void add_mount_command(CLI::App& app, int& exit_code) {
   CLI::App& command = *app.add_subcommand("mount", "Join the cluster and serve one or more mounts");
-  Arguments& arguments = bind_command(command, exit_code, run_mount_command);
+  const auto shared_arguments = std::make_shared<Arguments>();
+  command.callback([shared_arguments, &exit_code] {
+    const Result<int> result = run_mount_command(*shared_arguments);
+    exit_code = result ? *result : report_status(tl::unexpected(result.error()));
+  });
+  Arguments& arguments = *shared_arguments;
   command
       .add_option("DIRECTORY", arguments.mount_points,
                   "The mount points (default: the setting mount_points)")
@@ -55,6 +67,8 @@ void add_mount_command(CLI::App& app, int& exit_code) {
       ->delimiter(',')
       ->allow_extra_args(false)
       ->check(CLI::IsMember({"ro", "noexec"}));
+  command.add_option("--pid-file", arguments.pid_path,
+                     "Keep the id of the process that serves the mounts in this file");
   add_cluster_options(command, arguments.sources);
   add_setting_options(
       command, arguments.sources,

@@ -37,8 +37,10 @@ Status reply_with_attributes(fuse_req_t request, const Attributes& attributes) {
 
 }  // namespace
 
-FuseAdapter::FuseAdapter(FileSystem& file_system, Notifier& notifier, size_t max_node_count)
+FuseAdapter::FuseAdapter(FileSystem& file_system, Notifier& notifier, ConnectionState& connection,
+                         size_t max_node_count)
     : file_system_(file_system),
+      connection_(connection),
       nodes_(file_system.get_root(), generate_first_node_id()),
       invalidator_(nodes_, notifier, mount_root_, max_node_count),
       kernel_pages_(file_system, nodes_, notifier),
@@ -48,7 +50,9 @@ FuseAdapter::FuseAdapter(FileSystem& file_system, Notifier& notifier, size_t max
       anonymous_rename_guard_(file_system, nodes_, notifier, requests_),
       rename_channel_(file_system, nodes_),
       dentry_mover_(nodes_, mount_root_),
-      move_follower_(file_system, nodes_, dentry_mover_, invalidator_) {}
+      move_follower_(file_system, nodes_, dentry_mover_, invalidator_) {
+  nodes_.on_node_named = std::bind_front(&ConnectionState::record_name, &connection);
+}
 
 void FuseAdapter::attach_to_mount(fuse_session* session, const MountRoot& root) {
   mount_root_ = root;
@@ -63,6 +67,7 @@ void FuseAdapter::use_kernel_features(const fuse_init_in& init) {
 }
 
 void FuseAdapter::start_request(fuse_req_t request, Task<Status> handler) {
+  connection_.bind_current_request(request);
   ++request_count_;
   rename_guard_.record_other_request(get_thread_id(request));
   requests_.spawn(reply_on_failure(PendingRequest(request), std::move(handler)));

@@ -20,6 +20,7 @@
 #include "fuse/move_follower.h"
 #include "fuse/rename_channel.h"
 #include "fuse/rename_guard.h"
+#include "fuse/restart/connection_state.h"
 #include "fuse/write_limiter.h"
 
 namespace tandemfs {
@@ -32,14 +33,19 @@ using PendingRequest = std::unique_ptr<fuse_req, CancelledRequestReplier>;
 
 class FuseAdapter {
  public:
-  FuseAdapter(FileSystem& file_system, Notifier& notifier, size_t max_node_count);
+  FuseAdapter(FileSystem& file_system, Notifier& notifier, ConnectionState& connection,
+              size_t max_node_count);
 
   // `session` must outlive this object.
   void attach_to_mount(fuse_session* session, const MountRoot& root);
   void use_kernel_features(const fuse_init_in& init);
+  // Restores the nodes and handles of the node's previous process, and answers those of its
+  // requests that must not run again. Returns the others.
+  Task<std::vector<Bytes>> resume_connection(int device);
 
   FileSystem& get_file_system() { return file_system_; }
   NodeTable& get_nodes() { return nodes_; }
+  ConnectionState& get_connection() { return connection_; }
   InodeId get_inode(NodeId node) const { return nodes_.get_node(node).inode; }
   RenameChannel& get_rename_channel() { return rename_channel_; }
   CacheInvalidator& get_cache_invalidator() { return invalidator_; }
@@ -77,6 +83,9 @@ class FuseAdapter {
   void release_directory(NodeId node, uint64_t handle);
 
  private:
+  // Returns the body of the reply.
+  Task<Result<Bytes>> finish_committed_request(const RequestRecord& request);
+  void restore_handle(const HandleRecord& handle);
   Task<Status> remove_directory(fuse_req_t request, NodeId parent, std::string name,
                                 NodeId looked_up_node, bool may_restart);
   // `directory` is the node that RMDIR has looked up, or 0.
@@ -120,6 +129,7 @@ class FuseAdapter {
   void reply_with_entry(fuse_req_t request, const fuse_entry_param& parameters);
 
   FileSystem& file_system_;
+  ConnectionState& connection_;
   NodeTable nodes_;
   MountRoot mount_root_;
   CacheInvalidator invalidator_;

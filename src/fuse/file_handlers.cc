@@ -193,6 +193,12 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   add_lock_operations(operations);
 }
 
+void restore_open_file(FuseAdapter& adapter, const HandleRecord& file) {
+  get_lost_locks(adapter).record_open(adapter.get_inode(file.node),
+                                      {file.thread_id, file.uid, {file.handle}}, file.open_flags);
+  record_open(adapter, file.node, file.open_flags, file.handle);
+}
+
 bool reply_with_created_file(FuseAdapter& adapter, fuse_req_t request,
                              const fuse_entry_param& entry, int open_flags) {
   const fuse_file_info file = make_direct_io_file(adapter);

@@ -10,6 +10,9 @@ void add_file_operations(fuse_lowlevel_ops& operations);
 
 OpenFile make_open_file(fuse_req_t request, NodeId node, const fuse_file_info& file);
 
+// For a file that the node's previous process has opened.
+void restore_open_file(FuseAdapter& adapter, const HandleRecord& file);
+
 // Answers CREATE. Returns false if the kernel did not accept the reply.
 bool reply_with_created_file(FuseAdapter& adapter, fuse_req_t request,
                              const fuse_entry_param& entry, int open_flags);

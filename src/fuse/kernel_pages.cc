@@ -44,11 +44,6 @@ PageCache* KernelPages::find_cache(NodeId node) {
   return found == inodes_.end() ? nullptr : &found->second->get_cache();
 }
 
-std::vector<NodeId> KernelPages::list_cached_nodes() const {
-  const auto nodes = std::views::keys(inodes_);
-  return {nodes.begin(), nodes.end()};
-}
-
 PageCache& KernelPages::find_or_create_cache(NodeId node) {
   std::unique_ptr<CachedInode>& inode = inodes_[node];
   if (!inode) {

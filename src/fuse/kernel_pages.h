@@ -28,7 +28,6 @@ class KernelPages {
 
   // The result is valid while the node is open.
   PageCache* find_cache(NodeId node);
-  std::vector<NodeId> list_cached_nodes() const;
   // Serves a READ that fills the page cache.
   Task<Result<Bytes>> read_pages(NodeId node, uint64_t offset, uint64_t length);
   // Serves a WRITE of dirty pages. It succeeds if a fence has lost them: the kernel would give the

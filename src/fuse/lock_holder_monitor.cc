@@ -34,8 +34,18 @@ LockHolderMonitor::LockHolderMonitor(FileLocks& locks)
   locks.set_recorder(holder_file_);
 }
 
+void LockHolderMonitor::terminate_inherited_holders(std::span<const LockHolderRecord> holders) {
+  locks_.inherit_lost_locks(holders);
+  scope_.spawn(locks_.get_lost_locks().terminate_former_holders(Duration::zero()));
+}
+
 Task<Status> LockHolderMonitor::terminate_abandoned_holders() {
   AbandonedLocks abandoned = CO_TRY(read_abandoned_locks(locks_.get_node_name()));
+  // A resumed mount is not disconnected, and does not answer yet.
+  for (const dev_t device : inspector_.get_devices()) {
+    abandoned.files.devices.erase(device);
+    abandoned.files_of_running_writers.devices.erase(device);
+  }
   CO_TRY(co_await check_running_writers(abandoned.files_of_running_writers));
   if (abandoned.paths.empty()) {
     co_return {};

@@ -16,6 +16,8 @@ class LockHolderMonitor {
   // open fail until it closes it. Fails while an earlier process that has holders is paused. Call
   // it before mounting.
   Task<Status> terminate_abandoned_holders();
+  // Starts to kill the holders on the mounts that this process has resumed, as after a fence.
+  void terminate_inherited_holders(std::span<const LockHolderRecord> holders);
   Status add_mount(const std::filesystem::path& mount_point) {
     return inspector_.add_mount(mount_point);
   }

@@ -74,8 +74,9 @@ Task<bool> is_used_by_kernel(FuseAdapter& adapter, InodeId inode) {
 
 class NodeProcess {
  public:
-  NodeProcess(EventLoop& loop, const Notifiers& notifiers, const FuseOptions& options)
-      : loop_(loop), notifiers_(notifiers), options_(options) {}
+  NodeProcess(EventLoop& loop, const Notifiers& notifiers, const FuseOptions& options,
+              SupervisorLink& link)
+      : loop_(loop), notifiers_(notifiers), options_(options), link_(link) {}
 
   Task<Status> run_until_stopped(MountOptions mount_options) {
     TaskScope signal_scope;
@@ -91,35 +92,37 @@ class NodeProcess {
       }
     };
     mount_options.is_inode_open = std::bind_front(&NodeProcess::is_inode_open, this);
-    mount_options.on_fatal_error = [](const Error& /*error*/) { std::_Exit(EXIT_FAILURE); };
+    mount_options.on_fatal_error = [this](const Error& /*error*/) {
+      link_.end_supervision();
+      std::_Exit(EXIT_FAILURE);
+    };
+    mount_options.restart_recorder = &link_;
+    if (InheritedState state = link_.recover_state(options_.allows_shared_mappings);
+        link_.is_restart()) {
+      mount_options.inherited_state = std::move(state);
+    }
     const uint32_t node_id = mount_options.node_id;
     auto joined = co_await stoppable_.run(FileSystem::mount(loop_, std::move(mount_options)));
     if (!joined) {
-      CO_TRY(server_id_status_);
-      co_return notifier_status_;
+      co_return server_id_status_;
     }
     const std::unique_ptr<FileSystem> file_system = CO_TRY(std::move(*joined));
 
+    CO_TRY(link_.check_node_name(file_system->get_file_locks().get_node_name()));
     LockHolderMonitor lock_holders(file_system->get_file_locks());
-    Status status = co_await lock_holders.terminate_abandoned_holders();
-    if (status) {
-      status = mount_sessions(*file_system, lock_holders);
-    }
+    Task<Status> start = link_.is_restart() ? resume_sessions(*file_system, lock_holders)
+                                            : mount_sessions(*file_system, lock_holders);
+    Status status = (co_await stoppable_.run(std::move(start))).value_or(Status());
     if (status) {
       spdlog::info(
           "node {} is mounted on {}", node_id,
           fmt::join(options_.mount_points | std::views::transform(&std::filesystem::path::native),
                     ", "));
-      options_.on_mounted();
       status = (co_await stoppable_.run(serve_until_unmounted())).value_or(Status());
     }
+    link_.end_supervision();
     signal_scope.close();
     stoppable_.close();
-    if (!notifier_status_) {
-      // Requests may be waiting for the notifier, so the node is recovered as after a crash.
-      sessions_.clear();
-      co_return notifier_status_;
-    }
     const bool has_left =
         (co_await run_with_timeout(leave_cluster(*file_system), options_.unmount_timeout))
             .has_value();
@@ -134,21 +137,34 @@ class NodeProcess {
   }
 
  private:
-  Status mount_sessions(FileSystem& file_system, LockHolderMonitor& lock_holders) {
+  Task<Status> resume_sessions(FileSystem& file_system, LockHolderMonitor& lock_holders) {
+    for (size_t index = 0; index < notifiers_.size(); ++index) {
+      FuseSession& session =
+          sessions_.emplace_back(loop_, file_system, *notifiers_[index], link_, index, options_);
+      CO_TRY(co_await session.resume_mount());
+      CO_TRY(lock_holders.add_mount(session.get_mount_root().get_mount_point()));
+    }
+    CO_TRY(co_await lock_holders.terminate_abandoned_holders());
+    lock_holders.terminate_inherited_holders(link_.list_lock_holders());
+    co_return {};
+  }
+
+  Task<Status> mount_sessions(FileSystem& file_system, LockHolderMonitor& lock_holders) {
+    CO_TRY(co_await lock_holders.terminate_abandoned_holders());
     for (size_t index = 0; index < notifiers_.size(); ++index) {
       const std::filesystem::path& mount_point = options_.mount_points[index];
       // Not earlier: while it is detached, programs write to the directory below it.
       if (is_disconnected_mount(mount_point) && umount2(mount_point.c_str(), MNT_DETACH) != 0) {
-        return make_system_error(
+        co_return make_system_error(
             errno, fmt::format("cannot remove the disconnected mount; run: fusermount3 -u -z {}",
                                mount_point.string()));
       }
       FuseSession& session =
-          sessions_.emplace_back(loop_, file_system, *notifiers_[index], mount_point, options_);
-      TRY(session.mount());
-      TRY(lock_holders.add_mount(mount_point));
+          sessions_.emplace_back(loop_, file_system, *notifiers_[index], link_, index, options_);
+      CO_TRY(session.mount());
+      CO_TRY(lock_holders.add_mount(mount_point));
     }
-    return {};
+    co_return {};
   }
 
   Task<bool> is_inode_open(InodeId inode) {
@@ -188,9 +204,11 @@ class NodeProcess {
     co_return status;
   }
 
+  // The supervisor replaces this process as after a crash, and the notifier's watchdog drops the
+  // pages.
   Task<> stop_on_notifier_exit(Notifier& notifier) {
-    notifier_status_ = tl::unexpected(co_await notifier.receive_completions(loop_));
-    stoppable_.close();
+    spdlog::error("{}", (co_await notifier.receive_completions(loop_)).to_string());
+    std::_Exit(EXIT_FAILURE);
   }
 
   Task<> stop_on_signal() {
@@ -231,8 +249,8 @@ class NodeProcess {
   EventLoop& loop_;
   const Notifiers& notifiers_;
   const FuseOptions& options_;
+  SupervisorLink& link_;
   std::list<FuseSession> sessions_;
-  Status notifier_status_;  // An error once a notifier process has exited.
   Status server_id_status_;
   TaskScope stoppable_;
 };
@@ -264,12 +282,14 @@ Status validate_mount_points(const std::vector<std::filesystem::path>& mount_poi
 
 }  // namespace
 
-Status run_mount(const ClusterKey& key, MountOptions mount_options,
-                 const FuseOptions& fuse_options) {
-  TRY(validate_mount_points(fuse_options.mount_points));
+Status run_mount(const ClusterKey& key, MountOptions mount_options, const FuseOptions& fuse_options,
+                 SupervisorLink& link) {
+  if (!link.is_restart()) {
+    TRY(validate_mount_points(fuse_options.mount_points));
+  }
   Notifiers notifiers;
-  while (notifiers.size() < fuse_options.mount_points.size()) {
-    notifiers.push_back(TRY(Notifier::start_process(notifiers)));
+  for (const ConnectionState& connection : link.connections) {
+    notifiers.push_back(TRY(Notifier::start_process(link.supervision_socket.get(), connection)));
   }
   EventLoop loop(key);
   if (fuse_options.polling_duration > Duration::zero()) {
@@ -277,7 +297,7 @@ Status run_mount(const ClusterKey& key, MountOptions mount_options,
   } else if (!mount_options.optimizations.disables_spare_cpu_polling) {
     loop.set_spare_cpu_polling_duration(kSpareCpuPollingDuration);
   }
-  NodeProcess process(loop, notifiers, fuse_options);
+  NodeProcess process(loop, notifiers, fuse_options, link);
   return loop.run(process.run_until_stopped(std::move(mount_options)));
 }
 

@@ -10,6 +10,8 @@
 
 namespace tandemfs {
 
+class SupervisorLink;
+
 inline constexpr uint32_t kMaxMountPointCount = 64;
 
 struct FuseOptions {
@@ -28,15 +30,14 @@ struct FuseOptions {
   bool allows_shared_mappings = false;
   bool serves_rename_ioctl = false;      // See RenameChannel.
   std::vector<std::string> mount_flags;  // "ro" and "noexec".
-  // Called once, when every mount point is mounted.
-  std::function<void()> on_mounted = [] {};
 };
 
 // Joins the cluster, then mounts, and serves until SIGTERM, SIGINT or an external unmount of any
 // mount point. Each appears in the mount table, with type fuse.tandemfs, only once the node has
-// joined. As root, it replaces the mount of a node that was killed. Sets
+// joined. As root, it replaces the mount of a node that was killed. If `link` has the
+// connections of an earlier process, it serves those instead of mounting. Sets
 // `mount_options.on_inode_unlinked`. Forks, so no other thread may hold a lock.
-Status run_mount(const ClusterKey& key, MountOptions mount_options,
-                 const FuseOptions& fuse_options);
+Status run_mount(const ClusterKey& key, MountOptions mount_options, const FuseOptions& fuse_options,
+                 SupervisorLink& link);
 
 }  // namespace tandemfs

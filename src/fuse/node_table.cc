@@ -20,6 +20,21 @@ NodeTable::NodeTable(InodeId root, NodeId first_id) : next_id_(first_id) {
   nodes_.insert({.id = kRootNodeId, .inode = root});
 }
 
+void NodeTable::restore_nodes(std::span<const KernelNode> nodes, NodeId next_id) {
+  next_id_ = next_id;
+  for (const KernelNode& node : nodes) {
+    if (node.parent != 0) {
+      for (const NodeId id : find_nodes_of_entry(node.get_entry_name())) {
+        get_node(id).is_superseded = get_node(id).is_retired = true;
+      }
+    }
+    nodes_.insert(node);
+  }
+  for (const KernelNode& node : nodes) {
+    adjust_child_count(node.parent, 1);
+  }
+}
+
 const KernelNode* NodeTable::find_node(NodeId id) const {
   const auto node = nodes_.find(id);
   return node == nodes_.end() ? nullptr : &*node;
@@ -98,14 +113,18 @@ const KernelNode& NodeTable::add_lookup(EntryName entry, InodeId inode) {
     return *existing;
   }
   adjust_child_count(entry.parent, 1);
-  return *nodes_
-              .insert({.id = next_id_++,
-                       .inode = inode,
-                       .parent = entry.parent,
-                       .name = std::string(entry.name),
-                       .lookup_count = 1,
-                       .dentry_parent = entry.parent})
-              .first;
+  const KernelNode& node = *nodes_
+                                .insert({.id = next_id_++,
+                                         .inode = inode,
+                                         .parent = entry.parent,
+                                         .name = std::string(entry.name),
+                                         .lookup_count = 1,
+                                         .dentry_parent = entry.parent})
+                                .first;
+  if (on_node_named) {
+    on_node_named(node);
+  }
+  return node;
 }
 
 void NodeTable::forget_lookups(NodeId id, uint64_t count) {
@@ -257,6 +276,9 @@ void NodeTable::set_entry_names(const std::vector<NodeId>& ids, EntryName entry)
       node.parent = entry.parent;
       node.name = entry.name;
     });
+    if (on_node_named) {
+      on_node_named(get_node(id));
+    }
   }
 }
 

@@ -85,6 +85,12 @@ class NodeTable {
 
   explicit NodeTable(InodeId root, NodeId first_id = kRootNodeId + 1);
 
+  // If set, called for each new node, and after each change of a node's name.
+  std::function<void(const KernelNode&)> on_node_named;
+  // Adds the nodes of an earlier process, the most recently looked up one last. Later nodes get IDs
+  // from `next_id`. Requires a table without lookups.
+  void restore_nodes(std::span<const KernelNode> nodes, NodeId next_id);
+
   // Returns null for a node that the kernel has forgotten.
   const KernelNode* find_node(NodeId id) const;
   // Returns the node that a lookup of `entry` which finds `inode` would reuse, or null.

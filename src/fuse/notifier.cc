@@ -12,12 +12,15 @@
 
 #include <boost/scope_exit.hpp>
 #include <csignal>
-#include <future>
 #include <thread>
 
 #include "base/check.h"
 #include "base/counter.h"
+#include "fuse/expired_page_dropper.h"
 #include "fuse/kernel_protocol.h"
+#include "fuse/procfs_process.h"
+#include "fuse/restart/connection_state.h"
+#include "fuse/socket_pair.h"
 #include "runtime/wait.h"
 
 namespace tandemfs {
@@ -26,26 +29,12 @@ namespace {
 constexpr size_t kMaxPrunedNodeCount = 1024;
 constexpr size_t kMaxNotificationBytes = 16 * kKibibyte;
 constexpr Duration kFullQueueRetryInterval = std::chrono::milliseconds(1);
-constexpr Duration kRequestPollInterval = std::chrono::milliseconds(1);
 
 Counter pruned_node_count("fuse.pruned_nodes");
 Counter invalidated_entry_count("fuse.invalidated_entries");
 Counter expired_entry_count("fuse.expired_entries");
 Counter page_invalidation_count("fuse.page_invalidations");
 Counter size_extension_count("fuse.size_extensions");
-
-struct SocketPair {
-  FileDescriptor parent;
-  FileDescriptor child;
-};
-
-Result<SocketPair> create_socket_pair() {
-  int sockets[2];
-  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets) != 0) {
-    return make_system_error(errno, "cannot create the FUSE notifier's socket");
-  }
-  return SocketPair{FileDescriptor(sockets[0]), FileDescriptor(sockets[1])};
-}
 
 void wait_for_hangup(int socket) {
   pollfd hangup{.fd = socket, .events = POLLRDHUP};
@@ -63,23 +52,46 @@ void fail_requests(int device) {
   }
 }
 
-void fail_requests_after_daemon_exit(int socket, int device) {
+void fail_requests_after_daemon_exit(int socket, int supervision_socket, int device) {
   wait_for_hangup(socket);
+  wait_for_hangup(supervision_socket);
   fail_requests(device);
 }
 
+// Closes the other descriptors that the daemon has opened, since the child can outlive it. Those
+// that the daemon has inherited stay open: their locks show that a process of the node remains.
+void close_daemon_descriptors(const std::set<int>& kept_descriptors) {
+  for (const uint32_t number : list_numeric_names("/proc/self/fd")) {
+    if (const auto descriptor = static_cast<int>(number);
+        !kept_descriptors.contains(descriptor) && fcntl(descriptor, F_GETFD) == FD_CLOEXEC) {
+      close(descriptor);
+    }
+  }
+}
+
+// Drops all pages if the notifier is killed, because the daemon may be paused.
+//
 // A notifier that is killed while the kernel makes it wait cannot exit, and keeps the connection
 // alive with nobody to answer. The watchdog fails the requests until the notifier's end of
 // `notifier_socket` is closed, which happens only when all its threads have exited.
-[[noreturn]] void run_watchdog_process(int socket, int notifier_socket, int device) {
+[[noreturn]] void run_watchdog_process(int socket, int supervision_socket, int notifier_socket,
+                                       int device, const ConnectionState& connection) {
   prctl(PR_SET_NAME, "fuse-watchdog");
   setsid();
-  std::thread(fail_requests_after_daemon_exit, socket, device).detach();
-  wait_for_hangup(notifier_socket);
+  std::thread(fail_requests_after_daemon_exit, socket, supervision_socket, device).detach();
+  // The notifier sends a byte once it has dropped the pages itself.
+  if (char byte = 0; TEMP_FAILURE_RETRY(recv(notifier_socket, &byte, 1, 0)) != 1) {
+    ExpiredPageDropper dropper(device);
+    for (const NodeId node : connection.list_nodes_with_pages()) {
+      dropper.add_node(node);
+    }
+  }
   _exit(0);
 }
 
-[[noreturn]] void run_notifier_process(int socket, int page_socket, int device) {
+[[noreturn]] void run_notifier_process(int socket, int supervision_socket, int page_socket,
+                                       int device, const ConnectionState& connection) {
+  close_daemon_descriptors({socket, supervision_socket, page_socket, device});
   prctl(PR_SET_NAME, "tandemfs-notify");
   // A signal to the daemon's process group or service must not stop or end the child.
   setsid();
@@ -91,9 +103,10 @@ void fail_requests_after_daemon_exit(int socket, int device) {
   if (watchdog_id == 0) {
     close(page_socket);
     watchdog_sockets->parent = FileDescriptor();
-    run_watchdog_process(socket, watchdog_sockets->child.get(), device);
+    run_watchdog_process(socket, supervision_socket, watchdog_sockets->child.get(), device,
+                         connection);
   }
-  std::thread(fail_requests_after_daemon_exit, socket, device).detach();
+  std::thread(fail_requests_after_daemon_exit, socket, supervision_socket, device).detach();
   std::thread page_thread(serve_page_commands, page_socket, device);
   Bytes notification(kMaxNotificationBytes);
   ssize_t byte_count = 0;
@@ -104,15 +117,15 @@ void fail_requests_after_daemon_exit(int socket, int device) {
                       : write(device, notification.data(), byte_count);
   }
   page_thread.join();
-  watchdog_sockets->parent = FileDescriptor();
+  send(watchdog_sockets->parent.get(), "", 1, MSG_NOSIGNAL);
   waitpid(watchdog_id, nullptr, 0);
   _exit(0);
 }
 
 }  // namespace
 
-Result<std::unique_ptr<Notifier>> Notifier::start_process(
-    std::span<const std::unique_ptr<Notifier>> others) {
+Result<std::unique_ptr<Notifier>> Notifier::start_process(int supervision_socket,
+                                                          const ConnectionState& connection) {
   FileDescriptor device(open("/dev/fuse", O_RDWR | O_CLOEXEC));
   if (!device) {
     return make_system_error(errno, "cannot open /dev/fuse");
@@ -124,14 +137,8 @@ Result<std::unique_ptr<Notifier>> Notifier::start_process(
     return make_system_error(errno, "cannot fork the FUSE notifier");
   }
   if (process_id == 0) {
-    sockets.parent = FileDescriptor();
-    page_sockets.parent = FileDescriptor();
-    for (const std::unique_ptr<Notifier>& other : others) {
-      other->socket_ = FileDescriptor();
-      other->page_socket_ = FileDescriptor();
-      other->device_ = FileDescriptor();
-    }
-    run_notifier_process(sockets.child.get(), page_sockets.child.get(), device.get());
+    run_notifier_process(sockets.child.get(), supervision_socket, page_sockets.child.get(),
+                         device.get(), connection);
   }
   return std::unique_ptr<Notifier>(new Notifier(process_id, std::move(sockets.parent),
                                                 std::move(page_sockets.parent), std::move(device)));
@@ -232,21 +239,9 @@ Task<Error> Notifier::receive_completions(EventLoop& loop) {
       pending->second.is_complete.set();
     }
   }
-  is_running_ = false;
   co_return Error{ECHILD, fmt::format("FUSE notifier process {} has exited, so the kernel's caches "
                                       "can no longer be invalidated",
                                       process_id_)};
-}
-
-void Notifier::drop_pages_synchronously(int session_device, std::span<const NodeId> nodes) {
-  const auto result = std::async(std::launch::async, [&] {
-    for (const NodeId node : nodes) {
-      drop_kernel_pages(session_device, node, 0, 0);
-    }
-  });
-  while (result.wait_for(kRequestPollInterval) != std::future_status::ready) {
-    fail_requests(session_device);
-  }
 }
 
 Task<> Notifier::send_notification(int32_t code, ByteSpan arguments, ByteSpan tail) {
@@ -275,8 +270,7 @@ Task<> Notifier::send_page_command(PageCommand command) {
 }
 
 Task<> Notifier::send_message(const FileDescriptor& socket, ByteSpan message) const {
-  while (is_running_ &&
-         send(socket.get(), message.data(), message.size(), MSG_DONTWAIT | MSG_NOSIGNAL) < 0) {
+  while (send(socket.get(), message.data(), message.size(), MSG_DONTWAIT | MSG_NOSIGNAL) < 0) {
     co_await sleep_for(kFullQueueRetryInterval);
   }
 }

@@ -6,9 +6,9 @@
 // An entry invalidation waits, uninterruptibly, for the parent directory's i_rwsem, which a
 // caller may hold while it waits for this daemon. The event loop therefore cannot send one. Nor
 // can a thread: after SIGKILL it would keep the FUSE device open, so that the caller, the thread
-// and the process would hang forever. The child has its own clone of the device. When the daemon
-// exits, the kernel fails the requests that the daemon had read, and the child fails the others
-// until its invalidation has finished.
+// and the process would hang forever. The child has its own clone of the device. Once the daemon
+// has exited and its supervisor starts no other, the child fails all requests until its
+// invalidation has finished.
 
 #include <sys/types.h>
 
@@ -24,13 +24,14 @@
 
 namespace tandemfs {
 
+class ConnectionState;
+
 // Failures in the kernel, such as an entry that is no longer cached, are ignored.
 class Notifier : boost::noncopyable {
  public:
-  // Forks, so no other thread may hold a lock. The child closes the descriptors of `others`, the
-  // notifiers that exist already.
-  static Result<std::unique_ptr<Notifier>> start_process(
-      std::span<const std::unique_ptr<Notifier>> others);
+  // Forks, so no other thread may hold a lock. See SupervisorLink for `supervision_socket`.
+  static Result<std::unique_ptr<Notifier>> start_process(int supervision_socket,
+                                                         const ConnectionState& connection);
   // Waits for the child. Requires that the session's device is closed.
   ~Notifier();
 
@@ -40,10 +41,6 @@ class Notifier : boost::noncopyable {
   // Must run for expire_entry, drop_pages and extend_size to return. Returns if the child has
   // exited. Those calls then never return, so the daemon must stop.
   Task<Error> receive_completions(EventLoop& loop);
-  bool is_running() const { return is_running_; }
-  // Drops the pages of `nodes` in place of a child that has exited, and fails every request
-  // meanwhile. Requires that `session_device` is nonblocking and has no unanswered request.
-  static void drop_pages_synchronously(int session_device, std::span<const NodeId> nodes);
 
   // These two return once the notification is queued.
   // Drops those of `nodes` that nothing uses, without a kernel lock. Requires FUSE 7.45.
@@ -90,7 +87,6 @@ class Notifier : boost::noncopyable {
   FileDescriptor socket_;
   FileDescriptor page_socket_;
   FileDescriptor device_;
-  bool is_running_ = true;
   IntrusiveList<WaitingSender> page_senders_;  // Only the first polls a full page_socket_.
   uint64_t last_command_id_ = 0;
   std::map<uint64_t, PendingCommand> pending_commands_;  // By id.

@@ -85,8 +85,11 @@ bool RenameChannel::answer_control_request(int device, ByteSpan request) {
     }
   } else if (header.opcode == FUSE_RELEASE) {
     const uint64_t handle = reader.read_struct<fuse_release_in>()->fh;
-    open_controls_.erase(handles_.at(handle));
-    handles_.erase(handle);
+    // The node's previous process may have opened it.
+    if (const auto control = handles_.find(handle); control != handles_.end()) {
+      open_controls_.erase(control->second);
+      handles_.erase(control);
+    }
     write_reply(device, header, 0);
   } else if (header.opcode == FUSE_GETXATTR) {
     write_reply(device, header, ENODATA);  // The permission check reads the ACL.

@@ -63,7 +63,7 @@ class RenameChannel {
   std::optional<dev_t> mount_device_;
   std::multiset<OpenControl> open_controls_;
   boost::unordered_flat_map<uint64_t, std::multiset<OpenControl>::iterator> handles_;
-  uint64_t next_handle_ = 1;
+  uint64_t next_handle_ = generate_random() >> 1;
 };
 
 // Adds the IOCTL callback.

@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 #include <linux/fuse.h>
 #include <poll.h>
+#include <spawn.h>
 #include <sys/mount.h>
 #include <sys/uio.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -41,7 +43,8 @@ ssize_t write_reply(int device, iovec* parts, int part_count, void* user_data) {
       reply->flags2 |= kInitFlag2AllowMmap;
     }
   }
-  return writev(device, parts, part_count);
+  return static_cast<FuseAdapter*>(user_data)->get_connection().write_reply(
+      device, std::span(parts, part_count));
 }
 
 // Converts the request in place to the layout without FUSE_SETXATTR_EXT, which libfuse expects.
@@ -81,6 +84,15 @@ bool is_exempt_from_caller_check(ByteSpan request) {
   }
 }
 
+// fuse_session_unmount knows only a mount that this process has made.
+void run_fusermount(const std::filesystem::path& mount_point) {
+  const char* const arguments[] = {"fusermount3", "-u", "-z", "--", mount_point.c_str(), nullptr};
+  if (pid_t id = 0; posix_spawnp(&id, arguments[0], nullptr, nullptr,
+                                 const_cast<char* const*>(arguments), environ) == 0) {
+    TEMP_FAILURE_RETRY(waitpid(id, nullptr, 0));
+  }
+}
+
 LostFileLocks& get_lost_locks(FuseAdapter& adapter) {
   return adapter.get_file_system().get_file_locks().get_lost_locks();
 }
@@ -100,20 +112,19 @@ class YieldAwaiter : public std::suspend_always {
 }  // namespace
 
 FuseSession::FuseSession(EventLoop& loop, FileSystem& file_system, Notifier& notifier,
-                         std::filesystem::path mount_point, const FuseOptions& options)
+                         SupervisorLink& link, size_t mount_index, const FuseOptions& options)
     : loop_(loop),
       notifier_(notifier),
-      mount_point_(std::move(mount_point)),
+      link_(link),
+      mount_index_(mount_index),
+      connection_(link.connections[mount_index]),
+      mount_point_(options.mount_points[mount_index]),
       options_(options),
-      adapter_(std::in_place, file_system, notifier, options.max_node_count) {}
+      adapter_(std::in_place, file_system, notifier, connection_, options.max_node_count) {}
 
 FuseSession::~FuseSession() {
-  const std::vector<NodeId> cached_nodes = adapter_->get_kernel_pages().list_cached_nodes();
   adapter_.reset();
   if (session_ != nullptr) {
-    if (!notifier_.is_running()) {
-      Notifier::drop_pages_synchronously(fuse_session_fd(session_), cached_nodes);
-    }
     unmount();
     fuse_session_destroy(session_);
   }
@@ -129,11 +140,11 @@ void FuseSession::unmount() {
   const FileDescriptor root = is_connected() ? mount_root_.open_mount_point() : FileDescriptor();
   if (root && is_connected() &&
       umount2(fmt::format("/proc/self/fd/{}", root.get()).c_str(), MNT_DETACH) != 0) {
-    fuse_session_unmount(session_);  // Runs fusermount3, for a node that is not root.
+    run_fusermount(mount_root_.get_mount_point());  // For a node that is not root.
   }
 }
 
-Status FuseSession::mount() {
+Status FuseSession::create_session() {
   std::string program = "tandemfs";
   std::string options =
       "-ofsname=tandemfs,subtype=tandemfs,nosuid,nodev,noatime,default_permissions";
@@ -148,19 +159,47 @@ Status FuseSession::mount() {
   const fuse_lowlevel_ops operations = make_fuse_operations();
   session_ = fuse_session_new(&arguments, &operations, sizeof(operations), &*adapter_);
   fuse_opt_free_args(&arguments);
+  return session_ != nullptr ? Status() : make_error(EIO, "cannot create a FUSE session");
+}
+
+Status FuseSession::mount() {
+  TRY(create_session());
   std::error_code error;
   const std::filesystem::path canonical_path = std::filesystem::canonical(mount_point_, error);
   // libfuse prints the reason of a failure to stderr.
-  if (error || session_ == nullptr || fuse_session_mount(session_, mount_point_.c_str()) != 0) {
+  if (error || fuse_session_mount(session_, mount_point_.c_str()) != 0) {
     return make_error(EIO, fmt::format("cannot mount FUSE on {}", mount_point_.string()));
   }
-  const int device = fuse_session_fd(session_);
+  mount_root_ = MountRoot(canonical_path);
+  connection_.record_mount(mount_root_);
+  TRY(attach_to_device(fuse_session_fd(session_)));
+  send_supervisor_message(link_.message_socket.get(), fuse_session_fd(session_));
+  return {};
+}
+
+Task<Status> FuseSession::resume_mount() {
+  mount_root_ = CO_TRY(connection_.find_mount_root());
+  CO_TRY(create_session());
+  const int device = link_.devices[mount_index_].release();
+  CO_TRY(attach_to_device(device));
+  // libfuse needs INIT first. The kernel refuses a second reply.
+  if (Bytes init = connection_.copy_init_request(); !init.empty()) {
+    process_request(init);
+  }
+  inherited_requests_ = co_await adapter_->resume_connection(device);
+  // The earlier notifier and its watchdog may have died too.
+  for (const NodeId node : connection_.list_nodes_with_pages()) {
+    caller_checks_.spawn(notifier_.drop_pages(node, 0, 0));
+  }
+  co_return {};
+}
+
+Status FuseSession::attach_to_device(int device) {
   const fuse_custom_io io{
       .writev = write_reply,
       .read = [](int fd, void* buffer, size_t length, void*) { return read(fd, buffer, length); }};
   CHECK(fuse_session_custom_io(session_, &io, device) == 0);
   CHECK(fcntl(device, F_SETFL, O_NONBLOCK) == 0);
-  mount_root_ = MountRoot(canonical_path);
   adapter_->attach_to_mount(session_, mount_root_);
   if (options_.serves_rename_ioctl) {
     adapter_->get_rename_channel().enable_ioctl(mount_root_.get_device_number());
@@ -170,14 +209,16 @@ Status FuseSession::mount() {
 
 Task<Status> FuseSession::serve_requests() {
   const int device = fuse_session_fd(session_);
-  const auto buffer = std::make_unique_for_overwrite<uint8_t[]>(kRequestBufferBytes);
+  for (Bytes& request : std::exchange(inherited_requests_, {})) {
+    dispatch_request(request);
+  }
   const auto watcher = loop_.watch_input(device);
   uint64_t served_count = 0;
   while (true) {
-    const ssize_t byte_count = read(device, buffer.get(), kRequestBufferBytes);
+    const std::span<uint8_t> request = connection_.read_request(device);
     const int error = errno;
-    if (byte_count >= 0) {
-      dispatch_request({buffer.get(), static_cast<size_t>(byte_count)});
+    if (!request.empty()) {
+      dispatch_request(request);
       // The handler runs before the next read, which may then find its caller's next request.
       if (++served_count % kMaxRequestsBetweenPolls == 0) {
         co_await sleep_for(Duration::zero());
@@ -197,7 +238,13 @@ Task<Status> FuseSession::serve_requests() {
 }
 
 void FuseSession::dispatch_request(std::span<uint8_t> request) {
-  if (get_lost_locks(*adapter_).must_check_calls() && !is_exempt_from_caller_check(request)) {
+  const fuse_in_header header = *ByteReader(request).read_struct<fuse_in_header>();
+  if (link_.is_predecessor_thread(header.pid) && !is_exempt_from_caller_check(request)) {
+    // The RENAME of DentryMover and the SETATTR of SizeChannel must not change the volume. Another
+    // error for a LOOKUP would unhash the dentry.
+    connection_.write_reply(fuse_session_fd(session_), header, EINTR);
+  } else if (get_lost_locks(*adapter_).must_check_calls() &&
+             !is_exempt_from_caller_check(request)) {
     caller_checks_.spawn(check_and_process_request(Bytes(request.begin(), request.end())));
   } else {
     process_request(request);
@@ -210,14 +257,16 @@ Task<> FuseSession::check_and_process_request(Bytes request) {
   if (const Status status = co_await get_lost_locks(*adapter_).check_call(caller)) {
     process_request(request);
   } else {
-    const fuse_out_header reply{sizeof(reply), -status.error().code, header.unique};
-    std::ignore = write(fuse_session_fd(session_), &reply, sizeof(reply));
+    connection_.write_reply(fuse_session_fd(session_), header, status.error().code);
   }
 }
 
 void FuseSession::process_request(std::span<uint8_t> request) {
   request_count.add();
+  const uint64_t request_id = ByteReader(request).read_struct<fuse_in_header>()->unique;
+  connection_.set_current_request(request_id);
   if (adapter_->get_rename_channel().answer_control_request(fuse_session_fd(session_), request)) {
+    connection_.erase_request(request_id);
     return;
   }
   ByteReader reader(request);

@@ -139,7 +139,8 @@ void ClusterTest::stop_cluster() {
 std::vector<std::string> ClusterTest::list_process_names() const {
   std::vector<std::string> names;
   for (const Path name : list_names(directory_ / "run")) {
-    if (name.extension() == ".pid" && !ended_process_ids_.contains(read_process_id(name.stem()))) {
+    if (name.extension() == ".pid" && !name.native().starts_with("supervisor-") &&
+        !ended_process_ids_.contains(read_process_id(name.stem()))) {
       names.push_back(name.stem());
     }
   }
@@ -150,13 +151,23 @@ pid_t ClusterTest::read_process_id(const std::string& name) const {
   return std::stoi(read_file(directory_ / "run" / (name + ".pid")));
 }
 
+std::optional<std::string> ClusterTest::find_supervisor_name(const std::string& name) const {
+  const std::string supervisor = "supervisor-" + name.substr(name.find('-') + 1);
+  return name.starts_with("node-") && exists(directory_ / "run" / (supervisor + ".pid"))
+             ? std::optional(supervisor)
+             : std::nullopt;
+}
+
 bool ClusterTest::is_process_running(const std::string& name) const {
   const char state = read_process_state(read_process_id(name));
   return state != 'X' && state != 'Z';
 }
 
 void ClusterTest::signal_process(const std::string& name, int signal_number) {
-  if (!is_process_running(name) || kill(read_process_id(name), signal_number) != 0) {
+  // The kernel kills a node's process with its supervisor.
+  const std::string target =
+      signal_number == SIGKILL ? find_supervisor_name(name).value_or(name) : name;
+  if (!is_process_running(target) || kill(read_process_id(target), signal_number) != 0) {
     throw std::runtime_error(fmt::format("cannot send signal {} to {}", signal_number, name));
   }
 }
@@ -172,6 +183,15 @@ void ClusterTest::wait_for_process_exit(const std::string& name) {
   })) << name
       << " is running";
   ended_process_ids_.insert(read_process_id(name));
+  if (const auto supervisor = find_supervisor_name(name)) {
+    wait_for_process_exit(*supervisor);
+  }
+}
+
+void ClusterTest::crash_node_process(const std::string& name, int signal_number) {
+  const pid_t process_id = read_process_id(name);
+  ASSERT_EQ(kill(process_id, signal_number), 0);
+  ASSERT_TRUE(wait_until([&] { return read_process_id(name) != process_id; }));
 }
 
 void ClusterTest::kill_processes(const std::vector<std::string>& names) {

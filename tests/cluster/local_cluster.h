@@ -10,6 +10,7 @@
 
 #include <gmock/gmock.h>
 
+#include <csignal>
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <set>
@@ -49,12 +50,16 @@ class ClusterTest : public testing::Test {
 
   // The processes that should be running: "block", "lock-K" and "node-N".
   std::vector<std::string> list_process_names() const;
-  // Sends SIGKILL to all of them, and then waits for their exit.
+  // Sends SIGKILL to all of them, and then waits for their exit. A node's supervisor is killed too,
+  // as by a crash of the machine.
   void kill_processes(const std::vector<std::string>& names);
+  // Sends the signal to the node's process alone, and waits until its supervisor has replaced it.
+  void crash_node_process(const std::string& name, int signal_number = SIGKILL);
   // A process that exits without this call, or kill_processes, fails the test.
   void wait_for_process_exit(const std::string& name);
   void pause_process(const std::string& name);
   void signal_process(const std::string& name, int signal_number);
+  std::optional<std::string> find_supervisor_name(const std::string& name) const;
   bool is_process_running(const std::string& name) const;
   std::string read_log(const std::string& name) const;
   // Returns a counter of base/counter.h.

@@ -81,7 +81,8 @@ pid_t find_daemon(const ContainedNode& node) {
   for (std::deque<pid_t> ids = {gettid()};; ids.pop_front()) {
     const std::string id = std::to_string(ids.at(0));
     if (read_file(Path("/proc") / id / "cmdline").starts_with(command)) {
-      return ids.front();
+      // That is the supervisor.
+      return std::stoi(read_file(Path("/proc") / id / "task" / id / "children"));
     }
     std::ifstream children(Path("/proc") / id / "task" / id / "children");
     ids.insert(ids.end(), std::istream_iterator<pid_t>(children), {});

@@ -149,14 +149,13 @@ TEST_F(PageCacheTest, ManyMappedFilesAreDroppedBeforeABlockServerRestartFreesThe
   EXPECT_LT(end_cpu_time.tv_sec - start_cpu_time.tv_sec, 8);
 }
 
-TEST_F(PageCacheTest, NodeDropsItsPagesAndExitsWhenItsNotifierIsKilled) {
+TEST_F(PageCacheTest, NodeDropsItsPagesAndRestartsWhenItsNotifierIsKilled) {
   create_file("old");
   const Mapping mapping(open_on(1, O_RDONLY), 3, PROT_READ, MAP_PRIVATE);
   ASSERT_EQ(mapping.try_load(0, 3), "old");
   ASSERT_EQ(kill(get_notifier_id("node-1"), SIGKILL), 0);
   write_range(open_on(0), 0, "new");
-  ASSERT_EQ(mapping.try_load(0, 3), std::nullopt);
-  wait_for_process_exit("node-1");
+  ASSERT_EQ(mapping.try_load(0, 3), "new");
   EXPECT_THAT(read_log("node-1"), testing::HasSubstr("FUSE notifier process"));
 }
 

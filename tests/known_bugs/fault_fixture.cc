@@ -49,9 +49,16 @@ echo $$ >"$0.new" && mv "$0.new" "$0" && exec setpriv --pdeathsig KILL "$@"
 )";
   const Path pid_path = get_directory() / "run" / (name + ".pid");
   std::filesystem::remove(pid_path);
-  CommandLine command = {"sh", "-c", kScript, pid_path, get_directory() / "log" / (name + ".log")};
-  for (const CommandLine& part :
-       {prefix, make_tandemfs_command(arguments), CommandLine{"--config", get_config_path()}}) {
+  CommandLine options = {"--config", get_config_path()};
+  Path command_pid_path = pid_path;
+  // In another PID namespace, the node would write a useless id.
+  if (name.starts_with("node-") && std::ranges::count(prefix, "--pid") == 0) {
+    command_pid_path.replace_filename("supervisor" + name.substr(name.find('-')) + ".pid");
+    options.insert(options.end(), {"--pid-file", pid_path});
+  }
+  CommandLine command = {"sh", "-c", kScript, command_pid_path,
+                         get_directory() / "log" / (name + ".log")};
+  for (const CommandLine& part : {prefix, make_tandemfs_command(arguments), options}) {
     command.insert(command.end(), part.begin(), part.end());
   }
   Subprocess& daemon = daemons_.emplace_back(command);
@@ -88,7 +95,7 @@ void FaultFixture::kill_cluster() {
     std::getline(std::ifstream(fmt::format("/proc/{}/cmdline", get_process_id(name))),
                  command_line);
     if (command_line.find(get_directory()) != std::string::npos) {
-      kill(get_process_id(name), SIGKILL);
+      kill(get_process_id(find_supervisor_name(name).value_or(name)), SIGKILL);
     } else if (!command_line.empty()) {
       // The process has exited by itself, and an unrelated one has its id.
       std::filesystem::remove(get_directory() / "run" / (name + ".pid"));

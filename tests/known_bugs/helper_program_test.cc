@@ -35,9 +35,10 @@ class MountHelperTest : public FaultFixture {
       fs::create_directory(get_directory() / name);
     }
     write_range(open_file(get_directory() / "bin/tandemfs", O_WRONLY | O_CREAT, 0755), 0,
-                fmt::format("#!/bin/sh\necho $$ >{:?}\nexec {:?} \"$@\"\n",
-                            (get_directory() / "run/node-1.pid").string(),
-                            make_tandemfs_command({}).front()));
+                fmt::format("#!/bin/sh\necho $$ >{:?}\nexec {:?} \"$@\" --pid-file {:?}\n",
+                            (get_directory() / "run/supervisor-1.pid").string(),
+                            make_tandemfs_command({}).front(),
+                            (get_directory() / "run/node-1.pid").string()));
     fs::copy(TANDEMFS_PACKAGING_DIRECTORY "/mount.tandemfs", get_directory() / "sbin");
     run_checked_command({get_directory() / "sbin/mount.tandemfs", "tandemfs", get_mount(1), "-o",
                          "id=1,config=" + get_config_path().string()});

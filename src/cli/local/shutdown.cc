@@ -72,6 +72,7 @@ Status stop_processes(const ClusterDirectory& directory, const std::vector<Proce
   TRY(status);
   for (const ProcessId process : processes) {
     std::filesystem::remove(directory.get_pid_path(process));
+    std::filesystem::remove(directory.get_serving_pid_path(process));
   }
   return {};
 }

@@ -144,7 +144,9 @@ class ClusterStarter {
     if (process.role == Role::kLockServer) {
       return {program, "lock-server", "--config", config, "--id", id};
     }
-    std::vector<std::string> arguments = {program, "mount", "--config", config, "--id", id};
+    std::vector<std::string> arguments = {
+        program, "mount", "--config",   config,
+        "--id",  id,      "--pid-file", directory_.get_serving_pid_path(process)};
     for (uint32_t index = 0; index < settings_.mounts_per_node; ++index) {
       arguments.push_back(directory_.get_mount_point(process.index, index));
     }

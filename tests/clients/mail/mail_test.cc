@@ -67,7 +67,7 @@ bool is_disconnection(const std::runtime_error& error) {
   return std::string_view(error.what()).starts_with("the connection ended");
 }
 
-enum class Fault { kKill, kPause, kBlockServerRestart };
+enum class Fault { kKill, kProcessCrash, kPause, kBlockServerRestart };
 
 // What an IMAP client remembers across connections.
 struct ClientState {
@@ -265,10 +265,12 @@ class MailTest : public ClusterTest, public testing::WithParamInterface<MailServ
       restart_block_server(index % 2 == 0 ? SIGKILL : SIGTERM);
       return;
     }
-    const size_t node = index * 2 % 3;
+    const size_t node = fault == Fault::kProcessCrash ? index % kFirstDovecotNode : index * 2 % 3;
     ++fault_phases_[node];
     if (fault == Fault::kKill) {
       kill_and_restart_node(node);
+    } else if (fault == Fault::kProcessCrash) {
+      crash_node_process(fmt::format("node-{}", node));
     } else {
       pause_process(fmt::format("node-{}", node));
       resume_node_once_fenced(node);
@@ -386,6 +388,10 @@ TEST_P(MailTest, EachMessageIsFetchedOnce) { exchange_mail(select_size(400, 10'0
 
 TEST_P(MailTest, EachMessageIsFetchedOnceWhileNodesAreKilled) {
   exchange_mail(select_size(600, 10'000), Fault::kKill, select_size(3, 30));
+}
+
+TEST_P(MailTest, NoDeliveryFailsWhileNodeProcessesCrash) {
+  exchange_mail(select_size(600, 10'000), Fault::kProcessCrash, select_size(3, 30));
 }
 
 TEST_P(MailTest, EachMessageIsFetchedOnceWhileNodesArePaused) {

@@ -55,7 +55,12 @@ Process::~Process() {
 
 void Process::send_signal(int signal_number) {
   if (!exit_code_) {
-    ::kill(pid_, signal_number);
+    // A node's supervisor cannot forward these, so they go to its process group.
+    const bool is_for_group =
+        signal_number == SIGSTOP || signal_number == SIGCONT || signal_number == SIGKILL;
+    if (!is_for_group || ::kill(-pid_, signal_number) != 0) {
+      ::kill(pid_, signal_number);
+    }
   }
 }
 

@@ -1,0 +1,23 @@
+#pragma once
+
+// A FUSE connection ends with the last descriptor of its device, and every call then fails with
+// ENOTCONN. The supervisor keeps a descriptor and replaces a node process that has died, so that
+// callers only wait. It reads no request. If it dies itself, the kernel kills the node process.
+
+#include "fuse/restart/supervisor_link.h"
+
+namespace tandemfs {
+
+struct SupervisorOptions {
+  std::vector<std::filesystem::path> mount_points;
+  std::filesystem::path pid_path;  // If not empty, receives the ID of each node process.
+  // Called once, when every mount point is mounted.
+  std::function<void()> on_mounted;
+  // Runs in each node process, and returns its exit code.
+  std::function<int(SupervisorLink&)> run_node;
+};
+
+// Returns the exit code of the last node process. Forks, so the process must have a single thread.
+Result<int> run_supervisor(const SupervisorOptions& options);
+
+}  // namespace tandemfs

@@ -1,0 +1,56 @@
+#pragma once
+
+// What a node process inherits from its supervisor (supervisor.h).
+
+#include <deque>
+
+#include "fuse/restart/connection_state.h"
+#include "fuse/restart/supervisor_message.h"
+
+namespace tandemfs {
+
+class SupervisorLink final : public RestartRecorder {
+ public:
+  explicit SupervisorLink(size_t mount_count);
+
+  // Whether the mounts exist, and an earlier process has served them.
+  bool is_restart() const { return !devices.empty(); }
+  bool has_overflowed() const;
+  // Each node process calls this first.
+  InheritedState recover_state(bool has_shared_mappings);
+  // Fails if an earlier process had another `node_name`, which identifies the volume.
+  Status check_node_name(std::string_view node_name);
+  std::vector<LockHolderRecord> list_lock_holders() const;
+  // Whether the thread belongs to an earlier process. It cannot exit before its request has a
+  // reply.
+  bool is_predecessor_thread(uint32_t thread_id) const;
+
+  // Makes the supervisor close its devices, and start no other process.
+  void end_supervision() const { send_supervisor_message(message_socket.get(), kNoDevice); }
+
+  void record_journal_outcome(const JournalOutcome& outcome) override;
+  void record_lock_holder(const LockHolderRecord& holder) override;
+  void erase_lock_holder(const FileLockOwner& owner, uint64_t handle) override;
+
+  // These two are in the order of the mount points.
+  std::deque<ConnectionState> connections;
+  std::vector<FileDescriptor> devices;
+  FileDescriptor message_socket;
+  // Reports a hangup once no further process will serve the connections.
+  FileDescriptor supervision_socket;
+  std::map<uint32_t, std::shared_ptr<CallerProcess>> predecessors_by_thread_id;
+
+ private:
+  struct KeyedLockHolder : LockHolderRecord {
+    std::tuple<uint64_t, FileLockKind, uint64_t> get_key() const {
+      return {handle, owner.kind, owner.id};
+    }
+  };
+
+  static constexpr size_t kMaxNodeNameBytes = 63;
+
+  char* node_name_ = map_shared_array<char>(kMaxNodeNameBytes + 1);
+  SharedTable<KeyedLockHolder> lock_holders_;
+};
+
+}  // namespace tandemfs

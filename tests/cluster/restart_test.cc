@@ -1,0 +1,319 @@
+// A node's process dies, and its supervisor starts another behind the same mount.
+
+#include <dirent.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/mount.h>
+#include <sys/xattr.h>
+
+#include <boost/scope_exit.hpp>
+
+#include "cluster/mapping_fixture.h"
+#include "known_bugs/fault_fixture.h"
+
+namespace tandemfs {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+
+constexpr int kKilledExitCode = 128 + SIGKILL;
+
+// Each fails, or leaves another result, if it runs twice in a directory from prepare_directory.
+struct SingleCall {
+  std::string name;
+  int (*run)(const Path& directory);
+  std::vector<std::string> expected_names = {"directory", "file"};
+};
+
+std::vector<SingleCall> list_single_calls() {
+  return {{"create",
+           [](const Path& path) { return try_open(path / "new", O_WRONLY | O_CREAT | O_EXCL); },
+           {"directory", "file", "new"}},
+          {"mkdir",
+           [](const Path& path) { return get_errno(mkdir((path / "new").c_str(), 0755)); },
+           {"directory", "file", "new"}},
+          {"symlink",
+           [](const Path& path) { return get_errno(symlink("file", (path / "new").c_str())); },
+           {"directory", "file", "new"}},
+          {"link",
+           [](const Path& path) {
+             return get_errno(link((path / "file").c_str(), (path / "new").c_str()));
+           },
+           {"directory", "file", "new"}},
+          {"rename",
+           [](const Path& path) { return try_rename(path / "file", path / "new"); },
+           {"directory", "new"}},
+          {"unlink",
+           [](const Path& path) { return get_errno(unlink((path / "file").c_str())); },
+           {"directory"}},
+          {"rmdir",
+           [](const Path& path) { return get_errno(rmdir((path / "directory").c_str())); },
+           {"file"}},
+          {"setxattr",
+           [](const Path& path) {
+             return get_errno(setxattr((path / "file").c_str(), "user.a", "b", 1, XATTR_CREATE));
+           }},
+          {"append", [](const Path& path) {
+             return try_write(open_file(path / "file", O_WRONLY | O_APPEND),
+                              generate_data(20'000, 1));
+           }}};
+}
+
+bool has_shared_mapping_support() {
+  utsname system{};
+  uname(&system);
+  return strverscmp(system.release, "6.6") >= 0;
+}
+
+pid_t get_first_child_id(pid_t process_id) {
+  return std::stoi(read_file(fmt::format("/proc/{0}/task/{0}/children", process_id)));
+}
+
+void prepare_directory(const Path& path) {
+  fs::create_directories(path / "directory");
+  write_file(path / "file", "");
+}
+
+class RestartTest : public FaultFixture {
+ protected:
+  void prepare_calls(size_t node) {
+    start_cluster({.node_count = 2, .lock_server_count = 1});
+    for (const SingleCall& call : list_single_calls()) {
+      prepare_directory(get_mount(node) / call.name);
+    }
+  }
+
+  // Starts each call on node 0, and then runs `crash_node`.
+  void check_calls_in_flight(const std::function<void()>& crash_node) {
+    std::vector<BackgroundCall> results;
+    for (const SingleCall& call : list_single_calls()) {
+      results.push_back(start_call(std::bind_front(call.run, get_mount(0) / call.name)));
+    }
+    crash_node();
+    for (size_t index = 0; const SingleCall& call : list_single_calls()) {
+      ASSERT_EQ(wait_for_result(results[index++], 60s), 0) << call.name;
+      EXPECT_EQ(list_names(get_mount(1) / call.name), call.expected_names) << call.name;
+    }
+    EXPECT_EQ(read_file(get_mount(1) / "append/file"), generate_data(20'000, 1));
+    fmt::print("{} requests had committed\n",
+               query_counter("node-0", "fuse.requests_found_committed_after_restart"));
+  }
+
+  // `script` runs in the mount of node 0, and creates the file $0 when it is ready.
+  std::unique_ptr<Subprocess> start_script(const std::string& script) {
+    const Path marker = get_directory() / "ready";
+    auto process = std::make_unique<Subprocess>(
+        CommandLine{"env", "--chdir", get_mount(0), "sh", "-c", script, marker});
+    EXPECT_TRUE(wait_until([&] { return fs::remove(marker); }));
+    return process;
+  }
+};
+
+// Postfix bounces a message after ENOTCONN.
+TEST_F(RestartTest, CallWaitsForTheRestartOfADeadDaemon) {
+  start_cluster({.node_count = 1, .lock_server_count = 1, .mounts_per_node = 2});
+  for (const int signal_number : {SIGKILL, SIGALRM}) {
+    ASSERT_EQ(kill(get_process_id("node-0"), signal_number), 0);
+    ASSERT_EQ(wait_for_result(start_write(get_mount(0) / "file"), 60s), 0);
+    ASSERT_EQ(wait_for_result(start_read(get_directory() / "mnt/0.1/file"), 60s), 0);
+  }
+  terminate_process("node-0");
+  EXPECT_THAT(read_log("node-0"), testing::HasSubstr("has left the cluster"));
+  EXPECT_EQ(try_open(get_mount(0) / "file", O_RDONLY), ENOENT);
+}
+
+// In these two, the results must be the same however far the calls have come.
+TEST_F(RestartTest, CallsThatWaitForTheirRecordTakeEffectOnce) {
+  prepare_calls(0);
+  terminate_process("block");
+  start_daemon("block", {"block-server", get_image_path(), "--flush-latency=300ms"});
+  prepare_directory(get_mount(0) / "rejoined");
+  const auto count_commits = [&] { return query_counter("node-0", "fs.transaction_commits"); };
+  const uint64_t min_commit_count = count_commits() + list_single_calls().size();
+  check_calls_in_flight([&] {
+    EXPECT_TRUE(wait_until([&] { return count_commits() >= min_commit_count; }));
+    crash_node_process("node-0");
+  });
+}
+
+TEST_F(RestartTest, CallsThatWaitForALockTakeEffectOnce) {
+  prepare_calls(1);
+  pause_process("lock-0");
+  const auto count_requests = [&] { return query_counter("node-0", "fuse.requests"); };
+  const uint64_t min_request_count = count_requests() + list_single_calls().size();
+  check_calls_in_flight([&] {
+    EXPECT_TRUE(wait_until([&] { return count_requests() >= min_request_count; }));
+    crash_node_process("node-0");
+    signal_process("lock-0", SIGCONT);
+  });
+}
+
+TEST_F(RestartTest, NoCallFailsDuringRepeatedCrashes) {
+  start_cluster({.node_count = 2, .lock_server_count = 1});
+  const auto round_count = std::make_shared<std::atomic<uint64_t>>();
+  const std::stop_source stop;
+  BOOST_SCOPE_EXIT_ALL(&) { std::ignore = stop.request_stop(); };
+  std::vector<BackgroundCall> results;
+  for (const SingleCall& call : list_single_calls()) {
+    results.push_back(start_call([=, path = get_mount(0) / call.name] {
+      for (; !stop.stop_requested(); ++*round_count) {
+        prepare_directory(path);
+        if (const int error = call.run(path); error != 0) {
+          return error;
+        }
+        EXPECT_TRUE(call.name != "append" || read_file(path / "file") == generate_data(20'000, 1));
+        for (const std::string& name : call.expected_names) {
+          EXPECT_TRUE(fs::remove(path / name)) << path / name;
+        }
+        EXPECT_TRUE(fs::remove(path));
+      }
+      return 0;
+    }));
+  }
+  for (uint64_t index = 0; index < select_size(4, 100); ++index) {
+    const uint64_t min_round_count = *round_count + 50;
+    ASSERT_TRUE(wait_until([&] { return *round_count >= min_round_count; }));
+    crash_node_process("node-0");
+  }
+  std::ignore = stop.request_stop();
+  for (const BackgroundCall& result : results) {
+    EXPECT_EQ(wait_for_result(result, 60s), 0);
+  }
+}
+
+TEST_F(RestartTest, DescriptorsAndMappingsKeepTheirFile) {
+  start_cluster({.node_count = 2, .lock_server_count = 1});
+  write_file(get_mount(0) / "file", "old");
+  const FileDescriptor file = open_file(get_mount(0) / "file", O_RDWR | O_APPEND);
+  const Mapping mapping(file, 3, PROT_READ, MAP_PRIVATE);
+  ASSERT_EQ(mapping.try_load(0, 3), "old");
+  crash_node_process("node-0");
+  write_file(get_mount(1) / "file", "newer");
+  fs::rename(get_mount(1) / "file", get_mount(1) / "moved");
+  write_file(get_mount(1) / "file", "other");
+  EXPECT_EQ(mapping.try_load(0, 3), "new");
+  EXPECT_EQ(try_write(file, "+tail"), 0);
+  EXPECT_EQ(read_file(get_mount(1) / "moved"), "newer+tail");
+  EXPECT_EQ(read_file(get_mount(0) / "file"), "other");
+}
+
+TEST_F(RestartTest, WorkingDirectoryFollowsAMoveDuringTheOutage) {
+  start_cluster({.node_count = 2, .lock_server_count = 1});
+  fs::create_directories(get_mount(0) / "first/work");
+  prepare_directory(get_mount(0) / "second");
+  const auto shell = start_script(R"(cd first/work; touch "$0"; cat; ls ..; env pwd -P)");
+  pause_process("node-0");
+  fs::rename(get_mount(1) / "first/work", get_mount(1) / "second/work");
+  crash_node_process("node-0");
+  EXPECT_EQ(shell->wait_for_exit(60s).output,
+            fmt::format("directory\nfile\nwork\n{}/second/work\n", get_mount(0).string()));
+}
+
+TEST_F(RestartTest, PartlyReadDirectoryFailsUntilItIsRewound) {
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  const FileDescriptor directory = open_file(get_mount(0), O_RDONLY | O_DIRECTORY);
+  std::array<char, kBlockBytes> buffer{};
+  const ssize_t byte_count = getdents64(directory.get(), buffer.data(), buffer.size());
+  ASSERT_GT(byte_count, 0);
+  crash_node_process("node-0");
+  EXPECT_EQ(get_errno(getdents64(directory.get(), buffer.data(), buffer.size())), EIO);
+  ASSERT_EQ(lseek(directory.get(), 0, SEEK_SET), 0);
+  EXPECT_EQ(getdents64(directory.get(), buffer.data(), buffer.size()), byte_count);
+}
+
+// In each script, the process that set the lock has exited.
+TEST_F(RestartTest, LockHoldersAreKilled) {
+  start_cluster({.node_count = 2, .lock_server_count = 1});
+  const auto idle = start_script(R"(exec 9>lock; flock -s 9; : >"$0"; read line; mkdir stale)");
+  const auto closer =
+      start_script(R"(exec 9>lock; flock -s 9; : >"$0"; read line; exec 9>&-; mkdir stale)");
+  const auto unlocker =
+      start_script(R"(exec 9>lock; flock -s 9; flock -u 9; : >"$0"; read line; mkdir valid)");
+  crash_node_process("node-0");
+  EXPECT_EQ(closer->wait_for_exit(60s).exit_code, kKilledExitCode);
+  EXPECT_EQ(idle->wait_for_exit(60s).exit_code, kKilledExitCode);
+  EXPECT_EQ(unlocker->wait_for_exit(60s).exit_code, 0);
+  EXPECT_THAT(list_names(get_mount(1)), ElementsAre("lock", "valid"));
+  EXPECT_EQ(run_command({"flock", "--timeout=60", get_mount(0) / "lock", "true"}).exit_code, 0);
+}
+
+TEST_F(RestartTest, LostStoresAreReportedAndOverwriteNothing) {
+  if (!has_shared_mapping_support()) {
+    GTEST_SKIP() << "shared mappings need Linux 6.6";
+  }
+  start_cluster({.node_count = 2, .lock_server_count = 1, .allows_shared_mappings = true});
+  write_file(get_mount(0) / "file", "first");
+  const FileDescriptor file = open_file(get_mount(0) / "file", O_RDWR);
+  const Mapping mapping(file, 5);
+  mapping.store(0, "dirty");
+  pause_process("node-0");
+  write_range(open_file(get_mount(1) / "file", O_WRONLY), 0, "later");
+  crash_node_process("node-0");
+  EXPECT_EQ(mapping.sync(), EIO);
+  EXPECT_EQ(read_file(get_mount(1) / "file"), "later");
+}
+
+// The blocked notifier survives SIGKILL only on some kernels, such as Debian's 6.12.
+TEST_F(RestartTest, NextMountEndsTheCallsOfANodeWhoseProcessesWereAllKilled) {
+  if (!has_shared_mapping_support()) {
+    GTEST_SKIP() << "shared mappings need Linux 6.6";
+  }
+  start_cluster({.node_count = 2, .lock_server_count = 1, .allows_shared_mappings = true});
+  const pid_t notifier_id = get_first_child_id(get_process_id("node-0"));
+  const pid_t watchdog_id = get_first_child_id(notifier_id);
+  write_file(get_mount(0) / "file", "first");
+  const auto writer = start_script(R"(exec python3 -c "import mmap, sys
+file = open('file', 'r+b')
+mapping = mmap.mmap(file.fileno(), 5)
+mapping[:] = b'dirty'
+open('$0', 'w').close()
+sys.stdin.read()
+")");
+  BOOST_SCOPE_EXIT_ALL(&) { umount2(get_mount(0).c_str(), MNT_FORCE | MNT_DETACH); };
+  // At the lease's end the notifier drops the page, and waits in the kernel for its write.
+  pause_process("node-0");
+  ASSERT_TRUE(wait_until_node_is_absent(0));
+  ASSERT_EQ(kill(watchdog_id, SIGKILL), 0);
+  ASSERT_EQ(kill(notifier_id, SIGKILL), 0);
+  kill_processes({"node-0"});
+  write_file(get_directory() / "log/node-0.log", "");
+  start_daemon("node-0", {"mount", get_mount(0), "--id", "0"});
+  ASSERT_TRUE(wait_for_mount(0));
+  EXPECT_EQ(writer->wait_for_exit(60s).exit_code, 0);
+  EXPECT_EQ(read_file(get_mount(0) / "file"), "first");
+}
+
+TEST_F(RestartTest, RepeatedCrashesEndTheMount) {
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  Subprocess& node = start_node(1);
+  ASSERT_TRUE(wait_for_mount(1));
+  for (pid_t killed_id = 0; is_process_running("supervisor-1");) {
+    killed_id = get_process_id("node-1");
+    ASSERT_EQ(kill(killed_id, SIGALRM), 0);
+    ASSERT_TRUE(wait_until([&] {
+      return get_process_id("node-1") != killed_id || !is_process_running("supervisor-1");
+    }));
+  }
+  EXPECT_EQ(node.wait_for_exit(60s).exit_code, 128 + SIGALRM);
+  EXPECT_THAT(wait_for_result(start_write(get_mount(1) / "file"), 60s),
+              testing::AnyOf(ENOTCONN, ECONNABORTED));
+}
+
+TEST_F(RestartTest, MappingIsNotStaleIfTheNotifierDiesDuringAPause) {
+  start_cluster({.node_count = 2, .lock_server_count = 1});
+  write_file(get_mount(0) / "file", "old");
+  const Mapping mapping(open_file(get_mount(1) / "file", O_RDONLY), 3, PROT_READ, MAP_PRIVATE);
+  ASSERT_EQ(mapping.try_load(0, 3), "old");
+  pause_process("node-1");
+  const pid_t notifier_id = get_first_child_id(get_process_id("node-1"));
+  EXPECT_EQ(kill(notifier_id, SIGKILL), 0);
+  write_range(open_file(get_mount(0) / "file", O_WRONLY), 0, "new");
+  auto load = std::async(std::launch::async, [&] { return mapping.try_load(0, 3); });
+  load.wait_for(kHangTimeout);
+  kill_processes({"node-1"});
+  EXPECT_NE(load.get(), "old");
+}
+
+}  // namespace
+}  // namespace tandemfs
