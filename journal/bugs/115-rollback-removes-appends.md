@@ -12,7 +12,7 @@ only after it had itself failed a WRITE. A write that fails in the kernel sends 
 file has another, the node reads the caller's system call from procfs, and truncates only for `ftruncate`. If procfs does not
 show the call, the request fails with EINTR. The kernel ignores the error of its own truncation.
 
-**Test.** Without the fix, `KernelSizeTest.AsynchronousWriteThatFailsInTheKernelRemovesNoRemoteAppend` found an empty file, and
+**Test.** Without the fix, `KernelTruncationTest.AsynchronousWriteThatFailsInTheKernelRemovesNoRemoteAppend` found an empty file, and
 `FailedIoUringWritesRemoveNoRemoteAppend` 190 of 300 bytes. `TruncationToTheKernelsOutdatedSizeTakesEffect` guards against the
 opposite mistake. The tester's script lost 0 of 1,408 records, and 0 of 850 with an invalid buffer.
 

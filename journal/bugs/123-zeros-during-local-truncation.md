@@ -10,7 +10,7 @@ truncation the kernel ignores the end of a short fill, and serves the padded pag
 **Fix.** The fill also waits then. If the holder of `i_rwsem` may be waiting for the fill, a fill of pages beyond the end fails with
 EINTR. It used to succeed. The kernel repeats a failed readahead, so the caller sees only a second failure.
 
-**Test.** `KernelSizeTest.SendfileThatOverlapsALocalTruncationReturnsNoZeros` failed 4 of 4 runs without the fix. The tester's
+**Test.** `KernelTruncationTest.SendfileThatOverlapsALocalTruncationReturnsNoZeros` failed 4 of 4 runs without the fix. The tester's
 script found no zeros in 1,668 copies by its three methods.
 
 **Still open.** If two nodes rewrite the file at once, `sendfile` on one of them can give EINTR

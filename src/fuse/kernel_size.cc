@@ -18,6 +18,9 @@ constexpr Duration kMaxFillDelay = 4 * kKernelLockTimeout;
 // The kernel sets its size before it waits for pages, so a slow update may already have taken
 // effect.
 constexpr Duration kSizePollInterval = std::chrono::milliseconds(10);
+// A poll takes about as long as an update that is not blocked, however slow the machine is.
+constexpr size_t kMinFillPollCount = 200;
+constexpr Duration kMaxFillPollDuration = std::chrono::seconds(10);
 constexpr size_t kMaxRecentSizeCount = 64;
 constexpr std::array kStatCalls = {
 #ifdef SYS_open
@@ -234,7 +237,7 @@ Task<bool> KernelSize::prepare_short_fill(uint64_t end_offset, const PageCache& 
                                     : requested_update_count_;
   Instant deadline = get_time() + kKernelLockTimeout;
   bool is_blocked = false;
-  while (finished_update_count_ < update_count) {
+  for (size_t poll_count = 1; finished_update_count_ < update_count; ++poll_count) {
     const Result<uint64_t> size = co_await read_kernel_size(get_time() + kKernelLockTimeout);
     if (finished_update_count_ >= update_count ||
         (size ? *size <= end_offset : size.error().code != ETIMEDOUT)) {
@@ -251,7 +254,8 @@ Task<bool> KernelSize::prepare_short_fill(uint64_t end_offset, const PageCache& 
                    cache.is_dropping_pages();
       deadline = get_time() + kKernelLockTimeout;
     } else {
-      is_blocked = get_time() >= deadline;
+      is_blocked = get_time() >=
+                   (poll_count < kMinFillPollCount ? deadline + kMaxFillPollDuration : deadline);
       update_timeout_count.add(is_blocked ? 1 : 0);
       // The update may be waiting for its own turn in read_kernel_size.
       co_await sleep_for(Duration::zero());

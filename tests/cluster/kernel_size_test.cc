@@ -172,7 +172,9 @@ TEST_F(KernelSizeTest, SendfileThatOverlapsARemoteTruncationReturnsNoZeros) {
   check_sendfile_during_truncations(open_on(0), open_on(1, O_RDONLY));
 }
 
-TEST_F(KernelSizeTest, SendfileThatOverlapsALocalTruncationReturnsNoZeros) {
+using KernelTruncationTest = KernelSizeTest;
+
+TEST_F(KernelTruncationTest, SendfileThatOverlapsALocalTruncationReturnsNoZeros) {
   // The announcement to node 1 delays the reply after the truncation has taken effect.
   const FileDescriptor remote_file = open_on(1, O_RDONLY);
   const FileDescriptor file = open_on(0);
@@ -180,7 +182,7 @@ TEST_F(KernelSizeTest, SendfileThatOverlapsALocalTruncationReturnsNoZeros) {
 }
 
 // The write fails before it sends a request, and the kernel then truncates to its own size.
-TEST_F(KernelSizeTest, AsynchronousWriteThatFailsInTheKernelRemovesNoRemoteAppend) {
+TEST_F(KernelTruncationTest, AsynchronousWriteThatFailsInTheKernelRemovesNoRemoteAppend) {
   const FileDescriptor file = open_on(1, O_WRONLY | O_APPEND | O_DIRECT);
   aio_context_t context = 0;
   ASSERT_EQ(syscall(SYS_io_setup, 1, &context), 0);
@@ -204,7 +206,7 @@ TEST_F(KernelSizeTest, AsynchronousWriteThatFailsInTheKernelRemovesNoRemoteAppen
   EXPECT_EQ(read_file(get_mount(0) / "file"), "kept");
 }
 
-TEST_F(KernelSizeTest, FailedIoUringWritesRemoveNoRemoteAppend) {
+TEST_F(KernelTruncationTest, FailedIoUringWritesRemoveNoRemoteAppend) {
   if (!is_io_uring_permitted()) {
     GTEST_SKIP() << "io_uring is not permitted";
   }
@@ -225,7 +227,7 @@ TEST_F(KernelSizeTest, FailedIoUringWritesRemoveNoRemoteAppend) {
   EXPECT_EQ(get_status(appender).st_size, 300);
 }
 
-TEST_F(KernelSizeTest, TruncationToTheKernelsOutdatedSizeTakesEffect) {
+TEST_F(KernelTruncationTest, TruncationToTheKernelsOutdatedSizeTakesEffect) {
   const FileDescriptor file = open_on(1);
   pause_process("node-1");
   write_range(open_on(0), 0, "removed");
