@@ -21,6 +21,12 @@ Counter restarted_create_count("fuse.restarted_creates");
 // have used the same IDs. The highest bit is RenameChannel::kControlBit.
 NodeId generate_first_node_id() { return kRootNodeId + 1 + (generate_random() >> 2); }
 
+// For a file that has got its name since the kernel's lookup. A link or rename sets only the change
+// time, so equal times show that O_TRUNC has no modification time to update either.
+bool is_new_empty_file(const Attributes& file) {
+  return file.size == 0 && file.modification_time_ns == file.change_time_ns;
+}
+
 Task<> reply_on_failure(PendingRequest pending, Task<Status> handler) {
   const Status status = co_await handler;
   fuse_req_t request = pending.release();
@@ -163,7 +169,7 @@ Task<Status> FuseAdapter::reply_to_lookup(fuse_req_t request, EntryName entry,
     }
   }
   CO_TRY(co_await rename_guard_.check_lookup(thread_id, attributes.id));
-  const bool is_anonymous = rename_guard_.is_anonymous(thread_id);
+  const bool is_anonymous = thread_id == 0;
   if (is_anonymous && co_await anonymous_rename_guard_.must_restart(entry, attributes)) {
     co_return make_error(ESTALE);
   }
@@ -257,20 +263,27 @@ Task<Result<Attributes>> FuseAdapter::open_or_create(const Credentials& caller, 
   const InodeId directory = get_inode(entry.parent);
   const auto thread_id = static_cast<pid_t>(caller.thread_id);
   Result<Attributes> existing = make_error(ENOENT);
+  bool is_truncation_pending = false;
   for (int error = EEXIST; error == EEXIST && !existing && existing.error().code == ENOENT;) {
-    Result<Attributes> result =
-        co_await file_system_.open_or_create(caller, directory, entry.name, mode, open_flags);
+    Result<Attributes> result = co_await file_system_.open_or_create(caller, directory, entry.name,
+                                                                     mode, open_flags & ~O_TRUNC);
+    if (result && (open_flags & O_TRUNC) != 0 && !is_new_empty_file(*result)) {
+      existing = result;
+      is_truncation_pending = true;
+      break;
+    }
     error = result ? 0 : result.error().code;
     if (error != EEXIST && (error != EACCES || !caller.is_kernel_check_final(directory))) {
       co_return result;
     }
     existing = co_await file_system_.lookup(caller, directory, entry.name);
   }
-  // A file has appeared since the kernel's lookup, which only the kernel can follow, open or
-  // check. ESTALE makes it walk the path again.
+  // A file has appeared since the kernel's lookup, which only the kernel can follow, open, check
+  // or permit to be truncated. ESTALE makes it walk the path again.
   restarted_create_count.add();
   rename_guard_.record_restart(thread_id);
-  if (existing && S_ISLNK(existing->mode) && (open_flags & O_NOFOLLOW) == 0 && thread_id != 0) {
+  if (existing && thread_id != 0 &&
+      (is_truncation_pending || (S_ISLNK(existing->mode) && (open_flags & O_NOFOLLOW) == 0))) {
     rename_guard_.record_restarted_create(thread_id, entry, existing->id);
   } else if (existing) {
     file_system_.drop_references(existing->id, 1);

@@ -69,8 +69,9 @@ std::invoke_result_t<Change&, InodeId> remove_looked_up_name(FileSystem& file_sy
   co_return result;
 }
 
+// For `thread_id` 0 an earlier restart is unknown. The call then fails, and changes nothing.
 bool may_restart_call(const RenameGuard& guard, pid_t thread_id) {
-  return !guard.is_anonymous(thread_id) && !guard.is_restarted(thread_id);
+  return thread_id == 0 || !guard.is_restarted(thread_id);
 }
 
 // Sets KernelNode::is_changing_name of the nodes of an entry during its lifetime.

@@ -1,7 +1,7 @@
 #pragma once
 
-// Does the part of RenameGuard that concerns EEXIST, EISDIR and ENOTDIR for callers whose system
-// call procfs does not show, and that may have no thread ID.
+// Does the part of RenameGuard that concerns EEXIST, EISDIR and ENOTDIR for callers that have no
+// thread ID.
 //
 // Each of their successful lookups may be of a rename's source, until something else has held the
 // parent's i_rwsem. That is probed when the inode is about to change. While a possible source has

@@ -15,6 +15,7 @@ constexpr size_t kMaxHistoryCount = 65536;
 constexpr Duration kRestartedCreateLifetime = std::chrono::seconds(10);
 // One without the parent's i_rwsem, and one with it.
 constexpr int kMaxCreateLookupCount = 2;
+constexpr int kMaxSnapshotAttemptCount = 1000;
 
 Counter renewed_directory_count("fuse.renewed_directories");
 Counter hidden_target_count("fuse.hidden_rename_targets");
@@ -135,11 +136,6 @@ void RenameGuard::record_permission_check(pid_t thread_id) {
 bool RenameGuard::is_restarted(pid_t thread_id) const {
   const auto found = histories_.find(thread_id);
   return found != histories_.end() && found->second.is_restarted;
-}
-
-bool RenameGuard::is_anonymous(pid_t thread_id) const {
-  const auto found = histories_.find(thread_id);
-  return thread_id == 0 || (found != histories_.end() && found->second.is_anonymous);
 }
 
 bool RenameGuard::may_walk_to_parent(pid_t thread_id, const SystemCall& call) const {
@@ -290,16 +286,19 @@ Task<Status> RenameGuard::check_source_change(pid_t thread_id, const History& hi
   if ((call.flags & RENAME_EXCHANGE) != 0) {
     co_return {};
   }
-  // An unknown call may be an exchange, which then fails with ENOENT.
-  if (call.kind == SystemCall::Kind::kRename || co_await is_name_absent(history.previous)) {
+  // An unknown call may be an exchange, which fails with ENOENT if its target is hidden.
+  Result<bool> is_consistent = make_error(ENOENT);
+  if (call.kind != SystemCall::Kind::kRename) {
+    is_consistent = co_await are_lookups_consistent(history, inode);
+  }
+  if (!is_consistent && is_consistent.error().code == ENOENT) {
     hidden_target_count.add();
     co_return make_error(ENOENT);
   }
-  histories_[thread_id].is_anonymous = true;
   // For a valid dentry, ESTALE would detach the mounts below it.
   const bool is_known_target = inode != history.previous.inode &&
                                nodes_.find_node(history.current.get_entry_name(), inode) != nullptr;
-  if (!history.may_restart || history.is_anonymous || is_known_target) {
+  if (is_consistent.value_or(false) || is_known_target) {
     co_return {};
   }
   co_return restart_lookup(thread_id);
@@ -354,16 +353,34 @@ Task<Result<Attributes>> RenameGuard::repeat_lookup(const Lookup& lookup) {
   co_return co_await look_up_unreferenced(file_system_, parent->inode, lookup.name);
 }
 
-Task<bool> RenameGuard::is_name_absent(const Lookup& lookup) {
-  const Result<Attributes> found = co_await repeat_lookup(lookup);
-  co_return !found && found.error().code == ENOENT;
+// Whether both names now exist at one time, with types that justify any EISDIR or ENOTDIR which the
+// kernel derives from the looked-up source and the target `inode`. Fails with ENOENT if either name
+// is absent.
+Task<Result<bool>> RenameGuard::are_lookups_consistent(const History& history, InodeId inode) {
+  const bool is_source_directory = history.previous.inode.is_directory;
+  Attributes earlier_target = CO_TRY(co_await repeat_lookup(history.current));
+  for (int attempt = 0; attempt < kMaxSnapshotAttemptCount; ++attempt) {
+    const Attributes source = CO_TRY(co_await repeat_lookup(history.previous));
+    const Attributes target = CO_TRY(co_await repeat_lookup(history.current));
+    if (target.id == earlier_target.id && target.change_time_ns == earlier_target.change_time_ns) {
+      co_return is_source_directory == inode.is_directory ||
+          (source.id.is_directory == is_source_directory &&
+           target.id.is_directory == inode.is_directory);
+    }
+    earlier_target = target;
+  }
+  co_return false;
 }
 
 Task<NodeId> RenameGuard::find_repeated_node(pid_t thread_id, InodeId inode) {
   const auto found = histories_.find(thread_id);
   const NodeId id = found != histories_.end() ? found->second.repeated_node : 0;
   const KernelNode* const node = nodes_.find_node(id);
-  if (node == nullptr || (!node->inode.is_directory && !inode.is_directory)) {
+  // A rename's source keeps its entry while the parent is locked. A node with another entry has
+  // only failed a revalidation, and the fresh lookup would have to move its dentry, or fail with
+  // ESTALE.
+  if (node == nullptr || node->get_entry_name() != found->second.current.get_entry_name() ||
+      (!node->inode.is_directory && !inode.is_directory)) {
     co_return 0;
   }
   const SystemCall call = co_await inspect_system_call(thread_id);

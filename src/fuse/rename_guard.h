@@ -11,13 +11,13 @@
 //   treats the target as removed. The target's node is retired too, so that nobody is using it.
 // - EEXIST, EISDIR and ENOTDIR follow from the two lookups together. If the two names may never
 //   have existed at one time, the target is reported as absent. If the call may be an exchange and
-//   the source's name still exists, the call is restarted instead.
+//   both names still exist, the target is reported, or the call restarted if a type has changed.
 //
 // Each lookup of a path walk follows a permission check, which sends GETATTR. Only a rename's
 // target is looked up directly after another name.
 //
 // The kernel restarts a call after one ESTALE and passes a second to the caller, so this class
-// restarts no call twice. See journal/fuse-adapter.md.
+// restarts a call only if no other reply is correct. See journal/fuse-adapter.md.
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
@@ -57,8 +57,8 @@ class RenameGuard {
   // Another request than a lookup has been answered with ESTALE. A RENAME names its target's
   // parent.
   void record_restart(pid_t thread_id, NodeId target_parent = 0);
-  // A CREATE has been answered with ESTALE because `entry` had the symbolic link `inode`. Takes
-  // over one reference.
+  // A CREATE has been answered with ESTALE because `entry` had `inode`, a symbolic link or a file
+  // that needs truncation. Takes over one reference.
   void record_restarted_create(pid_t thread_id, EntryName entry, InodeId inode);
   // For a lookup that has failed. Returns that inode if the lookup is the restarted call's of that
   // entry. ENOENT would cause a second CREATE, which could not be restarted.
@@ -68,8 +68,6 @@ class RenameGuard {
   // Follows each READLINK.
   void record_symbolic_link(pid_t thread_id);
   bool is_restarted(pid_t thread_id) const;
-  // Whether the thread's lookups are left to AnonymousRenameGuard.
-  bool is_anonymous(pid_t thread_id) const;
   // Whether the paths of `call` may have "..", or a symbolic link that might.
   bool may_walk_to_parent(pid_t thread_id, const SystemCall& call) const;
 
@@ -112,7 +110,6 @@ class RenameGuard {
     bool is_restarted = false;
     bool may_restart = true;
     bool has_symbolic_link = false;
-    bool is_anonymous = false;  // An inspection has not identified the call.
     // ESTALE has only failed a revalidation, so the fresh lookup that follows needs it again.
     bool is_restart_pending = false;
     // The source and the target's parent of a rename that was restarted for their ancestry.
@@ -131,7 +128,7 @@ class RenameGuard {
   Task<bool> have_coexisted(const History& history, InodeId inode);
   Task<bool> has_changed(const Lookup& lookup);
   Task<Result<Attributes>> repeat_lookup(const Lookup& lookup);
-  Task<bool> is_name_absent(const Lookup& lookup);
+  Task<Result<bool>> are_lookups_consistent(const History& history, InodeId inode);
 
   FileSystem& file_system_;
   NodeTable& nodes_;

@@ -130,7 +130,8 @@ TEST_F(KernelDirectoryStateTest, MountSurvivesAnInversionOfAncestryOnAPausedNode
   EXPECT_INTERMITTENT_BUG(59, is_mounted);
 }
 
-TEST_F(KernelDirectoryStateTest, DirectoryStaysUsableIfAnUnidentifiedRemovalRacesItsMove) {
+// The node cannot tell which of the lookups preceded the RMDIR.
+TEST_F(KernelDirectoryStateTest, DirectoryStaysUsableIfUnidentifiedCallsRaceItsMove) {
   if (!can_create_pid_namespace()) {
     GTEST_SKIP() << "cannot create a PID namespace";
   }
@@ -141,6 +142,11 @@ TEST_F(KernelDirectoryStateTest, DirectoryStaysUsableIfAnUnidentifiedRemovalRace
     create_directories(remote / base / "spool/child");
     create_directories(remote / base / "rotated");
     const FileDescriptor directory = open_file(node.get_mount() / base / "spool", O_PATH);
+    const std::jthread walker([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        try_open(node.get_mount() / base / "spool", O_PATH);
+      }
+    });
     const std::jthread mover([&] {
       EXPECT_EQ(try_rename(remote / base / "spool", remote / base / "rotated", RENAME_EXCHANGE), 0);
     });
@@ -150,6 +156,37 @@ TEST_F(KernelDirectoryStateTest, DirectoryStaysUsableIfAnUnidentifiedRemovalRace
     error = get_errno(mkdirat(directory.get(), "new", 0755));
   }
   EXPECT_INTERMITTENT_BUG(55, error == 0);
+}
+
+// The creator's permission check waits for the helper thread, which holds the rename mutex and
+// waits for the creator's lock.
+TEST_F(KernelDirectoryStateTest, UnidentifiedCreatorsInAMovedDirectoryStallNoRename) {
+  if (!can_create_pid_namespace()) {
+    GTEST_SKIP() << "cannot create a PID namespace";
+  }
+  using std::chrono::steady_clock;
+  const ContainedNode node(get_config_path(), get_directory() / "contained");
+  const FileDescriptor directory = open_file(node.get_mount() / "a/inner", O_PATH);
+  write_file(remote / "a/file", "");
+  const auto deadline = steady_clock::now() + std::chrono::seconds(5);
+  steady_clock::duration longest_rename{};
+  run_in_parallel(3, [&](size_t thread) {
+    Path source = thread == 0 ? node.get_mount() / "a/file" : remote / "a/inner";
+    Path target = thread == 0 ? node.get_mount() / "b/file" : remote / "b/inner";
+    for (auto start = steady_clock::now(); start < deadline; start = steady_clock::now()) {
+      if (thread == 2) {
+        mknodat(directory.get(), "file", S_IFREG, 0);
+        unlinkat(directory.get(), "file", 0);
+        continue;
+      }
+      ASSERT_EQ(try_rename(source, target), 0);
+      std::swap(source, target);
+      if (thread == 0) {
+        longest_rename = std::max(longest_rename, steady_clock::now() - start);
+      }
+    }
+  });
+  EXPECT_INTERMITTENT_BUG(64, longest_rename < std::chrono::seconds(10));
 }
 
 TEST_F(KernelDirectoryStateTest, RacingChangesOfFewDirectoryNamesGiveNoStaleError) {

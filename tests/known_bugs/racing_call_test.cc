@@ -1,7 +1,5 @@
 // Calls whose FUSE requests lack what the node needs to order them with other nodes' calls.
 
-#include <sys/prctl.h>
-#include <sys/syscall.h>
 #include <sys/uio.h>
 
 #include <atomic>
@@ -73,33 +71,6 @@ TEST_F(RacingCallTest, SendfileOnAPausedNodeMissesNoAppend) {
   EXPECT_INTERMITTENT_BUG(30, data == "new");
 }
 
-// The node truncates in CREATE, before the kernel's checks, if another node has created the name.
-TEST_F(RacingCallTest, CreatingOpenTruncatesNothingThatLandlockProtects) {
-  constexpr uint64_t kTruncateAccess = 1 << 14;  // LANDLOCK_ACCESS_FS_TRUNCATE of Linux 6.2.
-  const FileDescriptor ruleset(static_cast<int>(
-      syscall(SYS_landlock_create_ruleset, &kTruncateAccess, sizeof(kTruncateAccess), 0)));
-  if (!ruleset) {
-    GTEST_SKIP() << "Landlock cannot restrict truncation";
-  }
-  write_file(get_mount(1) / "file", "data");
-  bool is_restricted = false;
-  const bool is_content_kept = is_always_correct([&](size_t node) {
-    const Path path = get_mount(node) / "link";
-    if (node == 1) {
-      EXPECT_THAT(get_errno(link((get_mount(1) / "file").c_str(), path.c_str())), AnyOf(0, EEXIST));
-      std::filesystem::remove(path);
-      return get_status(get_mount(1) / "file").st_size != 0;
-    }
-    if (!std::exchange(is_restricted, true)) {
-      EXPECT_EQ(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
-      EXPECT_EQ(syscall(SYS_landlock_restrict_self, ruleset.get(), 0), 0);
-    }
-    try_open(path, O_WRONLY | O_CREAT | O_TRUNC);
-    return true;
-  });
-  EXPECT_INTERMITTENT_BUG(52, is_content_kept);
-}
-
 class RacingIoUringTest : public RacingCallTest {
  protected:
   void SetUp() override {
@@ -117,29 +88,6 @@ class RacingIoUringTest : public RacingCallTest {
     });
   }
 };
-
-TEST_F(RacingIoUringTest, RenameOfAContestedNameGivesNoEstale) {
-  for (const char* name : {"tmp", "new", "cur"}) {
-    std::filesystem::create_directory(get_mount(0) / name);
-  }
-  const auto deliver_or_claim = [&](size_t index) {
-    const Path mount = get_mount(index % 2);
-    Path source = mount / "new/message";
-    Path target = mount / "cur/message";
-    if (index < 4) {
-      target = std::exchange(source, mount / "tmp" / std::to_string(index));
-      write_file(source, "");
-    } else {
-      unlink(target.c_str());
-    }
-    const int error = -run_with_io_uring([&](io_uring_sqe* entry) {
-      io_uring_prep_renameat(entry, AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str(), 0);
-    });
-    EXPECT_THAT(error, AnyOf(0, ENOENT, ESTALE));
-    return error != ESTALE;
-  };
-  EXPECT_INTERMITTENT_BUG(29, is_always_correct(deliver_or_claim, 10));
-}
 
 TEST_F(RacingIoUringTest, WriteAtTheEndGivesNoEintr) {
   const auto files = open_on_both_nodes(O_WRONLY);
