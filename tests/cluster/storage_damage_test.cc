@@ -91,6 +91,20 @@ TEST_F(StorageDamageTest, EarlierCopyOfTheImageNeedsATakeover) {
   EXPECT_FALSE(fs::exists(get_mount(0) / "message"));
 }
 
+TEST_F(StorageDamageTest, CopiedClusterDirectoryTakesNoAddressOfTheOriginal) {
+  start_cluster_with_log();
+  terminate_process("block");
+  const Path copy_directory = get_directory() / "copy";
+  fs::create_directory(copy_directory);
+  run_checked_command({"cp", "-p", get_image_path(), get_config_path(),
+                       get_directory() / "cluster.key", copy_directory});
+  EXPECT_EQ(run_command(make_tandemfs_command({"cluster", "up", copy_directory})).exit_code, 0);
+  run_checked_command(make_tandemfs_command({"cluster", "down", copy_directory}));
+  EXPECT_NE(
+      load_settings({.config_file = copy_directory / "cluster.toml"}).value().cluster.block_server,
+      read_cluster_config().block_server);
+}
+
 TEST_F(StorageDamageTest, RecoveryIgnoresAnUnreadableUnusedJournalBlock) {
   start_cluster_on_disk();
   kill_node_with_unreadable_unused_journal_block();
