@@ -7,19 +7,23 @@
 **Cause.** Only a later record could show that an invalid one had been durable.
 
 **Fix.** Each record and group ends in 8 bytes of parity, which locate one wrong byte. A wrong bit in a record's header or a group's length is found by trial.
-The checksum verifies every correction. For larger damage, the journal header and the image's stamp state what is durable about 100 ms after a commit, and replay fails if it ends earlier.
+The checksum verifies every correction. For larger damage, the journal header states what is durable about 100 ms after a commit, and replay fails if it ends earlier.
 
-Larger damage to the last 100 ms before a crash, or to records written during a checkpoint that the crash interrupted, can still look like a torn write.
-Telling them apart would take a second durable write before each call returns.
+Each commit of the intent log ends with a second durable write, which states its end. Damage of any size to a committed group is therefore reported.
+
+**Open for journals:** larger damage to the records of the last 100 ms before a crash, or of a checkpoint that the crash interrupted, can still look like a torn write.
+A record that was erased and one that was never written leave the same bytes, so only a second durable write before each call returns can tell them apart.
+That would double the flushes of every call, and was not attempted.
 
 **Test.** `ReplayTest.CorrectsAFlippedBitAnywhereInTheLastRecord` and `FailsInsteadOfUndoingAnErasedLastRecordThatIsAtHome`, and `ImageStoreTest.FlippedBitInTheLastGroupIsCorrected` and
-`ErasedLastGroupIsDetectedBeforeAnyCheckpoint`. All failed without the fix. The script's three cases pass.
-`LostImageStateTest.DamageToTheLastGroupBeforeACrashIsReported` in `tests/known_bugs` shows what remains.
+`ErasedLastGroupIsDetectedAsSoonAsItsCommitHasEnded`. All failed without the fix. The script's three cases pass.
+`LostImageStateTest.DamageToTheLastJournalRecordIsReported` in `tests/known_bugs` shows what remains.
 
 Existing tests that flipped one bit to make a record invalid now flip two. An earlier copy of a log is refused with EUCLEAN instead of EXDEV if it looks like one
 that has lost its end. `BackgroundWriteMergesAdjacentPagesAndDoesNotFlush` also expects the header's write.
 
-**Cost.** One more pass over each record and group, and up to ten sector writes a second for each busy node and for the block server. The effect on throughput was not measured.
+**Cost.** One more pass over each record and group, and up to ten sector writes a second for each busy node. The log's second write cost 4% to 55% of the deliveries
+in the first second of four pairs of runs, on a machine with a load average of 66. It does not apply to raw devices.
 
 **Failed attempts and wrong guesses.** Reporting a single wrong byte as damage was rejected: a torn sector can differ from its old content in one byte, and a power loss would then need a repair. Correcting it is right in both cases.
 The thread that updates the stamp first missed a group that was committed before it started, which a repetition of its test showed.

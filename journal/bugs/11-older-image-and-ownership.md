@@ -9,13 +9,20 @@
 
 **Fix.** (1) The view record keeps its last version of each of three earlier boots, and the coordinator admits nobody while a connected node knows a later one. (2) A corrupt record needs `take-over`.
 
-**(3) and (4) stay open.** With every process stopped, an older image is byte for byte a restored backup, and no state exists outside it. A write that the old host's
-kernel already holds can be stopped only by the array, as with SCSI reservations, which were not tried.
+(3) The block server writes its boot id to its state directory at each start and clean stop, and refuses a volume with a lower one until `take-over`.
+
+The coordinator also skipped a node's journal verification after read errors, and took the result of another process with the same node id. It now waits, and matches results by connection.
+
+**Open:** an older image is still accepted by a host that has not served a later state, if its owner record is erased, or if it was copied during a run that then crashed.
+Advancing the id during a run would rewrite the owner record while a takeover may replace it.
+(4) has no fix within the processes: the write has left them, the disk applies it unconditionally, and the new owner uses the same addresses.
+Only the array can reject it, as with SCSI reservations, which were not tried.
 
 **Test.** `OlderImageTest.ReaderThatConnectsAfterTheElectionIsNotAdmitted` and `CrashedImageTest.CorruptOwnerRecordNeedsATakeover` failed on the old program. The scripts for (1) and (2) pass.
-`LostImageStateTest` in `tests/known_bugs` shows (3) and (4).
+`StorageDamageTest.EarlierCopyOfTheImageNeedsATakeover`, `ImageServerTest.CopyOfARunningServersImageIsRefusedAfterItsStop` and both cases of `RestorationTest` failed without their fixes.
+`OlderImageTest` now removes the boot id file, so that it still tests the nodes, and two restores in `backup_test.cc` run `take-over`. `LostImageStateTest` in `tests/known_bugs` shows (4) and the rest of (3).
 
-**Cost.** 48 bytes of the view record. A corrupt owner record needs an operator.
+**Cost.** 48 bytes of the view record. A corrupt owner record or a restore needs `take-over`.
 
 **Failed attempts and wrong guesses.** The first check covered only admission at a heartbeat. The tester's script still failed, because the end of a recovery admits waiting nodes directly. The new test had passed with that version.
 

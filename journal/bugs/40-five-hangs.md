@@ -9,3 +9,12 @@
 **Open.** No fix has been attempted.
 
 **Expected failure.** five cases of `StallTest` and `FullVolumeTest`.
+
+## The journal header and the full volume (fixed)
+
+Replay failed on any corrupt header. It now corrects one flipped bit, and replaces the header if the ring is all zeros and the slot's reservation page is valid.
+Larger damage to the header of a used ring still needs a repair.
+
+A repair failed if `lost+found` did not fit. It now keeps those inodes without a name, so the volume can be mounted to free space, and a second repair links them.
+
+`StorageDamageTest.CorruptHeadersOfUnusedJournalsStopNoRestart` and `FullVolumeIsRepairedWithoutLosingAFile` failed without the fixes. Two older tests now flip two bits of a header instead of one.

@@ -23,7 +23,11 @@ Two related changes came from reading the code. A failed discard may have deallo
 now drops the range. A server without direct I/O asks the kernel to drop the files' cached pages at its start, because a
 failed sync leaves them clean but unwritten. No test covers the second.
 
-**Open:** a block that stays unwritable fails every commit in `group_sync` mode, and so stalls all nodes.
+With an intent log, an unwritable block failed every checkpoint, so the log filled. A checkpoint now logs up to 127 such
+blocks again, and advances. `ImageStoreTest.UnwritableBlockStaysInTheLogAndFailsNoWrite` failed without that.
+
+**Open:** a block that stays unwritable fails every commit in `group_sync` mode, and so stalls all nodes. A flush covers
+the writes of all connections, and that mode has no second place for the block. No fix was attempted.
 
 ## Test
 

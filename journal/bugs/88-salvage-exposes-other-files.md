@@ -6,11 +6,15 @@
 
 **Cause.** A skipped group can hold data whose inode is in a later group. Large writes bypass the log, so without it, blocks are overwritten whose release is lost.
 
-**Fix.** A flipped bit is now corrected (bug 10). **A missing log or larger damage stays open.** File data has no checksum, and only the log recorded which blocks were reused, so the repair cannot
-name the files. Its output and the manual say so.
+**Fix.** Each inode keeps the XOR of its written blocks' checksums. After the loss of log groups or journal records, the repair reads every file, lists each one that
+differs, and makes it private. A file has no checksum after an overwrite of a whole block, a partial truncation, a hole punch or a write by an earlier release.
+Such files are listed as unverified, and the root directory becomes private until the operator opens it.
 
-**Test.** The `flip` case of the tester's script passes, and `missing` still fails. `LostImageStateTest.RepairWithoutTheLogNamesAFileWhoseBlocksWereReused` in `tests/known_bugs` shows it.
+A salvage also applied groups from before the image's last checkpoint if the log was an earlier copy. It now stops at the first gap below the stamp's tail.
 
-**Cost.** None.
+**Test.** `StorageDamageTest.RepairWithoutTheLogRestrictsAFileWhoseBlocksWereReused`, two cases of `LostWriteTest`, `JournalRepairTest.FileWhoseDataWasInALostRecordIsListed` and
+`ImageStampTest.SalvageIgnoresACopyOfTheLogFromBeforeACheckpoint` failed without the fix. Both cases of the tester's script pass.
 
-**Failed attempts and wrong guesses.** Listing files from the unverified record headers of a damaged group was not tried. It would not help with a missing log.
+**Cost.** A checksum of each written block, and 16 reserved bytes of the inode. Such a repair reads all file data. It lists at most a million unverified files.
+
+**Failed attempts and wrong guesses.** A map of recently written ranges in the image was rejected without a trial: the reserved area has 3 KiB for it, or a bit for each 800 MB of 20 TB.

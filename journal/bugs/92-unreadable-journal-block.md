@@ -6,6 +6,11 @@
 
 **Cause.** Both read beyond the journal's last record, and treat a read error there as fatal.
 
-**Open.** No fix has been attempted.
+**Fix.** A failed read of the ring is bisected to its unreadable blocks. Replay and repair fail, with the address, only if one of those holds a record or is where the next would start.
 
-**Expected failure.** `DiskFaultTest.RecoveryIgnoresAnUnreadableUnusedJournalBlock`, `RepairIgnoresAnUnreadableUnusedJournalBlock`.
+**Test.** `StorageDamageTest.RecoveryIgnoresAnUnreadableUnusedJournalBlock` and `RepairIgnoresAnUnreadableUnusedJournalBlock` failed without the fix.
+`JournalRepairTest.UnreadableRecordIsNotTakenForTheEndOfTheJournal` checks the limit. The tester's script passes.
+
+**Cost.** None without a read error.
+
+**Failed attempts and wrong guesses.** None.
