@@ -18,8 +18,8 @@ That of [69](69-failed-flush-and-discard.md): the server exits, and the first re
 Retrying the sync would be wrong, because the kernel reports a lost write only once.
 
 **Open:** while there is no space, readers still wait, because the coordinator must write to keep its lease. A reserve
-of space, with ENOSPC for allocations while it is in use, would need changes in the protocol and the nodes. It was not
-attempted. `FullImageFilesystemTest.ReadersContinue` is the expected failure.
+of space, with ENOSPC for allocations while it is in use, would need changes in the protocol and the nodes. See the
+attempt below. `FullImageFilesystemTest.ReadersContinue` is the expected failure.
 
 ## Test
 
@@ -34,7 +34,9 @@ See 69.
 
 ## Failed attempts and wrong guesses
 
-None.
+Nodes allocated each block under the image before using it, with a new command. On a full tmpfs, writers then got ENOSPC and
+readers continued, in 30 of 30 runs. It is not released: deliveries that the intent log accepts today failed, which
+`FullFilesystemTest.KilledServerRestartsAndServesFromItsLog` forbids, and the other tests had not all been run.
 
 ## Independent check
 
