@@ -3,9 +3,12 @@
 // its parity, and changes the flags of the others.
 
 #include <fmt/format.h>
+#include <sys/ptrace.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 
 #include <atomic>
+#include <boost/scope_exit.hpp>
 #include <csignal>
 #include <fstream>
 #include <future>
@@ -42,24 +45,54 @@ std::string make_body(uint64_t id) {
   return body;
 }
 
-// Whether a process is in fdatasync(2) of a transaction log below `mount`, whose lock it then
-// holds.
-bool is_index_sync_pending(const Path& mount) {
-  return std::ranges::any_of(list_names("/proc"), [&](const std::string& name) {
+// Whether `descriptor`, a path in procfs, is that of a transaction log below `mount`.
+bool is_index_log(const Path& descriptor, const Path& mount) {
+  std::error_code error;
+  const std::string path = read_symlink(descriptor, error);
+  return path.starts_with(mount.string() + "/") && path.ends_with("dovecot.index.log");
+}
+
+std::vector<pid_t> list_session_process_ids(const Path& mount) {
+  std::vector<pid_t> ids;
+  for (const std::string& name : list_names("/proc")) {
     const Path process = Path("/proc") / name;
     if (std::string program; !(std::ifstream(process / "comm") >> program) || program != "imap") {
-      return false;
-    }
-    int64_t call_number = 0;
-    int descriptor = 0;
-    std::ifstream(process / "syscall") >> call_number >> std::hex >> descriptor;
-    if (call_number != SYS_fdatasync) {
-      return false;
+      continue;
     }
     std::error_code error;
-    const std::string path = read_symlink(process / "fd" / std::to_string(descriptor), error);
-    return path.starts_with(mount.string() + "/") && path.ends_with("dovecot.index.log");
-  });
+    for (std::filesystem::directory_iterator entry(process / "fd", error); entry != end(entry);
+         entry.increment(error)) {
+      if (is_index_log(entry->path(), mount)) {
+        ids.push_back(std::stoi(name));
+        break;
+      }
+    }
+  }
+  return ids;
+}
+
+// Runs `action` while the only session of `mount` is stopped at its entry into fdatasync(2) of a
+// transaction log, whose lock it then holds.
+void run_before_index_sync(const Path& mount, const std::function<void()>& action) {
+  std::vector<pid_t> ids;
+  ASSERT_TRUE(wait_until([&] { return (ids = list_session_process_ids(mount)).size() == 1; }));
+  const pid_t id = ids.front();
+  ASSERT_EQ(get_errno(ptrace(PTRACE_SEIZE, id, nullptr, intptr_t{PTRACE_O_TRACESYSGOOD})), 0);
+  BOOST_SCOPE_EXIT_ALL(&) { ptrace(PTRACE_DETACH, id, nullptr, nullptr); };
+  ASSERT_EQ(ptrace(PTRACE_INTERRUPT, id, nullptr, nullptr), 0);
+  while (true) {
+    int status = 0;
+    ASSERT_TRUE(waitpid(id, &status, __WALL) == id && WIFSTOPPED(status));
+    __ptrace_syscall_info call{};
+    ASSERT_GT(ptrace(PTRACE_GET_SYSCALL_INFO, id, sizeof(call), &call), 0);
+    if (call.op == PTRACE_SYSCALL_INFO_ENTRY && call.entry.nr == SYS_fdatasync &&
+        is_index_log(fmt::format("/proc/{}/fd/{}", id, call.entry.args[0]), mount)) {
+      break;
+    }
+    const bool is_signal_stop = call.op == PTRACE_SYSCALL_INFO_NONE && status >> 16 == 0;
+    ptrace(PTRACE_SYSCALL, id, nullptr, intptr_t{is_signal_stop ? WSTOPSIG(status) : 0});
+  }
+  action();
 }
 
 // The only failure that a pause may cause: the node has killed a session that lost a lock.
@@ -149,7 +182,8 @@ class MailTest : public ClusterTest, public testing::WithParamInterface<MailServ
       }
     });
     std::future<void> fence = std::async(std::launch::async, [&] {
-      pause_node_when(kNode, [&] { return is_index_sync_pending(get_mount(kNode)); });
+      run_before_index_sync(get_mount(kNode),
+                            [&] { pause_process("node-" + std::to_string(kNode)); });
       if (takes_log_lock) {
         const Path log = get_mount(0) / "mail" / get_user(0) / "Maildir/dovecot.index.log";
         EXPECT_EQ(lockf(open_file(log, O_RDWR).get(), F_LOCK, 0), 0);
@@ -290,19 +324,6 @@ class MailTest : public ClusterTest, public testing::WithParamInterface<MailServ
     if (node >= kFirstDovecotNode) {
       servers_[node].start();
     }
-  }
-
-  // The pause starts at an instant at which `condition` holds.
-  void pause_node_when(size_t node, const std::function<bool()>& condition) {
-    const std::string name = fmt::format("node-{}", node);
-    EXPECT_TRUE(wait_until([&] {
-      pause_process(name);
-      const bool is_met = condition();
-      if (!is_met) {
-        signal_process(name, SIGCONT);
-      }
-      return is_met;
-    }));
   }
 
   void resume_node_once_fenced(size_t node) {
