@@ -1,11 +1,59 @@
-# 7: a dead node process makes Postfix bounce mail
+# 7: a dead node process made Postfix bounce mail
 
-**Found by** an independent tester of real programs.
+## Found by
 
-**Symptom.** Postfix bounced accepted mail with its default settings, and for mbox aliases with the documented filter too. An unmounted mount point took writes.
+An independent tester of real programs.
 
-**Cause.** The kernel ends the FUSE connection with the process, and every call then gives ENOTCONN.
+## Symptom
 
-**Open.** The mount must outlive the process. The [unreleased rewrite](../hot-path-rewrite/supervisor.md) has a supervisor for that. It has not been ported, because the adapter was being changed for worse bugs.
+Postfix bounced accepted mail with its default settings, and for mbox aliases with the documented filter too. An
+unmounted mount point took writes.
 
-**Expected failure.** `DaemonFailureTest.CallWaitsForTheRestartOfADeadDaemon`, `MountPointOfAStoppedNodeAcceptsNoFile`.
+## Cause
+
+The kernel ends a FUSE connection with the last descriptor of its device, and every call then gives ENOTCONN.
+
+## Fix
+
+A supervisor keeps the device and forks a new node process; [the manual](../../docs/restarts.md) says what callers
+see. The idea is from the [unreleased rewrite](../hot-path-rewrite/supervisor.md). Three things are simpler:
+
+- Each change is durable before it returns, so no buffered write has to survive. A request needs only the number of its
+  journal record, which the next process compares with the end of the replayed journal.
+- The state is in tables in shared memory, which the node changes in place. There is no log for the supervisor to fold.
+- File locks are lost and their holders killed, so the next process is an ordinary new member that waits for the lease.
+
+`FUSE_NOTIFY_RESEND` is not used. A request that has been read stays with the device's open file, which the next process
+inherits. A reply to its INTERRUPT tells whether it still waits.
+
+The dead process's own threads can still have requests: the RENAME that only moves a dentry, and the SETATTR that only
+updates a size. The next process fails those, or it would apply them to the volume.
+
+## Test
+
+`RestartTest.CallWaitsForTheRestartOfADeadDaemon` was the expected failure. The other tests of that suite need a
+supervisor, so they could not run on the old code. In `CallsThatWaitForTheirRecordTakeEffectOnce`, 8 of the 9 calls had
+committed at the kill, and in `CallsThatWaitForALockTakeEffectOnce` none. The suite passed 32 times on a loaded machine,
+and once each on Linux 6.1 and 6.12. `MailTest.NoDeliveryFailsWhileNodeProcessesCrash` allows no deferral or duplicate.
+The original case delivers to all five recipients.
+
+Tests that kill a node to simulate a machine's crash now kill its supervisor, and those that pause one signal the child.
+
+## Cost
+
+One more process, 1.1 GiB of address space, and a copy of each request, up to 32 MiB in all. The cost in time was not
+measured. SIGSTOP to the `tandemfs mount` process alone no longer pauses a node.
+
+## Still open
+
+- A killed supervisor disconnects the mount (`DaemonFailureTest.CallWaitsAfterAKillOfTheSupervisor`).
+- An unmounted mount point takes writes (`MountPointOfAStoppedNodeAcceptsNoFile`). No fix was written. Making the
+  directory immutable would break each script that removes it, and keeping the mount would break each that expects an
+  unmount. The deployment guide has the operator make it immutable.
+- By reading: the next process does not inherit the list of former holders that could not be killed and have closed
+  their file, or the journal position by which a node recognizes an older image.
+
+## Failed attempts and wrong guesses
+
+The first test of committed calls paused the block server. No call committed, because each lookup now waits for that
+server too. A counter showed this, and the test now slows the flush instead.

@@ -43,6 +43,9 @@ lease longer. Each new holder costs two writes to a tmpfs, and a lock fails with
 
 ## Still open
 
+If only the node's process dies, its [successor](07-daemon-death-bounces-mail.md) kills the holders as after a fence
+(`RestartTest.LockHoldersAreKilled`). The rest concerns a node that is mounted again.
+
 A holder that closes the dead descriptor before the restart, or an unidentified one afterwards, can use the new
 mount (`HiddenLockHolderTest`). So can one outside the node's PID namespace.
 

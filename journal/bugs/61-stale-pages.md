@@ -17,16 +17,19 @@ notifier, the daemon took each invalidation for complete.
 ## Fix
 
 `ExpiredPageDropper` splits a range that blocks, and continues on a new thread. A node whose notifier has
-exited completes no invalidation, drops the pages itself and exits with a failure.
+exited completes no invalidation, and its supervisor replaces it. The notifier's watchdog drops the pages, also
+while the daemon is paused. It finds the files in the node's [restart state](07-daemon-death-bounces-mail.md).
 
 By reading, three cases remain: more than about 2,000 locked pages; so many that the splitting outlasts the
-tenth of the lease by which the pages expire early; and a notifier that dies while the daemon is paused.
+tenth of the lease by which the pages expire early; and a notifier that is killed while one of its threads
+is blocked in the kernel, or just before a fill is answered. Pages also stay if the watchdog dies with the notifier
+(`DaemonFailureTest.MappingIsNotStaleIfNotifierAndWatchdogDieDuringAPause`).
 
 ## Test
 
 Without the fixes, `PageCacheTest.FaultThatWaitsForAPausedNodeKeepsNoOtherPageReadable` and
-`PageCacheTest.NodeDropsItsPagesAndExitsWhenItsNotifierIsKilled` both read the old bytes. They also pass on
-Linux 6.1 and 6.12.
+`PageCacheTest.NodeDropsItsPagesAndRestartsWhenItsNotifierIsKilled` both read the old bytes. They also pass on
+Linux 6.1 and 6.12. So does `RestartTest.MappingIsNotStaleIfTheNotifierDiesDuringAPause`, a former expected failure.
 
 With shared mappings enabled, the first original script passes for mappings and `sendfile`. The second would
 now get SIGBUS, so a copy of its two mapping cases accesses the page by a system call, and accepts EFAULT but
@@ -34,7 +37,7 @@ no old byte. It passes.
 
 ## Cost
 
-One blocked thread for each locked page of a paused node. The notifier's death ends the mount.
+One blocked thread for each locked page of a paused node. The notifier's death restarts the node.
 
 ## Failed attempts and wrong guesses
 

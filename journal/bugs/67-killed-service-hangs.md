@@ -1,11 +1,38 @@
 # 67: killing all of a node's processes hangs its callers
 
-**Found by** an independent tester of faults.
+## Found by
 
-**Symptom.** With a dirty shared mapping, callers and the restart hung.
+An independent tester of faults.
 
-**Cause.** The watchdog that fails the pending requests must survive the other two processes.
+## Symptom
 
-**Open.** No fix has been attempted.
+With a dirty shared mapping, callers and the restart hung.
 
-**Expected failure.** `DaemonFailureTest.KillOfAllProcessesOfANodeLeavesNoCallerBlocked`.
+## Cause
+
+On some kernels a notifier that waits for the write of a page survives SIGKILL, and keeps the connection alive. If the
+watchdog is killed too, nobody answers, and the next `mount` hung in its `statfs` of the mount point.
+
+## Fix
+
+Root's supervisor locks a file in `/run` for each mount. A `mount` that finds the file of the existing mount unlocked
+aborts that connection first. A paused node keeps its lock.
+
+## Test
+
+`RestartTest.NextMountEndsTheCallsOfANodeWhoseProcessesWereAllKilled` passes on Linux 6.12. It was not run without the
+fix. The same kills without a further mount still block a caller there. The original case, with shared mappings enabled,
+passes on Linux 7.3.
+
+## Cost
+
+A killed supervisor leaves a small file in `/run`.
+
+## Still open
+
+Callers hang until that next mount or `umount --force`, because no process is left to abort the connection
+(`DaemonFailureTest.KillOfAllProcessesOfANodeLeavesNoCallerBlocked`).
+
+## Failed attempts and wrong guesses
+
+None.

@@ -17,6 +17,15 @@ pid_t get_first_child_id(pid_t process_id) {
 
 using DaemonFailureTest = FaultFixture;
 
+// Postfix bounces a message after ENOTCONN.
+TEST_F(DaemonFailureTest, CallWaitsAfterAKillOfTheSupervisor) {
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  kill_processes({"node-0"});
+  const int result = wait_for_result(start_write(get_mount(0) / "file"));
+  ASSERT_THAT(result, testing::AnyOf(0, kStillBlocked, ENOTCONN, ECONNABORTED));
+  EXPECT_INTERMITTENT_BUG(7, result == 0 || result == kStillBlocked) << "errno: " << result;
+}
+
 TEST_F(DaemonFailureTest, MountPointOfAStoppedNodeAcceptsNoFile) {
   start_cluster({.node_count = 1, .lock_server_count = 1});
   terminate_process("node-0");
@@ -47,6 +56,22 @@ TEST_F(DaemonFailureTest, KillOfAllProcessesOfANodeLeavesNoCallerBlocked) {
   kill_processes({"node-0"});
   const int result = wait_for_result(start_write(get_mount(0) / "other"));
   EXPECT_INTERMITTENT_BUG(67, result != kStillBlocked);
+}
+
+TEST_F(DaemonFailureTest, MappingIsNotStaleIfNotifierAndWatchdogDieDuringAPause) {
+  start_cluster({.node_count = 2, .lock_server_count = 1});
+  write_file(get_mount(0) / "file", "old");
+  const Mapping mapping(open_file(get_mount(1) / "file", O_RDONLY), 3, PROT_READ, MAP_PRIVATE);
+  ASSERT_EQ(mapping.try_load(0, 3), "old");
+  pause_process("node-1");
+  const pid_t notifier_id = get_first_child_id(get_process_id("node-1"));
+  EXPECT_EQ(kill(get_first_child_id(notifier_id), SIGKILL), 0);
+  EXPECT_EQ(kill(notifier_id, SIGKILL), 0);
+  write_range(open_file(get_mount(0) / "file", O_WRONLY), 0, "new");
+  auto load = std::async(std::launch::async, [&] { return mapping.try_load(0, 3); });
+  load.wait_for(kHangTimeout);
+  kill_processes({"node-1"});
+  EXPECT_INTERMITTENT_BUG(61, load.get() != "old");
 }
 
 }  // namespace
