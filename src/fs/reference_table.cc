@@ -64,6 +64,16 @@ std::optional<InodeId> ReferenceTable::find_referenced_inode(ResourceId resource
                                  : std::optional(found->second.references.back().inode);
 }
 
+std::vector<InodeId> ReferenceTable::list_referenced_inodes(ResourceId resource) const {
+  std::vector<InodeId> inodes;
+  if (const auto found = entries_.find(resource); found != entries_.end()) {
+    for (const Reference& reference : found->second.references) {
+      inodes.push_back(reference.inode);
+    }
+  }
+  return inodes;
+}
+
 std::vector<ResourceId> ReferenceTable::get_referenced_resources() const {
   std::vector<ResourceId> resources;
   resources.reserve(entries_.size());

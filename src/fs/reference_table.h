@@ -36,6 +36,8 @@ class ReferenceTable {
   void drop_all_references();
 
   std::optional<InodeId> find_referenced_inode(ResourceId resource) const;
+  // Includes those that were freed while this node was not a member.
+  std::vector<InodeId> list_referenced_inodes(ResourceId resource) const;
   std::vector<ResourceId> get_referenced_resources() const;
 
   // Returns false if `resource` is still referenced at `deadline`.

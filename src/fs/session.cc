@@ -90,13 +90,15 @@ bool Session::is_referenced(ResourceId resource) {
 }
 
 Task<bool> Session::is_open_locally(ResourceId resource) {
-  const auto inode = node.references.find_referenced_inode(resource);
-  if (!inode || !node.options.is_inode_open) {
-    co_return inode.has_value();
-  }
-  // A subscriber that answered false would miss later broadcasts.
-  if (co_await node.options.is_inode_open(*inode) || node.size_subscribers.contains(resource)) {
-    co_return true;
+  for (const InodeId inode : node.references.list_referenced_inodes(resource)) {
+    if (!node.options.is_inode_open) {
+      co_return true;
+    }
+    // A subscriber that answered false would miss later broadcasts.
+    const bool is_open = co_await node.options.is_inode_open(inode);
+    if (is_open || node.size_subscribers.contains(resource)) {
+      co_return true;
+    }
   }
   // A call that holds a reference may be waiting for space itself.
   co_return !co_await node.references.wait_until_dereferenced(
@@ -144,9 +146,9 @@ bool Session::is_evicted_value_useful(ResourceId resource, const LockCache& cach
 }
 
 void Session::request_dereference(ResourceId resource) {
-  const auto inode = node.references.find_referenced_inode(resource);
-  if (inode && node.options.on_inode_unlinked) {
-    node.options.on_inode_unlinked(*inode);
+  if (node.options.on_inode_unlinked) {
+    std::ranges::for_each(node.references.list_referenced_inodes(resource),
+                          node.options.on_inode_unlinked);
   }
 }
 

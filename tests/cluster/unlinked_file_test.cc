@@ -61,6 +61,27 @@ TEST_F(UnlinkedFileTest, SurvivesAShortageBeforeItsNodeRejoins) {
   EXPECT_EQ(error, 0);
 }
 
+TEST_F(UnlinkedFileTest, InodeFreedDuringAPauseDoesNotKeepItsSuccessor) {
+  start_cluster({.node_count = 2, .lock_server_count = 1, .volume_size = "32M"});
+  const FileDescriptor filler = open_file(get_mount(1) / "filler", O_WRONLY | O_CREAT);
+  write_file(get_mount(1) / "first", "");
+  const ino_t inode_number = get_status(get_mount(0) / "first").st_ino;
+  pause_process("node-0");
+  std::filesystem::remove(get_mount(1) / "first");
+  EXPECT_EQ(posix_fallocate(filler.get(), 0, kGibibyte), ENOSPC);  // This frees the inode.
+  signal_process("node-0", SIGCONT);
+  ASSERT_EQ(ftruncate(filler.get(), 0), 0);
+  std::string name;
+  for (int index = 0; name.empty() || get_status(get_mount(1) / name).st_ino != inode_number;) {
+    name = std::to_string(index++);
+    write_file(get_mount(1) / name, "");
+  }
+  ASSERT_EQ(posix_fallocate(open_file(get_mount(1) / name, O_WRONLY).get(), 0, kGibibyte), ENOSPC);
+  ASSERT_EQ(get_status(get_mount(0) / name).st_ino, inode_number);
+  std::filesystem::remove(get_mount(1) / name);
+  EXPECT_EQ(posix_fallocate(filler.get(), 0, kMebibyte), 0);
+}
+
 // The kernel cannot forget either inode, although neither is open.
 TEST_F(UnlinkedFileTest, ShortageEndsWhileUnlinkedInodesHavePathDescriptors) {
   start_cluster({.node_count = 2, .lock_server_count = 1, .volume_size = "32M"});
