@@ -42,10 +42,6 @@ constexpr size_t kMaxConcurrentQueryCount = 128;
 // Bounds the memory that an overdue node can occupy on each other node. The earliest orphans stay.
 constexpr size_t kMaxRetainedOrphanCount = 32768;
 
-InodeId get_inode_id(const Orphan& orphan) {
-  return {orphan.address / kSectorBytes, orphan.generation, orphan.is_directory != 0};
-}
-
 bool are_valid_runs(const Superblock& superblock, const std::vector<Run>& runs) {
   return std::ranges::all_of(runs, [&](const Run& run) { return is_valid_run(superblock, run); });
 }

@@ -9,11 +9,16 @@
 
 #include "format/space_pages.h"
 #include "format/superblock.h"
+#include "fs/types.h"
 
 namespace tandemfs {
 
 // Receives an unsealed image. A later image of an address replaces an earlier one.
 using PageWriter = std::function<void(uint64_t address, Bytes image)>;
+
+inline InodeId get_inode_id(const Orphan& orphan) {
+  return {orphan.address / kSectorBytes, orphan.generation, orphan.is_directory != 0};
+}
 
 class OrphanTable {
  public:

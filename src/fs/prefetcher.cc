@@ -196,7 +196,7 @@ Task<> Prefetcher::handle_miss(Access access, Lookup lookup) {
   }
   for (const DirectoryEntry& entry :
        decode_entries(bucket).value_or(std::vector<DirectoryEntry>())) {
-    const InodeId id = get_inode_id({entry.inode_address, entry.type});
+    const InodeId id = get_inode_id(EntryTarget{entry.inode_address, entry.type});
     if (id != lookup.inode && id.is_directory == lookup.inode.is_directory) {
       start_fetch(access, id);
     }

@@ -80,6 +80,11 @@ Task<> SizeSubscriber::announce_size(Session& session, InodeId inode, uint64_t k
   return notify_cluster(session, inode, Notice::kSizeChanged, kernel_inode_id);
 }
 
+Task<> SizeSubscriber::query_subscribers(Session& session, InodeId inode) {
+  co_await session.locks->broadcast(get_inode_resource(inode),
+                                    static_cast<uint64_t>(Notice::kSizeChanged));
+}
+
 Task<> SizeSubscriber::notify_cluster(Session& session, InodeId inode, Notice notice,
                                       uint64_t skipped_id) {
   const ResourceId resource = get_inode_resource(inode);

@@ -53,6 +53,8 @@ class SizeSubscriber {
                                bool is_append);
   // Updates every open kernel inode of the cluster, except `kernel_inode_id`.
   static Task<> announce_size(Session& session, InodeId inode, uint64_t kernel_inode_id);
+  // Updates LockGuard::may_have_subscribers, if this node holds the lock of `inode` exclusively.
+  static Task<> query_subscribers(Session& session, InodeId inode);
   // Implements LockOwner::handle_broadcast.
   static Task<bool> handle_broadcast(Session& session, ResourceId resource, uint64_t argument);
   // Refreshes all sizes now and after each change of the view, because a fenced node misses

@@ -7,6 +7,7 @@
 #include "base/counter.h"
 #include "base/planted_bug.h"
 #include "fs/block_io.h"
+#include "fs/size_subscriber.h"
 
 namespace tandemfs {
 namespace {
@@ -21,6 +22,10 @@ Counter orphan_table_wait_count("fs.waits_for_orphan_table");
 
 // Limit on the pages cached under one lock besides its value block.
 constexpr size_t kMaxCachedPageCount = 32;
+
+// The entries of an orphan table that cannot grow which open files may not take. The removal of
+// closed files can then still free space.
+constexpr size_t kClosedOrphanEntryCount = 16;
 
 constexpr std::string_view kCorruptionMessage = "corrupt metadata page";
 
@@ -42,10 +47,30 @@ Task<Status> wait_for_free_queue(Ledger& ledger, size_t run_count) {
   co_return {};
 }
 
+bool has_unreserved_orphan_entry(const Ledger& ledger) {
+  return ledger.get_orphan_count() + kClosedOrphanEntryCount < ledger.orphans.get_capacity();
+}
+
+// `guard` is of the inode's lock, or empty.
+bool can_add_orphan(const Session& session, const Ledger& ledger, const Orphan& orphan,
+                    const LockGuard& guard) {
+  if (orphan.is_truncation != 0 || has_unreserved_orphan_entry(ledger)) {
+    return ledger.has_orphan_capacity(orphan.is_truncation != 0);
+  }
+  return ledger.has_orphan_capacity(/*is_truncation=*/false) && guard &&
+         !guard.may_have_subscribers() &&
+         !session.node.size_subscribers.contains(get_inode_resource(get_inode_id(orphan)));
+}
+
 // The table stays full only if all its inodes are open. The timeout outlasts a recovery.
-Task<Status> wait_for_orphan_table(Ledger& ledger, bool is_truncation, Duration timeout) {
+Task<Status> wait_for_orphan_table(Session& session, Ledger& ledger, Orphan orphan) {
   orphan_table_wait_count.add();
-  while (!ledger.has_orphan_capacity(is_truncation)) {
+  const InodeId inode = get_inode_id(orphan);
+  const Duration timeout = 10 * session.node.options.cluster.lease;
+  co_await SizeSubscriber::query_subscribers(session, inode);
+  while (!can_add_orphan(
+      session, ledger, orphan,
+      session.locks->try_acquire(get_inode_resource(inode), LockMode::kExclusive))) {
     if (!co_await ledger.orphan_removed.wait_for(timeout)) {
       spdlog::error("cannot unlink: all {} entries of the orphan table are referenced inodes",
                     ledger.get_orphan_count());
@@ -329,12 +354,10 @@ bool Transaction::check_ledger_capacity() {
   CHECK(freed_count <= Ledger::kMaxFreedRunCount);
   if (!ledger_->has_free_queue_capacity(freed_count)) {
     precondition_ = [=, this] { return wait_for_free_queue(*ledger_, freed_count); };
-  } else if (ledger_changes.added_orphan &&
-             !ledger_->has_orphan_capacity(ledger_changes.added_orphan->is_truncation != 0)) {
-    precondition_ = [this, is_truncation = ledger_changes.added_orphan->is_truncation != 0] {
-      return wait_for_orphan_table(*ledger_, is_truncation,
-                                   10 * session_.node.options.cluster.lease);
-    };
+  } else if (const std::optional<Orphan> orphan = ledger_changes.added_orphan;
+             orphan && !can_add_orphan(session_, *ledger_, *orphan,
+                                       get_guard(get_inode_resource(get_inode_id(*orphan))))) {
+    precondition_ = [=, this] { return wait_for_orphan_table(session_, *ledger_, *orphan); };
   }
   return !precondition_;
 }

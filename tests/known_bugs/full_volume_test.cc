@@ -1,75 +1,22 @@
 // Operations that need free space although they should not.
 
-#include <fmt/format.h>
-
-#include "known_bugs/fault_fixture.h"
+#include "known_bugs/full_orphan_table_fixture.h"
 
 namespace tandemfs {
 namespace {
 
-namespace fs = std::filesystem;
-using testing::AnyOf;
-
-constexpr size_t kThreadCount = 8;
-
-class FullVolumeTest : public FaultFixture {
- protected:
-  void start_full_cluster(size_t message_count) {
-    start_cluster({.node_count = 1, .lock_server_count = 1, .volume_size = "64M"});
-    run_in_parallel(kThreadCount, [&](size_t first_index) {
-      fs::create_directory(get_message_path(first_index).parent_path());
-      for (size_t index = first_index; index < message_count; index += kThreadCount) {
-        write_file(get_message_path(index), "");
-      }
-    });
-    const FileDescriptor filler = open_file(get_mount(0) / "filler", O_WRONLY | O_CREAT);
-    for (const uint64_t length : {kMebibyte, 64 * kKibibyte, 4 * kKibibyte}) {
-      while (try_write(filler, std::string(length, 'x')) == 0) {
-      }
-    }
-    int error = 0;
-    for (size_t index = 0; error == 0; ++index) {
-      error = try_write_file(get_mount(0) / std::to_string(index), "");
-    }
-    EXPECT_EQ(error, ENOSPC);
-  }
-
-  Path get_message_path(size_t index) const {
-    // Most names are shorter than those in lost+found, so that a repair needs further pages.
-    return get_mount(0) / fmt::format("inbox-{}/{}{}", index % kThreadCount,
-                                      index % 200 == 0 ? "message-" : "", index);
-  }
-};
+using FullVolumeTest = FullOrphanTableFixture;
 
 // The unlink fails with ENOSPC after 20 s.
-TEST_F(FullVolumeTest, OpenUnlinkedFilesPreventNoOtherUnlink) {
-  constexpr size_t kMessageCount = 4000;  // More than the orphan table holds.
-  start_full_cluster(kMessageCount);
-  std::promise<void> release_signal;  // Its destruction ends the holders' wait.
-  const std::shared_future<void> is_released = release_signal.get_future();
-  const auto unlink_count = std::make_shared<std::atomic<size_t>>();
-  for (size_t holder = 0; holder < kThreadCount; ++holder) {
-    start_call([=, this] {
-      std::vector<FileDescriptor> files;
-      for (size_t index = holder; index < kMessageCount; index += kThreadCount) {
-        files.emplace_back(open(get_message_path(index).c_str(), O_RDONLY));
-        if (unlink(get_message_path(index).c_str()) != 0) {
-          break;
-        }
-        ++*unlink_count;
-      }
-      is_released.wait();
-      return 0;
-    });
-  }
-  ASSERT_TRUE(wait_until([&] { return *unlink_count > 3500; }, 240s));
-  for (size_t count = 0; wait_until([&] { return *unlink_count > count; }, 1s);) {
-    count = *unlink_count;
-  }
-  const int result = wait_for_result(
-      start_call([this] { return get_errno(unlink((get_mount(0) / "filler").c_str())); }), 3s);
-  ASSERT_THAT(result, AnyOf(0, ENOSPC, kStillBlocked));
-  EXPECT_INTERMITTENT_BUG(40, result == 0) << *unlink_count << " open files are unlinked";
+TEST_F(FullVolumeTest, OpenUnlinkedFilesPreventNoUnlinkOfAnOpenFile) {
+  const std::promise<void> release_signal = fill_orphan_table();
+  const BackgroundCall call = start_call([path = get_mount(0) / "filler"] {
+    const FileDescriptor file = open_file(path, O_RDONLY);
+    return get_errno(unlink(path.c_str()));
+  });
+  const int result = wait_for_result(call, 3s);
+  ASSERT_THAT(result, testing::AnyOf(0, ENOSPC, kStillBlocked));
+  EXPECT_INTERMITTENT_BUG(40, result == 0);
 }
 
 }  // namespace
