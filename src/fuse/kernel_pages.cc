@@ -1,6 +1,7 @@
 #include "fuse/kernel_pages.h"
 
 #include <fcntl.h>
+#include <poll.h>
 
 #include <ranges>
 
@@ -135,6 +136,17 @@ Task<> KernelPages::wait_for_release(NodeId node, uint64_t handle) {
     co_await fill_finished_.wait();
   }
   co_await wait_for_queued_requests(node);
+}
+
+Task<> KernelPages::wait_for_all_queued_requests() {
+  // A queue that is never empty loses several of its oldest requests in each iteration.
+  constexpr int kMaxIterationCount = 4096;
+  pollfd device{.fd = fuse_session_fd(session_), .events = POLLIN};
+  for (int count = 0;
+       count < kMaxIterationCount && poll(&device, 1, 0) == 1 && device.revents == POLLIN;
+       ++count) {
+    co_await sleep_for(Duration::zero());
+  }
 }
 
 void KernelPages::record_marker() {

@@ -36,6 +36,8 @@ class KernelPages {
                            OpenFile file);
   // Returns when the requests that the kernel has queued for `node` have been read.
   Task<> wait_for_queued_requests(NodeId node);
+  // The same for all requests, FORGET included. It needs no node of a regular file for a marker.
+  Task<> wait_for_all_queued_requests();
   // These two enclose a READ that fills the page cache, up to its reply.
   using FillId = std::pair<uint64_t, uint64_t>;  // The handle and a sequence number.
   FillId begin_fill(uint64_t handle);

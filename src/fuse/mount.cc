@@ -21,9 +21,6 @@ constexpr Duration kSpareCpuPollingDuration = std::chrono::microseconds(150);
 // `umount --force` aborts the connection before it removes the mount.
 constexpr Duration kForcedUnmountTimeout = std::chrono::seconds(1);
 
-// This many later requests can overtake a queued FORGET; see fuse_dev_do_read in fs/fuse/dev.c.
-constexpr int kMaxRequestsBeforeForget = 8;
-
 using Notifiers = std::vector<std::unique_ptr<Notifier>>;
 
 // Whether `path` is a FUSE mount whose daemon has exited, or exits during this call.
@@ -55,7 +52,7 @@ Task<bool> is_used_by_kernel(FuseAdapter& adapter, InodeId inode) {
     return ids;
   };
   // close returns once it has queued RELEASE.
-  co_await adapter.get_kernel_pages().wait_for_queued_requests(kRootNodeId);
+  co_await adapter.get_kernel_pages().wait_for_all_queued_requests();
   const std::vector<NodeId> ids = find_nodes();
   if (std::ranges::any_of(
           ids, [&](NodeId id) { return adapter.get_nodes().get_node(id).open_count != 0; })) {
@@ -66,9 +63,7 @@ Task<bool> is_used_by_kernel(FuseAdapter& adapter, InodeId inode) {
     co_return false;
   }
   co_await adapter.get_cache_invalidator().evict_closed_nodes(ids);
-  for (int count = 0; count <= kMaxRequestsBeforeForget && !find_nodes().empty(); ++count) {
-    co_await adapter.get_kernel_pages().wait_for_queued_requests(kRootNodeId);
-  }
+  co_await adapter.get_kernel_pages().wait_for_all_queued_requests();
   co_return !find_nodes().empty();
 }
 

@@ -96,6 +96,7 @@ TEST_F(UnlinkedFileTest, ShortageEndsWhileUnlinkedInodesHavePathDescriptors) {
   writer = FileDescriptor();
   EXPECT_EQ(posix_fallocate(filler.get(), 0, kGibibyte), ENOSPC);
   EXPECT_EQ(get_status(file).st_size, 4);
+  EXPECT_THAT(read_log("node-1"), testing::Not(testing::HasSubstr("fuse: writing device")));
 }
 
 }  // namespace
