@@ -61,7 +61,7 @@ void CacheInvalidator::evict_unlinked_inode(InodeId inode) {
   has_evictions_.set();
 }
 
-Task<> CacheInvalidator::evict_closed_nodes(std::vector<NodeId> ids) {
+Task<bool> CacheInvalidator::evict_closed_nodes(std::vector<NodeId> ids) {
   Event is_finished;
   const auto evict_nodes = [&]() -> Task<> {
     if (can_prune_) {
@@ -77,6 +77,7 @@ Task<> CacheInvalidator::evict_closed_nodes(std::vector<NodeId> ids) {
   for (int count = 0; count < kMaxEvictionIntervalCount && !is_finished.is_set(); ++count) {
     co_await is_finished.wait(get_time() + kBatchDelay);
   }
+  co_return is_finished.is_set();
 }
 
 void CacheInvalidator::record_release(const KernelNode& node) {

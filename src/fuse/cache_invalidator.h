@@ -24,9 +24,9 @@ class CacheInvalidator {
   void enforce_node_limit();
   // Evicts the nodes of `inode`, each as soon as it is no longer open.
   void evict_unlinked_inode(InodeId inode);
-  // Returns when the kernel has queued FORGET for those of `ids` that nothing uses, or after a
-  // timeout. Their inode has no link.
-  Task<> evict_closed_nodes(std::vector<NodeId> ids);
+  // Returns when the kernel has queued FORGET for those of `ids` that nothing uses, or false after
+  // a timeout. Their inode has no link.
+  Task<bool> evict_closed_nodes(std::vector<NodeId> ids);
   // Follows the decrement of KernelNode::open_count.
   void record_release(const KernelNode& node);
   // Keeps working directories and mounts. Waits until `deadline` at most. Returns false without

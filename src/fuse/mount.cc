@@ -21,6 +21,10 @@ constexpr Duration kSpareCpuPollingDuration = std::chrono::microseconds(150);
 // `umount --force` aborts the connection before it removes the mount.
 constexpr Duration kForcedUnmountTimeout = std::chrono::seconds(1);
 
+// The kernel can keep the inode of a closed file for a moment, and does not report why.
+constexpr Duration kEvictionRetryInterval = std::chrono::milliseconds(20);
+constexpr int kMaxEvictionRetryCount = 50;
+
 using Notifiers = std::vector<std::unique_ptr<Notifier>>;
 
 // Whether `path` is a FUSE mount whose daemon has exited, or exits during this call.
@@ -62,9 +66,17 @@ Task<bool> is_used_by_kernel(FuseAdapter& adapter, InodeId inode) {
   if (ids.empty() || adapter.get_file_system().get_file_locks().has_lock_state(inode)) {
     co_return false;
   }
-  co_await adapter.get_cache_invalidator().evict_closed_nodes(ids);
-  co_await adapter.get_kernel_pages().wait_for_all_queued_requests();
-  co_return !find_nodes().empty();
+  for (int retry_count = 0;; ++retry_count) {
+    const bool is_finished = co_await adapter.get_cache_invalidator().evict_closed_nodes(ids);
+    co_await adapter.get_kernel_pages().wait_for_all_queued_requests();
+    if (find_nodes().empty()) {
+      co_return false;
+    }
+    if (!is_finished || inode.is_directory || retry_count == kMaxEvictionRetryCount) {
+      co_return true;
+    }
+    co_await sleep_for(kEvictionRetryInterval);
+  }
 }
 
 class NodeProcess {

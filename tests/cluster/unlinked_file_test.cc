@@ -67,6 +67,7 @@ TEST_F(UnlinkedFileTest, InodeFreedDuringAPauseDoesNotKeepItsSuccessor) {
   write_file(get_mount(1) / "first", "");
   const ino_t inode_number = get_status(get_mount(0) / "first").st_ino;
   pause_process("node-0");
+  EXPECT_TRUE(wait_until_node_is_absent(0));
   std::filesystem::remove(get_mount(1) / "first");
   EXPECT_EQ(posix_fallocate(filler.get(), 0, kGibibyte), ENOSPC);  // This frees the inode.
   signal_process("node-0", SIGCONT);
@@ -79,7 +80,7 @@ TEST_F(UnlinkedFileTest, InodeFreedDuringAPauseDoesNotKeepItsSuccessor) {
   ASSERT_EQ(posix_fallocate(open_file(get_mount(1) / name, O_WRONLY).get(), 0, kGibibyte), ENOSPC);
   ASSERT_EQ(get_status(get_mount(0) / name).st_ino, inode_number);
   std::filesystem::remove(get_mount(1) / name);
-  EXPECT_EQ(posix_fallocate(filler.get(), 0, kMebibyte), 0);
+  EXPECT_TRUE(wait_until([&] { return get_free_bytes(get_mount(1)) > 4 * kMebibyte; }, 20s));
 }
 
 // The kernel cannot forget either inode, although neither is open.
