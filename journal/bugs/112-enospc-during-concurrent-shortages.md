@@ -9,6 +9,9 @@ Before the second fix of [93](93-enospc-after-last-close.md), which ended the wa
 **Cause.** From reading: a node finds its orphans open, releases its shared space lock and waits for the exclusive one.
 Another node's later shortage then revokes nothing from it, so it does not free an orphan that has been closed meanwhile.
 
-**Fix.** None.
+**Fix.** The holder of the exclusive space lock sends each member a broadcast on the lock of its ledger, which a member always holds.
+The member frees its closed orphans before it answers. That also covers an unlink on a node that waits for the space lock.
 
-**Test.** `ConcurrentShortageTest.SpaceIsUsableAfterTheLastClose`, an expected failure, showed the bug in 5 of 10 runs.
+**Test.** `ConcurrentShortageTest.SpaceIsUsableAfterTheLastClose` failed in 5 of 10 runs without the fix. The original case gives 0 of 171.
+
+**Cost.** One broadcast for each member in each shortage.

@@ -4,8 +4,13 @@
 
 **Symptom.** 1,000 writers took 1,134 MiB, and 600 directory streams 735 MiB.
 
-**Cause.** Probably that each request and each stream has its own buffers, with no common bound.
+**Cause.** Each WRITE request was copied on arrival. Each stream kept 1 MiB of its scan and two batches of 2,048 entries.
 
-**Open.** No fix has been attempted.
+**Fix.** Streams keep no batches. Their scans, and the large writes beyond 32 MiB in progress on a mount, share 16 MiB and one temporary file.
 
-**Expected failure.** `NodeMemoryTest`.
+**Test.** `NodeMemoryTest.IsBoundedWithManyWriters` and `IsBoundedWithManyDirectoryStreams` fail without the fix. The original case of 1,000 writers peaks at 91 MiB. That of the streams was stopped while it was still creating its files.
+
+**Cost.** A large write can wait for others, and its data can pass through `/tmp`, which is memory if that is a tmpfs. If the active writes
+stall while the node serves other calls, one more starts each second, because they may be waiting for a queued append.
+
+**Failed attempts and wrong guesses.** Leaving requests unread was rejected: the kernel's queue is FIFO, and writes wait for other requests.

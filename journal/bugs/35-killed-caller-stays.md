@@ -6,6 +6,10 @@
 
 **Cause.** The node does not end the call when the kernel interrupts it.
 
-**Open.** No fix has been attempted.
+**Fix.** A long range is first allocated in steps of 32 MiB that change neither content nor size. Between them, an interrupted request
+ends if its thread has SIGKILL pending.
 
-**Expected failure.** `StallTest.KilledCallerLeavesALargeAllocation`.
+**Test.** `KilledCallerTest.LeavesALargeAllocationAndTheContentUnchanged` fails without the fix. `NonfatalSignalDoesNotEndAnAllocation` is a control. In the original case the caller exits at once.
+
+**Cost.** The blocks allocated so far stay with the file, and its times have changed. Punching and zeroing cannot be undone, so they finish.
+A caller outside the node's PID namespace, or of a node that is stalled, still waits for the end of its call.

@@ -20,7 +20,10 @@ The block server exits after 20 failed reads in a row. Its lease still expires 2
 retries the start of a helper thread each second. The closing of a listing's file and the power fence handle that
 failure too. A refused rejoin ends the node with exit code 1 and the reason.
 
-**Open:** a full `/tmp` gives a large `readdir` EIO. From the code, a failed thread start in `tandemfs-notify` still
+Listings that `/tmp` cannot take stay in memory, up to 128 MiB in all, and then give ENOMEM.
+`NodeMemoryTest.ListingNeedsNoSpaceForATemporaryFile` fails without that. The original case passes.
+
+From the code, a failed thread start in `tandemfs-notify` still
 ends that process, and so its node, with a failure.
 
 ## Test

@@ -34,3 +34,8 @@ None.
 
 The original case ended at 36 MiB. Testing the eviction showed `103-inotify-watch-lost.md`, which f7b7a14 has
 too.
+
+## A rejoin with many open files
+
+Each change of the view started a task for each open file to check its size. Now 256 workers make one pass at a time.
+`NodeMemoryTest.IsBoundedInARejoinWithManyOpenFiles` fails without that. The original case stays at 197 MiB, with no further fence.

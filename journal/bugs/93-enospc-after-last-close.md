@@ -14,18 +14,22 @@ A node closed an unlinked file that filled the volume. 12 of 20 writes on anothe
 ## Fix
 The last close starts the eviction. Every shortage asks the holders of each orphan, in adopted ledgers too, whether it is open. A holder answers after it has read the closes that its kernel has queued. Unless all are open, the shortage then waits for the references.
 
-The wait ends after 150 ms without progress, counted from the last answer. From the code: a holder that stalls between its answer and the eviction, or a slow holder of one of more than 128 orphans in a ledger, which are not asked about, can still cause an early ENOSPC.
+That wait used to end after 150 ms without progress, and a ledger with more than 128 orphans asked nobody. Now each orphan is asked about, and waited for until it is freed or found in use. A holder evicts a closed inode before it answers, so a working directory counts as in use.
+
+From the code: a kernel without `FUSE_NOTIFY_PRUNE` cannot evict while the caller that is short of space holds the lock of the file's directory. After 1 s the inode counts as in use.
 
 ## Test
-`LastCloseTest.*`, whose writes failed without the fix, and `SpaceTest.LastCloseStartsTheEvictionOfAnUnlinkedFile`. The original case gives 0 of 20. `SpaceTest.SpaceIsUsableAfterTheLastCloseOnASlowNode` was the expected failure before holders were asked. `UnlinkedFileTest.SpaceIsUsableAfterTheLastCloseOfOneOfManyOrphans` is that of what remains. `LastCloseTest` now tells the node of the close, as a kernel does, and still drops the reference 20 ms later.
+`LastCloseTest.*`, whose writes failed without the fix, and `SpaceTest.LastCloseStartsTheEvictionOfAnUnlinkedFile`. The original case gives 0 of 20. `SpaceTest.SpaceIsUsableAfterTheLastCloseOnASlowNode` was the expected failure before holders were asked. `UnlinkedFileTest.SpaceIsUsableAfterTheLastCloseOfOneOfManyOrphans` fails without the last change. `LastCloseTest` now tells the node of the close, as a kernel does, and still drops the reference 20 ms later.
 
 ## Cost
-A shortage sends one broadcast for each orphan. With more than 128 in a ledger, or one that is referenced but not open, such as a working directory, each ENOSPC takes up to 0.3 s. Concurrent calls share that time.
+A shortage sends one broadcast for each orphan. Concurrent calls share them.
 
 ## Failed attempts and wrong guesses
 The first fix waited at every shortage, and weakened `RepeatedShortageTest.OpenOrphansAreNotWaitedForEachTime` to concurrent calls. That test is back, unchanged.
 Removing the 2 s interval satisfied the simulated tests, but the original case still gave 11 of 20. Timing it showed the 500 ms period.
 The mounted test first used files of one block and needed only one prompt close. It passed without the fix.
+With a single eviction, the test of many orphans failed in 2 of 142 runs. In the one that was logged, the inode had survived it, for a reason that was not found.
+A file's eviction is now repeated for 1 s, which is still a timeout, and which each ENOSPC takes while an unlinked file has only an `O_PATH` descriptor. Of 256 runs, none failed and one needed a second eviction.
 
 ## Independent check
 A tester found that the first fix made each ENOSPC take 154 ms (median), and added the question to the holders. It then took 3 ms. Of 54 writes directly after a close, with every choice of closing, unlinking and writing node among three, none failed. The original case gave 0 of 20. Nobody else has tested that second change.

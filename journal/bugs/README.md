@@ -22,11 +22,8 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 29 | [Races fail for callers that the node cannot inspect](29-unidentified-callers.md) |
 | 30 | [Getcwd gave ENOENT after a move](30-getcwd-after-move.md) |
 | 31 | [The filesystem under the image fills (partly fixed)](31-full-backing-store.md) |
-| 34 | [Many callers take a node above 256 MiB](34-memory-of-many-callers.md) |
-| 35 | [A killed caller stays in a large `fallocate`](35-killed-caller-stays.md) |
 | 36 | [Overlapping faults stall for more than 3 s](36-long-stalls.md) |
 | 38 | [Swapped `lock_servers` hung a node, and a FUSE abort gave exit code 0](38-swapped-servers-and-fuse-abort.md) |
-| 39 | [Daemons exited for transient faults, and ran on after permanent ones](39-daemon-exits.md) |
 | 40 | [Five faults that hang or block a repair](40-five-hangs.md) |
 | 42 | [A server fault lost stores to a shared mapping](42-server-fault-loses-stores.md) |
 | 43 | [A node's failure leaves only some of its dirty pages](43-partial-write-back.md) |
@@ -41,17 +38,13 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 61 | [Mappings stayed stale on a paused node, or without the notifier](61-stale-pages.md) |
 | 63 | [Five small wrong answers](63-small-differences.md) |
 | 67 | [Killing all of a node's processes hangs its callers](67-killed-service-hangs.md) |
-| 68 | [Directories with a failed lookup were never evicted](68-directory-nodes-never-evicted.md) |
 | 69 | [A failed flush failed all reads, and a failed discard fenced the node](69-failed-flush-and-discard.md) |
 | 71 | [A blocked flock could not be interrupted while the block server was down](71-uninterruptible-flock.md) |
 | 77 | [The power fence turns off healthy machines](77-power-fence-hits-healthy-machine.md) |
 | 88 | [After the loss of log writes, files hold other files' data](88-salvage-exposes-other-files.md) |
 | 92 | [An unreadable, unused journal block blocks recovery](92-unreadable-journal-block.md) |
-| 93 | [ENOSPC just after the last close of an unlinked file](93-enospc-after-last-close.md) |
 | 95 | [A small write of many segments is torn](95-torn-vectored-write.md) |
-| 108 | [A shortage of space frees open files during a rejoin](108-shortage-frees-open-files.md) |
 | 111 | [A change of attributes on another node stalls appends for a second](111-attribute-change-stalls-appends.md) |
-| 112 | [ENOSPC after the last close of an unlinked file, while other writers are short of space](112-enospc-during-concurrent-shortages.md) |
 | 123 | [`cp` and `sendfile` return zeros while the same mount rewrites the file](123-zeros-during-local-truncation.md) |
 
 ## Fixed
@@ -78,7 +71,10 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 27 | [`status` succeeded during an outage](27-status-during-outage.md) |
 | 32 | [Nodes stayed with a hung block server after a failover](32-failover-from-hung-server.md) |
 | 33 | [A node with many mapped files did not rejoin](33-many-mapped-files.md) |
+| 34 | [Many callers take a node above 256 MiB](34-memory-of-many-callers.md) |
+| 35 | [A killed caller stays in a large `fallocate`](35-killed-caller-stays.md) |
 | 37 | [Local clusters selected the same port](37-local-cluster-port-race.md) |
+| 39 | [Daemons exited for transient faults, and ran on after permanent ones](39-daemon-exits.md) |
 | 41 | [A path led to another directory after a move](41-cached-entry-wrong-directory.md) |
 | 46 | [Writes to a fragmented, preallocated file read as zeros](46-preallocated-writes-lost.md) |
 | 47 | [A rejoin discards a returned write for lack of space](47-rejoin-discards-write.md) |
@@ -93,6 +89,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 64 | [A directory move deadlocked a busy mount](64-move-deadlocks-mount.md) |
 | 65 | [A transaction waited for its own claims](65-reservation-livelock.md) |
 | 66 | [`fallocate` aborted a node with a 64 KiB journal](66-small-journal-abort.md) |
+| 68 | [Directories with a failed lookup were never evicted](68-directory-nodes-never-evicted.md) |
 | 70 | [No node rejoined after the repair of an idle journal's header](70-idle-journal-header.md) |
 | 72 | [Fsync confirms an append that a read error has lost](72-fsync-confirms-lost-append.md) |
 | 73 | [A write-back replaced appended records with zeros](73-appends-overwritten-with-zeros.md) |
@@ -112,6 +109,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 89 | [A grown volume whose superblock or device had the old size](89-grown-volume-with-old-size.md) |
 | 90 | [An interrupted salvage left a volume that mounted](90-interrupted-salvage.md) |
 | 91 | [A backup and its restore made the image world-readable](91-world-readable-backup.md) |
+| 93 | [ENOSPC just after the last close of an unlinked file](93-enospc-after-last-close.md) |
 | 94 | [A repair linked one user's files into another's directory](94-repair-links-reused-inodes.md) |
 | 96 | [Dovecot marked its index log corrupt, without a fault](96-dovecot-index-log-corrupt.md) |
 | 97 | [`..` was wrong after a move raced with a reuse of the old name](97-wrong-parent-after-name-reuse.md) |
@@ -125,12 +123,17 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 105 | [Open(O_CREAT) followed a removed symbolic link](105-removed-link-followed.md) |
 | 106 | [A user's file data corrupted a grown volume](106-file-data-overflows-versions.md) |
 | 107 | [Every upgrade reported a corrupt view record](107-upgrade-reports-corrupt-view-record.md) |
+| 108 | [A shortage of space frees open files during a rejoin](108-shortage-frees-open-files.md) |
 | 109 | [A full orphan table failed large truncations](109-truncation-needs-orphan-entry.md) |
 | 110 | [A permission check uses the mode from before a remote `chmod`](110-permission-check-uses-old-mode.md) |
+| 112 | [ENOSPC after the last close of an unlinked file, while other writers are short of space](112-enospc-during-concurrent-shortages.md) |
 | 113 | [Racing file renames made a directory unusable](113-unrelated-directory-estale.md) |
 | 114 | [A rejoin detached mounts after a cycle of renames](114-rotation-detaches-mount.md) |
 | 115 | [A failed asynchronous write removes another node's appends](115-rollback-removes-appends.md) |
 | 124 | [A lock outlives `close` after a partial `sendfile`](124-readahead-keeps-lock.md) |
+| 125 | [ENOSPC after the removal of a closed file, while its node unlinks others](125-enospc-beside-other-unlinks.md) |
+| 129 | [The kernel refused the barrier for queued closes](129-close-barrier-refused.md) |
+| 130 | [After a long pause, a node kept the space of a later file](130-stale-inode-keeps-its-successor.md) |
 
 ## Leads
 
@@ -142,7 +145,6 @@ From reading, or seen once. None has a test.
   A change of a size stops waiting for a kernel whose inode lock is held for seconds (111).
   After a local write and `remount,ro`, a remote `chmod` may deny a caller with capabilities (79).
   User 0 with only `CAP_CHOWN` can change a set-group-ID file's group where ext4 refuses (53).
-- **Space:** ENOSPC may miss an unlink on a node that waits for the space lock.
 - **Recovery:** the verification of journals after a block server restart gives up on read errors, and does not match results by peer (11).
   Sparse restores (5) and the repair of a stale directory page (94) rely on clocks. An earlier version of a journal header can lose changes in a repair.
   A user who learns the volume id may forge a page that replay or a repair accepts (106). In the simulator, 1,024 mounts that start in new directories of a grown volume stall for 3 s (5).

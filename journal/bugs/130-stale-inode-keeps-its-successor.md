@@ -1,0 +1,13 @@
+# 130: after a long pause, a node kept the space of a later file
+
+**Found by** an independent tester.
+
+**Symptom.** An inode was freed while a node that had cached it was paused. A later file with that number kept 131 MiB after its unlink.
+
+**Cause.** Both generations keep one lock, and the kernel was asked to forget only the newer.
+
+**Fix.** It is asked to forget all. From the code, a descriptor that gives ESTALE still keeps the successor until it is closed.
+
+**Test.** `UnlinkedFileTest.InodeFreedDuringAPauseDoesNotKeepItsSuccessor` fails without the fix. The original case passes, but already does with the fix of [23](23-open-file-of-an-absent-node.md) alone.
+
+**Cost.** None.

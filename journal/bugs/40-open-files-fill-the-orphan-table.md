@@ -1,0 +1,16 @@
+# 40: one user's open, unlinked files fail others' unlinks
+
+**Found by** an independent audit of the documents.
+
+**Symptom.** On a full volume with about 3,700 such files, the unlink of a closed file failed with ENOSPC after 20 s.
+
+**Cause.** Every last unlink takes an entry of the orphan table, which needs free space to grow.
+
+**Fix.** The last 16 entries are only for truncations and for files that no node has open. Removing one frees space, and the table grows again.
+
+**Test.** `FullOrphanTableTest.OpenUnlinkedFilesPreventNoUnlinkOfAClosedFile` was the expected failure. The original case passes.
+
+**Cost.** A node can have 15 fewer open, unlinked files.
+
+**Open.** The unlink of a further open file still fails: `FullVolumeTest.OpenUnlinkedFilesPreventNoUnlinkOfAnOpenFile`. From the code, `O_PATH`
+descriptors and working directories can take the reserved entries. A complete fix needs a format that links orphans through their inodes.
