@@ -23,7 +23,6 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 30 | [Getcwd gave ENOENT after a move](30-getcwd-after-move.md) |
 | 31 | [The filesystem under the image fills (partly fixed)](31-full-backing-store.md) |
 | 36 | [Overlapping faults stall for more than 3 s](36-long-stalls.md) |
-| 38 | [Swapped `lock_servers` hung a node, and a FUSE abort gave exit code 0](38-swapped-servers-and-fuse-abort.md) |
 | 40 | [Five faults that hang or block a repair](40-five-hangs.md) |
 | 42 | [A server fault lost stores to a shared mapping](42-server-fault-loses-stores.md) |
 | 43 | [A node's failure leaves only some of its dirty pages](43-partial-write-back.md) |
@@ -74,6 +73,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 34 | [Many callers take a node above 256 MiB](34-memory-of-many-callers.md) |
 | 35 | [A killed caller stays in a large `fallocate`](35-killed-caller-stays.md) |
 | 37 | [Local clusters selected the same port](37-local-cluster-port-race.md) |
+| 38 | [Swapped `lock_servers` hung a node, and a FUSE abort gave exit code 0](38-swapped-servers-and-fuse-abort.md) |
 | 39 | [Daemons exited for transient faults, and ran on after permanent ones](39-daemon-exits.md) |
 | 41 | [A path led to another directory after a move](41-cached-entry-wrong-directory.md) |
 | 46 | [Writes to a fragmented, preallocated file read as zeros](46-preallocated-writes-lost.md) |
