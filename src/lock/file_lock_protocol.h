@@ -20,7 +20,10 @@ struct FileLockKey {
   FileLockKind kind = FileLockKind::kByteRange;
 
   auto operator<=>(const FileLockKey&) const = default;
-  uint32_t get_shard_index() const { return hash_resource(inode_number) % kShardCount; }
+  // A process can hold byte ranges of many files, so one server must see them all to find a cycle.
+  uint32_t get_shard_index() const {
+    return kind == FileLockKind::kByteRange ? 0 : hash_resource(inode_number) % kShardCount;
+  }
 };
 
 struct ByteRange {

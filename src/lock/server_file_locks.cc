@@ -122,6 +122,7 @@ Status ServerFileLocks::handle_message(uint32_t slot, const FileLockMessage& mes
   }
   if (file.is_idle()) {
     files_.erase(message.key);
+    contended_files_.erase(message.key);
   }
   return {};
 }
@@ -185,14 +186,21 @@ void ServerFileLocks::process_all_requests() {
 
 void ServerFileLocks::erase_idle_files() {
   std::erase_if(files_, [](const auto& entry) { return entry.second.is_idle(); });
+  std::erase_if(contended_files_, [this](FileLockKey key) { return !files_.contains(key); });
 }
 
 void ServerFileLocks::change_holder(File& file, OwnerId owner, ByteRange range,
                                     const HolderChange& change) {
   file.holders.change_holder(owner, range, [&](Holder& holder) {
     item_counts_[owner.first] -= holder.ranges.size();
+    const bool was_empty = holder.ranges.empty();
     change(holder);
     item_counts_[owner.first] += holder.ranges.size();
+    if (was_empty && !holder.ranges.empty()) {
+      ++held_file_counts_[owner];
+    } else if (!was_empty && holder.ranges.empty() && --held_file_counts_.at(owner) == 0) {
+      held_file_counts_.erase(owner);
+    }
   });
 }
 
@@ -279,7 +287,7 @@ bool ServerFileLocks::search_next_request(FileLockKey key) {
   if (request == file.requests.end()) {
     return false;
   }
-  if (closes_cycle(file, *request)) {
+  if (closes_cycle(*request)) {
     deadlock_count.add();
     request->message.operation = FileLockOperation::kDeadlock;
     send_reply_(request->slot, request->message);
@@ -291,36 +299,57 @@ bool ServerFileLocks::search_next_request(FileLockKey key) {
   return true;
 }
 
-// Whether an owner that `request` waits for waits, directly or not, for the request's owner. Visits
-// each segment and each blocked request at most once.
-bool ServerFileLocks::closes_cycle(const File& file, const Request& request) {
-  std::multimap<OwnerId, const FileLock*> unreached_locks;
-  for (const Request& queued : file.requests) {
-    if (queued.state == RequestState::kBlocked && queued.get_owner() != request.get_owner()) {
-      unreached_locks.emplace(queued.get_owner(), &queued.message.lock);
-    }
-  }
-  std::vector<const FileLock*> awaited_locks;
-  const SegmentIndex::Visitor add_awaited_locks = [&](const SegmentIndex::Entry& entry) {
-    while (const auto lock = unreached_locks.extract(entry.owner)) {
-      awaited_locks.push_back(lock.mapped());
+std::multimap<ServerFileLocks::OwnerId, const FileLockMessage*>
+ServerFileLocks::list_blocked_requests(FileLockKey key) {
+  std::multimap<OwnerId, const FileLockMessage*> messages;
+  const auto add_requests = [&](FileLockKey file_key) {
+    for (const Request& queued : files_.at(file_key).requests) {
+      if (queued.state == RequestState::kBlocked) {
+        messages.emplace(queued.get_owner(), &queued.message);
+      }
     }
   };
-  file.holders.visit_new_conflicts(request.message.lock, ++last_search_id_, add_awaited_locks);
-  while (!awaited_locks.empty()) {
-    const FileLock& lock = *awaited_locks.back();
-    awaited_locks.pop_back();
-    if (file.holders.has_conflict(request.get_owner(), lock)) {
+  if (key.kind == FileLockKind::kByteRange) {
+    std::erase_if(contended_files_,
+                  [this](FileLockKey other) { return files_.at(other).requests.empty(); });
+    std::ranges::for_each(contended_files_, add_requests);
+  } else {
+    add_requests(key);
+  }
+  return messages;
+}
+
+// Whether an owner that `request` waits for waits, directly or not, for the request's owner. Visits
+// each segment and each blocked request at most once.
+bool ServerFileLocks::closes_cycle(const Request& request) {
+  auto unreached_messages = list_blocked_requests(request.message.key);
+  unreached_messages.erase(request.get_owner());
+  std::vector<const FileLockMessage*> reached_messages;
+  const SegmentIndex::Visitor visit_owner = [&](const SegmentIndex::Entry& entry) {
+    while (const auto message = unreached_messages.extract(entry.owner)) {
+      reached_messages.push_back(message.mapped());
+    }
+  };
+  files_.at(request.message.key)
+      .holders.visit_new_conflicts(request.message.lock, ++last_search_id_, visit_owner);
+  while (!reached_messages.empty()) {
+    const FileLockMessage& message = *reached_messages.back();
+    reached_messages.pop_back();
+    const HolderTable& holders = files_.at(message.key).holders;
+    if (holders.has_conflict(request.get_owner(), message.lock)) {
       return true;
     }
-    file.holders.visit_new_conflicts(lock, last_search_id_, add_awaited_locks);
+    holders.visit_new_conflicts(message.lock, last_search_id_, visit_owner);
   }
   return false;
 }
 
-void ServerFileLocks::block_request(const File& file, Request& request) {
+void ServerFileLocks::block_request(Request& request) {
   blocked_request_count.add();
-  if (!file.holders.contains(request.get_owner())) {
+  if (request.message.key.kind == FileLockKind::kByteRange) {
+    contended_files_.insert(request.message.key);
+  }
+  if (!held_file_counts_.contains(request.get_owner())) {
     request.state = RequestState::kBlocked;
     return;
   }
@@ -338,7 +367,7 @@ bool ServerFileLocks::answer_request(File& file, Request& request) {
   const std::optional<Conflict> conflict = file.holders.find_conflict(request);
   if (conflict && operation == FileLockOperation::kWait) {
     if (request.state == RequestState::kNew) {
-      block_request(file, request);
+      block_request(request);
     }
     return false;
   }

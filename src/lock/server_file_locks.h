@@ -107,11 +107,13 @@ class ServerFileLocks {
 
   bool is_open() const;
   void change_holder(File& file, OwnerId owner, ByteRange range, const HolderChange& change);
-  void block_request(const File& file, Request& request);
+  void block_request(Request& request);
   Task<> search_for_deadlocks();
   // Returns false if no request of the file awaits a search.
   bool search_next_request(FileLockKey key);
-  bool closes_cycle(const File& file, const Request& request);
+  // Returns the blocked requests that can be in a cycle with a request for `key`, by owner.
+  std::multimap<OwnerId, const FileLockMessage*> list_blocked_requests(FileLockKey key);
+  bool closes_cycle(const Request& request);
   void raise_lock(File& file, uint32_t slot, const FileLock& lock);
   void answer_reclaim(File& file, const Request& request);
   void confirm_hold(File& file, const Request& confirmation);
@@ -129,6 +131,10 @@ class ServerFileLocks {
   std::map<uint32_t, size_t> item_counts_;
   // Includes each file with a request that awaits a search. search_for_deadlocks runs unless empty.
   std::set<FileLockKey> unsearched_files_;
+  // Includes each key of kind kByteRange that has a blocked request.
+  std::set<FileLockKey> contended_files_;
+  // The number of keys under which each owner holds locks. None is 0.
+  std::map<OwnerId, size_t> held_file_counts_;
   uint64_t last_sequence_ = 0;
   uint64_t last_search_id_ = 0;
   TaskScope search_scope_;
