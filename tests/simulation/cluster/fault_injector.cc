@@ -134,6 +134,11 @@ void FaultInjector::pause_host(HostId host, Duration min_duration) {
   if (host.role == Role::kNode && duration.count() % 2 == 0) {
     spdlog::info("fault: stopping the clock of {}", host.get_name());
     process->pause_with_clock();
+    // Otherwise the view that expels the node would wait in its socket.
+    const Duration isolation = duration + cluster_.get_settings().lease / 2;
+    record_impairment(host, isolation);
+    simulator_.get_network().isolate(host.get_name());
+    schedule(isolation, [this, host] { simulator_.get_network().end_isolation(host.get_name()); });
   } else {
     process->pause();
   }
@@ -238,6 +243,18 @@ void FaultInjector::interrupt_replayer() {
   replayer_faults_.pop_back();
 }
 
+// The block server answers pings meanwhile, so callers can observe a change that is then lost.
+void FaultInjector::stall_disk_and_lose_power() {
+  const Duration duration = cluster_.get_settings().lease * 3 / 4;
+  spdlog::info("fault: stalling the disk for {:.3f} s", to_seconds(duration));
+  record_impairment(kBlockServerHost, 2 * duration);
+  cluster_.get_disk().set_latency({duration, duration, 0});
+  simulator_.schedule(duration, [&cluster = cluster_] {
+    cluster.get_disk().set_latency(cluster.get_settings().disk_latency);
+  });
+  schedule(duration, [this] { lose_array_power(); });
+}
+
 void FaultInjector::inject_fault(FaultType type) {
   const KillMode mode = random_.draw_chance(0.5) ? KillMode::kProcess : KillMode::kHost;
   std::vector<HostId> hosts = cluster_.list_hosts();
@@ -291,9 +308,9 @@ void FaultInjector::inject_fault(FaultType type) {
       for (const HostId host : std::span(hosts).subspan(1)) {
         kill_host(host, KillMode::kHost);
       }
-      [[fallthrough]];
-    case FaultType::kArrayPowerLoss:
       return lose_array_power();
+    case FaultType::kArrayPowerLoss:
+      return random_.draw_chance(0.5) ? lose_array_power() : stall_disk_and_lose_power();
     case FaultType::kArrayPowerLossAndPauseNode:
       // Mostly until after the full replay, so that the node takes no part in it.
       pause_host(draw_node(), 3 * cluster_.get_settings().lease);
