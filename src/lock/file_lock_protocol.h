@@ -72,6 +72,25 @@ struct FileLockMessage {
   uint64_t age_ns = 0;  // How long ago the node first sent the request. It orders the waiters.
 };
 
+// One range of an owner whose node is not active.
+struct ExpiredHold {
+  FileLockKey key;
+  FileLock lock;
+  uint64_t slot = 0;
+};
+
+// A frame has all ranges of each of its owners. No answer before `shard_epoch` contradicted them.
+struct ExpiredHoldsHeader {
+  uint64_t boot_id = 0;
+  uint32_t shard_index = 0;
+  uint32_t shard_epoch = 0;
+};
+
+inline bool is_valid_file_lock(const FileLock& lock) {
+  return lock.type <= FileLockType::kExclusive && lock.range.start < lock.range.end &&
+         lock.range.end <= ByteRange::kMaxEnd;
+}
+
 // Limits on the disjoint ranges that one node holds, and on its outstanding requests.
 inline constexpr size_t kMaxFileLockCount = size_t{1} << 18;
 inline constexpr size_t kMaxFileLockRequestCount = size_t{1} << 16;
@@ -82,9 +101,7 @@ inline Result<FileLockMessage> decode_file_lock_frame(const Frame& frame) {
   ByteReader reader(frame.payload);
   const auto message = reader.read_struct<FileLockMessage>();
   if (!message || !reader.empty() || message->operation > FileLockOperation::kDeadlock ||
-      message->lock.type > FileLockType::kExclusive ||
-      message->lock.range.start >= message->lock.range.end ||
-      message->lock.range.end > ByteRange::kMaxEnd || message->age_ns > INT64_MAX / 2) {
+      !is_valid_file_lock(message->lock) || message->age_ns > INT64_MAX / 2) {
     return make_error(EPROTO,
                       "file lock frame has an invalid length, operation, type, range or age");
   }

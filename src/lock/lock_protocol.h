@@ -80,6 +80,7 @@ enum class LockFrameType : uint16_t {
   kBroadcastNotice,  // To a holder: the broadcast's id and that argument.
   kBroadcastAnswer,  // From the holder: the broadcast's id, and 1 for a subscriber.
   kBroadcastReply,   // To the node: its query id, and 1 if there was a subscriber.
+  kExpiredHolds,  // From a shard's previous server: ExpiredHoldsHeader, then ExpiredHold entries.
 };
 
 struct BroadcastTail {

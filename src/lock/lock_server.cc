@@ -87,9 +87,11 @@ Task<> update_gauges(const LockService& locks) {
   }
 }
 
-Task<> hand_over_on_request(Task<> request, MembershipServer& membership, TaskScope& service) {
+Task<> hand_over_on_request(Task<> request, MembershipServer& membership,
+                            ExpiredHoldSender& hold_sender, TaskScope& service) {
   co_await request;
   co_await membership.hand_over();
+  co_await hold_sender.wait_until_sent();
   service.close();
 }
 
@@ -105,8 +107,9 @@ Task<Status> run_lock_server(Network& network, ClusterConfig config, uint32_t se
   }
   const auto listener = CO_TRY(network.listen(config.lock_servers[server_id]));
   const auto membership = MembershipServer::create(network, config, server_id);
+  ExpiredHoldSender hold_sender(network, config);
   LockService locks(membership->get_view_tracker(), server_id, membership->get_instance(),
-                    config.lease, options);
+                    config.lease, options, &hold_sender);
   const ConnectionDispatcher dispatcher(*listener, *membership, locks,
                                         options.max_connection_count);
   spdlog::info("lock server {} listens on {}", server_id, listener->get_endpoint().to_string());
@@ -115,7 +118,8 @@ Task<Status> run_lock_server(Network& network, ClusterConfig config, uint32_t se
   TaskScope background;
   background.spawn(update_gauges(locks));
   if (options.wait_for_stop_request) {
-    background.spawn(hand_over_on_request(options.wait_for_stop_request(), *membership, service));
+    background.spawn(
+        hand_over_on_request(options.wait_for_stop_request(), *membership, hold_sender, service));
   }
   const std::optional<Error> failure = co_await service.run(membership->wait_for_failure());
   co_return failure ? tl::unexpected(*failure) : Status();

@@ -52,11 +52,12 @@ struct LockService::Connection {
 };
 
 LockService::LockService(ViewTracker& views, uint32_t server_id, uint64_t instance, Duration lease,
-                         const LockServerOptions& options)
+                         const LockServerOptions& options, ExpiredHoldSender* hold_sender)
     : views_(views),
       server_id_(server_id),
       instance_(instance),
       lease_(lease),
+      hold_sender_(hold_sender),
       context_{.values = ValueCache(options.max_value_bytes)} {
   tasks_.spawn(follow_views());
   tasks_.spawn(age_contention_counts());
@@ -113,6 +114,7 @@ void LockService::apply_latest_view() {
   for (uint32_t index = 0; index < kShardCount; ++index) {
     if (is_new_boot || !owns_shard(view, index) ||
         view.shards[index] != applied_view_.shards[index]) {
+      pass_expired_holds(view, index);
       tables_[index].reset();
     }
   }
@@ -133,6 +135,20 @@ void LockService::apply_latest_view() {
     }
   }
   applied_view_ = view;
+}
+
+void LockService::pass_expired_holds(const View& view, uint32_t shard_index) {
+  // In a view that this server has skipped, another one may have granted the locks.
+  if (hold_sender_ == nullptr || !tables_[shard_index] || view.boot_id != applied_view_.boot_id ||
+      view.shards[shard_index].epoch != applied_view_.epoch + 1) {
+    return;
+  }
+  NodeSet inactive_nodes;
+  for (uint32_t slot = 0; slot < kMaxNodeCount; ++slot) {
+    inactive_nodes[slot] = view.nodes[slot].state != NodeState::kActive;
+  }
+  hold_sender_->send_holds(
+      view, shard_index, tables_[shard_index]->get_file_locks().list_expired_holds(inactive_nodes));
 }
 
 void LockService::detach_nodes(const NodeSet& slots) {
@@ -203,6 +219,8 @@ Status LockService::handle_frame(Connection& connection, const Frame& frame) {
       return handle_admission(connection, frame.payload);
     case LockFrameType::kReport:
       return handle_report(connection, frame.payload);
+    case LockFrameType::kExpiredHolds:
+      return handle_expired_holds(frame.payload);
     case LockFrameType::kFileLock:
       return handle_file_lock_frame(connection, frame);
     default: {
@@ -251,6 +269,30 @@ Status LockService::handle_file_lock_frame(Connection& connection, const Frame& 
     return make_error(EPROTO, "the report exceeds the limit of file locks");
   }
   file_locks.push_back(message);
+  return {};
+}
+
+Status LockService::handle_expired_holds(ByteSpan payload) {
+  ByteReader reader(payload);
+  const auto header = reader.read_struct<ExpiredHoldsHeader>();
+  if (!header || header->shard_index >= kShardCount) {
+    return make_error(EPROTO, "header of expired holds is truncated or has an invalid shard index");
+  }
+  std::vector<ExpiredHold> holds;
+  while (!reader.empty()) {
+    const auto hold = reader.read_struct<ExpiredHold>();
+    if (!hold || hold->slot >= kMaxNodeCount || !is_valid_file_lock(hold->lock)) {
+      return make_error(EPROTO, fmt::format("expired hold {} is invalid", holds.size()));
+    }
+    holds.push_back(*hold);
+  }
+  ShardTable* table = tables_[header->shard_index].get();
+  if (table == nullptr || header->boot_id != applied_view_.boot_id ||
+      header->shard_epoch != table->get_epoch()) {
+    ignored_frames.add();
+  } else {
+    table->get_file_locks().adopt_expired_holds(holds);
+  }
   return {};
 }
 

@@ -11,6 +11,7 @@
 // - A node's holds outlive its connection and its expulsion. They are dropped only once a view
 //   shows that its journal has been replayed.
 
+#include "lock/expired_hold_sender.h"
 #include "lock/lock_server.h"
 #include "lock/shard_table.h"
 #include "membership/view_tracker.h"
@@ -21,7 +22,7 @@ namespace tandemfs {
 class LockService {
  public:
   LockService(ViewTracker& views, uint32_t server_id, uint64_t instance, Duration lease,
-              const LockServerOptions& options);
+              const LockServerOptions& options, ExpiredHoldSender* hold_sender = nullptr);
 
   // Serves a connection for which accept_service returned Service::kLock, until it closes, is
   // idle for several leases or violates the protocol. The task must not outlive the service.
@@ -40,12 +41,14 @@ class LockService {
   Task<> age_contention_counts();
   void apply_latest_view();
   bool owns_shard(const View& view, uint32_t shard_index) const;
+  void pass_expired_holds(const View& view, uint32_t shard_index);
   void detach_nodes(const NodeSet& slots);
 
   Task<> close_when_idle(Connection& connection) const;
   Status handle_frame(Connection& connection, const Frame& frame);
   Status handle_admission(Connection& connection, ByteSpan payload);
   Status handle_file_lock_frame(Connection& connection, const Frame& frame);
+  Status handle_expired_holds(ByteSpan payload);
   Status handle_report(Connection& connection, ByteSpan payload);
   // Returns null if the connection is not attached or the shard is not served in `epoch`.
   ShardTable* find_table(const Connection& connection, uint32_t shard_index, uint32_t epoch);
@@ -54,6 +57,7 @@ class LockService {
   uint32_t server_id_;
   uint64_t instance_;
   Duration lease_;
+  ExpiredHoldSender* hold_sender_;
   View applied_view_;
   uint64_t received_message_count_ = 0;
   ShardContext context_;

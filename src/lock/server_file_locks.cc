@@ -11,6 +11,7 @@ namespace tandemfs {
 namespace {
 
 Counter blocked_request_count("lock.server.file_lock_waits");
+Counter rejected_hold_count("lock.server.rejected_expired_holds");
 Counter deadlock_count("lock.server.file_lock_deadlocks");
 
 bool are_conflicting(FileLockType held_type, FileLockType requested_type) {
@@ -134,6 +135,7 @@ void ServerFileLocks::replace_holds(uint32_t slot, std::span<const FileLockMessa
     if (hold.lock.type == FileLockType::kUnlocked) {
       reclaimable_owners.emplace(hold.key, hold.lock.owner);
     } else {
+      used_keys_.set(hash_key(hold.key));
       raise_lock(files_[hold.key], slot, hold.lock);
     }
   }
@@ -160,6 +162,41 @@ void ServerFileLocks::expire_holds(const Slots& slots) {
   }
   unreported_nodes_ &= ~slots;
   erase_idle_files();
+}
+
+std::vector<std::vector<ExpiredHold>> ServerFileLocks::list_expired_holds(
+    const Slots& inactive_slots) {
+  std::vector<std::vector<ExpiredHold>> holds_by_owner;
+  const auto add_holds = [&](FileLockKey key, HolderTable& table, const Slots& slots) {
+    for (const OwnerId& owner : table.list_owners(slots)) {
+      const Holder& holder = table.get_holder(owner);
+      std::vector<ExpiredHold>& holds = holds_by_owner.emplace_back();
+      for (const auto& [range, type] : holder.ranges.list_segments({})) {
+        if (type != FileLockType::kUnlocked) {
+          holds.push_back({key, {owner.second, range, holder.process_id, type}, owner.first});
+        }
+      }
+    }
+  };
+  for (auto& [key, file] : files_) {
+    add_holds(key, file.expired_holders, ~Slots());
+    add_holds(key, file.holders, inactive_slots);
+  }
+  return holds_by_owner;
+}
+
+void ServerFileLocks::adopt_expired_holds(std::span<const ExpiredHold> holds) {
+  for (const ExpiredHold& hold : holds) {
+    if (used_keys_[hash_key(hold.key)]) {
+      rejected_hold_count.add();
+    } else {
+      files_[hold.key].expired_holders.change_holder(
+          {hold.slot, hold.lock.owner}, hold.lock.range, [&](Holder& holder) {
+            holder.ranges.raise_type(hold.lock.range, hold.lock.type);
+            holder.process_id = hold.lock.process_id;
+          });
+    }
+  }
 }
 
 void ServerFileLocks::drop_requests(const Slots& slots) {
@@ -205,6 +242,10 @@ void ServerFileLocks::change_holder(File& file, OwnerId owner, ByteRange range,
 }
 
 void ServerFileLocks::raise_lock(File& file, uint32_t slot, const FileLock& lock) {
+  // A record that was adopted after the node's report is obsolete.
+  if (file.expired_holders.contains({slot, lock.owner})) {
+    file.expired_holders.take_holder({slot, lock.owner});
+  }
   change_holder(file, {slot, lock.owner}, lock.range, [&](Holder& holder) {
     holder.ranges.raise_type(lock.range, lock.type);
     if (lock.process_id != 0) {
@@ -387,6 +428,7 @@ bool ServerFileLocks::answer_request(File& file, Request& request) {
       file.holders.get_holder(request.get_owner()).has_announced_close = true;
     }
   } else {
+    used_keys_.set(hash_key(request.message.key));
     erase_expired_conflicts(file, request);
     if (operation != FileLockOperation::kTest) {
       raise_lock(file, request.slot, request.message.lock);

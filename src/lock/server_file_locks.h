@@ -12,6 +12,8 @@
 // - The locks of a node that has become absent are *expired*. They block nobody, and the first
 //   answer that contradicts one erases its owner. An owner that is still recorded has therefore
 //   held its locks throughout, as far as anybody can tell, and kReclaim restores them.
+// - Expired locks of the previous epoch are adopted only for a file that this epoch has neither
+//   granted, nor found free, nor had reported as held.
 //
 // As on Linux, a request conflicts only with held locks. Waiters are served in arrival order.
 //
@@ -46,6 +48,10 @@ class ServerFileLocks {
   void expire_holds(const Slots& slots);
   void drop_requests(const Slots& slots);
   void process_all_requests();
+
+  // Returns the ranges of each owner that is expired, or whose node is among `inactive_slots`.
+  std::vector<std::vector<ExpiredHold>> list_expired_holds(const Slots& inactive_slots);
+  void adopt_expired_holds(std::span<const ExpiredHold> holds);
 
  private:
   using OwnerId = SegmentIndex::OwnerId;
@@ -103,6 +109,11 @@ class ServerFileLocks {
     bool is_idle() const { return holders.empty() && expired_holders.empty() && requests.empty(); }
   };
 
+  static constexpr size_t kKeyHashCount = size_t{1} << 16;
+
+  static size_t hash_key(FileLockKey key) {
+    return hash_resource(key.inode_number) / kShardCount % kKeyHashCount;
+  }
   static void erase_expired_conflicts(File& file, const Request& request);
 
   bool is_open() const;
@@ -135,6 +146,8 @@ class ServerFileLocks {
   std::set<FileLockKey> contended_files_;
   // The number of keys under which each owner holds locks. None is 0.
   std::map<OwnerId, size_t> held_file_counts_;
+  // By hash_key: the files that have been granted, found free or reported as held.
+  std::bitset<kKeyHashCount> used_keys_;
   uint64_t last_sequence_ = 0;
   uint64_t last_search_id_ = 0;
   TaskScope search_scope_;

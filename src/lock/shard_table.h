@@ -49,6 +49,7 @@ class ShardTable {
   // Fails with EPROTO, and changes nothing, if the frame contradicts the node's recorded state.
   Status handle_frame(uint32_t slot, const ResourceFrame& frame);
   Status handle_file_lock_message(uint32_t slot, const FileLockMessage& message);
+  ServerFileLocks& get_file_locks() { return file_locks_; }
   // Drops the requests and queries of the nodes, and keeps their holds.
   void detach_nodes(const NodeSet& slots);
   // Drops the holds of detached nodes whose journals need no replay. Only the file locks of

@@ -1,0 +1,93 @@
+// Shards move while the holder of file locks is fenced.
+
+#include "counters.h"
+#include "file_system_fixture.h"
+#include "fs/file_locks.h"
+
+namespace tandemfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t kFileCount = 16;
+
+class ExpiredLockTransferTest : public FileSystemTest,
+                                public testing::WithParamInterface<FileLockKind> {
+ protected:
+  void SetUp() override {
+    FileSystemTest::SetUp();
+    expect_faults();
+    for (uint64_t index = 0; index < kFileCount; ++index) {
+      files.push_back(create_file(0, root, std::to_string(index)));
+      ASSERT_EQ(set_lock(0, index, FileLockType::kExclusive), 0);
+    }
+    get_process(0).pause();
+  }
+
+  int set_lock(uint32_t node, uint64_t index, FileLockType type) {
+    const FileLockRequest request{.inode = files[index],
+                                  .handle = index + 1,
+                                  .kind = GetParam(),
+                                  .lock = {.owner = index + 1, .type = type}};
+    return get_error(run(node, get_node(node).get_file_locks().set_lock(request, nullptr)));
+  }
+  void lock_and_unlock_on_second_node(uint64_t file_count) {
+    for (uint64_t index = 0; index < file_count; ++index) {
+      ASSERT_EQ(set_lock(1, index, FileLockType::kExclusive), 0);
+      ASSERT_EQ(set_lock(1, index, FileLockType::kUnlocked), 0);
+    }
+  }
+  void restart_lock_servers() {
+    for (uint32_t index = 0; index < 2; ++index) {
+      cluster.request_lock_server_stop(index);
+      simulator.run_for(500ms);
+      ASSERT_EQ(cluster.find_process({Role::kLockServer, index}), nullptr);
+      cluster.start_process({Role::kLockServer, index});
+      simulator.run_for(500ms);
+    }
+  }
+  uint64_t resume_and_count_lost_locks() {
+    const uint64_t initial_count = get_counter("fs.lost_file_lock_holders");
+    get_process(0).resume();
+    simulator.run_for(5s);
+    get_attributes(0, root);
+    return get_counter("fs.lost_file_lock_holders") - initial_count;
+  }
+
+  std::vector<InodeId> files;
+};
+
+TEST_P(ExpiredLockTransferTest, PlannedRestartsCostOnlyTheContendedLocks) {
+  simulator.run_for(3s);
+  lock_and_unlock_on_second_node(2);
+  restart_lock_servers();
+  ASSERT_EQ(set_lock(1, 2, FileLockType::kShared), 0);
+  EXPECT_EQ(resume_and_count_lost_locks(), 3);
+  for (uint64_t index = 3; index < kFileCount; ++index) {
+    EXPECT_EQ(set_lock(1, index, FileLockType::kShared), EAGAIN);
+  }
+}
+
+TEST_P(ExpiredLockTransferTest, LateTransferRestoresNoLockThatWasGrantedMeanwhile) {
+  simulator.run_for(3s);
+  const uint64_t drop_count = get_counter("membership.lock_server_drops");
+  const uint64_t rejection_count = get_counter("lock.server.rejected_expired_holds");
+  SimulatedProcess& follower =
+      *cluster.find_process({Role::kLockServer, 1 - cluster.get_coordinator()});
+  follower.pause();
+  ASSERT_TRUE(simulator.run_until(
+      [&] { return get_counter("membership.lock_server_drops") > drop_count; }));
+  lock_and_unlock_on_second_node(kFileCount);
+  follower.resume();
+  simulator.run_for(1s);
+  if (GetParam() == FileLockKind::kFlock) {
+    EXPECT_GT(get_counter("lock.server.rejected_expired_holds"), rejection_count);
+  }
+  EXPECT_EQ(resume_and_count_lost_locks(), kFileCount);
+}
+
+INSTANTIATE_TEST_SUITE_P(Kinds, ExpiredLockTransferTest,
+                         testing::Values(FileLockKind::kFlock, FileLockKind::kByteRange));
+
+}  // namespace
+}  // namespace tandemfs
