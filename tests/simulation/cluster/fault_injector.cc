@@ -243,6 +243,14 @@ void FaultInjector::interrupt_replayer() {
   replayer_faults_.pop_back();
 }
 
+void FaultInjector::lose_cluster_power() {
+  const std::vector<HostId> hosts = cluster_.list_hosts();
+  for (const HostId host : std::span(hosts).subspan(1)) {
+    kill_host(host, KillMode::kHost);
+  }
+  lose_array_power();
+}
+
 // The block server answers pings meanwhile, so callers can observe a change that is then lost.
 void FaultInjector::stall_disk_and_lose_power() {
   const Duration duration = cluster_.get_settings().lease * 3 / 4;
@@ -252,7 +260,7 @@ void FaultInjector::stall_disk_and_lose_power() {
   simulator_.schedule(duration, [&cluster = cluster_] {
     cluster.get_disk().set_latency(cluster.get_settings().disk_latency);
   });
-  schedule(duration, [this] { lose_array_power(); });
+  schedule(duration, [this] { lose_cluster_power(); });
 }
 
 void FaultInjector::inject_fault(FaultType type) {
@@ -305,10 +313,7 @@ void FaultInjector::inject_fault(FaultType type) {
     case FaultType::kRestartBlockServer:
       return kill_host(kBlockServerHost, KillMode::kProcess);
     case FaultType::kClusterPowerLoss:
-      for (const HostId host : std::span(hosts).subspan(1)) {
-        kill_host(host, KillMode::kHost);
-      }
-      return lose_array_power();
+      return random_.draw_chance(0.5) ? lose_cluster_power() : stall_disk_and_lose_power();
     case FaultType::kArrayPowerLoss:
       return random_.draw_chance(0.5) ? lose_array_power() : stall_disk_and_lose_power();
     case FaultType::kArrayPowerLossAndPauseNode:

@@ -65,6 +65,7 @@ class FaultInjector {
   void remount_node(HostId host);
   void restart_after_exit(HostId host);
   void lose_array_power();
+  void lose_cluster_power();
   void stall_disk_and_lose_power();
   void shift_wall_clock(HostId host);
   void interrupt_replayer();
