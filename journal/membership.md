@@ -102,8 +102,8 @@ because its predecessor has at most one heartbeat in flight.
 
 ## Limits
 
-- A node that reaches other lock servers but not the coordinator is expelled, unless the same is true
-  of most nodes. Lock servers do not relay heartbeats.
+- A node that reaches other lock servers but not the coordinator is expelled, unless one of them hears
+  more nodes than the coordinator. Lock servers do not relay heartbeats.
 - A journal that can never be replayed keeps its node's locks held. The ticket is reissued every L / 2
   and each failure is logged.
 - The models omit rejoin and block-server restarts. `random_fault_test.cc` covers both; 8,000 seeds

@@ -17,7 +17,7 @@ So a frozen clock defeats the lease. The fence at the block server still protect
 
 | Option | Outcome |
 | --- | --- |
-| A round trip before each answer | Correct with any clock, but each lookup would cost a round trip, and it does not cover the kernel's caches. Not built. |
+| A round trip before each answer | Correct with any clock, but each lookup would cost a round trip, and it does not cover the kernel's caches. Built later, for [bug 28](bugs/28-stopped-clock.md). |
 | Compare with the wall clock or the RTC | The guest's wall clock stops too. Whether an RTC runs on is a setting of the hypervisor, and reading it is a VM exit. Not built. |
 | A watchdog device in the guest | It counts the same stopped time. Not built. |
 | Power the machine off before its locks are reassigned | Built. It needs a site's own command, so it cannot be a default. |

@@ -21,13 +21,15 @@ An independent tester of the locks.
 1. A node's report names the owners that it has yet to reclaim. Only that report, or a conflicting answer, erases
    an expired lock.
 2. A request carries its age, and the server queues it by that. No clocks are compared.
-3. **Open, and not attempted.** The holder is killed, which is safe. A fix has to hand the expired locks from one
-   server to the next before the shard opens. `ExpiredLockTest` shows it.
+3. A server that loses a shard in the view after its own sends the expired locks to the next server. That one adopts
+   them unless it has already granted or tested the file, so the shard does not wait for them.
+   **Open:** a crash of the server, the restart of a sole one or of the block server, or a transfer that fails or comes
+   after the rejoin still loses them. The holder is killed, which is safe. `ExpiredLockTest` shows it.
 
 ## Test
 
 `FileLockRetentionTest.FenceDuringARejoinCostsNoUncontendedLock` and `WaitersKeepTheirOrderAcrossLockServerRestarts`
-failed for all four seeds without the fix. The original cases of 1 and 2 pass.
+failed for all four seeds without the fix. The original cases of 1 and 2 pass. `ExpiredLockTransferTest` covers 3.
 
 ## Cost
 

@@ -2,10 +2,31 @@
 
 **Found by** independent audits of the documents and of the tests.
 
-**Symptom.** After it resumes, it answers from its cache for up to a lease. The project's own test expected that.
+**Symptom.** After it resumed, it answered from its cache for up to a lease. The project's own test expected that.
 
-**Cause.** Without a power fence, the node's own clock is the only check of its lease.
+**Cause.** Without a power fence, the node's own clock was the only check of its lease.
 
-**Open.** No fix has been attempted.
+**Fix.** No call returns before the block server has accepted a request that was sent after the call's start: its
+journal write, or a ping that concurrent calls share. Every reassignment of a lock follows a fence or a restart of
+that server, so its answer is proof. A lock server's is not, because it may have been deposed, or stopped on the same
+machine. There is no setting.
 
-**Expected failure.** `StoppedMachineTest.FirstReadsAreFreshIfTheClockIsFrozen`.
+**Open.** Pages that the kernel has cached for a mapping or `sendfile` are read without a request, and a lock's holder
+runs until the node hears of its fence. Only the power fence covers those. No test shows them.
+
+**Test.** All six cases of `StoppedClockTest` failed without the fix. `StoppedMachineTest.FirstReadsAreFreshIfTheClockIsFrozen`,
+the original case, passes and is no longer an expected failure. Half of the simulator's node pauses stop the clock,
+and the planted bug `kSkipAdmissionConfirmation` fails 3 of the first 27 seeds.
+
+**Cost.** A round trip for each lookup, `stat`, read, listing and lock call. They also wait while the block server is
+paused. In the delivery model with 8 nodes and round trips of 2 ms, the rate fell from over 930 to 548 a second.
+The cost on real processes has not been measured.
+
+**Failed attempts and wrong guesses.**
+
+- At first no seed detected the planted bug, because the expelling view waited in the node's socket. Such a node now
+  resumes before its network.
+- The ping hid the planted bug `kShowUndurableName`, which partitions from the block server had exposed. The simulator
+  now also stalls the disk before a power loss.
+- `DeliveryModelTest.WaitsSpreadOverManyBucketsSplitThem` gave the same rate with and without the split rule that it
+  was named for. It is now a plain rate test, and that rule has no test.

@@ -1,11 +1,19 @@
 # 36: overlapping faults stall for more than 3 s
 
-**Found by** independent testers of locks and of resource limits.
+**Found by** independent testers of locks, of faults and of resource limits.
 
-**Symptom.** A node's death, and the coordinator's 1.7 s later, stalled others for 3.7 s. One slow node stalled them for up to 4.5 s.
+**Symptom.** A node's death, and the coordinator's 1.7 s later, stalled others for 3.7 s. Repeated restarts of the coordinator
+postponed a recovery for as long as they lasted (bug 71). One slow node stalled others for up to 4.5 s.
 
-**Cause.** A new coordinator renews every lease. A slow node keeps its lease.
+**Cause.** A new coordinator renewed every lease. A slow node keeps its lease.
 
-**Open.** No fix has been attempted.
+**Fix.** The view record lists up to 8 nodes that have been silent for a quarter of a lease, with the age of each lease, and a
+successor subtracts it. No lease is granted to a node while the disk may list it. `model/lease.pml` verifies that rule.
 
-**Expected failure.** `StallTest.CoordinatorDeathLateInALeaseDoesNotExtendTheStall`, `SlowNodeStallsOthersNoLongerThanADeadOne`.
+**Open.** The slow node; no fix has been attempted. `StallTest.SlowNodeStallsOthersNoLongerThanADeadOne` is its expected failure.
+
+**Test.** The two stall cases of `SilentNodeTest` failed for all 8 seeds without the fix. The original cases now stall for 2.07 s and 2.0 s.
+
+**Cost.** A node that was silent gets its next lease one write of the record later. The record now fills its block.
+
+**Failed attempts and wrong guesses.** None.

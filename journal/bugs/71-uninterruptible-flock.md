@@ -14,7 +14,7 @@ Only the wait within a session was interruptible, and not the wait for the next 
 
 ## Fix
 
-The interruption now cancels the whole wait.
+The interruption now cancels the whole wait. The recovery that restarts of the coordinator postponed is fixed with [bug 36](36-long-stalls.md).
 
 ## Test
 

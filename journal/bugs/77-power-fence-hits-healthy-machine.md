@@ -4,8 +4,17 @@
 
 **Symptom.** Nodes that unmounted after the lock servers had stopped were powered off at the next start. A fence command also outlived its killed coordinator, and ran after the machine had rejoined.
 
-**Cause.** The coordinator knows former members only from the view record. The command has its own session, and nothing ends it with its parent.
+**Cause.** The coordinator knew former members only from the view record. The command had its own session, and nothing ended it with its parent.
 
-**Open.** No fix has been attempted.
+**Fix.** A node records its unmount in its journal header, also if it cannot close the journal, and the coordinator reads
+that after the fence. A watchdog leads the command's process group, and kills it when the server's socket closes.
 
-**Expected failure.** `PowerFenceTest` in `tests/known_bugs`.
+**Open.** A node that stops while the block server is down or has restarted can record nothing, and is taken for a failed one. A paused
+coordinator does not enforce the timeout. No test shows these.
+
+**Test.** `LateUnmountTest` and `PowerFenceTest.CommandDiesWithTheCoordinator` replace two expected failures, which both showed
+the bug before the fix. Both original cases pass.
+
+**Cost.** One `/bin/sh` for each run of the command.
+
+**Failed attempts and wrong guesses.** A closed journal is no evidence, because a replay closes it too.

@@ -1,0 +1,22 @@
+# 40: one broken link blocks a node, and a lock cycle over two files hangs
+
+**Found by** an independent audit of the documents, and a tester of faults.
+
+**Symptom.** A node that could not reach one lock server stalled until the link returned. Two processes that locked two files in
+opposite orders waited for ever.
+
+**Cause.** Only a server that most nodes could not reach lost its shards or its role. The deadlock search saw one file.
+
+**Fix.** A node's heartbeats name the servers that are silent while another answers, and the coordinator drops such a server after about
+a lease. A server that hears more nodes than the coordinator for 0.7 leases replaces it. All byte-range locks are in one shard,
+and its search follows waits across files.
+
+**Open.** If no lock server is reachable from all nodes, some node still waits. A process is a different owner on each mount, so a
+cycle that depends on one process using two mounts is not detected. No test shows these.
+
+**Test.** `BrokenLinkTest` timed out without the fix, for the coordinator and for another server. `LockProgressTest` replaces two expected
+failures, which both showed the bug before the fix. Both original cases pass.
+
+**Cost.** One node's broken link takes a server from all nodes. One server handles all `fcntl` locks.
+
+**Failed attempts and wrong guesses.** None.
