@@ -29,7 +29,7 @@ An independent tester of the locks.
 ## Test
 
 `FileLockRetentionTest.FenceDuringARejoinCostsNoUncontendedLock` and `WaitersKeepTheirOrderAcrossLockServerRestarts`
-failed for all four seeds without the fix. The original cases of 1 and 2 pass. `ExpiredLockTransferTest` covers 3.
+failed for all four seeds without the fix. All three original cases pass. `ExpiredLockTransferTest` covers 3.
 
 ## Cost
 
