@@ -40,8 +40,6 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 69 | [A failed flush failed all reads, and a failed discard fenced the node](69-failed-flush-and-discard.md) |
 | 71 | [A blocked flock could not be interrupted while the block server was down](71-uninterruptible-flock.md) |
 | 77 | [The power fence turns off healthy machines](77-power-fence-hits-healthy-machine.md) |
-| 88 | [After the loss of log writes, files hold other files' data](88-salvage-exposes-other-files.md) |
-| 92 | [An unreadable, unused journal block blocks recovery](92-unreadable-journal-block.md) |
 | 95 | [A small write of many segments is torn](95-torn-vectored-write.md) |
 | 111 | [A change of attributes on another node stalls appends for a second](111-attribute-change-stalls-appends.md) |
 | 123 | [`cp` and `sendfile` return zeros while the same mount rewrites the file](123-zeros-during-local-truncation.md) |
@@ -106,9 +104,11 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 85 | [On a full volume, a rename published a file without its stores](85-full-volume-publishes-lost-stores.md) |
 | 86 | [Without procfs, an idle process blocked a directory rename](86-idle-process-blocks-rename.md) |
 | 87 | [`grow` refused a raw device's exact size](87-grow-refuses-device-size.md) |
+| 88 | [After the loss of log writes, files hold other files' data](88-salvage-exposes-other-files.md) |
 | 89 | [A grown volume whose superblock or device had the old size](89-grown-volume-with-old-size.md) |
 | 90 | [An interrupted salvage left a volume that mounted](90-interrupted-salvage.md) |
 | 91 | [A backup and its restore made the image world-readable](91-world-readable-backup.md) |
+| 92 | [An unreadable, unused journal block blocks recovery](92-unreadable-journal-block.md) |
 | 93 | [ENOSPC just after the last close of an unlinked file](93-enospc-after-last-close.md) |
 | 94 | [A repair linked one user's files into another's directory](94-repair-links-reused-inodes.md) |
 | 96 | [Dovecot marked its index log corrupt, without a fault](96-dovecot-index-log-corrupt.md) |
@@ -130,10 +130,16 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 113 | [Racing file renames made a directory unusable](113-unrelated-directory-estale.md) |
 | 114 | [A rejoin detached mounts after a cycle of renames](114-rotation-detaches-mount.md) |
 | 115 | [A failed asynchronous write removes another node's appends](115-rollback-removes-appends.md) |
+| 119 | [A repeated `grow` destroyed the files in the grown space](119-repeated-growth-destroys-files.md) |
+| 120 | [A repair linked another user's deleted files into a directory](120-repair-links-orphans.md) |
+| 121 | [A copied cluster directory took the original's deliveries](121-copied-cluster-takes-address.md) |
+| 122 | [A repair deleted a file over a bit that it had corrected](122-fsck-reads-uncorrected-log.md) |
 | 124 | [A lock outlives `close` after a partial `sendfile`](124-readahead-keeps-lock.md) |
 | 125 | [ENOSPC after the removal of a closed file, while its node unlinks others](125-enospc-beside-other-unlinks.md) |
+| 127 | [One flipped bit in the stamp made an intact log unusable](127-flipped-stamp-bit.md) |
 | 129 | [The kernel refused the barrier for queued closes](129-close-barrier-refused.md) |
 | 130 | [After a long pause, a node kept the space of a later file](130-stale-inode-keeps-its-successor.md) |
+| 132 | [A repair trusted an earlier version of a journal header](132-stale-journal-header.md) |
 
 ## Leads
 
@@ -145,8 +151,7 @@ From reading, or seen once. None has a test.
   A change of a size stops waiting for a kernel whose inode lock is held for seconds (111).
   After a local write and `remount,ro`, a remote `chmod` may deny a caller with capabilities (79).
   User 0 with only `CAP_CHOWN` can change a set-group-ID file's group where ext4 refuses (53).
-- **Recovery:** the verification of journals after a block server restart gives up on read errors, and does not match results by peer (11).
-  Sparse restores (5) and the repair of a stale directory page (94) rely on clocks. An earlier version of a journal header can lose changes in a repair.
+- **Recovery:** sparse restores (5) and the repair of a stale directory page (94) rely on clocks.
   A user who learns the volume id may forge a page that replay or a repair accepts (106). In the simulator, 1,024 mounts that start in new directories of a grown volume stall for 3 s (5).
 - **Operation:** `status` cannot see a hung node that still sends heartbeats, and fails while name lookups take 5 s. A symbolic link as
   `config=` changes where `key_file` is sought. A failed thread start in `tandemfs-notify` ends the node.
