@@ -24,6 +24,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 31 | [The filesystem under the image fills (partly fixed)](31-full-backing-store.md) |
 | 36 | [Overlapping faults stall for more than 3 s](36-long-stalls.md) |
 | 40 | [Five faults that hang or block a repair](40-five-hangs.md) |
+| 40 | [One broken link blocks a node, and a lock cycle over two files hangs](40-broken-link-and-lock-cycle.md) |
 | 42 | [A server fault lost stores to a shared mapping](42-server-fault-loses-stores.md) |
 | 43 | [A node's failure leaves only some of its dirty pages](43-partial-write-back.md) |
 | 44 | [The former holder of a file lock ran on](44-former-lock-holder.md) |
@@ -38,7 +39,6 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 63 | [Five small wrong answers](63-small-differences.md) |
 | 67 | [Killing all of a node's processes hangs its callers](67-killed-service-hangs.md) |
 | 69 | [A failed flush failed all reads, and a failed discard fenced the node](69-failed-flush-and-discard.md) |
-| 71 | [A blocked flock could not be interrupted while the block server was down](71-uninterruptible-flock.md) |
 | 77 | [The power fence turns off healthy machines](77-power-fence-hits-healthy-machine.md) |
 | 95 | [A small write of many segments is torn](95-torn-vectored-write.md) |
 | 111 | [A change of attributes on another node stalls appends for a second](111-attribute-change-stalls-appends.md) |
@@ -89,6 +89,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 66 | [`fallocate` aborted a node with a 64 KiB journal](66-small-journal-abort.md) |
 | 68 | [Directories with a failed lookup were never evicted](68-directory-nodes-never-evicted.md) |
 | 70 | [No node rejoined after the repair of an idle journal's header](70-idle-journal-header.md) |
+| 71 | [A blocked flock could not be interrupted while the block server was down](71-uninterruptible-flock.md) |
 | 72 | [Fsync confirms an append that a read error has lost](72-fsync-confirms-lost-append.md) |
 | 73 | [A write-back replaced appended records with zeros](73-appends-overwritten-with-zeros.md) |
 | 74 | [Mappings and sendfile returned zeros while another node grew the file](74-zeros-in-growing-file.md) |
