@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "cluster/hidden_callers.h"
+#include "cluster/random_directory_changes.h"
 
 namespace tandemfs {
 namespace {
@@ -44,6 +45,16 @@ TEST_F(RestartedCallTest, RenameBetweenEqualNamesOfMovedDirectoriesGivesNoEstale
   EXPECT_EQ(get_errno(renameat2(root.get(), "a/d", root.get(), "b/d", RENAME_EXCHANGE)), 0);
   EXPECT_EQ(umount2(local.c_str(), MNT_DETACH), 0);
   EXPECT_THAT(list_names(remote / "a/d"), ElementsAre("2"));
+}
+
+TEST_F(RestartedCallTest, RacingChangesOfFewDirectoryNamesGiveNoStaleError) {
+  run_in_parallel(8, [&](size_t thread) {
+    std::vector<FileDescriptor> descriptors;
+    for (uint64_t round = 0; round < 4; ++round) {
+      EXPECT_EQ(change_random_directories(get_mount(thread % 2), 8 * round + thread, descriptors),
+                0);
+    }
+  });
 }
 
 TEST_F(RestartedCallTest, RenameOfAContestedNameByIoUringGivesNoEstale) {

@@ -130,32 +130,22 @@ TEST_F(KernelDirectoryStateTest, MountSurvivesAnInversionOfAncestryOnAPausedNode
   EXPECT_INTERMITTENT_BUG(59, is_mounted);
 }
 
-// The node cannot tell which of the lookups preceded the RMDIR.
-TEST_F(KernelDirectoryStateTest, DirectoryStaysUsableIfUnidentifiedCallsRaceItsMove) {
-  if (!can_create_pid_namespace()) {
-    GTEST_SKIP() << "cannot create a PID namespace";
-  }
-  const ContainedNode node(get_config_path(), get_directory() / "contained");
-  int error = 0;
-  for (int round = 0; round < 30 && error == 0; ++round) {
-    const Path base = std::to_string(round);
-    create_directories(remote / base / "spool/child");
-    create_directories(remote / base / "rotated");
-    const FileDescriptor directory = open_file(node.get_mount() / base / "spool", O_PATH);
-    const std::jthread walker([&](const std::stop_token& stop) {
-      while (!stop.stop_requested()) {
-        try_open(node.get_mount() / base / "spool", O_PATH);
-      }
-    });
-    const std::jthread mover([&] {
-      EXPECT_EQ(try_rename(remote / base / "spool", remote / base / "rotated", RENAME_EXCHANGE), 0);
-    });
-    while (get_errno(rmdir((node.get_mount() / base / "spool").c_str())) == ENOTEMPTY &&
-           !HasFailure()) {
+// The first move uses the call's only restart.
+TEST_F(KernelDirectoryStateTest, DirectoryStaysUsableIfARemovalRacesSeveralMoves) {
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(15);
+  std::atomic<size_t> stale_count = 0;
+  run_in_parallel(8, [&](size_t thread) {
+    for (uint64_t seed = thread; stale_count == 0 && std::chrono::steady_clock::now() < deadline;
+         seed += 8) {
+      std::vector<FileDescriptor> descriptors;
+      change_random_directories(get_mount(thread % 2), seed, descriptors);
+      stale_count += std::ranges::count_if(descriptors, [](const FileDescriptor& directory) {
+        struct stat status{};
+        return get_errno(fstat(directory.get(), &status)) == ESTALE;
+      });
     }
-    error = get_errno(mkdirat(directory.get(), "new", 0755));
-  }
-  EXPECT_INTERMITTENT_BUG(55, error == 0);
+  });
+  EXPECT_INTERMITTENT_BUG(55, stale_count == 0);
 }
 
 // The creator's permission check waits for the helper thread, which holds the rename mutex and
@@ -168,13 +158,13 @@ TEST_F(KernelDirectoryStateTest, UnidentifiedCreatorsInAMovedDirectoryStallNoRen
   const ContainedNode node(get_config_path(), get_directory() / "contained");
   const FileDescriptor directory = open_file(node.get_mount() / "a/inner", O_PATH);
   write_file(remote / "a/file", "");
-  const auto deadline = steady_clock::now() + std::chrono::seconds(5);
+  const auto deadline = steady_clock::now() + std::chrono::seconds(10);
   steady_clock::duration longest_rename{};
-  run_in_parallel(3, [&](size_t thread) {
+  run_in_parallel(6, [&](size_t thread) {
     Path source = thread == 0 ? node.get_mount() / "a/file" : remote / "a/inner";
     Path target = thread == 0 ? node.get_mount() / "b/file" : remote / "b/inner";
     for (auto start = steady_clock::now(); start < deadline; start = steady_clock::now()) {
-      if (thread == 2) {
+      if (thread >= 2) {
         mknodat(directory.get(), "file", S_IFREG, 0);
         unlinkat(directory.get(), "file", 0);
         continue;
@@ -187,18 +177,6 @@ TEST_F(KernelDirectoryStateTest, UnidentifiedCreatorsInAMovedDirectoryStallNoRen
     }
   });
   EXPECT_INTERMITTENT_BUG(64, longest_rename < std::chrono::seconds(10));
-}
-
-TEST_F(KernelDirectoryStateTest, RacingChangesOfFewDirectoryNamesGiveNoStaleError) {
-  std::atomic<size_t> stale_count = 0;
-  run_in_parallel(8, [&](size_t thread) {
-    std::vector<FileDescriptor> descriptors;
-    for (uint64_t round = 0; round < 4; ++round) {
-      stale_count +=
-          change_random_directories(get_mount(thread % 2), 8 * round + thread, descriptors);
-    }
-  });
-  EXPECT_INTERMITTENT_BUG(16, stale_count == 0);
 }
 
 }  // namespace
