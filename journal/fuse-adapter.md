@@ -74,6 +74,7 @@ passes the error on.
 
 On Linux 6.1, 8 of 500 claims by io_uring still gave EEXIST. `fuse_rename_common` keeps the dentries there
 after ENOENT, so the guard took a revalidation for a fresh lookup, and its one ESTALE restarted nothing.
+Calls by io_uring [no longer use](bugs/29-unidentified-callers.md) this guard.
 
 The rename ioctl of [concurrent-renames.md](concurrent-renames.md) needs no such inference.
 

@@ -6,6 +6,29 @@
 
 **Cause.** A request lacks the call's flags and its restart count, which the node reads from procfs.
 
-**Open.** No fix has been attempted.
+**Open.** Writes, and names from outside the PID namespace.
 
 **Expected failure.** `RacingIoUringTest`, `RacingPidNamespaceTest`.
+
+## Names by io_uring: fixed
+
+A worker has a thread ID, so the order of its requests identifies a rename's target. Only the flags are unknown. If the source has changed,
+the guard now looks both names up again. It reports ENOENT if one is absent, and the target if both exist at one time. Only a change between
+file and directory still restarts the rename, and two in one call fail it. `link` and `mkdir` are never restarted. The cost is three lookups
+for a rename that loses a race.
+
+`RestartedCallTest.RenameOfAContestedNameByIoUringGivesNoEstale` saw ESTALE without the fix. The tester's three cases for names pass by io_uring.
+
+## Names from outside the PID namespace: open
+
+The same cases gave ESTALE in 112 of 3,042 `link` and `mkdir` calls, and 15 of 2,572 claims. Take LOOKUP(s), a remote rename of s to t that
+returns, a GETATTR of the parent, and LOOKUP(t), all with thread ID 0. No reply to the last suits all of its possible senders:
+
+| Sender | Wrong reply |
+| --- | --- |
+| `renameat2(s, t, RENAME_NOREPLACE)`, with another caller's GETATTR | The entry: `do_renameat2` returns EEXIST |
+| `unlink(t)`, begun after the remote rename | ENOENT |
+| `mkdir(t)` | ESTALE: `do_mkdirat` returns an error of `filename_create` without `retry_estale` |
+
+The node would have to delay the remote rename until the parent is unlocked. It does so for a limited time, because the lock's holder can be
+waiting for that rename.

@@ -13,4 +13,10 @@ Both cases of the tester's script pass.
 
 **Cost.** One more FUSE request for each truncating open of an existing file.
 
-**Open.** A CREATE that finds another node's new file still truncates it before Landlock's check. Expected failure: `RacingCallTest.CreatingOpenTruncatesNothingThatLandlockProtects`.
+**Second fix.** A CREATE that found another node's new file still truncated it, and the kernel checks no truncation after a CREATE
+(`FMODE_CREATED` in `do_open`). CREATE now never truncates. Unless the file is new and empty, it answers ESTALE, and the restarted call opens
+the file with all checks. If the name is gone by then, that call still gets the file that its CREATE found.
+`TruncatingOpenTest.RacingCreationTruncatesNothingThatLandlockProtects` saw the file emptied without this.
+
+**Its cost.** A call that loses the race is restarted. From outside the node's PID namespace, one that loses it twice fails with ESTALE, where it
+used to succeed (`57-miscounted-restart.md`). Only tests now pass `O_TRUNC` to `FileSystem::open_or_create`.

@@ -21,14 +21,20 @@ The transaction checks that the looked-up directory still has the name. If it ha
 ESTALE without a change, and the kernel repeats the call. Only the dentries that the call looked up lose or
 change their names in the node table.
 
-A call that has been restarted already, or whose caller is outside the node's PID namespace, takes effect
-instead. Paths then lead to a new kernel inode, and the dead one fails with ESTALE. That remains open
-(`KernelDirectoryStateTest.DirectoryStaysUsableIfAnUnidentifiedRemovalRacesItsMove`).
+A caller outside the node's PID namespace always gets that ESTALE, because its restarts cannot be counted. If it
+loses two races in one call, the call fails and changes nothing.
+
+Open: an identified call that has been restarted already takes effect instead. Paths then lead to a new kernel
+inode, and the dead one fails with ESTALE. No reply avoids both: success sets `S_DEAD`, and a second ESTALE reaches the
+caller. This is known from the code. `KernelDirectoryStateTest.DirectoryStaysUsableIfARemovalRacesSeveralMoves` looks
+for it, but did not meet it in eight runs.
 
 ## Test
 
 `MovedDirectoryTest.DirectoryStaysUsableIfItsMoveRacesARemovalOfItsName` saw an empty listing in round 6
 without the fix. The original case passed 289 rounds by rename and 288 by exchange.
+`RestartedCallTest.DirectoryStaysUsableIfAnUnidentifiedRemovalRacesItsMove` saw ESTALE while callers outside the
+namespace were never restarted.
 
 ## Cost
 

@@ -60,3 +60,18 @@ inspection gives up on a caller that gets no processor for 1,000 polls. Which of
 Now every repeated lookup of such a rename gets the earlier reply, whatever has happened to its node, and the
 inspection waits for a runnable caller without a limit. `RenameOntoItselfGivesNoTypeErrorBesideOtherLookups` failed
 5 of 14 runs without that. The cost is one inspection for each failed revalidation of a directory.
+
+That fix also repeated the reply to a failed revalidation; see `16-racing-moves-estale.md`.
+
+## Open: callers outside the node's PID namespace
+
+No choice of replies fixes `open(O_CREAT)` for them:
+
+1. A CREATE that finds a link can only be restarted. `fuse_create_open` turns a reply of another type than a regular
+   file into EIO.
+2. The link's removal returns, and a LOOKUP with thread ID 0 arrives. It may be a new `lstat`, so it must get ENOENT.
+3. The second CREATE finds a new link, and `do_filp_open` passes its ESTALE to the caller.
+
+The same holds for a file that needs truncation (`52-failed-open-truncates.md`). A lock on the name from every failed
+LOOKUP until a CREATE that may never come would prevent step 3. That was not tried. The expected failures are
+`UnidentifiedCallerTest.*OpenGivesNoEstale*`.

@@ -48,3 +48,10 @@ creates took 4 s. With nodes in their own PID namespaces, racing directory renam
 within the 110 s limit on f7b7a14. They now end, but three consumers made only 21 attempts in 20 s, and one
 got ESTALE. `MoveFinishesWhileUnidentifiedCallersKeepTheMountBusy` accepts such errors, so it shows only that
 the move ends.
+
+## Open
+
+The stall remains for callers outside the node's PID namespace.
+`KernelDirectoryStateTest.UnidentifiedCreatorsInAMovedDirectoryStallNoRename` saw a rename take 10 s in 2 of 8 runs.
+Their GETATTR is the same before `..`, where it must wait, and under the directory's lock, where it must not. A shorter
+timeout would fail more calls with a second ESTALE. No fix was tried.

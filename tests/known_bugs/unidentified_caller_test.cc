@@ -26,6 +26,27 @@ class UnidentifiedCallerTest : public FaultFixture {
     umount2(get_mount(1).c_str(), MNT_FORCE | MNT_DETACH);
     FaultFixture::TearDown();
   }
+
+  // Opens a name on node 1 for 5 s or until ESTALE, while node 0 unlinks it and calls
+  // `create_name`.
+  size_t count_stale_opens(int open_flags, const std::function<void(const Path&)>& create_name) {
+    const Path remote_path = get_mount(0) / "name";
+    const auto deadline = steady_clock::now() + 5s;
+    std::atomic<size_t> estale_count = 0;
+    run_in_parallel(6, [&](size_t index) {
+      while (estale_count == 0 && steady_clock::now() < deadline) {
+        if (index < 2) {
+          const int error = try_open(get_mount(1) / "name", open_flags);
+          ASSERT_THAT(error, AnyOf(0, ESTALE));
+          estale_count += error == ESTALE ? 1 : 0;
+        } else {
+          ASSERT_THAT(get_errno(unlink(remote_path.c_str())), AnyOf(0, ENOENT));
+          create_name(remote_path);
+        }
+      }
+    });
+    return estale_count;
+  }
 };
 
 TEST_F(UnidentifiedCallerTest, GetsNoEioForAnotherUsersLostLock) {
@@ -53,21 +74,19 @@ TEST_F(UnidentifiedCallerTest, GetsNoEioForAnotherUsersLostLock) {
 
 TEST_F(UnidentifiedCallerTest, CreatingOpenGivesNoEstaleWhileASymbolicLinkRecurs) {
   write_file(get_mount(0) / "target", "");
-  const Path link_path = get_mount(0) / "name";
-  const auto deadline = steady_clock::now() + 5s;
-  std::atomic<size_t> estale_count = 0;
-  run_in_parallel(6, [&](size_t index) {
-    while (estale_count == 0 && steady_clock::now() < deadline) {
-      if (index < 2) {
-        const int error = try_open(get_mount(1) / "name", O_WRONLY | O_CREAT);
-        ASSERT_THAT(error, AnyOf(0, ESTALE));
-        estale_count += error == ESTALE ? 1 : 0;
-      } else {
-        ASSERT_THAT(get_errno(unlink(link_path.c_str())), AnyOf(0, ENOENT));
-        ASSERT_THAT(get_errno(symlink("target", link_path.c_str())), AnyOf(0, EEXIST));
-      }
-    }
+  const size_t estale_count = count_stale_opens(O_WRONLY | O_CREAT, [](const Path& path) {
+    ASSERT_THAT(get_errno(symlink("target", path.c_str())), AnyOf(0, EEXIST));
   });
+  EXPECT_INTERMITTENT_BUG(57, estale_count == 0);
+}
+
+TEST_F(UnidentifiedCallerTest, TruncatingOpenGivesNoEstaleWhileAHardLinkRecurs) {
+  const Path target = get_mount(0) / "target";
+  write_file(target, "");
+  const size_t estale_count =
+      count_stale_opens(O_WRONLY | O_CREAT | O_TRUNC, [&](const Path& path) {
+        ASSERT_THAT(get_errno(link(target.c_str(), path.c_str())), AnyOf(0, EEXIST));
+      });
   EXPECT_INTERMITTENT_BUG(57, estale_count == 0);
 }
 
