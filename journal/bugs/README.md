@@ -12,7 +12,6 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 7 | [A dead node process makes Postfix bounce mail](07-daemon-death-bounces-mail.md) |
 | 10 | [Damage was read as the end of a journal or log](10-damaged-tail.md) |
 | 11 | [An older image or a second owner was accepted](11-older-image-and-ownership.md) |
-| 16 | [Racing directory renames gave ESTALE](16-racing-moves-estale.md) |
 | 20 | [One file has several kernel inodes](20-several-kernel-inodes.md) |
 | 23 | [An absent node loses its open, unlinked files](23-open-file-of-an-absent-node.md) |
 | 24 | [A paused node lost locks that nobody had asked for](24-uncontended-lock-lost.md) |
@@ -29,7 +28,6 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 43 | [A node's failure leaves only some of its dirty pages](43-partial-write-back.md) |
 | 44 | [The former holder of a file lock ran on](44-former-lock-holder.md) |
 | 45 | [Data that is read into a shared mapping is lost](45-read-into-mapping.md) |
-| 52 | [A failed `open(O_TRUNC)` emptied the file](52-failed-open-truncates.md) |
 | 55 | [A moved directory listed as empty](55-live-directory-dead.md) |
 | 57 | [Spurious errors around symbolic links and repeated lookups](57-miscounted-restart.md) |
 | 58 | [Wrong directory attributes, and replaced ACLs](58-directory-attributes-and-acls.md) |
@@ -37,6 +35,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 60 | [Two processes held one exclusive lock](60-two-lock-holders.md) |
 | 61 | [Mappings stayed stale on a paused node, or without the notifier](61-stale-pages.md) |
 | 63 | [Five small wrong answers](63-small-differences.md) |
+| 64 | [A directory move deadlocked a busy mount](64-move-deadlocks-mount.md) |
 | 67 | [Killing all of a node's processes hangs its callers](67-killed-service-hangs.md) |
 | 69 | [A failed flush failed all reads, and a failed discard fenced the node](69-failed-flush-and-discard.md) |
 | 77 | [The power fence turns off healthy machines](77-power-fence-hits-healthy-machine.md) |
@@ -60,6 +59,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 13 | [The rename ioctl allowed more than `rename`](13-ioctl-exceeds-permissions.md) |
 | 14 | [A chain of lock waiters stopped the cluster](14-deadlock-search.md) |
 | 15 | [A listing omitted a name that a delivery replaced](15-listing-omits-replaced-name.md) |
+| 16 | [Racing directory renames gave ESTALE](16-racing-moves-estale.md) |
 | 17 | [A lock that nobody held gave EINTR](17-uncontended-lock-eintr.md) |
 | 18 | [A lock outlived its holder's close](18-lock-outlives-close.md) |
 | 19 | [Wrong sizes on a read-only mount, and calls that missed stores](19-kernel-state.md) |
@@ -80,11 +80,11 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 49 | [A repair deleted the intent log and printed `clean`](49-repair-deletes-log.md) |
 | 50 | [A repair trusted an earlier version of a page](50-repair-trusts-stale-page.md) |
 | 51 | [A node's old process unmounted its successor](51-old-process-unmounts-successor.md) |
+| 52 | [A failed `open(O_TRUNC)` emptied the file](52-failed-open-truncates.md) |
 | 53 | [User 0 without capabilities opened other users' files](53-root-without-capabilities.md) |
 | 54 | [A mount with `-o ro` accepted writes at first](54-read-only-mount-was-writable.md) |
 | 56 | [A listing across a fence omitted the target of a rename](56-fenced-listing-omits-target.md) |
 | 62 | [Open, unlinked files were freed after a block server restart](62-reloaded-orphans-freed-early.md) |
-| 64 | [A directory move deadlocked a busy mount](64-move-deadlocks-mount.md) |
 | 65 | [A transaction waited for its own claims](65-reservation-livelock.md) |
 | 66 | [`fallocate` aborted a node with a 64 KiB journal](66-small-journal-abort.md) |
 | 68 | [Directories with a failed lookup were never evicted](68-directory-nodes-never-evicted.md) |
@@ -146,7 +146,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 
 From reading, or seen once. None has a test.
 
-- **Directory moves:** a caller outside the node's PID namespace can stall renames for 10 s (64). A node without `CAP_SYS_ADMIN`
+- **Directory moves:** a preempted lookup of the old name may undo a move in the kernel, and cause ESTALE (16). A node without `CAP_SYS_ADMIN`
   keeps directories with failed lookups (68). `open(O_CREAT)` can give ESTALE if a file that only the kernel may open appears twice in one call (57).
 - **Kernel state:** concurrent permission checks may discard each other's replies, and use an old mode (110).
   A change of a size stops waiting for a kernel whose inode lock is held for seconds (111).
