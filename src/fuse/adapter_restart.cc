@@ -4,12 +4,14 @@
 // change, the reply follows from that. Otherwise it runs as a new request.
 
 #include <cstdio>
+#include <map>
 
 #include "base/counter.h"
 #include "fs/file_locks.h"
 #include "fuse/adapter.h"
 #include "fuse/conversions.h"
 #include "fuse/file_handlers.h"
+#include "fuse/vectored_write.h"
 
 namespace tandemfs {
 namespace {
@@ -78,6 +80,25 @@ void apply_rename(NodeTable& nodes, const RequestRecord& request) {
   }
 }
 
+// Returns what the committed WRITE `request` has written in advance; see vectored_write.h. Fails if
+// the call's later requests could not be recognized, because they would write that data again.
+Task<Result<WrittenSuffix>> read_written_suffix(const RequestRecord& request) {
+  const auto write = *ByteReader(request.body_prefix).read_struct<fuse_write_in>();
+  if (request.written_byte_count <= write.size) {
+    co_return WrittenSuffix();
+  }
+  const auto thread_id = static_cast<pid_t>(request.header.pid);
+  const ByteSpan prefix = ByteSpan(request.body_prefix).subspan(sizeof(write));
+  Bytes data = co_await read_split_write(thread_id, write.offset,
+                                         prefix.first(std::min<size_t>(prefix.size(), write.size)));
+  if (data.size() < request.written_byte_count) {
+    co_return make_error(EIO);
+  }
+  data.resize(request.written_byte_count);
+  data.erase(data.begin(), data.begin() + write.size);
+  co_return WrittenSuffix{thread_id, write.offset + write.size, std::move(data)};
+}
+
 }  // namespace
 
 Task<std::vector<Bytes>> FuseAdapter::resume_connection(int device) {
@@ -98,6 +119,7 @@ Task<std::vector<Bytes>> FuseAdapter::resume_connection(int device) {
   }
 
   std::vector<Bytes> repeated_requests;
+  std::map<NodeId, WrittenSuffix> written_suffixes;
   for (const RequestRecord& request : connection_.list_requests()) {
     const uint32_t opcode = request.header.opcode;
     Result<Bytes> reply = make_error(EIO);
@@ -106,6 +128,13 @@ Task<std::vector<Bytes>> FuseAdapter::resume_connection(int device) {
     } else if (request.outcome == RequestRecord::Outcome::kCommitted) {
       committed_request_count.add();
       reply = co_await finish_committed_request(request);
+      if (opcode == FUSE_WRITE) {
+        if (Result<WrittenSuffix> suffix = co_await read_written_suffix(request); !suffix) {
+          reply = tl::unexpected(suffix.error());
+        } else if (!suffix->data.empty()) {
+          written_suffixes[request.header.nodeid] = std::move(*suffix);
+        }
+      }
     } else if (Bytes message = connection_.copy_request(request);
                request.outcome == RequestRecord::Outcome::kNoEffect && !message.empty()) {
       repeated_request_count.add();
@@ -126,6 +155,9 @@ Task<std::vector<Bytes>> FuseAdapter::resume_connection(int device) {
   }
   for (const HandleRecord* const handle : connection_.get_handles().list_records()) {
     restore_handle(*handle);
+  }
+  for (auto& [node, suffix] : written_suffixes) {
+    kernel_sizes_.get_size(node).written_suffix = std::move(suffix);
   }
   co_return repeated_requests;
 }
@@ -161,9 +193,11 @@ Task<Result<Bytes>> FuseAdapter::finish_committed_request(const RequestRecord& r
     co_return reply;
   }
   switch (request.header.opcode) {
-    case FUSE_WRITE:
-      co_return encode_struct(
-          fuse_write_out{.size = static_cast<uint32_t>(request.written_byte_count)});
+    case FUSE_WRITE: {
+      const auto write = *ByteReader(request.body_prefix).read_struct<fuse_write_in>();
+      co_return encode_struct(fuse_write_out{
+          .size = std::min(write.size, static_cast<uint32_t>(request.written_byte_count))});
+    }
     case FUSE_SETATTR: {
       const Attributes attributes = CO_TRY(co_await file_system_.get_attributes(get_inode(node)));
       co_return encode_struct(fuse_attr_out{.attr = convert_to_fuse_attributes(attributes)});

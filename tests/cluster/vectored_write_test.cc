@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "cluster/mapping_fixture.h"
+#include "known_bugs/fault_fixture.h"
 
 namespace tandemfs {
 namespace {
@@ -67,6 +68,32 @@ TEST_F(VectoredWriteTest, FileSizeLimitShortensTheCall) {
        get_mount(0) / "file"});
   EXPECT_EQ(result.output, "5000\n");
   EXPECT_EQ(get_status(get_mount(1) / "file").st_size, 5000);
+}
+
+using VectoredWriteRestartTest = FaultFixture;
+
+// The results must be the same whether or not the first request's record has become durable.
+TEST_F(VectoredWriteRestartTest, CallInProgressReturnsItsLength) {
+  if (geteuid() != 0) {
+    GTEST_SKIP() << "reading another process's memory requires root";
+  }
+  start_cluster({.node_count = 2, .lock_server_count = 1});
+  terminate_process("block");
+  start_daemon("block", {"block-server", get_image_path(), "--flush-latency=300ms"});
+  write_file(get_mount(0) / "file", std::string(kCallBytes, 'a'));
+  const uint64_t commit_count = query_counter("node-0", "fs.transaction_commits");
+  const BackgroundCall call = start_call([path = get_mount(0) / "file"] {
+    std::string data(kCallBytes, 'b');
+    const FileDescriptor file = open_file(path, O_WRONLY);
+    const ssize_t count = pwritev(file.get(), split_into_segments(data).data(), kSegmentCount, 0);
+    EXPECT_TRUE(count < 0 || count == kCallBytes) << count;
+    return get_errno(count);
+  });
+  ASSERT_TRUE(
+      wait_until([&] { return query_counter("node-0", "fs.transaction_commits") > commit_count; }));
+  crash_node_process("node-0");
+  ASSERT_EQ(wait_for_result(call, 60s), 0);
+  EXPECT_EQ(std::ranges::count(read_file(get_mount(1) / "file"), 'b'), kCallBytes);
 }
 
 }  // namespace
