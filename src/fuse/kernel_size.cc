@@ -27,6 +27,13 @@ constexpr std::array kStatCalls = {
     SYS_stat, SYS_lstat,
 #endif
     SYS_fstat, SYS_newfstatat, SYS_statx};
+// These check a file's permissions without its i_rwsem.
+constexpr std::array kUnlockedCheckCalls = {
+#ifdef SYS_open
+    SYS_open,     SYS_creat,     SYS_access,
+#endif
+    SYS_openat,   SYS_openat2,   SYS_faccessat, SYS_faccessat2,
+    SYS_getxattr, SYS_fgetxattr, SYS_execve,    SYS_execveat};
 
 Counter update_timeout_count("fuse.size_update_timeouts");
 
@@ -97,15 +104,26 @@ Task<> KernelSize::wait_for_write_call() {
 
 Task<> KernelSize::update_permissions() { co_await tasks_.run(wait_for_permissions()); }
 
+Task<> KernelSize::prepare_permission_check(pid_t thread_id) {
+  const auto update_if_unlocked = [&]() -> Task<> {
+    const SystemCall call = co_await inspect_system_call(thread_id);
+    if (call.number && std::ranges::count(kUnlockedCheckCalls, *call.number) != 0) {
+      co_await wait_for_permissions();
+    }
+  };
+  co_await tasks_.run(update_if_unlocked());
+}
+
 Task<> KernelSize::wait_for_permissions() {
   const uint64_t update_count = request_update();
   bool has_timed_out = false;
-  while (has_stale_permissions_ && finished_update_count_ < update_count &&
+  while (has_stale_permissions() && finished_update_count_ < update_count &&
          (is_changing_ || !has_timed_out)) {
     has_timed_out = !co_await state_changed_.wait_for(kKernelLockTimeout);
   }
   // A read-only mount refuses the update, but has no write that makes the kernel ignore a reply.
   has_stale_permissions_ &= has_local_change_ || !has_update_failed_;
+  has_unconfirmed_permissions_ &= !has_update_failed_;
   has_permission_update_failed_ = has_stale_permissions_ && (has_timed_out || has_update_failed_);
 }
 
@@ -128,13 +146,17 @@ Task<> KernelSize::prepare_allocation_reply(uint64_t min_size) {
 Task<Result<Attributes>> KernelSize::store_current_size() {
   while (true) {
     max_added_size_ = 0;
+    const auto known_permissions = node_.permissions;
     const Attributes attributes = CO_TRY(co_await file_system_.get_attributes(node_.inode));
     // A store of the size before a truncation would undo the reply.
     while (has_unapplied_store_above(attributes.size) && max_added_size_ <= attributes.size) {
       co_await state_changed_.wait();
     }
     co_await store_size(attributes.size, /*needs_update=*/false);
-    if (max_added_size_ <= attributes.size) {
+    // Another request may have read a later mode, and wait for this reply to deliver it.
+    if (max_added_size_ <= attributes.size &&
+        (node_.permissions == known_permissions ||
+         node_.permissions == std::array{attributes.mode, attributes.uid, attributes.gid})) {
       co_return attributes;
     }
   }
@@ -381,7 +403,7 @@ void KernelSize::record_opening_size(uint64_t handle, uint64_t size) {
 }
 
 void KernelSize::confirm_last_reply() {
-  has_unconfirmed_reply_ = false;
+  has_unconfirmed_reply_ = has_unconfirmed_permissions_ = false;
   state_changed_.notify_all();
 }
 
@@ -449,6 +471,11 @@ void KernelSize::end_allocation(std::optional<uint64_t> min_size) {
 
 void KernelSize::end_seek(uint64_t size) {
   has_unconfirmed_reply_ = size < node_.kernel_size.max;
+  // After a new mtime, the caller would wait under i_rwsem for a short fill, which waits for an
+  // update. A kernel that already has `size` is therefore made to ignore the reply.
+  if (!has_unconfirmed_reply_ && opening_sizes_.empty() && can_update()) {
+    channel_.invalidate_attributes(node_.id);
+  }
   record_reply(size);
 }
 

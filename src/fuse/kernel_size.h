@@ -58,12 +58,19 @@ class KernelSize final : public KernelFile {
 
   // The kernel ignores the mode and the owner in any reply whose size it ignores, so these also
   // need the SETATTR of SizeChannel. The object may be destroyed during the update.
-  bool has_stale_permissions() const { return has_stale_permissions_; }
-  void set_stale_permissions(bool is_stale) {
-    has_stale_permissions_ = is_stale;
-    has_permission_update_failed_ &= is_stale;
+  bool has_stale_permissions() const {
+    return has_stale_permissions_ || has_unconfirmed_permissions_;
+  }
+  void mark_permissions_stale() { has_stale_permissions_ = true; }
+  // Precedes a reply to SETATTR. `is_local_change` says that the request has set the mode or the
+  // owner itself, so its call returns only once the kernel has them.
+  void record_permission_reply(bool is_local_change) {
+    has_unconfirmed_permissions_ = has_stale_permissions_ && !is_local_change;
+    has_stale_permissions_ = has_permission_update_failed_ = false;
   }
   Task<> update_permissions();
+  // The same for a GETATTR of `thread_id`, if that is a permission check without i_rwsem.
+  Task<> prepare_permission_check(pid_t thread_id);
   bool has_permission_update_failed() const { return has_permission_update_failed_; }
 
   // The kernel takes `size`, under no lock, at some time before the first use of `handle`.
@@ -142,6 +149,7 @@ class KernelSize final : public KernelFile {
   bool may_be_announcing_ = false;  // That change may wait for the kernels of other nodes.
   bool has_local_change_ = false;
   bool has_stale_permissions_ = false;
+  bool has_unconfirmed_permissions_ = false;  // The kernel may have yet to process their reply.
   bool has_permission_update_failed_ = false;
   bool is_reading_size_ = false;
   bool is_storing_ = false;

@@ -28,7 +28,7 @@ void KernelSizes::record_permissions(NodeId node, const Attributes& attributes) 
   const bool has_changed =
       std::exchange(nodes_.get_node(node).permissions, permissions) != permissions;
   if (KernelSize* kernel_size = find_size(node); kernel_size != nullptr && has_changed) {
-    kernel_size->set_stale_permissions(true);
+    kernel_size->mark_permissions_stale();
   }
 }
 
@@ -68,6 +68,11 @@ Task<Result<Attributes>> KernelSizes::get_attributes(pid_t thread_id, NodeId nod
   }
   const Attributes attributes =
       CO_TRY(co_await file_system_.get_attributes(nodes_.get_node(node).inode));
+  record_permissions(node, attributes);
+  if (KernelSize* kernel_size = find_size(node);
+      kernel_size != nullptr && kernel_size->has_stale_permissions()) {
+    co_await kernel_size->prepare_permission_check(thread_id);
+  }
   if (KernelSize* kernel_size = find_size(node)) {
     co_await kernel_size->prepare_attribute_reply(thread_id, attributes.size);
   } else if (attributes.size > nodes_.get_node(node).kernel_size.min) {
@@ -136,7 +141,7 @@ Task<Result<Attributes>> KernelSizes::set_attributes(const Credentials& caller, 
     }
     if (attributes) {
       record_permissions(node, *attributes);
-      kernel_size->set_stale_permissions(false);
+      kernel_size->record_permission_reply(changes.mode || changes.uid || changes.gid);
     }
   } else if (attributes) {
     record_permissions(node, *attributes);

@@ -121,6 +121,21 @@ TEST_F(PageCacheTest, SeekToTheEndAfterAModeChangeFindsEachRemoteAppend) {
   EXPECT_LE(query_counter("node-1", "fuse.size_update_timeouts"), kMaxTimeoutCount);
 }
 
+TEST_F(PageCacheTest, SeekToTheEndDoesNotBlockSendfileDuringRemoteTruncations) {
+  create_file("");
+  const FileDescriptor writer = open_on(0, O_WRONLY | O_APPEND);
+  const FileDescriptor reader = open_on(1, O_RDONLY);
+  const std::array threads = {
+      repeat_in_background([&] { EXPECT_GE(lseek(reader.get(), 0, SEEK_END), 0); }),
+      repeat_in_background([&] { EXPECT_EQ(send_file(reader).find('\0'), std::string::npos); })};
+  for (int round = 0; round < 300 && !HasFailure(); ++round) {
+    ASSERT_EQ(try_write(writer, std::string(12 * kPageBytes, 'r')), 0);
+    ASSERT_EQ(futimens(writer.get(), nullptr), 0);
+    ASSERT_EQ(ftruncate(writer.get(), 0), 0);
+  }
+  EXPECT_LE(query_counter("node-1", "fuse.size_update_timeouts"), kMaxTimeoutCount);
+}
+
 TEST_F(PageCacheTest, OpenForReadingAndWritingReturnsWhilePagesAreFilled) {
   create_file(std::string(kPageBytes, 'r'));
   const FileDescriptor reader = open_on(0, O_RDONLY);
