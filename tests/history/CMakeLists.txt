@@ -17,7 +17,10 @@ add_test(NAME history.EachFaultType
 add_test(NAME history.FencedSurvivors
          COMMAND tandemfs-history run --faults 10 --nodes 3 --rate 250 --fault-types
                  node-stop,block-kill,block-term)
-set_tests_properties(history.EachFaultType history.FencedSurvivors
+add_test(NAME history.DefaultSettings
+         COMMAND tandemfs-history run --default-settings --seed 2 --faults 6 --nodes 3 --rate 250
+                 --fault-types node-kill,node-stop,node-partition,block-kill)
+set_tests_properties(history.EachFaultType history.FencedSurvivors history.DefaultSettings
                      PROPERTIES LABELS history TIMEOUT 900 SKIP_RETURN_CODE 77)
 
 # The renames that bypass the kernel's mutex, across a crash and a rejoin.

@@ -56,6 +56,11 @@ class Checker : public testing::Test {
   void add_session(uint32_t node, Time time_ms) {
     add_record({node, time_ms, time_ms}, {.kind = Kind::kSession});
   }
+  void add_killed_increment(Call call) {
+    add_record(call, {.kind = Kind::kIncrement});
+    records[call.node].back().duration_us = kNoResponse;
+    add_record({call.node, call.end_ms, call.end_ms}, {.kind = Kind::kSeeHolderKill});
+  }
   void add_audit(std::optional<uint64_t> temporary_file_id = {}, uint64_t tree_mask = 0b111111) {
     add_record({0, 90'000, 90'010}, {.kind = Kind::kAudit, .value = tree_mask});
     if (temporary_file_id) {

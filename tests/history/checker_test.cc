@@ -332,12 +332,46 @@ TEST_F(Checker, FileLockExcludesOtherHoldersAndLostWriters) {
   records[2].back().error = EIO;
   EXPECT_EQ(find_violated_rules(), Rules{"errno (EIO from increment)"});
   faults = "0.025 1 partition node-2";
+  EXPECT_EQ(find_violated_rules(), Rules{"errno (EIO from increment)"});
+}
+
+TEST_F(Checker, LockHolderIsKilledOnlyAfterAFenceOrCrashOfItsFaultyNode) {
+  add_killed_increment({0, 900, 5000});
+  for (const char* cause : {"1 4 stop node-0\n3 3 fence node-0", "1 4 kill node-0", "1 4 kill all",
+                            "1 4 partition node-0\n3 3 fence node-0"}) {
+    faults = cause;
+    EXPECT_EQ(find_violated_rules(), Rules{}) << cause;
+  }
+  for (const char* other_fault :
+       {"", "1 2 stop node-0", "1 4 partition lock-0", "1 4 kill block\n4 4 fence node-0",
+        "1 4 stop node-1\n3 3 fence node-1", "6 9 stop node-0\n8 8 fence node-0"}) {
+    faults = other_fault;
+    EXPECT_EQ(find_violated_rules(), Rules{"lock-holder-killed"}) << other_fault;
+  }
+}
+
+TEST_F(Checker, FenceExcusesNeitherAHungIncrementNorALaterKill) {
+  faults = "1 4 stop node-0\n3 3 fence node-0";
+  add_killed_increment({0, 900, 5000});
+  records[0].pop_back();
+  EXPECT_EQ(find_violated_rules(), Rules{"progress"});
+  records[0].clear();
+  add_killed_increment({0, 9000, 9500});
+  EXPECT_EQ(find_violated_rules(), Rules{"lock-holder-killed"});
+}
+
+TEST_F(Checker, KilledLockHolderCannotWriteLater) {
+  faults = "1 4 stop node-0\n3 3 fence node-0";
+  add_killed_increment({0, 900, 5000});
+  add_record({1, 6000, 6001}, {.kind = Kind::kIncrement, .value = 1});
   EXPECT_EQ(find_violated_rules(), Rules{});
+  add_record({2, 7000, 7001}, {.kind = Kind::kIncrement, .value = 3});
+  EXPECT_EQ(find_violated_rules(), Rules{"file-lock"});
 }
 
 TEST_F(Checker, LockedCounterMustNotGoBack) {
-  faults = "0.005 1 partition node-0";
-  add_record({0, 10, 11, EIO}, {.kind = Kind::kIncrement, .value = 0});
+  faults = "0.005 1 kill node-0";
+  add_record({0, 10, 11, ENOTCONN}, {.kind = Kind::kIncrement, .value = 0});
   add_record({1, 20, 21}, {.kind = Kind::kIncrement, .value = 1});
   EXPECT_EQ(find_violated_rules(), Rules{});
   add_record({2, 30, 31}, {.kind = Kind::kIncrement, .value = 0});

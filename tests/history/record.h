@@ -113,6 +113,7 @@ enum class Kind : uint8_t {
   kSetRegister,    // Set register `key` to `target` by RegisterAccess `source`. `value` is unique.
   kCloseRegister,  // Close the descriptor of the buffered kSetRegister `value`.
   kGetRegister,    // Find `value` in register `key` by RegisterAccess `source`.
+  kSeeHolderKill,  // The recorder found that SIGKILL has ended its process for kIncrement.
   kCount,
 };
 

@@ -23,6 +23,9 @@ class FaultChecker {
           get_response_time(operation) - operation.start > kMinStall) {
         slow_operations_.push_back(&operation);
       }
+      if (operation.kind == Kind::kSeeHolderKill) {
+        holder_kills_.emplace(operation.node, operation.start);
+      }
     }
   }
 
@@ -67,18 +70,30 @@ class FaultChecker {
                overlaps(fault, operation.start - options_.fence_delay,
                         latest_time + (fault.is_injected() ? 0 : options_.fence_delay));
       };
-      // A node kills the holder of a lock that it has lost. No server's fault may cause that.
-      const auto is_lock_loss_cause = [&](const Fault& fault) {
-        const bool isolates_node = fault.target.role == Target::Role::kNode
-                                       ? fault.is_injected() && fault.target.id == operation.node
-                                       : fault.kind == FaultKind::kPartition;
-        return operation.kind == Kind::kIncrement && !has_response && isolates_node &&
-               overlaps(fault, operation.start - options_.fence_delay, latest_time);
-      };
-      if (std::ranges::none_of(faults_, is_cause) &&
-          std::ranges::none_of(faults_, is_lock_loss_cause)) {
+      if (std::ranges::none_of(faults_, is_cause) && !is_ended_by_holder_kill(operation)) {
         reported_session_end[operation.node] = operation.end;
         verdict_.add_violation(has_response ? "crash" : "progress", describe_operation(operation));
+      }
+    }
+  }
+
+  void check_holder_kills() {
+    // For each node, the earliest time at which its current process may have set a lock that it
+    // still holds.
+    std::vector<Time> lock_times(history_.get_node_count());
+    std::vector<bool> has_killed_call(history_.get_node_count());
+    for (const Operation& operation : history_.get_operations()) {
+      const uint32_t node = operation.node;
+      if (operation.kind == Kind::kIncrement && !has_killed_call[node]) {
+        lock_times[node] = operation.start;
+        has_killed_call[node] = is_ended_by_holder_kill(operation);
+      } else if (operation.kind == Kind::kSeeHolderKill) {
+        has_killed_call[node] = false;
+        ++verdict_.counts["lock holders killed"];
+        if (!may_lose_lock(node, lock_times[node] - options_.fence_delay, operation.start)) {
+          verdict_.add_violation("lock-holder-killed", describe_operation(operation) +
+                                                           describe_faults_near(operation.start));
+        }
       }
     }
   }
@@ -113,6 +128,26 @@ class FaultChecker {
   bool overlaps(const Fault& fault, Time start, Time end) const {
     return fault.start - 2 * options_.clock_error <= end &&
            fault.end + 2 * options_.clock_error >= start;
+  }
+
+  bool is_ended_by_holder_kill(const Operation& operation) const {
+    return operation.duration_us == kNoResponse &&
+           holder_kills_.contains({operation.node, operation.end});
+  }
+
+  // A lock is lost only if its node's process ends, or the node is fenced in a fault of its own.
+  // No server's fault may cause that.
+  bool may_lose_lock(uint32_t node, Time start, Time end) const {
+    bool has_own_fault = false;
+    bool has_lost_admission = false;
+    for (const Fault& fault : faults_) {
+      if (fault.target.role != Target::Role::kBlockServer && is_node_affected(fault, node) &&
+          overlaps(fault, start, end)) {
+        has_own_fault |= fault.kind != FaultKind::kFence;
+        has_lost_admission |= fault.kind == FaultKind::kFence || fault.ends_process();
+      }
+    }
+    return has_own_fault && has_lost_admission;
   }
 
   bool has_earlier_cause(const Fault& fence) const {
@@ -179,6 +214,7 @@ class FaultChecker {
   const std::vector<Fault>& faults_;
   Verdict& verdict_;
   std::vector<const Operation*> slow_operations_;
+  std::set<std::pair<uint32_t, Time>> holder_kills_;
 };
 
 }  // namespace
@@ -197,6 +233,7 @@ void check_faults(const History& history, Verdict& verdict) {
     }
     checker.check_fences_are_observed();
     checker.check_interruptions();
+    checker.check_holder_kills();
     checker.check_deadlocks();
   }
 }

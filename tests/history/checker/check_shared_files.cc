@@ -33,10 +33,16 @@ void check_counter(const History& history, const Operations& increments, Verdict
     if (!is_new) {
       report("two holders incremented one value", *entry->second, *increment);
     }
-    // An interrupted call may have logged no value.
+    // An interrupted call may have logged no value. It cannot have written this one if it had ended
+    // before a smaller one was read.
+    const auto may_be_unlogged_writer = [&](const Operation& other) {
+      return other.duration_us == kNoResponse &&
+             (entry == successes_by_value.begin() ||
+              !history.is_before(other, *std::prev(entry)->second));
+    };
     const auto may_have_written = [&](const Operation* other) {
       return !history.is_before(*increment, *other) &&
-             (other->value + 1 == increment->value || other->duration_us == kNoResponse);
+             (other->value + 1 == increment->value || may_be_unlogged_writer(*other));
     };
     if (increment->value > 0 &&
         std::ranges::none_of(increments_by_value[increment->value - 1], may_have_written) &&

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <ranges>
 
 #include "bench/posix.h"
 
@@ -148,17 +149,22 @@ void History::add_session(uint32_t node, std::vector<Operation> session, Time ne
   // The node may have crashed at any time after it last answered, even if no call failed.
   Time last_answered_start = session.front().start;
   Time last_delivery_start = 0;
-  for (Operation& operation : session) {
-    if (operation.is_interrupted()) {
-      operation.end = next_session_start;
+  Time next_holder_kill = next_session_start;
+  for (Operation& operation : session | std::views::reverse) {
+    if (operation.kind == Kind::kSeeHolderKill) {
+      next_holder_kill = operation.start;
+    } else if (operation.is_interrupted()) {
+      const bool is_killed =
+          operation.kind == Kind::kIncrement && operation.duration_us == kNoResponse;
+      operation.end = is_killed ? next_holder_kill : next_session_start;
     } else if (operation.kind != Kind::kClose) {
       last_answered_start = std::max(last_answered_start, operation.start);
     }
     if (operation.kind == Kind::kDeliver && operation.is_successful()) {
       last_delivery_start = std::max(last_delivery_start, operation.start);
     }
-    operations_.push_back(operation);
   }
+  operations_.insert(operations_.end(), session.begin(), session.end());
   disturbances_[node].push_back({last_answered_start, next_session_start, false});
   if (next_session_start != kEndOfTime ||
       std::ranges::any_of(session, &Operation::is_interrupted)) {

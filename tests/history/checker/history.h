@@ -27,7 +27,8 @@ struct Operation : Record {
   bool is_successful() const { return duration_us != kNoResponse && error == 0; }
 
   uint32_t node = 0;
-  // For an interrupted call, the start of the node's next session: its effect cannot come later.
+  // For an interrupted call, the start of the node's next session, or the kSeeHolderKill of its
+  // process: its effect cannot come later.
   Time end = 0;
 };
 

@@ -5,6 +5,7 @@
 #include <sys/mount.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <cmath>
 #include <csignal>
 #include <fstream>
@@ -15,9 +16,22 @@ namespace {
 using Role = Target::Role;
 
 constexpr Target kBlockServer{Role::kBlockServer};
+// Between these lines of a log, one process of a node may report the death of another.
+constexpr std::string_view kKillMarker = "the driver kills this daemon";
+constexpr std::string_view kStartMarker = "the driver starts this daemon";
 
 std::string format_quoted_endpoint(Target host) {
   return fmt::format("\"{}:7000\"", PrivateNetwork::get_address(host));
+}
+
+bool is_unexpected_log_line(std::string_view line) {
+  const auto contains_any = [&](std::initializer_list<std::string_view> texts) {
+    return std::ranges::any_of(
+        texts, [&](std::string_view text) { return line.find(text) != std::string_view::npos; });
+  };
+  // The coordinator may lose the block server, and a fenced node its stores.
+  return contains_any({"Sanitizer", ": runtime error: ", "Z [error] ", "Z [critical] "}) &&
+         !contains_any({"cannot fence slot", "lost stores to a mapping"});
 }
 
 }  // namespace
@@ -85,25 +99,27 @@ void Cluster::start_daemon(Target target) {
     if (host.role == Role::kLockServer) {
       arguments = {"lock-server", "--id", id};
     } else if (host.role == Role::kNode) {
-      arguments = {"mount",
-                   "--id",
-                   id,
-                   "--shared-mappings=unsafe",
-                   "--rename-ioctl=on",
-                   get_mount_point(host.id)};
+      arguments = {"mount", "--id", id, get_mount_point(host.id)};
+      if (!options_.uses_default_settings) {
+        arguments.insert(arguments.end(), {"--shared-mappings=unsafe", "--rename-ioctl=on"});
+      }
       // Fails harmlessly unless an earlier process has left its mount behind.
       ::umount2(get_mount_point(host.id).c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
     }
     arguments.insert(arguments.begin(), options_.program);
     arguments.insert(arguments.end(), {"--config", get_config_path()});
-    log_offsets_[host] =
-        std::ofstream(get_log_path(format_target(host)), std::ios::app | std::ios::ate).tellp();
+    std::ofstream log(get_log_path(format_target(host)), std::ios::app);
+    log << kStartMarker << '\n' << std::flush;
+    log_offsets_[host] = log.tellp();
     daemons_.try_emplace(
         host, Command{arguments, get_log_path(format_target(host)), network_->get_namespace(host)});
   }
 }
 
 void Cluster::kill_daemon(Target target) {
+  for (const Target host : expand_target(target)) {
+    std::ofstream(get_log_path(format_target(host)), std::ios::app) << kKillMarker << '\n';
+  }
   signal_daemon(target, SIGKILL);
   for (const Target host : expand_target(target)) {
     daemons_.erase(host);
@@ -150,6 +166,22 @@ bool Cluster::has_logged_critical_error(Target host) const {
     }
   }
   return false;
+}
+
+std::vector<std::string> Cluster::find_unexpected_log_lines() const {
+  std::vector<std::string> lines;
+  for (const auto& entry : std::filesystem::directory_iterator(options_.directory / "log")) {
+    std::ifstream log(entry.path());
+    bool is_killed = false;
+    for (std::string line; std::getline(log, line);) {
+      if (line.ends_with(kKillMarker) || line.ends_with(kStartMarker)) {
+        is_killed = line.ends_with(kKillMarker);
+      } else if (!is_killed && is_unexpected_log_line(line)) {
+        lines.push_back(fmt::format("{}: {}", entry.path().string(), line));
+      }
+    }
+  }
+  return lines;
 }
 
 bool Cluster::are_all_nodes_mounted() const {

@@ -37,6 +37,8 @@ class Cluster {
   bool has_exited(Target host);
   // Whether the host's most recent process has logged a critical error.
   bool has_logged_critical_error(Target host) const;
+  // Returns the sanitizers' reports, and the logged errors that no injected fault can explain.
+  std::vector<std::string> find_unexpected_log_lines() const;
   bool are_all_nodes_mounted() const;
   // Stops the nodes, the lock servers and the block server in turn with SIGTERM.
   Status stop_daemons();

@@ -324,6 +324,9 @@ class FaultDriver {
     check_options.fence_delay = convert_from_seconds(options_.lease_seconds);
     Verdict verdict = check_history(TRY(load_history(log_paths, get_fault_path(), check_options)));
     verdict.violations.insert(verdict.violations.end(), violations_.begin(), violations_.end());
+    for (const std::string& line : cluster_.find_unexpected_log_lines()) {
+      verdict.add_violation("log", line);
+    }
     for (const std::string& name : options_.required_counters) {
       const uint64_t value = cluster_.read_node_counter(name);
       verdict.counts[name] = value;

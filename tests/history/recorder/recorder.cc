@@ -124,8 +124,7 @@ std::vector<WorkloadThread> list_unlocked_threads(const RecorderOptions& options
 // Returns whether the last one has succeeded.
 bool supervise_lock_holders(LogWriter& log, const RecorderOptions& options,
                             Clock::time_point end_time) {
-  int wait_status = 0;
-  do {
+  while (true) {
     const pid_t child = ::fork();
     if (child < 0) {
       return false;
@@ -136,14 +135,18 @@ bool supervise_lock_holders(LogWriter& log, const RecorderOptions& options,
       run_threads(log, {thread, thread}, options.seed, end_time);
       ::_exit(0);
     }
+    int wait_status = 0;
     while (::waitpid(child, &wait_status, WNOHANG) == 0) {
       if (is_stop_requested) {
         ::kill(child, SIGTERM);
       }
       std::this_thread::sleep_for(std::chrono::milliseconds(10));
     }
-  } while (WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGKILL);
-  return wait_status == 0;
+    if (!WIFSIGNALED(wait_status) || WTERMSIG(wait_status) != SIGKILL) {
+      return wait_status == 0;
+    }
+    log.append_record({.start = get_wall_time(), .duration_us = 0, .kind = Kind::kSeeHolderKill});
+  }
 }
 
 Status run_session(LogWriter& log, const RecorderOptions& options, Clock::time_point end_time) {
