@@ -46,10 +46,7 @@ bool FaultLog::may_have_lost_references(const Operation& operation) const {
       return impairment.node.value_or(failure.node) == failure.node && impairment.start <= end &&
              end + lease / 2 < impairment.end;
     };
-    return std::ranges::any_of(impairments, delays_restoration) ||
-           std::ranges::any_of(unmounts, [&](const Impairment& unmount) {
-             return unmount.start <= end && start <= unmount.end;
-           });
+    return std::ranges::any_of(impairments, delays_restoration);
   });
 }
 

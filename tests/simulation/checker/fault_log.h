@@ -40,8 +40,6 @@ struct FaultLog {
   std::vector<Impairment> impairments;
   Duration lease{};
   bool may_run_out_of_space = false;
-  // Periods in which a node unmounts. It then frees its orphans without a grace period.
-  std::vector<Impairment> unmounts;
   // The greatest difference between two readings of wall clocks that is not elapsed time.
   Duration max_wall_clock_skew{};
 

@@ -211,10 +211,7 @@ Task<> SimulatedCluster::run_node(SimulatedProcess& process, uint32_t node_id) {
   }
   co_await clients.join();
   node.file_system = nullptr;
-  const size_t unmount_index = fault_log_.unmounts.size();
-  fault_log_.unmounts.push_back({node_id, simulator_.get_elapsed_time(), Duration::max()});
   co_await (*file_system)->unmount();
-  fault_log_.unmounts[unmount_index].end = simulator_.get_elapsed_time();
   schedule_exit(process, {Role::kNode, node_id});
 }
 
