@@ -485,5 +485,27 @@ TEST_F(BusyDirectoryTest, PermissionCheckUsesTheNewModeWhileTheTimesChange) {
   }
 }
 
+TEST_F(BusyDirectoryTest, DescriptorSeesEachAclChangeOnItsOwnMount) {
+  const auto read_acl = [](const FileDescriptor& file, const char* name) {
+    std::string value(256, '\0');
+    value.resize(std::max<ssize_t>(0, fgetxattr(file.get(), name, value.data(), value.size())));
+    return value;
+  };
+  const Path base = create_tree({"directory"});
+  write_file(local / base / "file", "");
+  for (const auto& [path, name, prefix] :
+       {std::tuple{base / "file", "system.posix_acl_access", "u:"},
+        {base / "directory", "system.posix_acl_default", "d:u:"}}) {
+    const FileDescriptor file = open_file(local / path, O_RDONLY);
+    for (const int uid : {1000, 1001, 1002}) {
+      const std::string old_value = read_acl(file, name);
+      run_checked_command({"setfacl", "-m", prefix + std::to_string(uid) + ":r", local / path});
+      const std::string new_value = read_acl(file, name);
+      EXPECT_NE(new_value, old_value) << path;
+      EXPECT_EQ(new_value, read_acl(open_file(remote / path, O_RDONLY), name));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tandemfs
