@@ -7,6 +7,7 @@
 #include <regex>
 #include <thread>
 
+#include "cluster/health_checks.h"
 #include "cluster/local_cluster.h"
 
 namespace tandemfs {
@@ -104,7 +105,7 @@ class AdministrationTest : public ClusterTest {
         EXPECT_THAT(read_log(name), Not(HasSubstr(text))) << name;
       }
     }
-    EXPECT_TRUE(query_status().at("recoveries").empty());
+    EXPECT_TRUE(wait_for_healthy_status(get_config_path()).at("recoveries").empty());
   }
 
   uint16_t get_metrics_port(const std::string& name) const {
@@ -142,7 +143,7 @@ TEST_F(AdministrationTest, StatusShowsLeasesSpaceAndTheContendedDirectory) {
   load.wait_for_deliveries(0);
   Json status;
   ASSERT_TRUE(wait_until([&] {
-    status = query_status();
+    status = wait_for_healthy_status(get_config_path());
     const Json& locks = status.at("contended_locks");
     return !locks.empty() && locks.front().value("path", "") == "/" + directory &&
            std::ranges::all_of(status.at("nodes"),
@@ -262,12 +263,13 @@ TEST_F(AdministrationTest, EveryNodeAndLockServerRestartsUnderLoadWithoutALeaseW
     terminate_process(fmt::format("lock-{}", id));
     EXPECT_NE(query_status().at("coordinator"), id);
     load.wait_for_deliveries(0);
+    wait_for_healthy_status(get_config_path());
     restart_processes();
     ASSERT_TRUE(
         wait_until([&] { return query_status().at("lock_servers").at(id).at("state") == "live"; }));
   };
   for (size_t index = 0; index < kNodeCount; ++index) {
-    restart_lock_server(query_status().at("coordinator"));
+    restart_lock_server(wait_for_healthy_status(get_config_path()).at("coordinator"));
     restart_lock_server(index);
     {
       const auto drained = load.drain_node(index);

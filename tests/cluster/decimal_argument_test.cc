@@ -1,6 +1,7 @@
 #include <csignal>
 
 #include "cli/units.h"
+#include "cluster/health_checks.h"
 #include "cluster/local_cluster.h"
 
 namespace tandemfs {
@@ -19,7 +20,7 @@ TEST_F(DecimalArgumentTest, LeadingZerosDoNotMakeANumberOctal) {
   Subprocess node(
       make_tandemfs_command({"mount", mount_point, "--config", get_config_path(), "--id", "010"}));
   EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(mount_point / "marker"); }));
-  EXPECT_EQ(query_status().at("nodes").back().at("id"), 10);
+  EXPECT_EQ(wait_for_healthy_status(get_config_path()).at("nodes").back().at("id"), 10);
   node.send_signal(SIGTERM);
   EXPECT_EQ(node.wait_for_exit().exit_code, 0);
 }

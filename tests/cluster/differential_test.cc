@@ -27,9 +27,8 @@ std::map<Path, std::string> describe_tree(const Path& root) {
 // a missing privilege, POSIX allows either error. The kernel finds the latter before it sends the
 // operation's FUSE request.
 bool is_permitted_alternative(const Operation& operation, int expected_error, int actual_error) {
-  return (expected_error == EACCES || expected_error == EPERM) &&
-         (actual_error == EISDIR || actual_error == ENOTDIR ||
-          (actual_error != 0 && std::ranges::count(operation.kernel_errors, actual_error) > 0));
+  return (expected_error == EACCES || expected_error == EPERM) && actual_error != 0 &&
+         std::ranges::count(operation.kernel_errors, actual_error) > 0;
 }
 
 class DifferentialTest : public ClusterTest {

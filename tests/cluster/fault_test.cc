@@ -3,6 +3,7 @@
 #include <csignal>
 #include <future>
 
+#include "cluster/health_checks.h"
 #include "cluster/local_cluster.h"
 
 namespace tandemfs {
@@ -14,6 +15,12 @@ using testing::IsEmpty;
 class FaultTest : public ClusterTest {
  protected:
   void SetUp() override { start_cluster({.node_count = select_size(3, 8)}); }
+
+  void TearDown() override {
+    wait_for_healthy_status(get_config_path());
+    expect_no_logged_errors(get_directory());
+    ClusterTest::TearDown();
+  }
 
   // Delivers until finish_load, or until every mount has failed.
   void start_load(CommandLine options = {}) {

@@ -37,7 +37,7 @@ TEST_F(KernelDecisionTest, SendfileSeesRemoteGrowthWithoutAnotherCall) {
   const FileDescriptor file = open_file(local / "file", O_RDONLY);
   EXPECT_EQ(send_file(file).size(), 100);
   write_range(open_file(remote / "file", O_WRONLY), 100, data.substr(100));
-  EXPECT_TRUE(wait_until([&] { return send_file(file) == data; }, std::chrono::seconds(20)));
+  EXPECT_TRUE(send_file(file) == data);
 }
 
 TEST_F(KernelDecisionTest, SendfileOnAPausedNodeServesNoStalePage) {

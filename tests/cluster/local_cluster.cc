@@ -100,6 +100,12 @@ void ClusterTest::check_logs() const {
     for (const char* marker : {"invariant violated", "Sanitizer", "terminate called"}) {
       EXPECT_EQ(log.find(marker), std::string::npos) << name << " contains " << marker;
     }
+    // A supervisor replaces a node process that has crashed, so no call shows the crash.
+    for (const int signal_number : {SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGSEGV}) {
+      EXPECT_EQ(log.find(fmt::format("was killed by signal {}\n", signal_number)),
+                std::string::npos)
+          << name << " reports a crash with signal " << signal_number;
+    }
   }
   if (HasFailure()) {
     for (const std::string& name : names) {

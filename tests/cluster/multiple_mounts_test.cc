@@ -1,5 +1,6 @@
 // One node that serves several mount points.
 
+#include "cluster/health_checks.h"
 #include "cluster/local_cluster.h"
 
 namespace tandemfs {
@@ -21,7 +22,7 @@ class MultipleMountsTest : public ClusterTest {
 };
 
 TEST_F(MultipleMountsTest, SeparateConnectionsShareOneNamespace) {
-  EXPECT_EQ(query_status().at("nodes").size(), 2);
+  EXPECT_EQ(wait_for_healthy_status(get_config_path()).at("nodes").size(), 2);
   EXPECT_NE(get_status(mounts[0]).st_dev, get_status(mounts[1]).st_dev);
   std::filesystem::create_directory(mounts[0] / "new");
   std::filesystem::create_directory(mounts[1] / "cur");

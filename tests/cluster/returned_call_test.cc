@@ -5,6 +5,7 @@
 #include <csignal>
 #include <future>
 
+#include "cluster/health_checks.h"
 #include "cluster/local_cluster.h"
 
 namespace tandemfs {
@@ -21,6 +22,12 @@ class ReturnedCallTest : public ClusterTest, public testing::WithParamInterface<
     const FileDescriptor file = open_file(first_path, O_WRONLY | O_CREAT);
     ASSERT_EQ(try_write(file, "head"), 0);
     ASSERT_EQ(fsync(file.get()), 0);
+  }
+
+  void TearDown() override {
+    wait_for_healthy_status(get_config_path());
+    expect_no_logged_errors(get_directory());
+    ClusterTest::TearDown();
   }
 
   void run_during_fault(const std::function<void()>& action) {

@@ -1,6 +1,7 @@
 #include "cluster/subprocess.h"
 
 #include <fcntl.h>
+#include <gmock/gmock.h>
 #include <poll.h>
 #include <spawn.h>
 #include <sys/mman.h>
@@ -66,8 +67,11 @@ ProcessResult Subprocess::wait_for_exit(std::chrono::seconds timeout) {
   }
   int status = 0;
   waitpid(std::exchange(process_id_, 0), &status, 0);
-  return {WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status), read_contents(output_),
-          read_contents(error_output_)};
+  ProcessResult result{WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status),
+                       read_contents(output_), read_contents(error_output_)};
+  // A sanitizer exits with code 1, which many tests expect.
+  EXPECT_THAT(result.error_output, testing::Not(testing::HasSubstr("Sanitizer")));
+  return result;
 }
 
 }  // namespace tandemfs
