@@ -24,4 +24,9 @@ tester's script then had no wrong result in 16,635 calls, and so did its test, w
 **Test.** `BusyDirectoryTest.PermissionCheckUsesTheNewModeWhileTheTimesChange` now has an ACL reader.
 
 **Wrong guess.** The case of four callers was expected to remain. It then had no wrong result in 65,282 calls, and a test with eight callers had none in five runs.
-It stays a lead, because the kernel's rule permits it.
+It was then closed too early.
+
+**Open.** A second reader gave the regression test two checking threads and 1,200 steps. At a load average above 100,
+`faccessat` then succeeded after a remote `chmod` had removed the permission. The likely cause, not confirmed: one thread applies a reply
+from before the `chmod` after another has sent its request, so the kernel discards the newer reply. No fix was attempted.
+`PermissionCheckTest.UsesTheNewModeWhileTheAclIsBeingRead` is the expected failure.
