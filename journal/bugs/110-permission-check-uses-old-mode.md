@@ -27,6 +27,6 @@ tester's script then had no wrong result in 16,635 calls, and so did its test, w
 It was then closed too early.
 
 **Open.** A second reader gave the regression test two checking threads and 1,200 steps. At a load average above 100,
-`faccessat` then succeeded after a remote `chmod` had removed the permission. The likely cause, not confirmed: one thread applies a reply
+4 of 8 runs failed. In three, `faccessat` succeeded after a remote `chmod` had removed the permission. The likely cause, not confirmed: one thread applies a reply
 from before the `chmod` after another has sent its request, so the kernel discards the newer reply. No fix was attempted.
 `PermissionCheckTest.UsesTheNewModeWhileTheAclIsBeingRead` is the expected failure.
