@@ -52,17 +52,25 @@ Status check_attribute_permissions(const Credentials& caller, const Inode& inode
 }
 
 // Adds the mode change that `changes` implies.
-void add_implied_mode(const Credentials& caller, const Inode& inode, AttributeChanges& changes) {
+Status add_implied_mode(const Credentials& caller, const Inode& inode, AttributeChanges& changes) {
   if (changes.mode) {
     changes.mode = restrict_setgid_bit(caller, changes.gid.value_or(inode.gid), *changes.mode);
-    return;
+    return {};
+  }
+  const uint32_t chown_bits =
+      changes.uid || changes.gid ? get_bits_cleared_by_chown(caller, inode) : 0;
+  // The rules of chmod apply, which the kernel skips because of FUSE_HANDLE_KILLPRIV.
+  if (chown_bits != 0 && caller.uid != inode.uid &&
+      !find_root_capability(caller, CAP_FOWNER).value_or(true)) {
+    return make_error(EPERM);
   }
   const uint32_t cleared_bits =
-      (changes.uid || changes.gid ? get_bits_cleared_by_chown(caller, inode) : 0) |
-      (changes.size ? get_bits_cleared_by_write(caller, inode) : 0);
+      chown_bits | (changes.size ? get_bits_cleared_by_write(caller, inode) : 0);
   if (cleared_bits != 0) {
-    changes.mode = inode.mode & ~cleared_bits;
+    changes.mode =
+        restrict_setgid_bit(caller, changes.gid.value_or(inode.gid), inode.mode & ~cleared_bits);
   }
+  return {};
 }
 
 Task<Status> apply_attribute_changes(Transaction& transaction, Inode& inode,
@@ -112,7 +120,7 @@ Task<Result<Attributes>> set_inode_attributes(Transaction& transaction, const Cr
   if (inode.reads_need_page_lock != 0 && changes.modification_time_ns && !changes.size) {
     CO_TRY(co_await PageCache::prepare_read(transaction, id, /*file=*/{}));
   }
-  add_implied_mode(caller, inode, changes);
+  CO_TRY(add_implied_mode(caller, inode, changes));
   CO_TRY(co_await apply_attribute_changes(transaction, inode, changes));
   if (changes.size == 0) {
     transaction.run_after_commit([&node = transaction.get_session().node, id = inode.id] {

@@ -148,7 +148,8 @@ Task<Status> set_inode_xattr(Transaction& transaction, const Credentials& caller
   }
   // The kernel sends this before a truncation or chown has passed its permission check, and
   // ignores exactly this error. Those operations remove the capabilities if they succeed.
-  if (name == kCapabilityName && !value && caller.uid != 0) {
+  if (name == kCapabilityName && !value &&
+      !find_root_capability(caller, CAP_SETFCAP).value_or(true)) {
     co_return make_error(EOPNOTSUPP);
   }
   CO_TRY(check_xattr_permission(caller, inode, name, W_OK));

@@ -60,6 +60,37 @@ TEST_F(CapabilityTest, WriteKeepsSetIdBitsOnlyWithTheCapability) {
   EXPECT_EQ(get_status(file).st_mode & ALLPERMS, 0666);
 }
 
+TEST_F(CapabilityTest, ChownClearsSetIdBitsOnlyWithPermissionToChangeTheMode) {
+  const FileDescriptor file = open_file(get_mount(0) / "program", O_CREAT | O_WRONLY);
+  const auto try_change_group = [&](uint32_t mask) {
+    int error = 0;
+    run_with_capabilities(mask, [&] { error = get_errno(fchown(file.get(), -1, 0)); });
+    return error;
+  };
+  const vfs_cap_data capabilities{.magic_etc = VFS_CAP_REVISION_2};
+  for (const mode_t mode : {04755, 02755, 02666}) {
+    ASSERT_EQ(fchown(file.get(), kOwner.uid, kOwner.gid), 0);
+    ASSERT_EQ(fchmod(file.get(), mode), 0);
+    ASSERT_EQ(fsetxattr(file.get(), "security.capability", &capabilities, XATTR_CAPS_SZ_2, 0), 0);
+    EXPECT_EQ(try_change_group(CAP_TO_MASK(CAP_CHOWN)), EPERM);
+    EXPECT_EQ(get_status(file).st_mode & ALLPERMS, mode);
+    EXPECT_EQ(get_status(file).st_gid, kOwner.gid);
+    EXPECT_GT(fgetxattr(file.get(), "security.capability", nullptr, 0), 0);
+    EXPECT_EQ(try_change_group(CAP_TO_MASK(CAP_CHOWN) | CAP_TO_MASK(CAP_FOWNER)), 0);
+    EXPECT_EQ(get_status(file).st_mode & ALLPERMS, mode & ACCESSPERMS);
+    EXPECT_EQ(get_errno(fgetxattr(file.get(), "security.capability", nullptr, 0)), ENODATA);
+    EXPECT_EQ(try_change_group(CAP_TO_MASK(CAP_CHOWN)), 0);
+  }
+}
+
+TEST_F(CapabilityTest, ChownThatChangesTheModeKeepsNoSetgidBitForAnotherGroup) {
+  const FileDescriptor file = open_file(get_mount(0) / "program", O_CREAT | O_WRONLY);
+  ASSERT_EQ(fchmod(file.get(), 06666), 0);
+  run_with_capabilities(CAP_TO_MASK(CAP_CHOWN),
+                        [&] { ASSERT_EQ(fchown(file.get(), -1, kOwner.gid), 0); });
+  EXPECT_EQ(get_status(file).st_mode & ALLPERMS, 0666);
+}
+
 TEST_F(CapabilityTest, TrustedAttributesAreListedOnlyWithTheCapability) {
   const FileDescriptor file = open_file(get_mount(0) / "file", O_CREAT | O_WRONLY);
   ASSERT_EQ(fsetxattr(file.get(), "trusted.name", "", 0, 0), 0);
