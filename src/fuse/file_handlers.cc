@@ -5,6 +5,7 @@
 #include "fs/file_locks.h"
 #include "fuse/conversions.h"
 #include "fuse/direct_write.h"
+#include "fuse/execution_conflict.h"
 #include "fuse/lock_handlers.h"
 #include "fuse/request.h"
 
@@ -23,11 +24,13 @@ fuse_file_info make_direct_io_file(FuseAdapter& adapter) {
 }
 
 KernelSize& record_open(FuseAdapter& adapter, NodeId node, int open_flags, uint64_t handle) {
+  record_access(adapter.get_nodes().get_node(node), open_flags, handle);
   adapter.get_kernel_pages().record_open(node, open_flags, handle);
   return adapter.get_kernel_sizes().record_open(node);
 }
 
 void record_release(FuseAdapter& adapter, NodeId node, uint64_t handle) {
+  adapter.get_nodes().get_node(node).access_masks.erase(handle);
   adapter.get_kernel_pages().record_release(node, handle);
   adapter.get_kernel_sizes().record_release(node, handle);
   adapter.get_cache_invalidator().record_release(adapter.get_nodes().get_node(node));
@@ -38,6 +41,7 @@ Task<Status> open_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, in
   const Credentials caller = get_credentials(request);
   const InodeId inode = adapter.get_inode(node);
   CO_TRY(co_await file_system.check_access(caller, inode, get_access_mask(open_flags)));
+  CO_TRY(co_await check_execution_conflict(adapter, node, open_flags));
   const fuse_file_info file = make_direct_io_file(adapter);
   KernelSize& kernel_size = record_open(adapter, node, open_flags, file.fh);
   bool is_open = false;
@@ -191,6 +195,18 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
     fuse_reply_none(request);
   };
   add_lock_operations(operations);
+}
+
+Task<Status> truncate_by_path(FuseAdapter& adapter, fuse_req_t request, NodeId node,
+                              AttributeChanges changes) {
+  CO_TRY(co_await check_execution_conflict(adapter, node, O_WRONLY));
+  const uint64_t handle = adapter.get_file_system().get_file_locks().create_handle();
+  record_access(adapter.get_nodes().get_node(node), O_WRONLY, handle);
+  const Status status = co_await adapter.set_attributes(request, node, changes);
+  if (const KernelNode* remaining = adapter.get_nodes().find_node(node)) {
+    remaining->access_masks.erase(handle);
+  }
+  co_return status;
 }
 
 void restore_open_file(FuseAdapter& adapter, const HandleRecord& file) {

@@ -10,6 +10,10 @@ void add_file_operations(fuse_lowlevel_ops& operations);
 
 OpenFile make_open_file(fuse_req_t request, NodeId node, const fuse_file_info& file);
 
+// Answers a SETATTR that has a size and no handle.
+Task<Status> truncate_by_path(FuseAdapter& adapter, fuse_req_t request, NodeId node,
+                              AttributeChanges changes);
+
 // For a file that the node's previous process has opened.
 void restore_open_file(FuseAdapter& adapter, const HandleRecord& file);
 

@@ -11,6 +11,7 @@
 
 #include <bit>
 #include <boost/circular_buffer.hpp>
+#include <boost/container/flat_map.hpp>
 #include <boost/container/flat_set.hpp>
 #include <boost/multi_index/hashed_index.hpp>
 #include <boost/multi_index/key.hpp>
@@ -60,6 +61,8 @@ struct KernelNode {
   mutable NodeId dentry_parent = 0;
   mutable uint32_t open_count = 0;
   mutable boost::container::flat_set<uint64_t> read_write_handles;
+  // W_OK or X_OK for each handle that has one (execution_conflict.h).
+  mutable boost::container::flat_map<uint64_t, int> access_masks;
   mutable uint32_t child_count = 0;
   mutable bool is_superseded = false;     // The latest lookup of its name returned another node.
   mutable bool is_retired = false;        // No lookup returns it again.

@@ -88,7 +88,11 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
                           fuse_file_info* file) {
     AttributeChanges changes = convert_to_attribute_changes(*values, field_mask, file != nullptr);
     changes.file = make_open_file(request, node, file != nullptr ? *file : fuse_file_info{});
-    start_handler(&FuseAdapter::set_attributes, request, node, changes);
+    if (changes.size && file == nullptr) {
+      start_handler(truncate_by_path, request, node, changes);
+    } else {
+      start_handler(&FuseAdapter::set_attributes, request, node, changes);
+    }
   };
   operations.readlink = [](fuse_req_t request, fuse_ino_t node) {
     get_adapter(request).start_link_read(request, node);

@@ -3,7 +3,6 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
-#include "cluster/preload_library.h"
 #include "known_bugs/fault_fixture.h"
 
 namespace tandemfs {
@@ -15,17 +14,9 @@ using testing::AnyOf;
 class KernelInodeTest : public ClusterTest {
  protected:
   void SetUp() override {
-    start_cluster({.node_count = 2, .lock_server_count = 1, .serves_rename_ioctl = true});
+    start_cluster({.node_count = 2, .lock_server_count = 1});
     fs::create_directory(first_path.parent_path());
     fs::create_directory(second_path.parent_path());
-  }
-
-  // Runs first_path until the result is destroyed.
-  std::unique_ptr<Subprocess> start_program() const {
-    fs::copy_file("/bin/cat", first_path);
-    auto program = std::make_unique<Subprocess>(CommandLine{first_path});
-    EXPECT_EQ(try_open(first_path, O_WRONLY), ETXTBSY);
-    return program;
   }
 
   const Path first_path = get_mount(0) / "a/cat";
@@ -57,22 +48,6 @@ TEST_F(KernelInodeTest, FifoHasItsReaderThroughAHardLink) {
   const int error = try_open(second_path, O_WRONLY | O_NONBLOCK);
   ASSERT_THAT(error, AnyOf(0, ENXIO));
   EXPECT_KNOWN_BUG(20, error == 0);
-}
-
-TEST_F(KernelInodeTest, RunningProgramIsNotWritableThroughAHardLink) {
-  const auto program = start_program();
-  fs::create_hard_link(first_path, second_path);
-  const int error = try_open(second_path, O_WRONLY);
-  ASSERT_THAT(error, AnyOf(0, ETXTBSY));
-  EXPECT_KNOWN_BUG(20, error == ETXTBSY);
-}
-
-TEST_F(KernelInodeTest, RunningProgramIsNotWritableAfterAPreloadedRename) {
-  const auto program = start_program();
-  ASSERT_EQ(try_preloaded_rename(first_path, second_path), 0);
-  const int error = try_open(second_path, O_WRONLY);
-  ASSERT_THAT(error, AnyOf(0, ETXTBSY));
-  EXPECT_KNOWN_BUG(20, error == ETXTBSY);
 }
 
 TEST_F(KernelInodeTest, ReadLeaseIsRefusedWhileAnotherNodeCanWrite) {
