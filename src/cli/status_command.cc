@@ -3,6 +3,7 @@
 #include "cli/commands.h"
 #include "cli/status/report.h"
 #include "net/event_loop.h"
+#include "runtime/task_scope.h"
 
 namespace tandemfs {
 namespace {
@@ -12,11 +13,22 @@ struct Arguments {
   bool use_json = false;
 };
 
+// A name lookup can take longer than the timeout of a query.
+Task<> resolve_host_names(EventLoop& loop, const ClusterConfig& config) {
+  TaskScope scope;
+  scope.spawn(loop.resolve_host_name(config.block_server));
+  for (const Endpoint& endpoint : config.lock_servers) {
+    scope.spawn(loop.resolve_host_name(endpoint));
+  }
+  co_await scope.join();
+}
+
 Status run_status(const Arguments& arguments) {
   const Settings settings = TRY(load_settings(arguments.sources));
   TRY(require_lock_servers(settings));
   const ClusterKey key = TRY(load_cluster_key(settings));
   EventLoop loop(key);
+  loop.run(resolve_host_names(loop, settings.cluster));
   const StatusReport report = TRY(loop.run(collect_status_report(loop, settings.cluster)));
   if (arguments.use_json) {
     fmt::print("{}\n", format_json(report));

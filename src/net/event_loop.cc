@@ -153,11 +153,14 @@ class TerminationSignals {
 struct EventLoop::State {
   explicit State(const ClusterKey& key) : tls_context(key) {}
 
+  HostAddresses& get_host(const Endpoint& endpoint) {
+    return hosts
+        .try_emplace(endpoint.to_string(), endpoint, std::bind_front(&PostQueue::push, &post_queue))
+        .first->second;
+  }
+
   Task<Result<FileDescriptor>> connect_by_name(Endpoint endpoint) {
-    HostAddresses& host = hosts
-                              .try_emplace(endpoint.to_string(), endpoint,
-                                           std::bind_front(&PostQueue::push, &post_queue))
-                              .first->second;
+    HostAddresses& host = get_host(endpoint);
     const std::vector<Endpoint> addresses = CO_TRY(co_await host.resolve_addresses());
     Result<FileDescriptor> descriptor = make_error(EHOSTUNREACH);
     for (auto address = addresses.begin(); !descriptor && address != addresses.end(); ++address) {
@@ -258,6 +261,12 @@ Task<Result<std::unique_ptr<Stream>>> EventLoop::connect(Endpoint endpoint) {
   FileDescriptor descriptor = CO_TRY(co_await connection);
   co_return create_socket_stream(state_->poller, state_->tls_context, TlsRole::kClient,
                                  std::move(descriptor), endpoint.to_string());
+}
+
+Task<> EventLoop::resolve_host_name(Endpoint endpoint) {
+  if (!endpoint.host.empty() && !is_numeric_address(endpoint)) {
+    std::ignore = co_await state_->get_host(endpoint).resolve_addresses();
+  }
 }
 
 Result<std::unique_ptr<Listener>> EventLoop::listen(const Endpoint& endpoint) {

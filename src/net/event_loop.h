@@ -50,6 +50,9 @@ class EventLoop final : public Scheduler, public Network {
   // The same, but only while at least half of the CPUs have no runnable thread.
   void set_spare_cpu_polling_duration(Duration duration);
 
+  // If this lookup succeeds, `connect` does not wait for a slow name server.
+  Task<> resolve_host_name(Endpoint endpoint);
+
   Task<Result<std::unique_ptr<Stream>>> connect(Endpoint endpoint) override;
   Result<std::unique_ptr<Listener>> listen(const Endpoint& endpoint) override;
 

@@ -64,6 +64,12 @@ class HostNameTest : public testing::Test {
   const uint16_t port = listener->get_endpoint().port;
 };
 
+TEST_F(HostNameTest, FirstConnectionUsesAnEarlierLookup) {
+  loop.run(loop.resolve_host_name({"server.test", port}));
+  const std::unique_lock lock(name_server_mutex);
+  EXPECT_TRUE(can_connect("server.test", 10s));
+}
+
 TEST_F(HostNameTest, SlowLookupDoesNotPreventAReconnection) {
   ASSERT_TRUE(can_connect("server.test", 60s));
   const std::unique_lock lock(name_server_mutex);
