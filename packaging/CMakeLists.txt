@@ -17,7 +17,8 @@ add_man_page(deployment.md tandemfs-deployment 7 "install a cluster on several m
 install(FILES umount.fuse.tandemfs.8 DESTINATION ${CMAKE_INSTALL_MANDIR}/man8)
 
 install(TARGETS tandemfs DESTINATION bin)
-install(PROGRAMS mount.tandemfs umount.fuse.tandemfs DESTINATION sbin)
+# mount(8) runs mount.fuse.tandemfs for a remount without an fstab entry.
+install(PROGRAMS mount.tandemfs mount.fuse.tandemfs umount.fuse.tandemfs DESTINATION sbin)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
 install(FILES cluster.toml DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR})

@@ -27,10 +27,14 @@ struct Name {
   std::string_view get_prefix() const { return {path, prefix_length}; }
 };
 
+// symlinkat copies `path`, or fails with EFAULT, before it rejects the empty name of the link.
+bool is_readable_path(const char* path) {
+  return syscall(SYS_symlinkat, path, AT_FDCWD, "") != 0 && errno == ENOENT;
+}
+
 // Copies the last component to `output`. Returns nullopt unless it is an ordinary name.
 std::optional<Name> split_path(int directory, const char* path, char (&output)[NAME_MAX + 1]) {
-  // libc declares `path` as not null, but the system call answers null with EFAULT.
-  if (const char* const volatile unchecked_path = path; unchecked_path == nullptr) {
+  if (!is_readable_path(path)) {
     return std::nullopt;
   }
   const char* const slash = std::strrchr(path, '/');

@@ -3,6 +3,7 @@
 #include <sys/mount.h>
 #include <sys/statvfs.h>
 
+#include <regex>
 #include <thread>
 
 #include "cluster/local_cluster.h"
@@ -67,6 +68,50 @@ TEST_F(MountHelperTest, ReadOnlyRemountReachesEveryCopyOfTheMount) {
   ASSERT_EQ(mount(mount_point.c_str(), bind_mount_point.c_str(), nullptr, MS_BIND, nullptr), 0);
   run_helper("remount,ro");
   EXPECT_EQ(try_write_file(bind_mount_point / "file", ""), EROFS);
+}
+
+TEST_F(MountHelperTest, RemountNeedsNoFstabEntry) {
+  run_helper("noexec");
+  fs::copy_symlink(TANDEMFS_PACKAGING_DIRECTORY "/mount.fuse.tandemfs",
+                   get_directory() / "sbin/mount.fuse.tandemfs");
+  run_checked_command({"unshare", "--mount", "--propagation=slave", "sh", "-c",
+                       R"(mount --bind "$0" /sbin && mount -o remount,ro "$1")",
+                       get_directory() / "sbin", mount_point});
+  EXPECT_EQ(try_write_file(mount_point / "file", ""), EROFS);
+}
+
+TEST_F(MountHelperTest, KeyFileIsRelativeToASymbolicLinkToTheConfiguration) {
+  const Path target = get_directory() / "bin/cluster.toml";
+  const Path link = get_directory() / "link.toml";
+  const std::string config = read_file(get_config_path());
+  std::smatch match;
+  ASSERT_TRUE(std::regex_search(config, match, std::regex("key_file = .(.*).")));
+  fs::copy_file(get_config_path().parent_path() / match.str(1), get_directory() / "copy.key");
+  write_file(target, match.format("$`key_file = 'copy.key'$'"));
+  fs::create_symlink(target, link);
+  const ProcessResult result = run_command({get_directory() / "sbin/mount.tandemfs", "tandemfs",
+                                            mount_point, "-o", "id=1,config=" + link.string()});
+  EXPECT_EQ(result.exit_code, 0) << result.error_output;
+}
+
+TEST_F(MountHelperTest, UnmountSucceedsOnlyIfTheNodeLeaves) {
+  // A mount namespace that another test creates cannot copy a mount of this one.
+  const auto mount_and_unmount = [&](const std::string& block_server_signal) {
+    constexpr const char* kScript = R"(
+"$0/sbin/mount.tandemfs" tandemfs "$0/mount" -o "id=1,config=$1" &&
+mkdir "$0/mount/$2" && kill "-$2" $3 && exec "$4" "$0/mount")";
+    Subprocess shell({"unshare", "--mount", "--propagation=slave", "sh", "-c", kScript,
+                      get_directory(), get_config_path(), block_server_signal,
+                      read_file(get_directory() / "run/block.pid"),
+                      Path(TANDEMFS_PACKAGING_DIRECTORY) / "umount.fuse.tandemfs"});
+    return shell.wait_for_exit(std::chrono::seconds(60));
+  };
+  ProcessResult result = mount_and_unmount("CONT");
+  ASSERT_EQ(result.exit_code, 0) << result.error_output;
+  result = mount_and_unmount("STOP");
+  signal_process("block", SIGCONT);
+  EXPECT_EQ(result.exit_code, 32);
+  EXPECT_THAT(result.error_output, testing::HasSubstr("is unmounted, but"));
 }
 
 using ServiceUnitTest = ClusterTest;

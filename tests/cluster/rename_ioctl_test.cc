@@ -324,5 +324,34 @@ TEST_F(RenameIoctlTest, CallerOutsideTheNodesPidNamespaceUsesTheSystemCall) {
   EXPECT_EQ(read_file(local / "moved"), "from");
 }
 
+using PreloadedProgramTest = ClusterTest;
+
+TEST_F(PreloadedProgramTest, RunningProgramIsNotWritableAfterARename) {
+  start_cluster({.node_count = 1, .lock_server_count = 1, .serves_rename_ioctl = true});
+  std::filesystem::copy_file("/bin/cat", get_mount(0) / "cat");
+  const Subprocess program({get_mount(0) / "cat"});
+  ASSERT_EQ(try_preloaded_rename(get_mount(0) / "cat", get_mount(0) / "renamed"), 0);
+  EXPECT_EQ(try_open(get_mount(0) / "renamed", O_WRONLY), ETXTBSY);
+}
+
+TEST(PreloadLibraryTest, InvalidPointerGivesEfault) {
+  constexpr const char* kScript = R"(
+import ctypes, errno, mmap
+libc = ctypes.CDLL(None, use_errno=True)
+pages = mmap.mmap(-1, 2 * mmap.PAGESIZE)
+pages.write(b"x" * mmap.PAGESIZE)
+end = ctypes.addressof(ctypes.c_char.from_buffer(pages)) + mmap.PAGESIZE
+assert libc.mprotect(ctypes.c_void_p(end), mmap.PAGESIZE, 0) == 0
+for path in map(ctypes.c_void_p, (0, 8, end - 3)):
+    for arguments in (path, b"name"), (b"name", path):
+        assert (libc.rename(*arguments), ctypes.get_errno()) == (-1, errno.EFAULT)
+)";
+  for (const std::string library : {"", TANDEMFS_PRELOAD_LIBRARY}) {
+    const ProcessResult result = run_command(
+        {"prlimit", "--core=0", "env", "LD_PRELOAD=" + library, "python3", "-c", kScript});
+    EXPECT_EQ(result.exit_code, 0) << library << result.error_output;
+  }
+}
+
 }  // namespace
 }  // namespace tandemfs
