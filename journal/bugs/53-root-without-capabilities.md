@@ -26,3 +26,8 @@ the node's PID namespace, clear set-ID bits, because its capabilities are then u
 **Failed attempt.** The first fix did just that for other users' files in sticky directories, on the guess that two races would be too rare there.
 An independent tester got ESTALE in 38 of 8,478 opens within minutes.
 The same tester compared 3,042 cases with ext4, and found one rule that was missed: a set-group-ID bit without group execution was still kept. It is now in the test of writes.
+
+**A chown that clears set-ID bits** made up the last four differences. On ext4 it includes a `chmod`, which needs ownership or `CAP_FOWNER`,
+and drops the set-group-ID bit for a foreign new group. `fuse_setattr` removes that part before the kernel's check, so the node now applies both rules.
+A refused `chown` also keeps `security.capability`, unless the caller has `CAP_SETFCAP`. A caller with unknown capabilities is still permitted.
+`CapabilityTest.Chown*` failed before, and the tester's comparison now finds no difference.

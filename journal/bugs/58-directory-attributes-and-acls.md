@@ -50,3 +50,10 @@ follows a permission check's read of an ACL.
 A second tester showed that the remaining invalidations still made permission checks use an old mode
 ([110](110-permission-check-uses-old-mode.md)). That is worse than an old ACL through a descriptor, so `AclInvalidator` is deleted.
 `DescriptorSeesEveryChangeOfAnAcl` became the expected failure `KernelDirectoryStateTest.DescriptorSeesARemoteChangeOfAnAcl`.
+
+## What the kernel allows
+
+In Linux 6.1.197 and 6.12.124, `get_acl` and `__get_acl` (`fs/posix_acl.c`) return a cached ACL without entering FUSE, so the node
+can neither answer nor fail that call. They cache every reply but an error, and a paused node cannot invalidate one.
+Without `FUSE_POSIX_ACL`, 6.12 caches nothing (`ACL_DONT_CACHE` in `fs/fuse/inode.c`), but the permission checks of both versions then ignore ACLs.
+That would need a mount without `default_permissions`; see [25](25-fchmod-after-remote-chown.md). A newer kernel's ACL code has not been read.
