@@ -95,20 +95,18 @@ TEST_F(MountHelperTest, KeyFileIsRelativeToASymbolicLinkToTheConfiguration) {
 }
 
 TEST_F(MountHelperTest, UnmountSucceedsOnlyIfTheNodeLeaves) {
+  const Path helper = TANDEMFS_PACKAGING_DIRECTORY "/umount.fuse.tandemfs";
   // A mount namespace that another test creates cannot copy a mount of this one.
-  const auto mount_and_unmount = [&](const std::string& block_server_signal) {
-    constexpr const char* kScript = R"(
-"$0/sbin/mount.tandemfs" tandemfs "$0/mount" -o "id=1,config=$1" &&
-mkdir "$0/mount/$2" && kill "-$2" $3 && exec "$4" "$0/mount")";
-    Subprocess shell({"unshare", "--mount", "--propagation=slave", "sh", "-c", kScript,
-                      get_directory(), get_config_path(), block_server_signal,
-                      read_file(get_directory() / "run/block.pid"),
-                      Path(TANDEMFS_PACKAGING_DIRECTORY) / "umount.fuse.tandemfs"});
-    return shell.wait_for_exit(std::chrono::seconds(60));
-  };
-  ProcessResult result = mount_and_unmount("CONT");
-  ASSERT_EQ(result.exit_code, 0) << result.error_output;
-  result = mount_and_unmount("STOP");
+  run_checked_command(
+      {"unshare", "--mount", "--propagation=slave", "sh", "-c",
+       R"("$0/sbin/mount.tandemfs" tandemfs "$0/mount" -o "id=1,config=$1" && "$2" "$0/mount")",
+       get_directory(), get_config_path(), helper});
+
+  run_helper("rw");
+  fs::create_directory(mount_point / "directory");
+  pause_process("block");
+  const ProcessResult result =
+      Subprocess({helper, mount_point}).wait_for_exit(std::chrono::seconds(60));
   signal_process("block", SIGCONT);
   EXPECT_EQ(result.exit_code, 32);
   EXPECT_THAT(result.error_output, testing::HasSubstr("is unmounted, but"));
