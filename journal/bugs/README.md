@@ -150,11 +150,9 @@ From reading, or seen once. None has a test.
   keeps directories with failed lookups (68). `open(O_CREAT)` can give ESTALE if a file that only the kernel may open appears twice in one call (57).
   A change of a size stops waiting for a kernel whose inode lock is held for seconds (111).
   After a local write and `remount,ro`, a remote `chmod` may deny a caller with capabilities (79).
-  User 0 with only `CAP_CHOWN` can change a set-group-ID file's group where ext4 refuses (53).
 - **Recovery:** sparse restores (5) and the repair of a stale directory page (94) rely on clocks.
   A user who learns the volume id may forge a page that replay or a repair accepts (106). In the simulator, 1,024 mounts that start in new directories of a grown volume stall for 3 s (5).
-- **Operation:** `status` cannot see a hung node that still sends heartbeats, and fails while name lookups take 5 s. A symbolic link as
-  `config=` changes where `key_file` is sought. A failed thread start in `tandemfs-notify` ends the node.
+- **Operation:** `status` cannot see a hung node that still sends heartbeats. A failed thread start in `tandemfs-notify` ends the node.
 - **From the [unreleased rewrite](../hot-path-rewrite/README.md):** 2 of 720,000 directory renames gave a wrong ENOENT, and separate machines stalled for 3.2 s.
   Whether the product shares those causes is unknown.
 
