@@ -65,8 +65,14 @@ void LostFileLocks::record_description_owner(const FileLockOwner& owner) {
 
 Task<> LostFileLocks::terminate_former_holders(Duration timeout) {
   if (!empty() && inspector_ != nullptr) {
+    const uint64_t initial_pass_count = finished_pass_count_;
     scan_scope_.spawn(scan_processes());
-    co_await run_with_timeout(scan_scope_.join(), timeout);
+    // Only the first pass extends the wait, so that a holder which keeps forking cannot.
+    for (uint64_t process_count = scanned_process_count_;
+         !co_await run_with_timeout(scan_scope_.join(), timeout) &&
+         finished_pass_count_ == initial_pass_count && scanned_process_count_ != process_count;) {
+      process_count = scanned_process_count_;
+    }
   }
 }
 
@@ -86,6 +92,7 @@ Task<> LostFileLocks::scan_processes() {
   do {
     previous_holder_count = found_holder_count_;
     co_await inspect_processes(inspector_->list_process_ids());
+    ++finished_pass_count_;
   } while (found_holder_count_ != previous_holder_count);
   --running_scan_count_;
 }
@@ -98,6 +105,7 @@ Task<std::set<uint32_t>> LostFileLocks::inspect_processes(std::set<uint32_t> pro
       if (co_await inspect_caller(caller) == Relation::kFormerHolder) {
         holder_ids.insert(caller.thread_id);
       }
+      ++scanned_process_count_;
     }
   };
   TaskScope scope;

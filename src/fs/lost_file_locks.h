@@ -96,8 +96,9 @@ class LostFileLocks {
   // not.
   void record_description_owner(const FileLockOwner& owner);
 
-  // Kills the former holders. After `timeout` the search continues in the background, because the
-  // inspection of a process in execve waits for its closes.
+  // Kills the former holders. The search continues in the background once no process that it has
+  // yet to see has been inspected for `timeout`, because the inspection of a process in execve
+  // waits for its closes.
   Task<> terminate_former_holders(Duration timeout);
   // Kills the thread's process if closing_descriptors shows that it is a former holder.
   void terminate_closing_holder(uint32_t thread_id);
@@ -199,6 +200,8 @@ class LostFileLocks {
   // of such a holder, so no entry is ever erased.
   std::set<uint32_t> hidden_holder_uids_;
   uint64_t found_holder_count_ = 0;
+  uint64_t scanned_process_count_ = 0;
+  uint64_t finished_pass_count_ = 0;
   size_t running_scan_count_ = 0;
   TaskScope scan_scope_;
   TaskScope cleanup_scope_;

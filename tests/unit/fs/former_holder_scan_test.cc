@@ -1,0 +1,77 @@
+// The search for former lock holders that precedes a session's first answer.
+
+#include <gtest/gtest.h>
+
+#include "fs/lost_file_locks.h"
+#include "runtime/wait.h"
+#include "simulator/simulator.h"
+
+namespace tandemfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint32_t kHolderId = 100;  // The last process of the machine.
+constexpr uint64_t kLockHandle = 7;
+
+class SingleThreadedProcess final : public CallerProcess {
+ public:
+  SingleThreadedProcess(uint32_t id, std::set<uint32_t>& running_ids)
+      : id_(id), running_ids_(running_ids) {}
+
+  uint32_t get_id() const override { return id_; }
+  std::set<uint32_t> list_thread_ids() const override { return {id_}; }
+  bool has_thread(uint32_t thread_id) const override {
+    return thread_id == id_ && running_ids_.contains(id_);
+  }
+  bool has_later_descendant(uint32_t /*thread_id*/) const override { return false; }
+  bool send_kill_signal() override { return running_ids_.erase(id_) != 0; }
+
+ private:
+  uint32_t id_;
+  std::set<uint32_t>& running_ids_;
+};
+
+class SlowInspector final : public ProcessInspector {
+ public:
+  SlowInspector() {
+    for (uint32_t id = 1; id <= kHolderId; ++id) {
+      running_ids_.insert(id);
+    }
+  }
+
+  std::set<uint32_t> list_process_ids() const override { return running_ids_; }
+  std::shared_ptr<CallerProcess> open_process(uint32_t thread_id) override {
+    return std::make_shared<SingleThreadedProcess>(thread_id, running_ids_);
+  }
+  Task<std::optional<ProcessSnapshot>> inspect_process(
+      uint32_t thread_id, std::set<uint64_t> /*inode_numbers*/) override {
+    co_await sleep_for(500ms);
+    ProcessSnapshot snapshot;
+    if (thread_id == kHolderId) {
+      snapshot.handles.insert(kLockHandle);
+    }
+    co_return snapshot;
+  }
+  Task<std::optional<bool>> has_mapping(uint32_t /*thread_id*/,
+                                        std::set<uint64_t> /*inode_numbers*/) override {
+    co_return false;
+  }
+
+ private:
+  std::set<uint32_t> running_ids_;
+};
+
+TEST(FormerHolderScanTest, KillsTheHolderFirstAlthoughTheScanOutlastsTheTimeout) {
+  Simulator simulator(1);
+  SlowInspector inspector;
+  LostFileLocks locks;
+  locks.set_process_inspector(inspector);
+  locks.add_lock({.kind = FileLockKind::kFlock, .id = 1},
+                 {.handles = {kLockHandle}, .thread_id = kHolderId});
+  simulator.run(locks.terminate_former_holders(2s));
+  EXPECT_FALSE(inspector.list_process_ids().contains(kHolderId));
+}
+
+}  // namespace
+}  // namespace tandemfs
