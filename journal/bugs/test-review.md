@@ -41,7 +41,8 @@ A reader who wrote none of these changes compared each with its predecessor.
 About 430 of the cluster, history and client tests ran once or more, on two commits, and showed no memory error or undefined behavior in the
 product. The three tests of the memory limit fail, because the sanitizer exceeds it. libfuse leaks the mount point's path and
 unanswered retrieve requests at exit; `tests/cluster/leak_suppressions.cc` hides those two.
-`FormerHolderTest.NodeIsNotMountedWhileItsPausedPredecessorHasHolders` hung until its timeout, for an unknown cause.
+`FormerHolderTest.NodeIsNotMountedWhileItsPausedPredecessorHasHolders` hangs in that build only: the leak check at exit
+waits for a thread whose FUSE request the paused node does not answer. The `asan` stage of CI runs five other suites.
 
 At a load average of 100 to 300, five suites passed 539 runs in that build, 368 of them of `FaultTest` and `ReturnedCallTest`.
 In the release build, about 100 history runs broke no new rule. Two of 15 runs of `history.EachFaultType` on a36cd48 gave ESTALE
