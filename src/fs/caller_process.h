@@ -11,6 +11,8 @@ class CallerProcess {
   virtual ~CallerProcess() = default;
 
   virtual uint32_t get_id() const = 0;
+  // The time of this object's construction, in clock ticks since the boot.
+  virtual uint64_t get_open_ticks() const = 0;
   // Empty once the process has been reaped.
   virtual std::set<uint32_t> list_thread_ids() const = 0;
   virtual bool has_thread(uint32_t thread_id) const = 0;

@@ -85,6 +85,7 @@ Task<> forward_interruption(TaskScope& source, TaskScope& target, Duration delay
 FileLocks::FileLocks(SessionSupervisor& supervisor)
     : supervisor_(supervisor), lost_locks_(supervisor.get_node().lost_file_locks) {
   LocalNode& node = supervisor.get_node();
+  lost_locks_.set_restart_recorder(node.options.restart_recorder);
   node.reclaim_file_locks = std::bind_front(&FileLocks::reclaim_locks, this);
   node.file_locks.set_probe_handler(
       [this](const FileLockMessage& probe) { waits_.spawn(answer_probe(probe)); });

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/counter.h"
+#include "fs/restart_state.h"
 
 namespace tandemfs {
 namespace {
@@ -30,6 +31,10 @@ bool may_signal(const FileLockHolder& holder, const ProcessSnapshot& snapshot) {
   return holder.uid == 0 || snapshot.uids.contains(holder.uid);
 }
 
+SurvivingHolderRecord make_holder_record(const CallerProcess& process) {
+  return {.process_id = process.get_id(), .open_ticks = process.get_open_ticks()};
+}
+
 }  // namespace
 
 void LostFileLocks::add_lock(const FileLockOwner& owner, const FileLockHolder& holder) {
@@ -44,6 +49,22 @@ void LostFileLocks::add_lock(const FileLockOwner& owner, const FileLockHolder& h
         "user {} lost a file lock outside the node's PID namespace; such callers get EIO "
         "until the node is mounted again; stop the lock's holders first",
         holder.uid);
+    if (restart_recorder_ != nullptr) {
+      restart_recorder_->record_surviving_holder({.uid = holder.uid});
+    }
+  }
+}
+
+void LostFileLocks::inherit_surviving_holders(
+    const std::function<std::shared_ptr<CallerProcess>(uint32_t, uint64_t)>& reopen_process) {
+  for (const SurvivingHolderRecord* const holder : restart_recorder_->list_surviving_holders()) {
+    if (holder->process_id == 0) {
+      hidden_holder_uids_.insert(holder->uid);
+    } else if (const auto process = reopen_process(holder->process_id, holder->open_ticks)) {
+      add_surviving_holder(process);
+    } else {
+      restart_recorder_->erase_surviving_holder(*holder);
+    }
   }
 }
 
@@ -141,6 +162,9 @@ void LostFileLocks::add_surviving_holder(const std::shared_ptr<CallerProcess>& p
   if (is_refused(process->get_id()) && process->get_id() != kInitProcessId) {
     ++found_holder_count_;
     surviving_holders_.emplace(process->get_id(), process);
+    if (restart_recorder_ != nullptr) {
+      restart_recorder_->record_surviving_holder(make_holder_record(*process));
+    }
   }
 }
 
@@ -165,7 +189,13 @@ Task<> LostFileLocks::erase_exited_threads() {
       return !entry.second->has_thread(entry.first);
     };
     std::erase_if(refused_threads_, has_exited);
-    std::erase_if(surviving_holders_, has_exited);
+    std::erase_if(surviving_holders_, [&](const auto& entry) {
+      const bool is_erased = has_exited(entry);
+      if (is_erased && restart_recorder_ != nullptr) {
+        restart_recorder_->erase_surviving_holder(make_holder_record(*entry.second));
+      }
+      return is_erased;
+    });
   }
 }
 

@@ -10,6 +10,7 @@
 // *surviving holder* gets EIO until it exits, and so do the processes that it starts. See
 // journal/bugs/44-former-lock-holder.md.
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -19,6 +20,8 @@
 #include "runtime/task_scope.h"
 
 namespace tandemfs {
+
+class RestartRecorder;
 
 struct FileLockOwner {
   InodeId inode;
@@ -82,6 +85,11 @@ struct FileLockHolder {
 class LostFileLocks {
  public:
   void set_process_inspector(ProcessInspector& inspector) { inspector_ = &inspector; }
+  void set_restart_recorder(RestartRecorder* recorder) { restart_recorder_ = recorder; }
+  // Refuses the surviving holders of the node's earlier processes. `reopen_process` takes a process
+  // ID and its open ticks, and returns null if that process has exited.
+  void inherit_surviving_holders(
+      const std::function<std::shared_ptr<CallerProcess>(uint32_t, uint64_t)>& reopen_process);
   // Whether ProcessSnapshot::has_disconnected_file may be true for some process.
   void set_has_disconnected_files(bool has_files) { has_disconnected_files_ = has_files; }
 
@@ -183,6 +191,7 @@ class LostFileLocks {
   Task<> erase_exited_threads();
 
   ProcessInspector* inspector_ = nullptr;
+  RestartRecorder* restart_recorder_ = nullptr;
   bool has_disconnected_files_ = false;
   std::map<FileLockOwner, Lock> locks_;
   // Indexes of locks_.

@@ -35,6 +35,7 @@ LockHolderMonitor::LockHolderMonitor(FileLocks& locks)
 }
 
 void LockHolderMonitor::terminate_inherited_holders(std::span<const LockHolderRecord> holders) {
+  locks_.get_lost_locks().inherit_surviving_holders(reopen_process);
   locks_.inherit_lost_locks(holders);
   scope_.spawn(locks_.get_lost_locks().terminate_former_holders(Duration::zero()));
 }

@@ -53,10 +53,13 @@ std::optional<uint32_t> read_process_id(uint32_t thread_id) {
 // A descriptor of /proc/PID is bound to its process, and serves as a pidfd.
 class ProcfsProcess final : public CallerProcess {
  public:
-  explicit ProcfsProcess(uint32_t id)
-      : id_(id), directory_(open(fmt::format("/proc/{}", id).c_str(), O_RDONLY | O_CLOEXEC)) {}
+  ProcfsProcess(uint32_t id, uint64_t open_ticks)
+      : id_(id),
+        open_ticks_(open_ticks),
+        directory_(open(fmt::format("/proc/{}", id).c_str(), O_RDONLY | O_CLOEXEC)) {}
 
   uint32_t get_id() const override { return id_; }
+  uint64_t get_open_ticks() const override { return open_ticks_; }
 
   std::set<uint32_t> list_thread_ids() const override {
     return list_numeric_names(fmt::format("/proc/thread-self/fd/{}/task", directory_.get()));
@@ -80,8 +83,8 @@ class ProcfsProcess final : public CallerProcess {
 
  private:
   uint32_t id_;
+  uint64_t open_ticks_;
   FileDescriptor directory_;
-  uint64_t open_ticks_ = get_boot_ticks();
 };
 
 }  // namespace
@@ -109,8 +112,15 @@ std::shared_ptr<CallerProcess> open_process(uint32_t thread_id) {
   if (!process_id) {
     return nullptr;
   }
-  const auto process = std::make_shared<ProcfsProcess>(*process_id);
+  const auto process = std::make_shared<ProcfsProcess>(*process_id, get_boot_ticks());
   return process->has_thread(thread_id) ? process : nullptr;
+}
+
+std::shared_ptr<CallerProcess> reopen_process(uint32_t process_id, uint64_t open_ticks) {
+  const auto process = std::make_shared<ProcfsProcess>(process_id, open_ticks);
+  const bool is_same_process =
+      read_origin(process_id).start_ticks <= open_ticks && process->has_thread(process_id);
+  return is_same_process ? process : nullptr;
 }
 
 }  // namespace tandemfs

@@ -19,4 +19,7 @@ std::set<uint32_t> list_process_ids();
 // procfs that decide whether to kill the process.
 std::shared_ptr<CallerProcess> open_process(uint32_t thread_id);
 
+// Returns the process that had `process_id` at `open_ticks`, or null if it has exited.
+std::shared_ptr<CallerProcess> reopen_process(uint32_t process_id, uint64_t open_ticks);
+
 }  // namespace tandemfs

@@ -59,6 +59,34 @@ mkdir "$1/stale"
   EXPECT_EQ(run_command({"mkdir", get_mount(0) / "unrelated"}).exit_code, 0);
 }
 
+TEST_F(SurvivingLockHolderTest, RestartOfTheNodeProcessDoesNotEndTheLoss) {
+  if (geteuid() != 0) {
+    GTEST_SKIP() << "changing the user requires root";
+  }
+  start_cluster({.node_count = 2});
+  constexpr const char* kScript = R"sh(
+exec 9>"$1/lock"
+setpriv --reuid=5001 flock 9 && touch "$0/locked"
+until [ -e "$0/lost" ]; do sleep 0.05; done
+mkdir "$1/refused" || echo refused
+exec 9>&-
+touch "$0/closed"
+cat
+mkdir "$1/stale"
+)sh";
+  Subprocess holder({"sh", "-c", kScript, get_directory(), get_mount(0)});
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(get_directory() / "locked"); }));
+  pause_process("node-0");
+  EXPECT_EQ(run_command({"flock", get_mount(1) / "lock", "true"}).exit_code, 0);
+  signal_process("node-0", SIGCONT);
+  write_file(get_directory() / "lost", "");
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(get_directory() / "closed"); }));
+  crash_node_process("node-0");
+  ASSERT_EQ(holder.wait_for_exit().output, "refused\n");
+  EXPECT_FALSE(std::filesystem::exists(get_mount(1) / "stale"));
+  EXPECT_EQ(run_command({"mkdir", get_mount(0) / "unrelated"}).exit_code, 0);
+}
+
 class InheritedMappingTest : public ClusterTest, public testing::WithParamInterface<const char*> {};
 
 TEST_P(InheritedMappingTest, ChildThatInheritedOnlyAnUnreadMappingCannotWrite) {

@@ -9,19 +9,21 @@ constexpr size_t kMaxLockHolderCount = size_t{1} << 20;
 
 }  // namespace
 
-SupervisorLink::SupervisorLink(size_t mount_count) : lock_holders_(kMaxLockHolderCount) {
+SupervisorLink::SupervisorLink(size_t mount_count)
+    : lock_holders_(kMaxLockHolderCount), surviving_holders_(kMaxLockHolderCount) {
   while (connections.size() < mount_count) {
     connections.emplace_back(mount_count);
   }
 }
 
 bool SupervisorLink::has_overflowed() const {
-  return lock_holders_.has_overflowed() ||
+  return lock_holders_.has_overflowed() || surviving_holders_.has_overflowed() ||
          std::ranges::any_of(connections, &ConnectionState::has_overflowed);
 }
 
 InheritedState SupervisorLink::recover_state(bool has_shared_mappings) {
   lock_holders_.build_index();
+  surviving_holders_.build_index();
   InheritedState state;
   std::set<uint64_t> file_handles;
   for (size_t index = 0; index < connections.size(); ++index) {

@@ -31,6 +31,15 @@ class SupervisorLink final : public RestartRecorder {
   void record_journal_outcome(const JournalOutcome& outcome) override;
   void record_lock_holder(const LockHolderRecord& holder) override;
   void erase_lock_holder(const FileLockOwner& owner, uint64_t handle) override;
+  void record_surviving_holder(const SurvivingHolderRecord& holder) override {
+    surviving_holders_.insert_record(holder);
+  }
+  void erase_surviving_holder(const SurvivingHolderRecord& holder) override {
+    surviving_holders_.erase_record(holder.get_key());
+  }
+  std::vector<SurvivingHolderRecord*> list_surviving_holders() const override {
+    return surviving_holders_.list_records();
+  }
 
   // These two are in the order of the mount points.
   std::deque<ConnectionState> connections;
@@ -51,6 +60,7 @@ class SupervisorLink final : public RestartRecorder {
 
   char* node_name_ = map_shared_array<char>(kMaxNodeNameBytes + 1);
   SharedTable<KeyedLockHolder> lock_holders_;
+  SharedTable<SurvivingHolderRecord> surviving_holders_;
 };
 
 }  // namespace tandemfs

@@ -28,6 +28,7 @@ struct PendingLock {
 // Has one thread, and never exits.
 struct FakeProcess final : CallerProcess {
   uint32_t get_id() const override { return id; }
+  uint64_t get_open_ticks() const override { return 0; }
   std::set<uint32_t> list_thread_ids() const override { return {id}; }
   bool has_thread(uint32_t thread_id) const override { return thread_id == id; }
   bool has_later_descendant(uint32_t /*thread_id*/) const override { return false; }

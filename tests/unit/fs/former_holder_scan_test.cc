@@ -20,6 +20,7 @@ class SingleThreadedProcess final : public CallerProcess {
       : id_(id), running_ids_(running_ids) {}
 
   uint32_t get_id() const override { return id_; }
+  uint64_t get_open_ticks() const override { return 0; }
   std::set<uint32_t> list_thread_ids() const override { return {id_}; }
   bool has_thread(uint32_t thread_id) const override {
     return thread_id == id_ && running_ids_.contains(id_);
