@@ -203,6 +203,7 @@ void ServerFileLocks::drop_requests(const Slots& slots) {
   for (auto& [key, file] : files_) {
     erase_requests(file, [&](const Request& request) { return slots[request.slot]; });
   }
+  repeat_searches([&](const Request& request) { return slots[request.probed_owner.first]; });
   erase_idle_files();
 }
 
@@ -291,15 +292,20 @@ void ServerFileLocks::confirm_hold(File& file, const Request& confirmation) {
       return queued.state == RequestState::kNew && is_open() && answer_request(file, queued);
     });
   }
+  repeat_searches([&](const Request& queued) {
+    return queued.probed_owner == confirmation.get_owner() &&
+           queued.cycle_sequence <= confirmation.message.request_id;
+  });
 }
 
-bool ServerFileLocks::verify_hold(OwnerId owner, Holder& holder, const Request& request) {
-  if (!holder.has_announced_close || holder.confirmed_sequence >= request.sequence) {
+bool ServerFileLocks::verify_hold(FileLockKey key, OwnerId owner, uint64_t sequence) {
+  Holder& holder = files_.at(key).holders.get_holder(owner);
+  if (holder.confirmed_sequence >= sequence) {
     return true;
   }
-  if (holder.probed_sequence < request.sequence) {
+  if (holder.probed_sequence < sequence) {
     holder.probed_sequence = last_sequence_;
-    send_reply_(owner.first, {.key = request.message.key,
+    send_reply_(owner.first, {.key = key,
                               .lock = {owner.second},
                               .request_id = last_sequence_,
                               .operation = FileLockOperation::kProbe});
@@ -328,72 +334,103 @@ bool ServerFileLocks::search_next_request(FileLockKey key) {
   if (request == file.requests.end()) {
     return false;
   }
-  if (closes_cycle(*request)) {
+  const std::vector<const Request*> cycle = find_cycle(*request);
+  if (cycle.empty()) {
+    request->state = RequestState::kBlocked;
+  } else if (verify_cycle(cycle, *request)) {
     deadlock_count.add();
     request->message.operation = FileLockOperation::kDeadlock;
     send_reply_(request->slot, request->message);
     --item_counts_[request->slot];
     file.requests.erase(request);
-  } else {
-    request->state = RequestState::kBlocked;
   }
   return true;
 }
 
-std::multimap<ServerFileLocks::OwnerId, const FileLockMessage*>
-ServerFileLocks::list_blocked_requests(FileLockKey key) {
-  std::multimap<OwnerId, const FileLockMessage*> messages;
-  const auto add_requests = [&](FileLockKey file_key) {
-    for (const Request& queued : files_.at(file_key).requests) {
-      if (queued.state == RequestState::kBlocked) {
-        messages.emplace(queued.get_owner(), &queued.message);
-      }
-    }
-  };
-  if (key.kind == FileLockKind::kByteRange) {
-    std::erase_if(contended_files_,
-                  [this](FileLockKey other) { return files_.at(other).requests.empty(); });
-    std::ranges::for_each(contended_files_, add_requests);
-  } else {
-    add_requests(key);
-  }
-  return messages;
+const std::set<FileLockKey>& ServerFileLocks::list_contended_files() {
+  std::erase_if(contended_files_,
+                [this](FileLockKey key) { return files_.at(key).requests.empty(); });
+  return contended_files_;
 }
 
-// Whether an owner that `request` waits for waits, directly or not, for the request's owner. Visits
-// each segment and each blocked request at most once.
-bool ServerFileLocks::closes_cycle(const Request& request) {
-  auto unreached_messages = list_blocked_requests(request.message.key);
-  unreached_messages.erase(request.get_owner());
-  std::vector<const FileLockMessage*> reached_messages;
-  const SegmentIndex::Visitor visit_owner = [&](const SegmentIndex::Entry& entry) {
-    while (const auto message = unreached_messages.extract(entry.owner)) {
-      reached_messages.push_back(message.mapped());
+std::multimap<ServerFileLocks::OwnerId, const ServerFileLocks::Request*>
+ServerFileLocks::list_blocked_requests(FileLockKey key) {
+  std::multimap<OwnerId, const Request*> requests;
+  for (const FileLockKey other : list_contended_files()) {
+    if (other != key && (key.kind != FileLockKind::kByteRange || other.kind != key.kind)) {
+      continue;
     }
-  };
-  files_.at(request.message.key)
-      .holders.visit_new_conflicts(request.message.lock, ++last_search_id_, visit_owner);
-  while (!reached_messages.empty()) {
-    const FileLockMessage& message = *reached_messages.back();
-    reached_messages.pop_back();
+    for (const Request& queued : files_.at(other).requests) {
+      if (queued.state == RequestState::kBlocked) {
+        requests.emplace(queued.get_owner(), &queued);
+      }
+    }
+  }
+  return requests;
+}
+
+// Returns requests of which each waits for the owner of the previous one, and the first for that of
+// the last, `request`; or none. Visits each segment and each blocked request at most once.
+std::vector<const ServerFileLocks::Request*> ServerFileLocks::find_cycle(const Request& request) {
+  auto unreached_requests = list_blocked_requests(request.message.key);
+  unreached_requests.erase(request.get_owner());
+  // With the index of the request that waits for its owner.
+  std::vector<std::pair<const Request*, size_t>> reached_requests = {{&request, SIZE_MAX}};
+  ++last_search_id_;
+  for (size_t index = 0; index < reached_requests.size(); ++index) {
+    const FileLockMessage& message = reached_requests[index].first->message;
     const HolderTable& holders = files_.at(message.key).holders;
-    if (holders.has_conflict(request.get_owner(), message.lock)) {
-      return true;
+    if (index > 0 && holders.has_conflict(request.get_owner(), message.lock)) {
+      std::vector<const Request*> cycle;
+      for (; index != SIZE_MAX; index = reached_requests[index].second) {
+        cycle.push_back(reached_requests[index].first);
+      }
+      return cycle;
     }
+    const auto visit_owner = [&](const SegmentIndex::Entry& entry) {
+      while (const auto blocked = unreached_requests.extract(entry.owner)) {
+        reached_requests.emplace_back(blocked.mapped(), index);
+      }
+    };
     holders.visit_new_conflicts(message.lock, last_search_id_, visit_owner);
   }
-  return false;
+  return {};
+}
+
+bool ServerFileLocks::verify_cycle(std::span<const Request* const> cycle, Request& request) {
+  request.cycle_sequence = std::ranges::max(cycle, {}, &Request::sequence)->sequence;
+  OwnerId holder = request.get_owner();
+  for (const Request* waiter : cycle) {
+    if (!verify_hold(waiter->message.key, holder, request.cycle_sequence)) {
+      request.state = RequestState::kAwaitingConfirmation;
+      request.probed_owner = holder;
+    }
+    holder = waiter->get_owner();
+  }
+  return request.state != RequestState::kAwaitingConfirmation;
+}
+
+void ServerFileLocks::repeat_searches(const std::function<bool(const Request&)>& predicate) {
+  for (const FileLockKey key : list_contended_files()) {
+    for (Request& request : files_.at(key).requests) {
+      if (request.state == RequestState::kAwaitingConfirmation && predicate(request)) {
+        schedule_search(request);
+      }
+    }
+  }
 }
 
 void ServerFileLocks::block_request(Request& request) {
   blocked_request_count.add();
-  if (request.message.key.kind == FileLockKind::kByteRange) {
-    contended_files_.insert(request.message.key);
-  }
-  if (!held_file_counts_.contains(request.get_owner())) {
+  contended_files_.insert(request.message.key);
+  if (held_file_counts_.contains(request.get_owner())) {
+    schedule_search(request);
+  } else {
     request.state = RequestState::kBlocked;
-    return;
   }
+}
+
+void ServerFileLocks::schedule_search(Request& request) {
   request.state = RequestState::kAwaitingDeadlockSearch;
   if (unsearched_files_.empty()) {
     search_scope_.spawn(search_for_deadlocks());
@@ -413,8 +450,9 @@ bool ServerFileLocks::answer_request(File& file, Request& request) {
     return false;
   }
   if (conflict) {
-    Holder& holder = file.holders.get_holder(conflict->owner);
-    if (!verify_hold(conflict->owner, holder, request)) {
+    const Holder& holder = file.holders.get_holder(conflict->owner);
+    if (holder.has_announced_close &&
+        !verify_hold(request.message.key, conflict->owner, request.sequence)) {
       return false;
     }
     // A process ID means nothing on another node.

@@ -14,6 +14,8 @@
 //   held its locks throughout, as far as anybody can tell, and kReclaim restores them.
 // - Expired locks of the previous epoch are adopted only for a file that this epoch has neither
 //   granted, nor found free, nor had reported as held.
+// - A deadlock is reported only after the nodes of all its owners have answered a probe that
+//   followed its last request. The record may lag behind an interrupted wait or a close.
 //
 // As on Linux, a request conflicts only with held locks. Waiters are served in arrival order.
 //
@@ -64,13 +66,21 @@ class ServerFileLocks {
     uint64_t probed_sequence = 0;
     uint64_t confirmed_sequence = 0;
   };
-  enum class RequestState : uint8_t { kNew, kAwaitingDeadlockSearch, kBlocked };
+  enum class RequestState : uint8_t {
+    kNew,
+    kAwaitingDeadlockSearch,
+    kAwaitingConfirmation,
+    kBlocked
+  };
   struct Request {
     uint32_t slot = 0;
     FileLockMessage message;
     Instant arrival_time;
     uint64_t sequence = 0;
     RequestState state = RequestState::kNew;
+    // For kAwaitingConfirmation: whose kConfirmHold repeats the search, and its least sequence.
+    OwnerId probed_owner{};
+    uint64_t cycle_sequence = 0;
 
     OwnerId get_owner() const { return {slot, message.lock.owner}; }
   };
@@ -122,14 +132,21 @@ class ServerFileLocks {
   Task<> search_for_deadlocks();
   // Returns false if no request of the file awaits a search.
   bool search_next_request(FileLockKey key);
+  const std::set<FileLockKey>& list_contended_files();
   // Returns the blocked requests that can be in a cycle with a request for `key`, by owner.
-  std::multimap<OwnerId, const FileLockMessage*> list_blocked_requests(FileLockKey key);
-  bool closes_cycle(const Request& request);
+  std::multimap<OwnerId, const Request*> list_blocked_requests(FileLockKey key);
+  std::vector<const Request*> find_cycle(const Request& request);
+  // Whether the nodes have confirmed `cycle`. If not, asks them, and `request` awaits the answer.
+  bool verify_cycle(std::span<const Request* const> cycle, Request& request);
+  void schedule_search(Request& request);
+  // Applies to the requests in state kAwaitingConfirmation that satisfy `predicate`.
+  void repeat_searches(const std::function<bool(const Request&)>& predicate);
   void raise_lock(File& file, uint32_t slot, const FileLock& lock);
   void answer_reclaim(File& file, const Request& request);
   void confirm_hold(File& file, const Request& confirmation);
-  // Whether `owner` is known to have held its locks after `request` arrived. If not, asks its node.
-  bool verify_hold(OwnerId owner, Holder& holder, const Request& request);
+  // Whether `owner` is known to have held its locks after request `sequence`. If not, asks its
+  // node.
+  bool verify_hold(FileLockKey key, OwnerId owner, uint64_t sequence);
   void erase_requests(File& file, const std::function<bool(Request&)>& predicate);
   // Returns false if the request must go on waiting.
   bool answer_request(File& file, Request& request);
@@ -142,7 +159,7 @@ class ServerFileLocks {
   std::map<uint32_t, size_t> item_counts_;
   // Includes each file with a request that awaits a search. search_for_deadlocks runs unless empty.
   std::set<FileLockKey> unsearched_files_;
-  // Includes each key of kind kByteRange that has a blocked request.
+  // Includes each key that has a request in a state other than kNew.
   std::set<FileLockKey> contended_files_;
   // The number of keys under which each owner holds locks. None is 0.
   std::map<OwnerId, size_t> held_file_counts_;

@@ -22,7 +22,11 @@ class ServerFileLocksTest : public testing::Test {
     replies.clear();
     ServerFileLocks locks(
         [this](uint32_t, const FileLockMessage& reply) {
-          replies[reply.lock.owner] = reply.operation;
+          if (reply.operation == kProbe) {
+            probes.push_back(reply);
+          } else {
+            replies[reply.lock.owner] = reply.operation;
+          }
         },
         ServerFileLocks::Slots().set(0).set(1));
     std::vector<FileLockMessage> report(holds.size());
@@ -35,7 +39,11 @@ class ServerFileLocksTest : public testing::Test {
     locks.replace_holds(1, {});
     uint64_t previous_count = get_comparison_count();
     locks.process_all_requests();
-    for (size_t step = 0; step < 2 * waits.size() + 4; ++step) {
+    for (size_t step = 0; step < 4 * waits.size() + 8; ++step) {
+      for (FileLockMessage probe : std::exchange(probes, {})) {
+        probe.operation = kConfirmHold;
+        EXPECT_TRUE(locks.handle_message(0, probe));
+      }
       const uint64_t count = get_comparison_count();
       max_comparisons_per_step =
           std::max(max_comparisons_per_step, count - std::exchange(previous_count, count));
@@ -46,6 +54,7 @@ class ServerFileLocksTest : public testing::Test {
 
   Simulator simulator{1};
   std::map<uint64_t, FileLockOperation> replies;  // By owner.
+  std::vector<FileLockMessage> probes;
   uint64_t max_comparisons_per_step = 0;
 };
 
