@@ -72,7 +72,7 @@ struct FileLockMessage {
   uint64_t age_ns = 0;  // How long ago the node first sent the request. It orders the waiters.
 };
 
-// One range of an owner whose node is not active.
+// One range of an owner, as the shard's previous server had recorded it.
 struct ExpiredHold {
   FileLockKey key;
   FileLock lock;

@@ -143,12 +143,7 @@ void LockService::pass_expired_holds(const View& view, uint32_t shard_index) {
       view.shards[shard_index].epoch != applied_view_.epoch + 1) {
     return;
   }
-  NodeSet inactive_nodes;
-  for (uint32_t slot = 0; slot < kMaxNodeCount; ++slot) {
-    inactive_nodes[slot] = view.nodes[slot].state != NodeState::kActive;
-  }
-  hold_sender_->send_holds(
-      view, shard_index, tables_[shard_index]->get_file_locks().list_expired_holds(inactive_nodes));
+  hold_sender_->send_holds(view, shard_index, tables_[shard_index]->get_file_locks().list_holds());
 }
 
 void LockService::detach_nodes(const NodeSet& slots) {

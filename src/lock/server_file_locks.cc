@@ -164,11 +164,10 @@ void ServerFileLocks::expire_holds(const Slots& slots) {
   erase_idle_files();
 }
 
-std::vector<std::vector<ExpiredHold>> ServerFileLocks::list_expired_holds(
-    const Slots& inactive_slots) {
+std::vector<std::vector<ExpiredHold>> ServerFileLocks::list_holds() {
   std::vector<std::vector<ExpiredHold>> holds_by_owner;
-  const auto add_holds = [&](FileLockKey key, HolderTable& table, const Slots& slots) {
-    for (const OwnerId& owner : table.list_owners(slots)) {
+  const auto add_holds = [&](FileLockKey key, HolderTable& table) {
+    for (const OwnerId& owner : table.list_owners(~Slots())) {
       const Holder& holder = table.get_holder(owner);
       std::vector<ExpiredHold>& holds = holds_by_owner.emplace_back();
       for (const auto& [range, type] : holder.ranges.list_segments({})) {
@@ -179,8 +178,8 @@ std::vector<std::vector<ExpiredHold>> ServerFileLocks::list_expired_holds(
     }
   };
   for (auto& [key, file] : files_) {
-    add_holds(key, file.expired_holders, ~Slots());
-    add_holds(key, file.holders, inactive_slots);
+    add_holds(key, file.expired_holders);
+    add_holds(key, file.holders);
   }
   return holds_by_owner;
 }

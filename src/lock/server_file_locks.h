@@ -51,8 +51,9 @@ class ServerFileLocks {
   void drop_requests(const Slots& slots);
   void process_all_requests();
 
-  // Returns the ranges of each owner that is expired, or whose node is among `inactive_slots`.
-  std::vector<std::vector<ExpiredHold>> list_expired_holds(const Slots& inactive_slots);
+  // Returns the ranges of each owner. Those of an active node count as expired on the next server
+  // until the node reports there, because it may already be paused or cut off.
+  std::vector<std::vector<ExpiredHold>> list_holds();
   void adopt_expired_holds(std::span<const ExpiredHold> holds);
 
  private:

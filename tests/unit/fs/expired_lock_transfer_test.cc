@@ -68,6 +68,16 @@ TEST_P(ExpiredLockTransferTest, PlannedRestartsCostOnlyTheContendedLocks) {
   }
 }
 
+TEST_P(ExpiredLockTransferTest, RestartsBeforeTheLeaseEndsCostOnlyTheContendedLocks) {
+  restart_lock_servers();
+  simulator.run_for(3s);
+  lock_and_unlock_on_second_node(2);
+  EXPECT_EQ(resume_and_count_lost_locks(), 2);
+  for (uint64_t index = 2; index < kFileCount; ++index) {
+    EXPECT_EQ(set_lock(1, index, FileLockType::kShared), EAGAIN);
+  }
+}
+
 TEST_P(ExpiredLockTransferTest, LateTransferRestoresNoLockThatWasGrantedMeanwhile) {
   simulator.run_for(3s);
   const uint64_t drop_count = get_counter("membership.lock_server_drops");
