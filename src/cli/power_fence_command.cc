@@ -1,5 +1,6 @@
 #include "cli/power_fence_command.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/socket.h>
@@ -17,10 +18,11 @@ namespace tandemfs {
 namespace {
 
 // Blocks until the command has exited. Kills `process_group` once the peer of `socket` is closed.
-Status run_until_cancelled(const std::vector<std::string>& command, pid_t process_group,
-                           int socket) {
+Status run_until_cancelled(const std::vector<std::string>& command, pid_t process_group, int socket,
+                           int watchdog_pipe) {
   const pid_t pid =
       TRY(spawn_process(command, /*log_path=*/{}, /*inherited_fd=*/-1, process_group));
+  dprintf(watchdog_pipe, "%d\n", -pid);
   const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
   std::array<pollfd, 2> events{{{process.get(), POLLIN, 0}, {socket, POLLIN, 0}}};
   TEMP_FAILURE_RETRY(poll(events.data(), events.size(), -1));
@@ -38,14 +40,22 @@ Status run_until_cancelled(const std::vector<std::string>& command, pid_t proces
   return {};
 }
 
-// The leader of the command's process group kills that group when this process dies.
+// The leader of the command's process group kills that group when this process dies, and also the
+// group that it has read from its pipe.
 Status run_with_watchdog(const std::vector<std::string>& command, int socket) {
   // The command must not inherit a server's real-time priority.
   const sched_param parameters{};
   sched_setscheduler(0, SCHED_OTHER, &parameters);
-  const pid_t watchdog = TRY(spawn_process({"/bin/sh", "-c", "read -r line <&3; kill -KILL 0"},
-                                           /*log_path=*/{}, socket, /*process_group=*/0));
-  Status status = run_until_cancelled(command, watchdog, socket);
+  std::array<int, 2> pipe_ends{};
+  if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) {
+    return make_system_error(errno, "cannot create a pipe");
+  }
+  const FileDescriptor read_end(pipe_ends[0]);
+  const FileDescriptor write_end(pipe_ends[1]);
+  constexpr const char* kScript = "read -r group <&3; read -r line <&3; kill -KILL $group 0";
+  const pid_t watchdog = TRY(spawn_process({"/bin/sh", "-c", kScript}, /*log_path=*/{},
+                                           read_end.get(), /*process_group=*/0));
+  Status status = run_until_cancelled(command, watchdog, socket, write_end.get());
   kill(watchdog, SIGKILL);
   reap_child(watchdog);
   return status;

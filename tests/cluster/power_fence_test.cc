@@ -1,25 +1,11 @@
 // The power fence's command, run by real lock servers.
 
-#include <fmt/format.h>
-#include <sys/file.h>
-
-#include "known_bugs/fault_fixture.h"
+#include "known_bugs/power_fence_fixture.h"
 
 namespace tandemfs {
 namespace {
 
-class PowerFenceTest : public FaultFixture {
- protected:
-  // `script` receives record_path as $0, and the node's id as $1.
-  void configure_power_fence(const std::string& script, const std::string& settings) {
-    write_file(record_path, "");
-    write_file(get_config_path(),
-               fmt::format("power_fence_command = ['/bin/sh', '-c', {:?}, {:?}]\n{}\n", script,
-                           record_path.string(), settings));
-  }
-
-  const Path record_path = get_directory() / "power-fence-calls";
-};
+using PowerFenceTest = PowerFenceFixture;
 
 // The parameter is whether the node has given up its admission before it is stopped.
 class LateUnmountTest : public PowerFenceTest, public testing::WithParamInterface<bool> {};
@@ -48,15 +34,16 @@ TEST_P(LateUnmountTest, PowerFenceSparesANodeThatStoppedAfterTheLockServers) {
 INSTANTIATE_TEST_SUITE_P(Abandonment, LateUnmountTest, testing::Bool());
 
 TEST_F(PowerFenceTest, CommandDiesWithTheCoordinator) {
-  configure_power_fence(R"(flock "$0" sh -c 'echo started >>"$0"; sleep 100' "$0" & wait)",
-                        "power_fence_timeout = '600s'");
-  start_cluster({.node_count = 2, .lock_server_count = 1});
-  kill_processes({"node-1"});
-  ASSERT_TRUE(wait_until([&] { return !read_file(record_path).empty(); }));
-  const FileDescriptor record = open_file(record_path, O_RDONLY);
-  ASSERT_NE(flock(record.get(), LOCK_EX | LOCK_NB), 0);
+  ASSERT_NO_FATAL_FAILURE(start_hanging_command("power_fence_timeout = '600s'"));
   kill_processes({"lock-0"});
-  EXPECT_TRUE(wait_until([&] { return flock(record.get(), LOCK_EX | LOCK_NB) == 0; }, 30s));
+  EXPECT_TRUE(wait_until([&] { return !is_command_running(); }, 30s));
+}
+
+TEST_F(PowerFenceTest, CommandWithItsOwnProcessGroupDiesWithTheCoordinator) {
+  ASSERT_NO_FATAL_FAILURE(
+      start_hanging_command("power_fence_timeout = '600s'", "'/usr/bin/timeout', '600', "));
+  kill_processes({"lock-0"});
+  EXPECT_TRUE(wait_until([&] { return !is_command_running(); }, 30s));
 }
 
 }  // namespace

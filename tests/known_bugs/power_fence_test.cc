@@ -1,0 +1,32 @@
+// The power fence can turn off a healthy machine.
+
+#include "known_bugs/power_fence_fixture.h"
+
+namespace tandemfs {
+namespace {
+
+using SpuriousPowerFenceTest = PowerFenceFixture;
+
+TEST_F(SpuriousPowerFenceTest, NodeThatStoppedAfterTheBlockServerIsNotPoweredOff) {
+  configure_power_fence(R"(echo "$1" >>"$0")", "");
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  start_node(1);
+  ASSERT_TRUE(wait_for_mount(1));
+  write_file(get_mount(1) / "file", "data");
+  terminate_process("lock-0");
+  terminate_process("block");
+  terminate_process("node-1");
+  restart_processes();
+  ASSERT_EQ(read_file(get_mount(0) / "file"), "data");
+  EXPECT_KNOWN_BUG(77, read_file(record_path).find('1') == std::string::npos);
+}
+
+TEST_F(SpuriousPowerFenceTest, CommandTimesOutWhileItsCoordinatorIsPaused) {
+  ASSERT_NO_FATAL_FAILURE(start_hanging_command("power_fence_timeout = '2s'"));
+  pause_process("lock-0");
+  const bool has_ended = wait_until([&] { return !is_command_running(); }, kHangTimeout);
+  EXPECT_INTERMITTENT_BUG(77, has_ended);
+}
+
+}  // namespace
+}  // namespace tandemfs
