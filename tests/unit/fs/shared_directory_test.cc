@@ -89,6 +89,20 @@ TEST_F(SharedDirectoryTest, ManySubdirectoriesAreCreatedWithoutRevokingTheRoot) 
   EXPECT_TRUE(remove_directory(0, root, "directory"));
 }
 
+// Each name costs one wait, and a bucket needs four of its own to split.
+TEST_F(SharedDirectoryTest, WaitsSpreadOverManyBucketsSplitThem) {
+  create_entries(20, S_IFREG | 0644, /*name_bytes=*/5);
+  // A bucket's contention count returns to 0 after a second without a change.
+  simulator.run_for(1100ms);
+  const uint64_t initial_count = get_counter("fs.directory_contention_splits");
+  for (size_t index = 0; index < 12; ++index) {
+    ASSERT_TRUE(create(0, directory, get_name(0, index)));
+    ASSERT_TRUE(unlink(1, directory, get_name(0, index)));
+    simulator.run_for(150ms);
+  }
+  EXPECT_GT(get_counter("fs.directory_contention_splits"), initial_count);
+}
+
 // Long names fill the index pages below the root, which then add a level.
 TEST_F(SharedDirectoryTest, GrowsAndShrinksThroughSeveralLevels) {
   constexpr size_t kCount = 3000;
