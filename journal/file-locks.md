@@ -25,8 +25,8 @@ The same `kRetain` message unlocks, downgrades and cancels. It can cross a grant
 same owner, so the node repeats the requests that it overlaps. Without that for `kTry`, all eight seeds of
 `RandomFileLockTest` fail.
 
-**Deadlocks** are found on one file only. Files hash to different servers, and a full search would put all
-file locks on one.
+**Deadlocks** were at first found on one file only, because a full search puts all byte-range locks on one
+server. [Bug 40](bugs/40-broken-link-and-lock-cycle.md) accepted that cost.
 
 ## Learning of `close`
 

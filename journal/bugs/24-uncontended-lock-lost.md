@@ -43,3 +43,7 @@ None.
 
 The [tester's lock load](60-two-lock-holders.md#independent-check) passed. It included repeated pauses of
 nodes and restarts of lock servers. It did not check the order of waiters.
+
+A second tester checked the transfer. Nine processes on three nodes incremented counters under flock, fcntl and description
+locks, while nodes were paused or cut off and lock servers were stopped, killed or paused. None of 14,767 increments was lost or
+confirmed twice. A restart in the first lease of a pause still killed a holder: [bug 137](137-early-shard-move-loses-locks.md).

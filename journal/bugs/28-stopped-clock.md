@@ -29,4 +29,12 @@ The cost on real processes has not been measured.
 - The ping hid the planted bug `kShowUndurableName`, which partitions from the block server had exposed. The simulator
   now also stalls the disk before a power loss.
 - `DeliveryModelTest.WaitsSpreadOverManyBucketsSplitThem` gave the same rate with and without the split rule that it
-  was named for. It is now a plain rate test, and that rule has no test.
+  was named for. It is now a plain rate test, and the `SharedDirectoryTest` of that name fails without the rule.
+
+## Independent check
+
+The fix was only read, and no clock was stopped. No defect was seen. The changed tests keep their promises, with these differences:
+
+- `BlockedRenameTest` shows that two renames overlap while one waits for a lock, and no longer while it waits for a flush.
+- Half of the simulator's plain power losses of the array now end all hosts too, so nodes survive fewer of them.
+- The seeds in `failed_seeds.txt` no longer give the schedules that once failed.

@@ -17,3 +17,9 @@ successor subtracts it. No lease is granted to a node while the disk may list it
 **Cost.** A node that was silent gets its next lease one write of the record later. The record now fills its block.
 
 **Failed attempts and wrong guesses.** None.
+
+## Independent check
+
+On real processes, a node was paused and the coordinator was killed 0.4, 0.7, 1.2, 1.7 or 1.9 s later. A reader stalled for
+2.08 to 2.31 s. In the [lock load](24-uncontended-lock-lost.md#independent-check), 116 faults of lock servers never fenced the node without a fault.
+`SilentNodeTest` is as strict as the tests that it replaced, but runs in simulated time.

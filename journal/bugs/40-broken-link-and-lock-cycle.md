@@ -12,7 +12,7 @@ a lease. A server that hears more nodes than the coordinator for 0.7 leases repl
 and its search follows waits across files.
 
 **Open.** If no lock server is reachable from all nodes, some node still waits. A process is a different owner on each mount, so a
-cycle that depends on one process using two mounts is not detected. No test shows these.
+cycle that depends on one process using two mounts is not detected. `BlockedLockTest` shows both.
 
 **Test.** `BrokenLinkTest` timed out without the fix, for the coordinator and for another server. `LockProgressTest` replaces two expected
 failures, which both showed the bug before the fix. Both original cases pass.
@@ -20,3 +20,9 @@ failures, which both showed the bug before the fix. Both original cases pass.
 **Cost.** One node's broken link takes a server from all nodes. One server handles all `fcntl` locks.
 
 **Failed attempts and wrong guesses.** None.
+
+## Independent check
+
+The search across files gave EDEADLK without a cycle: [bug 136](136-false-deadlock.md). In the [lock load](24-uncontended-lock-lost.md#independent-check),
+which also broke one or two links of a node 12 times, no call failed, and the node without a fault was never fenced.
+`LockProgressTest` is as strict as the tests that it replaced, apart from longer timeouts.

@@ -28,3 +28,8 @@ None.
 ## Failed attempts and wrong guesses
 
 None.
+
+## Independent check
+
+A signal ended a waiting `fcntl` lock at once with the block server paused. With that server killed, it ended a new call
+after 1.7 s, within the lease for which a call without a known conflict ignores signals. Neither left a lock behind.

@@ -10,7 +10,7 @@
 that after the fence. A watchdog leads the command's process group, and kills it when the server's socket closes.
 
 **Open.** A node that stops while the block server is down or has restarted can record nothing, and is taken for a failed one. A paused
-coordinator does not enforce the timeout. No test shows these.
+coordinator does not enforce the timeout. `SpuriousPowerFenceTest` shows both.
 
 **Test.** `LateUnmountTest` and `PowerFenceTest.CommandDiesWithTheCoordinator` replace two expected failures, which both showed
 the bug before the fix. Both original cases pass.
@@ -18,3 +18,9 @@ the bug before the fix. Both original cases pass.
 **Cost.** One `/bin/sh` for each run of the command.
 
 **Failed attempts and wrong guesses.** A closed journal is no evidence, because a replay closes it too.
+
+## Independent check
+
+A node unmounted before or after the lock servers stopped, mounted again and was paused, alone or with a kill of the block server
+or of all lock servers. The command ran once in each of the six cases, and for no other node. A command under `timeout`
+still outlived its coordinator: [bug 138](138-fence-command-escapes-watchdog.md). The two new tests are as strict as the old ones.

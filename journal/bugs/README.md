@@ -141,6 +141,9 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 129 | [The kernel refused the barrier for queued closes](129-close-barrier-refused.md) |
 | 130 | [After a long pause, a node kept the space of a later file](130-stale-inode-keeps-its-successor.md) |
 | 132 | [A repair trusted an earlier version of a journal header](132-stale-journal-header.md) |
+| 136 | [EDEADLK without a cycle](136-false-deadlock.md) |
+| 137 | [A lock server's restart early in a pause lost uncontended locks](137-early-shard-move-loses-locks.md) |
+| 138 | [A fence command under `timeout` outlived its coordinator](138-fence-command-escapes-watchdog.md) |
 
 ## Leads
 

@@ -1,0 +1,16 @@
+# 138: a fence command under `timeout` outlived its coordinator
+
+**Found by** an independent tester of the fix of bug 77.
+
+**Symptom.** A command that started with `/usr/bin/timeout` ran to its end after the coordinator was killed.
+
+**Cause.** `timeout` starts its own process group, and the watchdog killed only the original one.
+
+**Fix.** The watchdog reads the command's process id from a pipe, and kills that group too. It misses the group if the
+coordinator dies between the command's start and the write that follows it. No test shows that.
+
+**Test.** `PowerFenceTest.CommandWithItsOwnProcessGroupDiesWithTheCoordinator` failed without the fix. The original case passes.
+
+**Cost.** None.
+
+**Failed attempts and wrong guesses.** None.
