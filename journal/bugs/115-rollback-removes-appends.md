@@ -20,3 +20,8 @@ opposite mistake. The tester's script lost 0 of 1,408 records, and 0 of 850 with
 EINTR, and can be repeated.
 
 **Failed attempts and wrong guesses.** None.
+
+## Independent check
+
+The original case lost none of 1,579 records. With callers outside the nodes' PID namespace, two nodes repeated `ftruncate(0)` and an append.
+Under `flock`, none of 625 truncations failed. Without it, 56 of 1,011 did, against none of 131 before the fix. That is the cost above.

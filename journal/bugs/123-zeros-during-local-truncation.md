@@ -22,3 +22,8 @@ copies had zeros, and 14 of 112 rewrites took over 1 s.
 
 **Failed attempts and wrong guesses.** The first test paused another node to delay the truncation's reply. That part passed
 without the fix, and was removed.
+
+## Independent check
+
+With one writer and readers on either node, about 12,000 copies had no zeros. With `lseek` among the readers' calls, one writer was
+[enough for EINTR](134-seek-blocks-short-fill.md).

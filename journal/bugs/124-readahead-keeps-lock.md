@@ -16,3 +16,7 @@ no EAGAIN in 2,000 rounds.
 **Cost.** A non-blocking lock can wait for that readahead.
 
 **Failed attempts and wrong guesses.** None.
+
+## Independent check
+
+The original case had no EAGAIN in 2,000 rounds. Neither had 1,723 handoffs after exits, kills, mappings and partial `sendfile` calls.

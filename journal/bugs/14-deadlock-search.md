@@ -42,3 +42,7 @@ N²/2 steps in all, so EDEADLK on that file can be late.
 
 None was built. Linux follows one blocker for each waiter, for ten steps. That was rejected because it misses
 cycles that the documents promise to detect.
+
+## Independent check
+
+The original case gave no fence, and a longest stall of 0.1 s.

@@ -32,3 +32,7 @@ if the holder's node is paused, until it resumes or is fenced.
 ## Failed attempts and wrong guesses
 
 None.
+
+## Independent check
+
+A non-blocking lock succeeded in 3,521 of 3,521 attempts just after its holder's exit or kill, about half of them in a run with restarts and pauses of lock servers.

@@ -33,3 +33,7 @@ More system calls for each size update on a read-only mount.
 ## Failed attempts and wrong guesses
 
 The first fix used a detached, writable clone of the mount. That does not help if the superblock is read-only.
+
+## Independent check
+
+On a read-only mount, `sendfile` and `lseek` were right after each of 274 remote truncations, beside concurrent `fstat` and `lseek` calls. The two cases of shared mappings were not checked.

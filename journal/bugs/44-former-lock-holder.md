@@ -105,3 +105,7 @@ its page fault, before any store.
 `PageThatAKilledHolderDirtiedBeforeTheFenceIsDiscarded` now covers such a store. Its first version showed that the
 file's next reader on that node gets EIO, which is open and was not attempted
 (`ExpiredLockTest.DiscardedPageOfAKilledHolderFailsNoLaterReader`).
+
+Of the change for holders that are not killed: 300 idle processes that had the locked file open, and 16 that kept opening it, got no EIO
+when its holder lost the lock. A restart of the node's process [ended the refusal](142-restart-forgets-former-holders.md). The two tests that now expect EIO
+after the close are as strict as before.

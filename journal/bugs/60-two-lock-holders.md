@@ -60,3 +60,6 @@ A tester ran 12 processes on three nodes, which incremented counters under `floc
 locks, during 222 pauses, kills and stops of nodes and servers. None of 49,110 increments was confirmed twice
 or lost. The nodes killed 25 holders, none for a server's fault alone, and no process that only had the lock
 file open. [Two kinds of holder](101-former-holders-run-on.md) could still use a restarted node.
+
+A later tester's holder was killed in each of 7 restarts and 4 pauses, and no bystander got an error. One that the node may not kill
+[could write after a later restart](142-restart-forgets-former-holders.md).

@@ -33,3 +33,5 @@ None.
 
 A signal ended a waiting `fcntl` lock at once with the block server paused. With that server killed, it ended a new call
 after 1.7 s, within the lease for which a call without a known conflict ignores signals. Neither left a lock behind.
+
+With the block server paused, a signal after 1.5 s ended each of four blocked `flock` calls within about 2 s of its start.

@@ -19,3 +19,8 @@ access (`KernelFileStateTest.SmallIoUringWriteOfManySegmentsIsAtomic`). A reader
 
 **Not built.** Holding back the first request's data until the last arrives would lose it if a later segment is unreadable, because the
 call then returns the acknowledged length. Writing an append in advance would duplicate its end if the node restarted between two requests.
+
+## Independent check
+
+A model of vectored writes of up to 1,024 segments, appends and truncations on two nodes, under signals and partly from a mapping of the same file, was
+right in 273 rounds. Polled `io_submit` writes completed. A restart [gave EIO](133-vectored-write-fails-in-restart.md).

@@ -43,6 +43,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 110 | [A permission check uses the mode from before a remote `chmod`](110-permission-check-uses-old-mode.md) |
 | 111 | [A change of attributes on another node stalls appends for a second](111-attribute-change-stalls-appends.md) |
 | 123 | [`cp` and `sendfile` return zeros while the same mount rewrites the file](123-zeros-during-local-truncation.md) |
+| 135 | [Calls on a descriptor use an old mode while the file grows](135-descriptor-uses-old-mode.md) |
 
 ## Fixed
 
@@ -141,9 +142,12 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 129 | [The kernel refused the barrier for queued closes](129-close-barrier-refused.md) |
 | 130 | [After a long pause, a node kept the space of a later file](130-stale-inode-keeps-its-successor.md) |
 | 132 | [A repair trusted an earlier version of a journal header](132-stale-journal-header.md) |
+| 133 | [A write of many segments gave EIO in a restart, but took effect](133-vectored-write-fails-in-restart.md) |
+| 134 | [`sendfile` gave EINTR beside `lseek` and one remote writer](134-seek-blocks-short-fill.md) |
 | 136 | [EDEADLK without a cycle](136-false-deadlock.md) |
 | 137 | [A lock server's restart early in a pause lost uncontended locks](137-early-shard-move-loses-locks.md) |
 | 138 | [A fence command under `timeout` outlived its coordinator](138-fence-command-escapes-watchdog.md) |
+| 142 | [A restart forgot the former lock holders that get EIO](142-restart-forgets-former-holders.md) |
 
 ## Leads
 

@@ -1,0 +1,16 @@
+# 134: `sendfile` gave EINTR beside `lseek` and one remote writer
+
+**Found by** an independent tester of the last fixes, who also wrote this fix. Nobody else has checked it.
+
+**Symptom.** No fault and no signal. One node rewrote a file. Readers on another called `lseek(SEEK_END)` and `sendfile`. Calls stalled for
+1 to 3 s, and 2 of 810 gave EINTR. The error was a regression from [123](123-zeros-during-local-truncation.md), and the stalls are older.
+
+**Cause.** A new mtime in the reply to `lseek` makes the caller invalidate the pages under `i_rwsem`. That waits for a short fill, which waits for an update, which needs `i_rwsem`.
+
+**Fix.** The kernel is made to ignore that reply unless it may have to lower the size. It still takes the reply while a descriptor that
+created the file there has not written, so by reading the cycle remains possible then.
+
+**Test.** `PageCacheTest.SeekToTheEndDoesNotBlockSendfileDuringRemoteTruncations` failed 4 of 4 runs without the fix, and passed 32 with it.
+The original case had no error or stall in 6,558 calls.
+
+**Cost.** One notification for each `lseek` to the end.
