@@ -121,7 +121,7 @@ Task<> SizeSubscriber::handle_notice(Notice notice) {
   if (notice == Notice::kSizeChanged) {
     co_await kernel_.update_size();
   } else if (has_appended_without_lock_) {
-    co_await kernel_.wait_for_write_call();
+    co_await wait_for_write_call();
     has_appended_without_lock_ = false;
   }
 }
@@ -158,6 +158,17 @@ Task<> SizeSubscriber::follow_views(Session& session) {
   }
 }
 
+Task<> SizeSubscriber::wait_for_write_call() {
+  ++write_call_waiter_count_;
+  kernel_.is_write_call_awaited.set();
+  BOOST_SCOPE_EXIT_ALL(&) {
+    if (--write_call_waiter_count_ == 0) {
+      kernel_.is_write_call_awaited.reset();
+    }
+  };
+  co_await kernel_.wait_for_write_call();
+}
+
 Task<Status> SizeSubscriber::wait_for_append_lock() {
   if (!std::exchange(uses_append_lock_, true)) {
     tasks_.spawn(run_append_lock());
@@ -187,7 +198,7 @@ Task<Status> SizeSubscriber::hold_append_lock(Session& session) {
     has_appended_without_lock_ = false;
     append_lock_acquired_.notify_all();
     co_await guard.wait_until_contended();
-    co_await kernel_.wait_for_write_call();
+    co_await wait_for_write_call();
   }
 }
 

@@ -36,6 +36,9 @@ class KernelFile {
   virtual Task<> verify_size() = 0;
   // Returns at a moment at which no write call is in progress.
   virtual Task<> wait_for_write_call() = 0;
+
+  // Set by the SizeSubscriber while an append through another kernel inode waits for that moment.
+  Event is_write_call_awaited;
 };
 
 // Exists while a kernel inode has an open file. Create it before reading the size for the open.
@@ -71,6 +74,7 @@ class SizeSubscriber {
                                          uint64_t skipped_id);
 
   Task<> handle_notice(Notice notice);
+  Task<> wait_for_write_call();
   Task<Status> wait_for_append_lock();
   Task<> run_append_lock();
   Task<Status> hold_append_lock(Session& session);
@@ -83,6 +87,7 @@ class SizeSubscriber {
   bool has_appended_without_lock_ = false;
   bool uses_append_lock_ = false;
   bool has_append_lock_ = false;
+  uint32_t write_call_waiter_count_ = 0;
   Event is_append_lock_needed_;
   WaitQueue append_lock_acquired_;
   TaskScope tasks_;

@@ -98,7 +98,7 @@ Task<Status> read_pages(FuseAdapter& adapter, fuse_req_t request, NodeId node, u
 Task<Result<WriteResult>> run_limited_write(FuseAdapter& adapter, KernelSize& kernel_size,
                                             DirectWrite write, Bytes data) {
   WriteLimiter& limiter = adapter.get_write_limiter();
-  CO_TRY(co_await limiter.begin_write(data));
+  CO_TRY(co_await limiter.begin_write(data, kernel_size.is_write_call_awaited));
   BOOST_SCOPE_EXIT_ALL(&) { limiter.end_write(data.size()); };
   write.data = data;
   co_return co_await run_direct_write(adapter.get_file_system(), kernel_size, write);

@@ -13,7 +13,9 @@ class WriteLimiter {
   explicit WriteLimiter(FileSystem& file_system) : file_system_(file_system) {}
 
   // `data` is empty during the wait. After a success, the caller must call end_write.
-  Task<Status> begin_write(Bytes& data);
+  // Once `is_awaited` is set, the write moves to a second queue with a higher limit: the active
+  // writes of two mounts can be appends that wait for each other's queued writes.
+  Task<Status> begin_write(Bytes& data, Event& is_awaited);
   void end_write(size_t byte_count);
 
  private:
@@ -21,11 +23,14 @@ class WriteLimiter {
     Event is_first;
   };
 
-  Task<> wait_for_turn(size_t byte_count);
+  Task<> wait_for_turn(size_t byte_count, Event& is_awaited);
+  // Returns when the caller is first in `queue`, and active_bytes_ is at most `max_active_bytes`.
+  Task<> wait_in_queue(IntrusiveList<QueuedWrite>& queue, uint64_t max_active_bytes);
 
   FileSystem& file_system_;
   uint64_t active_bytes_ = 0;
   IntrusiveList<QueuedWrite> queue_;
+  IntrusiveList<QueuedWrite> awaited_queue_;
   WaitQueue write_ended_;
 };
 
