@@ -14,6 +14,8 @@ namespace {
 // Collects a batch, and lets FORGET arrive for nodes that the kernel has dropped already.
 constexpr Duration kBatchDelay = std::chrono::milliseconds(20);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(500);
+// That many retries span 1 s, for which the kernel may keep the inode of a closed file.
+constexpr uint64_t kPinnedRetryCount = 3;
 // An entry invalidation can wait for the directory lock of the very caller that is short of space.
 // The timeout counts intervals of kBatchDelay, so that a pause of this process does not use it up.
 constexpr int kMaxEvictionIntervalCount = 50;
@@ -31,7 +33,10 @@ int remount_unchanged(const MountRoot& root) {
 // An inotify watch keeps its inode until the kernel drops a dentry of it while it knows that the
 // link count is 0. The dentry of open_by_handle_at is dropped at its close.
 std::monostate refresh_link_counts(const MountRoot& root, const std::vector<NodeId>& ids) {
-  const FileDescriptor mount(openat(root.open_root().get(), ".", O_DIRECTORY | O_CLOEXEC));
+  // A descriptor of the mount itself would make umount fail with EBUSY.
+  const FileDescriptor clone(
+      open_tree(root.open_root().get(), "", AT_EMPTY_PATH | OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
+  const FileDescriptor mount(openat(clone.get(), ".", O_DIRECTORY | O_CLOEXEC));
   for (const NodeId id : ids) {
     struct stat status{};
     fstat(open_node(mount, id).get(), &status);
@@ -80,7 +85,13 @@ Task<bool> CacheInvalidator::evict_closed_nodes(std::vector<NodeId> ids) {
   co_return is_finished.is_set();
 }
 
+bool CacheInvalidator::is_pinned(InodeId inode) const {
+  const auto found = retry_counts_.find(inode);
+  return found != retry_counts_.end() && found->second >= kPinnedRetryCount;
+}
+
 void CacheInvalidator::record_release(const KernelNode& node) {
+  retry_counts_.erase(node.inode);
   if (node.open_count == 0 && retried_inodes_.erase(node.inode) != 0) {
     evict_unlinked_inode(node.inode);
   }
@@ -105,13 +116,15 @@ Task<> CacheInvalidator::run_evictions() {
 
 // A node survives its eviction if it was open, was being looked up, or was being renamed.
 Task<> CacheInvalidator::retry_unlinked_inodes() {
-  std::vector<NodeId> ids;
+  const auto has_node = [this](InodeId inode) {
+    return !nodes_.find_nodes_of_inode(inode).empty();
+  };
   while (true) {
     co_await sleep_for(kRetryInterval);
+    std::erase_if(retry_counts_, [&](const auto& entry) { return !has_node(entry.first); });
     for (const InodeId inode : std::exchange(retried_inodes_, {})) {
-      ids.clear();
-      nodes_.append_nodes_of_inode(inode, ids);
-      if (!ids.empty()) {
+      if (has_node(inode)) {
+        ++retry_counts_[inode];
         evict_unlinked_inode(inode);
       }
     }

@@ -5,6 +5,7 @@
 //
 // This is asynchronous. A shortage of space uses evict_closed_nodes instead.
 
+#include <map>
 #include <set>
 
 #include "fuse/mount_root.h"
@@ -27,6 +28,9 @@ class CacheInvalidator {
   // Returns when the kernel has queued FORGET for those of `ids` that nothing uses, or false after
   // a timeout. Their inode has no link.
   Task<bool> evict_closed_nodes(std::vector<NodeId> ids);
+  // Whether the unlinked `inode` has survived evictions for so long since its last RELEASE that
+  // something else must have been using it, such as an O_PATH descriptor or an open FIFO.
+  bool is_pinned(InodeId inode) const;
   // Follows the decrement of KernelNode::open_count.
   void record_release(const KernelNode& node);
   // Keeps working directories and mounts. Waits until `deadline` at most. Returns false without
@@ -49,7 +53,8 @@ class CacheInvalidator {
   size_t max_node_count_;
   bool can_prune_ = false;
   std::vector<InodeId> unlinked_inodes_;
-  std::set<InodeId> retried_inodes_;  // The unlinked inodes that may still have a node.
+  std::set<InodeId> retried_inodes_;          // The unlinked inodes that may still have a node.
+  std::map<InodeId, uint64_t> retry_counts_;  // Since the last RELEASE.
   Event has_evictions_;
   TaskScope tasks_;
 };

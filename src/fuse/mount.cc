@@ -72,7 +72,8 @@ Task<bool> is_used_by_kernel(FuseAdapter& adapter, InodeId inode) {
     if (find_nodes().empty()) {
       co_return false;
     }
-    if (!is_finished || inode.is_directory || retry_count == kMaxEvictionRetryCount) {
+    if (!is_finished || inode.is_directory || adapter.get_cache_invalidator().is_pinned(inode) ||
+        retry_count == kMaxEvictionRetryCount) {
       co_return true;
     }
     co_await sleep_for(kEvictionRetryInterval);

@@ -1,5 +1,7 @@
 // The inodes that a mount's kernel holds: their limit, and those that have lost their last name.
 
+#include <poll.h>
+#include <sys/fanotify.h>
 #include <sys/inotify.h>
 
 #include "cluster/hidden_callers.h"
@@ -85,6 +87,24 @@ TEST_F(UnlinkedNodeEvictionTest, InotifyWatchDoesNotKeepTheSpaceOfARemovedFile) 
   ASSERT_GE(inotify_add_watch(watch.get(), (get_mount(0) / "file").c_str(), IN_DELETE_SELF), 0);
   ASSERT_EQ(get_errno(unlink((get_mount(1) / "file").c_str())), 0);
   EXPECT_TRUE(wait_until(is_space_free));
+}
+
+TEST_F(UnlinkedNodeEvictionTest, EvictionOfAWatchedFileDoesNotKeepTheMountBusy) {
+  start_cluster({.node_count = 2, .lock_server_count = 1});
+  const FileDescriptor group(fanotify_init(FAN_CLASS_CONTENT | FAN_CLOEXEC, O_RDONLY));
+  // The node's helper thread blocks in its open of the root directory until `group` is closed.
+  if (fanotify_mark(group.get(), FAN_MARK_ADD, FAN_OPEN_PERM | FAN_ONDIR, AT_FDCWD,
+                    get_mount(0).c_str()) != 0) {
+    GTEST_SKIP() << "FAN_OPEN_PERM requires root and CONFIG_FANOTIFY_ACCESS_PERMISSIONS";
+  }
+  write_file(get_mount(1) / "file", "");
+  const FileDescriptor watch(inotify_init1(IN_CLOEXEC));
+  ASSERT_GE(inotify_add_watch(watch.get(), (get_mount(0) / "file").c_str(), IN_DELETE_SELF), 0);
+  std::filesystem::remove(get_mount(1) / "file");
+  pollfd event{.fd = group.get(), .events = POLLIN};
+  ASSERT_TRUE(wait_until([&] { return poll(&event, 1, 0) == 1; }));
+  // MNT_EXPIRE only marks an unused mount, and gives EBUSY for one that is in use.
+  EXPECT_EQ(get_errno(umount2(get_mount(0).c_str(), MNT_EXPIRE)), EAGAIN);
 }
 
 }  // namespace

@@ -100,5 +100,24 @@ TEST_F(UnlinkedFileTest, ShortageEndsWhileUnlinkedInodesHavePathDescriptors) {
   EXPECT_THAT(read_log("node-1"), testing::Not(testing::HasSubstr("fuse: writing device")));
 }
 
+// Repeating each eviction for 1 s would make every ENOSPC take a second for each 128 inodes.
+TEST_F(UnlinkedFileTest, ShortageDoesNotRepeatTheEvictionOfAnInodeWithAPathDescriptor) {
+  constexpr uint64_t kRepeatedEvictionCount = 50;
+  start_cluster({.node_count = 2, .lock_server_count = 1, .volume_size = "32M"});
+  write_file(get_mount(0) / "file", "");
+  const FileDescriptor filler = open_file(get_mount(0) / "filler", O_WRONLY | O_CREAT);
+  const FileDescriptor file = open_file(get_mount(1) / "file", O_PATH);
+  std::filesystem::remove(get_mount(0) / "file");
+  const auto count_evictions = [&] {
+    return query_counter("node-1", "fuse.pruned_nodes") +
+           query_counter("node-1", "fuse.invalidated_entries");
+  };
+  EXPECT_TRUE(wait_until([&] {
+    const uint64_t initial_count = count_evictions();
+    EXPECT_EQ(posix_fallocate(filler.get(), 0, 32 * kMebibyte), ENOSPC);
+    return count_evictions() - initial_count < kRepeatedEvictionCount;
+  }));
+}
+
 }  // namespace
 }  // namespace tandemfs
