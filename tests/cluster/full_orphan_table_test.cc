@@ -11,7 +11,7 @@ TEST_F(FullOrphanTableTest, OpenUnlinkedFilesPreventNoUnlinkOfAClosedFile) {
   const std::promise<void> release_signal = fill_orphan_table();
   EXPECT_EQ(
       wait_for_result(
-          start_call([this] { return get_errno(unlink((get_mount(0) / "filler").c_str())); }), 15s),
+          start_call([this] { return get_errno(unlink((get_mount(0) / "filler").c_str())); }), 3s),
       0);
 }
 

@@ -26,7 +26,7 @@ class KilledCallerTest : public FaultFixture {
 TEST_F(KilledCallerTest, LeavesALargeAllocationAndTheContentUnchanged) {
   ASSERT_NO_FATAL_FAILURE(start_allocation("190G"));
   caller->send_signal(SIGKILL);
-  if (!wait_until([&] { return !is_process_running("caller"); }, 20s)) {
+  if (!wait_until([&] { return !is_process_running("caller"); }, 3s)) {
     kill_cluster();
     FAIL() << "the killed caller has not exited";
   }
