@@ -48,9 +48,12 @@ TEST_F(LockProgressTest, CycleOverThreeFilesAndTwoNodesGivesEdeadlk) {
       return get_errno(lockf(second.get(), F_LOCK, 0));
     });
   }
+  for (size_t owner = 0; owner < kOwnerCount; ++owner) {
+    ASSERT_TRUE(wait_until([&] { return fs::exists(get_directory() / std::to_string(owner)); }));
+  }
   std::vector<int> results(kOwnerCount);
   std::ranges::transform(calls, results.begin(),
-                         [](const BackgroundCall& call) { return wait_for_result(call, 30s); });
+                         [](const BackgroundCall& call) { return wait_for_result(call, 3s); });
   EXPECT_THAT(results, testing::UnorderedElementsAre(0, 0, EDEADLK));
 }
 
