@@ -27,7 +27,9 @@ TEST_P(BrokenLinkTest, NodeContinuesAndTheViewSettles) {
       create_directory(0, root, prefix + std::to_string(index));
     }
   };
+  const Duration start_time = simulator.get_elapsed_time();
   create_directories("first");
+  EXPECT_LT((simulator.get_elapsed_time() - start_time) / 1ms, 6000);
   simulator.run_for(20s);
   const uint64_t view_count = get_counter("membership.views");
   create_directories("second");
