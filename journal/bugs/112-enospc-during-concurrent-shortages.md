@@ -15,3 +15,5 @@ The member frees its closed orphans before it answers. That also covers an unlin
 **Test.** `ConcurrentShortageTest.SpaceIsUsableAfterTheLastClose` failed in 5 of 10 runs without the fix. The original case gives 0 of 171.
 
 **Cost.** One broadcast for each member in each shortage.
+
+**Independent check.** The original case gave 0 of 138. A load that filled and freed 60% of a volume 37 times, under 24 faults, had no ENOSPC and no hang.

@@ -15,3 +15,5 @@ The watcher gets `IN_DELETE_SELF`.
 **Cost.** 20 ms more for each batch of evictions. `open_by_handle_at` needs `CAP_DAC_READ_SEARCH`, so a node that is not root still has the bug.
 
 **Failed attempts and wrong guesses.** `FUSE_NOTIFY_DELETE` clears the link count, but was not tried: it needs a dentry, which a watch does not keep.
+
+**Independent check.** The original case passes. The helper thread caused [141](141-eviction-keeps-mount-busy.md).

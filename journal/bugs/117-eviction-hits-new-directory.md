@@ -15,3 +15,5 @@ and a moved directory keeps its old ID.
 **Cost.** None.
 
 **Failed attempts and wrong guesses.** None. From reading, an invalidation for a removed *file* that is already queued can still meet a directory that has just moved to its name.
+
+**Independent check.** The original case passes. Kernels without `FUSE_NOTIFY_PRUNE` were not tried.

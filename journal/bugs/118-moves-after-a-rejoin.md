@@ -14,3 +14,5 @@
 all path walks of the rejoined node wait for that node's recovery.
 
 **Failed attempts and wrong guesses.** Removing the pacing alone would only have narrowed the race.
+
+**Independent check.** The original case passes. 1,844 directory moves on three nodes, under pauses of 3 s of nodes and of the block server, had no error or wrong parent. The slowest took 3.9 s.

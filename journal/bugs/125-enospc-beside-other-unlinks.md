@@ -11,3 +11,5 @@
 **Test.** `ShortageTest.LaterOrphansDoNotEndTheWaitForAnEarlierOne`, which was not run without the fix. The original case passes.
 
 **Cost.** None.
+
+**Independent check.** The original case passes. The load of [112](112-enospc-during-concurrent-shortages.md) removed up to 200 files at a time, with no ENOSPC.

@@ -11,3 +11,5 @@
 **Test.** `UnlinkedFileTest.ShortageEndsWhileUnlinkedInodesHavePathDescriptors` checks the log. It fails without the fix, and the original case passes.
 
 **Cost.** ENOSPC is slower on a mount whose queue is never empty.
+
+**Independent check.** The original case passes.

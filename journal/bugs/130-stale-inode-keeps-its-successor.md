@@ -11,3 +11,5 @@
 **Test.** `UnlinkedFileTest.InodeFreedDuringAPauseDoesNotKeepItsSuccessor` fails without the fix. The original case passes, but already does with the fix of [23](23-open-file-of-an-absent-node.md) alone.
 
 **Cost.** None.
+
+**Independent check.** The original case passes. Nothing else was tried.

@@ -20,3 +20,5 @@ space must return. It still has 5 leases. `UnlinkedFileTest.StaysReadableAfterAL
 
 **Failed attempts and wrong guesses.** Keeping all orphans until any failed node returns was rejected: one dead machine would make `statfs`
 show a volume that fills up.
+
+**Independent check.** A node was paused for about 25 s with 200 files open. Two others unlinked them, and one of those unmounted. All stayed readable, and all space returned after the close.

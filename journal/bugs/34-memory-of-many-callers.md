@@ -14,3 +14,5 @@
 stall while the node serves other calls, one more starts each second, because they may be waiting for a queued append.
 
 **Failed attempts and wrong guesses.** Leaving requests unread was rejected: the kernel's queue is FIFO, and writes wait for other requests.
+
+**Independent check.** 198 writers and 120 directory streams on one mount had no wrong byte or entry, also under pauses of nodes and of the block server. Kills of the node's process gave only the documented EIO and short counts, and the files matched those results. The write queue caused [139](139-write-queue-stalls-appends.md).

@@ -13,3 +13,5 @@ ends if its thread has SIGKILL pending.
 
 **Cost.** The blocks allocated so far stay with the file, and its times have changed. Punching and zeroing cannot be undone, so they finish.
 A caller outside the node's PID namespace, or of a node that is stalled, still waits for the end of its call.
+
+**Independent check.** The regression test allowed 20 s where the expected failure had allowed 3 s. With 3 s restored, it passed 30 of 30 runs on a loaded machine. An `fallocate` that fails with ENOSPC now leaves a smaller size (71 instead of 108 MiB on a volume of 128 MiB).

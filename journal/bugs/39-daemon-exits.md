@@ -43,3 +43,5 @@ None.
 ## Independent check
 
 The four original cases pass, and a full `/tmp` still gives EIO. Under a verified load of 25,793 operations, which had no error or mismatch, three periods of 3 s with read errors injected in the first 16 KiB ended no process.
+
+After the fix for `/tmp`, another tester ran its test, which passes. A really full `/tmp` was not tried.

@@ -26,3 +26,5 @@ failures, which both showed the bug before the fix. Both original cases pass.
 The search across files gave EDEADLK without a cycle: [bug 136](136-false-deadlock.md). In the [lock load](24-uncontended-lock-lost.md#independent-check),
 which also broke one or two links of a node 12 times, no call failed, and the node without a fault was never fenced.
 `LockProgressTest` is as strict as the tests that it replaced, apart from longer timeouts.
+
+`LockProgressTest` allowed 30 s for EDEADLK where the expected failure had allowed 3 s. With 3 s restored, it passed 30 of 30 runs. Its broken link still has 90 s instead of 6 s, so `BrokenLinkTest` now checks 6 s in virtual time.

@@ -14,3 +14,5 @@
 
 **Open.** The unlink of a further open file still fails: `FullVolumeTest.OpenUnlinkedFilesPreventNoUnlinkOfAnOpenFile`. From the code, `O_PATH`
 descriptors and working directories can take the reserved entries. A complete fix needs a format that links orphans through their inodes.
+
+**Independent check.** The regression test allowed 15 s where the expected failure had allowed 3 s. With 3 s restored, it passed 30 of 30 runs on a loaded machine.

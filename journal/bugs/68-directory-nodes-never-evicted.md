@@ -39,3 +39,5 @@ too.
 
 Each change of the view started a task for each open file to check its size. Now 256 workers make one pass at a time.
 `NodeMemoryTest.IsBoundedInARejoinWithManyOpenFiles` fails without that. The original case stays at 197 MiB, with no further fence.
+
+An independent tester read this change and ran its test, which passes.

@@ -33,3 +33,5 @@ A file's eviction is now repeated for 1 s, which is still a timeout, and which e
 
 ## Independent check
 A tester found that the first fix made each ENOSPC take 154 ms (median), and added the question to the holders. It then took 3 ms. Of 54 writes directly after a close, with every choice of closing, unlinking and writing node among three, none failed. The original case gave 0 of 20. Nobody else has tested that second change.
+
+Another tester repeated the original case after the last change: 0 of 20. Beside 2,000 open orphans, a repeated ENOSPC took 60 ms. The repeated eviction caused [140](140-pinned-inodes-delay-enospc.md).

@@ -1,0 +1,19 @@
+# 141: `umount` gives EBUSY while watched files are removed elsewhere
+
+**Found by** an independent tester of the fixes for space and memory.
+
+**Symptom.** No process used a mount, but one had inotify watches on 6,000 files that another node removed. 3,065 of 5,199 calls of
+`umount2(MNT_EXPIRE)` gave EBUSY. None did without watches, without removals, or before the fix of [116](116-inotify-keeps-space.md).
+Four ordinary unmounts early in such a run succeeded.
+
+**Cause.** The helper thread of 116 held a descriptor of the mount while it refreshed a batch of link counts.
+
+**Fix.** It uses a detached clone of the mount.
+
+**Test.** `UnlinkedNodeEvictionTest.EvictionOfAWatchedFileDoesNotKeepTheMountBusy` failed without the fix. The original case gives 2 of 2,237.
+
+**Cost.** The clone needs `CAP_SYS_ADMIN` and a mount that is not unbindable. Otherwise 116 remains.
+
+**Open.** The thread uses the mount itself for the few system calls that make the clone. `BusyMountTest.RemoteUnlinksOfWatchedFilesDoNotFailAnUnmount` is the expected failure.
+
+**Failed attempts and wrong guesses.** A mount namespace for the thread was rejected, because it would keep every other filesystem in use.
