@@ -1,1 +1,1 @@
-add_layer(fsck tandemfs_journal)
+add_layer(fsck tandemfs_journal tandemfs_membership)

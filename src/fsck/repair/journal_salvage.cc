@@ -5,6 +5,7 @@
 #include "journal/journal_tail.h"
 #include "journal/record_reader.h"
 #include "journal/replay_plan.h"
+#include "membership/view_record.h"
 
 namespace tandemfs {
 namespace {
@@ -18,6 +19,7 @@ struct SalvagedJournal {
   std::map<uint64_t, RecordBody> records;  // By sequence.
   JournalHeader closed_header;
   bool has_valid_header = false;
+  bool has_foreign_record = false;  // An intact one with pages that are invalid in this volume.
   uint64_t lost_record_count = 0;
 };
 
@@ -37,14 +39,33 @@ uint64_t collect_records(const Superblock& superblock, SalvagedJournal& journal)
     }
     if (auto body = decode_record_body(superblock, *header, record)) {
       journal.records[header->sequence] = std::move(*body);
+    } else {
+      journal.has_foreign_record = true;
     }
   }
   return durable_sequence;
 }
 
+// False if the view record states that the node of the slot is absent or has been recovered.
+Task<Result<bool>> may_need_replay(BlockDevice& device, const JournalArea& area) {
+  const Bytes block = CO_TRY(co_await device.read(kViewRecordOffset, kBlockBytes));
+  const auto record = decode_view_record(block, area.get_superblock().volume_id);
+  if (!record || record->view.needs_full_replay != 0) {
+    co_return true;
+  }
+  const NodeState state = record->view.nodes[area.get_slot()].state;
+  co_return state == NodeState::kActive || state == NodeState::kRecovering;
+}
+
 // Whether the ring starts with a record of this volume from a later journal than that of `header`,
-// which is then an earlier version. mkfs leaves the records of an earlier volume in the ring.
-Task<Result<bool>> is_header_stale(const JournalArea& area, const JournalHeader& header) {
+// which is then an earlier version. mkfs leaves the records of an earlier volume in the ring, and a
+// sparse restore those of an abandoned history.
+Task<Result<bool>> is_header_stale(BlockDevice& device, const JournalArea& area,
+                                   const JournalHeader& header) {
+  const bool may_be_open = CO_TRY(co_await may_need_replay(device, area));
+  if (!may_be_open) {
+    co_return false;
+  }
   Bytes bytes(std::min(kStaleHeaderScanBytes, area.get_ring_bytes()));
   std::set<uint64_t> unreadable_positions;
   CO_TRY(co_await area.read_available_blocks(0, bytes, unreadable_positions));
@@ -55,7 +76,7 @@ Task<Result<bool>> is_header_stale(const JournalArea& area, const JournalHeader&
         decode_record_header(rest, record->journal_id)) {
       const ByteSpan content = rest.first(record->record_bytes);
       if (is_intact_record(*record, content)) {
-        co_return record->page_count > 0 &&
+        co_return record->journal_id == find_journal_id(bytes) && record->page_count > 0 &&
             decode_record_body(area.get_superblock(), *record, content);
       }
     }
@@ -80,10 +101,11 @@ Task<Status> check_records_readable(const JournalArea& area, const JournalHeader
 }
 
 // Returns nullopt for a closed journal.
-Task<Result<std::optional<SalvagedJournal>>> read_journal(const JournalArea& area) {
+Task<Result<std::optional<SalvagedJournal>>> read_journal(BlockDevice& device,
+                                                          const JournalArea& area) {
   Result<JournalHeader> header = co_await area.read_header();
   if (header) {
-    const bool is_stale = CO_TRY(co_await is_header_stale(area, *header));
+    const bool is_stale = CO_TRY(co_await is_header_stale(device, area, *header));
     if (is_stale) {
       header = make_error(
           EIO, fmt::format("the journal header of slot {} is an earlier version", area.get_slot()));
@@ -103,6 +125,10 @@ Task<Result<std::optional<SalvagedJournal>>> read_journal(const JournalArea& are
   closed = header ? *header : JournalHeader{.journal_id = find_journal_id(ring), .is_rebuilt = 1};
   closed.state = JournalState::kClosed;
   const uint64_t durable_sequence = collect_records(area.get_superblock(), journal);
+  const auto has_pages = [](const auto& entry) { return !entry.second.images.empty(); };
+  if (!header && journal.has_foreign_record && std::ranges::none_of(journal.records, has_pages)) {
+    co_return SalvagedJournal{.closed_header = {.is_rebuilt = 1}};  // Unused since mkfs.
+  }
   if (!header && !journal.records.empty()) {
     closed.start_sequence = journal.records.begin()->first;
   }
@@ -160,7 +186,7 @@ Task<Status> plan_journal(BlockDevice& device, const RepairContext& context, uin
   co_return Status();
 }
 
-Task<Result<SelectedWrites>> read_selected_writes(const JournalArea& area,
+Task<Result<SelectedWrites>> read_selected_writes(BlockDevice& device, const JournalArea& area,
                                                   const ReplayPlan::Selection& selection) {
   SelectedWrites writes;
   const std::ranges::subrange records(selection.lower_bound({area.get_slot(), 0}),
@@ -168,7 +194,7 @@ Task<Result<SelectedWrites>> read_selected_writes(const JournalArea& area,
   if (records.empty()) {
     co_return writes;
   }
-  SalvagedJournal journal = CO_TRY(co_await read_journal(area)).value_or(SalvagedJournal());
+  SalvagedJournal journal = CO_TRY(co_await read_journal(device, area)).value_or(SalvagedJournal());
   for (const auto& [record, addresses] : records) {
     writes.add_record(journal.records[record.sequence], addresses);
   }
@@ -179,7 +205,7 @@ Task<Status> write_selection(BlockDevice& device, const Superblock& superblock,
                              const ReplayPlan::Selection& selection) {
   for (uint32_t slot = 0; slot < superblock.slot_count; ++slot) {
     const JournalArea area(device, superblock, slot);
-    SelectedWrites writes = CO_TRY(co_await read_selected_writes(area, selection));
+    SelectedWrites writes = CO_TRY(co_await read_selected_writes(device, area, selection));
     if (!writes.blocks.empty()) {
       // A repetition infers from an inode at home that its data is at home.
       CO_TRY(co_await write_ranges(device, std::move(writes.blocks), kBulkBurstBytes));
@@ -205,7 +231,7 @@ Task<Status> write_excluded_updates(BlockDevice& device, const RepairContext& co
   std::vector<DiskWrite> images;
   for (uint32_t slot = 0; slot < context.superblock.slot_count; ++slot) {
     const JournalArea area(device, context.superblock, slot);
-    const SelectedWrites writes = CO_TRY(co_await read_selected_writes(area, selection));
+    const SelectedWrites writes = CO_TRY(co_await read_selected_writes(device, area, selection));
     images.insert(images.end(), writes.pages.begin(), writes.pages.end());
   }
   selection = CO_TRY(co_await select_current_updates(device, context, std::move(updates), images));
@@ -222,7 +248,7 @@ Task<Status> salvage_journals(BlockDevice& device, const RepairContext& context)
   for (uint32_t slot = 0; slot < superblock.slot_count; ++slot) {
     context.options.on_progress("salvaging journals", slot, superblock.slot_count);
     const JournalArea area(device, superblock, slot);
-    if (auto journal = CO_TRY(co_await read_journal(area))) {
+    if (auto journal = CO_TRY(co_await read_journal(device, area))) {
       CO_TRY(co_await plan_journal(device, context, slot, *journal, plan));
       closed_headers[slot] = journal->closed_header;
     }

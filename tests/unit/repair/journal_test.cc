@@ -33,6 +33,17 @@ class JournalRepairTest : public RepairTest {
     flip_bit(address + 101);
   }
 
+  // Starts the ring of slot 0 with a record that changes the mode of /link.
+  void write_inode_record(uint64_t volume_id, uint64_t journal_id) {
+    auto inode = edit_page<InodePage>(get_address("/link"));
+    inode.mode = S_IFREG;
+    Bytes image = inode.encode();
+    seal_page(image, get_address("/link"), /*version=*/uint64_t{1} << 62, volume_id);
+    disk.write_immediately(
+        JournalArea(disk, superblock, 0).get_ring_address(0),
+        encode_record(journal_id, /*sequence=*/2, /*durable_sequence=*/1, {.images = {image}}));
+  }
+
   // Returns the address of the record that holds image number `index` of the page at
   // `page_address`.
   uint64_t find_record(uint64_t page_address, int index = 0) {
@@ -73,6 +84,27 @@ TEST_F(JournalRepairTest, EarlierVersionOfAJournalHeaderLosesNothing) {
   ASSERT_TRUE(simulator.run(area.write_header({.journal_id = journal_id - 1000})));
   EXPECT_EQ(repair_and_read_tree(), tree);
   EXPECT_THAT(changes, HasSubstr("header of slot 0 is corrupt or stale"));
+}
+
+TEST_F(JournalRepairTest, LaterRecordsOfAnAbsentNodeAreIgnored) {
+  mount_all_nodes();
+  stop_cleanly();
+  const JournalArea area(disk, superblock, 0);
+  write_inode_record(superblock.volume_id,
+                     simulator.run(area.read_header()).value().journal_id + 1);
+  EXPECT_FALSE(run_repair().is_repaired);
+  mount_all_nodes();
+  EXPECT_EQ(read_tree(), tree);
+}
+
+TEST_F(JournalRepairTest, RecordsOfAnEarlierVolumeDoNotCountAsLost) {
+  mount_all_nodes();
+  stop_cleanly();
+  write_inode_record(superblock.volume_id + 1, /*journal_id=*/1);
+  disk.write_immediately(superblock.get_journal_header_address(0), Bytes(kSectorBytes));
+  EXPECT_EQ(repair_and_read_tree(), tree);
+  EXPECT_THAT(changes, testing::Not(HasSubstr("lost")));
+  expect_volume_is_usable();
 }
 
 TEST_F(JournalRepairTest, FlippedBitInAJournalHeaderNeedsNoRepair) {
