@@ -101,6 +101,18 @@ void Checkpointer::run_checkpoints() {
   }
 }
 
+std::vector<uint64_t> Checkpointer::write_blocks_separately(
+    std::span<const uint64_t> block_offsets) {
+  std::vector<uint64_t> failed_offsets;
+  for (const uint64_t offset : block_offsets) {
+    if (failed_offsets.size() > kMaxUnwritableBlockCount ||
+        !cache_.write_back(std::array{offset})) {
+      failed_offsets.push_back(offset);
+    }
+  }
+  return failed_offsets;
+}
+
 Result<bool> Checkpointer::keep_blocks_in_log(std::span<const uint64_t> block_offsets) {
   for (const uint64_t offset : block_offsets) {
     if (!cache_.try_log_block(offset, log_)) {
@@ -142,7 +154,9 @@ Status Checkpointer::run_checkpoint() {
     slice_counter.add();
   }
   TRY(stamp_status);
-  if (!write_status) {
+  // One unwritable block fails the whole write into which it was merged.
+  failed_offsets = write_blocks_separately(failed_offsets);
+  if (!failed_offsets.empty()) {
     if (failed_offsets.size() > kMaxUnwritableBlockCount ||
         !TRY(keep_blocks_in_log(failed_offsets))) {
       return write_status;

@@ -27,6 +27,8 @@ class Checkpointer {
  private:
   void run_checkpoints();
   Status run_checkpoint();
+  // Returns the blocks that are still unwritten. It skips the rest once too many have failed.
+  std::vector<uint64_t> write_blocks_separately(std::span<const uint64_t> block_offsets);
   // Commits the blocks at the head of the log. Returns false if it has no room.
   Result<bool> keep_blocks_in_log(std::span<const uint64_t> block_offsets);
   // Returns false if the checkpointer is stopping.

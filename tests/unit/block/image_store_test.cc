@@ -372,6 +372,21 @@ TEST_F(ImageStoreTest, UnwritableBlockStaysInTheLogAndFailsNoWrite) {
   EXPECT_EQ(recover_without_unsynced_writes().back(), 1);
 }
 
+TEST_F(ImageStoreTest, UnwritableBlockKeepsNoAdjacentBlockInTheLog) {
+  open_store();
+  image.set_unwritable_offset(kMebibyte + kBlockBytes);
+  ASSERT_TRUE(write(kMebibyte, Bytes(3 * kBlockBytes, 1)));
+  // The log wraps, so a checkpoint of those three blocks has ended.
+  for (uint64_t value = 1; value <= 2 * kMinLogBytes / kMebibyte; ++value) {
+    ASSERT_TRUE(write(2 * kMebibyte, Bytes(kMebibyte, value)) && commit());
+  }
+  store.reset();
+  const Bytes content = image.get_visible_content();
+  EXPECT_EQ(content[kMebibyte], 1);
+  EXPECT_EQ(content[kMebibyte + 2 * kBlockBytes], 1);
+  EXPECT_EQ(recover_without_unsynced_writes()[kMebibyte + kBlockBytes], 1);
+}
+
 TEST(GroupCommitterTest, CallbackReportsItsOwnCommitWheneverItIsAdded) {
   std::binary_semaphore commit_started(0);
   std::binary_semaphore commit_allowed(0);

@@ -40,6 +40,8 @@ class LossyFile final : public File {
   }
   // Writes beyond this offset fail as on a full filesystem.
   void set_allocated_bytes(uint64_t byte_count) { allocated_bytes_ = byte_count; }
+  // Each write that includes `offset` fails with EIO.
+  void set_unwritable_offset(uint64_t offset) { unwritable_offset_ = offset; }
   // A durable write by another host. Lock the disk's mutex first.
   void overwrite(uint64_t offset, ByteSpan data) {
     std::ranges::copy(data, &visible_[offset]);
@@ -68,6 +70,9 @@ class LossyFile final : public File {
  protected:
   Status write_data(uint64_t offset, ByteSpan data, Durability durability) override {
     const std::lock_guard lock(disk_.mutex);
+    if (offset <= unwritable_offset_ && unwritable_offset_ < offset + data.size()) {
+      return make_error(EIO);
+    }
     if (offset + data.size() > allocated_bytes_) {
       return make_error(ENOSPC);
     }
@@ -107,6 +112,7 @@ class LossyFile final : public File {
   LossyDisk& disk_;
   std::filesystem::path path_;
   std::atomic<uint64_t> allocated_bytes_ = UINT64_MAX;
+  std::atomic<uint64_t> unwritable_offset_ = UINT64_MAX;
   Bytes visible_;
   Bytes durable_;
   std::map<uint64_t, std::vector<std::array<uint8_t, kSectorBytes>>> unsynced_sectors_;
