@@ -114,6 +114,12 @@ TEST_F(MountHelperTest, UnmountSucceedsOnlyIfTheNodeLeaves) {
 
 using ServiceUnitTest = ClusterTest;
 
+// Without one, it accepts an earlier copy of the image.
+TEST(BlockServerUnitTest, HasAStateDirectory) {
+  EXPECT_THAT(read_file(TANDEMFS_PACKAGING_DIRECTORY "/systemd/tandemfs-block-server.service"),
+              testing::HasSubstr("\nStateDirectory="));
+}
+
 TEST_F(ServiceUnitTest, StateDirectoryOnANetworkDeviceFormsNoOrderingCycle) {
   if (run_command({"sh", "-c", "command -v systemd-analyze"}).exit_code != 0) {
     GTEST_SKIP() << "systemd-analyze is not installed";
