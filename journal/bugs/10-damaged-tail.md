@@ -31,3 +31,6 @@ The thread that updates the stamp first missed a group that was committed before
 **Independent check.** The script passes. Three nodes made 113,000 verified calls through 106 block server kills and power losses, some of them repeated during recovery, on a raw device and on ext4 and XFS,
 where 29 runs of `grow` were started meanwhile. Every restart succeeded, nothing was lost, and no crash was taken for damage. Three volumes that f7b7a14 left after a kill under load, two of them grown, opened whole.
 The changed tests are as strict as before: one flipped bit must now give the right data, and two must still be refused.
+
+**Second independent check.** With the commit record, no kill of the block server under load was taken for damage, and f7b7a14 and this build each replayed the other's log.
+The test of an erased group is stricter than before, and `PowerLossAtAnyRequestLeavesAMatchingPair` covers the added write.

@@ -27,3 +27,7 @@ Only the array can reject it, as with SCSI reservations, which were not tried.
 **Failed attempts and wrong guesses.** The first check covered only admission at a heartbeat. The tester's script still failed, because the end of a recovery admits waiting nodes directly. The new test had passed with that version.
 
 **Independent check.** The script for (1) passes. The check found bug 107 in this fix.
+
+**Second independent check.** After both a kill and a clean stop, no start was refused following a move of the image, a run with another state directory, a run or repair by f7b7a14, interrupted starts, a repair,
+`take-over`, or `mkfs`. `OlderImageTest` and the two restore tests keep all their assertions. The check found bug 146. From the code, `take-over` does not end a refusal while the clock is behind the recorded boot id;
+deleting the file that the message names does.

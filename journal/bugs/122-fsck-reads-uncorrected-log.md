@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Failed attempts and wrong guesses.** None.
+
+**Independent check.** The script passes.

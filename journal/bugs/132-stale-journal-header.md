@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Failed attempts and wrong guesses.** None.
+
+**Independent check.** The check found bug 145 in this fix. It also confirmed the limit: a cluster that starts with the earlier header ignores the records, and the volume is then inconsistent until a repair.

@@ -18,3 +18,6 @@ Larger damage to the header of a used ring still needs a repair.
 A repair failed if `lost+found` did not fit. It now keeps those inodes without a name, so the volume can be mounted to free space, and a second repair links them.
 
 `StorageDamageTest.CorruptHeadersOfUnusedJournalsStopNoRestart` and `FullVolumeIsRepairedWithoutLosingAFile` failed without the fixes. Two older tests now flip two bits of a header instead of one.
+
+**Independent check.** Corrupt headers of used journals, crashed and closed, were repaired four times without a loss, and each second repair was clean. `DetectsJournalDamage` and `FailsOnACorruptJournalHeader` still require
+the same errors. From the code, `mkfs` over an old volume leaves its rings nonzero, so a corrupt header there still needs a repair. The full volume was not checked.

@@ -18,3 +18,6 @@ A salvage also applied groups from before the image's last checkpoint if the log
 **Cost.** A checksum of each written block, and 16 reserved bytes of the inode. Such a repair reads all file data. It lists at most a million unverified files.
 
 **Failed attempts and wrong guesses.** A map of recently written ranges in the image was rejected without a trial: the reserved area has 3 KiB for it, or a bit for each 800 MB of 20 TB.
+
+**Independent check.** One volume was written and crashed in turn by f7b7a14 and this build, the latter with kills of a node and of the block server, under appends, overwrites, truncations and four modes of
+`fallocate`. A verification then listed 153 of 320 files as unverified and none as damaged, and all had the right content. An ACL gave no access to a private file or root. The check found bug 144 in this fix.

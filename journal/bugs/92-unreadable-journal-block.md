@@ -14,3 +14,5 @@
 **Cost.** None without a read error.
 
 **Failed attempts and wrong guesses.** None.
+
+**Independent check.** The script passes.

@@ -148,6 +148,10 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 137 | [A lock server's restart early in a pause lost uncontended locks](137-early-shard-move-loses-locks.md) |
 | 138 | [A fence command under `timeout` outlived its coordinator](138-fence-command-escapes-watchdog.md) |
 | 142 | [A restart forgot the former lock holders that get EIO](142-restart-forgets-former-holders.md) |
+| 144 | [A repair took an earlier volume's records for lost ones](144-earlier-volume-counts-as-lost.md) |
+| 145 | [A repair replayed abandoned journal records](145-repair-replays-abandoned-records.md) |
+| 146 | [The packaged block server accepted an earlier image](146-unit-lacks-state-directory.md) |
+| 147 | [One unwritable block still stalled all nodes](147-merged-write-stalls-checkpoint.md) |
 
 ## Leads
 
