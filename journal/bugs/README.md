@@ -44,6 +44,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 111 | [A change of attributes on another node stalls appends for a second](111-attribute-change-stalls-appends.md) |
 | 123 | [`cp` and `sendfile` return zeros while the same mount rewrites the file](123-zeros-during-local-truncation.md) |
 | 135 | [Calls on a descriptor use an old mode while the file grows](135-descriptor-uses-old-mode.md) |
+| 141 | [`umount` gives EBUSY while watched files are removed elsewhere](141-eviction-keeps-mount-busy.md) |
 
 ## Fixed
 
@@ -132,6 +133,9 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 113 | [Racing file renames made a directory unusable](113-unrelated-directory-estale.md) |
 | 114 | [A rejoin detached mounts after a cycle of renames](114-rotation-detaches-mount.md) |
 | 115 | [A failed asynchronous write removes another node's appends](115-rollback-removes-appends.md) |
+| 116 | [An inotify watch kept a removed file's space](116-inotify-keeps-space.md) |
+| 117 | [A directory that took a removed directory's name lost its mounts](117-eviction-hits-new-directory.md) |
+| 118 | [After a rejoin, a node did not follow directory moves for seconds](118-moves-after-a-rejoin.md) |
 | 119 | [A repeated `grow` destroyed the files in the grown space](119-repeated-growth-destroys-files.md) |
 | 120 | [A repair linked another user's deleted files into a directory](120-repair-links-orphans.md) |
 | 121 | [A copied cluster directory took the original's deliveries](121-copied-cluster-takes-address.md) |
@@ -147,6 +151,8 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 136 | [EDEADLK without a cycle](136-false-deadlock.md) |
 | 137 | [A lock server's restart early in a pause lost uncontended locks](137-early-shard-move-loses-locks.md) |
 | 138 | [A fence command under `timeout` outlived its coordinator](138-fence-command-escapes-watchdog.md) |
+| 139 | [The write queue stalled appends for over a minute](139-write-queue-stalls-appends.md) |
+| 140 | [Each ENOSPC took 15 s beside `O_PATH` descriptors of unlinked files](140-pinned-inodes-delay-enospc.md) |
 | 142 | [A restart forgot the former lock holders that get EIO](142-restart-forgets-former-holders.md) |
 | 144 | [A repair took an earlier volume's records for lost ones](144-earlier-volume-counts-as-lost.md) |
 | 145 | [A repair replayed abandoned journal records](145-repair-replays-abandoned-records.md) |
