@@ -1,10 +1,12 @@
 #include "fuse/adapter.h"
 
+#include <linux/capability.h>
 #include <unistd.h>
 
 #include <climits>
 
 #include "base/counter.h"
+#include "fs/permissions.h"
 #include "fuse/conversions.h"
 #include "fuse/file_handlers.h"
 #include "fuse/kernel_protocol.h"
@@ -25,6 +27,13 @@ NodeId generate_first_node_id() { return kRootNodeId + 1 + (generate_random() >>
 // time, so equal times show that O_TRUNC has no modification time to update either.
 bool is_new_empty_file(const Attributes& file) {
   return file.size == 0 && file.modification_time_ns == file.change_time_ns;
+}
+
+// The kernel applies the mode of a new file to its creator, unless a CREATE has returned the file.
+bool can_reopen_new_file(const Credentials& caller, uint32_t mode, int open_flags) {
+  const uint32_t required_bits = S_IWUSR | ((open_flags & O_ACCMODE) != O_WRONLY ? S_IRUSR : 0);
+  return (mode & ~caller.umask & required_bits) == required_bits ||
+         find_root_capability(caller, CAP_DAC_OVERRIDE).value_or(false);
 }
 
 Task<> reply_on_failure(PendingRequest pending, Task<Status> handler) {
@@ -124,6 +133,9 @@ Task<Result<Attributes>> FuseAdapter::look_up_inode(const Credentials& caller, E
     if (inode && result.error().code == ENOENT) {
       result = CO_TRY(co_await file_system_.get_inode_fields(*inode));
       file_system_.add_reference(*inode);
+    } else if (result.error().code == ENOENT) {
+      result = co_await rename_guard_.create_for_restarted_truncation(
+          caller, get_inode(entry.parent), entry.name);
     }
   }
   co_return result;
@@ -282,11 +294,13 @@ Task<Result<Attributes>> FuseAdapter::open_or_create(const Credentials& caller, 
   // or permit to be truncated. ESTALE makes it walk the path again.
   restarted_create_count.add();
   rename_guard_.record_restart(thread_id);
-  if (existing && thread_id != 0 &&
-      (is_truncation_pending || (S_ISLNK(existing->mode) && (open_flags & O_NOFOLLOW) == 0))) {
+  if (existing && S_ISLNK(existing->mode) && (open_flags & O_NOFOLLOW) == 0 && thread_id != 0) {
     rename_guard_.record_restarted_create(thread_id, entry, existing->id);
   } else if (existing) {
     file_system_.drop_references(existing->id, 1);
+  }
+  if (is_truncation_pending && thread_id != 0 && can_reopen_new_file(caller, mode, open_flags)) {
+    co_await rename_guard_.record_restarted_truncation(caller, entry, mode);
   }
   co_return make_error(ESTALE);
 }

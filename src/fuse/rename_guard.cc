@@ -94,16 +94,61 @@ void RenameGuard::record_restart(pid_t thread_id, NodeId target_parent) {
   }
 }
 
-void RenameGuard::record_restarted_create(pid_t thread_id, EntryName entry, InodeId inode) {
+std::shared_ptr<const InodeId> RenameGuard::adopt_reference(InodeId inode) {
   const auto drop_reference = [&file_system = file_system_](const InodeId* referenced) {
     file_system.drop_references(*std::unique_ptr<const InodeId>(referenced), 1);
   };
+  return {std::make_unique<InodeId>(inode).release(), drop_reference};
+}
+
+void RenameGuard::record_restarted_create(pid_t thread_id, EntryName entry, InodeId inode) {
   histories_[thread_id].restarted_create = {
-      entry.parent,
-      std::string(entry.name),
-      {std::make_unique<InodeId>(inode).release(), drop_reference},
-      read_thread_file(thread_id, "syscall"),
-      get_time() + kRestartedCreateLifetime};
+      entry.parent, std::string(entry.name), adopt_reference(inode),
+      read_thread_file(thread_id, "syscall"), get_time() + kRestartedCreateLifetime};
+}
+
+Task<> RenameGuard::record_restarted_truncation(const Credentials& caller, EntryName entry,
+                                                uint32_t mode) {
+  const auto thread_id = static_cast<pid_t>(caller.thread_id);
+  std::string registers = co_await wait_for_system_call_text(thread_id);
+  histories_[thread_id].restarted_create = {.parent = entry.parent,
+                                            .name = std::string(entry.name),
+                                            .registers = std::move(registers),
+                                            .expiry = get_time() + kRestartedCreateLifetime,
+                                            .mode = mode,
+                                            .umask = caller.umask};
+}
+
+Task<Result<Attributes>> RenameGuard::create_for_restarted_truncation(Credentials caller,
+                                                                      InodeId directory,
+                                                                      std::string_view name) {
+  const auto thread_id = static_cast<pid_t>(caller.thread_id);
+  const RestartedCreate create = histories_[thread_id].restarted_create;
+  if (create.mode == 0 || create.lookup_count == 0) {
+    co_return make_error(ENOENT);
+  }
+  const std::string registers = co_await wait_for_system_call_text(thread_id);
+  if (registers != create.registers) {
+    co_return make_error(ENOENT);
+  }
+  caller.umask = create.umask;
+  // The kernel checks no write permission for a lookup, and a successor process may repeat one.
+  caller.is_kernel_check_final = nullptr;
+  caller.on_change_journaled = nullptr;
+  Result<Attributes> file = make_error(ENOENT);
+  while (!file && file.error().code == ENOENT) {
+    file = co_await file_system_.create(caller, directory, name, {.mode = create.mode});
+    if (file) {
+      // If this reply fails a revalidation, the fresh lookup must not create a second file.
+      file_system_.add_reference(file->id);
+      histories_[thread_id].restarted_create.inode = adopt_reference(file->id);
+    } else if (file.error().code == EEXIST) {
+      file = co_await file_system_.lookup(caller, directory, name);
+    } else {
+      co_return make_error(ENOENT);  // The CREATE that follows decides.
+    }
+  }
+  co_return file;
 }
 
 std::shared_ptr<const InodeId> RenameGuard::find_inode_of_restarted_create(pid_t thread_id) {

@@ -57,9 +57,16 @@ class RenameGuard {
   // Another request than a lookup has been answered with ESTALE. A RENAME names its target's
   // parent.
   void record_restart(pid_t thread_id, NodeId target_parent = 0);
-  // A CREATE has been answered with ESTALE because `entry` had `inode`, a symbolic link or a file
-  // that needs truncation. Takes over one reference.
+  // A CREATE has been answered with ESTALE because `entry` had the symbolic link `inode`. Takes
+  // over one reference.
   void record_restarted_create(pid_t thread_id, EntryName entry, InodeId inode);
+  // A CREATE with `mode` is about to be answered with ESTALE, because `entry` needs truncation.
+  Task<> record_restarted_truncation(const Credentials& caller, EntryName entry, uint32_t mode);
+  // For a lookup that has found no entry in `directory`. Creates the file if the lookup is of that
+  // call, which cannot be restarted again, and otherwise fails with ENOENT. A later call with equal
+  // registers is indistinguishable, so the file that the CREATE found must never be returned.
+  Task<Result<Attributes>> create_for_restarted_truncation(Credentials caller, InodeId directory,
+                                                           std::string_view name);
   // For a lookup that has failed. Returns that inode if the lookup is the restarted call's of that
   // entry. ENOENT would cause a second CREATE, which could not be restarted.
   std::shared_ptr<const InodeId> find_inode_of_restarted_create(pid_t thread_id);
@@ -95,6 +102,9 @@ class RenameGuard {
     std::string registers;
     Instant expiry;
     int lookup_count = 0;
+    uint32_t mode =
+        0;  // Of the file that a lookup must create, which becomes `inode`. Otherwise 0.
+    uint32_t umask = 0;
   };
 
   // A thread's latest lookups. A system call that sends only lookups has no visible end, so they
@@ -126,6 +136,7 @@ class RenameGuard {
   Task<Status> check_source_ancestry(pid_t thread_id, const History& history);
   Task<Status> check_source_change(pid_t thread_id, const History& history, InodeId inode);
   Task<bool> have_coexisted(const History& history, InodeId inode);
+  std::shared_ptr<const InodeId> adopt_reference(InodeId inode);
   Task<bool> has_changed(const Lookup& lookup);
   Task<Result<Attributes>> repeat_lookup(const Lookup& lookup);
   Task<Result<bool>> are_lookups_consistent(const History& history, InodeId inode);

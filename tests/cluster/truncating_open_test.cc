@@ -1,6 +1,8 @@
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 
+#include <barrier>
+
 #include "cluster/local_cluster.h"
 
 namespace tandemfs {
@@ -66,6 +68,60 @@ TEST_F(TruncatingOpenTest, RacingCreationTruncatesNothingThatLandlockProtects) {
 TEST_F(TruncatingOpenTest, RacingCreationIsRestartedOnlyOnce) {
   race_with_links(/*may_truncate=*/true, [](const Path& path) {
     EXPECT_EQ(try_open(path, O_WRONLY | O_CREAT | O_TRUNC), 0);
+  });
+}
+
+// A round's first open can be restarted, and then fail at "top" without another request. Its second
+// open has the same registers.
+TEST_F(TruncatingOpenTest, OpenTruncatesNoFileThatWasRenamedBeforeTheCall) {
+  if (geteuid() != 0) {
+    GTEST_SKIP() << "changing the user ID requires root";
+  }
+  constexpr int kRoundCount = 400;
+  start_cluster({.node_count = 2, .lock_server_count = 1});
+  const Path top = get_mount(1) / "top";
+  const Path directory = top / "directory";
+  std::filesystem::create_directories(directory);
+  ASSERT_EQ(chmod(directory.c_str(), 0777), 0);
+  Path path = get_mount(0) / "top";
+  for (int count = 0; count < 20; ++count) {
+    path /= ".";  // One more permission check of "top".
+  }
+  path /= "directory/name";
+  std::barrier step(2);
+  const auto open_name = [&] {
+    for (int count = 0; count < 2 * kRoundCount; ++count) {
+      step.arrive_and_wait();
+      const FileDescriptor file(static_cast<int>(
+          syscall(SYS_openat, AT_FDCWD, path.c_str(), O_WRONLY | O_CREAT | O_TRUNC, 0644, 0L, 0L)));
+      EXPECT_THAT(file ? 0 : errno, testing::AnyOf(0, count % 2 == 0 ? EACCES : 0));
+      step.arrive_and_wait();
+    }
+  };
+  const auto publish_files = [&] {
+    for (int round = 0; round < kRoundCount; ++round) {
+      write_file(directory / "temporary", "data");
+      EXPECT_EQ(chmod((directory / "temporary").c_str(), 0666), 0);
+      step.arrive_and_wait();
+      std::this_thread::sleep_for(std::chrono::microseconds(round % 40 * 50));
+      std::filesystem::rename(directory / "temporary", directory / "name");
+      EXPECT_EQ(chmod(top.c_str(), 0700), 0);
+      step.arrive_and_wait();
+      write_file(directory / "name", "data");
+      std::filesystem::rename(directory / "name", directory / "published");
+      EXPECT_EQ(chmod(top.c_str(), 0755), 0);
+      step.arrive_and_wait();
+      step.arrive_and_wait();
+      EXPECT_EQ(read_file(directory / "published"), "data");
+      EXPECT_TRUE(std::filesystem::remove(directory / "name"));
+    }
+  };
+  run_in_parallel(2, [&](size_t node) {
+    if (node == 0) {
+      run_as_user({5001, 6001}, open_name);
+    } else {
+      publish_files();
+    }
   });
 }
 
