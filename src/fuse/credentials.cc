@@ -1,5 +1,7 @@
 #include "fuse/credentials.h"
 
+#include <linux/capability.h>
+
 #include <algorithm>
 #include <fstream>
 #include <iterator>
@@ -77,8 +79,14 @@ Credentials get_credentials(fuse_req_t request) {
   };
   caller.has_capability = [=](int capability) -> std::optional<bool> {
     if (const auto privileges = read_privileges(thread_id, uid)) {
-      return (privileges->capability_mask >> capability & 1) != 0 &&
-             is_in_own_user_namespace(thread_id);
+      const bool is_effective = (privileges->capability_mask >> capability & 1) != 0;
+      if (!is_effective || is_in_own_user_namespace(thread_id)) {
+        return is_effective;
+      }
+      // In another user namespace, CAP_FOWNER holds for the files whose owners are mapped there.
+      if (capability != CAP_FOWNER) {
+        return false;
+      }
     }
     return std::nullopt;
   };

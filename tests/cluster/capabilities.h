@@ -2,8 +2,14 @@
 
 #include <gtest/gtest.h>
 #include <linux/capability.h>
+#include <sched.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
+
+#include <csignal>
+#include <fstream>
+#include <optional>
 
 #include "cluster/file_helpers.h"
 
@@ -22,6 +28,26 @@ inline void run_with_capabilities(uint32_t mask, const std::function<void()>& fu
 
 inline void run_without_capabilities(const std::function<void()>& function) {
   run_with_capabilities(0, function);
+}
+
+// Returns the errno that `function` returns in a child process, whose new user namespace maps the
+// IDs below 65536 to themselves. Returns nullopt if no such namespace can be created.
+inline std::optional<int> run_in_user_namespace(const std::function<int()>& function) {
+  const pid_t child = fork();
+  if (child == 0) {
+    _exit(unshare(CLONE_NEWUSER) == 0 && raise(SIGSTOP) == 0 ? function() : 0);
+  }
+  int status = 0;
+  if (child < 0 || waitpid(child, &status, WUNTRACED) != child || !WIFSTOPPED(status)) {
+    return std::nullopt;
+  }
+  const auto write_map = [&](const char* name) {
+    std::ofstream map(Path("/proc") / std::to_string(child) / name);
+    return (map << "0 0 65536").flush().good();
+  };
+  kill(child, write_map("uid_map") && write_map("gid_map") ? SIGCONT : SIGKILL);
+  EXPECT_EQ(waitpid(child, &status, 0), child);
+  return WIFEXITED(status) ? std::optional(WEXITSTATUS(status)) : std::nullopt;
 }
 
 }  // namespace tandemfs

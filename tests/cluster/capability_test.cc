@@ -91,6 +91,18 @@ TEST_F(CapabilityTest, ChownThatChangesTheModeKeepsNoSetgidBitForAnotherGroup) {
   EXPECT_EQ(get_status(file).st_mode & ALLPERMS, 0666);
 }
 
+TEST_F(CapabilityTest, ChownInAnotherUserNamespaceClearsSetIdBits) {
+  const FileDescriptor file = open_file(get_mount(0) / "program", O_CREAT | O_WRONLY);
+  ASSERT_EQ(fchown(file.get(), kOwner.uid, kOwner.gid), 0);
+  ASSERT_EQ(fchmod(file.get(), 06755), 0);
+  const auto error = run_in_user_namespace([&] { return get_errno(fchown(file.get(), 0, 0)); });
+  if (!error) {
+    GTEST_SKIP() << "user namespaces are unavailable";
+  }
+  EXPECT_EQ(error, 0);
+  EXPECT_EQ(get_status(file).st_mode & ALLPERMS, 0755);
+}
+
 TEST_F(CapabilityTest, TrustedAttributesAreListedOnlyWithTheCapability) {
   const FileDescriptor file = open_file(get_mount(0) / "file", O_CREAT | O_WRONLY);
   ASSERT_EQ(fsetxattr(file.get(), "trusted.name", "", 0, 0), 0);
