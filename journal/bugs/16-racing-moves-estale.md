@@ -61,3 +61,8 @@ fix. With it, the load had no ESTALE in about 338,000 calls, and the original ca
 
 The first guess was that a preempted thread processes a reply for the old name after the helper's move, and undoes
 it. Nothing excludes that, but two loads with low-priority threads gave no ESTALE in about 250,000 calls.
+
+## Independent check of the later fixes
+
+Six processes on three nodes raced renames of all kinds, `mkdir`, `rmdir`, `unlink` and truncating opens on a few names.
+About 16,000 calls gave no ESTALE or EINTR. The order of the results was not checked.

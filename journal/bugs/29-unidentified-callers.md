@@ -32,3 +32,8 @@ returns, a GETATTR of the parent, and LOOKUP(t), all with thread ID 0. No reply 
 
 The node would have to delay the remote rename until the parent is unlocked. It does so for a limited time, because the lock's holder can be
 waiting for that rename.
+
+## Independent check
+
+The change was read, and the load of `16-racing-moves-estale.md` showed no new error for ordinary callers.
+No independent load used io_uring or another PID namespace.

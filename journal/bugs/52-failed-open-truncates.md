@@ -20,3 +20,8 @@ the file with all checks. If the name is gone by then, that call still gets the 
 
 **Its cost.** A call that loses the race is restarted. From outside the node's PID namespace, one that loses it twice fails with ESTALE, where it
 used to succeed (`57-miscounted-restart.md`). Only tests now pass `O_TRUNC` to `FileSystem::open_or_create`.
+
+## Independent check
+
+About 16,000 truncating opens raced removals and replacements without an error, also through symbolic links and `..`, and under signals.
+The second fix caused `151-retried-open-truncates-renamed-file.md`. Since that fix, a call whose name is gone gets a new file.

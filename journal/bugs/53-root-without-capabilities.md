@@ -31,3 +31,8 @@ The same tester compared 3,042 cases with ext4, and found one rule that was miss
 and drops the set-group-ID bit for a foreign new group. `fuse_setattr` removes that part before the kernel's check, so the node now applies both rules.
 A refused `chown` also keeps `security.capability`, unless the caller has `CAP_SETFCAP`. A caller with unknown capabilities is still permitted.
 `CapabilityTest.Chown*` failed before, and the tester's comparison now finds no difference.
+
+## Independent check
+
+Of 576 calls by user 0 with six sets of capabilities, by an ordinary user, and by root of another user namespace,
+only the last one's differed from ext4: `152-root-of-another-user-namespace.md`.

@@ -48,3 +48,8 @@ Replacing the kernel inode alone repaired paths, but left descriptors of the dir
 
 The original case passed 304 rounds. Descriptors stayed usable in 1,701 races of one thread's `rmdir` with
 moves and exchanges. The fix caused `113-unrelated-directory-estale.md`.
+
+## Independent check of the later fixes
+
+In the load of `16-racing-moves-estale.md`, about 2,000 `rmdir` calls raced moves without ESTALE.
+It used no descriptors, and no caller outside the PID namespace.

@@ -75,3 +75,8 @@ No choice of replies fixes `open(O_CREAT)` for them:
 The same holds for a file that needs truncation (`52-failed-open-truncates.md`). A lock on the name from every failed
 LOOKUP until a CREATE that may never come would prevent step 3. That was not tried. The expected failures are
 `UnidentifiedCallerTest.*OpenGivesNoEstale*`.
+
+## Independent check of the later fixes
+
+In the load of `16-racing-moves-estale.md`, about 2,100 calls of `rename(x, x)` gave no ESTALE or EINTR.
+That load cannot tell a wrong ENOTDIR from a right one. See also the end of `151-retried-open-truncates-renamed-file.md`.

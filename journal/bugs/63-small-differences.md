@@ -25,3 +25,8 @@ from the local inode's open counts and sends no request. The test shows the same
 keeping every open file open for writing itself, which would prevent every `execve`. The sysctl `fs.leases-enable = 0` makes it fail on the whole machine.
 
 **Expected failure.** `KernelInodeTest.ReadLeaseIsRefusedWhileAnotherNodeCanWrite`.
+
+## Independent check
+
+Half of the renames in the load of `16-racing-moves-estale.md` used the preload library, and gave only errors that a local disk has.
+The changes of the mount helpers were only read.

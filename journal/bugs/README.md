@@ -45,6 +45,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 123 | [`cp` and `sendfile` return zeros while the same mount rewrites the file](123-zeros-during-local-truncation.md) |
 | 135 | [Calls on a descriptor use an old mode while the file grows](135-descriptor-uses-old-mode.md) |
 | 141 | [`umount` gives EBUSY while watched files are removed elsewhere](141-eviction-keeps-mount-busy.md) |
+| 152 | [Root of another user namespace gets less than on ext4](152-root-of-another-user-namespace.md) |
 
 ## Fixed
 
@@ -158,6 +159,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 145 | [A repair replayed abandoned journal records](145-repair-replays-abandoned-records.md) |
 | 146 | [The packaged block server accepted an earlier image](146-unit-lacks-state-directory.md) |
 | 147 | [One unwritable block still stalled all nodes](147-merged-write-stalls-checkpoint.md) |
+| 151 | [A repeated truncating `open` overwrote a renamed file](151-retried-open-truncates-renamed-file.md) |
 
 ## Leads
 
@@ -165,6 +167,7 @@ From reading, or seen once. None has a test.
 
 - **Directory moves:** a preempted lookup of the old name may undo a move in the kernel, and cause ESTALE (16). A node without `CAP_SYS_ADMIN`
   keeps directories with failed lookups (68). `open(O_CREAT)` can give ESTALE if a file that only the kernel may open appears twice in one call (57).
+  After a restarted `open(O_CREAT)` has failed at an ancestor, an equal call may follow a removed symbolic link (151).
   A change of a size stops waiting for a kernel whose inode lock is held for seconds (111).
   After a local write and `remount,ro`, a remote `chmod` may deny a caller with capabilities (79).
 - **Recovery:** sparse restores (5) and the repair of a stale directory page (94) rely on clocks.
