@@ -32,6 +32,7 @@ class RestartRecorder {
   // Decides each earlier JournaledChange. Precedes the opening of each journal, which overwrites
   // `outcome` on the volume.
   virtual void record_journal_outcome(const JournalOutcome& outcome) = 0;
+  virtual void record_journal_tail(const JournalTail& tail) = 0;
   virtual void record_lock_holder(const LockHolderRecord& holder) = 0;
   virtual void erase_lock_holder(const FileLockOwner& owner, uint64_t handle) = 0;
   virtual void record_surviving_holder(const SurvivingHolderRecord& holder) = 0;
@@ -44,6 +45,7 @@ struct InheritedState {
   // The handles through which a shared mapping may have had dirty pages.
   std::vector<std::pair<InodeId, uint64_t>> mapped_handles;
   uint64_t last_file_handle = 0;
+  std::optional<JournalTail> journal_tail;  // Ends with the last record known to be durable.
 };
 
 }  // namespace tandemfs

@@ -54,9 +54,14 @@ Task<Error> wait_for_expulsion(ViewTracker& views, Registration admission) {
 SessionSupervisor::SessionSupervisor(Network& network, MountOptions options)
     : network_(network), node_{.options = std::move(options)} {
   node_.options.locks.sends_values = !node_.options.optimizations.disables_value_block;
+  if (RestartRecorder* const recorder = node_.options.restart_recorder) {
+    node_.options.journal.on_record_durable =
+        std::bind_front(&RestartRecorder::record_journal_tail, recorder);
+  }
   if (const auto state = std::exchange(node_.options.inherited_state, std::nullopt)) {
     node_.has_rejoined = true;
     node_.last_file_handle = state->last_file_handle;
+    previous_tail_ = state->journal_tail;
     for (const auto& [inode, count] : state->reference_counts) {
       node_.references.add_references(inode, count);
     }
@@ -209,7 +214,7 @@ Task<Result<Superblock>> SessionSupervisor::read_verified_superblock(BlockDevice
 
 Task<Result<std::unique_ptr<BlockClient>>> SessionSupervisor::connect_to_array() {
   const ClusterConfig& cluster = node_.options.cluster;
-  const bool is_first_contact = !node_.membership;
+  const bool is_first_contact = !node_.membership && !previous_tail_;
   for (Instant log_time = get_time() + cluster.lease;; co_await sleep_for(cluster.lease / 40)) {
     auto device =
         co_await BlockClient::connect(network_, cluster.block_server, cluster.lease * 3 / 4);

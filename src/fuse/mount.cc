@@ -1,8 +1,8 @@
 #include "fuse/mount.h"
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/mount.h>
-#include <sys/vfs.h>
 
 #include <list>
 #include <ranges>
@@ -26,12 +26,6 @@ constexpr Duration kEvictionRetryInterval = std::chrono::milliseconds(20);
 constexpr int kMaxEvictionRetryCount = 50;
 
 using Notifiers = std::vector<std::unique_ptr<Notifier>>;
-
-// Whether `path` is a FUSE mount whose daemon has exited, or exits during this call.
-bool is_disconnected_mount(const std::filesystem::path& path) {
-  struct statfs statistics{};
-  return statfs(path.c_str(), &statistics) != 0 && (errno == ENOTCONN || errno == ECONNABORTED);
-}
 
 // Tells an unmount from an abort, for which the device reports the same error.
 Task<Status> check_unmounted(const MountRoot& root) {
@@ -78,6 +72,17 @@ Task<bool> is_used_by_kernel(FuseAdapter& adapter, InodeId inode) {
     }
     co_await sleep_for(kEvictionRetryInterval);
   }
+}
+
+// Whether a mount that this process has not resumed has been unmounted.
+bool has_unmounted_connection(const SupervisorLink& link) {
+  for (size_t index = 0; index < link.devices.size(); ++index) {
+    pollfd connection{.fd = link.devices[index].get()};
+    if (poll(&connection, 1, 0) == 1 && !link.connections[index].find_mount_root()) {
+      return true;
+    }
+  }
+  return false;
 }
 
 class NodeProcess {
@@ -127,6 +132,8 @@ class NodeProcess {
           fmt::join(options_.mount_points | std::views::transform(&std::filesystem::path::native),
                     ", "));
       status = (co_await stoppable_.run(serve_until_unmounted())).value_or(Status());
+    } else if (has_unmounted_connection(link_)) {
+      status = {};
     }
     link_.end_supervision();
     signal_scope.close();

@@ -1,11 +1,16 @@
 #include "fuse/mount_root.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <linux/openat2.h>
 #include <mntent.h>
+#include <spawn.h>
+#include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
+#include <sys/vfs.h>
+#include <sys/wait.h>
 
 #include <algorithm>
 #include <array>
@@ -41,7 +46,21 @@ std::vector<std::filesystem::path> list_tandemfs_mount_points() {
   return paths;
 }
 
+// fuse_session_unmount knows only a mount that this process has made.
+void run_fusermount(const std::filesystem::path& mount_point) {
+  const char* const arguments[] = {"fusermount3", "-u", "-z", "--", mount_point.c_str(), nullptr};
+  if (pid_t id = 0; posix_spawnp(&id, arguments[0], nullptr, nullptr,
+                                 const_cast<char* const*>(arguments), environ) == 0) {
+    TEMP_FAILURE_RETRY(waitpid(id, nullptr, 0));
+  }
+}
+
 }  // namespace
+
+bool is_disconnected_mount(const std::filesystem::path& path) {
+  struct statfs statistics{};
+  return statfs(path.c_str(), &statistics) != 0 && (errno == ENOTCONN || errno == ECONNABORTED);
+}
 
 FileDescriptor resolve_path(const FileDescriptor& directory, const std::filesystem::path& path,
                             uint64_t flags) {
@@ -71,6 +90,12 @@ FileDescriptor MountRoot::open_root() const {
 FileDescriptor MountRoot::open_mount_point() const {
   FileDescriptor root = open_path(mount_point_);
   return root && get_device(root) == device_ ? std::move(root) : FileDescriptor();
+}
+
+void MountRoot::detach_mount(const FileDescriptor& root) const {
+  if (umount2(fmt::format("/proc/self/fd/{}", root.get()).c_str(), MNT_DETACH) != 0) {
+    run_fusermount(mount_point_);  // For a node that is not root.
+  }
 }
 
 bool MountRoot::is_in_mount_table() const {

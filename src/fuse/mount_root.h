@@ -6,6 +6,9 @@
 
 namespace tandemfs {
 
+// Whether `path` is a FUSE mount whose daemon has exited, or exits during this call.
+bool is_disconnected_mount(const std::filesystem::path& path);
+
 // Returns an O_PATH descriptor, or an empty one. Follows no symbolic link. `flags` combines further
 // RESOLVE_ values of openat2.
 FileDescriptor resolve_path(const FileDescriptor& directory, const std::filesystem::path& path,
@@ -32,6 +35,8 @@ class MountRoot {
   const std::filesystem::path& get_mount_point() const { return mount_point_; }
   // Whether any process has a tandemfs mount on the mount point. Does not make that mount busy.
   bool is_in_mount_table() const;
+  // Unmounts lazily. `root` is a result of open_mount_point.
+  void detach_mount(const FileDescriptor& root) const;
 
  private:
   FileDescriptor open_through_bind_mount() const;

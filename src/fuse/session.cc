@@ -3,10 +3,7 @@
 #include <fmt/format.h>
 #include <linux/fuse.h>
 #include <poll.h>
-#include <spawn.h>
-#include <sys/mount.h>
 #include <sys/uio.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -84,15 +81,6 @@ bool is_exempt_from_caller_check(ByteSpan request) {
   }
 }
 
-// fuse_session_unmount knows only a mount that this process has made.
-void run_fusermount(const std::filesystem::path& mount_point) {
-  const char* const arguments[] = {"fusermount3", "-u", "-z", "--", mount_point.c_str(), nullptr};
-  if (pid_t id = 0; posix_spawnp(&id, arguments[0], nullptr, nullptr,
-                                 const_cast<char* const*>(arguments), environ) == 0) {
-    TEMP_FAILURE_RETRY(waitpid(id, nullptr, 0));
-  }
-}
-
 LostFileLocks& get_lost_locks(FuseAdapter& adapter) {
   return adapter.get_file_system().get_file_locks().get_lost_locks();
 }
@@ -138,9 +126,8 @@ void FuseSession::unmount() {
     return poll(&connection, 1, 0) == 0;
   };
   const FileDescriptor root = is_connected() ? mount_root_.open_mount_point() : FileDescriptor();
-  if (root && is_connected() &&
-      umount2(fmt::format("/proc/self/fd/{}", root.get()).c_str(), MNT_DETACH) != 0) {
-    run_fusermount(mount_root_.get_mount_point());  // For a node that is not root.
+  if (root && is_connected()) {
+    mount_root_.detach_mount(root);
   }
 }
 

@@ -71,7 +71,7 @@ struct Record {
 class RingJournal final : public Journal {
  public:
   RingJournal(BlockDevice& device, const JournalArea& area, uint64_t id, Options options)
-      : device_(device), area_(area), id_(id), options_(options), write_back_(device) {
+      : device_(device), area_(area), id_(id), options_(std::move(options)), write_back_(device) {
     scope_.spawn(run_commits());
     scope_.spawn(run_checkpoints());
   }
@@ -333,6 +333,9 @@ class RingJournal final : public Journal {
     last_durable_position_ = durable_.position;
     durable_ = {durable_.sequence + 1, durable_.position + record.encoded->size()};
     records_.pop_front();
+    if (options_.on_record_durable) {
+      options_.on_record_durable(copy_tail());
+    }
     if (header_deadline_ == Instant::max()) {
       header_deadline_ = get_time() + kHeaderUpdateDelay;
       checkpoint_waiters_.notify_all();
@@ -447,7 +450,7 @@ Task<Result<std::unique_ptr<Journal>>> Journal::open(BlockDevice& device,
   const JournalHeader header{.journal_id = generate_journal_id(previous.journal_id),
                              .state = JournalState::kOpen};
   CO_TRY(co_await area.write_header(header));
-  co_return std::make_unique<RingJournal>(device, area, header.journal_id, options);
+  co_return std::make_unique<RingJournal>(device, area, header.journal_id, std::move(options));
 }
 
 }  // namespace tandemfs

@@ -45,6 +45,8 @@ class Journal {
     Duration commit_delay = std::chrono::milliseconds(20);
     // Longest time between a commit and its checkpoint, unless the ring fills sooner.
     Duration checkpoint_interval = std::chrono::seconds(5);
+    // If set, called for each record before any waiter learns that it is durable.
+    std::function<void(const JournalTail&)> on_record_durable;
   };
 
   // Reads the header of a slot that has been replayed or closed. Fails with EIO otherwise.

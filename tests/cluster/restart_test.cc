@@ -284,6 +284,56 @@ sys.stdin.read()
   EXPECT_EQ(read_file(get_mount(0) / "file"), "first");
 }
 
+TEST_F(RestartTest, StopBeforeTheSuccessorHasJoinedUnmounts) {
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  Subprocess& node = start_node(1);
+  ASSERT_TRUE(wait_for_mount(1));
+  write_file(get_mount(1) / "file", "");
+  pause_process("lock-0");
+  crash_node_process("node-1");
+  signal_process("supervisor-1", SIGTERM);
+  EXPECT_EQ(node.wait_for_exit(60s).exit_code, 0);
+  signal_process("lock-0", SIGCONT);
+  EXPECT_EQ(try_open(get_mount(1) / "file", O_RDONLY), ENOENT);
+}
+
+// After another exit code, systemd would mount again.
+TEST_F(RestartTest, UnmountBeforeTheSuccessorHasJoinedIsNoFailure) {
+  if (geteuid() != 0) {
+    GTEST_SKIP() << "umount2 needs root";
+  }
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  Subprocess& node = start_node(1);
+  ASSERT_TRUE(wait_for_mount(1));
+  ASSERT_EQ(mkdir((get_mount(1) / "directory").c_str(), 0755), 0);
+  pause_process("lock-0");
+  crash_node_process("node-1");
+  EXPECT_EQ(umount2(get_mount(1).c_str(), MNT_FORCE | MNT_DETACH), 0);
+  signal_process("lock-0", SIGCONT);
+  EXPECT_EQ(node.wait_for_exit(60s).exit_code, 0);
+}
+
+TEST_F(RestartTest, SuccessorRefusesAnImageWithoutItsDurableRecords) {
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  const Path copy = get_directory() / "copy";
+  fs::create_directory(copy);
+  const auto copy_image = [](const Path& image, const Path& directory) {
+    run_checked_command({"sh", "-c", R"(cp --sparse=always "$0"* "$1")", image, directory});
+  };
+  pause_process("block");
+  copy_image(get_image_path(), copy);
+  signal_process("block", SIGCONT);
+  write_file(get_mount(0) / "file", "durable");
+  kill_processes({"block"});
+  copy_image(copy / get_image_path().filename(), get_image_path().parent_path());
+  crash_node_process("node-0");
+  start_daemon("block", {"block-server", get_image_path()});
+  EXPECT_TRUE(wait_until([&] {
+    return read_log("node-0").find("has lost acknowledged writes") != std::string::npos;
+  }));
+  EXPECT_EQ(wait_for_result(start_read(get_mount(0) / "file"), 1s), kStillBlocked);
+}
+
 TEST_F(RestartTest, RepeatedCrashesEndTheMount) {
   start_cluster({.node_count = 1, .lock_server_count = 1});
   Subprocess& node = start_node(1);

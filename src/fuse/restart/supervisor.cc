@@ -49,7 +49,9 @@ class Supervisor {
     supervision_socket_ = std::move(sockets.parent);
     link_.supervision_socket = std::move(sockets.child);
     TRY(start_node());
+    bool has_restarted = false;
     while (wait_for_node_end() && may_restart_node()) {
+      has_restarted = true;
       spdlog::error("node process {} has died; calls wait for its successor", node_id_);
       std::this_thread::sleep_for(kRestartDelay);
       reap_children();
@@ -61,6 +63,15 @@ class Supervisor {
     while (!node_status_) {
       handle_signal();
     }
+    const int exit_code = get_exit_code();
+    if (exit_code == 0 && has_restarted) {
+      detach_disconnected_mounts();
+    }
+    return exit_code;
+  }
+
+ private:
+  int get_exit_code() const {
     if (WIFEXITED(*node_status_)) {
       return WEXITSTATUS(*node_status_);
     }
@@ -69,7 +80,17 @@ class Supervisor {
     return signal_number == stop_signal_ ? 0 : kSignalExitCodeBase + signal_number;
   }
 
- private:
+  // A node process that stops before it has resumed a mount does not unmount it.
+  void detach_disconnected_mounts() const {
+    for (const ConnectionState& connection : link_.connections) {
+      const Result<MountRoot> mount = connection.find_mount_root();
+      const FileDescriptor root = mount ? mount->open_mount_point() : FileDescriptor();
+      if (root && is_disconnected_mount(mount->get_mount_point())) {
+        mount->detach_mount(root);
+      }
+    }
+  }
+
   Status open_signal_descriptor() {
     sigset_t signals;
     sigemptyset(&signals);

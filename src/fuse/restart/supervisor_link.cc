@@ -25,6 +25,11 @@ InheritedState SupervisorLink::recover_state(bool has_shared_mappings) {
   lock_holders_.build_index();
   surviving_holders_.build_index();
   InheritedState state;
+  if (JournalTail tail = journal_tails_->tails[journal_tails_->current_index];
+      tail.journal_id != 0) {
+    tail.has_records_in_flight = false;  // record_journal_outcome decides their requests.
+    state.journal_tail = tail;
+  }
   std::set<uint64_t> file_handles;
   for (size_t index = 0; index < connections.size(); ++index) {
     ConnectionState& connection = connections[index];
@@ -71,6 +76,14 @@ void SupervisorLink::record_journal_outcome(const JournalOutcome& outcome) {
   for (ConnectionState& connection : connections) {
     connection.record_journal_outcome(outcome);
   }
+}
+
+void SupervisorLink::record_journal_tail(const JournalTail& tail) {
+  const size_t index = 1 - journal_tails_->current_index;
+  journal_tails_->tails[index] = tail;
+  order_stores();
+  journal_tails_->current_index = index;
+  order_stores();
 }
 
 void SupervisorLink::record_lock_holder(const LockHolderRecord& holder) {

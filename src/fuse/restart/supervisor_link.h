@@ -29,6 +29,7 @@ class SupervisorLink final : public RestartRecorder {
   void end_supervision() const { send_supervisor_message(message_socket.get(), kNoDevice); }
 
   void record_journal_outcome(const JournalOutcome& outcome) override;
+  void record_journal_tail(const JournalTail& tail) override;
   void record_lock_holder(const LockHolderRecord& holder) override;
   void erase_lock_holder(const FileLockOwner& owner, uint64_t handle) override;
   void record_surviving_holder(const SurvivingHolderRecord& holder) override {
@@ -56,8 +57,15 @@ class SupervisorLink final : public RestartRecorder {
     }
   };
 
+  // A process can die while it overwrites a tail, so it overwrites the older one.
+  struct JournalTails {
+    std::array<JournalTail, 2> tails;
+    size_t current_index;
+  };
+
   static constexpr size_t kMaxNodeNameBytes = 63;
 
+  JournalTails* journal_tails_ = map_shared_array<JournalTails>(1);
   char* node_name_ = map_shared_array<char>(kMaxNodeNameBytes + 1);
   SharedTable<KeyedLockHolder> lock_holders_;
   SharedTable<SurvivingHolderRecord> surviving_holders_;
