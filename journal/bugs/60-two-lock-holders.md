@@ -63,3 +63,6 @@ file open. [Two kinds of holder](101-former-holders-run-on.md) could still use a
 
 A later tester's holder was killed in each of 7 restarts and 4 pauses, and no bystander got an error. One that the node may not kill
 [could write after a later restart](142-restart-forgets-former-holders.md).
+
+Another tester saw a former holder write after a kill of the node's process
+([142](142-restart-forgets-former-holders.md)). With that fix, the same script gets EIO.

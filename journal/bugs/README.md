@@ -46,6 +46,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 135 | [Calls on a descriptor use an old mode while the file grows](135-descriptor-uses-old-mode.md) |
 | 141 | [`umount` gives EBUSY while watched files are removed elsewhere](141-eviction-keeps-mount-busy.md) |
 | 152 | [Root of another user namespace gets less than on ext4](152-root-of-another-user-namespace.md) |
+| 150 | [A bind mount alone is not resumed](150-bind-mount-is-not-resumed.md) |
 
 ## Fixed
 
@@ -160,6 +161,8 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 146 | [The packaged block server accepted an earlier image](146-unit-lacks-state-directory.md) |
 | 147 | [One unwritable block still stalled all nodes](147-merged-write-stalls-checkpoint.md) |
 | 151 | [A repeated truncating `open` overwrote a renamed file](151-retried-open-truncates-renamed-file.md) |
+| 148 | [A node's next process accepted an older image](148-successor-accepts-older-image.md) |
+| 149 | [A stop during a restart left the mount](149-stop-during-restart.md) |
 
 ## Leads
 
