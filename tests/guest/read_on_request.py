@@ -5,6 +5,7 @@ Runs in the guest of GuestNode. Mounts a node, and makes the calls in READS for 
 """
 
 import json
+import mmap
 import os
 import subprocess
 import sys
@@ -44,9 +45,18 @@ def keep_directory_cached():
         time.sleep(0.002)
 
 
+def read_mapping(mapping):
+    """Copies in a system call, so that a blocked page fault does not hold the interpreter lock."""
+    reader, writer = os.pipe()
+    return os.read(reader, os.write(writer, mapping)).decode()
+
+
 def serve_requests(port):
     Thread(target=keep_directory_cached, daemon=True).start()
     descriptor = os.open(MOUNT_POINT / "overwritten", os.O_RDONLY)
+    if "user.is_mapped" in os.listxattr(descriptor):
+        mapping = mmap.mmap(descriptor, 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
+        READS["mapping"] = lambda _: read_mapping(mapping)
     port.write(b"ready\n")
     # Concurrent, so that no call starts only after another has waited for the node's rejoin.
     with ThreadPoolExecutor(len(READS)) as executor:

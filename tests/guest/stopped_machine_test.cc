@@ -1,12 +1,14 @@
 // A whole machine stops past its lease: its kernel, its node and the node's callers.
 
 #include <fmt/format.h>
+#include <sys/xattr.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <future>
 
 #include "guest/guest_node.h"
+#include "known_bugs/known_bug.h"
 
 namespace tandemfs {
 namespace {
@@ -51,7 +53,7 @@ class StoppedMachineTest : public ClusterTest {
   }
 
   // On return the guest's node caches all files.
-  void start_cluster_and_guest(const std::string& settings = "") {
+  void start_cluster_and_guest(const std::string& settings = "", bool maps_file = false) {
     // The lease is long enough for an emulated node on a busy host.
     write_file(get_config_path(),
                fmt::format("lease = '5s'\nblock_server = '{}'\nlock_servers = ['{}']\n{}",
@@ -61,9 +63,14 @@ class StoppedMachineTest : public ClusterTest {
       write_file(get_mount(0) / name, "old");
     }
     ASSERT_EQ(mkdir((get_mount(0) / "directory").c_str(), 0700), 0);
+    nlohmann::json expected_results = nlohmann::json::parse(kResultsBeforeChange);
+    if (maps_file) {
+      ASSERT_EQ(setxattr((get_mount(0) / "overwritten").c_str(), "user.is_mapped", "", 0, 0), 0);
+      expected_results["mapping"] = "old";
+    }
     guest_ = std::make_unique<GuestNode>(get_directory(), get_config_path(), kGuestNodeId);
     guest_->wait_for_mount();
-    EXPECT_EQ(read_in_guest(), nlohmann::json::parse(kResultsBeforeChange));
+    EXPECT_EQ(read_in_guest(), expected_results);
   }
 
   nlohmann::json read_in_guest() {
@@ -109,6 +116,13 @@ TEST_F(StoppedMachineTest, FirstReadsAreFreshIfTheClockIsFrozen) {
   start_cluster_and_guest();
   EXPECT_EQ(read_after_stop_and_change(kFrozen), nlohmann::json::object());
   EXPECT_EQ(guest_->receive_read_results(), nlohmann::json::parse(kResultsAfterChange));
+}
+
+TEST_F(StoppedMachineTest, MappingIsFreshIfTheClockIsFrozen) {
+  start_cluster_and_guest("", /*maps_file=*/true);
+  const nlohmann::json results = read_after_stop_and_change(kFrozen);
+  guest_->receive_read_results();
+  EXPECT_INTERMITTENT_BUG(28, results.value("mapping", "") != "old");
 }
 
 class PowerFencedMachineTest : public StoppedMachineTest {

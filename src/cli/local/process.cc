@@ -79,9 +79,10 @@ Result<pid_t> spawn_process(std::vector<std::string> arguments,
   sigfillset(&signals);
   posix_spawnattr_setsigdefault(&attributes, &signals);
   posix_spawnattr_setpgroup(&attributes, process_group.value_or(0));
-  posix_spawnattr_setflags(&attributes,
-                           (process_group ? POSIX_SPAWN_SETPGROUP : POSIX_SPAWN_SETSID) |
-                               POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
+  posix_spawnattr_setflags(
+      &attributes,
+      static_cast<int16_t>((process_group ? POSIX_SPAWN_SETPGROUP : POSIX_SPAWN_SETSID) |
+                           POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF));
 
   std::vector<char*> argument_pointers(arguments.size() + 1);
   for (size_t index = 0; index < arguments.size(); ++index) {

@@ -2,6 +2,7 @@
 
 #include "format/chunk_map.h"
 #include "journal/journal_area.h"
+#include "known_bugs/known_bug.h"
 #include "unit/repair/repair_fixture.h"
 
 namespace tandemfs {
@@ -84,6 +85,16 @@ TEST_F(JournalRepairTest, EarlierVersionOfAJournalHeaderLosesNothing) {
   ASSERT_TRUE(simulator.run(area.write_header({.journal_id = journal_id - 1000})));
   EXPECT_EQ(repair_and_read_tree(), tree);
   EXPECT_THAT(changes, HasSubstr("header of slot 0 is corrupt or stale"));
+}
+
+TEST_F(JournalRepairTest, ReplayRefusesOrCorrectsAnEarlierVersionOfAJournalHeader) {
+  const JournalArea area(disk, superblock, 0);
+  const uint64_t earlier_id = simulator.run(area.read_header()).value().journal_id - 1000;
+  ASSERT_TRUE(simulator.run(area.write_header({.journal_id = earlier_id})));
+  const bool is_refused = !simulator.run(replay_journals(disk, std::nullopt));
+  const bool is_corrected = simulator.run(area.read_header()).value().journal_id != earlier_id;
+  EXPECT_EQ(repair_and_read_tree(), tree);
+  EXPECT_KNOWN_BUG(132, is_refused || is_corrected);
 }
 
 TEST_F(JournalRepairTest, LaterRecordsOfAnAbsentNodeAreIgnored) {
