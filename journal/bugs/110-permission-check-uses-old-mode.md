@@ -30,3 +30,5 @@ It was then closed too early.
 4 of 8 runs failed. In three, `faccessat` succeeded after a remote `chmod` had removed the permission. The likely cause, not confirmed: one thread applies a reply
 from before the `chmod` after another has sent its request, so the kernel discards the newer reply. No fix was attempted.
 `PermissionCheckTest.UsesTheNewModeWhileTheAclIsBeingRead` is the expected failure.
+
+An untried fix: before a reply with a new mode, a helper thread repeats `fstat` until the kernel has that mode. Older replies would then be discarded.

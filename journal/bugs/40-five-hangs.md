@@ -4,11 +4,7 @@
 
 **Symptom.** A corrupt header of an unused journal hangs the cluster at the next restart. Open unlinked files fail others' unlinks on a full volume. One broken link blocks a node. A lock cycle over two files hangs. A full, damaged volume cannot be repaired.
 
-**Cause.** The causes are separate, and have not been examined.
-
-**Open.** No fix has been attempted.
-
-**Expected failure.** five cases of `StallTest` and `FullVolumeTest`.
+The causes are separate. [The broken link and the lock cycle](40-broken-link-and-lock-cycle.md), and [the open unlinked files](40-open-files-fill-the-orphan-table.md), have their own entries.
 
 ## The journal header and the full volume (fixed)
 

@@ -80,3 +80,6 @@ LOOKUP until a CREATE that may never come would prevent step 3. That was not tri
 
 In the load of `16-racing-moves-estale.md`, about 2,100 calls of `rename(x, x)` gave no ESTALE or EINTR.
 That load cannot tell a wrong ENOTDIR from a right one. See also the end of `151-retried-open-truncates-renamed-file.md`.
+
+That fix dropped the check that the node is still at the name, and also applied to renames between two directories with one last name.
+Such renames then gave ESTALE, and `history.EachFaultType` failed 2 of 15 runs. See [16](16-racing-moves-estale.md).

@@ -24,6 +24,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 36 | [Overlapping faults stall for more than 3 s](36-long-stalls.md) |
 | 40 | [Five faults that hang or block a repair](40-five-hangs.md) |
 | 40 | [One broken link blocks a node, and a lock cycle over two files hangs](40-broken-link-and-lock-cycle.md) |
+| 40 | [One user's open, unlinked files fail others' unlinks](40-open-files-fill-the-orphan-table.md) |
 | 42 | [A server fault lost stores to a shared mapping](42-server-fault-loses-stores.md) |
 | 43 | [A node's failure leaves only some of its dirty pages](43-partial-write-back.md) |
 | 44 | [The former holder of a file lock ran on](44-former-lock-holder.md) |
@@ -43,10 +44,13 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 110 | [A permission check uses the mode from before a remote `chmod`](110-permission-check-uses-old-mode.md) |
 | 111 | [A change of attributes on another node stalls appends for a second](111-attribute-change-stalls-appends.md) |
 | 123 | [`cp` and `sendfile` return zeros while the same mount rewrites the file](123-zeros-during-local-truncation.md) |
+| 128 | [`status` succeeds while a full backing store blocks a writer](128-status-with-full-backing-store.md) |
+| 131 | [A remote truncation alone gave `sendfile` zeros after a stall](131-zeros-after-remote-truncation.md) |
+| 132 | [A repair trusted an earlier version of a journal header](132-stale-journal-header.md) |
 | 135 | [Calls on a descriptor use an old mode while the file grows](135-descriptor-uses-old-mode.md) |
 | 141 | [`umount` gives EBUSY while watched files are removed elsewhere](141-eviction-keeps-mount-busy.md) |
-| 152 | [Root of another user namespace gets less than on ext4](152-root-of-another-user-namespace.md) |
 | 150 | [A bind mount alone is not resumed](150-bind-mount-is-not-resumed.md) |
+| 152 | [Root of another user namespace gets less than on ext4](152-root-of-another-user-namespace.md) |
 
 ## Fixed
 
@@ -144,10 +148,10 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 122 | [A repair deleted a file over a bit that it had corrected](122-fsck-reads-uncorrected-log.md) |
 | 124 | [A lock outlives `close` after a partial `sendfile`](124-readahead-keeps-lock.md) |
 | 125 | [ENOSPC after the removal of a closed file, while its node unlinks others](125-enospc-beside-other-unlinks.md) |
+| 126 | [Discards never reached a dm-thin device](126-thin-device-discard.md) |
 | 127 | [One flipped bit in the stamp made an intact log unusable](127-flipped-stamp-bit.md) |
 | 129 | [The kernel refused the barrier for queued closes](129-close-barrier-refused.md) |
 | 130 | [After a long pause, a node kept the space of a later file](130-stale-inode-keeps-its-successor.md) |
-| 132 | [A repair trusted an earlier version of a journal header](132-stale-journal-header.md) |
 | 133 | [A write of many segments gave EIO in a restart, but took effect](133-vectored-write-fails-in-restart.md) |
 | 134 | [`sendfile` gave EINTR beside `lseek` and one remote writer](134-seek-blocks-short-fill.md) |
 | 136 | [EDEADLK without a cycle](136-false-deadlock.md) |
@@ -156,13 +160,14 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 139 | [The write queue stalled appends for over a minute](139-write-queue-stalls-appends.md) |
 | 140 | [Each ENOSPC took 15 s beside `O_PATH` descriptors of unlinked files](140-pinned-inodes-delay-enospc.md) |
 | 142 | [A restart forgot the former lock holders that get EIO](142-restart-forgets-former-holders.md) |
+| 143 | [On a busy machine, a former lock holder got an answer before it was killed](143-slow-scan-spares-holder.md) |
 | 144 | [A repair took an earlier volume's records for lost ones](144-earlier-volume-counts-as-lost.md) |
 | 145 | [A repair replayed abandoned journal records](145-repair-replays-abandoned-records.md) |
 | 146 | [The packaged block server accepted an earlier image](146-unit-lacks-state-directory.md) |
 | 147 | [One unwritable block still stalled all nodes](147-merged-write-stalls-checkpoint.md) |
-| 151 | [A repeated truncating `open` overwrote a renamed file](151-retried-open-truncates-renamed-file.md) |
 | 148 | [A node's next process accepted an older image](148-successor-accepts-older-image.md) |
 | 149 | [A stop during a restart left the mount](149-stop-during-restart.md) |
+| 151 | [A repeated truncating `open` overwrote a renamed file](151-retried-open-truncates-renamed-file.md) |
 
 ## Leads
 
@@ -175,8 +180,16 @@ From reading, or seen once. None has a test.
   After a local write and `remount,ro`, a remote `chmod` may deny a caller with capabilities (79).
 - **Recovery:** sparse restores (5) and the repair of a stale directory page (94) rely on clocks.
   A user who learns the volume id may forge a page that replay or a repair accepts (106). In the simulator, 1,024 mounts that start in new directories of a grown volume stall for 3 s (5).
-- **Operation:** `status` cannot see a hung node that still sends heartbeats. A failed thread start in `tandemfs-notify` ends the node.
+- **Restarts:** the supervisor's tables stay overflowed for good, and 64 mounts leave 4,096 request slots each. Rename control handles may collide.
+  A node that has only read a later state forgets it when its process dies (11). A crash between the requests of one vectored write rewrites its later segments (133).
+- **Locks:** a lock server that skips a view transfers no file locks (24). A process that opens the lock file during the scan for holders may get EIO for good (44).
+  A coordinator that dies just after it starts a fence command can leave it running (138). Dovecot once logged "duplicate transaction log sequence" after a pause.
+- **Space:** a power loss during a `group_sync` commit might lose a freed inode's tombstone. A node in a crash loop may postpone freeing on a full volume.
+  93 may remain without `FUSE_NOTIFY_PRUNE`, 116 on a node that is not root, and 35 on a stalled node or outside its PID namespace.
+- **Names:** the symbolic link that a restarted `open` keeps may outlive its call (57, 151).
+- **Storage:** `take-over` cannot end a refusal while the clock is behind the recorded boot id (11). 145 may remain after a sparse restore of a live snapshot.
+- **Operation:** `cluster up` may drop `image` and comments from a hand-written `cluster.toml`. `status` cannot see a hung node that still sends heartbeats. A failed thread start in `tandemfs-notify` ends the node.
 - **From the [unreleased rewrite](../hot-path-rewrite/README.md):** 2 of 720,000 directory renames gave a wrong ENOENT, and separate machines stalled for 3.2 s.
   Whether the product shares those causes is unknown.
 
-Not tested independently: nodes that are not root, the units under a real systemd, Postfix under sustained load, and most of the product on Debian 12's kernels.
+Not tested independently: nodes that are not root, the units under a real systemd, and most of the product on Debian 12's kernels.

@@ -13,3 +13,27 @@ of [docs/performance.md](../../docs/performance.md). All runs are listed, in ord
 | One writer, 1 MiB calls, MB/s | 881; 777; 898 | 243; 265; 300 | 0.30 |
 
 The fixes were not measured one by one. A prototype with only durable calls and no directory cache had cost about the same.
+
+## With the supervisor, the confirmed admission and the second log write
+
+f7b7a14 and 448959f, by the same method.
+
+| | f7b7a14 | 448959f | Ratio of medians |
+| --- | --- | --- | --- |
+| 64 nodes, deliveries/s | 11,394; 13,810; 14,595 | 5,909; 5,802; 6,169 | 0.43 |
+| With 8 mounts each | 14,063; 14,911; 16,888 | 7,089; 8,013; 7,759 | 0.52 |
+| Its longest stall, ms | 1,422; 1,390; 1,353 | 2,899; 2,555; 2,671 | 1.92 |
+| Onto one name | 2,723; 3,064; 3,065 | 2,175; 2,281; 2,284 | 0.74 |
+| One writer, 4 KiB calls, MB/s | 80.2; 85.3; 109 | 3.3; 3.3; 3.4 | 0.04 |
+| One writer, 1 MiB calls, MB/s | 836; 871; 930 | 217; 241; 232 | 0.27 |
+
+An earlier comparison, with 531881d, ran on a busy host: the virtual processors waited for 118 to 412 s in each run, against 1 to 28 s above.
+It was repeated for that reason.
+
+| | f7b7a14 | 531881d |
+| --- | --- | --- |
+| 64 nodes, deliveries/s | 9,412; 4,398; 3,462 | 1,498; 5,751; 1,274 |
+| With 8 mounts each | 9,988; 10,371; 5,397 | 5,312; 5,612; 5,277 |
+| Onto one name | 1,321; 2,337; 1,387 | 670; 1,216; 1,820 |
+| One writer, 4 KiB calls, MB/s | 60.3; 72.4; 63.3 | 3.1; 3.2; 3.4 |
+| One writer, 1 MiB calls, MB/s | 666; 865; 599 | 158; 181; 226 |
