@@ -88,7 +88,7 @@ struct TestVolume {
   }
 
   std::unique_ptr<Journal> open_journal(uint32_t slot, Journal::Options options = {}) {
-    return simulator.run(Journal::open(disk, superblock, slot, options)).value();
+    return simulator.run(Journal::open(disk, superblock, slot, std::move(options))).value();
   }
   void commit(Journal& journal, std::vector<PageUpdate> pages, std::vector<DataUpdate> data = {}) {
     simulator.run(journal.wait_until_durable(journal.append(std::move(pages), std::move(data))));
