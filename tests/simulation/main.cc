@@ -36,23 +36,31 @@ std::span<std::atomic<uint64_t>> map_counter_totals() {
   return {static_cast<std::atomic<uint64_t>*>(memory), count};
 }
 
-int run_seed(const Options& options, uint64_t seed, std::span<std::atomic<uint64_t>> totals) {
+bool run_scenario(const Options& options, const Scenario& scenario) {
   alarm(options.timeout_seconds);
+  const Result<uint64_t> trace_hash = run_simulation(scenario, options.is_verbose);
+  if (!trace_hash) {
+    fmt::print("{}\nseed {}: {}\n", scenario.describe(), scenario.seed,
+               trace_hash.error().to_string());
+  } else if (options.seed_count == 1) {
+    fmt::print("seed {}: trace hash {:016x}\n", scenario.seed, *trace_hash);
+  }
+  return trace_hash.has_value();
+}
+
+int run_seed(const Options& options, uint64_t seed, std::span<std::atomic<uint64_t>> totals) {
   const Scenario scenario = options.large_node_count > 0
                                 ? make_large_cluster_scenario(seed, options.large_node_count)
                             : options.is_contended ? draw_contended_scenario(seed)
                                                    : draw_scenario(seed);
-  const Result<uint64_t> trace_hash = run_simulation(scenario, options.is_verbose);
+  const bool has_passed =
+      std::ranges::all_of(list_variants(scenario),
+                          [&](const Scenario& variant) { return run_scenario(options, variant); });
   auto total = totals.begin();
   for (const auto& [name, value] : Counter::get_all_values()) {
     *total++ += value;
   }
-  if (!trace_hash) {
-    fmt::print("{}\nseed {}: {}\n", scenario.describe(), seed, trace_hash.error().to_string());
-  } else if (options.seed_count == 1) {
-    fmt::print("seed {}: trace hash {:016x}\n", seed, *trace_hash);
-  }
-  return trace_hash ? EXIT_SUCCESS : EXIT_FAILURE;
+  return has_passed ? EXIT_SUCCESS : EXIT_FAILURE;
 }
 
 int run_seeds(const Options& options) {

@@ -78,10 +78,11 @@ void add_faults(Scenario& scenario, Random& random) {
 std::string Scenario::describe() const {
   std::string text = fmt::format(
       "seed {}: {} nodes, {} lock servers, lease {} ms, disk {} KiB, journal {} KiB, chunk {} KiB, "
-      "{} cached locks, {} faults;",
+      "{} cached locks, {} faults{};",
       seed, cluster.node_count, cluster.lock_server_count, cluster.lease / 1ms,
       cluster.disk_bytes / kKibibyte, cluster.format.journal_bytes / kKibibyte,
-      cluster.format.chunk_bytes / kKibibyte, cluster.locks.max_cached_locks, faults.size());
+      cluster.format.chunk_bytes / kKibibyte, cluster.locks.max_cached_locks, faults.size(),
+      uses_fault_variants ? " with variants" : "");
   for (const WorkloadPlan& workload : workloads) {
     text += fmt::format(" {}{}", workload.type_name, workload.client_nodes);
   }
@@ -129,6 +130,16 @@ Scenario draw_scenario(uint64_t seed) {
     add_workload(scenario, random, "fragmentation");
   }
   return scenario;
+}
+
+std::vector<Scenario> list_variants(Scenario scenario) {
+  std::vector<Scenario> variants = {scenario};
+  if (scenario.loses_power_before_audit ||
+      std::ranges::any_of(scenario.faults, has_variant, &FaultPlan::type)) {
+    scenario.uses_fault_variants = true;
+    variants.push_back(std::move(scenario));
+  }
+  return variants;
 }
 
 Scenario draw_contended_scenario(uint64_t seed) {

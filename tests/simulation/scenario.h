@@ -26,6 +26,7 @@ struct Scenario {
   uint32_t burst_count = 0;
   bool is_disk_small = false;
   bool loses_power_before_audit = false;
+  bool uses_fault_variants = false;  // See FaultInjector.
   // This node is killed after the faults and never returns, so others must reclaim its space.
   std::optional<uint32_t> retired_node;
 
@@ -34,6 +35,10 @@ struct Scenario {
 };
 
 Scenario draw_scenario(uint64_t seed);
+
+// Returns `scenario`, and also a copy with uses_fault_variants if that can change one of its
+// faults.
+std::vector<Scenario> list_variants(Scenario scenario);
 
 // Has the settings and faults of draw_scenario, but enough writers of each directory for the long
 // queues at which a directory splits two levels at once.

@@ -54,7 +54,7 @@ class Simulation {
         simulator_(scenario.seed),
         log_(simulator_, is_verbose),
         cluster_(simulator_, scenario.cluster),
-        faults_(cluster_) {
+        faults_(cluster_, scenario.uses_fault_variants) {
     cluster_.get_fault_log().may_run_out_of_space = scenario.is_disk_small;
     for (const WorkloadPlan& plan : scenario.workloads) {
       workloads_

@@ -1,9 +1,11 @@
 #include "simulation/simulation.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <fstream>
 
+#include "base/checksum.h"
 #include "base/counter.h"
 
 namespace tandemfs {
@@ -54,8 +56,10 @@ constexpr std::array kRarePathCounters = {
 };
 
 void expect_simulation_passes(const Scenario& scenario) {
-  const Result<uint64_t> result = run_simulation(scenario);
-  EXPECT_TRUE(result) << scenario.describe() << "\n" << result.error().to_string();
+  for (const Scenario& variant : list_variants(scenario)) {
+    const Result<uint64_t> result = run_simulation(variant);
+    EXPECT_TRUE(result) << variant.describe() << "\n" << result.error().to_string();
+  }
 }
 
 TEST(SimulationTest, FixedSeedsPassAndReachRarePaths) {
@@ -80,21 +84,46 @@ TEST(SimulationTest, ContendedFixedSeedsPassAndSplitTwoLevelsAtOnce) {
   EXPECT_GT(count_splits(), split_count);
 }
 
-TEST(SimulationTest, SeedsThatOnceFailedPass) {
+std::vector<uint64_t> read_failed_seeds() {
+  std::vector<uint64_t> seeds;
   std::ifstream file(TANDEMFS_FAILED_SEEDS_PATH);
-  ASSERT_TRUE(file.is_open());
+  EXPECT_TRUE(file.is_open());
   for (std::string line; std::getline(file, line);) {
     if (!line.starts_with('#')) {
-      expect_simulation_passes(draw_scenario(std::stoull(line)));
+      seeds.push_back(std::stoull(line));
     }
   }
+  return seeds;
+}
+
+TEST(SimulationTest, SeedsThatOnceFailedPass) {
+  for (const uint64_t seed : read_failed_seeds()) {
+    expect_simulation_passes(draw_scenario(seed));
+  }
+}
+
+// The seeds of f7b7a14. A new fault belongs in a variant, because a new FaultType changes all
+// plans.
+TEST(SimulationTest, SeedsThatOnceFailedKeepTheirScenarios) {
+  std::vector<uint64_t> seeds = read_failed_seeds();
+  seeds.resize(48);
+  std::string text;
+  for (const uint64_t seed : seeds) {
+    const Scenario scenario = list_variants(draw_scenario(seed)).front();
+    text += scenario.describe();
+    for (const FaultPlan& fault : scenario.faults) {
+      text += fmt::format(" {}@{}", fmt::underlying(fault.type), fault.burst_index);
+    }
+  }
+  EXPECT_EQ(compute_checksum(as_byte_span(text), 0), 11582458870848196316U);
 }
 
 TEST(SimulationTest, SameSeedGivesSameTrace) {
   std::set<uint64_t> trace_hashes;
   for (uint64_t seed = 1; seed <= 20; ++seed) {
-    const Result<uint64_t> first = run_simulation(draw_scenario(seed));
-    const Result<uint64_t> second = run_simulation(draw_scenario(seed));
+    const Scenario scenario = list_variants(draw_scenario(seed)).back();
+    const Result<uint64_t> first = run_simulation(scenario);
+    const Result<uint64_t> second = run_simulation(scenario);
     ASSERT_TRUE(first && second) << "seed " << seed;
     EXPECT_EQ(*first, *second) << "seed " << seed;
     EXPECT_TRUE(trace_hashes.insert(*first).second) << "seed " << seed;

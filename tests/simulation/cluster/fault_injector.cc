@@ -19,8 +19,19 @@ double to_seconds(Duration duration) { return std::chrono::duration<double>(dura
 
 }  // namespace
 
-FaultInjector::FaultInjector(SimulatedCluster& cluster)
-    : cluster_(cluster), simulator_(cluster.get_simulator()), random_(simulator_.get_random()) {
+bool has_variant(FaultType type) {
+  using enum FaultType;
+  return std::ranges::count(
+             std::array{kPauseNode, kPauseReplayer, kKillLockServerAndPauseNode, kArrayPowerLoss,
+                        kArrayPowerLossAndPauseNode, kClusterPowerLoss},
+             type) > 0;
+}
+
+FaultInjector::FaultInjector(SimulatedCluster& cluster, bool uses_variants)
+    : cluster_(cluster),
+      simulator_(cluster.get_simulator()),
+      random_(simulator_.get_random()),
+      uses_variants_(uses_variants) {
   cluster.on_recovery_started = [this] {
     if (!replayer_faults_.empty()) {
       cluster_.get_disk().schedule_after_requests(random_.draw_between(2, 8),
@@ -130,8 +141,7 @@ void FaultInjector::pause_host(HostId host, Duration min_duration) {
   const Duration duration = min_duration + draw_fault_duration();
   spdlog::info("fault: pausing {} for {:.3f} s", host.get_name(), to_seconds(duration));
   record_impairment(host, duration);
-  // Half of a node's pauses stop its clock.
-  if (host.role == Role::kNode && duration.count() % 2 == 0) {
+  if (uses_variants_ && host.role == Role::kNode && duration.count() % 2 == 0) {
     spdlog::info("fault: stopping the clock of {}", host.get_name());
     process->pause_with_clock();
     // Otherwise the view that expels the node would wait in its socket.
@@ -313,9 +323,11 @@ void FaultInjector::inject_fault(FaultType type) {
     case FaultType::kRestartBlockServer:
       return kill_host(kBlockServerHost, KillMode::kProcess);
     case FaultType::kClusterPowerLoss:
-      return random_.draw_chance(0.5) ? lose_cluster_power() : stall_disk_and_lose_power();
     case FaultType::kArrayPowerLoss:
-      return random_.draw_chance(0.5) ? lose_array_power() : stall_disk_and_lose_power();
+      if (uses_variants_ && !random_.draw_chance(0.5)) {
+        return stall_disk_and_lose_power();
+      }
+      return type == FaultType::kClusterPowerLoss ? lose_cluster_power() : lose_array_power();
     case FaultType::kArrayPowerLossAndPauseNode:
       // Mostly until after the full replay, so that the node takes no part in it.
       pause_host(draw_node(), 3 * cluster_.get_settings().lease);

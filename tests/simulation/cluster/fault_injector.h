@@ -30,11 +30,16 @@ enum class FaultType : uint8_t {
 };
 inline constexpr size_t kFaultTypeCount = static_cast<size_t>(FaultType::kWallClockJump) + 1;
 
+// Whether the `uses_variants` argument of FaultInjector affects faults of `type`.
+bool has_variant(FaultType type);
+
 // Injects faults into a cluster, records them in its FaultLog, and ends each after a random time.
 // Faults may overlap. It must outlive the last advance of the simulation.
 class FaultInjector {
  public:
-  explicit FaultInjector(SimulatedCluster& cluster);
+  // With `uses_variants`, half of the pauses of nodes also stop the clock, and half of the power
+  // losses follow a stall of the disk and end all hosts.
+  FaultInjector(SimulatedCluster& cluster, bool uses_variants);
 
   // Injects the fault soon after `delay`: at a random instant, at a disk request, or when a change
   // returns, and then against its node.
@@ -74,6 +79,7 @@ class FaultInjector {
   SimulatedCluster& cluster_;
   Simulator& simulator_;
   Random& random_;
+  const bool uses_variants_;
   uint64_t heal_count_ = 0;
   // Injected when the next journal replay has begun.
   std::vector<FaultType> replayer_faults_;
