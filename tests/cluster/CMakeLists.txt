@@ -11,6 +11,8 @@ endif()
 
 pkg_check_modules(liburing REQUIRED IMPORTED_TARGET liburing)
 add_test_program(cluster tandemfs_fault_fixture PkgConfig::liburing)
+set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES
+                                       ${CMAKE_CURRENT_SOURCE_DIR}/serial_tests.cmake)
 target_sources(cluster_test PRIVATE random_operations.cc)
 set_source_files_properties(
   compatibility_test.cc

@@ -10,6 +10,7 @@ namespace fs = std::filesystem;
 
 using LockProgressTest = FaultFixture;
 
+// serial_tests.cmake lists this test.
 TEST_F(LockProgressTest, BrokenLinkToOneLockServerDoesNotBlockANode) {
   start_cluster({.node_count = 1});
   std::vector<Endpoint> endpoints = read_cluster_config().lock_servers;
@@ -28,7 +29,7 @@ TEST_F(LockProgressTest, BrokenLinkToOneLockServerDoesNotBlockANode) {
     }
     return 0;
   });
-  EXPECT_EQ(wait_for_result(call, 90s), 0);
+  EXPECT_EQ(wait_for_result(call, 6s), 0);
 }
 
 TEST_F(LockProgressTest, CycleOverThreeFilesAndTwoNodesGivesEdeadlk) {
