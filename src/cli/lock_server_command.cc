@@ -36,7 +36,8 @@ Status run_lock_server_command(const Arguments& arguments) {
     ClusterConfig config = settings.cluster;
     if (!settings.power_fence_command.empty()) {
       config.power_fence.power_off = [&](uint32_t node_id) {
-        return run_power_fence_command(loop, settings.power_fence_command, node_id);
+        return run_power_fence_command(loop, settings.power_fence_command, node_id,
+                                       settings.cluster.power_fence.timeout);
       };
     }
     return loop.run(run_lock_server(loop, config, arguments.server_id, options));

@@ -20,9 +20,13 @@ namespace {
 // Blocks until the command has exited. Kills `process_group` once the peer of `socket` is closed.
 Status run_until_cancelled(const std::vector<std::string>& command, pid_t process_group, int socket,
                            int watchdog_pipe) {
-  const pid_t pid =
-      TRY(spawn_process(command, /*log_path=*/{}, /*inherited_fd=*/-1, process_group));
-  dprintf(watchdog_pipe, "%d\n", -pid);
+  if (access(command[0].c_str(), X_OK) != 0) {
+    return make_system_error(errno, "cannot start " + command[0]);
+  }
+  // The child has the pipe open until it has written its id, so the watchdog cannot miss that.
+  std::vector<std::string> arguments = {"/bin/sh", "-c", R"(echo $$ >&3 && exec "$0" "$@" 3>&-)"};
+  arguments.insert(arguments.end(), command.begin(), command.end());
+  const pid_t pid = TRY(spawn_process(arguments, /*log_path=*/{}, watchdog_pipe, process_group));
   const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
   std::array<pollfd, 2> events{{{process.get(), POLLIN, 0}, {socket, POLLIN, 0}}};
   TEMP_FAILURE_RETRY(poll(events.data(), events.size(), -1));
@@ -40,9 +44,9 @@ Status run_until_cancelled(const std::vector<std::string>& command, pid_t proces
   return {};
 }
 
-// The leader of the command's process group kills that group when this process dies, and also the
-// group that it has read from its pipe.
-Status run_with_watchdog(const std::vector<std::string>& command, int socket) {
+// The leader of the command's process group kills that group, and any that the command leads, when
+// this process dies or `timeout` after the command's start. This process may be paused by then.
+Status run_with_watchdog(const std::vector<std::string>& command, Duration timeout, int socket) {
   // The command must not inherit a server's real-time priority.
   const sched_param parameters{};
   sched_setscheduler(0, SCHED_OTHER, &parameters);
@@ -52,8 +56,13 @@ Status run_with_watchdog(const std::vector<std::string>& command, int socket) {
   }
   const FileDescriptor read_end(pipe_ends[0]);
   const FileDescriptor write_end(pipe_ends[1]);
-  constexpr const char* kScript = "read -r group <&3; read -r line <&3; kill -KILL $group 0";
-  const pid_t watchdog = TRY(spawn_process({"/bin/sh", "-c", kScript}, /*log_path=*/{},
+  constexpr const char* kScript =
+      R"(
+read -r pid <&3 || exit
+/usr/bin/timeout --foreground "$0" /bin/cat <&3
+kill -KILL $pid -$pid 0 2>/dev/null)";
+  const std::string seconds = std::to_string(std::chrono::duration<double>(timeout).count());
+  const pid_t watchdog = TRY(spawn_process({"/bin/sh", "-c", kScript, seconds}, /*log_path=*/{},
                                            read_end.get(), /*process_group=*/0));
   Status status = run_until_cancelled(command, watchdog, socket, write_end.get());
   kill(watchdog, SIGKILL);
@@ -76,7 +85,7 @@ Status validate_power_fence_command(const std::vector<std::string>& command) {
 // posix_spawn waits for the program's disk, and waitpid for a killed process that is in a system
 // call, so both run on another thread. Each side signals the other by closing its socket.
 Task<Status> run_power_fence_command(EventLoop& loop, std::vector<std::string> command,
-                                     uint32_t node_id) {
+                                     uint32_t node_id, Duration timeout) {
   command.push_back(std::to_string(node_id));
   std::array<int, 2> sockets{};
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
@@ -86,9 +95,10 @@ Task<Status> run_power_fence_command(EventLoop& loop, std::vector<std::string> c
   const std::unique_ptr<Poller::Watcher> watcher = loop.watch_input(loop_socket.get());
   std::promise<Status> promise;
   std::future<Status> result = promise.get_future();
-  auto run_command = [command = std::move(command), thread_socket = FileDescriptor(sockets[1]),
+  auto run_command = [command = std::move(command), timeout,
+                      thread_socket = FileDescriptor(sockets[1]),
                       promise = std::move(promise)]() mutable {
-    promise.set_value(run_with_watchdog(command, thread_socket.get()));
+    promise.set_value(run_with_watchdog(command, timeout, thread_socket.get()));
   };
   CO_TRY(start_detached_thread(std::move(run_command)));
   while (result.wait_for(Duration::zero()) != std::future_status::ready) {

@@ -33,6 +33,12 @@ TEST_P(LateUnmountTest, PowerFenceSparesANodeThatStoppedAfterTheLockServers) {
 
 INSTANTIATE_TEST_SUITE_P(Abandonment, LateUnmountTest, testing::Bool());
 
+TEST_F(PowerFenceTest, CommandTimesOutWhileItsCoordinatorIsPaused) {
+  ASSERT_NO_FATAL_FAILURE(start_hanging_command("power_fence_timeout = '2s'"));
+  pause_process("lock-0");
+  EXPECT_TRUE(wait_until([&] { return !is_command_running(); }, kHangTimeout));
+}
+
 TEST_F(PowerFenceTest, CommandDiesWithTheCoordinator) {
   ASSERT_NO_FATAL_FAILURE(start_hanging_command("power_fence_timeout = '600s'"));
   kill_processes({"lock-0"});

@@ -21,12 +21,5 @@ TEST_F(SpuriousPowerFenceTest, NodeThatStoppedAfterTheBlockServerIsNotPoweredOff
   EXPECT_KNOWN_BUG(77, read_file(record_path).find('1') == std::string::npos);
 }
 
-TEST_F(SpuriousPowerFenceTest, CommandTimesOutWhileItsCoordinatorIsPaused) {
-  ASSERT_NO_FATAL_FAILURE(start_hanging_command("power_fence_timeout = '2s'"));
-  pause_process("lock-0");
-  const bool has_ended = wait_until([&] { return !is_command_running(); }, kHangTimeout);
-  EXPECT_INTERMITTENT_BUG(77, has_ended);
-}
-
 }  // namespace
 }  // namespace tandemfs
