@@ -148,6 +148,7 @@ Task<Status> FuseAdapter::look_up_entry(fuse_req_t request, const Credentials& c
     co_return co_await look_up_for_mover(request, entry);
   }
   CO_TRY(rename_guard_.begin_lookup(thread_id, entry));
+  const NodeId hashed_directory = nodes_.find_hashed_directory(entry);
   const Result<Attributes> attributes = co_await look_up_inode(caller, entry);
   if (!attributes) {
     CO_TRY(co_await rename_guard_.check_lookup(thread_id, std::nullopt));
@@ -155,6 +156,10 @@ Task<Status> FuseAdapter::look_up_entry(fuse_req_t request, const Credentials& c
       co_return {};
     }
     co_return tl::unexpected(attributes.error());
+  }
+  if (co_await defer_restart(request, entry, attributes->id, hashed_directory)) {
+    file_system_.drop_references(attributes->id, 1);
+    co_return {};
   }
   const Status status = co_await reply_to_lookup(request, entry, *attributes, start_time);
   if (!status) {
@@ -240,7 +245,7 @@ void FuseAdapter::forget_lookups(NodeId node, uint64_t count) {
 
 Task<Status> FuseAdapter::get_attributes(fuse_req_t request, NodeId node, bool has_handle) {
   if (get_inode(node).is_directory) {
-    CO_TRY(check_directory_node(get_thread_id(request), node));
+    CO_TRY(co_await check_directory_node(get_thread_id(request), node));
     const Attributes attributes = CO_TRY(
         co_await directory_attributes_.get_attributes(get_thread_id(request), get_inode(node)));
     if (!move_follower_.has_current_parent(nodes_.get_node(node), attributes)) {

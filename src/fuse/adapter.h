@@ -83,6 +83,11 @@ class FuseAdapter {
   void release_directory(NodeId node, uint64_t handle);
 
  private:
+  struct DeferredError {
+    NodeId directory = 0;
+    int code = 0;
+  };
+
   // Returns the body of the reply.
   Task<Result<Bytes>> finish_committed_request(const RequestRecord& request);
   void restore_handle(const HandleRecord& handle);
@@ -112,6 +117,11 @@ class FuseAdapter {
   // For a lookup that has found no entry. Replies and returns true if ENOENT can be left to the
   // thread's next request (deferred_lookup_error.h).
   Task<bool> defer_lookup_error(fuse_req_t request, EntryName entry);
+  // For a lookup that has found `inode`, and at whose arrival the name had the directory `id`, or
+  // 0. Replies and returns true if that has moved with a mount below it, and the thread's next
+  // request can restart the call with ESTALE.
+  Task<bool> defer_restart(fuse_req_t request, EntryName entry, InodeId inode, NodeId id);
+  Task<bool> reply_with_moved_directory(fuse_req_t request, EntryName entry, DeferredError error);
   // For a lookup that has found `directory`. Returns its primary node if that has another name by
   // now and the lookup is a revalidation, in which any other node could unhash it. Else returns 0.
   Task<NodeId> find_moved_primary_node(pid_t thread_id, EntryName entry, InodeId directory);
@@ -120,7 +130,7 @@ class FuseAdapter {
                             NodeTable::Clock::time_point start_time);
   void reply_with_known_node(fuse_req_t request, NodeId node, const Attributes& attributes);
   // Returns the error with which a GETATTR of the directory must fail.
-  Status check_directory_node(pid_t thread_id, NodeId node);
+  Task<Status> check_directory_node(pid_t thread_id, NodeId node);
   Task<> close_on_deadlock(TaskScope& scope, Duration delay);
   // Fails with ESTALE if the thread might otherwise follow an outdated "..".
   Task<Status> wait_for_current_parent(pid_t thread_id, NodeId id);
@@ -145,8 +155,8 @@ class FuseAdapter {
   size_t dependent_request_count_ = 0;  // In wait_for_other_caller.
   uint64_t rename_count_ = 0;
   uint64_t request_count_ = 0;  // By start_request and start_lookup.
-  // For each thread, the directory whose next GETATTR fails with ENOENT.
-  boost::unordered_flat_map<pid_t, NodeId> deferred_errors_;
+  boost::unordered_flat_map<pid_t, DeferredError>
+      deferred_errors_;                                // Of each thread's next GETATTR.
   Instant last_parent_restart_time_ = Instant::min();  // By wait_for_current_parent.
   boost::unordered_flat_map<uint64_t, std::unique_ptr<DirectoryHandle>> directory_handles_;
   uint64_t next_directory_handle_ = 1;

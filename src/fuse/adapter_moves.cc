@@ -85,16 +85,19 @@ Task<Status> FuseAdapter::wait_for_current_parent(pid_t thread_id, NodeId id) {
   co_return make_error(ESTALE);
 }
 
-Status FuseAdapter::check_directory_node(pid_t thread_id, NodeId node) {
+Task<Status> FuseAdapter::check_directory_node(pid_t thread_id, NodeId node) {
   if (const auto found = deferred_errors_.find(thread_id); found != deferred_errors_.end()) {
-    const bool is_match = found->second == node;
+    const DeferredError error = found->second;
     deferred_errors_.erase(found);
-    if (is_match) {
-      return make_error(ENOENT);
+    if (error.directory == node) {
+      if (error.code == ESTALE) {
+        std::ignore = co_await wait_for_other_caller(move_follower_.wait_for_new_name(node));
+      }
+      co_return make_error(error.code);
     }
   }
   // The kernel would report the directory as empty.
-  return nodes_.get_node(node).is_wrongly_removed ? make_error(ESTALE) : Status();
+  co_return nodes_.get_node(node).is_wrongly_removed ? make_error(ESTALE) : Status();
 }
 
 Task<Status> FuseAdapter::look_up_for_mover(fuse_req_t request, EntryName entry) {
@@ -126,12 +129,30 @@ Task<Status> FuseAdapter::look_up_for_mover(fuse_req_t request, EntryName entry)
 }
 
 Task<bool> FuseAdapter::defer_lookup_error(fuse_req_t request, EntryName entry) {
-  const pid_t thread_id = get_thread_id(request);
   const std::vector<NodeId> ids = nodes_.find_revalidated_directories(entry, /*start_time=*/{});
   const NodeId id = ids.empty() ? 0 : nodes_.find_primary_node(get_inode(ids.front()));
   if (id == 0) {
     co_return false;
   }
+  co_return co_await reply_with_moved_directory(request, entry, {id, ENOENT});
+}
+
+// open(2) has only one restart, which a racing create may need, so only a mount justifies its use.
+Task<bool> FuseAdapter::defer_restart(fuse_req_t request, EntryName entry, InodeId inode,
+                                      NodeId id) {
+  const KernelNode* const node = nodes_.find_node(id);
+  if (node == nullptr || node->inode == inode || !node->is_hashed() ||
+      (!has_nested_mount_below(get_thread_id(request), entry.name) &&
+       !has_nested_mount_below(getpid(), entry.name))) {
+    co_return false;
+  }
+  co_return co_await reply_with_moved_directory(request, entry, {id, ESTALE});
+}
+
+Task<bool> FuseAdapter::reply_with_moved_directory(fuse_req_t request, EntryName entry,
+                                                   DeferredError error) {
+  const pid_t thread_id = get_thread_id(request);
+  const NodeId id = error.directory;
   const Result<Attributes> attributes = co_await file_system_.get_inode_fields(get_inode(id));
   if (!attributes || attributes->link_count == 0 ||
       !co_await is_revalidation_before_getattr(thread_id) || nodes_.find_node(id) == nullptr) {
@@ -143,7 +164,7 @@ Task<bool> FuseAdapter::defer_lookup_error(fuse_req_t request, EntryName entry) 
     co_return false;
   }
   deferred_error_count.add();
-  deferred_errors_[thread_id] = id;
+  deferred_errors_[thread_id] = error;
   reply_with_known_node(request, id, *attributes);
   co_return true;
 }

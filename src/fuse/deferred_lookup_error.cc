@@ -1,16 +1,12 @@
 #include "fuse/deferred_lookup_error.h"
 
-#include <fmt/format.h>
-#include <mntent.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
-#include <climits>
-#include <filesystem>
-#include <memory>
 
 #include "fuse/kernel_stack.h"
+#include "fuse/mount_table.h"
 #include "fuse/thread_files.h"
 
 namespace tandemfs {
@@ -45,16 +41,25 @@ Task<bool> is_revalidation_before_getattr(pid_t thread_id) {
 }
 
 bool may_have_mount_point(pid_t thread_id, std::span<const std::string> names) {
-  const std::unique_ptr<FILE, int (*)(FILE*)> table(
-      setmntent(fmt::format("/proc/{0}/task/{0}/mounts", thread_id).c_str(), "re"), endmntent);
-  mntent entry{};
-  char buffer[4 * PATH_MAX];
-  while (table && getmntent_r(table.get(), &entry, buffer, sizeof(buffer)) != nullptr) {
-    if (std::ranges::count(names, std::filesystem::path(entry.mnt_dir).filename().string()) != 0) {
+  const auto mounts = read_mount_table(thread_id);
+  return !mounts || std::ranges::any_of(*mounts, [&](const MountEntry& mount) {
+    return std::ranges::count(names, mount.path.filename().string()) != 0;
+  });
+}
+
+bool has_nested_mount_below(pid_t thread_id, std::string_view name) {
+  const auto mounts = read_mount_table(thread_id).value_or(std::vector<MountEntry>());
+  for (const MountEntry& outer : mounts) {
+    const auto is_below_name = [&](const MountEntry& mount) {
+      const auto parent = mount.path.parent_path().lexically_relative(outer.path);
+      return !parent.empty() && *parent.begin() != ".." &&
+             std::ranges::count(parent, std::filesystem::path(name)) != 0;
+    };
+    if (outer.is_tandemfs && std::ranges::any_of(mounts, is_below_name)) {
       return true;
     }
   }
-  return !table;
+  return false;
 }
 
 }  // namespace tandemfs

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/openat2.h>
-#include <mntent.h>
 #include <spawn.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
@@ -14,9 +13,8 @@
 
 #include <algorithm>
 #include <array>
-#include <climits>
-#include <memory>
 
+#include "fuse/mount_table.h"
 #include "fuse/node_table.h"
 
 namespace tandemfs {
@@ -33,14 +31,10 @@ dev_t get_device(const FileDescriptor& file) {
 }
 
 std::vector<std::filesystem::path> list_tandemfs_mount_points() {
-  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "re"),
-                                                    endmntent);
   std::vector<std::filesystem::path> paths;
-  mntent entry{};
-  char buffer[4 * PATH_MAX];
-  while (table && getmntent_r(table.get(), &entry, buffer, sizeof(buffer)) != nullptr) {
-    if (std::string_view(entry.mnt_type) == "fuse.tandemfs") {
-      paths.emplace_back(entry.mnt_dir);
+  for (const MountEntry& mount : read_mount_table().value_or(std::vector<MountEntry>())) {
+    if (mount.is_tandemfs) {
+      paths.push_back(mount.path);
     }
   }
   return paths;

@@ -111,6 +111,16 @@ Task<Status> MoveFollower::wait_for_current_parent(NodeId id) {
   co_return make_error(ESTALE);
 }
 
+Task<Status> MoveFollower::wait_for_new_name(NodeId id) {
+  const std::shared_ptr<Correction> correction = start_correction(id);
+  co_await correction->is_finished.wait();
+  if (correction->has_failed) {
+    nodes_.get_node(id).is_unhashed = true;
+    co_return make_error(ESTALE);
+  }
+  co_return {};
+}
+
 Task<> MoveFollower::follow_directory(InodeId directory) {
   for (const NodeId id : nodes_.find_nodes_of_inode(directory)) {
     const std::shared_ptr<Correction> correction = start_correction(id);
@@ -135,6 +145,7 @@ Task<> MoveFollower::run_correction(NodeId id, std::shared_ptr<Correction> corre
     if (step == kMaxStepCount || correction->error_count == kMaxFailureCount ||
         correction->is_unreachable) {
       failure_count.add();
+      correction->has_failed = true;
       break;
     }
     const Result<bool> is_correct = co_await advance_correction(id, *correction);

@@ -43,6 +43,8 @@ class MoveFollower {
   bool has_current_parent(const KernelNode& node, const Attributes& attributes) const;
   // Fails if the dentry cannot be moved.
   Task<Status> wait_for_current_parent(NodeId id);
+  // Fails if the dentry cannot be moved, and then leaves it to the next lookup to unhash it.
+  Task<Status> wait_for_new_name(NodeId id);
 
  private:
   struct Correction {
@@ -51,6 +53,7 @@ class MoveFollower {
     bool must_rehash = false;  // The node table may be wrong about the dentry.
     std::optional<bool> has_dropped_unused_dentries;  // Set after the attempt.
     bool is_unreachable = false;  // DentryMover::run_move has failed with ENODEV.
+    bool has_failed = false;
     Event is_finished;
   };
 

@@ -53,6 +53,10 @@ inline bool is_io_uring_permitted() {
   return static_cast<bool>(FileDescriptor(io_uring_setup(1, &parameters)));
 }
 
+inline bool can_read_kernel_stacks() {
+  return run_command({"grep", "-q", "proc_pid_stack", "/proc/self/stack"}).exit_code == 0;
+}
+
 inline bool can_create_pid_namespace() {
   return run_command({"unshare", "--pid", "--fork", "true"}).exit_code == 0;
 }

@@ -41,10 +41,6 @@ std::jthread start_loop(std::function<void()> function) {
   });
 }
 
-bool can_read_kernel_stacks() {
-  return run_command({"grep", "-q", "proc_pid_stack", "/proc/self/stack"}).exit_code == 0;
-}
-
 class MovedDirectoryTest : public ClusterTest {
  protected:
   void SetUp() override {
