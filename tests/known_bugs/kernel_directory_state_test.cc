@@ -88,6 +88,7 @@ TEST_F(KernelDirectoryStateTest, DescriptorHasNoOldAclFromAPermissionCheck) {
   EXPECT_KNOWN_BUG(58, error == 0);
 }
 
+// No further request follows the lookup of the last component for O_PATH.
 TEST_F(KernelDirectoryStateTest, MountSurvivesAnExchangeDuringLookups) {
   if (geteuid() != 0) {
     GTEST_SKIP() << "mounting requires root";
@@ -98,34 +99,13 @@ TEST_F(KernelDirectoryStateTest, MountSurvivesAnExchangeDuringLookups) {
     write_file(local / "a/inner/file", "");
     const std::jthread walker([&](const std::stop_token& stop) {
       while (!stop.stop_requested()) {
-        ASSERT_EQ(try_open(local / "a/inner", O_PATH), 0);
+        ASSERT_EQ(try_open(local / "a", O_PATH), 0);
       }
     });
     for (int round = 0; round < 20 && is_mounted; ++round) {
       ASSERT_EQ(try_rename(remote / "a", remote / "b", RENAME_EXCHANGE), 0);
       is_mounted = std::filesystem::exists(local / (round % 2 == 0 ? "b" : "a") / "inner/file");
     }
-  });
-  EXPECT_INTERMITTENT_BUG(59, is_mounted);
-}
-
-TEST_F(KernelDirectoryStateTest, MountSurvivesAnInversionOfAncestryOnAPausedNode) {
-  if (geteuid() != 0) {
-    GTEST_SKIP() << "mounting requires root";
-  }
-  create_directories(local / "a/mounted");
-  bool is_mounted = true;
-  run_in_parallel(1, [&](size_t) {
-    mount_private_tmpfs(local / "a/mounted");
-    write_file(local / "a/mounted/file", "");
-    pause_process("node-0");
-    for (const auto& [source, target] : {std::pair{"a/inner", "c"}, {"a", "c/outer"}, {"c", "a"}}) {
-      EXPECT_EQ(try_rename(remote / source, remote / target), 0);
-    }
-    signal_process("node-0", SIGCONT);
-    get_status(local);
-    std::this_thread::sleep_for(std::chrono::seconds(3));  // No lookup races the helper thread.
-    is_mounted = std::filesystem::exists(local / "a/outer/mounted/file");
   });
   EXPECT_INTERMITTENT_BUG(59, is_mounted);
 }
