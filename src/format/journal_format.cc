@@ -12,6 +12,8 @@
 namespace tandemfs {
 namespace {
 
+constexpr std::string_view kEmptyRingText = "tandemfs empty ring";
+
 // Both headers start with the checksum of what follows it.
 uint64_t compute_header_checksum(ByteSpan header, uint64_t seed) {
   return compute_checksum(header.subspan(sizeof(uint64_t)), seed);
@@ -117,6 +119,32 @@ uint64_t find_journal_id(ByteSpan bytes) {
     }
   }
   return 0;
+}
+
+uint64_t find_verified_journal_id(const Superblock& superblock, ByteSpan bytes) {
+  for (; !bytes.empty(); bytes = bytes.subspan(kSectorBytes)) {
+    const auto header = *ByteReader(bytes).read_struct<RecordHeader>();
+    if (header.page_count == 0 || header.record_bytes > bytes.size() ||
+        !is_valid_header(header, header.journal_id)) {
+      continue;
+    }
+    const ByteSpan record = bytes.first(header.record_bytes);
+    if (is_intact_record(header, record) && decode_record_body(superblock, header, record)) {
+      return header.journal_id;
+    }
+  }
+  return 0;
+}
+
+Bytes encode_empty_ring_marker() {
+  Bytes sector(kEmptyRingText.begin(), kEmptyRingText.end());
+  sector.resize(kSectorBytes);
+  return sector;
+}
+
+bool has_empty_ring_marker(ByteSpan ring_start) {
+  return ring_start.size() >= kSectorBytes &&
+         std::ranges::equal(ring_start.first(kSectorBytes), encode_empty_ring_marker());
 }
 
 bool is_intact_record(const RecordHeader& header, ByteSpan record) {

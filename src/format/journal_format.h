@@ -84,6 +84,13 @@ std::optional<RecordHeader> decode_record_header(ByteSpan bytes, uint64_t journa
 // journal starts at the beginning of its ring, so the first record of a ring is of the newest
 // journal.
 uint64_t find_journal_id(ByteSpan bytes);
+// Considers only intact records with a page of this volume. File data in a record that has wrapped
+// can pass for a record header, and mkfs leaves the records of an earlier volume.
+uint64_t find_verified_journal_id(const Superblock& superblock, ByteSpan bytes);
+
+// The first sector of a ring from the opening of a journal until its first record.
+Bytes encode_empty_ring_marker();
+bool has_empty_ring_marker(ByteSpan ring_start);
 
 // Whether `record`, of header.record_bytes bytes, was written completely.
 bool is_intact_record(const RecordHeader& header, ByteSpan record);

@@ -1,1 +1,1 @@
-add_layer(journal tandemfs_format tandemfs_block)
+add_layer(journal tandemfs_format tandemfs_block tandemfs_membership)

@@ -1,8 +1,11 @@
 // The ring holds three consecutive ranges of records, and a record moves only towards the first:
 //
-//   checkpoint_ .. durable_   durable, and needed by replay
-//   durable_ .. issued_       in durable writes, which complete in any order
+//   checkpoint_ .. durable_   durable, stated in the header, and needed by replay
+//   durable_ .. issued_       in durable writes, which complete in any order, or not yet stated
 //   after issued_             in memory; all are sealed except possibly the last
+//
+// A damaged record looks like a torn one, so a record counts as durable only once the block server
+// has a header that states it. That write needs no flush.
 //
 // Ring space is reused only after the header that releases it is durable, and that header is
 // written only after the released records' updates have been written home and flushed.
@@ -30,8 +33,6 @@ constexpr uint64_t kMaxCommitsInFlight = 16;
 // A record is sealed at this size, so that a small commit is not held up by a large transfer.
 constexpr uint64_t kMaxSharedRecordBytes = 256 * kKibibyte;
 constexpr uint64_t kMaxUndurableBytes = 8 * kMebibyte;
-// After this time the header states that a record is durable, so that replay notices its loss.
-constexpr std::chrono::milliseconds kHeaderUpdateDelay(100);
 
 Counter transaction_count("journal.transactions");
 Counter record_count("journal.records");
@@ -73,6 +74,7 @@ class RingJournal final : public Journal {
   RingJournal(BlockDevice& device, const JournalArea& area, uint64_t id, Options options)
       : device_(device), area_(area), id_(id), options_(std::move(options)), write_back_(device) {
     scope_.spawn(run_commits());
+    scope_.spawn(run_header_writes());
     scope_.spawn(run_checkpoints());
   }
 
@@ -315,12 +317,49 @@ class RingJournal final : public Journal {
     }
     write_latency.record(get_time() - start_time);
     --get_record(sequence).pending_write_count;
-    while (durable_.sequence < issued_.sequence && records_.front().pending_write_count == 0) {
+    while (written_sequence_ < issued_.sequence &&
+           get_record(written_sequence_ + 1).pending_write_count == 0) {
+      ++written_sequence_;
+      header_waiters_.notify_all();
+    }
+  }
+
+  // The only writer of the header, so header writes are never concurrent.
+  Task<> run_header_writes() {
+    while (true) {
+      if (!next_checkpoint_ && written_sequence_ == durable_.sequence) {
+        co_await header_waiters_.wait();
+      } else if (const Status status = co_await write_header(); !status) {
+        spdlog::debug("write of the journal header failed: {}", status.error().to_string());
+        co_return;
+      }
+    }
+  }
+
+  Task<Status> write_header() {
+    const bool is_checkpoint = next_checkpoint_.has_value();
+    const Boundary start = next_checkpoint_.value_or(checkpoint_);
+    const JournalHeader header{.journal_id = id_,
+                               .state = is_closed_ ? JournalState::kClosed : JournalState::kOpen,
+                               .start_sequence = start.sequence + 1,
+                               .start_position = start.position,
+                               .durable_sequence = written_sequence_,
+                               .has_unmounted = is_close_requested_ ? 1U : 0U};
+    const Durability durability = is_checkpoint ? Durability::kDurable : Durability::kVolatile;
+    CO_TRY(co_await area_.write_header(header, durability));
+    while (durable_.sequence < header.durable_sequence) {
       retire_record();
+    }
+    if (is_checkpoint) {
+      checkpoint_ = start;
+      next_checkpoint_.reset();
+      update_ring_pressure();
+      checkpoint_waiters_.notify_all();
     }
     if (issued_.sequence < get_appended_sequence()) {
       commit_waiters_.notify_all();
     }
+    co_return Status();
   }
 
   void retire_record() {
@@ -336,10 +375,6 @@ class RingJournal final : public Journal {
     if (options_.on_record_durable) {
       options_.on_record_durable(copy_tail());
     }
-    if (header_deadline_ == Instant::max()) {
-      header_deadline_ = get_time() + kHeaderUpdateDelay;
-      checkpoint_waiters_.notify_all();
-    }
     if (checkpoint_deadline_ == Instant::max()) {
       checkpoint_deadline_ = get_time() + options_.checkpoint_interval;
       checkpoint_waiters_.notify_all();
@@ -352,7 +387,6 @@ class RingJournal final : public Journal {
     return durable_.position - checkpoint_.position >= get_checkpoint_bytes();
   }
 
-  // The only writer of the header, so header writes are never concurrent.
   Task<> run_checkpoints() {
     Status status;
     while (status && !is_closed_) {
@@ -361,10 +395,8 @@ class RingJournal final : public Journal {
         status = co_await write_checkpoint();
       } else if (is_checkpoint_due_to_size() || get_time() >= checkpoint_deadline_) {
         status = co_await write_checkpoint();
-      } else if (get_time() >= header_deadline_) {
-        status = co_await write_header(checkpoint_);
       } else {
-        co_await checkpoint_waiters_.wait_until(std::min(checkpoint_deadline_, header_deadline_));
+        co_await checkpoint_waiters_.wait_until(checkpoint_deadline_);
       }
     }
     if (status) {
@@ -372,16 +404,6 @@ class RingJournal final : public Journal {
     } else {
       spdlog::debug("checkpoint failed: {}", status.error().to_string());
     }
-  }
-
-  Task<Status> write_header(Boundary start) {
-    header_deadline_ = Instant::max();
-    return area_.write_header({.journal_id = id_,
-                               .state = is_closed_ ? JournalState::kClosed : JournalState::kOpen,
-                               .start_sequence = start.sequence + 1,
-                               .start_position = start.position,
-                               .durable_sequence = durable_.sequence,
-                               .has_unmounted = is_close_requested_ ? 1U : 0U});
   }
 
   Task<Status> write_checkpoint() {
@@ -393,10 +415,11 @@ class RingJournal final : public Journal {
       CO_TRY(co_await device_.flush());
     }
     is_closed_ = is_close_requested_ && target.sequence == get_appended_sequence();
-    CO_TRY(co_await write_header(target));
-    checkpoint_ = target;
-    update_ring_pressure();
-    commit_waiters_.notify_all();
+    next_checkpoint_ = target;
+    header_waiters_.notify_all();
+    while (next_checkpoint_) {
+      co_await checkpoint_waiters_.wait();
+    }
     co_return Status();
   }
 
@@ -408,6 +431,7 @@ class RingJournal final : public Journal {
   Boundary checkpoint_;
   Boundary durable_;
   Boundary issued_;
+  uint64_t written_sequence_ = 0;       // The writes of all records up to this one have completed.
   uint64_t last_durable_position_ = 0;  // The start of the last durable record.
   // The last record that is to be durable as soon as possible.
   uint64_t durability_target_ = 0;
@@ -419,7 +443,8 @@ class RingJournal final : public Journal {
   WaitQueue commit_waiters_;
 
   Instant checkpoint_deadline_ = Instant::max();
-  Instant header_deadline_ = Instant::max();
+  std::optional<Boundary> next_checkpoint_;  // Flushed at home, and not yet in a durable header.
+  WaitQueue header_waiters_;
   WaitQueue checkpoint_waiters_;
   bool is_close_requested_ = false;
   bool is_closed_ = false;
@@ -449,6 +474,9 @@ Task<Result<std::unique_ptr<Journal>>> Journal::open(BlockDevice& device,
   const JournalArea area(device, superblock, slot);
   const JournalHeader header{.journal_id = generate_journal_id(previous.journal_id),
                              .state = JournalState::kOpen};
+  // Whatever the ring holds must not pass for a later journal; see stale_header.h.
+  const Bytes marker = encode_empty_ring_marker();
+  CO_TRY(co_await area.write_ring(0, marker, Durability::kDurable));
   CO_TRY(co_await area.write_header(header));
   co_return std::make_unique<RingJournal>(device, area, header.journal_id, std::move(options));
 }

@@ -35,10 +35,10 @@ Task<Result<JournalHeader>> JournalArea::read_header() const {
   co_return decode_journal_header(superblock_, slot_, sector);
 }
 
-Task<Status> JournalArea::write_header(JournalHeader header) const {
+Task<Status> JournalArea::write_header(JournalHeader header, Durability durability) const {
   const Bytes sector = encode_journal_header(superblock_, slot_, header);
   co_return co_await device_.write(superblock_.get_journal_header_address(slot_), sector,
-                                   Durability::kDurable);
+                                   durability);
 }
 
 Task<Status> JournalArea::read_ring(uint64_t position, std::span<uint8_t> output) const {

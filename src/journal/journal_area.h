@@ -34,8 +34,8 @@ class JournalArea {
                            uint64_t max_part_bytes = BlockDevice::kMaxTransferBytes) const;
 
   Task<Result<JournalHeader>> read_header() const;
-  // Durable on return.
-  Task<Status> write_header(JournalHeader header) const;
+  Task<Status> write_header(JournalHeader header,
+                            Durability durability = Durability::kDurable) const;
 
   Task<Status> read_ring(uint64_t position, std::span<uint8_t> output) const;
   // Fills each block that the disk cannot read with zeros, and adds its position, a multiple of

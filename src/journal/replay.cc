@@ -20,6 +20,7 @@
 #include "journal/batch_io.h"
 #include "journal/record_reader.h"
 #include "journal/replay_plan.h"
+#include "journal/stale_header.h"
 #include "runtime/scheduler.h"
 
 namespace tandemfs {
@@ -27,6 +28,7 @@ namespace {
 
 // Bounds memory: each journal in progress holds a read buffer and what it is about to write.
 constexpr size_t kJournalConcurrency = 8;
+constexpr size_t kHeaderCheckConcurrency = 16;
 constexpr uint64_t kRingScanBytes = 256 * kKibibyte;
 
 Counter replayed_journal_count("replay.journals");
@@ -62,7 +64,9 @@ Task<Result<bool>> is_ring_unused(BlockDevice& device, const JournalArea& area) 
        position += kRingScanBytes) {
     Bytes bytes(std::min(kRingScanBytes, area.get_ring_bytes() - position));
     CO_TRY(co_await area.read_ring(position, bytes));
-    is_unused = std::ranges::all_of(bytes, [](uint8_t byte) { return byte == 0; });
+    const uint64_t marker_bytes = position == 0 && has_empty_ring_marker(bytes) ? kSectorBytes : 0;
+    is_unused = std::ranges::all_of(ByteSpan(bytes).subspan(marker_bytes),
+                                    [](uint8_t byte) { return byte == 0; });
   }
   co_return is_unused;
 }
@@ -103,6 +107,20 @@ Task<Result<std::vector<OpenJournal>>> find_open_journals(BlockDevice& device,
     co_return Status();
   };
   CO_TRY(co_await run_concurrently(slot_count, slot_count, read_header));
+  const std::optional<View> view = CO_TRY(co_await read_stored_view(device, superblock));
+  const auto check_header = [&](size_t index) -> Task<Status> {
+    const JournalArea area = get_area(index);
+    const bool is_stale = CO_TRY(co_await is_header_stale(view, area, headers[index]));
+    if (is_stale) {
+      co_return make_error(
+          EIO,
+          fmt::format("the journal header of slot {} at {:#x} is stale: its ring holds a later "
+                      "journal",
+                      area.get_slot(), superblock.get_journal_header_address(area.get_slot())));
+    }
+    co_return Status();
+  };
+  CO_TRY(co_await run_concurrently(slot_count, kHeaderCheckConcurrency, check_header));
   std::vector<OpenJournal> journals;
   for (size_t index = 0; index < slot_count; ++index) {
     if (headers[index].state == JournalState::kOpen) {

@@ -1,5 +1,3 @@
-#include <csignal>
-
 #include "cluster/local_cluster.h"
 #include "known_bugs/known_bug.h"
 
@@ -26,23 +24,6 @@ TEST_F(LostImageStateTest, OlderImageIsRefusedOnAnotherHost) {
   const ProcessResult start =
       run_command(make_tandemfs_command({"cluster", "up", get_directory()}));
   EXPECT_KNOWN_BUG(11, start.exit_code != 0);
-}
-
-// The damage is reported if the journal's header is updated between the rename and the kill.
-TEST_F(LostImageStateTest, DamageToTheLastJournalRecordIsReported) {
-  const std::string name = "delivered message";
-  write_file(get_mount(0) / "temporary", "body");
-  ASSERT_EQ(try_rename(get_mount(0) / "temporary", get_mount(0) / name), 0);
-  kill_processes({"node-0", "lock-0"});
-  signal_process("block", SIGTERM);
-  wait_for_process_exit("block");
-  const FileDescriptor image = open_file(get_image_path(), O_RDWR);
-  const size_t offset = read_contents(image).find(name);
-  ASSERT_NE(offset, std::string::npos);
-  write_range(image, offset, std::string(name.size(), 0));
-  const int exit_code = run_fsck().exit_code;
-  write_range(image, offset, name);
-  EXPECT_INTERMITTENT_BUG(10, exit_code != 0);
 }
 
 // The test stands in for a disk path that delivers a write of the previous owner late.

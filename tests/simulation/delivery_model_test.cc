@@ -27,11 +27,11 @@ TEST_F(DeliveryModelTest, NewDirectoriesBecomeParallelWithinASecond) {
   model.stop_and_verify();
 }
 
-// A mount's serial section is six round trips and two flushes, so eight make at most 571 a second.
+// A mount's serial section is 8 round trips and two flushes, so eight make at most 444 a second.
 TEST_F(DeliveryModelTest, LockWaitsCostLessThanSevenPercentOfTheRate) {
   DeliveryModel model({.node_count = 8, .round_trip_us = 2000});
   model.run_deliveries(5s);
-  EXPECT_GT(model.run_deliveries(2s).size(), 2 * 531);
+  EXPECT_GT(model.run_deliveries(2s).size(), 2 * 413);
   model.stop_and_verify();
 }
 
@@ -48,9 +48,10 @@ TEST_F(DeliveryModelTest, PollersOfTheDirectoryTimeDoNotDelayWriters) {
   EXPECT_GT(count_deliveries(16), unpolled_count * 9 / 10);
 }
 
-void expect_start_without_stall(DeliveryModel& model, Duration max_latency) {
+void expect_start_without_stall(DeliveryModel& model, Duration max_latency,
+                                size_t min_delivery_count = 1000) {
   const std::vector<Duration> latencies = model.run_deliveries(700ms);
-  ASSERT_GT(latencies.size(), 1000);
+  ASSERT_GT(latencies.size(), min_delivery_count);
   EXPECT_LT(latencies.back(), max_latency);
   model.stop_and_verify();
 }
@@ -71,7 +72,7 @@ TEST_F(DeliveryModelTest, IdleDirectoriesResumeWithoutATurnOfEachNode) {
   DeliveryModel model({.node_count = 32, .round_trip_us = 2000});
   model.run_deliveries(1s);
   model.suspend_deliveries(5s);
-  expect_start_without_stall(model, /*max_latency=*/250ms);
+  expect_start_without_stall(model, /*max_latency=*/250ms, /*min_delivery_count=*/778);
 }
 
 // All nodes list tmp/ when it has been quiet for long enough to merge.
@@ -79,7 +80,7 @@ TEST_F(DeliveryModelTest, WritersThatReturnDuringMergesWaitForOneMergingNode) {
   DeliveryModel model({.node_count = 32, .round_trip_us = 2000});
   model.run_deliveries(1500ms);
   model.suspend_deliveries(17s, /*listing_delay=*/12s);
-  expect_start_without_stall(model, /*max_latency=*/350ms);
+  expect_start_without_stall(model, /*max_latency=*/350ms, /*min_delivery_count=*/778);
 }
 
 TEST_F(DeliveryModelTest, RootThatFillsInItsFirstTurnsBecomesParallelToo) {

@@ -2,16 +2,12 @@
 
 #include "fsck/repair/excluded_updates.h"
 #include "journal/batch_io.h"
-#include "journal/journal_tail.h"
 #include "journal/record_reader.h"
 #include "journal/replay_plan.h"
-#include "membership/view_record.h"
+#include "journal/stale_header.h"
 
 namespace tandemfs {
 namespace {
-
-// Holds the rest of a record that has wrapped, and the whole next one.
-constexpr uint64_t kStaleHeaderScanBytes = 4 * kMebibyte;
 
 // The usable records of one journal.
 struct SalvagedJournal {
@@ -46,44 +42,6 @@ uint64_t collect_records(const Superblock& superblock, SalvagedJournal& journal)
   return durable_sequence;
 }
 
-// False if the view record states that the node of the slot is absent or has been recovered.
-Task<Result<bool>> may_need_replay(BlockDevice& device, const JournalArea& area) {
-  const Bytes block = CO_TRY(co_await device.read(kViewRecordOffset, kBlockBytes));
-  const auto record = decode_view_record(block, area.get_superblock().volume_id);
-  if (!record || record->view.needs_full_replay != 0) {
-    co_return true;
-  }
-  const NodeState state = record->view.nodes[area.get_slot()].state;
-  co_return state == NodeState::kActive || state == NodeState::kRecovering;
-}
-
-// Whether the ring starts with a record of this volume from a later journal than that of `header`,
-// which is then an earlier version. mkfs leaves the records of an earlier volume in the ring, and a
-// sparse restore those of an abandoned history.
-Task<Result<bool>> is_header_stale(BlockDevice& device, const JournalArea& area,
-                                   const JournalHeader& header) {
-  const bool may_be_open = CO_TRY(co_await may_need_replay(device, area));
-  if (!may_be_open) {
-    co_return false;
-  }
-  Bytes bytes(std::min(kStaleHeaderScanBytes, area.get_ring_bytes()));
-  std::set<uint64_t> unreadable_positions;
-  CO_TRY(co_await area.read_available_blocks(0, bytes, unreadable_positions));
-  for (ByteSpan rest = bytes; !rest.empty(); rest = rest.subspan(kSectorBytes)) {
-    const auto record = ByteReader(rest).read_struct<RecordHeader>();
-    if (is_recent_successor_id(record->journal_id, header.journal_id) &&
-        record->record_bytes >= kSectorBytes && record->record_bytes <= rest.size() &&
-        decode_record_header(rest, record->journal_id)) {
-      const ByteSpan content = rest.first(record->record_bytes);
-      if (is_intact_record(*record, content)) {
-        co_return record->journal_id == find_journal_id(bytes) && record->page_count > 0 &&
-            decode_record_body(area.get_superblock(), *record, content);
-      }
-    }
-  }
-  co_return false;
-}
-
 // Fails unless ordinary replay, which needs every record to be readable, agrees with `journal`.
 Task<Status> check_records_readable(const JournalArea& area, const JournalHeader& header,
                                     const SalvagedJournal& journal) {
@@ -105,7 +63,8 @@ Task<Result<std::optional<SalvagedJournal>>> read_journal(BlockDevice& device,
                                                           const JournalArea& area) {
   Result<JournalHeader> header = co_await area.read_header();
   if (header) {
-    const bool is_stale = CO_TRY(co_await is_header_stale(device, area, *header));
+    const auto view = CO_TRY(co_await read_stored_view(device, area.get_superblock()));
+    const bool is_stale = CO_TRY(co_await is_header_stale(view, area, *header));
     if (is_stale) {
       header = make_error(
           EIO, fmt::format("the journal header of slot {} is an earlier version", area.get_slot()));
@@ -122,7 +81,12 @@ Task<Result<std::optional<SalvagedJournal>>> read_journal(BlockDevice& device,
   CO_TRY(co_await std::move(reading));
   std::ranges::copy(ring, ring.data() + ring.size());
   JournalHeader& closed = journal.closed_header;
-  closed = header ? *header : JournalHeader{.journal_id = find_journal_id(ring), .is_rebuilt = 1};
+  if (header) {
+    closed = *header;
+  } else {
+    const uint64_t id = find_verified_journal_id(area.get_superblock(), journal.ring);
+    closed = {.journal_id = id != 0 ? id : find_journal_id(ring), .is_rebuilt = 1};
+  }
   closed.state = JournalState::kClosed;
   const uint64_t durable_sequence = collect_records(area.get_superblock(), journal);
   const auto has_pages = [](const auto& entry) { return !entry.second.images.empty(); };

@@ -10,7 +10,11 @@ using namespace std::chrono_literals;
 using Write = GatedDevice::Write;
 
 bool is_durable_write(const Write& write) { return write.durability == Durability::kDurable; }
-bool is_home_write(const Write& write) { return write.durability == Durability::kVolatile; }
+// The tests use slot 0.
+bool is_header_write(const Write& write) { return write.offset == 64 * kKibibyte; }
+bool is_home_write(const Write& write) {
+  return write.durability == Durability::kVolatile && !is_header_write(write);
+}
 
 class JournalTest : public testing::Test, public TestVolume {
  protected:
@@ -39,8 +43,9 @@ TEST_F(JournalTest, CommitIsOneDurableWriteAndNoFlush) {
   const uint64_t flush_count = disk.get_statistics().flush_count;
   commit(*journal, {make_inode(inode, 2, 7), make_page(page, 2)}, {make_data(inode, 7, block, 1)});
   const auto writes = device.take_writes();
-  ASSERT_EQ(writes.size(), 1);
+  ASSERT_EQ(writes.size(), 2);
   EXPECT_TRUE(is_durable_write(writes[0]));
+  EXPECT_TRUE(is_header_write(writes[1]) && !is_durable_write(writes[1]));
   EXPECT_EQ(writes[0].offset, superblock.get_journal_ring_offset(0));
   EXPECT_EQ(disk.get_statistics().flush_count, flush_count);
   EXPECT_EQ(journal->get_durable_sequence(), 1);
@@ -53,8 +58,9 @@ TEST_F(JournalTest, ReadyCoroutinesShareARecordWithOneImageForEachPage) {
   simulator.run_for(10ms);
   EXPECT_EQ(journal->get_durable_sequence(), 1);
   const auto writes = device.take_writes();
-  ASSERT_EQ(writes.size(), 1);
+  ASSERT_EQ(writes.size(), 2);
   EXPECT_LT(writes[0].length, kBlockBytes);
+  EXPECT_TRUE(is_header_write(writes[1]));
 }
 
 TEST_F(JournalTest, RecordWithoutWaiterIsCommittedAfterCommitDelay) {
@@ -84,6 +90,14 @@ TEST_F(JournalTest, NothingGoesHomeBeforeItsRecordIsDurable) {
   journal->append({make_page(page, 2)}, {});
   EXPECT_FALSE(run_within(journal->write_home(page), 10s));
   EXPECT_TRUE(std::ranges::none_of(device.take_writes(), is_home_write));
+}
+
+TEST_F(JournalTest, RecordIsNotAcknowledgedOrSentHomeBeforeTheHeaderStatesIt) {
+  device.block_writes(is_header_write);
+  EXPECT_FALSE(run_within(commit_page(make_page(page, 2)), 10s));
+  EXPECT_TRUE(std::ranges::none_of(device.take_writes(), is_home_write));
+  device.unblock_writes();
+  EXPECT_TRUE(run_within(journal->wait_until_durable(1), 10ms));
 }
 
 TEST_F(JournalTest, InodeWaitsForDataThatAnotherCallerIsWriting) {
@@ -150,10 +164,7 @@ TEST_F(JournalTest, BackgroundWriteMergesAdjacentPagesAndDoesNotFlush) {
   }
   device.take_writes();
   simulator.run_for(300ms);
-  auto writes = device.take_writes();
-  const uint64_t header_address = superblock.get_journal_header_address(0);
-  EXPECT_EQ(
-      std::erase_if(writes, [&](const auto& write) { return write.offset == header_address; }), 1);
+  const auto writes = device.take_writes();
   ASSERT_EQ(writes.size(), 1);
   EXPECT_EQ(writes[0].offset, inode);
   EXPECT_EQ(writes[0].length, 10 * kSectorBytes);

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "format/journal_format.h"
+#include "known_bugs/known_bug.h"
 #include "unit/journal/gated_device.h"
 #include "unit/journal/test_volume.h"
 
@@ -143,6 +144,7 @@ TEST_P(ReplayTest, StopsAtAMissingRecordThatWasNeverDurable) {
 
 TEST_P(ReplayTest, FailsWithoutWritingIfADurableRecordIsDamaged) {
   commit_inode_versions(2, 4);
+  disk.lose_power(PowerLossMode::kDropAll);  // The header then states no record.
   const uint64_t write_count = disk.get_statistics().write_count;
   for (const uint64_t offset : {offsetof(RecordHeader, record_bytes), sizeof(RecordHeader) + 50}) {
     flip_bit(ring + kSectorBytes + offset);
@@ -181,6 +183,21 @@ TEST_P(ReplayTest, FailsInsteadOfUndoingAnErasedLastRecordThatIsAtHome) {
   EXPECT_TRUE(has_block(block, 2));
 }
 
+TEST_P(ReplayTest, FailsIfTheLastRecordIsErasedAsSoonAsItIsAcknowledged) {
+  commit_inode_versions(2, 1);
+  disk.write_immediately(ring, Bytes(kSectorBytes));
+  const Status status = crash_and_replay();
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.error().message, HasSubstr("the header states that it was durable"));
+}
+
+TEST_P(ReplayTest, FailsIfTheLastRecordIsErasedAfterAPowerLoss) {
+  commit_inode_versions(2, 1);
+  disk.lose_power(PowerLossMode::kDropAll);
+  disk.write_immediately(ring, Bytes(kSectorBytes));
+  EXPECT_KNOWN_BUG(10, !crash_and_replay());
+}
+
 TEST_P(ReplayTest, FailsOnACorruptJournalHeader) {
   commit(*journal, {make_page(page, 2)});
   flip_bit(superblock.get_journal_header_address(0) + 300);
@@ -210,7 +227,7 @@ TEST(LargeReplayTest, ReadsRecordsAcrossReadAheadBoundariesAndTheWrap) {
     if (version == 52) {
       volume.simulator.run_for(6s);
       device.block_writes(
-          [](const auto& write) { return write.durability != Durability::kDurable; });
+          [&](const auto& write) { return write.offset >= volume.superblock.chunks_offset; });
     }
     std::vector<DataUpdate> data;
     data.reserve(50);

@@ -2,7 +2,6 @@
 
 #include "format/chunk_map.h"
 #include "journal/journal_area.h"
-#include "known_bugs/known_bug.h"
 #include "unit/repair/repair_fixture.h"
 
 namespace tandemfs {
@@ -87,14 +86,48 @@ TEST_F(JournalRepairTest, EarlierVersionOfAJournalHeaderLosesNothing) {
   EXPECT_THAT(changes, HasSubstr("header of slot 0 is corrupt or stale"));
 }
 
-TEST_F(JournalRepairTest, ReplayRefusesOrCorrectsAnEarlierVersionOfAJournalHeader) {
+TEST_F(JournalRepairTest, ReplayRefusesAnEarlierVersionOfAJournalHeader) {
   const JournalArea area(disk, superblock, 0);
   const uint64_t earlier_id = simulator.run(area.read_header()).value().journal_id - 1000;
   ASSERT_TRUE(simulator.run(area.write_header({.journal_id = earlier_id})));
-  const bool is_refused = !simulator.run(replay_journals(disk, std::nullopt));
-  const bool is_corrected = simulator.run(area.read_header()).value().journal_id != earlier_id;
+  const uint64_t write_count = disk.get_statistics().write_count;
+  EXPECT_EQ(get_error(simulator.run(replay_journals(disk, 0))), EIO);
+  EXPECT_EQ(get_error(simulator.run(replay_journals(disk, std::nullopt))), EIO);
+  EXPECT_EQ(disk.get_statistics().write_count, write_count);
   EXPECT_EQ(repair_and_read_tree(), tree);
-  EXPECT_KNOWN_BUG(132, is_refused || is_corrected);
+}
+
+TEST_F(JournalRepairTest, SparseRestoreOfALiveSnapshotRevivesNoRecord) {
+  mount_all_nodes();
+  stop_cleanly();
+  const uint64_t ring_address = superblock.get_journal_ring_offset(0);
+  disk.write_immediately(ring_address, Bytes(superblock.journal_bytes));
+  mount_all_nodes();
+  const Bytes snapshot = disk.read_immediately(0, kVolumeBytes);
+  const Tree expected = tree;
+  stop_cleanly();
+  mount_all_nodes();
+  ASSERT_TRUE(write(0, lookup(0, root, "link").value().id, 0, "abandoned"));
+  stop_cleanly();
+  for (uint64_t address = 0; address < kVolumeBytes; address += kBlockBytes) {
+    const ByteSpan block = ByteSpan(snapshot).subspan(address, kBlockBytes);
+    if (std::ranges::any_of(block, std::identity())) {
+      disk.write_immediately(address, block);
+    }
+  }
+  EXPECT_FALSE(run_repair().is_repaired) << changes;
+  mount_all_nodes();
+  EXPECT_EQ(read_tree(), expected);
+}
+
+// A ring that has wrapped starts with the rest of a record, which can be a user's data.
+TEST_F(JournalRepairTest, FileDataIsNotTakenForTheRecordOfAJournalWithoutHeader) {
+  const uint64_t ring_address = superblock.get_journal_ring_offset(0);
+  Bytes ring = encode_record(/*journal_id=*/1, /*sequence=*/1, /*durable_sequence=*/0, {});
+  append_bytes(ring, disk.read_immediately(ring_address, kMebibyte));
+  disk.write_immediately(ring_address, ring);
+  disk.write_immediately(superblock.get_journal_header_address(0), Bytes(kSectorBytes));
+  EXPECT_EQ(repair_and_read_tree(), tree);
 }
 
 TEST_F(JournalRepairTest, LaterRecordsOfAnAbsentNodeAreIgnored) {

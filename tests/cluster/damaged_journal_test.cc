@@ -1,0 +1,63 @@
+// The storage damages the journal of a node that has crashed.
+
+#include <csignal>
+
+#include "cluster/local_cluster.h"
+
+namespace tandemfs {
+namespace {
+
+using testing::HasSubstr;
+
+class DamagedJournalTest : public ClusterTest {
+ protected:
+  void SetUp() override {
+    run_checked_command(
+        make_tandemfs_command({"cluster", "up", get_directory(), "--nodes", "1", "--lock-servers",
+                               "1", "--size", "32M", "--durability-mode", "intent_log"}));
+  }
+
+  void deliver_and_crash() {
+    write_file(get_mount(0) / "temporary", "body");
+    ASSERT_EQ(try_rename(get_mount(0) / "temporary", get_mount(0) / name), 0);
+    kill_processes({"node-0", "lock-0"});
+    signal_process("block", SIGTERM);
+    wait_for_process_exit("block");
+  }
+
+  const std::string name = "delivered message";
+};
+
+TEST_F(DamagedJournalTest, DamageToTheLastRecordIsReported) {
+  deliver_and_crash();
+  const FileDescriptor image = open_file(get_image_path(), O_RDWR);
+  const size_t offset = read_contents(image).find(name);
+  ASSERT_NE(offset, std::string::npos);
+  write_range(image, offset, std::string(name.size(), 0));
+  const ProcessResult check = run_fsck();
+  if (check.exit_code == 0) {  // Correct only if a checkpoint has followed the rename.
+    restart_processes();
+    EXPECT_EQ(read_file(get_mount(0) / name), "body");
+    return;
+  }
+  write_range(image, offset, name);
+  EXPECT_THAT(check.output, HasSubstr("states that it was durable"));
+}
+
+TEST_F(DamagedJournalTest, StaleHeaderIsReportedAndRepaired) {
+  constexpr uint64_t kHeaderAddress = 64 * kKibibyte;  // Of slot 0.
+  stop_cluster();
+  const FileDescriptor image = open_file(get_image_path(), O_RDWR);
+  const std::string earlier_block = read_range(image, kHeaderAddress, kBlockBytes);
+  restart_processes();
+  deliver_and_crash();
+  write_range(image, kHeaderAddress, earlier_block);
+  EXPECT_THAT(run_fsck().output, HasSubstr("is stale"));
+  EXPECT_EQ(run_command(make_tandemfs_command({"fsck", "--repair", get_image_path()})).exit_code,
+            1);
+  restart_processes();
+  EXPECT_EQ(read_file(get_mount(0) / name), "body");
+}
+
+}  // namespace
+}  // namespace tandemfs
