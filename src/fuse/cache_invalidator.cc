@@ -134,11 +134,15 @@ Task<> CacheInvalidator::retry_unlinked_inodes() {
 // Pruning comes first because an entry invalidation competes with creates and renames for the
 // parent directory's i_rwsem.
 Task<> CacheInvalidator::evict_unlinked_nodes(std::vector<NodeId> ids) {
-  co_await prune_nodes(ids);
-  co_await invalidate_entries(ids);
+  // refresh_link_counts holds the inode, which defeats evict_closed_nodes. It is therefore only for
+  // a node that has survived a complete eviction after its last RELEASE, which starts another.
+  std::erase_if(ids, [&](NodeId id) { return nodes_.get_node(id).open_count != 0; });
   if (ids.empty()) {
     co_return;
   }
+  co_await prune_nodes(ids);
+  co_await invalidate_entries(ids);
+  co_await notifier_.wait_for_queued_notifications();
   co_await sleep_for(kBatchDelay);
   std::erase_if(ids, [&](NodeId id) {
     const KernelNode* const node = nodes_.find_node(id);

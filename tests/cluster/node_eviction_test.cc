@@ -89,6 +89,30 @@ TEST_F(UnlinkedNodeEvictionTest, InotifyWatchDoesNotKeepTheSpaceOfARemovedFile) 
   EXPECT_TRUE(wait_until(is_space_free));
 }
 
+// A shortage of space takes an inode that the node's helper thread holds as being in use. That
+// thread opens the root directory first. The closes span the interval of the node's periodic
+// evictions.
+TEST_F(UnlinkedNodeEvictionTest, CloseDuringAnEvictionDoesNotMakeTheNodeHoldTheInode) {
+  start_cluster({.node_count = 2, .lock_server_count = 1});
+  // Any scan of /proc can also make an inode survive its eviction, so one round has to pass.
+  EXPECT_TRUE(wait_until([&] {
+    std::vector<FileDescriptor> files;
+    while (files.size() < 200) {
+      const std::string name = std::to_string(files.size());
+      files.push_back(open_file(get_mount(0) / name, O_WRONLY | O_CREAT));
+      std::filesystem::remove(get_mount(1) / name);
+    }
+    const FileDescriptor watch(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
+    EXPECT_GE(inotify_add_watch(watch.get(), get_mount(0).c_str(), IN_OPEN), 0);
+    for (pollfd event{.fd = watch.get(), .events = POLLIN}; !files.empty(); files.pop_back()) {
+      if (poll(&event, 1, /*timeout=*/5) != 0) {
+        return false;
+      }
+    }
+    return true;
+  }));
+}
+
 TEST_F(UnlinkedNodeEvictionTest, EvictionOfAWatchedFileDoesNotKeepTheMountBusy) {
   start_cluster({.node_count = 2, .lock_server_count = 1});
   const FileDescriptor group(fanotify_init(FAN_CLASS_CONTENT | FAN_CLOEXEC, O_RDONLY));
