@@ -91,6 +91,41 @@ TEST_F(ConcurrentRenameTest, ResultIsTrueWhileAnAncestorMoves) {
 
 using BlockedRenameTest = ClusterTest;
 
+// Under the kernel's mutex, a rename would reach the node only after the previous one's flush.
+TEST_F(BlockedRenameTest, OtherRenamesCommitWhileTheFirstWaitsForItsFlush) {
+  constexpr size_t kRenameCount = 4;
+  write_file(get_config_path(), "flush_latency = '200ms'\nlease = '120s'\n");
+  start_cluster({.node_count = 1, .lock_server_count = 1, .serves_rename_ioctl = true});
+  const auto get_mailbox = [&](size_t index) { return get_mount(0) / std::to_string(index); };
+  const auto count_commits = [&] { return query_counter("node-0", "fs.transaction_commits"); };
+  Path source = "tmp/file";
+  Path target = "new/file";
+  run_in_parallel(kRenameCount, [&](size_t index) {
+    create_directories(get_mailbox(index) / "tmp");
+    create_directories(get_mailbox(index) / "new");
+    write_file(get_mailbox(index) / source, "");
+  });
+  // A round shows nothing if a flush ends before this thread has read the counter.
+  EXPECT_TRUE(wait_until([&] {
+    const uint64_t initial_count = count_commits();
+    std::atomic<bool> has_returned = false;
+    bool is_overlapping = false;
+    run_in_parallel(kRenameCount + 1, [&](size_t index) {
+      if (index == kRenameCount) {
+        is_overlapping =
+            wait_until([&] { return count_commits() >= initial_count + kRenameCount; }) &&
+            !has_returned;
+      } else {
+        EXPECT_EQ(try_preloaded_rename(get_mailbox(index) / source, get_mailbox(index) / target),
+                  0);
+        has_returned = true;
+      }
+    });
+    std::swap(source, target);
+    return is_overlapping;
+  }));
+}
+
 // The first rename cannot return while node 1 is paused, so under the kernel's mutex the second
 // would not reach the node.
 TEST_F(BlockedRenameTest, SecondRenameReturnsWhileTheFirstWaitsForALock) {

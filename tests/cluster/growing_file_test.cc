@@ -94,9 +94,6 @@ TEST_F(PageCacheTest, RemoteTruncationAfterGrowthReachesSendfileDuringModeChange
   check_sizes_after_truncations(open_on(0), reader, 200);
 }
 
-// A cycle through i_rwsem causes dozens of timeouts. A stall of the whole machine can cause a few.
-constexpr uint64_t kMaxTimeoutCount = 4;
-
 TEST_F(PageCacheTest, PermissionChecksUnderTheInodeLockDoNotStallRemoteAppends) {
   create_file("");
   const FileDescriptor reader = open_on(1, O_RDONLY);
@@ -105,7 +102,29 @@ TEST_F(PageCacheTest, PermissionChecksUnderTheInodeLockDoNotStallRemoteAppends) 
     EXPECT_EQ(fsetxattr(reader.get(), "user.key", "v", 1, 0), 0);
   });
   check_records_during_appends(open_on(0, O_WRONLY | O_APPEND), reader);
-  EXPECT_LE(query_counter("node-1", "fuse.size_update_timeouts"), kMaxTimeoutCount);
+  EXPECT_EQ(query_counter("node-1", "fuse.size_update_timeouts"), 0);
+}
+
+TEST_F(PageCacheTest, ChangeOfTimesByAnotherUserDoesNotStallAppends) {
+  if (geteuid() != 0) {
+    GTEST_SKIP() << "switching users requires root";
+  }
+  create_file("");
+  const FileDescriptor writer = open_on(0, O_WRONLY | O_APPEND);
+  ASSERT_EQ(fchmod(writer.get(), 0666), 0);
+  const FileDescriptor reader = open_on(1, O_RDONLY);
+  const std::jthread time_changer([&](const std::stop_token& stop) {
+    run_as_user({1000, 1000, {}}, [&] {
+      while (!stop.stop_requested()) {
+        ASSERT_EQ(get_errno(futimens(reader.get(), nullptr)), 0);
+        std::this_thread::sleep_for(std::chrono::milliseconds(3));
+      }
+    });
+  });
+  for (int count = 0; count < 400; ++count) {
+    ASSERT_EQ(try_write(writer, "line\n"), 0);
+  }
+  EXPECT_EQ(query_counter("node-1", "fuse.size_update_timeouts"), 0);
 }
 
 TEST_F(PageCacheTest, SeekToTheEndAfterAModeChangeFindsEachRemoteAppend) {
@@ -118,7 +137,7 @@ TEST_F(PageCacheTest, SeekToTheEndAfterAModeChangeFindsEachRemoteAppend) {
     const off_t size = get_status(writer).st_size;
     ASSERT_GE(lseek(reader.get(), 0, SEEK_END), size) << "round " << round;
   }
-  EXPECT_LE(query_counter("node-1", "fuse.size_update_timeouts"), kMaxTimeoutCount);
+  EXPECT_EQ(query_counter("node-1", "fuse.size_update_timeouts"), 0);
 }
 
 TEST_F(PageCacheTest, SeekToTheEndDoesNotBlockSendfileDuringRemoteTruncations) {
@@ -133,7 +152,7 @@ TEST_F(PageCacheTest, SeekToTheEndDoesNotBlockSendfileDuringRemoteTruncations) {
     ASSERT_EQ(futimens(writer.get(), nullptr), 0);
     ASSERT_EQ(ftruncate(writer.get(), 0), 0);
   }
-  EXPECT_LE(query_counter("node-1", "fuse.size_update_timeouts"), kMaxTimeoutCount);
+  EXPECT_EQ(query_counter("node-1", "fuse.size_update_timeouts"), 0);
 }
 
 TEST_F(PageCacheTest, OpenForReadingAndWritingReturnsWhilePagesAreFilled) {

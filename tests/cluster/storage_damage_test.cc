@@ -11,8 +11,6 @@ namespace {
 namespace fs = std::filesystem;
 using testing::HasSubstr;
 
-constexpr auto kRecoveryTimeout = 60s;
-
 class StorageDamageTest : public DiskFaultFixture {
  protected:
   void start_cluster_with_log() const {
@@ -73,6 +71,22 @@ TEST_F(StorageDamageTest, RepairWithoutTheLogRestrictsAFileWhoseBlocksWereReused
   }
 }
 
+TEST_F(StorageDamageTest, DamageToTheLastGroupBeforeACrashIsReported) {
+  start_cluster_with_log();
+  const std::string name = "delivered message";
+  write_file(get_mount(0) / "temporary", "body");
+  ASSERT_EQ(try_rename(get_mount(0) / "temporary", get_mount(0) / name), 0);
+  kill_processes(list_process_names());
+  const FileDescriptor log = open_file(get_image_path().string() + ".log", O_RDWR);
+  const size_t offset = read_contents(log).find(name);
+  ASSERT_NE(offset, std::string::npos);
+  write_range(log, offset, std::string(name.size(), 0));
+  const int exit_code = run_fsck().exit_code;
+  write_range(log, offset, name);
+  // After a checkpoint, the group is no longer needed.
+  EXPECT_TRUE(exit_code != 0 || read_file(get_image_path()).find(name) != std::string::npos);
+}
+
 TEST_F(StorageDamageTest, EarlierCopyOfTheImageNeedsATakeover) {
   start_cluster_with_log();
   stop_cluster();
@@ -108,7 +122,7 @@ TEST_F(StorageDamageTest, CopiedClusterDirectoryTakesNoAddressOfTheOriginal) {
 TEST_F(StorageDamageTest, RecoveryIgnoresAnUnreadableUnusedJournalBlock) {
   start_cluster_on_disk();
   kill_node_with_unreadable_unused_journal_block();
-  EXPECT_EQ(wait_for_result(start_read(get_mount(1) / "file"), kRecoveryTimeout), 0);
+  EXPECT_EQ(wait_for_result(start_read(get_mount(1) / "file")), 0);
   EXPECT_TRUE(disk->has_failed_operation());
 }
 
@@ -130,7 +144,7 @@ TEST_F(StorageDamageTest, CorruptHeadersOfUnusedJournalsStopNoRestart) {
   write_range(open_file(get_image_path(), O_WRONLY), superblock.get_journal_header_address(8),
               std::string(kSectorBytes, 'x'));
   restart_processes();
-  EXPECT_EQ(wait_for_result(start_read(get_mount(0) / "file"), kRecoveryTimeout), 0);
+  EXPECT_EQ(wait_for_result(start_read(get_mount(0) / "file")), 0);
 }
 
 TEST_F(StorageDamageTest, FullVolumeIsRepairedWithoutLosingAFile) {

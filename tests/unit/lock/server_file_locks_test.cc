@@ -50,6 +50,8 @@ class ServerFileLocksTest : public testing::Test {
       co_await sleep_for(Duration::zero());
     }
     co_await sleep_for(std::chrono::seconds(1));
+    // An unanswered probe would hide a cycle that the search has found late.
+    EXPECT_THAT(probes, testing::IsEmpty());
   }
 
   Simulator simulator{1};
