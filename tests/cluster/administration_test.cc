@@ -1,10 +1,12 @@
 // What an operator does to a running cluster: watching it, restarting its parts, and growing it.
 
 #include <fmt/format.h>
+#include <sys/file.h>
 
 #include <boost/asio/ip/tcp.hpp>
 #include <csignal>
 #include <regex>
+#include <sstream>
 #include <thread>
 
 #include "cluster/health_checks.h"
@@ -243,6 +245,35 @@ TEST_F(AdministrationTest, MetricsCountTheWorkOfEachRole) {
     queued_request_count += server["tandemfs_lock_server_queue_seconds_count"];
   }
   EXPECT_GT(queued_request_count, 0);
+}
+
+// Each process exports the counters of all roles, and those of the other roles stay 0.
+TEST_F(AdministrationTest, DocumentedAlertsSumTheCountersOfAllProcesses) {
+  start_cluster_with({});
+  const auto metrics = scrape_metrics("block");
+  std::istringstream document(read_file(TANDEMFS_OPERATIONS_DOCUMENT));
+  size_t alert_count = 0;
+  for (std::string line; std::getline(document, line);) {
+    if (std::smatch match;
+        std::regex_search(line, match, std::regex("(tandemfs_\\w+_total).* == 0$"))) {
+      ++alert_count;
+      EXPECT_TRUE(metrics.contains(match[1]));
+      EXPECT_THAT(line, HasSubstr("sum(increase(" + match[1].str()));
+    }
+  }
+  EXPECT_GT(alert_count, 0);
+}
+
+// The shell locks its pid file as a node without a supervisor does.
+TEST_F(AdministrationTest, ClusterDownStopsANodeWithoutASupervisor) {
+  const Path pid_path = get_directory() / "run/node-0.pid";
+  create_directories(pid_path.parent_path());
+  write_file(pid_path, "");
+  Subprocess node({"sh", "-c", R"(exec 9>>"$0"; flock 9; echo $$ >&9; exec sleep 60)", pid_path});
+  ASSERT_TRUE(wait_until([&] { return !read_file(pid_path).empty(); }));
+  const FileDescriptor pid_file = open_file(pid_path, O_RDONLY);
+  stop_cluster();
+  EXPECT_EQ(get_errno(flock(pid_file.get(), LOCK_SH | LOCK_NB)), 0);
 }
 
 TEST_F(AdministrationTest, ConfiguredMetricsAddressThatIsInUseIsAnError) {

@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "cli/local/process.h"
 #include "membership/view.h"
 
 namespace tandemfs {
@@ -38,6 +39,16 @@ Result<ClusterDirectory> ClusterDirectory::open(const std::filesystem::path& pat
     std::this_thread::sleep_for(kProcessPollInterval);
   }
   return ClusterDirectory(std::filesystem::canonical(path), std::move(lock));
+}
+
+std::filesystem::path ClusterDirectory::get_pid_path(ProcessId process) const {
+  const auto serving_path = get_serving_pid_path(process);
+  const auto supervisor_path =
+      path_ / "run" / ("supervisor-" + std::to_string(process.index) + ".pid");
+  const bool has_supervisor =
+      process.role == Role::kNode && (std::filesystem::exists(supervisor_path) ||
+                                      get_process_state(serving_path) == ProcessState::kDead);
+  return has_supervisor ? supervisor_path : serving_path;
 }
 
 std::vector<ProcessId> ClusterDirectory::list_processes() const {

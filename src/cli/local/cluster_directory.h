@@ -35,12 +35,9 @@ class ClusterDirectory {
     const std::string suffix = mount_index == 0 ? "" : "." + std::to_string(mount_index);
     return path_ / "mnt" / (std::to_string(node_id) + suffix);
   }
-  // Of the process that `cluster up` starts. That of a node is its supervisor.
-  std::filesystem::path get_pid_path(ProcessId process) const {
-    return process.role == Role::kNode
-               ? path_ / "run" / ("supervisor-" + std::to_string(process.index) + ".pid")
-               : get_serving_pid_path(process);
-  }
+  // Of the process that `cluster up` starts. That of a node is its supervisor, unless only the
+  // live serving process has a pid file.
+  std::filesystem::path get_pid_path(ProcessId process) const;
   std::filesystem::path get_serving_pid_path(ProcessId process) const {
     return path_ / "run" / (process.get_name() + ".pid");
   }
