@@ -30,8 +30,11 @@ at once. A process that is in the younger of two used dentries gets ENOENT.
 moves. Without the fix it failed at its check of the mount. The original case had the right path after each of
 706 moves.
 
-A later run of the original case failed: 2 of 648 moves gave ENOENT, and the right path 0.5 s later. That remains
-open, and its cause is unknown.
+A later run of the original case failed: 2 of 648 moves gave ENOENT, and the right path 0.5 s later. On 55789ad,
+42 runs with 30,941 moves did not repeat that. Its cause is not proven; `162-helper-undoes-local-move.md` is a candidate.
+
+No fix is possible for a paused node: `getcwd` only reads the dentries (`fs/d_path.c`). The one notification that changes
+its answer unhashes the dentry, which gives ENOENT for every directory that has not moved, and detaches mounts.
 
 ## Cost
 

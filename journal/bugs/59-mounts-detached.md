@@ -27,11 +27,6 @@ on a file vanished once 4,096 other files had been used.
 - The revalidation of the old name succeeds, and the GETATTR that the same call sends next gets the ENOENT.
   The node does that only if the caller's stack and registers prove that this request follows.
 
-Still open: a lookup of the old name during the move detaches the mounts if that name has another inode by
-then (`KernelDirectoryStateTest.MountSurvivesAnExchangeDuringLookups`), if no GETATTR follows, or if the stack
-is unreadable. A walk through the new name during the move can see the covered directory. An exchange of a
-mount point itself still replaces a dentry.
-
 ## Test
 
 Without the fix, the three tests `PrivilegedMoveTest.MountAndWorkingDirectorySurvive*` lost the mount in
@@ -58,3 +53,30 @@ restart of a call by absolute path.
 The original cases pass. Mounts below six directories survived 1,668 rounds of random remote moves and
 exchanges during deliveries. Two more ways to lose a mount are in `102-hidden-target-detaches-mounts.md` and
 `114-rotation-detaches-mount.md`. The remount worsened `103-inotify-watch-lost.md`.
+
+## Second fix: the old name has another directory
+
+- **A lookup before the mount has followed.** If the caller's or the node's namespace has a mount below that name, the
+  revalidation succeeds. The GETATTR that follows waits for the move, and restarts the call with ESTALE. That uses the
+  only restart of an `open`, which can then fail in a second race, so nothing changes without such a mount.
+  `ReusedDirectoryNameTest.MountSurvivesALookupDuringAnExchange` holds the helper back with a blocked `getdents`, and
+  failed without the fix. Under one to four walking processes, 193 of 756 exchanges lost the mount before, and none of
+  1,267 with the prototype, with no failed call.
+- **Moves during a pause.** The helper replaced a dentry that stood in the way if it could not exchange it. It now gives
+  that dentry a temporary name, for every component of the new path, which also replaces the exchanges that resolved cycles.
+  `MountsSurviveRandomMovesOnAPausedNode` replaces the expected failure for nested directories that change places, and
+  starts with that case. A first attempt moved the inner directory out instead, and still lost the mount in four of four
+  runs. The second never moved anything, because the helper refused a name in a parent that the volume no longer had.
+  The third passed three runs of 100 pauses; a fourth run found `162-helper-undoes-local-move.md`.
+
+## Open
+
+`fuse_dentry_revalidate` keeps a dentry only if the reply has its node, or is EINTR or ENOMEM, which reach the caller.
+So a lookup of the old name during the move still detaches the mounts in these cases:
+
+- No GETATTR follows, as for `O_PATH` (`KernelDirectoryStateTest.MountSurvivesAnExchangeDuringLookups`), or the stack is unreadable.
+- The name has another inode, and the mount is only in a third namespace.
+- The name has another inode, and the caller took the dentry just before the helper's exchange but sent its request after
+  it. A LOOKUP does not name the dentry that it revalidates.
+
+A walk through the new name during the move can see the covered directory.

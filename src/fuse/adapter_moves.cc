@@ -104,7 +104,8 @@ Task<Status> FuseAdapter::look_up_for_mover(fuse_req_t request, EntryName entry)
   const NodeId node = CO_TRY(dentry_mover_.select_node(entry));
   if (node != 0) {
     const Result<Attributes> attributes = co_await file_system_.get_inode_fields(get_inode(node));
-    if (!attributes || dentry_mover_.select_node(entry).value_or(0) != node ||
+    const bool is_outdated = co_await move_follower_.is_move_outdated(node);
+    if (!attributes || is_outdated || dentry_mover_.select_node(entry).value_or(0) != node ||
         dentry_mover_.is_leaving_parent(node, attributes->parent_number)) {
       co_return make_error(EINTR);
     }

@@ -93,6 +93,9 @@ Task<Status> DentryMover::run_move(Move move) {
   }
   const KernelNode* const parent = nodes_.find_node(node->parent);
   ActiveMove active{move, {parent != nullptr ? parent->inode : InodeId(), node->name, node->inode}};
+  if (move.vacated_entry.value_or(active.source) != active.source) {
+    co_return make_error(EINTR);
+  }
   std::vector<std::string> old_path;
   while (move.method != Method::kLookUpNewName && node->id != kRootNodeId) {
     active.old_nodes.insert(active.old_nodes.begin(), node->id);
@@ -109,7 +112,10 @@ Task<Status> DentryMover::run_move(Move move) {
       helper_thread_slots, Instant::max(),
       std::bind_front(run_helper, root_,
                       HelperCalls{move.method, old_path, new_path, active_->helper}));
-  if (status && active_->lookup_parent != 0) {
+  // A revalidation holds no lock, so a local rename may have overtaken the helper.
+  node = nodes_.find_node(move.node);
+  if (status && active_->lookup_parent != 0 && node != nullptr &&
+      std::pair(node->parent, node->name) == active_->entry_at_lookup) {
     lookup_move_count.add();
     record_move({active_->lookup_parent, new_path.back()});
   }
@@ -135,7 +141,7 @@ bool DentryMover::is_helper(pid_t thread_id) const {
 }
 
 bool DentryMover::is_leaving_parent(NodeId node, uint64_t parent_number) const {
-  if (!active_ || active_->move.new_path.empty()) {
+  if (!active_ || active_->move.new_path.empty() || active_->move.vacated_entry) {
     return false;
   }
   const Move& move = active_->move;
@@ -216,6 +222,7 @@ bool DentryMover::is_in_new_path(EntryName entry, InodeId inode) const {
 void DentryMover::record_reply(EntryName entry, NodeId node) {
   if (active_->move.method == Method::kLookUpNewName && node == active_->move.node) {
     active_->lookup_parent = entry.parent;
+    active_->entry_at_lookup = {nodes_.get_node(node).parent, nodes_.get_node(node).name};
   }
 }
 

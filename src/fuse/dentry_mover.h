@@ -42,6 +42,9 @@ class DentryMover {
     std::vector<PathComponent> new_path;  // From the mount's root.
     NodeId replaced_node = 0;             // The hashed dentry at `new_path`, or 0.
     bool is_retired = false;              // The value of KernelNode::is_retired after the move.
+    // Set for a move to a temporary name in the same parent, which fails unless `node` has this
+    // entry.
+    std::optional<PathComponent> vacated_entry;
   };
 
   DentryMover(NodeTable& nodes, const MountRoot& root) : nodes_(nodes), root_(root) {}
@@ -54,6 +57,10 @@ class DentryMover {
   bool is_helper(pid_t thread_id) const;
   // Whether the active move gives `node` another parent than the inode `parent_number`.
   bool is_leaving_parent(NodeId node, uint64_t parent_number) const;
+  // Returns the active move if it is that of `node`.
+  std::optional<Move> find_active_move(NodeId node) const {
+    return active_ && active_->move.node == node ? std::optional(active_->move) : std::nullopt;
+  }
   // The old and the new name of the active move.
   std::vector<std::string> list_changing_names() const;
 
@@ -80,6 +87,7 @@ class DentryMover {
     std::vector<NodeId> old_nodes;  // The dentries from below the root to `move.node`.
     std::shared_ptr<HelperState> helper = std::make_shared<HelperState>();
     NodeId lookup_parent = 0;  // Of the lookup of the new name that has returned `move.node`.
+    std::pair<NodeId, std::string> entry_at_lookup;  // Of `move.node` in the table, at that time.
   };
   struct HelperCalls {
     Method method = Method::kLookUpNewName;

@@ -29,6 +29,10 @@ constexpr size_t kScanEntryCount = 2048;
 
 Counter failure_count("fuse.unfollowed_directory_moves");
 
+std::string generate_temporary_name() {
+  return fmt::format(".tandemfs-{:016x}", generate_random());
+}
+
 }  // namespace
 
 MoveFollower::MoveFollower(FileSystem& file_system, NodeTable& nodes, DentryMover& mover,
@@ -121,6 +125,16 @@ Task<Status> MoveFollower::wait_for_new_name(NodeId id) {
   co_return {};
 }
 
+Task<bool> MoveFollower::is_move_outdated(NodeId id) {
+  const std::optional<DentryMover::Move> move = mover_.find_active_move(id);
+  if (!move || move->new_path.empty() || move->is_retired) {
+    co_return false;
+  }
+  const PathComponent entry = move->vacated_entry.value_or(move->new_path.back());
+  const bool has_entry = co_await has_name(entry.parent, entry.name, entry.inode);
+  co_return move->vacated_entry ? has_entry : !has_entry;
+}
+
 Task<> MoveFollower::follow_directory(InodeId directory) {
   for (const NodeId id : nodes_.find_nodes_of_inode(directory)) {
     const std::shared_ptr<Correction> correction = start_correction(id);
@@ -185,6 +199,11 @@ Task<Result<bool>> MoveFollower::advance_correction(NodeId id, Correction& corre
     CO_TRY(co_await advance_correction(ancestor, ancestor_correction));
     co_return false;
   }
+  for (auto end = move.new_path.begin() + 1; end != move.new_path.end(); ++end) {
+    if (co_await vacate_name({move.new_path.begin(), end})) {
+      co_return false;
+    }
+  }
   if (!correction.has_dropped_unused_dentries &&
       nodes_.find_nodes_of_inode(node.inode).size() > 1) {
     correction.has_dropped_unused_dentries =
@@ -195,7 +214,7 @@ Task<Result<bool>> MoveFollower::advance_correction(NodeId id, Correction& corre
   if (correction.has_dropped_unused_dentries == true &&
       nodes_.find_primary_node(node.inode) != id) {
     move.is_retired = true;
-    target.name = fmt::format(".tandemfs-{:016x}", generate_random());
+    target.name = generate_temporary_name();
     if (nodes_.find_node(id) != nullptr && !has_current_parent(nodes_.get_node(id), attributes)) {
       CO_TRY(co_await move_dentry(move));
     }
@@ -258,16 +277,33 @@ Task<bool> MoveFollower::prepare_replacement(DentryMover::Move move, const Corre
   const KernelNode* const parent = nodes_.find_node(node->parent);
   move.method = Method::kExchange;
   if (parent != nullptr && co_await has_name(parent->inode, node->name, replaced->inode)) {
-    co_return !co_await mover_.run_move(move);
+    if (co_await mover_.run_move(move)) {
+      co_return false;
+    }
   }
   const std::shared_ptr<Correction> replaced_correction = start_correction(move.replaced_node);
-  if (co_await replaced_correction->is_finished.wait(get_time() + kReplacedMoveTimeout)) {
-    co_return true;
+  co_await replaced_correction->is_finished.wait(get_time() + kReplacedMoveTimeout);
+  co_return !co_await vacate_name(move.new_path);
+}
+
+Task<bool> MoveFollower::vacate_name(std::span<const PathComponent> path) {
+  PathComponent entry = path.back();
+  const NodeId id =
+      nodes_.find_hashed_directory({nodes_.find_primary_node(entry.parent), entry.name});
+  if (id == 0 || nodes_.get_node(id).inode == entry.inode) {
+    co_return false;
   }
-  // Each exchange shortens a cycle of moves by one.
-  const Status status = co_await mover_.run_move(move);
-  start_correction(move.replaced_node);
-  co_return !status;
+  entry.inode = nodes_.get_node(id).inode;
+  const Result<Attributes> attributes = co_await file_system_.get_inode_fields(entry.inode);
+  if (!attributes || attributes->link_count == 0 || nodes_.find_primary_node(entry.inode) != id) {
+    co_return false;
+  }
+  DentryMover::Move move{
+      .node = id, .new_path = {path.begin(), path.end()}, .vacated_entry = entry};
+  move.new_path.back() = {entry.parent, generate_temporary_name(), entry.inode};
+  const Status status = co_await move_dentry(move);
+  start_correction(id);
+  co_return status || status.error().code != ENODEV;
 }
 
 Task<Status> MoveFollower::move_dentry(DentryMover::Move move) {

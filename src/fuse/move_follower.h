@@ -45,6 +45,9 @@ class MoveFollower {
   Task<Status> wait_for_current_parent(NodeId id);
   // Fails if the dentry cannot be moved, and then leaves it to the next lookup to unhash it.
   Task<Status> wait_for_new_name(NodeId id);
+  // Whether the helper is moving `id` by a plan that a later rename has outdated. Precedes the
+  // reply to its lookup, whose kernel lock excludes a local rename until the dentry has moved.
+  Task<bool> is_move_outdated(NodeId id);
 
  private:
   struct Correction {
@@ -69,6 +72,9 @@ class MoveFollower {
   NodeId find_misplaced_ancestor(std::span<const PathComponent> path) const;
   // Evaluates to whether the dentry still has to be moved.
   Task<bool> prepare_replacement(DentryMover::Move move, const Correction& correction);
+  // If the last name of `path` has the dentry of another directory that still exists, tries to give
+  // that a temporary name, and evaluates to true.
+  Task<bool> vacate_name(std::span<const PathComponent> path);
   Task<Status> move_dentry(DentryMover::Move move);
   void correct_children_of_other_nodes(const KernelNode& primary);
   Task<> unhash_dentry(NodeId id);

@@ -1,5 +1,4 @@
-// A lookup of a directory's old name that finds another inode, before the mount has followed the
-// directory's move.
+// Moves of directories whose old names are given to other directories.
 
 #include <dirent.h>
 #include <linux/userfaultfd.h>
@@ -7,7 +6,9 @@
 #include <sys/mman.h>
 #include <sys/syscall.h>
 
+#include <csignal>
 #include <future>
+#include <random>
 #include <thread>
 
 #include "cluster/hidden_callers.h"
@@ -52,6 +53,22 @@ class KernelDirectoryLock : boost::noncopyable {
   std::jthread reader_;
 };
 
+// Sends no request.
+Path get_path(const FileDescriptor& file) {
+  return std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file.get()));
+}
+
+// The first of `directories` stays where it is.
+void move_random_directories(const std::vector<FileDescriptor>& directories, uint64_t seed) {
+  std::mt19937_64 random(seed);
+  for (int step = 0; step < 40; ++step) {
+    const Path source = get_path(directories[1 + random() % (directories.size() - 1)]);
+    const Path parent = get_path(directories[random() % directories.size()]);
+    EXPECT_THAT(try_rename(source, parent / (random() % 2 == 0 ? "a" : "b"), RENAME_NOREPLACE),
+                testing::AnyOf(0, EEXIST, EINVAL));
+  }
+}
+
 class ReusedDirectoryNameTest : public ClusterTest {
  protected:
   void SetUp() override {
@@ -91,6 +108,77 @@ TEST_F(ReusedDirectoryNameTest, MountSurvivesALookupDuringAnExchange) {
     EXPECT_EQ(content.get(), "b");
     EXPECT_EQ(try_open(get_parent(0) / "b/inner/file", O_RDONLY), 0);
   });
+}
+
+TEST_F(ReusedDirectoryNameTest, MountsSurviveRandomMovesOnAPausedNode) {
+  run_in_parallel(1, [&](size_t) {
+    std::vector<FileDescriptor> local_directories;
+    std::vector<FileDescriptor> remote_directories;
+    for (const char* name : {"a", "a/inner", "a/inner/a", "b", "b/inner"}) {
+      create_directories(get_parent(0) / name / "mounted");
+      mount_private_tmpfs(get_parent(0) / name / "mounted");
+      write_file(get_parent(0) / name / "mounted/file", "");
+    }
+    for (const char* name : {".", "a", "a/inner", "a/inner/a", "b", "b/inner"}) {
+      local_directories.push_back(open_file(get_parent(0) / name, O_PATH));
+      remote_directories.push_back(open_file(get_parent(1) / name, O_PATH));
+    }
+    const auto get_expected_path = [&](size_t index) {
+      return get_parent(0) / get_path(remote_directories[index]).lexically_relative(get_parent(1));
+    };
+    for (uint64_t seed = 0; seed < select_size(4, 100); ++seed) {
+      pause_process("node-0");
+      if (seed == 0) {
+        for (const auto& [source, target] : {std::pair{"a/inner", "c"}, {"a", "c/b"}, {"c", "a"}}) {
+          EXPECT_EQ(try_rename(get_parent(1) / source, get_parent(1) / target), 0);
+        }
+      } else {
+        move_random_directories(remote_directories, seed);
+      }
+      signal_process("node-0", SIGCONT);
+      for (size_t index = 1; index < local_directories.size(); ++index) {
+        ASSERT_TRUE(wait_until([&] {
+          return get_path(local_directories[index]) == get_expected_path(index);
+        })) << "seed "
+            << seed;
+      }
+      for (size_t index = 1; index < local_directories.size(); ++index) {
+        ASSERT_EQ(try_open(get_expected_path(index) / "mounted/file", O_PATH), 0)
+            << "seed " << seed;
+      }
+    }
+  });
+}
+
+// Lookups of former names make the helper thread check dentries while later renames move them.
+TEST_F(ReusedDirectoryNameTest, DescriptorsFollowRandomLocalMoves) {
+  const std::array<Path, 2> roots = {get_parent(0), get_directory() / "reference"};
+  std::array<std::vector<FileDescriptor>, 2> directories;
+  for (size_t index = 0; index < roots.size(); ++index) {
+    for (const char* name : {"", "a", "a/inner", "a/inner/a", "b", "b/inner"}) {
+      create_directories(roots[index] / name);
+      directories[index].push_back(open_file(roots[index] / name, O_PATH));
+    }
+  }
+  const auto list_paths = [&](size_t index) {
+    std::vector<Path> paths;
+    for (const FileDescriptor& directory : directories[index]) {
+      paths.push_back(get_path(directory).lexically_relative(roots[index]));
+    }
+    return paths;
+  };
+  for (uint64_t seed = 0; seed < select_size(4000, 100000); ++seed) {
+    std::mt19937_64 random(seed);
+    const std::vector<Path> paths = list_paths(1);
+    ASSERT_EQ(list_paths(0), paths) << "seed " << seed;
+    const Path& source = paths[1 + random() % (paths.size() - 1)];
+    const Path& parent = paths[random() % paths.size()];
+    const Path target = parent / (random() % 2 == 0 ? "a" : "b");
+    const unsigned flags = random() % 4 == 0 ? RENAME_EXCHANGE : RENAME_NOREPLACE;
+    ASSERT_EQ(try_rename(roots[0] / source, roots[0] / target, flags),
+              try_rename(roots[1] / source, roots[1] / target, flags))
+        << "seed " << seed;
+  }
 }
 
 }  // namespace
