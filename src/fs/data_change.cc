@@ -31,13 +31,26 @@ Task<Status> prepare_data_change(Transaction& transaction, const Inode& inode, B
   co_return {};
 }
 
+void prepare_permission_change(Transaction& transaction, InodeId inode, PermissionChange change) {
+  CHECK(transaction.data_change != nullptr);
+  transaction.data_change->inode = inode;
+  transaction.data_change->permission_change = change;
+}
+
 Task<Status> finish_data_change(SessionSupervisor& supervisor, const DataChange& change) {
   PageCache::confirm_change(supervisor.get_node(), change);
-  if (!change.must_announce_size) {
+  if (!change.must_announce_size && !change.permission_change) {
     co_return {};
   }
   co_return co_await supervisor.run_in_session([&](Session& session) -> Task<Status> {
-    co_await SizeSubscriber::announce_size(session, change.inode, change.file.kernel_inode_id);
+    const uint64_t origin_id = change.file.kernel_inode_id;
+    if (change.must_announce_size) {
+      co_await SizeSubscriber::announce_size(session, change.inode, origin_id);
+    }
+    if (change.permission_change) {
+      co_await PermissionSubscriber::announce_change(session, change.inode,
+                                                     *change.permission_change, origin_id);
+    }
     co_return {};
   });
 }

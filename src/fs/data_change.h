@@ -1,8 +1,10 @@
 #pragma once
 
 // Orders a change of a file's data or size with what kernels cache of the file: its pages
-// (page_cache.h) and its size (size_subscriber.h).
+// (page_cache.h) and its size (size_subscriber.h). The same for its owner and ACLs
+// (permission_subscriber.h).
 
+#include "fs/permission_subscriber.h"
 #include "fs/types.h"
 #include "lock/file_lock_protocol.h"
 #include "runtime/wait.h"
@@ -42,14 +44,19 @@ struct DataChange {
   // The inode's data_change_count after the change, if the kernel inode's pages stay valid; or 0.
   uint64_t coherent_change_count = 0;
   FillBarrier barrier;
+  std::optional<PermissionChange> permission_change;  // Set by prepare_permission_change.
 
-  bool needs_finishing() const { return must_announce_size || coherent_change_count != 0; }
+  bool needs_finishing() const {
+    return must_announce_size || coherent_change_count != 0 || permission_change.has_value();
+  }
 };
 
 // Precedes a change of the bytes of `range`, after which `inode` has `new_size`. For a truncation,
 // `range` is everything from `new_size` on. The transaction holds `inode` exclusively.
 Task<Status> prepare_data_change(Transaction& transaction, const Inode& inode, ByteRange range,
                                  uint64_t new_size);
+
+void prepare_permission_change(Transaction& transaction, InodeId inode, PermissionChange change);
 
 // Precedes the return of a change that has succeeded, if it needs_finishing.
 Task<Status> finish_data_change(SessionSupervisor& supervisor, const DataChange& change);

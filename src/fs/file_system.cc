@@ -106,7 +106,7 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Status> set_xattr(const Credentials& caller, InodeId inode, std::string_view name,
                          std::optional<std::string_view> value, int flags) override {
-    return run_change(caller, [=, &caller](Transaction& transaction) {
+    return change_data({}, caller, {}, [=, &caller](Transaction& transaction) {
       return set_inode_xattr(transaction, caller, inode, name, value, flags);
     });
   }
@@ -248,6 +248,11 @@ class ClusterFileSystem final : public FileSystem {
   FileLocks& get_file_locks() override { return file_locks_; }
   MoveWatcher& get_move_watcher() override { return move_watcher_; }
 
+  std::unique_ptr<PermissionSubscriber> create_permission_subscriber(
+      KernelPermissionCache& kernel) override {
+    return std::make_unique<PermissionSubscriber>(supervisor_, kernel);
+  }
+
   std::unique_ptr<SizeSubscriber> create_size_subscriber(InodeId inode, KernelFile& kernel,
                                                          uint64_t kernel_inode_id) override {
     return std::make_unique<SizeSubscriber>(supervisor_, inode, kernel, kernel_inode_id);
@@ -282,7 +287,8 @@ class ClusterFileSystem final : public FileSystem {
         OperationKind::kChange);
   }
 
-  // Runs an operation that may change the data or the size of a file: `inode`, if that is known.
+  // Runs an operation that may change what kernels cache of an inode. `inode` is the file whose
+  // data or size may change, if that is known.
   template <typename Body>
   std::invoke_result_t<Body&, Transaction&> change_data(InodeId inode, const Credentials& caller,
                                                         OpenFile file, Body body) {

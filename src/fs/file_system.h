@@ -24,8 +24,10 @@ namespace tandemfs {
 class FileLocks;
 class KernelFile;
 class KernelInode;
+class KernelPermissionCache;
 class MoveWatcher;
 class PageCache;
+class PermissionSubscriber;
 class SizeSubscriber;
 
 // A pass over a directory, including "." and "..". It shows each entry that exists throughout
@@ -152,7 +154,9 @@ class FileSystem {
 
   virtual FileLocks& get_file_locks() = 0;
   virtual MoveWatcher& get_move_watcher() = 0;
-  // Destroy these two before the filesystem.
+  // Destroy these three before the filesystem.
+  virtual std::unique_ptr<PermissionSubscriber> create_permission_subscriber(
+      KernelPermissionCache& kernel) = 0;
   virtual std::unique_ptr<SizeSubscriber> create_size_subscriber(InodeId inode, KernelFile& kernel,
                                                                  uint64_t kernel_inode_id) = 0;
   virtual std::unique_ptr<PageCache> create_page_cache(InodeId inode, KernelInode& kernel,

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "fs/data_change.h"
 #include "fs/directory.h"
 #include "fs/file_data.h"
 #include "fs/page_cache.h"
@@ -80,6 +81,12 @@ Task<Status> apply_attribute_changes(Transaction& transaction, Inode& inode,
   }
   if (!inode.id.is_directory && (changes.size || changes.uid || changes.gid)) {
     CO_TRY(co_await remove_capabilities(transaction, inode));
+  }
+  if (changes.uid.value_or(inode.uid) != inode.uid ||
+      changes.gid.value_or(inode.gid) != inode.gid) {
+    prepare_permission_change(transaction, inode.id, PermissionChange::kOwner);
+  } else if (changes.mode && !inode.access_acl.empty()) {
+    prepare_permission_change(transaction, inode.id, PermissionChange::kAcl);
   }
   inode.change_time_ns = get_wall_time_ns();
   const auto resolve_time = [&](int64_t time_ns) {

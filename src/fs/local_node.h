@@ -16,6 +16,7 @@
 namespace tandemfs {
 
 class PageCache;
+class PermissionSubscriber;
 class Session;
 class SizeSubscriber;
 
@@ -37,6 +38,7 @@ struct LocalNode {
   std::map<InodeId, std::vector<PageCache*>> page_caches;
   boost::unordered_flat_map<ResourceId, boost::container::small_vector<SizeSubscriber*, 1>>
       size_subscribers;
+  std::vector<PermissionSubscriber*> permission_subscribers;
   // Whether a referenced inode may have been freed while this node was not a member.
   bool has_rejoined = false;
 };

@@ -3,6 +3,7 @@
 #include "base/counter.h"
 #include "base/planted_bug.h"
 #include "fs/block_io.h"
+#include "fs/permission_subscriber.h"
 #include "fs/size_subscriber.h"
 
 namespace tandemfs {
@@ -14,6 +15,8 @@ Counter handoff_flush_count("fs.handoffs_of_uncommitted_pages");
 // Arguments of a broadcast. All other values belong to SizeSubscriber.
 constexpr uint64_t kOpenQuery = UINT64_MAX;
 constexpr uint64_t kShortageNotice = UINT64_MAX - 1;
+constexpr uint64_t kAclNotice = UINT64_MAX - 2;
+constexpr uint64_t kOwnerNotice = UINT64_MAX - 3;
 
 }  // namespace
 
@@ -121,6 +124,11 @@ Task<bool> Session::request_space_release(uint32_t slot) const {
   co_return !co_await locks->broadcast(Ledger::get_resource(superblock, slot), kShortageNotice);
 }
 
+Task<> Session::broadcast_permission_change(ResourceId resource, PermissionChange change) const {
+  return locks->broadcast_to_all_holders(
+      resource, change == PermissionChange::kAcl ? kAclNotice : kOwnerNotice);
+}
+
 Task<bool> Session::handle_shortage() const {
   if (!release_space_for_shortage) {
     co_return true;
@@ -131,6 +139,11 @@ Task<bool> Session::handle_shortage() const {
 Task<bool> Session::handle_broadcast(ResourceId resource, uint64_t argument) {
   if (argument == kShortageNotice) {
     return handle_shortage();
+  }
+  if (argument == kAclNotice || argument == kOwnerNotice) {
+    return PermissionSubscriber::handle_broadcast(
+        *this, resource,
+        argument == kAclNotice ? PermissionChange::kAcl : PermissionChange::kOwner);
   }
   return argument == kOpenQuery ? is_open_locally(resource)
                                 : SizeSubscriber::handle_broadcast(*this, resource, argument);

@@ -8,6 +8,7 @@
 #include "fs/discard_queue.h"
 #include "fs/ledger.h"
 #include "fs/local_node.h"
+#include "fs/permission_subscriber.h"
 #include "fs/prefetcher.h"
 #include "fs/read_ahead.h"
 #include "fs/rename_predictor.h"
@@ -41,6 +42,7 @@ class Session final : LockOwner {
   Task<bool> is_open_on_any_node(ResourceId resource);
   // Runs release_space_for_shortage on the node that holds the ledger of `slot`, if any.
   Task<bool> request_space_release(uint32_t slot) const;
+  Task<> broadcast_permission_change(ResourceId resource, PermissionChange change) const;
 
   LocalNode& node;
   const Superblock& superblock;

@@ -317,6 +317,7 @@ Task<Status> SessionSupervisor::open_session(Registration admission) {
   CO_TRY(co_await refresh_geometry(session));
   session.scope.spawn(follow_geometry(session));
   session.scope.spawn(SizeSubscriber::follow_views(session));
+  session.scope.spawn(PermissionSubscriber::follow_views(session));
   session.scope.spawn(session.discards.discard_continuously());
   if (previous_tail_ && !journal_outcomes_.contains(previous_tail_->journal_id)) {
     CO_TRY(co_await read_previous_outcome());

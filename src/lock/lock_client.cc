@@ -66,6 +66,9 @@ class ClusterLockClient final : public LockClient, LockServerLink::Observer {
   Task<bool> broadcast(ResourceId resource, uint64_t argument) override {
     return table_.broadcast(resource, argument);
   }
+  Task<> broadcast_to_all_holders(ResourceId resource, uint64_t argument) override {
+    return table_.broadcast_to_all_holders(resource, argument);
+  }
 
   NodeFileLocks& get_file_locks() override { return file_locks_; }
 

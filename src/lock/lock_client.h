@@ -179,6 +179,8 @@ class LockClient {
   // LockOwner::handle_broadcast at least once or has lost the lock. Revokes nothing, and sends
   // nothing unless LockGuard::may_have_subscribers. Returns whether another node is a subscriber.
   virtual Task<bool> broadcast(ResourceId resource, uint64_t argument) = 0;
+  // The same, but it also reaches the holders that are no subscribers.
+  virtual Task<> broadcast_to_all_holders(ResourceId resource, uint64_t argument) = 0;
 
   // Applications' file locks, which share the connections and the lifetime of the admission.
   virtual NodeFileLocks& get_file_locks() = 0;

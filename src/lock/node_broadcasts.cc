@@ -23,6 +23,13 @@ Task<bool> NodeLockTable::broadcast(ResourceId resource, uint64_t argument) {
   co_return has_subscriber;
 }
 
+Task<> NodeLockTable::broadcast_to_all_holders(ResourceId resource, uint64_t argument) {
+  const LockEntry* const entry = find_entry(resource);
+  if (entry == nullptr || entry->mode != LockMode::kExclusive || !entry->is_sole_holder) {
+    co_await run_query(LockFrameType::kBroadcastQuery, resource, get_struct_bytes(argument));
+  }
+}
+
 Task<> NodeLockTable::answer_broadcast(ResourceId resource, BroadcastTail notice) {
   const bool is_subscriber = co_await owner_.handle_broadcast(resource, notice.value);
   send_message(LockFrameType::kBroadcastAnswer, {resource},

@@ -39,6 +39,7 @@ class NodeLockTable {
   void notify_dereferenced(ResourceId resource);
   Task<> wait_until_sole_holder(ResourceId resource);
   Task<bool> broadcast(ResourceId resource, uint64_t argument);
+  Task<> broadcast_to_all_holders(ResourceId resource, uint64_t argument);
   void close();
 
   // Reports the shard on `stream` and repeats its requests, unless it is already attached to that

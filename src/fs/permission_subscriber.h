@@ -1,0 +1,57 @@
+#pragma once
+
+// The kernel uses its copies of an inode's owner and ACLs without a request. A change of either is
+// therefore announced to every mount that knows the inode, with no lock held, before it returns.
+
+#include "fs/types.h"
+#include "lock/lock_types.h"
+#include "runtime/task_scope.h"
+
+namespace tandemfs {
+
+class Session;
+class SessionSupervisor;
+
+enum class PermissionChange : uint8_t {
+  kAcl,
+  kOwner,  // The user or the group, and possibly the ACL too.
+};
+
+// The kernel's side of a PermissionSubscriber.
+class KernelPermissionCache {
+ public:
+  virtual ~KernelPermissionCache() = default;
+
+  virtual std::vector<InodeId> list_inodes() const = 0;
+  // These two omit the kernel inode whose OpenFile::kernel_inode_id is `skipped_id`.
+  virtual void invalidate_acls(InodeId inode, uint64_t skipped_id) = 0;
+  virtual Task<> update_owner(InodeId inode, uint64_t skipped_id) = 0;
+};
+
+// One for each mount.
+class PermissionSubscriber {
+ public:
+  PermissionSubscriber(SessionSupervisor& supervisor, KernelPermissionCache& kernel);
+  PermissionSubscriber(const PermissionSubscriber&) = delete;
+  PermissionSubscriber& operator=(const PermissionSubscriber&) = delete;
+  ~PermissionSubscriber();
+
+  static Task<> announce_change(Session& session, InodeId inode, PermissionChange change,
+                                uint64_t skipped_id);
+  // Implements LockOwner::handle_broadcast.
+  static Task<bool> handle_broadcast(Session& session, ResourceId resource,
+                                     PermissionChange change);
+  // Refreshes all inodes now and after each change of the view, because a fenced node misses
+  // announcements and a failed one omits them.
+  static Task<> follow_views(Session& session);
+
+ private:
+  static Task<> notify_local_subscribers(Session& session, InodeId inode, PermissionChange change,
+                                         uint64_t skipped_id);
+
+  SessionSupervisor& supervisor_;
+  KernelPermissionCache& kernel_;
+  TaskScope tasks_;
+};
+
+}  // namespace tandemfs
