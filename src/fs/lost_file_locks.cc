@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "base/counter.h"
-#include "fs/restart_state.h"
 
 namespace tandemfs {
 namespace {
@@ -31,10 +30,6 @@ bool may_signal(const FileLockHolder& holder, const ProcessSnapshot& snapshot) {
   return holder.uid == 0 || snapshot.uids.contains(holder.uid);
 }
 
-SurvivingHolderRecord make_holder_record(const CallerProcess& process) {
-  return {.process_id = process.get_id(), .open_ticks = process.get_open_ticks()};
-}
-
 }  // namespace
 
 void LostFileLocks::add_lock(const FileLockOwner& owner, const FileLockHolder& holder) {
@@ -51,19 +46,6 @@ void LostFileLocks::add_lock(const FileLockOwner& owner, const FileLockHolder& h
         holder.uid);
     if (restart_recorder_ != nullptr) {
       restart_recorder_->record_surviving_holder({.uid = holder.uid});
-    }
-  }
-}
-
-void LostFileLocks::inherit_surviving_holders(
-    const std::function<std::shared_ptr<CallerProcess>(uint32_t, uint64_t)>& reopen_process) {
-  for (const SurvivingHolderRecord* const holder : restart_recorder_->list_surviving_holders()) {
-    if (holder->process_id == 0) {
-      hidden_holder_uids_.insert(holder->uid);
-    } else if (const auto process = reopen_process(holder->process_id, holder->open_ticks)) {
-      add_surviving_holder(process);
-    } else {
-      restart_recorder_->erase_surviving_holder(*holder);
     }
   }
 }
@@ -160,19 +142,76 @@ void LostFileLocks::add_surviving_holder(const std::shared_ptr<CallerProcess>& p
   refuse_calls(process);
   // Every later service is a descendant of init.
   if (is_refused(process->get_id()) && process->get_id() != kInitProcessId) {
-    ++found_holder_count_;
-    surviving_holders_.emplace(process->get_id(), process);
-    if (restart_recorder_ != nullptr) {
-      restart_recorder_->record_surviving_holder(make_holder_record(*process));
+    add_surviving_holder({.process_id = process->get_id(),
+                          .open_ticks = process->get_open_ticks(),
+                          .ancestry_tag = process->set_ancestry_tag()},
+                         process);
+  }
+}
+
+void LostFileLocks::add_surviving_holder(const SurvivingHolderRecord& record,
+                                         const std::shared_ptr<CallerProcess>& process) {
+  if (record.process_id == 0) {
+    hidden_holder_uids_.insert(record.uid);
+    return;
+  }
+  start_exit_polling();
+  surviving_holders_[record.get_key()] = {record, process};
+  ++found_holder_count_;
+  if (process) {
+    refuse_calls(process);
+  }
+  for (SurvivingHolderRecorder* const recorder : {restart_recorder_, mount_recorder_}) {
+    if (recorder != nullptr) {
+      recorder->record_surviving_holder(record);
     }
+  }
+}
+
+bool LostFileLocks::is_descendant_of_surviving_holder(const CallerProcess& process) const {
+  const uint64_t tag = surviving_holders_.empty() ? 0 : process.read_ancestry_tag().value_or(0);
+  return std::ranges::any_of(surviving_holders_, [&](const auto& entry) {
+    const SurvivingHolder& holder = entry.second;
+    return (tag != 0 && tag == holder.record.ancestry_tag) ||
+           (holder.process && holder.process->has_later_descendant(process.get_id()));
+  });
+}
+
+// Repeats the scan for the new processes after one was unreadable, because that may have forked.
+Task<> LostFileLocks::add_tagged_processes(std::set<uint64_t> ancestry_tags) {
+  std::set<uint32_t> previous_ids;
+  for (bool is_complete = ancestry_tags.empty(); !std::exchange(is_complete, true);) {
+    std::set<uint32_t> process_ids = inspector_->list_process_ids();
+    for (const uint32_t id : process_ids) {
+      if (previous_ids.contains(id)) {
+        continue;
+      }
+      const std::shared_ptr<CallerProcess> process = inspector_->open_process(id);
+      const std::optional<uint64_t> tag = process ? process->read_ancestry_tag() : std::nullopt;
+      if (!tag) {
+        is_complete = false;
+      } else if (ancestry_tags.contains(*tag)) {
+        spdlog::warn("process {} descends from a former lock holder; its calls fail with EIO", id);
+        add_surviving_holder(
+            {.process_id = id, .open_ticks = process->get_open_ticks(), .ancestry_tag = *tag},
+            process);
+      }
+      co_await sleep_for(Duration::zero());
+    }
+    previous_ids = std::move(process_ids);
+  }
+}
+
+// Precedes each insertion into refused_threads_ or surviving_holders_.
+void LostFileLocks::start_exit_polling() {
+  if (refused_threads_.empty() && surviving_holders_.empty()) {
+    cleanup_scope_.spawn(erase_exited_threads());
   }
 }
 
 void LostFileLocks::refuse_calls(const std::shared_ptr<CallerProcess>& process) {
   for (const uint32_t thread_id : process->list_thread_ids()) {
-    if (refused_threads_.empty()) {
-      cleanup_scope_.spawn(erase_exited_threads());
-    }
+    start_exit_polling();
     refused_threads_[thread_id] = process;
   }
 }
@@ -183,19 +222,32 @@ bool LostFileLocks::is_refused(uint32_t thread_id) const {
 }
 
 Task<> LostFileLocks::erase_exited_threads() {
-  while (!refused_threads_.empty()) {
+  while (!refused_threads_.empty() || !surviving_holders_.empty()) {
     co_await sleep_for(kExitPollInterval);
-    const auto has_exited = [](const auto& entry) {
-      return !entry.second->has_thread(entry.first);
-    };
-    std::erase_if(refused_threads_, has_exited);
-    std::erase_if(surviving_holders_, [&](const auto& entry) {
-      const bool is_erased = has_exited(entry);
-      if (is_erased && restart_recorder_ != nullptr) {
-        restart_recorder_->erase_surviving_holder(make_holder_record(*entry.second));
+    co_await erase_exited_holders();
+    std::erase_if(refused_threads_,
+                  [](const auto& entry) { return !entry.second->has_thread(entry.first); });
+  }
+}
+
+Task<> LostFileLocks::erase_exited_holders() {
+  std::vector<SurvivingHolderRecord> records;
+  std::set<uint64_t> ancestry_tags;
+  for (const auto& [key, holder] : surviving_holders_) {
+    if (!holder.process || !holder.process->has_thread(holder.record.process_id)) {
+      records.push_back(holder.record);
+      ancestry_tags.insert(holder.record.ancestry_tag);
+    }
+  }
+  ancestry_tags.erase(0);
+  co_await add_tagged_processes(std::move(ancestry_tags));
+  for (const SurvivingHolderRecord& record : records) {
+    surviving_holders_.erase(record.get_key());
+    for (SurvivingHolderRecorder* const recorder : {restart_recorder_, mount_recorder_}) {
+      if (recorder != nullptr) {
+        recorder->erase_surviving_holder(record);
       }
-      return is_erased;
-    });
+    }
   }
 }
 
@@ -298,9 +350,7 @@ Task<LostFileLocks::Relation> LostFileLocks::inspect_caller(Writer caller) {
   if (is_refused(process->get_id())) {
     co_return Relation::kFormerHolder;
   }
-  if (std::ranges::any_of(surviving_holders_, [&](const auto& entry) {
-        return entry.second->has_later_descendant(caller.thread_id);
-      })) {
+  if (is_descendant_of_surviving_holder(*process)) {
     refuse_calls(process);
     co_return Relation::kPossibleHolder;
   }

@@ -10,7 +10,6 @@
 // *surviving holder* gets EIO until it exits, and so do the processes that it starts. See
 // journal/bugs/44-former-lock-holder.md.
 
-#include <functional>
 #include <map>
 #include <set>
 
@@ -20,8 +19,6 @@
 #include "runtime/task_scope.h"
 
 namespace tandemfs {
-
-class RestartRecorder;
 
 struct FileLockOwner {
   InodeId inode;
@@ -82,14 +79,32 @@ struct FileLockHolder {
   uint32_t thread_id = 0;
 };
 
+struct SurvivingHolderRecord {
+  uint32_t process_id = 0;  // 0 for all callers of `uid` outside the node's PID namespace.
+  uint32_t uid = 0;
+  // These two are as in CallerProcess.
+  uint64_t open_ticks = 0;
+  uint64_t ancestry_tag = 0;
+
+  using Key = std::tuple<uint32_t, uint32_t, uint64_t>;
+  Key get_key() const { return {process_id, uid, open_ticks}; }
+};
+
+// Keeps the surviving holders for the node's later processes.
+class SurvivingHolderRecorder {
+ public:
+  virtual ~SurvivingHolderRecorder() = default;
+
+  virtual void record_surviving_holder(const SurvivingHolderRecord& holder) = 0;
+  virtual void erase_surviving_holder(const SurvivingHolderRecord& holder) = 0;
+};
+
 class LostFileLocks {
  public:
   void set_process_inspector(ProcessInspector& inspector) { inspector_ = &inspector; }
-  void set_restart_recorder(RestartRecorder* recorder) { restart_recorder_ = recorder; }
-  // Refuses the surviving holders of the node's earlier processes. `reopen_process` takes a process
-  // ID and its open ticks, and returns null if that process has exited.
-  void inherit_surviving_holders(
-      const std::function<std::shared_ptr<CallerProcess>(uint32_t, uint64_t)>& reopen_process);
+  void set_restart_recorder(SurvivingHolderRecorder* recorder) { restart_recorder_ = recorder; }
+  // For the next mount. It gets no holder outside the node's PID namespace.
+  void set_mount_recorder(SurvivingHolderRecorder& recorder) { mount_recorder_ = &recorder; }
   // Whether ProcessSnapshot::has_disconnected_file may be true for some process.
   void set_has_disconnected_files(bool has_files) { has_disconnected_files_ = has_files; }
 
@@ -112,6 +127,11 @@ class LostFileLocks {
   void terminate_closing_holder(uint32_t thread_id);
   // Sends SIGKILL, and fails each pending or later call of the process.
   void terminate_process(const std::shared_ptr<CallerProcess>& process);
+  // Fails each call of the process, and of its later descendants.
+  void add_surviving_holder(const std::shared_ptr<CallerProcess>& process);
+  // The same for a known `record`. `process` is null if it has exited or is not visible.
+  void add_surviving_holder(const SurvivingHolderRecord& record,
+                            const std::shared_ptr<CallerProcess>& process);
 
   // If false, check_call succeeds.
   bool must_check_calls() const {
@@ -151,6 +171,10 @@ class LostFileLocks {
     // The locker has no descriptor of the lock, which is therefore not known to be a process's.
     bool is_detached_from_locker = false;
   };
+  struct SurvivingHolder {
+    SurvivingHolderRecord record;
+    std::shared_ptr<CallerProcess> process;  // Can be null.
+  };
   struct PageUsers {
     std::optional<Writer> read_write_opener;
     std::optional<Writer> last_reader;
@@ -185,13 +209,18 @@ class LostFileLocks {
   bool has_surviving_holders() const {
     return !surviving_holders_.empty() || !hidden_holder_uids_.empty();
   }
-  void add_surviving_holder(const std::shared_ptr<CallerProcess>& process);
+  bool is_descendant_of_surviving_holder(const CallerProcess& process) const;
+  // Adds each process that has one of `ancestry_tags` as a surviving holder.
+  Task<> add_tagged_processes(std::set<uint64_t> ancestry_tags);
+  void start_exit_polling();
   void refuse_calls(const std::shared_ptr<CallerProcess>& process);
   bool is_refused(uint32_t thread_id) const;
   Task<> erase_exited_threads();
+  Task<> erase_exited_holders();
 
   ProcessInspector* inspector_ = nullptr;
-  RestartRecorder* restart_recorder_ = nullptr;
+  SurvivingHolderRecorder* restart_recorder_ = nullptr;
+  SurvivingHolderRecorder* mount_recorder_ = nullptr;
   bool has_disconnected_files_ = false;
   std::map<FileLockOwner, Lock> locks_;
   // Indexes of locks_.
@@ -202,9 +231,9 @@ class LostFileLocks {
   std::map<std::pair<InodeId, uint64_t>, PageUsers> page_users_;  // By inode and open handle.
   // Direct-mapped by thread ID. It holds only kUnrelated and kUnknown.
   std::array<CachedRelation, 1024> cached_relations_;
-  // By thread ID. erase_exited_threads runs unless it is empty.
+  // By thread ID. erase_exited_threads runs unless it and surviving_holders_ are empty.
   std::map<uint32_t, std::shared_ptr<CallerProcess>> refused_threads_;
-  std::multimap<uint32_t, std::shared_ptr<CallerProcess>> surviving_holders_;  // By process ID.
+  std::map<SurvivingHolderRecord::Key, SurvivingHolder> surviving_holders_;
   // The users that have lost a lock outside the node's PID namespace. No request reports the exit
   // of such a holder, so no entry is ever erased.
   std::set<uint32_t> hidden_holder_uids_;

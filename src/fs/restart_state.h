@@ -16,28 +16,14 @@ struct LockHolderRecord {
   uint32_t thread_id = 0;
 };
 
-// A surviving holder; see lost_file_locks.h.
-struct SurvivingHolderRecord {
-  uint32_t process_id = 0;  // 0 for all callers of `uid` outside the node's PID namespace.
-  uint32_t uid = 0;
-  uint64_t open_ticks = 0;  // As in CallerProcess.
-
-  std::tuple<uint32_t, uint32_t, uint64_t> get_key() const { return {process_id, uid, open_ticks}; }
-};
-
-class RestartRecorder {
+class RestartRecorder : public SurvivingHolderRecorder {
  public:
-  virtual ~RestartRecorder() = default;
-
   // Decides each earlier JournaledChange. Precedes the opening of each journal, which overwrites
   // `outcome` on the volume.
   virtual void record_journal_outcome(const JournalOutcome& outcome) = 0;
   virtual void record_journal_tail(const JournalTail& tail) = 0;
   virtual void record_lock_holder(const LockHolderRecord& holder) = 0;
   virtual void erase_lock_holder(const FileLockOwner& owner, uint64_t handle) = 0;
-  virtual void record_surviving_holder(const SurvivingHolderRecord& holder) = 0;
-  virtual void erase_surviving_holder(const SurvivingHolderRecord& holder) = 0;
-  virtual std::vector<SurvivingHolderRecord*> list_surviving_holders() const = 0;
 };
 
 struct InheritedState {

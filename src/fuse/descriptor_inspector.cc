@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/kcmp.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <sys/vfs.h>
@@ -109,10 +110,13 @@ FileDescriptor open_pidfd(uint32_t thread_id) {
           static_cast<int>(syscall(SYS_pidfd_open, thread_id, kPidfdThreadFlag))}) {
     return thread;
   }
-  // Older kernels accept only the leader, which usually has the lowest ID.
+  // Older kernels accept only the leader, which usually has the lowest ID. It may have exited, or
+  // have other descriptors.
   for (const uint32_t id : list_sibling_threads(thread_id)) {
     if (FileDescriptor process{static_cast<int>(syscall(SYS_pidfd_open, id, 0))}) {
-      return process;
+      return id == thread_id || syscall(SYS_kcmp, id, thread_id, KCMP_FILES, 0, 0) <= 0
+                 ? std::move(process)
+                 : FileDescriptor();
     }
   }
   return FileDescriptor();
@@ -160,12 +164,19 @@ std::optional<ProcessSnapshot> read_snapshot(uint32_t thread_id, const FileSet& 
   ProcessSnapshot snapshot{.uids = read_real_and_saved_uids(thread_id)};
   for (const auto& [descriptor, path] : find_descriptors(thread_id, files)) {
     const auto duplicate = static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), descriptor, 0));
+    // The process may have closed the descriptor since the listing, and reused its number.
+    if (duplicate < 0) {
+      snapshot.has_unknown_handle |=
+          (!process || errno != EBADF) && contains_file(files, AT_FDCWD, path);
+      continue;
+    }
     duplicates.descriptors.emplace_back(duplicate);
-    struct flock lock{.l_type = F_WRLCK};
-    if (contains_file(files, duplicate, "") && fcntl(duplicate, F_OFD_GETLK, &lock) == 0) {
+    if (!contains_file(files, duplicate, "") || (fcntl(duplicate, F_GETFL) & O_PATH) != 0) {
+      continue;
+    }
+    if (struct flock lock{.l_type = F_WRLCK}; fcntl(duplicate, F_OFD_GETLK, &lock) == 0) {
       snapshot.handles.insert(lock.l_start);
-    } else if ((duplicate < 0 || (fcntl(duplicate, F_GETFL) & O_PATH) == 0) &&
-               contains_file(files, AT_FDCWD, path)) {
+    } else {
       snapshot.has_unknown_handle = true;
     }
   }
@@ -179,15 +190,6 @@ Task<bool> has_disconnected_file(uint32_t thread_id, FileSet files, Instant dead
       std::bind_front(find_disconnected_file, find_running_thread(thread_id), std::move(files));
   co_return (co_await run_blocking_call(inspection_slots, deadline, std::move(inspect)))
       .value_or(true);
-}
-
-Status DescriptorInspector::add_mount(const std::filesystem::path& mount_point) {
-  const auto root = identify_file(AT_FDCWD, mount_point);
-  if (!root) {
-    return make_system_error(errno, fmt::format("cannot stat {}", mount_point.string()));
-  }
-  devices_.insert(root->first);
-  return {};
 }
 
 Task<std::optional<ProcessSnapshot>> DescriptorInspector::inspect_process(

@@ -25,8 +25,7 @@ Task<bool> has_disconnected_file(uint32_t thread_id, FileSet files,
 
 class DescriptorInspector final : public ProcessInspector {
  public:
-  // Sends no request to the mount.
-  Status add_mount(const std::filesystem::path& mount_point);
+  void add_mount(dev_t device) { devices_.insert(device); }
   const std::set<dev_t>& get_devices() const { return devices_; }
   // For ProcessSnapshot::has_disconnected_file.
   void set_disconnected_files(FileSet files) { disconnected_files_ = std::move(files); }

@@ -1,21 +1,36 @@
 #include "fuse/lock_holder_file.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
 
 #include "fuse/thread_files.h"
 
 namespace tandemfs {
+
+struct LockHolderFileRecord {
+  enum class Type : uint32_t {
+    kFree,
+    kDevice,
+    kHolder,
+    kProcessLockHolder,
+    kSurvivingHolder,
+    kAncestryTag
+  };
+
+  uint64_t number = 0;  // By type: of the device or the inode, the open ticks, or the tag.
+  uint32_t process_id = 0;
+  Type type = Type::kFree;
+};
+
 namespace {
 
-enum class RecordType : uint32_t { kFree, kDevice, kHolder };
-
-struct Record {
-  uint64_t number = 0;  // Of the device or the inode.
-  uint32_t process_id = 0;
-  RecordType type = RecordType::kFree;
-};
+using Record = LockHolderFileRecord;
+using RecordType = Record::Type;
 
 // Any user can fill /dev/shm, so only a node that cannot write to /run uses it.
 std::filesystem::path get_path_prefix(std::string_view node_name) {
@@ -29,6 +44,33 @@ Status write_record(const FileDescriptor& file, const std::string& path, size_t 
     return make_system_error(errno, "cannot write " + path);
   }
   return {};
+}
+
+void parse_records(std::string_view content, bool is_abandoned, AbandonedLocks& locks) {
+  FileSet& files = is_abandoned ? locks.files : locks.files_of_running_writers;
+  std::map<uint32_t, SurvivingHolderRecord> surviving_holders;
+  ByteReader reader(as_byte_span(content));
+  while (const auto record = reader.read_struct<Record>()) {
+    if (record->type == RecordType::kDevice) {
+      files.devices.insert(record->number);
+    } else if (record->type == RecordType::kSurvivingHolder) {
+      uint64_t& open_ticks = surviving_holders[record->process_id].open_ticks;
+      open_ticks = std::max(open_ticks, record->number);
+    } else if (record->type == RecordType::kAncestryTag) {
+      surviving_holders[record->process_id].ancestry_tag = record->number;
+    } else if (record->type != RecordType::kFree) {
+      if (record->type == RecordType::kHolder || !is_abandoned) {
+        files.inode_numbers.insert(record->number);
+      }
+      if (is_abandoned) {
+        locks.inode_numbers_by_locker[record->process_id].insert(record->number);
+      }
+    }
+  }
+  for (auto& [process_id, holder] : surviving_holders) {
+    holder.process_id = process_id;
+    locks.surviving_holders.push_back(holder);
+  }
 }
 
 }  // namespace
@@ -49,22 +91,10 @@ Result<AbandonedLocks> read_abandoned_locks(std::string_view node_name) {
       continue;
     }
     const bool is_abandoned = flock(file.get(), LOCK_SH | LOCK_NB) == 0;
-    FileSet& files = is_abandoned ? locks.files : locks.files_of_running_writers;
     if (is_abandoned) {
       locks.paths.push_back(entry->path());
     }
-    const std::string content = read_thread_file(file);
-    ByteReader reader(as_byte_span(content));
-    while (const auto record = reader.read_struct<Record>()) {
-      if (record->type == RecordType::kDevice) {
-        files.devices.insert(record->number);
-      } else if (record->type == RecordType::kHolder) {
-        files.inode_numbers.insert(record->number);
-        if (is_abandoned) {
-          locks.inode_numbers_by_locker[record->process_id].insert(record->number);
-        }
-      }
-    }
+    parse_records(read_thread_file(file), is_abandoned, locks);
   }
   if (error) {
     return make_system_error(error.value(), "cannot list " + prefix.parent_path().string());
@@ -77,7 +107,9 @@ LockHolderFile::LockHolderFile(std::string_view node_name, const std::set<dev_t>
       devices_(devices) {}
 
 LockHolderFile::~LockHolderFile() {
-  if (record_indexes_.empty()) {
+  if (std::ranges::all_of(record_indexes_, [](const auto& entry) {
+        return std::holds_alternative<dev_t>(entry.first);
+      })) {
     unlink(path_.c_str());
   }
 }
@@ -88,9 +120,6 @@ Status LockHolderFile::create_file() {
   if (!file || flock(file.get(), LOCK_EX) != 0) {
     return make_system_error(errno, "cannot create " + path_);
   }
-  for (size_t index = 0; const dev_t device : devices_) {
-    TRY(write_record(file, path_, index++, {.number = device, .type = RecordType::kDevice}));
-  }
   file_ = std::move(file);
   return {};
 }
@@ -99,24 +128,70 @@ Status LockHolderFile::record_holder(const FileLockOwner& owner, uint32_t thread
   if (record_indexes_.contains(owner)) {
     return {};
   }
+  for (const dev_t device : devices_) {
+    TRY(insert_record(device, {.number = device, .type = RecordType::kDevice}));
+  }
+  // The process can outlive the thread.
+  const std::shared_ptr<CallerProcess> process = open_process(thread_id);
+  return insert_record(owner, {owner.inode.number, process ? process->get_id() : thread_id,
+                               is_process_owner(owner, thread_id) ? RecordType::kProcessLockHolder
+                                                                  : RecordType::kHolder});
+}
+
+void LockHolderFile::erase_holder(const FileLockOwner& owner) { erase_record(owner); }
+
+void LockHolderFile::record_surviving_holder(const SurvivingHolderRecord& holder) {
+  const Status status =
+      insert_record(std::pair(holder.get_key(), false),
+                    {holder.open_ticks, holder.process_id, RecordType::kSurvivingHolder})
+          .and_then([&] {
+            return insert_record(
+                std::pair(holder.get_key(), true),
+                {holder.ancestry_tag, holder.process_id, RecordType::kAncestryTag});
+          });
+  if (!status) {
+    spdlog::error("the next mount will not refuse process {}: {}", holder.process_id,
+                  status.error().to_string());
+  }
+}
+
+void LockHolderFile::erase_surviving_holder(const SurvivingHolderRecord& holder) {
+  erase_record(std::pair(holder.get_key(), false));
+  erase_record(std::pair(holder.get_key(), true));
+}
+
+bool LockHolderFile::is_process_owner(const FileLockOwner& owner, uint32_t thread_id) {
+  const std::pair ids(thread_id, owner.id);
+  auto& cached_ids = process_owners_[thread_id % process_owners_.size()];
+  if (owner.kind == FileLockKind::kByteRange && cached_ids != ids) {
+    const auto call =
+        parse_system_call_registers(read_thread_file(static_cast<pid_t>(thread_id), "syscall"));
+    if (call && !call->is_32_bit && call->number == SYS_fcntl &&
+        (call->arguments[1] == F_SETLK || call->arguments[1] == F_SETLKW)) {
+      cached_ids = ids;
+    }
+  }
+  return cached_ids == ids;
+}
+
+Status LockHolderFile::insert_record(const RecordKey& key, const Record& record) {
+  if (record_indexes_.contains(key)) {
+    return {};
+  }
   if (!file_) {
     TRY(create_file());
   }
   if (free_indexes_.empty()) {
-    free_indexes_.push_back(devices_.size() + record_indexes_.size());
+    free_indexes_.push_back(record_indexes_.size());
   }
-  // The process can outlive the thread.
-  const std::shared_ptr<CallerProcess> process = open_process(thread_id);
-  TRY(write_record(
-      file_, path_, free_indexes_.back(),
-      {owner.inode.number, process ? process->get_id() : thread_id, RecordType::kHolder}));
-  record_indexes_.emplace(owner, free_indexes_.back());
+  TRY(write_record(file_, path_, free_indexes_.back(), record));
+  record_indexes_.emplace(key, free_indexes_.back());
   free_indexes_.pop_back();
   return {};
 }
 
-void LockHolderFile::erase_holder(const FileLockOwner& owner) {
-  if (const auto index = record_indexes_.extract(owner)) {
+void LockHolderFile::erase_record(const RecordKey& key) {
+  if (const auto index = record_indexes_.extract(key)) {
     // An overwrite in a tmpfs needs no space.
     std::ignore = write_record(file_, path_, index.mapped(), {});
     free_indexes_.push_back(index.mapped());

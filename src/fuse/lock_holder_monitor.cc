@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kClosePollInterval = std::chrono::seconds(1);
 // One scan can miss a descriptor that passes from an exiting parent to its child.
 constexpr int kRequiredEmptyScanCount = 2;
+// A holder that keeps forking must not prevent the mount.
+constexpr int kMaxHolderScanCount = 8;
 constexpr Duration kUnresponsiveMountTimeout = std::chrono::seconds(5);
 
 // A paused predecessor kills no holder, and its mount would block each inspection of one.
@@ -26,17 +28,24 @@ Task<Status> check_running_writers(FileSet files) {
   co_return {};
 }
 
+void inherit_surviving_holder(LostFileLocks& lost_locks, const SurvivingHolderRecord& holder) {
+  lost_locks.add_surviving_holder(holder, reopen_process(holder.process_id, holder.open_ticks));
+}
+
 }  // namespace
 
 LockHolderMonitor::LockHolderMonitor(FileLocks& locks)
     : locks_(locks), holder_file_(locks.get_node_name(), inspector_.get_devices()) {
   locks.get_lost_locks().set_process_inspector(inspector_);
+  locks.get_lost_locks().set_mount_recorder(holder_file_);
   locks.set_recorder(holder_file_);
 }
 
-void LockHolderMonitor::terminate_inherited_holders(std::span<const LockHolderRecord> holders) {
-  locks_.get_lost_locks().inherit_surviving_holders(reopen_process);
-  locks_.inherit_lost_locks(holders);
+void LockHolderMonitor::terminate_inherited_holders(const SupervisorLink& link) {
+  for (const SurvivingHolderRecord* const holder : link.list_surviving_holders()) {
+    inherit_surviving_holder(locks_.get_lost_locks(), *holder);
+  }
+  locks_.inherit_lost_locks(link.list_lock_holders());
   scope_.spawn(locks_.get_lost_locks().terminate_former_holders(Duration::zero()));
 }
 
@@ -48,6 +57,9 @@ Task<Status> LockHolderMonitor::terminate_abandoned_holders() {
     abandoned.files_of_running_writers.devices.erase(device);
   }
   CO_TRY(co_await check_running_writers(abandoned.files_of_running_writers));
+  for (const SurvivingHolderRecord& holder : abandoned.surviving_holders) {
+    inherit_surviving_holder(locks_.get_lost_locks(), holder);
+  }
   if (abandoned.paths.empty()) {
     co_return {};
   }
@@ -60,10 +72,32 @@ Task<Status> LockHolderMonitor::terminate_abandoned_holders() {
       locks_.get_lost_locks().terminate_process(process);
     }
   }
+  co_await refuse_possible_holders(abandoned.files);
   inspector_.set_disconnected_files(abandoned.files);
   locks_.get_lost_locks().set_has_disconnected_files(true);
   scope_.spawn(wait_for_last_close(std::move(abandoned)));
   co_return {};
+}
+
+// Repeats the scan for the new processes after it has found one, because that may have forked.
+Task<> LockHolderMonitor::refuse_possible_holders(FileSet files) {
+  std::set<uint32_t> inspected_ids;
+  bool is_complete = files.devices.empty() || files.inode_numbers.empty();
+  for (int scan_count = 0; scan_count < kMaxHolderScanCount && !std::exchange(is_complete, true);
+       ++scan_count) {
+    for (const uint32_t id : list_process_ids()) {
+      const auto process = inspected_ids.insert(id).second ? open_process(id) : nullptr;
+      if (process &&
+          co_await has_disconnected_file(id, files, get_time() + kUnresponsiveMountTimeout)) {
+        spdlog::warn(
+            "process {} has a locked file of an earlier mount open; its calls fail with EIO until "
+            "it exits",
+            id);
+        locks_.get_lost_locks().add_surviving_holder(process);
+        is_complete = false;
+      }
+    }
+  }
 }
 
 Task<> LockHolderMonitor::wait_for_last_close(AbandonedLocks abandoned) {

@@ -4,6 +4,7 @@
 // an earlier process of the node has left; see fs/lost_file_locks.h.
 
 #include "fuse/lock_holder_file.h"
+#include "fuse/restart/supervisor_link.h"
 
 namespace tandemfs {
 
@@ -13,16 +14,16 @@ class LockHolderMonitor {
 
   // Kills each process that set a lock through an earlier mount and still has the file open. That
   // mount can no longer identify descriptions, so the calls of any other process that has the file
-  // open fail until it closes it. Fails while an earlier process that has holders is paused. Call
+  // open fail until it exits. Fails while an earlier process that has holders is paused. Call
   // it before mounting.
   Task<Status> terminate_abandoned_holders();
   // Starts to kill the holders on the mounts that this process has resumed, as after a fence.
-  void terminate_inherited_holders(std::span<const LockHolderRecord> holders);
-  Status add_mount(const std::filesystem::path& mount_point) {
-    return inspector_.add_mount(mount_point);
-  }
+  void terminate_inherited_holders(const SupervisorLink& link);
+  void add_mount(dev_t device) { inspector_.add_mount(device); }
 
  private:
+  // Makes a surviving holder of each process that has one of `files` open.
+  Task<> refuse_possible_holders(FileSet files);
   Task<> wait_for_last_close(AbandonedLocks abandoned);
 
   FileLocks& locks_;

@@ -157,10 +157,10 @@ class NodeProcess {
       FuseSession& session =
           sessions_.emplace_back(loop_, file_system, *notifiers_[index], link_, index, options_);
       CO_TRY(co_await session.resume_mount());
-      CO_TRY(lock_holders.add_mount(session.get_mount_root().get_mount_point()));
+      lock_holders.add_mount(session.get_mount_root().get_device_number());
     }
     CO_TRY(co_await lock_holders.terminate_abandoned_holders());
-    lock_holders.terminate_inherited_holders(link_.list_lock_holders());
+    lock_holders.terminate_inherited_holders(link_);
     co_return {};
   }
 
@@ -177,7 +177,7 @@ class NodeProcess {
       FuseSession& session =
           sessions_.emplace_back(loop_, file_system, *notifiers_[index], link_, index, options_);
       CO_TRY(session.mount());
-      CO_TRY(lock_holders.add_mount(mount_point));
+      lock_holders.add_mount(session.get_mount_root().get_device_number());
     }
     co_return {};
   }

@@ -1,12 +1,14 @@
 #include "fuse/procfs_process.h"
 
 #include <fmt/format.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 
 #include <charconv>
 #include <csignal>
 #include <iterator>
 #include <sstream>
+#include <utility>
 #include <vector>
 
 #include "fuse/thread_files.h"
@@ -50,6 +52,9 @@ std::optional<uint32_t> read_process_id(uint32_t thread_id) {
   return parse_number(find_status_value(status, "Tgid"));
 }
 
+// A former lock holder may have started the node, whose own calls must succeed.
+bool is_own_process(uint32_t process_id) { return std::cmp_equal(process_id, getpid()); }
+
 // A descriptor of /proc/PID is bound to its process, and serves as a pidfd.
 class ProcfsProcess final : public CallerProcess {
  public:
@@ -70,11 +75,40 @@ class ProcfsProcess final : public CallerProcess {
   }
 
   bool has_later_descendant(uint32_t thread_id) const override {
-    ProcessOrigin origin = read_origin(read_process_id(thread_id).value_or(0));
+    const uint32_t process_id = read_process_id(thread_id).value_or(0);
+    if (is_own_process(process_id)) {
+      return false;
+    }
+    ProcessOrigin origin = read_origin(process_id);
     while (origin.parent_id != 0 && origin.parent_id != id_) {
       origin = read_origin(origin.parent_id);
     }
     return origin.parent_id == id_ && origin.start_ticks >= open_ticks_ && has_thread(id_);
+  }
+
+  // The tag is the soft RLIMIT_LOCKS, which Linux has not enforced since 2.4.25.
+  uint64_t set_ancestry_tag() override {
+    constexpr uint64_t kMinTag = uint64_t{1} << 62;
+    constexpr int kProcessIdBits = 22;
+    const auto id = static_cast<pid_t>(id_);
+    rlimit limit{};
+    if (prlimit(id, RLIMIT_LOCKS, nullptr, &limit) != 0) {
+      return 0;
+    }
+    limit.rlim_cur = kMinTag | (read_origin(id_).start_ticks << kProcessIdBits) | id_;
+    return has_thread(id_) && prlimit(id, RLIMIT_LOCKS, &limit, nullptr) == 0 ? limit.rlim_cur : 0;
+  }
+
+  // Unlike prlimit, this needs no privilege.
+  std::optional<uint64_t> read_ancestry_tag() const override {
+    constexpr std::string_view kLabel = "Max file locks";
+    const std::string text =
+        read_thread_file(FileDescriptor(openat(directory_.get(), "limits", O_RDONLY | O_CLOEXEC)));
+    const size_t index = text.find(kLabel);
+    if (index == std::string::npos) {
+      return std::nullopt;
+    }
+    return is_own_process(id_) ? 0 : std::strtoull(&text[index + kLabel.size()], nullptr, 10);
   }
 
   bool send_kill_signal() override {

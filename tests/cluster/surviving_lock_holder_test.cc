@@ -87,6 +87,135 @@ mkdir "$1/stale"
   EXPECT_EQ(run_command({"mkdir", get_mount(0) / "unrelated"}).exit_code, 0);
 }
 
+// The process that set the lock has exited, so the node's next process cannot identify the holder.
+TEST_F(SurvivingLockHolderTest, CloseAfterANewMountDoesNotEndTheLoss) {
+  start_cluster({.node_count = 2});
+  const Path marker = get_directory() / "locked";
+  for (const char* const lock_command :
+       {"flock 9",
+        R"py(python3 -c "import fcntl; fcntl.fcntl(9, fcntl.F_OFD_SETLKW, bytes(32))")py"}) {
+    Subprocess holder(
+        {"sh", "-c",
+         R"(exec 9<>"$1/lock"; eval "$2" && touch "$0"; read line; exec 9>&-; mkdir "$1/stale")",
+         marker, get_mount(0), lock_command});
+    ASSERT_TRUE(wait_until([&] { return std::filesystem::remove(marker); }));
+    kill_processes({"node-0"});
+    restart_processes();
+    EXPECT_THAT(holder.wait_for_exit().error_output, testing::HasSubstr("Input/output error"));
+    EXPECT_FALSE(std::filesystem::remove(get_mount(1) / "stale")) << lock_command;
+  }
+}
+
+TEST_F(SurvivingLockHolderTest, NewMountAcceptsOtherUsersOfAFileWithAProcessLock) {
+  if (geteuid() != 0) {
+    GTEST_SKIP() << "reading another process's system call requires root";
+  }
+  start_cluster({.node_count = 2});
+  const Path marker = get_directory() / "ready";
+  Subprocess reader({"sh", "-c",
+                     R"(exec 9<>"$1/lock"; touch "$0"; read line; exec 9>&-; mkdir "$1/valid")",
+                     marker, get_mount(0)});
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::remove(marker); }));
+  // procfs shows the system call only of a blocked thread, so the lock is granted only then.
+  constexpr const char* kScript = R"py(
+import fcntl, os, sys, threading
+other, file = (os.open(mount + "/lock", os.O_RDWR) for mount in sys.argv[2:])
+fcntl.lockf(other, fcntl.LOCK_EX)
+thread = threading.Thread(target=fcntl.lockf, args=(file, fcntl.LOCK_EX))
+thread.start()
+path = f"/proc/self/task/{thread.native_id}/syscall"
+while open(path).read().split()[1:3] != [hex(file), hex(fcntl.F_SETLKW)]:
+    pass
+os.close(other)
+thread.join()
+os.mkdir(sys.argv[1])
+sys.stdin.read()
+)py";
+  Subprocess holder({"python3", "-c", kScript, marker, get_mount(1), get_mount(0)});
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::remove(marker); }));
+  kill_processes({"node-0"});
+  restart_processes();
+  EXPECT_EQ(holder.wait_for_exit().exit_code, 128 + SIGKILL);
+  EXPECT_EQ(reader.wait_for_exit().exit_code, 0);
+}
+
+// After a restart, the scan for holders runs while the node serves calls.
+TEST_F(SurvivingLockHolderTest, ProcessThatReopensTheLockFileDuringTheScanIsUnaffected) {
+  if (geteuid() != 0) {
+    GTEST_SKIP() << "duplicating another process's descriptor requires root";
+  }
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  write_file(get_mount(0) / "lock", "");
+  const Path marker = get_directory() / "ready";
+  // Closing an O_PATH descriptor sends no request, so the loop never waits for the node.
+  constexpr const char* kScript = R"py(
+import os, select, sys
+descriptor = os.open(sys.argv[2] + "/lock", os.O_PATH)
+os.mkdir(sys.argv[1])
+while not select.select([0], [], [], 0)[0]:
+    for number in range(100, 150):
+        os.dup2(descriptor, number)
+    for number in range(100, 150):
+        os.close(number)
+os.mkdir(sys.argv[2] + "/valid")
+)py";
+  Subprocess reader({"python3", "-c", kScript, marker, get_mount(0)});
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::remove(marker); }));
+  for (int round = 0; round < 2; ++round) {
+    Subprocess holder({"flock", "--no-fork", get_mount(0) / "lock", "sh", "-c",
+                       R"(: >"$0"; exec sleep 600)", marker});
+    ASSERT_TRUE(wait_until([&] { return std::filesystem::remove(marker); }));
+    crash_node_process("node-0");
+    EXPECT_EQ(holder.wait_for_exit().exit_code, 128 + SIGKILL);
+  }
+  EXPECT_EQ(reader.wait_for_exit().error_output, "");
+  EXPECT_TRUE(std::filesystem::exists(get_mount(0) / "valid"));
+}
+
+// The parameter is the event that follows the holder's exit.
+class OrphanOfALockHolderTest : public ClusterTest,
+                                public testing::WithParamInterface<std::string> {};
+
+// The lock's user may not signal the inner shell, so the node does not kill it.
+TEST_P(OrphanOfALockHolderTest, CannotWrite) {
+  if (geteuid() != 0) {
+    GTEST_SKIP() << "changing the user requires root";
+  }
+  start_cluster({.node_count = 2});
+  constexpr const char* kScript = R"sh(
+exec 8<&0 9>"$1/lock"
+setpriv --reuid=5001 flock 9 && touch "$0/locked"
+until [ -e "$0/lost" ]; do sleep 0.05; done
+mkdir "$1/refused" || echo refused
+exec 9>&-
+(while kill -0 $$; do sleep 0.01; done; touch "$0/orphaned"; cat <&8; mkdir "$1/stale" || echo refused) &
+)sh";
+  Subprocess holder(
+      {"sh", "-c", R"(sh -c "$0" "$@" | cat)", kScript, get_directory(), get_mount(0)});
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(get_directory() / "locked"); }));
+  pause_process("node-0");
+  EXPECT_EQ(run_command({"flock", get_mount(1) / "lock", "true"}).exit_code, 0);
+  signal_process("node-0", SIGCONT);
+  write_file(get_directory() / "lost", "");
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(get_directory() / "orphaned"); }));
+  if (GetParam() == "restart") {
+    crash_node_process("node-0");
+  } else if (GetParam() == "mount") {
+    kill_processes({"node-0"});
+    restart_processes();
+  } else if (GetParam() == "scan") {
+    EXPECT_TRUE(
+        wait_until([&] { return read_log("node-0").find("descends from") != std::string::npos; }));
+  }
+  EXPECT_EQ(holder.wait_for_exit().output, "refused\nrefused\n");
+  EXPECT_FALSE(std::filesystem::exists(get_mount(1) / "stale"));
+  EXPECT_EQ(run_command({"mkdir", get_mount(0) / "unrelated"}).exit_code, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Events, OrphanOfALockHolderTest,
+                         testing::Values("none", "scan", "restart", "mount"),
+                         [](const auto& test) { return test.param; });
+
 class InheritedMappingTest : public ClusterTest, public testing::WithParamInterface<const char*> {};
 
 TEST_P(InheritedMappingTest, ChildThatInheritedOnlyAnUnreadMappingCannotWrite) {

@@ -119,28 +119,5 @@ TEST_F(KernelFileStateTest, SendfileIsCorrectWhileTwoNodesRewriteTheFile) {
   EXPECT_INTERMITTENT_BUG(123, are_copies_correct);
 }
 
-// The lock's user may not signal the inner shell, so the node does not kill it.
-TEST_F(KernelFileStateTest, OrphanOfASurvivingLockHolderCannotWrite) {
-  if (geteuid() != 0) {
-    GTEST_SKIP() << "changing the user requires root";
-  }
-  const Path marker = get_directory() / "locked";
-  constexpr const char* kScript = R"sh(
-exec 9>"$1/lock"
-setpriv --reuid=5001 flock 9 && touch "$0"
-cat
-mkdir "$1/refused" || echo refused
-exec 9>&-
-(while kill -0 $$; do sleep 0.01; done; mkdir "$1/stale") &
-)sh";
-  Subprocess holder({"sh", "-c", R"(sh -c "$0" "$@" | cat)", kScript, marker, get_mount(0)});
-  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(marker); }));
-  pause_process("node-0");
-  EXPECT_EQ(run_command({"flock", get_mount(1) / "lock", "true"}).exit_code, 0);
-  signal_process("node-0", SIGCONT);
-  ASSERT_EQ(holder.wait_for_exit().output, "refused\n");
-  EXPECT_INTERMITTENT_BUG(44, !std::filesystem::exists(get_mount(1) / "stale"));
-}
-
 }  // namespace
 }  // namespace tandemfs

@@ -8,7 +8,6 @@ namespace tandemfs {
 namespace {
 
 using ExpiredLockTest = ClusterTest;
-using HiddenLockHolderTest = ClusterTest;
 
 TEST_F(ExpiredLockTest, UncontendedLockSurvivesALockServerCrashDuringAFence) {
   start_cluster({.node_count = 2, .lock_server_count = 2});
@@ -59,20 +58,6 @@ sys.stdin.read()
   get_status(get_mount(0) / "lock");
   ASSERT_EQ(holder.wait_for_exit().exit_code, 128 + SIGKILL);
   EXPECT_INTERMITTENT_BUG(30, run_command({"cat", get_mount(0) / "data"}).exit_code == 0);
-}
-
-// The process that set the lock has exited, so the node's next process cannot identify the holder.
-TEST_F(HiddenLockHolderTest, CloseDoesNotEndTheLossOfAnUnidentifiedHolder) {
-  start_cluster({.node_count = 2});
-  const Path marker = get_directory() / "locked";
-  Subprocess holder({"sh", "-c",
-                     R"(exec 9>"$1/lock"; flock 9 && touch "$0"; cat; exec 9>&-; mkdir "$1/stale")",
-                     marker, get_mount(0)});
-  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(marker); }));
-  kill_processes({"node-0"});
-  restart_processes();
-  holder.wait_for_exit();
-  EXPECT_KNOWN_BUG(60, !std::filesystem::exists(get_mount(1) / "stale"));
 }
 
 }  // namespace

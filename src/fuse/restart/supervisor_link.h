@@ -38,7 +38,7 @@ class SupervisorLink final : public RestartRecorder {
   void erase_surviving_holder(const SurvivingHolderRecord& holder) override {
     surviving_holders_.erase_record(holder.get_key());
   }
-  std::vector<SurvivingHolderRecord*> list_surviving_holders() const override {
+  std::vector<SurvivingHolderRecord*> list_surviving_holders() const {
     return surviving_holders_.list_records();
   }
 

@@ -26,6 +26,8 @@ class SingleThreadedProcess final : public CallerProcess {
     return thread_id == id_ && running_ids_.contains(id_);
   }
   bool has_later_descendant(uint32_t /*thread_id*/) const override { return false; }
+  uint64_t set_ancestry_tag() override { return 0; }
+  std::optional<uint64_t> read_ancestry_tag() const override { return 0; }
   bool send_kill_signal() override { return running_ids_.erase(id_) != 0; }
 
  private:
