@@ -354,8 +354,9 @@ Task<Status> FuseAdapter::open_directory(fuse_req_t request, NodeId node, int fl
   file.fh = next_directory_handle_++;
   if (fuse_reply_open(request, &file) == 0) {
     ++nodes_.get_node(node).open_count;
-    directory_handles_.emplace(file.fh,
-                               std::make_unique<DirectoryHandle>(file_system_.open_listing(inode)));
+    directory_handles_.emplace(
+        file.fh, std::make_unique<DirectoryHandle>(connection_.get_listings().wrap_listing(
+                     file.fh, file_system_.open_listing(inode), /*is_inherited=*/false)));
   }
   co_return {};
 }

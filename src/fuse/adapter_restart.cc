@@ -19,24 +19,8 @@ namespace {
 Counter repeated_request_count("fuse.requests_repeated_after_restart");
 Counter committed_request_count("fuse.requests_found_committed_after_restart");
 
-// The cookies of a pass are valid only in the process that began it.
-class InheritedListing final : public DirectoryListing {
- public:
-  explicit InheritedListing(std::unique_ptr<DirectoryListing> listing)
-      : listing_(std::move(listing)) {}
-
-  Task<Result<std::vector<ListedEntry>>> read_entries(uint64_t cookie, size_t max_count) override {
-    has_started_pass_ |= cookie == 0;
-    if (!has_started_pass_) {
-      co_return make_error(EIO);
-    }
-    co_return co_await listing_->read_entries(cookie, max_count);
-  }
-
- private:
-  std::unique_ptr<DirectoryListing> listing_;
-  bool has_started_pass_ = false;
-};
+// The thread may have left its call after a fault in its buffer, and may then never block.
+constexpr Duration kSplitWriteReadTimeout = std::chrono::seconds(20);
 
 template <PackedStruct T>
 Bytes encode_struct(const T& value) {
@@ -80,23 +64,21 @@ void apply_rename(NodeTable& nodes, const RequestRecord& request) {
   }
 }
 
-// Returns what the committed WRITE `request` has written in advance; see vectored_write.h. Fails if
-// the call's later requests could not be recognized, because they would write that data again.
-Task<Result<WrittenSuffix>> read_written_suffix(const RequestRecord& request) {
-  const auto write = *ByteReader(request.body_prefix).read_struct<fuse_write_in>();
-  if (request.written_byte_count <= write.size) {
-    co_return WrittenSuffix();
-  }
-  const auto thread_id = static_cast<pid_t>(request.header.pid);
-  const ByteSpan prefix = ByteSpan(request.body_prefix).subspan(sizeof(write));
-  Bytes data = co_await read_split_write(thread_id, write.offset,
-                                         prefix.first(std::min<size_t>(prefix.size(), write.size)));
-  if (data.size() < request.written_byte_count) {
+// Returns what the call has written in advance. Fails if its later requests could not be
+// recognized, because they would write that data again.
+Task<Result<WrittenSuffix>> read_written_suffix(SplitWriteRecord write) {
+  const auto thread_id = static_cast<pid_t>(write.thread_id);
+  Bytes data =
+      (co_await run_with_timeout(read_split_write(thread_id, write.start_offset, write.data_prefix),
+                                 kSplitWriteReadTimeout))
+          .value_or(Bytes());
+  if (data.size() < write.end_offset - write.start_offset) {
     co_return make_error(EIO);
   }
-  data.resize(request.written_byte_count);
-  data.erase(data.begin(), data.begin() + write.size);
-  co_return WrittenSuffix{thread_id, write.offset + write.size, std::move(data)};
+  data.resize(write.end_offset - write.start_offset);
+  data.erase(data.begin(),
+             data.begin() + static_cast<ptrdiff_t>(write.next_offset - write.start_offset));
+  co_return WrittenSuffix{thread_id, write.next_offset, std::move(data)};
 }
 
 }  // namespace
@@ -120,6 +102,13 @@ Task<std::vector<Bytes>> FuseAdapter::resume_connection(int device) {
 
   std::vector<Bytes> repeated_requests;
   std::map<NodeId, WrittenSuffix> written_suffixes;
+  for (const SplitWriteRecord* const write : connection_.get_split_writes().list_records()) {
+    if (Result<WrittenSuffix> suffix = co_await read_written_suffix(*write)) {
+      written_suffixes[write->node] = std::move(*suffix);
+    } else {
+      connection_.get_split_writes().erase_record(write->get_key());
+    }
+  }
   for (const RequestRecord& request : connection_.list_requests()) {
     const uint32_t opcode = request.header.opcode;
     Result<Bytes> reply = make_error(EIO);
@@ -128,10 +117,10 @@ Task<std::vector<Bytes>> FuseAdapter::resume_connection(int device) {
     } else if (request.outcome == RequestRecord::Outcome::kCommitted) {
       committed_request_count.add();
       reply = co_await finish_committed_request(request);
-      if (opcode == FUSE_WRITE) {
-        if (Result<WrittenSuffix> suffix = co_await read_written_suffix(request); !suffix) {
+      if (const std::optional<SplitWriteRecord> write = find_split_write(request)) {
+        if (Result<WrittenSuffix> suffix = co_await read_written_suffix(*write); !suffix) {
           reply = tl::unexpected(suffix.error());
-        } else if (!suffix->data.empty()) {
+        } else {
           written_suffixes[request.header.nodeid] = std::move(*suffix);
         }
       }
@@ -157,7 +146,9 @@ Task<std::vector<Bytes>> FuseAdapter::resume_connection(int device) {
     restore_handle(*handle);
   }
   for (auto& [node, suffix] : written_suffixes) {
-    kernel_sizes_.get_size(node).written_suffix = std::move(suffix);
+    if (nodes_.find_node(node) != nullptr) {
+      kernel_sizes_.get_size(node).written_suffix = std::move(suffix);
+    }
   }
   co_return repeated_requests;
 }
@@ -166,8 +157,9 @@ void FuseAdapter::restore_handle(const HandleRecord& handle) {
   const KernelNode& node = nodes_.get_node(handle.node);
   if (node.inode.is_directory) {
     ++node.open_count;
-    directory_handles_[handle.handle] = std::make_unique<DirectoryHandle>(
-        std::make_unique<InheritedListing>(file_system_.open_listing(node.inode)));
+    directory_handles_[handle.handle] =
+        std::make_unique<DirectoryHandle>(connection_.get_listings().wrap_listing(
+            handle.handle, file_system_.open_listing(node.inode), /*is_inherited=*/true));
     next_directory_handle_ = std::max(next_directory_handle_, handle.handle + 1);
   } else {
     restore_open_file(*this, handle);

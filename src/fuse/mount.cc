@@ -78,7 +78,8 @@ Task<bool> is_used_by_kernel(FuseAdapter& adapter, InodeId inode) {
 bool has_unmounted_connection(const SupervisorLink& link) {
   for (size_t index = 0; index < link.devices.size(); ++index) {
     pollfd connection{.fd = link.devices[index].get()};
-    if (poll(&connection, 1, 0) == 1 && !link.connections[index].find_mount_root()) {
+    if (poll(&connection, 1, 0) == 1 &&
+        !link.connections[index].get_mount_root().open_mount_point()) {
       return true;
     }
   }

@@ -25,6 +25,8 @@ class MountRoot {
   MountRoot() = default;
   // Requires a canonical `mount_point`, whose walk sends no request, and the topmost mount on it.
   explicit MountRoot(const std::filesystem::path& mount_point);
+  MountRoot(std::filesystem::path mount_point, dev_t device)
+      : mount_point_(std::move(mount_point)), device_(device) {}
 
   // Returns an O_PATH descriptor, which is empty if neither the mount point nor a bind mount in the
   // daemon's namespace leads to the filesystem.

@@ -165,7 +165,12 @@ Status FuseSession::mount() {
 }
 
 Task<Status> FuseSession::resume_mount() {
-  mount_root_ = CO_TRY(connection_.find_mount_root());
+  mount_root_ = connection_.get_mount_root();
+  // Another mount can have the device number of a connection that has ended.
+  if (pollfd connection{.fd = link_.devices[mount_index_].get()}; poll(&connection, 1, 0) == 1) {
+    co_return make_error(ENOTCONN, fmt::format("cannot resume {}, whose connection has ended",
+                                               mount_root_.get_mount_point().string()));
+  }
   CO_TRY(create_session());
   const int device = link_.devices[mount_index_].release();
   CO_TRY(attach_to_device(device));
@@ -196,8 +201,13 @@ Status FuseSession::attach_to_device(int device) {
 
 Task<Status> FuseSession::serve_requests() {
   const int device = fuse_session_fd(session_);
+  link_.record_successful_start();
   for (Bytes& request : std::exchange(inherited_requests_, {})) {
-    dispatch_request(request);
+    if (link_.is_crash_loop) {
+      connection_.write_reply(device, *ByteReader(request).read_struct<fuse_in_header>(), EIO);
+    } else {
+      dispatch_request(request);
+    }
   }
   const auto watcher = loop_.watch_input(device);
   uint64_t served_count = 0;

@@ -8,6 +8,7 @@
 
 #include <boost/scope_exit.hpp>
 
+#include "cluster/directory_streams.h"
 #include "cluster/mapping_fixture.h"
 #include "known_bugs/fault_fixture.h"
 
@@ -210,16 +211,91 @@ TEST_F(RestartTest, WorkingDirectoryFollowsAMoveDuringTheOutage) {
             fmt::format("directory\nfile\nwork\n{}/second/work\n", get_mount(0).string()));
 }
 
-TEST_F(RestartTest, PartlyReadDirectoryFailsUntilItIsRewound) {
-  start_cluster({.node_count = 1, .lock_server_count = 1});
-  const FileDescriptor directory = open_file(get_mount(0), O_RDONLY | O_DIRECTORY);
-  std::array<char, kBlockBytes> buffer{};
-  const ssize_t byte_count = getdents64(directory.get(), buffer.data(), buffer.size());
-  ASSERT_GT(byte_count, 0);
-  crash_node_process("node-0");
-  EXPECT_EQ(get_errno(getdents64(directory.get(), buffer.data(), buffer.size())), EIO);
+TEST_F(RestartTest, PartlyReadDirectoryContinuesItsPass) {
+  start_cluster({.node_count = 2, .lock_server_count = 1});
+  for (int index = 0; index < 60; ++index) {
+    write_file(get_mount(0) / fmt::format("{:0100}", index), "");
+  }
+  const std::vector<std::string> old_names = list_names(get_mount(0));
+  const std::vector<std::string> expected_names = read_names(open_file(get_mount(0), O_RDONLY));
+  const FileDescriptor directory = open_file(get_mount(0), O_RDONLY);
+  std::vector<std::string> names = read_names(directory, 20);
+  for (const std::string& name : old_names) {
+    fs::rename(get_mount(1) / name, get_mount(1) / (name + ".new"));
+  }
+  for (const size_t min_count : {size_t{20}, SIZE_MAX}) {
+    crash_node_process("node-0");
+    std::ranges::copy(read_names(directory, min_count), std::back_inserter(names));
+  }
+  EXPECT_EQ(names, expected_names);
   ASSERT_EQ(lseek(directory.get(), 0, SEEK_SET), 0);
-  EXPECT_EQ(getdents64(directory.get(), buffer.data(), buffer.size()), byte_count);
+  EXPECT_THAT(read_names(directory), testing::Contains(testing::EndsWith(".new")).Times(60));
+}
+
+TEST_F(RestartTest, PassBeyondTheRecordedBytesFailsUntilItIsRewound) {
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  const std::vector<FileDescriptor> directories = fill_listing_table(get_mount(0));
+  crash_node_process("node-0");
+  std::array<char, kBlockBytes> buffer{};
+  EXPECT_EQ(get_errno(getdents64(directories.back().get(), buffer.data(), buffer.size())), EIO);
+  ASSERT_EQ(lseek(directories.back().get(), 0, SEEK_SET), 0);
+  const std::vector<std::string> names = read_names(directories.back());
+  EXPECT_EQ(read_names(directories.front()), std::vector(names.begin() + 2, names.end()));
+}
+
+TEST_F(RestartTest, ClosedDirectoriesLeaveSpaceForLaterPasses) {
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  fill_listing_table(get_mount(0));
+  const size_t name_count = list_names(get_mount(0)).size() + 2;
+  const FileDescriptor directory = open_file(get_mount(0), O_RDONLY);
+  const size_t read_count = read_names(directory, 1).size();
+  crash_node_process("node-0");
+  EXPECT_EQ(read_count + read_names(directory).size(), name_count);
+}
+
+TEST_F(RestartTest, BindMountOutlivesTheNodeProcess) {
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  const Path path = get_directory() / "bind";
+  fs::create_directory(path);
+  ASSERT_EQ(mkdir((get_mount(0) / "directory").c_str(), 0755), 0);
+  ASSERT_EQ(mount(get_mount(0).c_str(), path.c_str(), nullptr, MS_BIND, nullptr), 0);
+  BOOST_SCOPE_EXIT_ALL(&) { umount2(path.c_str(), MNT_FORCE | MNT_DETACH); };
+  ASSERT_EQ(umount2(get_mount(0).c_str(), MNT_DETACH), 0);
+  crash_node_process("node-0");
+  EXPECT_EQ(wait_for_result(start_write(path / "file"), 60s), 0);
+  kill_processes({"node-0"});
+}
+
+// An equal share of the request table would be 4,096 records for each mount.
+TEST_F(RestartTest, OneOfManyMountsCanHaveMostOfTheRequests) {
+  constexpr uint64_t kWaiterCount = 4200;
+  start_cluster({.node_count = 1, .lock_server_count = 1, .mounts_per_node = 64});
+  const auto waiters = start_script(fmt::format(R"(exec python3 -c "import _thread, fcntl, os, sys
+holder, waiter = open('lock', 'w'), open('lock')
+fcntl.flock(holder, fcntl.LOCK_EX)
+_thread.stack_size(65536)
+for _ in range({}):
+    _thread.start_new_thread(fcntl.flock, (waiter, fcntl.LOCK_SH))
+open('$0', 'w').close()
+sys.stdin.read()
+os._exit(0)
+")",
+                                                kWaiterCount));
+  EXPECT_TRUE(
+      wait_until([&] { return query_counter("node-0", "fuse.requests") >= kWaiterCount; }, 60s));
+  EXPECT_EQ(waiters->wait_for_exit(60s).exit_code, 0);
+  crash_node_process("node-0");
+  EXPECT_EQ(wait_for_result(start_write(get_mount(0) / "file"), 60s), 0);
+}
+
+TEST_F(RestartTest, CrashesOfProcessesThatHaveServedKeepTheMount) {
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  for (int round = 0; round < 3; ++round) {
+    for (int index = 0; index < 3; ++index) {
+      crash_node_process("node-0", SIGALRM);
+    }
+    ASSERT_EQ(wait_for_result(start_write(get_mount(0) / "file"), 60s), 0);
+  }
 }
 
 // In each script, the process that set the lock has exited.

@@ -1,5 +1,6 @@
 // Small writes that the kernel splits, because they have more than 256 segments.
 
+#include <sys/mman.h>
 #include <sys/uio.h>
 
 #include <thread>
@@ -94,6 +95,37 @@ TEST_F(VectoredWriteRestartTest, CallInProgressReturnsItsLength) {
   crash_node_process("node-0");
   ASSERT_EQ(wait_for_result(call, 60s), 0);
   EXPECT_EQ(std::ranges::count(read_file(get_mount(1) / "file"), 'b'), kCallBytes);
+}
+
+// The last segment is in a mapping of node 2, whose pause holds the call between two requests.
+TEST_F(VectoredWriteRestartTest, LaterSegmentsAreNotWrittenAgain) {
+  start_cluster({.node_count = 3, .lock_server_count = 1});
+  write_file(get_mount(2) / "source", std::string(kCallBytes, 'b'));
+  terminate_process("block");
+  start_daemon("block", {"block-server", get_image_path(), "--flush-latency=300ms"});
+  write_file(get_mount(0) / "file", std::string(kCallBytes, 'a'));
+  const FileDescriptor source = open_file(get_mount(2) / "source", O_RDONLY);
+  void* const mapping = mmap(nullptr, kCallBytes, PROT_READ, MAP_PRIVATE, source.get(), 0);
+  ASSERT_NE(mapping, MAP_FAILED);
+  const uint64_t commit_count = query_counter("node-0", "fs.transaction_commits");
+  const BackgroundCall call = start_call([mapping, path = get_mount(0) / "file"] {
+    std::string data(kCallBytes, 'b');
+    auto segments = split_into_segments(data);
+    segments.back().iov_base = mapping;
+    return get_errno(pwritev(open_file(path, O_WRONLY).get(), segments.data(), kSegmentCount, 0));
+  });
+  ASSERT_TRUE(
+      wait_until([&] { return query_counter("node-0", "fs.transaction_commits") > commit_count; }));
+  pause_process("node-2");
+  EXPECT_EQ(madvise(mapping, kCallBytes, MADV_DONTNEED), 0);
+  EXPECT_EQ(posix_fadvise(source.get(), 0, 0, POSIX_FADV_DONTNEED), 0);
+  EXPECT_TRUE(wait_until([&] { return read_file(get_mount(1) / "file").ends_with('b'); }));
+  write_range(open_file(get_mount(1) / "file", O_WRONLY), 0, std::string(kCallBytes, 'c'));
+  crash_node_process("node-0");
+  signal_process("node-2", SIGCONT);
+  ASSERT_EQ(wait_for_result(call, 60s), 0);
+  EXPECT_EQ(std::ranges::count(read_file(get_mount(1) / "file"), 'c'), kCallBytes);
+  munmap(mapping, kCallBytes);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 
 #include <boost/scope_exit.hpp>
 
+#include "cluster/directory_streams.h"
 #include "cluster/mapping_fixture.h"
 #include "known_bugs/fault_fixture.h"
 
@@ -30,6 +31,14 @@ TEST_F(DaemonFailureTest, MountPointOfAStoppedNodeAcceptsNoFile) {
   start_cluster({.node_count = 1, .lock_server_count = 1});
   terminate_process("node-0");
   EXPECT_KNOWN_BUG(7, try_write_file(get_mount(0) / "file", "data") != 0);
+}
+
+TEST_F(DaemonFailureTest, EveryPartlyReadDirectoryContinuesAfterARestart) {
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  const std::vector<FileDescriptor> directories = fill_listing_table(get_mount(0));
+  crash_node_process("node-0");
+  dirent64 entry{};
+  EXPECT_KNOWN_BUG(7, getdents64(directories.back().get(), &entry, sizeof(entry)) > 0);
 }
 
 // Shows only on kernels whose page invalidation is not killable, such as Debian's 6.12.

@@ -1,7 +1,6 @@
 #include "fuse/restart/connection_state.h"
 
 #include <fcntl.h>
-#include <fmt/format.h>
 
 #include <algorithm>
 
@@ -14,6 +13,7 @@ constexpr size_t kMaxNodeRecordCount = size_t{1} << 21;
 constexpr size_t kMaxHandleRecordCount = size_t{1} << 21;
 constexpr size_t kMaxRequestRecordCount = size_t{1} << 18;
 constexpr size_t kMaxChunkRecordCount = 32 * kMebibyte / kBlockBytes;
+constexpr size_t kMaxSplitWriteRecordCount = size_t{1} << 14;
 // FUSE_INT_REQ_BIT: an INTERRUPT has the ID of its request with this bit.
 constexpr uint64_t kInterruptBit = 1;
 
@@ -71,11 +71,34 @@ std::optional<size_t> find_entry_name_offset(uint32_t opcode) {
   }
 }
 
-ConnectionState::ConnectionState(size_t mount_count)
-    : nodes_(kMaxNodeRecordCount / mount_count),
-      handles_(kMaxHandleRecordCount / mount_count),
-      requests_(kMaxRequestRecordCount / mount_count),
-      chunks_(kMaxChunkRecordCount / mount_count) {}
+std::optional<SplitWriteRecord> find_split_write(const RequestRecord& request) {
+  ByteReader reader(request.body_prefix);
+  const auto write = *reader.read_struct<fuse_write_in>();
+  const uint64_t byte_count =
+      request.change.journal_id != 0 ? request.change.byte_count : request.written_byte_count;
+  if (request.header.opcode != FUSE_WRITE || byte_count <= write.size) {
+    return std::nullopt;
+  }
+  SplitWriteRecord record{request.header.nodeid, request.header.pid, write.offset,
+                          write.offset + write.size, write.offset + byte_count};
+  copy_prefix(reader.get_remaining(), record.data_prefix);
+  return record;
+}
+
+ConnectionState::ConnectionState()
+    : nodes_(kMaxNodeRecordCount),
+      handles_(kMaxHandleRecordCount),
+      requests_(kMaxRequestRecordCount),
+      chunks_(kMaxChunkRecordCount),
+      split_writes_(kMaxSplitWriteRecordCount) {}
+
+ConnectionState::ConnectionState(const ConnectionState* sibling)
+    : nodes_(sibling->nodes_.create_sibling()),
+      handles_(sibling->handles_.create_sibling()),
+      requests_(sibling->requests_.create_sibling()),
+      chunks_(sibling->chunks_.create_sibling()),
+      split_writes_(sibling->split_writes_.create_sibling()),
+      listings_(&sibling->listings_) {}
 
 bool ConnectionState::has_overflowed() const {
   return nodes_.has_overflowed() || handles_.has_overflowed() || requests_.has_overflowed();
@@ -86,6 +109,8 @@ void ConnectionState::recover_state(int device) {
   handles_.build_index();
   requests_.build_index();
   chunks_.build_index();
+  split_writes_.build_index();
+  listings_.recover_state();
   const uint32_t byte_count = ByteReader(fields_->buffer).read_struct<fuse_in_header>()->len;
   if (fields_->is_reading && byte_count != 0) {
     record_request(std::span(fields_->buffer).first(byte_count));
@@ -101,6 +126,7 @@ void ConnectionState::recover_state(int device) {
     if (is_request_waiting(device, request->header.unique)) {
       undo_reply(*request);
     } else {
+      update_split_write(*request);
       requests_.erase_record(request->header.unique);
     }
   }
@@ -134,15 +160,6 @@ void ConnectionState::append_inherited_state(bool has_shared_mappings,
 void ConnectionState::record_mount(const MountRoot& root) {
   root.get_mount_point().native().copy(fields_->mount_point.data(), PATH_MAX - 1);
   fields_->device_number = root.get_device_number();
-}
-
-Result<MountRoot> ConnectionState::find_mount_root() const {
-  MountRoot root(fields_->mount_point.data());
-  if (root.get_device_number() != fields_->device_number) {
-    return make_error(ENOTCONN, fmt::format("cannot resume {}, which is unmounted or covered",
-                                            root.get_mount_point().string()));
-  }
-  return root;
 }
 
 std::span<uint8_t> ConnectionState::read_request(int device) {
@@ -185,9 +202,14 @@ void ConnectionState::record_request(ByteSpan request) {
     case FUSE_NOTIFY_REPLY:
       return;
     case FUSE_RELEASE:
-    case FUSE_RELEASEDIR:
-      handles_.erase_record({header.nodeid, reader.read_struct<fuse_release_in>()->fh});
+    case FUSE_RELEASEDIR: {
+      const uint64_t handle = reader.read_struct<fuse_release_in>()->fh;
+      handles_.erase_record({header.nodeid, handle});
+      if (header.opcode == FUSE_RELEASEDIR) {
+        listings_.erase_pass(handle);
+      }
       break;
+    }
     case FUSE_READ:
       // Only direct reads carry a lock owner.
       if (NodeRecord* const node = nodes_.find_record(header.nodeid)) {
@@ -293,9 +315,28 @@ void ConnectionState::undo_reply(RequestRecord& request) {
   request.reply_node = 0;
 }
 
+void ConnectionState::update_split_write(const RequestRecord& request) {
+  const auto write = *ByteReader(request.body_prefix).read_struct<fuse_write_in>();
+  if (request.header.opcode != FUSE_WRITE || (write.write_flags & FUSE_WRITE_CACHE) != 0) {
+    return;
+  }
+  const std::optional<SplitWriteRecord> new_record = find_split_write(request);
+  if (SplitWriteRecord* const record = split_writes_.find_record(request.header.nodeid);
+      !new_record && record != nullptr && record->thread_id == request.header.pid &&
+      write.offset > record->start_offset && write.offset + write.size < record->end_offset) {
+    record->next_offset = write.offset + write.size;
+    return;
+  }
+  split_writes_.erase_record(request.header.nodeid);
+  if (new_record) {
+    split_writes_.insert_record(*new_record);
+  }
+}
+
 void ConnectionState::erase_request(uint64_t request_id) {
   if (const RequestRecord* const request = requests_.find_record(request_id)) {
     bound_requests_.erase(request->bound_request);
+    update_split_write(*request);
   }
   requests_.erase_record(request_id);
   for (uint64_t index = 0; chunks_.erase_record({request_id, index}); ++index) {

@@ -15,6 +15,7 @@
 #include "fuse/kernel_protocol.h"
 #include "fuse/mount_root.h"
 #include "fuse/node_table.h"
+#include "fuse/restart/listing_table.h"
 #include "fuse/restart/shared_table.h"
 
 struct fuse_req;
@@ -64,14 +65,30 @@ struct RequestRecord {
   uint64_t get_key() const { return header.unique; }
 };
 
+// A call that has been written whole, and has had only some of its replies; see vectored_write.h.
+struct SplitWriteRecord {
+  NodeId node = 0;
+  uint32_t thread_id = 0;
+  uint64_t start_offset = 0;
+  uint64_t next_offset = 0;  // Of the first request without a reply.
+  uint64_t end_offset = 0;
+  std::array<uint8_t, 256> data_prefix{};  // No first request is shorter.
+
+  NodeId get_key() const { return node; }
+};
+
+// Returns the state after the reply to `request`, if that is the first WRITE of such a call.
+std::optional<SplitWriteRecord> find_split_write(const RequestRecord& request);
+
 // Returns the offset, in the body of a request with `opcode`, of the name for which its reply has a
 // fuse_entry_out. Returns nullopt if the reply has none.
 std::optional<size_t> find_entry_name_offset(uint32_t opcode);
 
 class ConnectionState {
  public:
-  // The node's `mount_count` connections divide a fixed amount of address space.
-  explicit ConnectionState(size_t mount_count);
+  ConnectionState();
+  // Shares the capacity of its tables with `sibling`.
+  explicit ConnectionState(const ConnectionState* sibling);
 
   // Whether a table has been too small, so that no other process can resume the connection.
   bool has_overflowed() const;
@@ -80,8 +97,7 @@ class ConnectionState {
   void append_inherited_state(bool has_shared_mappings, InheritedState& state) const;
 
   void record_mount(const MountRoot& root);
-  // Fails if the mount point no longer leads to the recorded mount.
-  Result<MountRoot> find_mount_root() const;
+  MountRoot get_mount_root() const { return {fields_->mount_point.data(), fields_->device_number}; }
 
   // As read(2) and writev(2). The request is empty after an error, and valid until the next read.
   std::span<uint8_t> read_request(int device);
@@ -111,6 +127,8 @@ class ConnectionState {
   NodeId get_max_node_id() const { return fields_->max_node_id; }
   const SharedTable<NodeRecord>& get_nodes() const { return nodes_; }
   const SharedTable<HandleRecord>& get_handles() const { return handles_; }
+  SharedTable<SplitWriteRecord>& get_split_writes() { return split_writes_; }
+  ListingTable& get_listings() { return listings_; }
 
  private:
   struct Fields {
@@ -136,12 +154,16 @@ class ConnectionState {
   void record_forget(uint64_t request_id, const fuse_forget_one& item);
   void record_reply(RequestRecord& request, ByteSpan reply_body);
   void undo_reply(RequestRecord& request);
+  // Follows the reply to `request`. Has no further effect if it is repeated.
+  void update_split_write(const RequestRecord& request);
 
   Fields* fields_ = map_shared_array<Fields>(1);
   SharedTable<NodeRecord> nodes_;
   SharedTable<HandleRecord> handles_;
   SharedTable<RequestRecord> requests_;
   SharedTable<ChunkRecord> chunks_;
+  SharedTable<SplitWriteRecord> split_writes_;
+  ListingTable listings_;
   bool has_recovered_ = false;
   uint64_t current_request_id_ = 0;
   boost::unordered_flat_map<const fuse_req*, RequestRecord*> bound_requests_;

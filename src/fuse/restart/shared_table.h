@@ -7,7 +7,10 @@
 
 #include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
+#include <span>
 #include <system_error>
+#include <utility>
 #include <vector>
 
 namespace tandemfs {
@@ -35,28 +38,31 @@ class SharedTable {
  public:
   using Key = decltype(std::declval<Record>().get_key());
 
-  explicit SharedTable(size_t capacity)
-      : capacity_(capacity), slots_(map_shared_array<Slot>(capacity)) {}
+  explicit SharedTable(size_t capacity) : SharedTable(std::make_shared<Pool>(Pool{capacity})) {}
+
+  // Returns an empty table that takes its slots from the same `capacity`.
+  SharedTable create_sibling() const { return SharedTable(pool_); }
 
   // Each process calls this once, before find_record, insert_record and erase_record.
   void build_index() {
-    for (size_t index = 0; index < header_->slot_count; ++index) {
-      if (slots_[index].is_used) {
-        slots_by_key_.emplace(slots_[index].record.get_key(), &slots_[index]);
-      } else {
-        free_slots_.push_back(&slots_[index]);
+    const bool has_free_list = std::exchange(pool_->has_free_list, true);
+    for (Slot& slot : get_slots()) {
+      if (slot.table_id == id_) {
+        slots_by_key_.emplace(slot.record.get_key(), &slot);
+      } else if (slot.table_id == 0 && !has_free_list) {
+        pool_->free_slots.push_back(&slot);
       }
     }
   }
 
-  // Whether an insertion has ever failed.
-  bool has_overflowed() const { return header_->has_overflowed; }
+  // Whether an insertion into this table or a sibling has ever failed.
+  bool has_overflowed() const { return pool_->header->has_overflowed; }
 
   std::vector<Record*> list_records() const {
     std::vector<Record*> records;
-    for (size_t index = 0; index < header_->slot_count; ++index) {
-      if (slots_[index].is_used) {
-        records.push_back(&slots_[index].record);
+    for (Slot& slot : get_slots()) {
+      if (slot.table_id == id_) {
+        records.push_back(&slot.record);
       }
     }
     return records;
@@ -72,18 +78,19 @@ class SharedTable {
     if (Record* const existing = find_record(record.get_key())) {
       return existing;
     }
-    if (free_slots_.empty()) {
-      if (header_->slot_count == capacity_) {
-        header_->has_overflowed = true;
+    std::vector<Slot*>& free_slots = pool_->free_slots;
+    if (free_slots.empty()) {
+      if (pool_->header->slot_count == pool_->capacity) {
+        pool_->header->has_overflowed = true;
         return nullptr;
       }
-      free_slots_.push_back(&slots_[header_->slot_count++]);
+      free_slots.push_back(&pool_->slots[pool_->header->slot_count++]);
     }
-    Slot* const slot = free_slots_.back();
-    free_slots_.pop_back();
+    Slot* const slot = free_slots.back();
+    free_slots.pop_back();
     slot->record = record;
     order_stores();
-    slot->is_used = true;
+    slot->table_id = id_;
     order_stores();
     slots_by_key_.emplace(record.get_key(), slot);
     return &slot->record;
@@ -96,9 +103,9 @@ class SharedTable {
       return false;
     }
     order_stores();
-    found->second->is_used = false;
+    found->second->table_id = 0;
     order_stores();
-    free_slots_.push_back(found->second);
+    pool_->free_slots.push_back(found->second);
     slots_by_key_.erase(found);
     return true;
   }
@@ -109,15 +116,26 @@ class SharedTable {
     bool has_overflowed = false;
   };
   struct Slot {
-    bool is_used = false;
+    uint8_t table_id = 0;  // 0 if the slot is free.
     Record record;
   };
+  struct Pool {
+    size_t capacity = 0;
+    Header* header = map_shared_array<Header>(1);
+    Slot* slots = map_shared_array<Slot>(capacity);
+    uint8_t table_count = 0;
+    bool has_free_list = false;
+    std::vector<Slot*> free_slots;
+  };
 
-  size_t capacity_;
-  Header* header_ = map_shared_array<Header>(1);
-  Slot* slots_;
+  explicit SharedTable(std::shared_ptr<Pool> pool)
+      : pool_(std::move(pool)), id_(++pool_->table_count) {}
+
+  std::span<Slot> get_slots() const { return {pool_->slots, pool_->header->slot_count}; }
+
+  std::shared_ptr<Pool> pool_;
+  uint8_t id_;
   boost::unordered_flat_map<Key, Slot*> slots_by_key_;
-  std::vector<Slot*> free_slots_;
 };
 
 }  // namespace tandemfs

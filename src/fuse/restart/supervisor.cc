@@ -83,10 +83,10 @@ class Supervisor {
   // A node process that stops before it has resumed a mount does not unmount it.
   void detach_disconnected_mounts() const {
     for (const ConnectionState& connection : link_.connections) {
-      const Result<MountRoot> mount = connection.find_mount_root();
-      const FileDescriptor root = mount ? mount->open_mount_point() : FileDescriptor();
-      if (root && is_disconnected_mount(mount->get_mount_point())) {
-        mount->detach_mount(root);
+      const MountRoot mount = connection.get_mount_root();
+      const FileDescriptor root = mount.open_mount_point();
+      if (root && is_disconnected_mount(mount.get_mount_point())) {
+        mount.detach_mount(root);
       }
     }
   }
@@ -108,6 +108,7 @@ class Supervisor {
   Status start_node() {
     SocketPair sockets = TRY(create_socket_pair());
     message_socket_ = std::move(sockets.parent);
+    link_.record_start();
     const pid_t supervisor_id = getpid();
     const pid_t process_id = fork();
     if (process_id < 0) {
@@ -157,10 +158,7 @@ class Supervisor {
         if (!device || !*device) {
           return !device;
         }
-        if (const Result<MountRoot> root =
-                link_.connections[link_.devices.size()].find_mount_root()) {
-          mount_locks_.emplace_back(*root);
-        }
+        mount_locks_.emplace_back(link_.connections[link_.devices.size()].get_mount_root());
         link_.devices.push_back(std::move(*device));
         if (link_.devices.size() == options_.mount_points.size()) {
           options_.on_mounted();
@@ -174,7 +172,10 @@ class Supervisor {
       return false;
     }
     std::erase_if(crash_times_, [](auto time) { return time + kCrashPeriod < Clock::now(); });
-    if (crash_times_.size() >= kMaxCrashCount || link_.has_overflowed()) {
+    link_.is_crash_loop = crash_times_.size() >= kMaxCrashCount;
+    // Only a new mount helps if the inherited state crashes each process.
+    if ((link_.is_crash_loop && link_.get_failed_start_count() >= kMaxCrashCount) ||
+        link_.has_overflowed()) {
       spdlog::critical("node process {} has died, and its mounts are disconnected: {}", node_id_,
                        link_.has_overflowed() ? "it had too many open files to record"
                                               : "it has crashed repeatedly");

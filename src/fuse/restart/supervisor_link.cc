@@ -11,8 +11,9 @@ constexpr size_t kMaxLockHolderCount = size_t{1} << 20;
 
 SupervisorLink::SupervisorLink(size_t mount_count)
     : lock_holders_(kMaxLockHolderCount), surviving_holders_(kMaxLockHolderCount) {
+  connections.emplace_back();
   while (connections.size() < mount_count) {
-    connections.emplace_back(mount_count);
+    connections.emplace_back(&connections.front());
   }
 }
 

@@ -25,6 +25,11 @@ class SupervisorLink final : public RestartRecorder {
   // reply.
   bool is_predecessor_thread(uint32_t thread_id) const;
 
+  // The number of processes that have started since one last began to serve requests.
+  size_t get_failed_start_count() const { return *failed_start_count_; }
+  void record_start() { ++*failed_start_count_; }
+  void record_successful_start() { *failed_start_count_ = 0; }
+
   // Makes the supervisor close its devices, and start no other process.
   void end_supervision() const { send_supervisor_message(message_socket.get(), kNoDevice); }
 
@@ -49,6 +54,8 @@ class SupervisorLink final : public RestartRecorder {
   // Reports a hangup once no further process will serve the connections.
   FileDescriptor supervision_socket;
   std::map<uint32_t, std::shared_ptr<CallerProcess>> predecessors_by_thread_id;
+  // If true, the inherited requests fail instead of running again, since one may cause the crashes.
+  bool is_crash_loop = false;
 
  private:
   struct KeyedLockHolder : LockHolderRecord {
@@ -66,6 +73,7 @@ class SupervisorLink final : public RestartRecorder {
   static constexpr size_t kMaxNodeNameBytes = 63;
 
   JournalTails* journal_tails_ = map_shared_array<JournalTails>(1);
+  size_t* failed_start_count_ = map_shared_array<size_t>(1);
   char* node_name_ = map_shared_array<char>(kMaxNodeNameBytes + 1);
   SharedTable<KeyedLockHolder> lock_holders_;
   SharedTable<SurvivingHolderRecord> surviving_holders_;
