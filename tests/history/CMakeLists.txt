@@ -9,23 +9,29 @@ add_dependencies(tandemfs-history tandemfs)
 
 add_test_program(history_checker tandemfs_history)
 
+set(run_history tandemfs-history run --max-stall 3)
+
 # Twelve faults are one of each type.
 add_test(NAME history.EachFaultType
-         COMMAND tandemfs-history run --faults 12 --nodes 4 --rate 250 --require-counters
+         COMMAND ${run_history} --faults 12 --nodes 4 --rate 250 --require-counters
                  fs.absorbed_renames,fs.rename_target_fetches)
 # Faults that fence a node which survives, so that nothing that has returned may be undone.
 add_test(NAME history.FencedSurvivors
-         COMMAND tandemfs-history run --faults 10 --nodes 3 --rate 250 --fault-types
+         COMMAND ${run_history} --faults 10 --nodes 3 --rate 250 --fault-types
                  node-stop,block-kill,block-term)
 add_test(NAME history.DefaultSettings
-         COMMAND tandemfs-history run --default-settings --seed 2 --faults 6 --nodes 3 --rate 250
+         COMMAND ${run_history} --default-settings --seed 2 --faults 6 --nodes 3 --rate 250
                  --fault-types node-kill,node-stop,node-partition,block-kill)
 set_tests_properties(history.EachFaultType history.FencedSurvivors history.DefaultSettings
                      PROPERTIES LABELS history TIMEOUT 900 SKIP_RETURN_CODE 77)
 
 # The renames that bypass the kernel's mutex, across a crash and a rejoin.
-set(rename_faults run --faults 2 --fault-types node-kill,node-stop --nodes 3 --rate 250)
-add_test(NAME history.IoctlRename COMMAND tandemfs-history ${rename_faults})
+set(rename_faults --faults 2 --fault-types node-kill,node-stop --nodes 3 --rate 250)
+add_test(NAME history.IoctlRename COMMAND ${run_history} ${rename_faults})
 set_tests_properties(history.IoctlRename PROPERTIES LABELS history TIMEOUT 900 SKIP_RETURN_CODE 77)
 set_tests_properties(history.IoctlRename PROPERTIES ENVIRONMENT
                                                     LD_PRELOAD=$<TARGET_FILE:tandemfs-preload>)
+
+# Rule `stall` discounts the delays of the machine, but not a slowdown by other tests.
+set_tests_properties(history.EachFaultType history.FencedSurvivors history.DefaultSettings
+                     history.IoctlRename PROPERTIES RUN_SERIAL TRUE)

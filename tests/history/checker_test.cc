@@ -302,6 +302,16 @@ TEST_F(Checker, StallCountsForSurvivorsOnly) {
   EXPECT_EQ(find_violated_rules(), Rules{"stall"});
 }
 
+TEST_F(Checker, StallExcludesOnlyTheHostDelaysWithinIt) {
+  options.max_stall = 3 * kSecond;
+  faults = "1 6 stop node-0\n3 3 fence node-0";
+  add_read({1, 2000, 5500}, 0, 0);
+  options.host_delays = {{0, 2200 * kMillisecond}, {5300 * kMillisecond, 9 * kSecond}};
+  EXPECT_EQ(find_violated_rules(), Rules{"stall"});
+  options.host_delays.emplace_back(3 * kSecond, 3200 * kMillisecond);
+  EXPECT_EQ(find_violated_rules(), Rules{});
+}
+
 TEST_F(Checker, KillDoesNotExcuseACallThatHungWhileItsNodeDelivered) {
   faults = "60 61 kill node-0";
   add_read({0, 1000, 60'000, ECONNABORTED}, 0, 1);

@@ -174,6 +174,14 @@ class FaultChecker {
     return text;
   }
 
+  Time sum_host_delays(Time start, Time end) const {
+    Time sum = 0;
+    for (const auto& [delay_start, delay_end] : options_.host_delays) {
+      sum += std::max<Time>(std::min(end, delay_end) - std::max(start, delay_start), 0);
+    }
+    return sum;
+  }
+
   // A fault of the block server or of everything has no survivors, so all nodes are measured.
   void measure_stall(const Fault& fault) {
     const Target::Role role = fault.target.role;
@@ -182,9 +190,13 @@ class FaultChecker {
     const Operation* longest = nullptr;
     for (const Operation* operation : slow_operations_) {
       const Time end = get_response_time(*operation);
-      const Time stall = end - std::max(operation->start, fault.start);
-      if (stall > longest_stall && overlaps(fault, operation->start, end) &&
-          !(has_survivors && is_node_faulty(operation->node, fault.start, end))) {
+      if (!overlaps(fault, operation->start, end) ||
+          (has_survivors && is_node_faulty(operation->node, fault.start, end))) {
+        continue;
+      }
+      const Time start = std::max(operation->start, fault.start);
+      const Time stall = end - start - sum_host_delays(start, end);
+      if (stall > longest_stall) {
         longest_stall = stall;
         longest = operation;
       }
@@ -225,6 +237,9 @@ void check_faults(const History& history, Verdict& verdict) {
     if (!operation.is_interrupted() && operation.kind != Kind::kAudit) {
       longest_ms = std::max<uint64_t>(longest_ms, operation.duration_us / 1000);
     }
+  }
+  for (const auto& [start, end] : history.get_options().host_delays) {
+    verdict.counts["ms of host delays"] += (end - start) / kMillisecond;
   }
   if (history.get_faults()) {
     FaultChecker checker(history, verdict);

@@ -8,6 +8,7 @@
 #include "history/checker/checker.h"
 #include "history/driver/cluster.h"
 #include "history/driver/fault_plan.h"
+#include "history/driver/host_probe.h"
 #include "history/recorder/layout.h"
 #include "history/stop_signal.h"
 
@@ -46,7 +47,9 @@ class FaultDriver {
     fault_file_.open(get_fault_path());
     TRY(start_cluster());
     TRY(prefill_directory());
+    HostProbe probe(options_.directory / "host-probe");
     const Status load_status = run_load();
+    host_delays_ = probe.collect_delays();
     if (!check_step("progress", load_status)) {
       cluster_.log_status();
     }
@@ -322,6 +325,7 @@ class FaultDriver {
     }
     CheckOptions check_options = options_.check;
     check_options.fence_delay = convert_from_seconds(options_.lease_seconds);
+    check_options.host_delays = host_delays_;
     Verdict verdict = check_history(TRY(load_history(log_paths, get_fault_path(), check_options)));
     verdict.violations.insert(verdict.violations.end(), violations_.begin(), violations_.end());
     for (const std::string& line : cluster_.find_unexpected_log_lines()) {
@@ -345,6 +349,7 @@ class FaultDriver {
   std::ofstream fault_file_;
   uint32_t ended_fault_count_ = 0;
   std::vector<Violation> violations_;
+  std::vector<std::pair<Time, Time>> host_delays_;
 };
 
 }  // namespace
