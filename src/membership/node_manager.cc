@@ -95,9 +95,9 @@ NodeManager::NodeManager(ServerContext& context, ViewPublisher& publisher,
   inherit_leases(predecessor);
   const Duration now = get_listening_time();
   for (uint32_t node_id = 0; node_id < context_.slot_count; ++node_id) {
-    slots_[node_id].reclaim_pause_end = now + context_.timing.max_reclaim_pause;
+    restart_reclaim_pause(node_id);
     slots_[node_id].rejoin_deadline = now + context_.timing.lease;
-    slots_[node_id].final_rejoin_deadline = slots_[node_id].reclaim_pause_end;
+    slots_[node_id].final_rejoin_deadline = now + context_.timing.max_reclaim_pause;
   }
   if (!predecessor.record || predecessor.record->view.boot_id != draft_.view.boot_id) {
     void_admissions(predecessor);
@@ -192,7 +192,7 @@ void NodeManager::void_admissions(const Predecessor& predecessor) {
       slots_[node_id].stale_join_token = draft_.join_tokens[node_id];
     }
     if (!previous || was_present) {
-      draft_.has_recent_failure[node_id] = kGracePeriod;
+      draft_.has_recent_failure[node_id] = was_present ? kGracePeriod : kUnknownFailure;
       draft_.has_stale_leases = 1;
     }
     entry = {was_present ? NodeState::kRejoining : NodeState::kAbsent};
@@ -370,20 +370,31 @@ void NodeManager::check_deadlines() {
   }
 }
 
+void NodeManager::restart_reclaim_pause(uint32_t node_id) {
+  const bool is_overdue = draft_.has_recent_failure[node_id] == kOverdueNode;
+  slots_[node_id].reclaim_pause_end =
+      get_listening_time() +
+      (is_overdue ? context_.timing.max_overdue_time : context_.timing.max_reclaim_pause);
+}
+
 void NodeManager::update_reclaim_pause(uint32_t node_id, Duration now) {
-  if (draft_.has_recent_failure[node_id] == 0) {
+  uint8_t& failure = draft_.has_recent_failure[node_id];
+  if (failure == 0) {
     return;
   }
   Duration& pause_end = slots_[node_id].reclaim_pause_end;
   if (draft_.is_active(node_id)) {
     pause_end = std::min(pause_end, now + context_.timing.lease);
-  } else if ((now >= pause_end || draft_.has_recent_failure[node_id] == kOverdueNode) &&
-             context_.peers.is_node_connected(node_id)) {
-    draft_.has_recent_failure[node_id] = kOverdueNode;
-    pause_end = now + context_.timing.max_reclaim_pause;
+  } else if (context_.peers.has_node_exited(node_id)) {
+    pause_end = std::min(pause_end, now + context_.timing.max_reclaim_pause);
+  } else if ((now >= pause_end && failure == kGracePeriod) ||
+             ((now >= pause_end || failure == kOverdueNode) &&
+              context_.peers.is_node_connected(node_id))) {
+    failure = kOverdueNode;
+    restart_reclaim_pause(node_id);
   }
   if (now >= pause_end) {
-    draft_.has_recent_failure[node_id] = 0;
+    failure = 0;
   }
 }
 
@@ -446,7 +457,7 @@ Task<> NodeManager::recover_node(uint32_t node_id, std::string reason) {
     co_await sleep_for(context_.timing.tick_interval);
   }
   Slot& slot = slots_[node_id];
-  slot.reclaim_pause_end = get_listening_time() + context_.timing.max_reclaim_pause;
+  restart_reclaim_pause(node_id);
   if (may_keep_file_locks(node_id)) {
     // Its waiters have already stalled for most of a lease if it is cut off from the array.
     slot.final_rejoin_deadline = get_listening_time() + context_.timing.peer_timeout;
@@ -495,9 +506,10 @@ Task<> NodeManager::recover_volume(const char* reason) {
     report->finish(replayer);
   }
   full_replay_counter.add();
-  for (Slot& slot : slots_) {
-    slot.reclaim_pause_end = get_listening_time() + context_.timing.max_reclaim_pause;
-    slot.final_rejoin_deadline = slot.reclaim_pause_end;
+  for (uint32_t node_id = 0; node_id < context_.slot_count; ++node_id) {
+    restart_reclaim_pause(node_id);
+    slots_[node_id].final_rejoin_deadline =
+        get_listening_time() + context_.timing.max_reclaim_pause;
   }
   draft_.view.needs_full_replay = 0;
   publisher_.request_write();

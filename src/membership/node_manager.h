@@ -78,6 +78,7 @@ class NodeManager {
   Task<Registration> fence_slot(uint32_t slot);
 
   std::string describe_lease_expiry(uint32_t node_id);
+  void restart_reclaim_pause(uint32_t node_id);
   void update_reclaim_pause(uint32_t node_id, Duration now);
   Duration get_listening_time() { return context_.peers.get_listening_time(); }
 

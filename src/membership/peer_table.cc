@@ -10,6 +10,16 @@ PeerTable::Connection::Connection(PeerTable& table, std::unique_ptr<Stream> stre
       id_, Peer{.stream = std::move(stream), .heartbeat_time = table_.get_listening_time()});
 }
 
+PeerTable::Connection::~Connection() {
+  if (const Peer& peer = get_peer(); peer.is_node()) {
+    ClosedConnection& closed = table_.closed_connections_[peer.heartbeat.id];
+    if (id_ >= closed.peer_id) {
+      closed = {id_, peer.heartbeat, peer.has_timed_out};
+    }
+  }
+  table_.peers_.erase(id_);
+}
+
 Peer* PeerTable::find_peer(PeerId id) {
   const auto position = peers_.find(id);
   return position == peers_.end() ? nullptr : &position->second;
@@ -101,11 +111,23 @@ bool PeerTable::is_node_connected(uint32_t node_id) const {
   });
 }
 
+bool PeerTable::has_node_exited(uint32_t node_id) const {
+  const auto closed = closed_connections_.find(node_id);
+  return closed != closed_connections_.end() && !closed->second.has_timed_out &&
+         !is_node_connected(node_id);
+}
+
+const Heartbeat* PeerTable::find_final_heartbeat(uint32_t node_id) const {
+  const auto closed = closed_connections_.find(node_id);
+  return closed == closed_connections_.end() ? nullptr : &closed->second.heartbeat;
+}
+
 void PeerTable::close_idle_connections() {
   const Duration oldest_time = get_listening_time() - timing_.idle_connection_timeout;
   for (auto& [id, peer] : peers_) {
     if (peer.heartbeat_time < oldest_time &&
         !(peer.is_node() && peer.stream->is_peer_host_responsive())) {
+      peer.has_timed_out = true;
       peer.stream->close();
     }
   }

@@ -41,6 +41,7 @@ struct Peer {
   std::pair<uint64_t, uint32_t> known_view_version;  // Boot id and epoch.
   // Heartbeats that the coordinator has since received from another process with this peer's id.
   uint32_t conflict_count = 0;
+  bool has_timed_out = false;
 
   bool is_node() const { return is_compatible && heartbeat.is_from_node(); }
   bool is_lock_server() const { return is_compatible && !heartbeat.is_from_node(); }
@@ -64,7 +65,7 @@ class PeerTable {
     Connection(PeerTable& table, std::unique_ptr<Stream> stream);
     Connection(const Connection&) = delete;
     Connection& operator=(const Connection&) = delete;
-    ~Connection() { table_.peers_.erase(id_); }
+    ~Connection();
 
     Peer& get_peer() const { return *table_.find_peer(id_); }
 
@@ -102,15 +103,26 @@ class PeerTable {
   void send_reply(Peer& peer, HeartbeatReply reply);
 
   bool is_node_connected(uint32_t node_id) const;
+  // Whether the node has no connection, and its own host has closed the latest one.
+  bool has_node_exited(uint32_t node_id) const;
+  // Returns the last heartbeat of the node's latest connection among the closed ones, or null.
+  const Heartbeat* find_final_heartbeat(uint32_t node_id) const;
   // Keeps that of a paused node, which shows that its process still exists.
   void close_idle_connections();
 
  private:
+  struct ClosedConnection {
+    PeerId peer_id = 0;
+    Heartbeat heartbeat;
+    bool has_timed_out = false;
+  };
+
   const SharedSettings settings_;
   const MembershipTiming timing_;
   ViewTracker& views_;
   ListeningClock clock_{timing_.max_listening_gap};
   std::map<PeerId, Peer> peers_;
+  std::map<uint32_t, ClosedConnection> closed_connections_;  // By node id.
   PeerId next_peer_id_ = 0;
   WaitQueue resignations_;
 };

@@ -20,13 +20,17 @@ namespace {
 Counter success_counter("membership.power_fences");
 Counter failure_counter("membership.power_fence_failures");
 
+bool has_given_up_admission(const Heartbeat& heartbeat, uint32_t join_token) {
+  return heartbeat.has_abandoned(join_token) ||
+         (heartbeat.state == PeerState::kLeaving && heartbeat.get_join_token() == join_token);
+}
+
 }  // namespace
 
 void PowerFencer::handle_heartbeat(const Heartbeat& heartbeat) {
   NodeReport& report = reports_[heartbeat.id];
   const uint32_t join_token = publisher_.get_draft().join_tokens[heartbeat.id];
-  if (heartbeat.has_abandoned(join_token) ||
-      (heartbeat.state == PeerState::kLeaving && heartbeat.get_join_token() == join_token)) {
+  if (has_given_up_admission(heartbeat, join_token)) {
     report.abandoned_join_token = join_token;
   }
   if (heartbeat.state != PeerState::kMember) {
@@ -39,7 +43,11 @@ void PowerFencer::handle_heartbeat(const Heartbeat& heartbeat) {
 // runs, which a delayed heartbeat from before the admission does not.
 bool PowerFencer::has_ended_admission(uint32_t node_id, ViewVersion expulsion_version) const {
   const NodeReport& report = reports_[node_id];
-  return report.abandoned_join_token == publisher_.get_draft().join_tokens[node_id] ||
+  const uint32_t join_token = publisher_.get_draft().join_tokens[node_id];
+  // The node may have exited before this term, while the block server was down.
+  const Heartbeat* const final_heartbeat = context_.peers.find_final_heartbeat(node_id);
+  return report.abandoned_join_token == join_token ||
+         (final_heartbeat != nullptr && has_given_up_admission(*final_heartbeat, join_token)) ||
          report.unadmitted_view_version >= expulsion_version;
 }
 

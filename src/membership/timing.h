@@ -28,6 +28,7 @@ struct MembershipTiming {
   Duration reconnect_grace = lease / 10;
   Duration idle_connection_timeout = 2 * lease;
   Duration max_reclaim_pause = 5 * lease;
+  Duration max_overdue_time = 1800 * lease;  // Of a node without a connection.
 };
 
 // The part of a lease that its holder may use. 0.9 < 0.95 / 1.05, so the holder's part ends first

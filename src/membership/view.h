@@ -51,7 +51,8 @@ struct ShardEntry {
 // Values of View::is_reclaim_paused.
 // A node has failed recently. No orphan is freed, and a call that needs their space waits.
 inline constexpr uint8_t kGracePeriod = 1;
-// A node is still away after that period, but its process exists. Orphans are freed when needed.
+// A node is still away after that period, and not known to have exited. Orphans are freed when
+// needed.
 inline constexpr uint8_t kOverdueNode = 2;
 
 // The cluster's membership. The coordinator publishes each view by compare-and-write before it

@@ -9,6 +9,9 @@ inline constexpr uint32_t kFirstLockServerSlot = kMaxNodeCount;
 inline constexpr uint32_t kFullReplaySlot = kFirstLockServerSlot + kMaxLockServerCount;
 inline constexpr uint32_t kGrowthSlot = kFullReplaySlot + 1;
 
+// In has_recent_failure: kGracePeriod for a slot that may have had no node, after a lost record.
+inline constexpr uint8_t kUnknownFailure = 3;
+
 // An active node whose lease ends sooner than one lease after the write that contains this entry.
 struct SilentNode {
   static constexpr int kAgeUnitsPerLease = 128;

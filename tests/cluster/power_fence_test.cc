@@ -33,6 +33,19 @@ TEST_P(LateUnmountTest, PowerFenceSparesANodeThatStoppedAfterTheLockServers) {
 
 INSTANTIATE_TEST_SUITE_P(Abandonment, LateUnmountTest, testing::Bool());
 
+TEST_F(PowerFenceTest, SparesANodeThatStoppedWhileOnlyTheBlockServerWasDown) {
+  configure_power_fence(R"(echo "$1" >>"$0")", "lease = '4s'");
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  start_node(1);
+  ASSERT_TRUE(wait_for_mount(1));
+  write_file(get_mount(1) / "file", "data");
+  terminate_process("block");
+  terminate_process("node-1");
+  restart_processes();
+  ASSERT_EQ(read_file(get_mount(0) / "file"), "data");
+  EXPECT_EQ(read_file(record_path), "");
+}
+
 TEST_F(PowerFenceTest, CommandTimesOutWhileItsCoordinatorIsPaused) {
   ASSERT_NO_FATAL_FAILURE(start_hanging_command("power_fence_timeout = '2s'"));
   pause_process("lock-0");

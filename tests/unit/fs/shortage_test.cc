@@ -79,6 +79,40 @@ TEST_F(ShortageTest, PausedNodeKeepsItsOpenFileWithoutAShortage) {
   EXPECT_EQ(check_crash_image().orphan_count, 0U);
 }
 
+TEST_F(ShortageTest, IsolatedNodeKeepsItsOpenFileWithoutAShortage) {
+  isolate_holder_for(300s);
+  simulator.run_for(100s);
+  cluster.kill_process(kBlockServerHost);
+  cluster.start_all_processes();
+  simulator.run_for(200s);
+  EXPECT_TRUE(run(1, get_node(1).read(orphan, 0, 7)));
+  drop_reference(1, orphan);
+  simulator.run_for(10s);
+  EXPECT_EQ(check_crash_image().orphan_count, 0U);
+}
+
+TEST_F(ShortageTest, NodeThatNoLockServerHasSeenKeepsItsOpenFile) {
+  isolate_holder_for(300s);
+  cluster.kill_process({Role::kLockServer, 0});
+  cluster.kill_process({Role::kLockServer, 1});
+  cluster.start_all_processes();
+  simulator.run_for(300s);
+  EXPECT_TRUE(run(1, get_node(1).read(orphan, 0, 7)));
+}
+
+TEST_F(ShortageTest, FreesTheOpenFileOfAHostWithoutPower) {
+  expect_faults();
+  cluster.kill_process({Role::kNode, 1}, KillMode::kHost);
+  EXPECT_TRUE(write(0, file, 0, "data"));
+}
+
+TEST_F(ShortageTest, SpaceOfAHostWithoutPowerReturnsAfterAnHour) {
+  expect_faults();
+  cluster.kill_process({Role::kNode, 1}, KillMode::kHost);
+  simulator.run_for(1h + 30s);
+  EXPECT_EQ(check_crash_image().orphan_count, 0U);
+}
+
 TEST_F(ShortageTest, FreesTheOpenFileOfANodeThatStaysPaused) {
   expect_faults();
   get_process(1).pause();

@@ -180,6 +180,26 @@ TEST_P(PowerFenceTest, NodeThatAbandonsItsAdmissionAndExitsIsNotPoweredOff) {
   expect_no_power_fence();
 }
 
+TEST_P(PowerFenceTest, NodeThatExitsWhileTheArrayIsDownIsNotPoweredOff) {
+  cluster.get_array().kill();
+  cluster.run_for(1s);
+  cluster.get_node(0).process->kill();
+  cluster.run_for(30s);
+  cluster.start_array();
+  expect_no_power_fence();
+}
+
+TEST_P(PowerFenceTest, FinalHeartbeatOfAnEarlierProcessSparesNoSuccessor) {
+  cluster.get_array().kill();
+  cluster.run_for(1s);
+  cluster.get_node(0).process->kill();
+  cluster.start_node(0);
+  cluster.start_array();
+  expect_no_power_fence();
+  cluster.get_node(0).process->pause();
+  expect_reassignment_only_after_power_off(0);
+}
+
 TEST_P(PowerFenceTest, MachineOfARestartedNodeIsNotPoweredOff) {
   cluster.get_node(0).process->kill();
   cluster.start_node(0);
