@@ -34,10 +34,16 @@ Task<> follow_and_release(const MoveWatcher::Follower& follower, InodeId directo
   move_lock_scope.reset();
 }
 
+Task<> follow_and_notify(const MoveWatcher::Follower& follower, InodeId directory,
+                         std::function<void()> on_return) {
+  co_await follower(directory);
+  on_return();
+}
+
 }  // namespace
 
-Task<> MoveWatcher::watch_directory(InodeId directory, const Follower& follower) {
-  bool has_started = false;
+Task<> MoveWatcher::watch_directory(InodeId directory, const Follower& follower, bool is_restored) {
+  bool has_started = is_restored;
   // It fails only on a node that fails every request.
   std::ignore = co_await supervisor_.run_in_session([&](Session& session) {
     return watch_in_session(session, directory, follower, std::exchange(has_started, true));
@@ -49,6 +55,16 @@ Task<Status> MoveWatcher::watch_in_session(Session& session, InodeId directory,
   const ResourceId resource = get_inode_resource(directory);
   LockGuard guard =
       has_rejoined ? LockGuard() : session.locks->try_acquire(resource, LockMode::kShared);
+  size_t unchecked_increment = has_rejoined ? 1 : 0;
+  unchecked_count_ += unchecked_increment;
+  const auto record_check = [&] {
+    unchecked_count_ -= std::exchange(unchecked_increment, 0);
+    if (unchecked_count_ == 0) {
+      watches_checked_.notify_all();
+    }
+  };
+  BOOST_SCOPE_EXIT_ALL(&) { record_check(); };
+  TaskScope check_scope;  // No revocation cancels it.
   WaitQueue granted;
   std::optional<TaskScope> move_lock_scope;
   while (true) {
@@ -64,6 +80,9 @@ Task<Status> MoveWatcher::watch_in_session(Session& session, InodeId directory,
       };
       guard = co_await session.locks->acquire(resource, LockMode::kShared);
       follower_scope.spawn(follow_and_release(follower, directory, move_lock_scope));
+      if (increment != 0) {
+        check_scope.spawn(follow_and_notify(follower, directory, record_check));
+      }
     }
     co_await guard.wait_until_contended();
     if (guard.is_revoked() && !move_lock_scope) {
@@ -78,6 +97,12 @@ Task<Status> MoveWatcher::watch_in_session(Session& session, InodeId directory,
 Task<> MoveWatcher::wait_for_resumed_watches() {
   while (resuming_count_ != 0) {
     co_await watches_resumed_.wait();
+  }
+}
+
+Task<> MoveWatcher::wait_for_missed_moves() {
+  while (may_have_missed_moves()) {
+    co_await watches_checked_.wait();
   }
 }
 

@@ -34,10 +34,14 @@ class MoveWatcher {
   void remove_follower(const Follower& follower) { followers_.remove(&follower); }
 
   // Until the task is cancelled, calls `follower` after each change of the directory's inode and
-  // each rejoin.
-  Task<> watch_directory(InodeId directory, const Follower& follower);
+  // each rejoin. With `is_restored`, the start counts as a rejoin.
+  Task<> watch_directory(InodeId directory, const Follower& follower, bool is_restored);
   // After a rejoin, returns when every move waits for this node again.
   Task<> wait_for_resumed_watches();
+  // Whether a follower has not returned since the latest rejoin.
+  bool may_have_missed_moves() const { return unchecked_count_ != 0; }
+  // The caller must hold nothing that a follower needs.
+  Task<> wait_for_missed_moves();
   // Follows a rename or removal through the mount of `origin`. Waits for the other mounts of all
   // nodes.
   Task<> announce_move(InodeId directory, const Follower& origin);
@@ -58,6 +62,8 @@ class MoveWatcher {
   std::list<const Follower*> followers_;
   size_t resuming_count_ = 0;  // The watches that have not had their lock since a rejoin.
   WaitQueue watches_resumed_;
+  size_t unchecked_count_ = 0;
+  WaitQueue watches_checked_;
 };
 
 }  // namespace tandemfs

@@ -51,6 +51,8 @@ class FuseAdapter {
   CacheInvalidator& get_cache_invalidator() { return invalidator_; }
   KernelPages& get_kernel_pages() { return kernel_pages_; }
   KernelSizes& get_kernel_sizes() { return kernel_sizes_; }
+  dev_t get_device_number() const { return mount_root_.get_device_number(); }
+  bool are_read_buffers_pinned() const { return are_read_buffers_pinned_; }
   WriteLimiter& get_write_limiter() { return write_limiter_; }
 
   // Runs `handler`, and replies with its error if it fails.
@@ -117,11 +119,14 @@ class FuseAdapter {
   // For a lookup that has found no entry. Replies and returns true if ENOENT can be left to the
   // thread's next request (deferred_lookup_error.h).
   Task<bool> defer_lookup_error(fuse_req_t request, EntryName entry);
+  // For a lookup that has failed with another `error`. Replies and returns true if the name has a
+  // directory whose dentry can be kept.
+  Task<bool> keep_refused_directory(fuse_req_t request, EntryName entry, int error);
   // For a lookup that has found `inode`, and at whose arrival the name had the directory `id`, or
   // 0. Replies and returns true if that has moved with a mount below it, and the thread's next
   // request can restart the call with ESTALE.
   Task<bool> defer_restart(fuse_req_t request, EntryName entry, InodeId inode, NodeId id);
-  Task<bool> reply_with_moved_directory(fuse_req_t request, EntryName entry, DeferredError error);
+  Task<bool> reply_and_defer_error(fuse_req_t request, EntryName entry, DeferredError error);
   // For a lookup that has found `directory`. Returns its primary node if that has another name by
   // now and the lookup is a revalidation, in which any other node could unhash it. Else returns 0.
   Task<NodeId> find_moved_primary_node(pid_t thread_id, EntryName entry, InodeId directory);
@@ -153,6 +158,7 @@ class FuseAdapter {
   MoveFollower move_follower_;
   WriteLimiter write_limiter_{file_system_};
   size_t dependent_request_count_ = 0;  // In wait_for_other_caller.
+  bool are_read_buffers_pinned_ = false;
   uint64_t rename_count_ = 0;
   uint64_t request_count_ = 0;  // By start_request and start_lookup.
   boost::unordered_flat_map<pid_t, DeferredError>

@@ -1,7 +1,6 @@
 // The part of FuseAdapter that serves requests on directories which another mount has moved.
 
 #include <boost/scope_exit.hpp>
-#include <csignal>
 
 #include "base/counter.h"
 #include "fuse/adapter.h"
@@ -9,6 +8,8 @@
 #include "fuse/deferred_lookup_error.h"
 #include "fuse/kernel_stack.h"
 #include "fuse/request.h"
+#include "fuse/thread_files.h"
+#include "fuse/unreferenced_lookup.h"
 
 namespace tandemfs {
 namespace {
@@ -51,7 +52,7 @@ Task<> FuseAdapter::close_on_deadlock(TaskScope& scope, Duration delay) {
 }
 
 Task<Status> FuseAdapter::wait_for_current_parent(pid_t thread_id, NodeId id) {
-  if (thread_id != 0 && tgkill(getpid(), thread_id, 0) == 0) {
+  if (is_own_thread(thread_id)) {
     co_return {};  // It is a helper thread.
   }
   const std::optional<KernelStack> stack = co_await KernelStack::read_stack(thread_id);
@@ -135,7 +136,29 @@ Task<bool> FuseAdapter::defer_lookup_error(fuse_req_t request, EntryName entry) 
   if (id == 0) {
     co_return false;
   }
-  co_return co_await reply_with_moved_directory(request, entry, {id, ENOENT});
+  co_return co_await reply_and_defer_error(request, entry, {id, ENOENT});
+}
+
+Task<bool> FuseAdapter::keep_refused_directory(fuse_req_t request, EntryName entry, int error) {
+  const NodeId id = nodes_.find_hashed_directory(entry);
+  if (id == 0) {
+    co_return false;
+  }
+  if (co_await reply_and_defer_error(request, entry, {id, error})) {
+    co_return true;
+  }
+  if (error != EACCES) {
+    co_return false;
+  }
+  // The kernel has checked search permission in this call, which is all that a local disk does.
+  const Result<Attributes> found =
+      co_await look_up_unreferenced(file_system_, get_inode(entry.parent), std::string(entry.name));
+  const KernelNode* const node = nodes_.find_node(id);
+  if (!found || node == nullptr || found->id != node->inode) {
+    co_return false;
+  }
+  reply_with_known_node(request, id, *found);
+  co_return true;
 }
 
 // open(2) has only one restart, which a racing create may need, so only a mount justifies its use.
@@ -147,11 +170,11 @@ Task<bool> FuseAdapter::defer_restart(fuse_req_t request, EntryName entry, Inode
        !has_nested_mount_below(getpid(), entry.name))) {
     co_return false;
   }
-  co_return co_await reply_with_moved_directory(request, entry, {id, ESTALE});
+  co_return co_await reply_and_defer_error(request, entry, {id, ESTALE});
 }
 
-Task<bool> FuseAdapter::reply_with_moved_directory(fuse_req_t request, EntryName entry,
-                                                   DeferredError error) {
+Task<bool> FuseAdapter::reply_and_defer_error(fuse_req_t request, EntryName entry,
+                                              DeferredError error) {
   const pid_t thread_id = get_thread_id(request);
   const NodeId id = error.directory;
   const Result<Attributes> attributes = co_await file_system_.get_inode_fields(get_inode(id));

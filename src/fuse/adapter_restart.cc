@@ -139,7 +139,7 @@ Task<std::vector<Bytes>> FuseAdapter::resume_connection(int device) {
     if (record->is_regular_file) {
       node.kernel_size = {0, INT64_MAX};
     } else if (node.inode.is_directory) {
-      move_follower_.watch_node(node);
+      move_follower_.watch_node(node, /*is_restored=*/true);
     }
   }
   for (const HandleRecord* const handle : connection_.get_handles().list_records()) {

@@ -45,17 +45,6 @@ struct Duplicates {
   std::vector<FileDescriptor> descriptors;
 };
 
-bool is_own_thread(pid_t thread_id) { return tgkill(getpid(), thread_id, 0) == 0; }
-
-// Returns the device and the inode number from the kernel's cache, whatever the filesystem.
-std::optional<std::pair<dev_t, uint64_t>> identify_file(int directory, const std::string& path) {
-  struct statx status{};
-  if (statx(directory, path.c_str(), AT_STATX_DONT_SYNC | AT_EMPTY_PATH, STATX_INO, &status) != 0) {
-    return std::nullopt;
-  }
-  return std::pair(makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino);
-}
-
 bool contains_file(const FileSet& files, int directory, const std::string& path) {
   const auto file = identify_file(directory, path);
   return file && files.devices.contains(file->first) && files.inode_numbers.contains(file->second);

@@ -2,6 +2,8 @@
 
 #include "base/counter.h"
 #include "fs/move_watcher.h"
+#include "fuse/kernel_stack.h"
+#include "fuse/thread_files.h"
 
 namespace tandemfs {
 namespace {
@@ -22,7 +24,15 @@ Task<Result<Attributes>> DirectoryAttributes::get_attributes(pid_t thread_id, In
                                            : file_system_.get_attributes(directory);
   const Result<Attributes> attributes = co_await operation;
   // Every path walk begins with this request.
-  co_await file_system_.get_move_watcher().wait_for_resumed_watches();
+  MoveWatcher& watcher = file_system_.get_move_watcher();
+  co_await watcher.wait_for_resumed_watches();
+  // A lookup of a new name would create a second dentry, which has no mounts below it.
+  if (watcher.may_have_missed_moves() && !is_own_thread(thread_id)) {
+    const std::optional<KernelStack> stack = co_await KernelStack::read_stack(thread_id);
+    if (stack && stack->is_walking_path()) {
+      co_await watcher.wait_for_missed_moves();
+    }
+  }
   co_return attributes;
 }
 

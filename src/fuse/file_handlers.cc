@@ -7,6 +7,7 @@
 #include "fuse/direct_write.h"
 #include "fuse/execution_conflict.h"
 #include "fuse/lock_handlers.h"
+#include "fuse/read_buffer.h"
 #include "fuse/request.h"
 
 namespace tandemfs {
@@ -72,6 +73,11 @@ Task<Status> read_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, ui
   }
   if (!data.empty()) {
     co_await adapter.get_kernel_sizes().get_size(node).raise_size(offset + data.size());
+  }
+  if (!adapter.are_read_buffers_pinned()) {
+    co_await fill_read_buffer({get_thread_id(request), adapter.get_device_number(),
+                               adapter.get_inode(node).number, offset},
+                              data);
   }
   fuse_reply_buf(request, reinterpret_cast<const char*>(data.data()), data.size());
   co_return {};

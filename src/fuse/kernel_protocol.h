@@ -10,6 +10,9 @@ inline constexpr size_t kMaxFuseWriteBytes = kMebibyte;
 // The kernel refuses a read into less than the largest WRITE request with its headers.
 inline constexpr size_t kRequestBufferBytes = kMaxFuseWriteBytes + kBlockBytes;
 
+// Linux 6.12 has this version, and pins the buffer of a direct read (read_buffer.h).
+inline constexpr uint32_t kPinningMinorVersion = 41;
+
 // FUSE_NOTIFY_PRUNE. `count` node IDs follow the structure.
 inline constexpr uint32_t kPruneMinorVersion = 45;
 inline constexpr int32_t kPruneNotificationCode = 9;

@@ -47,9 +47,10 @@ MoveFollower::MoveFollower(FileSystem& file_system, NodeTable& nodes, DentryMove
 
 MoveFollower::~MoveFollower() { file_system_.get_move_watcher().remove_follower(follower_); }
 
-void MoveFollower::watch_node(const KernelNode& node) {
+void MoveFollower::watch_node(const KernelNode& node, bool is_restored) {
   if (const auto [watch, is_new] = watches_.try_emplace(node.inode); is_new) {
-    watch->second.spawn(file_system_.get_move_watcher().watch_directory(node.inode, follower_));
+    watch->second.spawn(
+        file_system_.get_move_watcher().watch_directory(node.inode, follower_, is_restored));
   }
 }
 

@@ -29,7 +29,7 @@ class MoveFollower {
   ~MoveFollower();
 
   // These follow each reply with a directory's entry, and each FORGET.
-  void watch_node(const KernelNode& node);
+  void watch_node(const KernelNode& node, bool is_restored = false);
   void record_forget(InodeId inode);
   // Follows a reply after which the caller may unhash the dentry of `id`, wherever that is by then.
   void record_invalidation(NodeId id);

@@ -254,7 +254,8 @@ Task<> FuseSession::check_and_process_request(Bytes request) {
   if (const Status status = co_await get_lost_locks(*adapter_).check_call(caller)) {
     process_request(request);
   } else {
-    connection_.write_reply(fuse_session_fd(session_), header, status.error().code);
+    const int error = header.opcode == FUSE_LOOKUP ? EINTR : status.error().code;
+    connection_.write_reply(fuse_session_fd(session_), header, error);
   }
 }
 

@@ -3,9 +3,12 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <filesystem>
+#include <sstream>
 
 #include "runtime/wait.h"
 
@@ -20,6 +23,16 @@ bool is_procfs_of_own_namespace() {
 }
 
 }  // namespace
+
+bool is_own_thread(pid_t thread_id) { return tgkill(getpid(), thread_id, 0) == 0; }
+
+std::optional<std::pair<dev_t, uint64_t>> identify_file(int directory, const std::string& path) {
+  struct statx status{};
+  if (statx(directory, path.c_str(), AT_STATX_DONT_SYNC | AT_EMPTY_PATH, STATX_INO, &status) != 0) {
+    return std::nullopt;
+  }
+  return std::pair(makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino);
+}
 
 FileDescriptor open_thread_file(pid_t thread_id, std::string_view name, int flags) {
   static const bool kIsUsable = is_procfs_of_own_namespace();
@@ -53,6 +66,13 @@ std::string read_thread_table(pid_t thread_id, std::string_view name) {
     content.append(buffer, byte_count);
   }
   return byte_count == 0 ? content : "";
+}
+
+std::optional<uint64_t> find_file_position(pid_t thread_id, uint32_t descriptor) {
+  std::istringstream text(read_thread_file(thread_id, fmt::format("fdinfo/{}", descriptor)));
+  std::string key;
+  uint64_t position = 0;
+  return text >> key >> position && key == "pos:" ? std::optional(position) : std::nullopt;
 }
 
 bool is_in_own_user_namespace(pid_t thread_id) {

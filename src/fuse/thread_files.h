@@ -13,6 +13,11 @@
 
 namespace tandemfs {
 
+bool is_own_thread(pid_t thread_id);
+
+// Returns the device and the inode number from the kernel's cache, whatever the filesystem.
+std::optional<std::pair<dev_t, uint64_t>> identify_file(int directory, const std::string& path);
+
 // Returns an empty descriptor on failure, and if /proc belongs to another PID namespace.
 FileDescriptor open_thread_file(pid_t thread_id, std::string_view name, int flags = O_RDONLY);
 
@@ -21,6 +26,9 @@ std::string read_thread_file(const FileDescriptor& file);
 std::string read_thread_file(pid_t thread_id, std::string_view name);
 // The same for a file of many records, where a short read does not mean the end.
 std::string read_thread_table(pid_t thread_id, std::string_view name);
+
+// The kernel advances the position only when a call returns.
+std::optional<uint64_t> find_file_position(pid_t thread_id, uint32_t descriptor);
 
 // Whether the thread is in the node's user namespace. Returns false if that is unknown.
 bool is_in_own_user_namespace(pid_t thread_id);

@@ -26,7 +26,6 @@ constexpr ptrdiff_t kMaxThreadCount = 16;
 
 std::counting_semaphore<> memory_read_slots(kMaxThreadCount);
 
-// The kernel advances the position of a description only when the call returns.
 bool is_vectored_write_at(pid_t thread_id, const SystemCallRegisters& call, uint64_t offset) {
   if (call.is_32_bit ||
       (call.number == SYS_pwritev2 && (call.arguments[5] & kWriteFlagAppend) != 0)) {
@@ -34,9 +33,7 @@ bool is_vectored_write_at(pid_t thread_id, const SystemCallRegisters& call, uint
   }
   if (call.number == SYS_writev ||
       (call.number == SYS_pwritev2 && call.arguments[3] == UINT64_MAX)) {
-    const std::string text =
-        read_thread_file(thread_id, "fdinfo/" + std::to_string(call.arguments[0]));
-    return text.starts_with("pos:\t" + std::to_string(offset) + '\n');
+    return find_file_position(thread_id, call.arguments[0]) == offset;
   }
   return (call.number == SYS_pwritev || call.number == SYS_pwritev2) && call.arguments[3] == offset;
 }

@@ -150,6 +150,28 @@ TEST_F(ReusedDirectoryNameTest, MountsSurviveRandomMovesOnAPausedNode) {
   });
 }
 
+TEST_F(ReusedDirectoryNameTest, FirstWalkAfterAFaultReachesTheMountBelowAMovedDirectory) {
+  run_in_parallel(1, [&](size_t) {
+    std::array<Path, 2> names = {"a", "c"};
+    mount_private_tmpfs(get_parent(0) / "a/inner");
+    write_file(get_parent(0) / "a/inner/file", "");
+    for (const int signal_number : {SIGCONT, SIGKILL, SIGCONT, SIGKILL}) {
+      pause_process("node-0");
+      EXPECT_EQ(try_rename(get_parent(1) / names[0], get_parent(1) / names[1]), 0);
+      auto error = std::async(std::launch::async, [&] {
+        return try_open(get_parent(0) / names[1] / "inner/file", O_RDONLY);
+      });
+      if (signal_number == SIGKILL) {
+        crash_node_process("node-0");
+      } else {
+        signal_process("node-0", signal_number);
+      }
+      EXPECT_EQ(error.get(), 0) << "signal " << signal_number;
+      std::swap(names[0], names[1]);
+    }
+  });
+}
+
 // Lookups of former names make the helper thread check dentries while later renames move them.
 TEST_F(ReusedDirectoryNameTest, DescriptorsFollowRandomLocalMoves) {
   const std::array<Path, 2> roots = {get_parent(0), get_directory() / "reference"};

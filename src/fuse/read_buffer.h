@@ -1,0 +1,25 @@
+#pragma once
+
+// Linux 6.1 references the pages of a direct read's buffer without pinning them. If another thread
+// forks, the caller can get copies of those pages, which the reply does not reach. Data that is in
+// the buffer before the reply is also in every later copy.
+
+#include <sys/types.h>
+
+#include "base/bytes.h"
+#include "runtime/task.h"
+
+namespace tandemfs {
+
+struct DirectRead {
+  pid_t thread_id = 0;
+  dev_t device = 0;
+  uint64_t inode_number = 0;
+  uint64_t offset = 0;
+};
+
+// Precedes the reply to `read`, and stores `data` where the kernel will. Does nothing for a process
+// with one thread, or if procfs does not show the buffer.
+Task<> fill_read_buffer(DirectRead read, ByteSpan data);
+
+}  // namespace tandemfs
