@@ -5,11 +5,15 @@
 
 #include <ranges>
 
+#include "base/counter.h"
+
 namespace tandemfs {
 namespace {
 
 // Elapses only once the daemon has stopped reading requests.
 constexpr Duration kMarkerTimeout = std::chrono::seconds(1);
+
+Counter marker_wait_count("fuse.marker_waits");
 
 }  // namespace
 
@@ -113,8 +117,13 @@ Task<> KernelPages::drop_pages(NodeId node, ByteRange range) {
 Task<> KernelPages::wait_for_queued_requests(NodeId node) {
   if (fuse_lowlevel_notify_retrieve(session_, node, 0, 0, nullptr) == 0) {
     const uint64_t marker_count = ++sent_marker_count_;
-    while (received_marker_count_ < marker_count &&
-           co_await marker_received_.wait_for(kMarkerTimeout)) {
+    while (received_marker_count_ < marker_count) {
+      const uint64_t previous_count = received_marker_count_;
+      marker_wait_count.add();
+      co_await marker_waiters_[marker_count].wait_for(kMarkerTimeout);
+      if (received_marker_count_ == previous_count) {
+        break;
+      }
     }
   }
 }
@@ -150,8 +159,9 @@ Task<> KernelPages::wait_for_all_queued_requests() {
 }
 
 void KernelPages::record_marker() {
-  ++received_marker_count_;
-  marker_received_.notify_all();
+  if (const auto waiter = marker_waiters_.extract(++received_marker_count_)) {
+    waiter.mapped().notify_all();
+  }
 }
 
 void KernelPages::record_open(NodeId node, int open_flags, uint64_t handle) {

@@ -6,6 +6,7 @@
 #include <fuse_lowlevel.h>
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 #include <set>
 
 #include "fs/file_system.h"
@@ -68,7 +69,8 @@ class KernelPages {
   bool has_shared_mappings_ = false;
   uint64_t sent_marker_count_ = 0;
   uint64_t received_marker_count_ = 0;
-  WaitQueue marker_received_;
+  // By marker number. A single queue would wake the waiter of every mapped file for each marker.
+  std::map<uint64_t, WaitQueue> marker_waiters_;
   uint64_t started_fill_count_ = 0;
   std::set<FillId> running_fills_;
   WaitQueue fill_finished_;
