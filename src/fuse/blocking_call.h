@@ -17,6 +17,10 @@ namespace tandemfs {
 inline constexpr Duration kBlockingCallPollInterval = std::chrono::microseconds(100);
 inline constexpr Duration kThreadStartRetryInterval = std::chrono::seconds(1);
 
+// Returns false at `deadline`. Waiters are served in the order of their deadlines. Only the first
+// polls, so their number does not slow the event loop.
+Task<bool> acquire_thread_slot(std::counting_semaphore<>& thread_slots, Instant deadline);
+
 // Calls `function` on a new thread, as soon as `thread_slots` has a unit and the system permits a
 // thread. Returns nullopt at `deadline`. The thread may outlive the task, so `function` must own
 // its data and `thread_slots` must be static.
@@ -34,17 +38,20 @@ Task<std::optional<std::invoke_result_t<Function>>> run_blocking_call(
     (*task)();
     thread_slots.release();
   };
-  bool has_started = false;
-  while (get_time() < deadline) {
-    if (!has_started && thread_slots.try_acquire()) {
-      if (const Status status = start_detached_thread(run_task); !status) {
-        thread_slots.release();
-        spdlog::warn("a request is delayed: {}", status.error().to_string());
-        co_await sleep_until(std::min(deadline, get_time() + kThreadStartRetryInterval));
-        continue;
-      }
-      has_started = true;
+  while (true) {
+    const bool has_slot = co_await acquire_thread_slot(thread_slots, deadline);
+    if (!has_slot) {
+      co_return std::nullopt;
     }
+    const Status status = start_detached_thread(run_task);
+    if (status) {
+      break;
+    }
+    thread_slots.release();
+    spdlog::warn("a request is delayed: {}", status.error().to_string());
+    co_await sleep_until(std::min(deadline, get_time() + kThreadStartRetryInterval));
+  }
+  while (get_time() < deadline) {
     co_await sleep_for(kBlockingCallPollInterval);
     if (result.wait_for(Duration::zero()) == std::future_status::ready) {
       co_return result.get();

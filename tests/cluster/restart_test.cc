@@ -373,6 +373,14 @@ TEST_F(RestartTest, StopBeforeTheSuccessorHasJoinedUnmounts) {
   EXPECT_EQ(try_open(get_mount(1) / "file", O_RDONLY), ENOENT);
 }
 
+TEST_F(RestartTest, ClusterDownResumesAPausedNodeProcess) {
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  pause_process("node-0");
+  stop_cluster();
+  EXPECT_THAT(read_log("node-0"), testing::HasSubstr("stopping on signal"));
+  restart_processes();
+}
+
 // After another exit code, systemd would mount again.
 TEST_F(RestartTest, UnmountBeforeTheSuccessorHasJoinedIsNoFailure) {
   if (geteuid() != 0) {
