@@ -358,7 +358,8 @@ TEST_F(FormerHolderTest, NodeIsNotMountedWhileItsPausedPredecessorHasHolders) {
   std::filesystem::create_directory(mount);
   CommandLine successor = make_tandemfs_command(
       {"mount", mount, "--id", "0", "--config", get_config_path(), "--metrics-address", "off"});
-  successor.insert(successor.begin(), {"timeout", "30"});
+  // LeakSanitizer cannot stop the thread that waits for the paused mount.
+  successor.insert(successor.begin(), {"timeout", "30", "env", "ASAN_OPTIONS=detect_leaks=0"});
   const ProcessResult result = run_command(successor);
   kill_processes({"node-0"});
   restart_processes();

@@ -211,6 +211,19 @@ TEST_F(RestartTest, WorkingDirectoryFollowsAMoveDuringTheOutage) {
             fmt::format("directory\nfile\nwork\n{}/second/work\n", get_mount(0).string()));
 }
 
+// getcwd sends no request, so the next process must notice the move by itself.
+TEST_F(RestartTest, IdleWorkingDirectoryFollowsAMoveDuringTheOutage) {
+  start_cluster({.node_count = 2, .lock_server_count = 1});
+  fs::create_directory(get_mount(0) / "old");
+  const auto shell = start_script(R"(cd old; echo $$ >"$0.pid"; : >"$0"; read line)");
+  const Path link =
+      fmt::format("/proc/{}/cwd", std::stoi(read_file(get_directory() / "ready.pid")));
+  pause_process("node-0");
+  fs::rename(get_mount(1) / "old", get_mount(1) / "new");
+  crash_node_process("node-0");
+  EXPECT_TRUE(wait_until([&] { return fs::read_symlink(link) == get_mount(0) / "new"; }));
+}
+
 TEST_F(RestartTest, PartlyReadDirectoryContinuesItsPass) {
   start_cluster({.node_count = 2, .lock_server_count = 1});
   for (int index = 0; index < 60; ++index) {

@@ -58,7 +58,6 @@ Duration get_stop_timeout(const ClusterDirectory& directory, Role role) {
 Status stop_processes(const ClusterDirectory& directory, const std::vector<ProcessId>& processes) {
   for (const ProcessId process : processes) {
     signal_process(directory.get_pid_path(process), SIGCONT);
-    signal_process(directory.get_serving_pid_path(process), SIGCONT);
   }
   Status status;
   for (const Role role : {Role::kNode, Role::kLockServer, Role::kBlockServer}) {

@@ -94,7 +94,7 @@ class Supervisor {
   Status open_signal_descriptor() {
     sigset_t signals;
     sigemptyset(&signals);
-    for (const int signal_number : {SIGINT, SIGTERM, SIGUSR1, SIGCHLD}) {
+    for (const int signal_number : {SIGINT, SIGTERM, SIGUSR1, SIGCONT, SIGCHLD}) {
       sigaddset(&signals, signal_number);
     }
     std::signal(SIGCHLD, SIG_DFL);
@@ -203,7 +203,7 @@ class Supervisor {
       return;
     }
     const auto signal_number = static_cast<int>(signal.ssi_signo);
-    if (signal_number != SIGUSR1) {
+    if (signal_number == SIGINT || signal_number == SIGTERM) {
       stop_signal_ = signal_number;
     }
     if (!node_status_) {

@@ -1,0 +1,69 @@
+#include "fuse/restart/connection_state.h"
+
+#include <fcntl.h>
+#include <gtest/gtest.h>
+
+#include <bit>
+
+#include "fuse/restart/supervisor_message.h"
+#include "fuse/socket_pair.h"
+
+namespace tandemfs {
+namespace {
+
+constexpr NodeId kNodeId = 5;
+
+// A socket stands for the FUSE device.
+class ConnectionStateTest : public testing::Test {
+ protected:
+  ConnectionStateTest() { state_.recover_state(kNoDevice); }
+
+  fuse_in_header receive_request(uint32_t opcode, ByteSpan body = {}) {
+    last_request_id_ += 2;
+    const fuse_in_header header{static_cast<uint32_t>(sizeof(header) + body.size()), opcode,
+                                last_request_id_, kNodeId};
+    Bytes message;
+    append_struct(message, header);
+    append_bytes(message, body);
+    EXPECT_EQ(write(sockets_.parent.get(), message.data(), message.size()), header.len);
+    EXPECT_EQ(state_.read_request(sockets_.child.get()).size(), header.len);
+    return header;
+  }
+
+  ConnectionState state_;
+  SocketPair sockets_ = create_socket_pair().value();
+  uint64_t last_request_id_ = 0;
+};
+
+TEST_F(ConnectionStateTest, ReplayedJournalDecidesEachChange) {
+  for (const auto& [journal_id, sequence] : {std::pair(7U, 10U), {7U, 11U}, {8U, 1U}}) {
+    const uint64_t request_id = receive_request(FUSE_UNLINK).unique;
+    const auto* const request = std::bit_cast<const fuse_req*>(request_id);
+    state_.set_current_request(request_id);
+    state_.bind_current_request(request);
+    state_.record_change(request, {.journal_id = journal_id, .sequence = sequence});
+  }
+  state_.record_journal_outcome({.journal_id = 7, .last_sequence = 10});
+  const std::vector<RequestRecord> requests = state_.list_requests();
+  ASSERT_EQ(requests.size(), 3);
+  EXPECT_EQ(requests[0].outcome, RequestRecord::Outcome::kCommitted);
+  EXPECT_EQ(requests[1].outcome, RequestRecord::Outcome::kNoEffect);
+  EXPECT_EQ(requests[2].outcome, RequestRecord::Outcome::kUnknown);
+}
+
+TEST_F(ConnectionStateTest, WritableHandleOfAFileWithPagesMayHaveLostStores) {
+  state_.record_name({.id = kNodeId});
+  for (const uint32_t flags : {O_RDONLY, O_RDWR}) {
+    state_.write_reply(sockets_.child.get(),
+                       receive_request(FUSE_OPEN, get_struct_bytes(fuse_open_in{flags})), 0,
+                       get_struct_bytes(fuse_open_out{.fh = flags + 1}));
+  }
+  receive_request(FUSE_READ, get_struct_bytes(fuse_read_in{}));
+  InheritedState inherited;
+  state_.append_inherited_state(/*has_shared_mappings=*/true, inherited);
+  ASSERT_EQ(inherited.mapped_handles.size(), 1);
+  EXPECT_EQ(inherited.mapped_handles[0].second, O_RDWR + 1);
+}
+
+}  // namespace
+}  // namespace tandemfs
