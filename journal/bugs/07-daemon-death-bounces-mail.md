@@ -44,12 +44,43 @@ Tests that kill a node to simulate a machine's crash now kill its supervisor, an
 One more process, 1.1 GiB of address space, and a copy of each request, up to 32 MiB in all. The cost in time was not
 measured. SIGSTOP to the `tandemfs mount` process alone no longer pauses a node.
 
+## Later fixes
+
+| Symptom | Fix | `RestartTest`, each failing without its fix |
+| --- | --- | --- |
+| A partly read directory gave EIO | The node copies each pass into the shared memory, 16 MiB in all. A new scan could show both names of a rename. | `PartlyReadDirectoryContinuesItsPass` |
+| With 64 mounts, 4,200 waiting calls overflowed one mount's table, and any later crash disconnected all | The mounts share each table's capacity | `OneOfManyMountsCanHaveMostOfTheRequests` |
+| The supervisor gave up after five crashes in 30 s | The next process then fails the inherited requests, one of which may be the cause. The supervisor gives up only if five in a row never began to serve. | `CrashesOfProcessesThatHaveServedKeepTheMount` |
+
+Handles of rename control files do not collide, by reading: each process starts them at a random 63-bit number.
+
+## Tests without their mechanism
+
+Each mechanism was disabled in a scratch build.
+
+| Disabled | Test that failed |
+| --- | --- |
+| The restart | `CallWaitsForTheRestartOfADeadDaemon` |
+| Recording a request's journal record | `CallsThatWaitForTheirRecordTakeEffectOnce` |
+| Repeating inherited requests | `CallsThatWaitForALockTakeEffectOnce` |
+| Killing inherited lock holders | `LockHoldersAreKilled` |
+| The inherited journal tail | `SuccessorRefusesAnImageWithoutItsDurableRecords` |
+| The unmount after a stop, and the exit code after an unmount | The two `BeforeTheSuccessorHasJoined` tests |
+| The watchdog's dropping of pages | `MappingIsNotStaleIfTheNotifierDiesDuringAPause` |
+| Watching inherited directories | None, so `IdleWorkingDirectoryFollowsAMoveDuringTheOutage` was added, which fails |
+| Comparing a record with the journal's end; listing handles with lost stores | None. `ConnectionStateTest` was added, but not run in that build. |
+| Recovering a request that was read but not recorded; failing a dead process's own requests | None. Both need a death within microseconds, and still have no test. |
+
 ## Still open
 
-- A killed supervisor disconnects the mount (`DaemonFailureTest.CallWaitsAfterAKillOfTheSupervisor`).
-- An unmounted mount point takes writes (`MountPointOfAStoppedNodeAcceptsNoFile`). No fix was written. Making the
-  directory immutable would break each script that removes it, and keeping the mount would break each that expects an
-  unmount. The deployment guide has the operator make it immutable.
+The first three are in `DaemonFailureTest`.
+
+- A killed supervisor disconnects the mount. The child could serve on, but SIGKILL of `tandemfs mount` is the released way to end a node, and the
+  next mount would be refused for its live id. Whichever processes hold the device can be killed together. No fix was written.
+- An unmounted mount point takes writes. Root can create files in any directory that is neither immutable nor covered by a mount, and both also
+  prevent the `rmdir` that follows an unmount in scripts. The deployment guide has the operator make it immutable.
+- A pass that does not fit into the 16 MiB gives EIO until it is rewound.
+- A table that has overflowed stays so, because the lost record cannot be rebuilt. That takes two million open files or 262,144 waiting calls.
 
 ## Failed attempts and wrong guesses
 

@@ -11,5 +11,7 @@ failed with EIO although their data was written. With 60 segments, none failed.
 
 **Test.** `VectoredWriteRestartTest.CallInProgressReturnsItsLength` failed 4 of 4 runs without the fix, and passed 32 with it. The original case had no error in 972 calls.
 
-**Still open,** by reading. If the process dies after the first reply, the next one writes the remaining segments again, possibly over part of
-another node's later write. If the caller's memory is unreadable for 10 s, the call still gives EIO. Neither has a test.
+**Later fix.** If the process died after the first reply, the next one wrote the remaining segments over another node's later write. The shared memory now records
+how far the call has been answered. `VectoredWriteRestartTest.LaterSegmentsAreNotWrittenAgain` failed without that.
+
+**Still open,** by reading. If the caller's memory is unreadable for 10 s, the call gives EIO, or its later segments are written again. That has no test.

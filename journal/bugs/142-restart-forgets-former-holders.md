@@ -10,4 +10,4 @@ process was killed and restarted, its `mkdir` succeeded.
 **Fix.** The memory that is shared with the supervisor lists these holders, and the users that have lost a lock outside the node's PID namespace.
 
 **Test.** `SurvivingLockHolderTest.RestartOfTheNodeProcessDoesNotEndTheLoss` failed without the fix, and passed 32 runs with it. The original case passes.
-The case outside the PID namespace was not run. A new mount still forgets both lists.
+The case outside the PID namespace was not run. A [new mount](60-two-lock-holders.md) forgets only those users.

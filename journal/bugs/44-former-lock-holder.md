@@ -76,10 +76,19 @@ tester's lock script that need no restart pass.
 The cost is availability. A supervisor whose worker has lost a lock on an inherited descriptor must be restarted.
 So must a process that maps a file without a descriptor, when its user loses a `flock` or a description's lock on it.
 
+## Orphans, and processes that reopen the file
+
+An orphan escaped, because only its parent linked it to a holder. The node now sets each surviving holder's soft `RLIMIT_LOCKS`, which Linux ignores
+and children inherit, to a unique number. When the holder exits, the processes with that number replace it. All four cases of `OrphanOfALockHolderTest`
+failed without the fix.
+
+A descriptor that was closed and opened again during its inspection counted as unidentified, so its process got EIO for good. It is now skipped.
+`SurvivingLockHolderTest.ProcessThatReopensTheLockFileDuringTheScanIsUnaffected` got EIO without the fix.
+
 ## Still open
 
-- A child that such a holder starts after the close escapes if it has lost its parent before its first call. procfs
-  keeps no other trace of its origin (`KernelFileStateTest.OrphanOfASurvivingLockHolderCannotWrite`).
+- An orphan still escapes if it resets that limit, or if the node may not set it: that takes `CAP_SYS_RESOURCE` for another user's process.
+- By reading, a process that opens and maps the lock file between the inspections of its descriptors and of its mappings gets EIO until it exits.
 - A process that inherited a mapping and also has a descriptor of its own of that file is taken to be unrelated.
 - A lookup or `stat` that a surviving holder started before the rejoin is answered.
 

@@ -41,13 +41,20 @@ file stays empty.
 A node that is cut off from the block server just after a server's fault keeps its waiters waiting up to a
 lease longer. Each new holder costs two writes to a tmpfs, and a lock fails with ENOLCK if that is full.
 
+## A close after the next mount
+
+An unidentified holder could write once it had closed the dead descriptor. Before it mounts, the node now makes a
+[surviving holder](44-former-lock-holder.md) of each process that has such a file open. The list in `/run` passes those holders on to later mounts.
+
+That would harm each IMAP session that merely has an index open. The list therefore marks locks of processes, which nobody inherits. The node reads the
+locker's system call for that, once for each thread. `SurvivingLockHolderTest.CloseAfterANewMountDoesNotEndTheLoss` failed without the fix, and the original case passes.
+
+The cost: a process that only has a file open on which another held a `flock` must be restarted.
+
 ## Still open
 
-If only the node's process dies, its [successor](07-daemon-death-bounces-mail.md) kills the holders as after a fence
-(`RestartTest.LockHoldersAreKilled`). The rest concerns a node that is mounted again.
-
-A holder that closes the dead descriptor before the restart, or an unidentified one afterwards, can use the new
-mount (`HiddenLockHolderTest`). So can one outside the node's PID namespace.
+A holder that closes the dead descriptor before the next mount can use it (`DaemonFailureTest.CloseBeforeTheNextMountDoesNotEndTheLossOfALock`). No process of
+the node runs meanwhile, and the kernel keeps no trace of a closed descriptor. The new mount also accepts a holder outside the node's PID namespace, which no request identifies.
 
 ## Failed attempts and wrong guesses
 

@@ -23,7 +23,8 @@ while the daemon is paused. It finds the files in the node's [restart state](07-
 By reading, three cases remain: more than about 2,000 locked pages; so many that the splitting outlasts the
 tenth of the lease by which the pages expire early; and a notifier that is killed while one of its threads
 is blocked in the kernel, or just before a fill is answered. Pages also stay if the watchdog dies with the notifier
-(`DaemonFailureTest.MappingIsNotStaleIfNotifierAndWatchdogDieDuringAPause`).
+(`DaemonFailureTest.MappingIsNotStaleIfNotifierAndWatchdogDieDuringAPause`). No fix can be complete: an access to a mapped page
+runs no code of the node, FUSE gives pages no expiry, and any further process that drops them can be paused or killed too.
 
 ## Test
 

@@ -21,7 +21,8 @@ Task<Status> check_running_writers(FileSet files) {
     if (co_await has_disconnected_file(process_id, files, get_time() + kUnresponsiveMountTimeout)) {
       co_return make_error(
           EBUSY, fmt::format("process {} has a locked file open through an earlier "
-                             "daemon of this node, which does not answer; kill that daemon",
+                             "daemon of this node, which does not answer; kill that daemon, "
+                             "unless it serves another copy of the volume",
                              process_id));
     }
   }

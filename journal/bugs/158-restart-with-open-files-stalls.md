@@ -1,0 +1,11 @@
+# 158: a restart with thousands of open files stalled the node for minutes
+
+**Found by** an independent tester of restarts.
+
+**Symptom.** With 5,000 idle open files, a node made 3 deliveries in the 60 s after a kill of its process.
+
+**Cause.** The restart updates the kernel's size of each open file on one of 256 threads. Each waiting update polled for a thread every 100 us, so the work was quadratic.
+
+**Fix.** Waiters for a thread form a queue, and only the first polls.
+
+**Test.** `BlockingCallTest.WaitersForAThreadDoNotSlowTheEventLoop` failed without the fix. The original case now makes 200 deliveries in the first 10 s and 893 in the next, against 972 before the kill.

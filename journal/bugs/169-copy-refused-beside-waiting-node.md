@@ -1,0 +1,10 @@
+# 169: a backup does not mount beside a waiting node that has lock holders
+
+**Found by** an independent tester of the operator's tools.
+
+**Symptom.** The block server was stopped, and a program on node 0 held a file lock. Node 0 of a copy refused to mount on that machine, and told the operator to kill the healthy node.
+
+**Cause.** A copy has the volume's id, so its node takes the other for a [hung predecessor](101-former-holders-run-on.md).
+
+**Still open,** with no test. A copy at other addresses looks like a volume that has moved, whose old node's holders must not reach the new mount. The refusal is
+the safe answer, and lasts only while the block server is down. The error now mentions copies.
