@@ -86,25 +86,41 @@ TEST_F(UnlinkedFileTest, SurvivesAShortageBeforeItsNodeRejoins) {
   EXPECT_EQ(error, 0);
 }
 
-TEST_F(UnlinkedFileTest, InodeFreedDuringAPauseDoesNotKeepItsSuccessor) {
-  start_cluster({.node_count = 2, .lock_server_count = 1, .volume_size = "32M"});
-  const FileDescriptor filler = open_file(get_mount(1) / "filler", O_WRONLY | O_CREAT);
-  write_file(get_mount(1) / "first", "");
-  const ino_t inode_number = get_status(get_mount(0) / "first").st_ino;
-  pause_process("node-0");
-  EXPECT_TRUE(wait_until_node_is_absent(0));
-  std::filesystem::remove(get_mount(1) / "first");
-  EXPECT_EQ(posix_fallocate(filler.get(), 0, kGibibyte), ENOSPC);  // This frees the inode.
-  signal_process("node-0", SIGCONT);
-  ASSERT_EQ(ftruncate(filler.get(), 0), 0);
-  std::string name;
-  for (int index = 0; name.empty() || get_status(get_mount(1) / name).st_ino != inode_number;) {
-    name = std::to_string(index++);
-    write_file(get_mount(1) / name, "");
+class ReusedInodeNumberTest : public ClusterTest {
+ protected:
+  // Removes a file that fills the volume, and whose inode number node 0 has cached for an earlier
+  // file. Returns an empty file.
+  FileDescriptor remove_successor() {
+    start_cluster({.node_count = 2, .lock_server_count = 1, .volume_size = "32M"});
+    FileDescriptor filler = open_file(get_mount(1) / "filler", O_WRONLY | O_CREAT);
+    write_file(get_mount(1) / "first", "");
+    const ino_t inode_number = get_status(get_mount(0) / "first").st_ino;
+    pause_process("node-0");
+    EXPECT_TRUE(wait_until_node_is_absent(0));
+    std::filesystem::remove(get_mount(1) / "first");
+    EXPECT_EQ(posix_fallocate(filler.get(), 0, kGibibyte), ENOSPC);  // This frees the inode.
+    signal_process("node-0", SIGCONT);
+    EXPECT_EQ(ftruncate(filler.get(), 0), 0);
+    std::string name;
+    for (int index = 0; name.empty() || get_status(get_mount(1) / name).st_ino != inode_number;) {
+      name = std::to_string(index++);
+      write_file(get_mount(1) / name, "");
+    }
+    EXPECT_EQ(posix_fallocate(open_file(get_mount(1) / name, O_WRONLY).get(), 0, kGibibyte),
+              ENOSPC);
+    EXPECT_EQ(get_status(get_mount(0) / name).st_ino, inode_number);
+    std::filesystem::remove(get_mount(1) / name);
+    return filler;
   }
-  ASSERT_EQ(posix_fallocate(open_file(get_mount(1) / name, O_WRONLY).get(), 0, kGibibyte), ENOSPC);
-  ASSERT_EQ(get_status(get_mount(0) / name).st_ino, inode_number);
-  std::filesystem::remove(get_mount(1) / name);
+};
+
+TEST_F(ReusedInodeNumberTest, InodeFreedDuringAPauseDoesNotKeepItsSuccessor) {
+  const FileDescriptor file = remove_successor();
+  EXPECT_EQ(posix_fallocate(file.get(), 0, kMebibyte), 0);
+}
+
+TEST_F(ReusedInodeNumberTest, SuccessorIsFreedWithoutAShortage) {
+  remove_successor();
   EXPECT_TRUE(wait_until([&] { return get_free_bytes(get_mount(1)) > 4 * kMebibyte; }, 20s));
 }
 
