@@ -36,5 +36,5 @@ whose `i_rwsem` is held for seconds: without that timeout, a truncation of a fil
 The original trigger stalled none of 839 appends. Model loads with concurrent `stat`, `lseek`, `chmod` and `sendfile` had no stall or wrong result in
 1,870 rounds. `lseek` [could still block a short fill](134-seek-blocks-short-fill.md).
 
-The new test is weaker than the expected failure that it replaced: it accepts four timeouts of 1 s instead of none, and omits the other user's `futimens`.
-It checks the data too, and its limit is far below the bug's 120.
+The new test was weaker than the expected failure that it replaced: it accepted four timeouts of 1 s, and omitted the other user's `futimens`.
+Both are [restored](test-review.md).

@@ -17,3 +17,6 @@ The watcher gets `IN_DELETE_SELF`.
 **Failed attempts and wrong guesses.** `FUSE_NOTIFY_DELETE` clears the link count, but was not tried: it needs a dentry, which a watch does not keep.
 
 **Independent check.** The original case passes. The helper thread caused [141](141-eviction-keeps-mount-busy.md).
+
+**Open.** On a node without `CAP_DAC_READ_SEARCH`, `RetainedSpaceTest.InotifyWatchKeepsNoSpaceOnANodeThatCannotOpenHandles` gave ENOSPC in 30 of 30 runs.
+No fix was attempted.

@@ -8,7 +8,7 @@
 
 **Fix.** It waits for each orphan that existed at its start; see [93](93-enospc-after-last-close.md).
 
-**Test.** `ShortageTest.LaterOrphansDoNotEndTheWaitForAnEarlierOne`, which was not run without the fix. The original case passes.
+**Test.** `ShortageTest.LaterOrphansDoNotEndTheWaitForAnEarlierOne`, which fails with the former wait. The original case passes.
 
 **Cost.** None.
 

@@ -6,10 +6,14 @@
 
 **Cause.** Both generations keep one lock, and the kernel was asked to forget only the newer.
 
-**Fix.** It is asked to forget all. From the code, a descriptor that gives ESTALE still keeps the successor until it is closed.
+**Fix.** It is asked to forget all.
 
-**Test.** `UnlinkedFileTest.InodeFreedDuringAPauseDoesNotKeepItsSuccessor` fails without the fix. The original case passes, but already does with the fix of [23](23-open-file-of-an-absent-node.md) alone.
+**Test.** `ReusedInodeNumberTest.InodeFreedDuringAPauseDoesNotKeepItsSuccessor` fails without the fix. The original case passes, but already does with the fix of [23](23-open-file-of-an-absent-node.md) alone.
 
 **Cost.** None.
 
 **Independent check.** The original case passes. Nothing else was tried.
+
+**Open.** A descriptor that gives ESTALE still keeps the successor until it is closed:
+`RetainedSpaceTest.StaleDescriptorDoesNotKeepALaterFileWithItsInodeNumber` gave ENOSPC in 30 of 30 runs. No fix was attempted.
+A reference at the lock server names no generation, so the node would have to read the inode before it answers that the file is open.

@@ -8,9 +8,12 @@
 **Cause.** A new mtime in the reply to `lseek` makes the caller invalidate the pages under `i_rwsem`. That waits for a short fill, which waits for an update, which needs `i_rwsem`.
 
 **Fix.** The kernel is made to ignore that reply unless it may have to lower the size. It still takes the reply while a descriptor that
-created the file there has not written, so by reading the cycle remains possible then.
+created the file there has not written, so the cycle remains possible then.
 
 **Test.** `PageCacheTest.SeekToTheEndDoesNotBlockSendfileDuringRemoteTruncations` failed 4 of 4 runs without the fix, and passed 32 with it.
 The original case had no error or stall in 6,558 calls.
 
 **Cost.** One notification for each `lseek` to the end.
+
+**Open.** With such a descriptor, `CreatedFileSeekTest` counted timeouts in 30 of 30 runs. No fix was attempted. The kernel applies the size in the
+reply to CREATE at an unknown time, so a kernel that ignored the reply to `lseek` could return that size.

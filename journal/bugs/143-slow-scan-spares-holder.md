@@ -12,6 +12,10 @@ because the inspection of a process in `execve` waits for the node.
 
 **Test.** `FormerHolderScanTest.KillsTheHolderFirstAlthoughTheScanOutlastsTheTimeout`, in simulated time. It failed without the fix.
 
-**Cost.** After a lost lock, the rejoin takes as long as one pass. From reading, three processes in `execve` at once can still stop all three workers of the scan.
+**Cost.** After a lost lock, the rejoin takes as long as one pass.
 
 **Failed attempts and wrong guesses.** Inspecting a flock's locker first would have hidden the bug from the test, and left it for processes that inherit the lock.
+
+**Independent check.** It was suspected that three processes in `execve` stop all three workers of the scan. Three processes with the lock file open
+were blocked in the close of `execve`, on a second paused node. On Linux 6.1.197, 6.12.124 and 7.3, the scan still killed a later process that had
+inherited the lock, before the node served. On 6.1.197, `pidfd_getfd` returned for each of the three, so that kernel does not make an inspection wait for such a close.

@@ -9,7 +9,7 @@
 
 **Fix, for `chown`.** `CAP_FOWNER` is unknown there, which permits the call. The kernel has checked the mapping for `CAP_CHOWN`.
 
-**Test.** `CapabilityTest.ChownInAnotherUserNamespaceClearsSetIdBits`, which was not run without the fix.
+**Test.** `CapabilityTest.ChownInAnotherUserNamespaceClearsSetIdBits`, which fails without the fix.
 The tester's comparison with ext4 had EPERM in nine cases before, and has none now.
 
 **Cost.** None.

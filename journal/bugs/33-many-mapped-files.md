@@ -35,3 +35,12 @@ A block server restart waits for those invalidations.
 
 With the first two changes alone, the test read a stale page: the other node was serving before all pages had
 been dropped.
+
+## A second cause
+
+A later rerun of the original case, by a second reader, had its first delivery after 67 s, and once none in 75 s. A profile showed
+`KernelPages::wait_for_queued_requests`. Each invalidation waits for a marker in the kernel's queue, and each marker woke all waiters.
+Once a backlog had formed, the work was quadratic.
+
+Each marker now wakes only its own waiter. The test above also limits `fuse.marker_waits` to ten for each invalidation. With the single queue
+it failed 3 of 4 runs, with up to 4.6 million waits for 15,000 files. The original case had its first delivery after 2.9 s.

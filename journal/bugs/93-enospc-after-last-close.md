@@ -28,10 +28,23 @@ A shortage sends one broadcast for each orphan. Concurrent calls share them.
 The first fix waited at every shortage, and weakened `RepeatedShortageTest.OpenOrphansAreNotWaitedForEachTime` to concurrent calls. That test is back, unchanged.
 Removing the 2 s interval satisfied the simulated tests, but the original case still gave 11 of 20. Timing it showed the 500 ms period.
 The mounted test first used files of one block and needed only one prompt close. It passed without the fix.
-With a single eviction, the test of many orphans failed in 2 of 142 runs. In the one that was logged, the inode had survived it, for a reason that was not found.
+With a single eviction, the test of many orphans failed in 2 of 142 runs. In the one that was logged, the inode had survived it; see below.
 A file's eviction is now repeated for 1 s, which is still a timeout, and which each ENOSPC takes while an unlinked file has only an `O_PATH` descriptor. Of 256 runs, none failed and one needed a second eviction.
 
 ## Independent check
 A tester found that the first fix made each ENOSPC take 154 ms (median), and added the question to the holders. It then took 3 ms. Of 54 writes directly after a close, with every choice of closing, unlinking and writing node among three, none failed. The original case gave 0 of 20. Nobody else has tested that second change.
 
 Another tester repeated the original case after the last change: 0 of 20. Beside 2,000 open orphans, a repeated ENOSPC took 60 ms. The repeated eviction caused [140](140-pinned-inodes-delay-enospc.md).
+
+## Why the inode survived
+
+The node held it itself. A build that traced each request and eviction saw the inode survive in 3 of 400 runs of the test of many orphans.
+In all three, the helper thread of [116](116-inotify-keeps-space.md) had it open by handle during the shortage's eviction.
+A periodic eviction had begun while the file was open. It ended after the close, found the node closed but present, and took it for a watched one.
+
+A periodic eviction now leaves out the nodes that are open at its start, since their RELEASE starts another. It also waits until the kernel has processed its
+notifications before it looks for survivors. The traced build then saw no survivor in 800 runs.
+`UnlinkedNodeEvictionTest.CloseDuringAnEvictionDoesNotMakeTheNodeHoldTheInode` failed 2 of 2 runs without that change, and passed 32 with it. The original cases of 93, 116 and 140 pass.
+
+The shortage still repeats an eviction for 1 s. From the code, a watched inode needs that time for the helper thread, and a size update
+or another process's path walk can hold an inode just after its close.

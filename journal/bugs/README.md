@@ -21,6 +21,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 29 | [Races fail for callers that the node cannot inspect](29-unidentified-callers.md) |
 | 30 | [Getcwd gave ENOENT after a move](30-getcwd-after-move.md) |
 | 31 | [The filesystem under the image fills (partly fixed)](31-full-backing-store.md) |
+| 35 | [A killed caller stays in a large `fallocate`](35-killed-caller-stays.md) |
 | 36 | [Overlapping faults stall for more than 3 s](36-long-stalls.md) |
 | 40 | [Five faults that hang or block a repair](40-five-hangs.md) |
 | 40 | [One broken link blocks a node, and a lock cycle over two files hangs](40-broken-link-and-lock-cycle.md) |
@@ -43,10 +44,13 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 95 | [A small write of many segments is torn](95-torn-vectored-write.md) |
 | 110 | [A permission check uses the mode from before a remote `chmod`](110-permission-check-uses-old-mode.md) |
 | 111 | [A change of attributes on another node stalls appends for a second](111-attribute-change-stalls-appends.md) |
+| 116 | [An inotify watch kept a removed file's space](116-inotify-keeps-space.md) |
 | 123 | [`cp` and `sendfile` return zeros while the same mount rewrites the file](123-zeros-during-local-truncation.md) |
 | 128 | [`status` succeeds while a full backing store blocks a writer](128-status-with-full-backing-store.md) |
+| 130 | [After a long pause, a node kept the space of a later file](130-stale-inode-keeps-its-successor.md) |
 | 131 | [A remote truncation alone gave `sendfile` zeros after a stall](131-zeros-after-remote-truncation.md) |
 | 132 | [A repair trusted an earlier version of a journal header](132-stale-journal-header.md) |
+| 134 | [`sendfile` gave EINTR beside `lseek` and one remote writer](134-seek-blocks-short-fill.md) |
 | 135 | [Calls on a descriptor use an old mode while the file grows](135-descriptor-uses-old-mode.md) |
 | 141 | [`umount` gives EBUSY while watched files are removed elsewhere](141-eviction-keeps-mount-busy.md) |
 | 150 | [A bind mount alone is not resumed](150-bind-mount-is-not-resumed.md) |
@@ -78,7 +82,6 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 32 | [Nodes stayed with a hung block server after a failover](32-failover-from-hung-server.md) |
 | 33 | [A node with many mapped files did not rejoin](33-many-mapped-files.md) |
 | 34 | [Many callers take a node above 256 MiB](34-memory-of-many-callers.md) |
-| 35 | [A killed caller stays in a large `fallocate`](35-killed-caller-stays.md) |
 | 37 | [Local clusters selected the same port](37-local-cluster-port-race.md) |
 | 38 | [Swapped `lock_servers` hung a node, and a FUSE abort gave exit code 0](38-swapped-servers-and-fuse-abort.md) |
 | 39 | [Daemons exited for transient faults, and ran on after permanent ones](39-daemon-exits.md) |
@@ -139,7 +142,6 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 113 | [Racing file renames made a directory unusable](113-unrelated-directory-estale.md) |
 | 114 | [A rejoin detached mounts after a cycle of renames](114-rotation-detaches-mount.md) |
 | 115 | [A failed asynchronous write removes another node's appends](115-rollback-removes-appends.md) |
-| 116 | [An inotify watch kept a removed file's space](116-inotify-keeps-space.md) |
 | 117 | [A directory that took a removed directory's name lost its mounts](117-eviction-hits-new-directory.md) |
 | 118 | [After a rejoin, a node did not follow directory moves for seconds](118-moves-after-a-rejoin.md) |
 | 119 | [A repeated `grow` destroyed the files in the grown space](119-repeated-growth-destroys-files.md) |
@@ -151,9 +153,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 126 | [Discards never reached a dm-thin device](126-thin-device-discard.md) |
 | 127 | [One flipped bit in the stamp made an intact log unusable](127-flipped-stamp-bit.md) |
 | 129 | [The kernel refused the barrier for queued closes](129-close-barrier-refused.md) |
-| 130 | [After a long pause, a node kept the space of a later file](130-stale-inode-keeps-its-successor.md) |
 | 133 | [A write of many segments gave EIO in a restart, but took effect](133-vectored-write-fails-in-restart.md) |
-| 134 | [`sendfile` gave EINTR beside `lseek` and one remote writer](134-seek-blocks-short-fill.md) |
 | 136 | [EDEADLK without a cycle](136-false-deadlock.md) |
 | 137 | [A lock server's restart early in a pause lost uncontended locks](137-early-shard-move-loses-locks.md) |
 | 138 | [A fence command under `timeout` outlived its coordinator](138-fence-command-escapes-watchdog.md) |
@@ -185,7 +185,7 @@ From reading, or seen once. None has a test.
 - **Locks:** a lock server that skips a view transfers no file locks (24). A process that opens the lock file during the scan for holders may get EIO for good (44).
   A coordinator that dies just after it starts a fence command can leave it running (138). Dovecot once logged "duplicate transaction log sequence" after a pause.
 - **Space:** a power loss during a `group_sync` commit might lose a freed inode's tombstone. A node in a crash loop may postpone freeing on a full volume.
-  93 may remain without `FUSE_NOTIFY_PRUNE`, 116 on a node that is not root, and 35 on a stalled node or outside its PID namespace.
+  93 may remain without `FUSE_NOTIFY_PRUNE`.
 - **Names:** the symbolic link that a restarted `open` keeps may outlive its call (57, 151).
 - **Storage:** `take-over` cannot end a refusal while the clock is behind the recorded boot id (11). 145 may remain after a sparse restore of a live snapshot.
 - **Operation:** `cluster up` may drop `image` and comments from a hand-written `cluster.toml`. `status` cannot see a hung node that still sends heartbeats. A failed thread start in `tandemfs-notify` ends the node.

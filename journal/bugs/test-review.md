@@ -47,3 +47,37 @@ waits for a thread whose FUSE request the paused node does not answer. The `asan
 At a load average of 100 to 300, five suites passed 539 runs in that build, 368 of them of `FaultTest` and `ReturnedCallTest`.
 In the release build, about 100 history runs broke no new rule. Two of 15 runs of `history.EachFaultType` on a36cd48 gave ESTALE
 for a move of a directory into its own descendant (16).
+
+## A third reading
+
+By a reader who wrote none of the earlier fixes or tests. Repetitions ran four at a time, at a load average of 60 to 190.
+
+| Test | Verdict |
+| --- | --- |
+| Those of 111 and 134 allowed four timeouts | Restored to none, and the other user's `futimens` is back. It counts timeouts, where the expected failure timed each append. 32 of 32 runs each. |
+| That of 130 waited 20 s for `statfs` | The immediate `fallocate` is restored, 32 of 32. The wait stays as a second test. |
+| `BlockedRenameTest` had lost the overlap during a flush | Restored with a slow flush, since a paused block server blocks the path walk. One round of four renames must commit before any returns. 32 of 32; it fails without the ioctl. |
+| `ServerFileLocksTest` answers probes | Weaker: a probe after its last step stayed unanswered, which could hide a late, false cycle. It now fails on one. |
+| 16, 29, 52, 55 | As strict: the same threads, rounds, seeds and durations. |
+| 20, 63 | As strict. Only 20's control through the first name is gone. The test of `remount` installs the helper that fixes it. |
+| 92, and 40's journal header | Weaker: 60 s instead of 6 s. Restored, 32 of 32. |
+| 10's last log group | Weaker: only a unit test was left. Restored on real processes, 32 of 32. |
+| 11, 88, and 40's full volume | As strict or stricter. |
+
+With its fix disabled, the test of each of 125, 152 and 40's orphan table failed. So did `ExpiredLockTransferTest`: five of its six cases
+without any transfer, and the two cases of 137 without the transfer of unexpired locks.
+
+`MountHelperTest.UnmountSucceedsOnlyIfTheNodeLeaves` had failed four times. All four runs had mounted in the second in which their checkout was rebased,
+and their lock files were empty from then on, as the earlier `mount.tandemfs` left them. The test copies that script from the source tree.
+With the earlier script it fails in the same way. With the present one it passed 80 of 80 runs.
+
+### The original cases
+
+196 runs of the testers' scripts were repeated on 55789ad. Signals were redirected to the node process or its supervisor, so that each fault still occurred.
+Where a fix has changed what a script assumes, its copy enables shared mappings, sets Dovecot's `mmap_disable` or Postfix's retry times, runs `take-over` after a restore,
+restarts a failed block server, or accepts a refusal or the kill of a former lock holder. The mail and SQLite loads ran fewer rounds. The case of 126 was not run.
+Three were too slow to finish: the directory streams of 34, the later steps of 35, and the directories of 68, which took a constant 36 MiB up to 95,000.
+
+- [33](33-many-mapped-files.md#a-second-cause) was listed as fixed, and still showed.
+- 104 was listed as fixed, and gave 9 wrong answers of 36,272 through a descriptor of a file. See [110](110-permission-check-uses-old-mode.md).
+- All other failures were listed as open: 11, 20, 25, 29, 30, 43, 45, 58, 63, 69, 110, 128, 135, 150 and 152.
