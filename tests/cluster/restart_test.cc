@@ -363,6 +363,9 @@ sys.stdin.read()
   // At the lease's end the notifier drops the page, and waits in the kernel for its write.
   pause_process("node-0");
   ASSERT_TRUE(wait_until_node_is_absent(0));
+  // The kernel may have written the page before the pause.
+  const std::string content = read_file(get_mount(1) / "file");
+  ASSERT_THAT(content, testing::AnyOf("first", "dirty"));
   ASSERT_EQ(kill(watchdog_id, SIGKILL), 0);
   ASSERT_EQ(kill(notifier_id, SIGKILL), 0);
   kill_processes({"node-0"});
@@ -370,7 +373,7 @@ sys.stdin.read()
   start_daemon("node-0", {"mount", get_mount(0), "--id", "0"});
   ASSERT_TRUE(wait_for_mount(0));
   EXPECT_EQ(writer->wait_for_exit(60s).exit_code, 0);
-  EXPECT_EQ(read_file(get_mount(0) / "file"), "first");
+  EXPECT_EQ(read_file(get_mount(0) / "file"), content);
 }
 
 TEST_F(RestartTest, StopBeforeTheSuccessorHasJoinedUnmounts) {
