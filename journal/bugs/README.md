@@ -53,8 +53,9 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 134 | [`sendfile` gave EINTR beside `lseek` and one remote writer](134-seek-blocks-short-fill.md) |
 | 135 | [Calls on a descriptor use an old mode while the file grows](135-descriptor-uses-old-mode.md) |
 | 141 | [`umount` gives EBUSY while watched files are removed elsewhere](141-eviction-keeps-mount-busy.md) |
-| 150 | [A bind mount alone is not resumed](150-bind-mount-is-not-resumed.md) |
 | 152 | [Root of another user namespace gets less than on ext4](152-root-of-another-user-namespace.md) |
+| 157 | [A restart between a rename's lookups gives EEXIST](157-restart-between-lookups-of-a-rename.md) |
+| 169 | [A backup does not mount beside a waiting node (no test)](169-copy-refused-beside-waiting-node.md) |
 
 ## Fixed
 
@@ -167,7 +168,10 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 147 | [One unwritable block still stalled all nodes](147-merged-write-stalls-checkpoint.md) |
 | 148 | [A node's next process accepted an older image](148-successor-accepts-older-image.md) |
 | 149 | [A stop during a restart left the mount](149-stop-during-restart.md) |
+| 150 | [A bind mount alone was not resumed](150-bind-mount-is-not-resumed.md) |
 | 151 | [A repeated truncating `open` overwrote a renamed file](151-retried-open-truncates-renamed-file.md) |
+| 158 | [A restart with thousands of open files stalled the node for minutes](158-restart-with-open-files-stalls.md) |
+| 160 | [`cluster down` killed a paused node](160-cluster-down-kills-paused-node.md) |
 
 ## Leads
 
@@ -180,9 +184,9 @@ From reading, or seen once. None has a test.
   After a local write and `remount,ro`, a remote `chmod` may deny a caller with capabilities (79).
 - **Recovery:** sparse restores (5) and the repair of a stale directory page (94) rely on clocks.
   A user who learns the volume id may forge a page that replay or a repair accepts (106). In the simulator, 1,024 mounts that start in new directories of a grown volume stall for 3 s (5).
-- **Restarts:** the supervisor's tables stay overflowed for good, and 64 mounts leave 4,096 request slots each. Rename control handles may collide.
-  A node that has only read a later state forgets it when its process dies (11). A crash between the requests of one vectored write rewrites its later segments (133).
-- **Locks:** a lock server that skips a view transfers no file locks (24). A process that opens the lock file during the scan for holders may get EIO for good (44).
+- **Restarts:** two steps of the recovery of requests have no test (7).
+  A node that has only read a later state forgets it when its process dies (11).
+- **Locks:** a lock server that skips a view transfers no file locks (24).
   A coordinator that dies just after it starts a fence command can leave it running (138). Dovecot once logged "duplicate transaction log sequence" after a pause.
 - **Space:** a power loss during a `group_sync` commit might lose a freed inode's tombstone. A node in a crash loop may postpone freeing on a full volume.
   93 may remain without `FUSE_NOTIFY_PRUNE`.
