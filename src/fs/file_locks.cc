@@ -16,9 +16,12 @@ namespace tandemfs {
 namespace {
 
 constexpr size_t kMaxConcurrentReclaimCount = 1024;
+// Outlasts the recovery of a node that is asked.
+constexpr int kProposalTimeoutLeases = 2;
 
 Counter lost_holder_count("fs.lost_file_lock_holders");
 Counter reclaimed_holder_count("fs.reclaimed_file_lock_holders");
+Counter confirmed_proposal_count("fs.confirmed_file_lock_proposals");
 Counter visited_holder_count("fs.file_lock_holders_visited_at_close");
 
 FileLockOwner get_owner(const FileLockRequest& request) {
@@ -71,6 +74,10 @@ Status convert_to_status(const FileLockMessage& reply) {
   return make_error(reply.operation == FileLockOperation::kDeadlock ? EDEADLK : EAGAIN);
 }
 
+bool is_success(const Result<FileLockMessage>& reply) {
+  return reply && reply->operation == FileLockOperation::kSuccess;
+}
+
 Task<> wait_forever() { co_await sleep_until(Instant::max()); }
 
 // Closes `target` once `delay` has passed and `source` is closed.
@@ -87,6 +94,9 @@ FileLocks::FileLocks(SessionSupervisor& supervisor)
   LocalNode& node = supervisor.get_node();
   lost_locks_.set_restart_recorder(node.options.restart_recorder);
   node.reclaim_file_locks = std::bind_front(&FileLocks::reclaim_locks, this);
+  node.file_locks.set_success_handler([&node](const FileLockMessage& request) {
+    node.file_lock_history.record_success(node.membership->get_view_tracker().get_view(), request);
+  });
   node.file_locks.set_probe_handler(
       [this](const FileLockMessage& probe) { waits_.spawn(answer_probe(probe)); });
 }
@@ -101,12 +111,13 @@ uint64_t FileLocks::create_handle() { return ++supervisor_.get_node().last_file_
 
 // holders_ does not change meanwhile, because the session serves no call yet.
 Task<> FileLocks::reclaim_locks(Session& session) {
+  const Instant deadline = get_time() + kProposalTimeoutLeases * session.node.options.cluster.lease;
   TaskScope reclaims;
   size_t reclaim_count = 0;
   for (const auto& [owner, holder] : holders_) {
     if (session.locks->get_file_locks().is_expired(owner.get_key(), owner.id) &&
         !lost_locks_.contains(owner)) {
-      reclaims.spawn(reclaim_lock(session, owner));
+      reclaims.spawn(reclaim_lock(session, owner, deadline));
       if (++reclaim_count % kMaxConcurrentReclaimCount == 0) {
         co_await reclaims.join();
       }
@@ -116,14 +127,52 @@ Task<> FileLocks::reclaim_locks(Session& session) {
   co_await lost_locks_.terminate_former_holders(session.node.options.cluster.lease);
 }
 
-Task<> FileLocks::reclaim_lock(Session& session, FileLockOwner owner) {
-  const Result<FileLockMessage> reply =
-      co_await send_request(session, FileLockOperation::kReclaim, make_unlock_request(owner));
-  if (reply && reply->operation == FileLockOperation::kSuccess) {
+Task<bool> FileLocks::propose_lock(Session& session, FileLockOwner owner) {
+  const View& view = session.node.membership->get_view_tracker().get_view();
+  const FileLockKey key = owner.get_key();
+  const ShardEntry shard = view.shards[key.get_shard_index()];
+  FileLockRequest request = make_unlock_request(owner);
+  FileLockType max_type = FileLockType::kShared;
+  const auto segments = get_held_ranges(session, request).list_segments({});
+  for (const auto& [range, type] : segments) {
+    request.lock = {owner.id, range, holders_.at(owner).process_id, type};
+    max_type = std::max(max_type, type);
+    if (type != FileLockType::kUnlocked &&
+        !is_success(co_await send_request(session, FileLockOperation::kPropose, request))) {
+      co_return false;
+    }
+  }
+  // A server that has started meanwhile would have only some of the ranges.
+  if (view.shards[key.get_shard_index()] != shard) {
+    co_return false;
+  }
+  co_return co_await session.node.file_lock_history.confirm_unused(session, key, max_type);
+}
+
+Task<> FileLocks::reclaim_lock(Session& session, FileLockOwner owner, Instant proposal_deadline) {
+  const View& view = session.node.membership->get_view_tracker().get_view();
+  const auto send_reclaim = [&] {
+    return send_request(session, FileLockOperation::kReclaim, make_unlock_request(owner));
+  };
+  Holder& holder = holders_.at(owner);
+  bool is_held = false;
+  // The server's record proves nothing if an interrupted rejoin has proposed it.
+  if (!holder.has_unconfirmed_proposal) {
+    is_held = is_success(co_await send_reclaim());
+    holder.has_unconfirmed_proposal =
+        !is_held && session.node.file_lock_history.has_shard_changed(view, owner.get_key());
+  }
+  if (holder.has_unconfirmed_proposal && get_time() < proposal_deadline &&
+      (co_await run_with_timeout(propose_lock(session, owner), proposal_deadline - get_time()))
+          .value_or(false)) {
+    confirmed_proposal_count.add();
+    holder.has_unconfirmed_proposal = false;
+    is_held = is_success(co_await send_reclaim());
+  }
+  if (is_held) {
     reclaimed_holder_count.add();
     co_return;
   }
-  const Holder& holder = holders_.at(owner);
   if (!lost_locks_.contains(owner.inode)) {
     spdlog::warn("user {} lost a file lock on inode {}", holder.uid, owner.inode.number);
   }

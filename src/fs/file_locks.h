@@ -82,10 +82,13 @@ class FileLocks {
  private:
   struct Holder : FileLockHolder {
     std::function<Task<>()> wait_for_releases;  // Of its latest close_descriptor.
+    bool has_unconfirmed_proposal = false;
   };
 
   Task<> reclaim_locks(Session& session);
-  Task<> reclaim_lock(Session& session, FileLockOwner owner);
+  Task<> reclaim_lock(Session& session, FileLockOwner owner, Instant proposal_deadline);
+  // Gives the server a new record of the owner's expired locks. Returns whether it is valid.
+  Task<bool> propose_lock(Session& session, FileLockOwner owner);
   Task<> discard_pages_of_former_holders(Session& session);
 
   Task<Result<FileLockMessage>> send_request(Session& session, FileLockOperation operation,

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "fs/file_lock_history.h"
 #include "fs/file_system.h"
 #include "fs/incomplete_inodes.h"
 #include "fs/listing_pacer.h"
@@ -30,6 +31,7 @@ struct LocalNode {
   ReferenceTable references;
   NodeFileLocks file_locks;  // Between sessions. A session's lock client has them meanwhile.
   LostFileLocks lost_file_locks;
+  FileLockHistory file_lock_history;
   // The step of a rejoin that FileLocks provides.
   std::function<Task<>(Session&)> reclaim_file_locks;
   IncompleteInodes incomplete_inodes;

@@ -12,7 +12,7 @@ namespace {
 Counter handoff_count("fs.dirty_handoffs");
 Counter handoff_flush_count("fs.handoffs_of_uncommitted_pages");
 
-// Arguments of a broadcast. All other values belong to SizeSubscriber.
+// Arguments of a broadcast. All other values belong to FileLockHistory and SizeSubscriber.
 constexpr uint64_t kOpenQuery = UINT64_MAX;
 constexpr uint64_t kShortageNotice = UINT64_MAX - 1;
 constexpr uint64_t kAclNotice = UINT64_MAX - 2;
@@ -139,6 +139,9 @@ Task<bool> Session::handle_shortage() const {
 Task<bool> Session::handle_broadcast(ResourceId resource, uint64_t argument) {
   if (argument == kShortageNotice) {
     return handle_shortage();
+  }
+  if (get_resource_class(resource) == ResourceClass::kLedger) {
+    return FileLockHistory::handle_query(*this, resource, argument);
   }
   if (argument == kAclNotice || argument == kOwnerNotice) {
     return PermissionSubscriber::handle_broadcast(

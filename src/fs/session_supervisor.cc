@@ -316,6 +316,7 @@ Task<Status> SessionSupervisor::open_session(Registration admission) {
   CO_TRY(co_await session.device->register_writer(admission));
   CO_TRY(co_await refresh_geometry(session));
   session.scope.spawn(follow_geometry(session));
+  ViewTracker& views = node_.membership->get_view_tracker();
   session.scope.spawn(SizeSubscriber::follow_views(session));
   session.scope.spawn(PermissionSubscriber::follow_views(session));
   session.scope.spawn(session.discards.discard_continuously());
@@ -327,6 +328,14 @@ Task<Status> SessionSupervisor::open_session(Registration admission) {
         CO_TRY(co_await Journal::read_outcome(*session.device, node_.superblock, slot));
     recorder->record_journal_outcome(outcome);
   }
+  if (previous_tail_) {
+    const JournalOutcome outcome =
+        CO_TRY(co_await Journal::read_outcome(*session.device, node_.superblock, slot));
+    if (outcome.journal_id != previous_tail_->journal_id) {
+      node_.file_lock_history = {};  // Another process may have locked files under this node id.
+    }
+  }
+  session.scope.spawn(node_.file_lock_history.follow_views(views));
   // Both locks precede the journal; see join_progress.h.
   co_await start_restoring_references(session);
   LockGuard space_guard = co_await session.locks->acquire(kSpaceResource, LockMode::kShared);
@@ -339,6 +348,7 @@ Task<Status> SessionSupervisor::open_session(Registration admission) {
   if (session.locks->get_file_locks().has_locks()) {
     co_await node_.reclaim_file_locks(session);
   }
+  node_.file_lock_history.set_baseline(views.get_view(), admission);
   spdlog::info("node {} is serving with generation {}", slot, admission.generation);
   is_ready_ = true;
   state_changed_.notify_all();

@@ -55,6 +55,7 @@ enum class FileLockOperation : uint16_t {
   kWait,           // As kTry, but waits.
   kAnnounceClose,  // The owner's locks may be released in a moment by a close that has returned.
   kReclaim,  // Restores the owner's expired locks. kConflict if the server no longer has them.
+  kPropose,  // Records the range as expired, unless another owner conflicts. kReclaim may follow.
   // From a server.
   kSuccess,
   kConflict,  // With the conflicting lock.

@@ -31,6 +31,7 @@ class ConnectionDispatcher {
     status.members = membership_.report_members();
     status.responsive_node_count = membership_.count_responsive_nodes();
     status.has_coordinator_lease = membership_.has_coordinator_lease();
+    status.refusing_node = membership_.find_refusing_node();
     return status;
   }
 

@@ -256,6 +256,10 @@ Status LockService::handle_file_lock_frame(Connection& connection, const Frame& 
   if (table == nullptr) {
     return {};
   }
+  // The node must know each member to which this server may have granted the lock.
+  if (message.operation == FileLockOperation::kPropose) {
+    send_lock_frame(*connection.stream, LockFrameType::kView, get_struct_bytes(applied_view_));
+  }
   if (message.operation != FileLockOperation::kReport) {
     return table->handle_file_lock_message(*connection.slot, message);
   }

@@ -186,6 +186,9 @@ Status NodeFileLocks::handle_reply(const Stream& stream, const FileLockMessage& 
   if (reply.operation == FileLockOperation::kProbe) {
     handle_probe_(reply);
   } else if (request != shard.requests.end()) {
+    if (reply.operation == FileLockOperation::kSuccess) {
+      handle_success_(request->second->message_);
+    }
     request->second->reply_ = reply;
     request->second->reply_waiters_.notify_all();
   }

@@ -76,6 +76,10 @@ class NodeFileLocks {
   void set_probe_handler(ProbeHandler handler) { handle_probe_ = std::move(handler); }
   void answer_probe(FileLockMessage probe);
 
+  // Gets each request whose reply is kSuccess, before its sender does.
+  using SuccessHandler = std::function<void(const FileLockMessage&)>;
+  void set_success_handler(SuccessHandler handler) { handle_success_ = std::move(handler); }
+
  private:
   using OwnerId = std::pair<FileLockKey, uint64_t>;
 
@@ -100,6 +104,7 @@ class NodeFileLocks {
 
   std::array<Shard, kShardCount> shards_;
   ProbeHandler handle_probe_ = [](const FileLockMessage& /*probe*/) {};
+  SuccessHandler handle_success_ = [](const FileLockMessage& /*request*/) {};
   uint64_t last_request_id_ = 0;
   size_t range_count_ = 0;
   size_t request_count_ = 0;

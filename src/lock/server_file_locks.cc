@@ -12,6 +12,7 @@ namespace {
 
 Counter blocked_request_count("lock.server.file_lock_waits");
 Counter rejected_hold_count("lock.server.rejected_expired_holds");
+Counter proposal_count("lock.server.file_lock_proposals");
 Counter deadlock_count("lock.server.file_lock_deadlocks");
 
 bool are_conflicting(FileLockType held_type, FileLockType requested_type) {
@@ -184,16 +185,19 @@ std::vector<std::vector<ExpiredHold>> ServerFileLocks::list_holds() {
   return holds_by_owner;
 }
 
+void ServerFileLocks::raise_expired_lock(File& file, uint32_t slot, const FileLock& lock) {
+  file.expired_holders.change_holder({slot, lock.owner}, lock.range, [&](Holder& holder) {
+    holder.ranges.raise_type(lock.range, lock.type);
+    holder.process_id = lock.process_id;
+  });
+}
+
 void ServerFileLocks::adopt_expired_holds(std::span<const ExpiredHold> holds) {
   for (const ExpiredHold& hold : holds) {
     if (used_keys_[hash_key(hold.key)]) {
       rejected_hold_count.add();
     } else {
-      files_[hold.key].expired_holders.change_holder(
-          {hold.slot, hold.lock.owner}, hold.lock.range, [&](Holder& holder) {
-            holder.ranges.raise_type(hold.lock.range, hold.lock.type);
-            holder.process_id = hold.lock.process_id;
-          });
+      raise_expired_lock(files_[hold.key], hold.slot, hold.lock);
     }
   }
 }
@@ -460,6 +464,9 @@ bool ServerFileLocks::answer_request(File& file, Request& request) {
                   .process_id = conflict->owner.first == request.slot ? holder.process_id : 0,
                   .type = conflict->segment.type};
     reply.operation = FileLockOperation::kConflict;
+  } else if (operation == FileLockOperation::kPropose) {
+    proposal_count.add();
+    raise_expired_lock(file, request.slot, request.message.lock);
   } else if (operation == FileLockOperation::kAnnounceClose) {
     if (file.holders.contains(request.get_owner())) {
       file.holders.get_holder(request.get_owner()).has_announced_close = true;

@@ -14,6 +14,7 @@
 //   held its locks throughout, as far as anybody can tell, and kReclaim restores them.
 // - Expired locks of the previous epoch are adopted only for a file that this epoch has neither
 //   granted, nor found free, nor had reported as held.
+// - A record from kPropose covers only the time since then. Its node must verify the time before.
 // - A deadlock is reported only after the nodes of all its owners have answered a probe that
 //   followed its last request. The record may lag behind an interrupted wait or a close.
 //
@@ -125,6 +126,7 @@ class ServerFileLocks {
   static size_t hash_key(FileLockKey key) {
     return hash_resource(key.inode_number) / kShardCount % kKeyHashCount;
   }
+  static void raise_expired_lock(File& file, uint32_t slot, const FileLock& lock);
   static void erase_expired_conflicts(File& file, const Request& request);
 
   bool is_open() const;

@@ -24,6 +24,7 @@ struct StatusHeader {
   uint64_t member_count = 0;
   uint32_t responsive_node_count = 0;
   uint32_t has_coordinator_lease = 0;
+  uint64_t refusing_node = 0;  // kMaxNodeCount for none.
 };
 
 Gauge shard_gauge("lock.server.shards");
@@ -45,6 +46,9 @@ Result<LockServerStatus> decode_status(const Frame& frame) {
                           .counts = header->counts,
                           .responsive_node_count = header->responsive_node_count,
                           .has_coordinator_lease = header->has_coordinator_lease != 0};
+  if (header->refusing_node < kMaxNodeCount) {
+    status.refusing_node = header->refusing_node;
+  }
   while (status.members.size() < header->member_count) {
     const auto member = reader.read_struct<MemberReport>();
     if (!member || member->node_id >= kMaxNodeCount) {
@@ -84,7 +88,8 @@ void send_lock_server_status(Stream& stream, const LockServerStatus& status) {
   Bytes body;
   append_struct(
       body, StatusHeader{status.server_id, status.instance, status.counts, status.members.size(),
-                         status.responsive_node_count, status.has_coordinator_lease ? 1U : 0U});
+                         status.responsive_node_count, status.has_coordinator_lease ? 1U : 0U,
+                         status.refusing_node.value_or(kMaxNodeCount)});
   append_struct(body, status.view);
   for (const MemberReport& member : status.members) {
     append_struct(body, member);

@@ -41,6 +41,7 @@ struct LockServerStatus {
   std::vector<MemberReport> members;
   uint32_t responsive_node_count = 0;  // Includes the nodes that wait for admission.
   bool has_coordinator_lease = false;
+  std::optional<uint32_t> refusing_node;  // See MembershipServer::find_refusing_node.
 };
 
 // Fails if `status`, the reply from config.lock_servers[index], has another id than `index`.

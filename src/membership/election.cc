@@ -13,18 +13,10 @@ constexpr uint32_t kIsolatedCandidateTimeoutPolls = 16;
 constexpr uint32_t kIsolatedCoordinatorPolls = 3;
 // Longer than a node needs to reconnect to a reachable coordinator.
 constexpr uint32_t kBrokenLinkPolls = 14;
-constexpr uint32_t kRefusalLogPolls = 20;
 // Writes by a conflicting coordinator that prove that it is alive.
 constexpr uint32_t kConflictWriteCount = 3;
 
 }  // namespace
-
-void log_lost_durable_writes(uint64_t node_id) {
-  spdlog::error(
-      "no node is admitted, because the volume lacks writes that node {} knows as durable; serve "
-      "the current image, or stop all nodes to accept this one",
-      node_id);
-}
 
 struct Election::Observation : Predecessor {
   uint32_t unchanged_poll_count = 0;
@@ -109,9 +101,7 @@ bool Election::has_lost_durable_record(const Observation& observation) {
   }
   for (const auto& [peer_id, peer] : context_.peers.get_peers()) {
     if (peer.is_node() && peer.heartbeat.durable_record > record->get_version()) {
-      if (observation.unchanged_poll_count % kRefusalLogPolls == 0) {
-        log_lost_durable_writes(peer.heartbeat.id);
-      }
+      context_.peers.report_lost_writes(peer.heartbeat.id);
       return true;
     }
   }

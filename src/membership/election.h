@@ -31,8 +31,6 @@ struct Predecessor {
   Instant lease_horizon;
 };
 
-void log_lost_durable_writes(uint64_t node_id);
-
 // Polls the view record until this lock server should replace the coordinator. The decision is
 // policy only: Predecessor::lease_horizon makes a takeover safe at any time.
 class Election {

@@ -70,6 +70,9 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
   uint64_t get_instance() const override { return instance_; }
   uint32_t count_responsive_nodes() override { return peers_.count_responsive_nodes(); }
   bool has_coordinator_lease() const override { return coordinator_ && coordinator_->has_lease(); }
+  std::optional<uint32_t> find_refusing_node() const override {
+    return peers_.find_refusing_node();
+  }
 
   std::vector<MemberReport> report_members() override {
     std::vector<MemberReport> reports;
@@ -206,7 +209,9 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
       if (coordinator_) {
         coordinator_->handle_tick();
       }
-      availability_gauge.set(has_coordinator_lease() && !needs_replay(views_.get_view()) ? 1 : 0);
+      availability_gauge.set(
+          has_coordinator_lease() && !needs_replay(views_.get_view()) && !find_refusing_node() ? 1
+                                                                                               : 0);
     }
   }
 

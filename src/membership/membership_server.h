@@ -30,6 +30,8 @@ class MembershipServer {
   virtual uint32_t count_responsive_nodes() = 0;
   // Whether this process can admit nodes and renew their leases now.
   virtual bool has_coordinator_lease() const = 0;
+  // A node that prevents all admissions, because it knows a later state of the volume.
+  virtual std::optional<uint32_t> find_refusing_node() const = 0;
 
   // Passes this server's shards, and the coordinator's role, to the other lock servers without a
   // timeout on their side. The server must keep serving until this returns, and should then exit.

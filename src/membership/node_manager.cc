@@ -195,7 +195,9 @@ void NodeManager::void_admissions(const Predecessor& predecessor) {
       draft_.has_recent_failure[node_id] = was_present ? kGracePeriod : kUnknownFailure;
       draft_.has_stale_leases = 1;
     }
-    entry = {was_present ? NodeState::kRejoining : NodeState::kAbsent};
+    entry = {was_present ? NodeState::kRejoining : NodeState::kAbsent,
+             previous ? previous->view.hash_last_registration(node_id)
+                      : static_cast<uint32_t>(generate_random()) | kEarlierBootFlag};
     if (!was_present) {
       draft_.join_tokens[node_id] = 0;
     }
@@ -242,10 +244,7 @@ bool NodeManager::has_missed_rejoin_deadline(const Slot& slot, Duration now) con
 bool NodeManager::has_lost_durable_record() {
   for (const auto& [peer_id, peer] : context_.peers.get_peers()) {
     if (peer.is_node() && draft_.has_diverged_before(peer.heartbeat.durable_record)) {
-      if (get_time() >= next_refusal_log_time_) {
-        next_refusal_log_time_ = get_time() + context_.timing.lease;
-        log_lost_durable_writes(peer.heartbeat.id);
-      }
+      context_.peers.report_lost_writes(peer.heartbeat.id);
       return true;
     }
   }
@@ -342,6 +341,7 @@ std::string NodeManager::describe_lease_expiry(uint32_t node_id) {
 }
 
 void NodeManager::check_deadlines() {
+  has_lost_durable_record();  // Reports the refusal even while no node asks to join.
   update_silent_nodes();
   const Duration now = get_listening_time();
   if (!are_servers_available()) {

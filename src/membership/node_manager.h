@@ -90,7 +90,6 @@ class NodeManager {
   Duration last_server_fault_time_ = get_listening_time();
   PowerFencer power_fencer_{context_, publisher_};
   RecoveryHistory history_;
-  Instant next_refusal_log_time_ = Instant::min();
   TaskScope scope_;
 };
 

@@ -1,5 +1,7 @@
 #include "membership/peer_table.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace tandemfs {
@@ -103,6 +105,29 @@ void PeerTable::send_reply(Peer& peer, HeartbeatReply reply) {
   reply.send_time_ns = peer.heartbeat.send_time_ns;
   reply.join_count = peer.heartbeat.join_count;
   send_membership_message(*peer.stream, MembershipMessage::kHeartbeatReply, reply);
+}
+
+std::string describe_lost_writes(uint32_t node_id) {
+  return fmt::format(
+      "no node is admitted, because the volume lacks writes that node {} knows as durable; serve "
+      "the current image, or stop all nodes to accept this one",
+      node_id);
+}
+
+void PeerTable::report_lost_writes(uint32_t node_id) {
+  if (get_time() >= refusal_time_ + timing_.lease) {
+    refusal_time_ = get_time();
+    refusing_node_ = node_id;
+    spdlog::error(describe_lost_writes(node_id));
+  }
+}
+
+std::optional<uint32_t> PeerTable::find_refusing_node() const {
+  // An admission shows that the current image has returned.
+  const bool is_refusing = get_time() < refusal_time_ + 2 * timing_.lease &&
+                           is_node_connected(refusing_node_) &&
+                           views_.get_view().nodes[refusing_node_].state != NodeState::kActive;
+  return is_refusing ? std::optional(refusing_node_) : std::nullopt;
 }
 
 bool PeerTable::is_node_connected(uint32_t node_id) const {

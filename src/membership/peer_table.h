@@ -53,6 +53,8 @@ constexpr bool is_isolated(uint64_t node_count, uint64_t total_node_count) {
   return node_count < divide_rounding_up(total_node_count, 2);
 }
 
+std::string describe_lost_writes(uint32_t node_id);
+
 // The open membership connections of one lock server. It is maintained whether or not the server
 // is the coordinator, so that a new coordinator knows at once who is alive.
 class PeerTable {
@@ -102,6 +104,10 @@ class PeerTable {
   // Sends the current view as above, then `reply` as the answer to the peer's latest heartbeat.
   void send_reply(Peer& peer, HeartbeatReply reply);
 
+  // The node refuses the volume, which lacks durable writes. Repeat the call at least once a lease.
+  void report_lost_writes(uint32_t node_id);
+  std::optional<uint32_t> find_refusing_node() const;
+
   bool is_node_connected(uint32_t node_id) const;
   // Whether the node has no connection, and its own host has closed the latest one.
   bool has_node_exited(uint32_t node_id) const;
@@ -124,6 +130,8 @@ class PeerTable {
   std::map<PeerId, Peer> peers_;
   std::map<uint32_t, ClosedConnection> closed_connections_;  // By node id.
   PeerId next_peer_id_ = 0;
+  uint32_t refusing_node_ = 0;
+  Instant refusal_time_ = Instant::min();
   WaitQueue resignations_;
 };
 

@@ -52,7 +52,7 @@ Task<> ReplayDispatcher::restore_journal(PeerTable::PeerId peer_id, ReplayTicket
     }
     if (const int code = result.error().code; code == EUCLEAN || code == EIO) {
       if (code == EUCLEAN) {
-        log_lost_durable_writes(ticket.journal_slot);
+        context_.peers.report_lost_writes(ticket.journal_slot);
       } else {
         spdlog::warn(
             "no node is admitted until node {} can read its journal; its log has the cause",

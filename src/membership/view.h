@@ -6,6 +6,7 @@
 #include <tuple>
 #include <vector>
 
+#include "base/checksum.h"
 #include "block/block_client.h"
 #include "membership/power_fence.h"
 
@@ -32,6 +33,10 @@ enum class NodeState : uint32_t {
   kRecovering,  // Expelled. Its locks stay held until its journal has been replayed.
   kRejoining,   // Its admission has ended, and it is expected back. Only its file locks stay held.
 };
+
+// Set in the generation of a slot that has not been fenced since the block server's start. The
+// other bits are a hash of its last registration.
+inline constexpr uint32_t kEarlierBootFlag = 1U << 31;
 
 struct NodeEntry {
   NodeState state = NodeState::kAbsent;
@@ -73,6 +78,14 @@ struct View {
 
   bool is_newer_than(const View& other) const {
     return std::tie(boot_id, epoch) > std::tie(other.boot_id, other.epoch);
+  }
+  // Changes with each admission to `slot`, and not with a restart of the block server.
+  uint32_t hash_last_registration(uint32_t slot) const {
+    const uint32_t generation = nodes[slot].generation;
+    return generation == 0 || generation >= kEarlierBootFlag
+               ? generation
+               : static_cast<uint32_t>(compute_checksum(get_struct_bytes(generation), boot_id)) |
+                     kEarlierBootFlag;
   }
   bool is_member(const Registration& admission) const {
     return boot_id == admission.boot_id && admission.slot < kMaxNodeCount &&

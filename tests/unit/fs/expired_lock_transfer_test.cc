@@ -14,6 +14,9 @@ constexpr uint64_t kFileCount = 16;
 class ExpiredLockTransferTest : public FileSystemTest,
                                 public testing::WithParamInterface<FileLockKind> {
  protected:
+  explicit ExpiredLockTransferTest(uint32_t node_count = 2)
+      : FileSystemTest({.node_count = node_count}) {}
+
   void SetUp() override {
     FileSystemTest::SetUp();
     expect_faults();
@@ -97,6 +100,94 @@ TEST_P(ExpiredLockTransferTest, LateTransferRestoresNoLockThatWasGrantedMeanwhil
 }
 
 INSTANTIATE_TEST_SUITE_P(Kinds, ExpiredLockTransferTest,
+                         testing::Values(FileLockKind::kFlock, FileLockKind::kByteRange));
+
+// The servers lose their records, so only the other nodes know which locks were taken.
+class ExpiredLockProposalTest : public ExpiredLockTransferTest {
+ protected:
+  ExpiredLockProposalTest() : ExpiredLockTransferTest(3) {}
+
+  void SetUp() override {
+    ExpiredLockTransferTest::SetUp();
+    simulator.run_for(3s);
+  }
+  void crash_hosts(std::initializer_list<HostId> hosts) {
+    for (const HostId host : hosts) {
+      cluster.kill_process(host);
+      cluster.start_process(host);
+    }
+    simulator.run_for(5s);
+  }
+  void crash_lock_servers() { crash_hosts({{Role::kLockServer, 0}, {Role::kLockServer, 1}}); }
+  void unmount_second_node() {
+    cluster.request_unmount(1);
+    ASSERT_TRUE(simulator.run_until([&] { return !cluster.find_process({Role::kNode, 1}); }));
+  }
+  // Node 1 is absent in the last view that node 0 sees.
+  void repeat_pause_without_second_node() {
+    unmount_second_node();
+    ASSERT_EQ(resume_and_count_lost_locks(), 0);
+    get_process(0).pause();
+    simulator.run_for(3s);
+  }
+};
+
+TEST_P(ExpiredLockProposalTest, CrashesCostOnlyTheContendedLocks) {
+  lock_and_unlock_on_second_node(2);
+  crash_lock_servers();
+  ASSERT_EQ(set_lock(2, 2, FileLockType::kShared), 0);
+  EXPECT_EQ(resume_and_count_lost_locks(), 3);
+  for (uint64_t index = 0; index < kFileCount; ++index) {
+    EXPECT_EQ(set_lock(1, index, FileLockType::kShared), index < 3 ? 0 : EAGAIN);
+  }
+}
+
+TEST_P(ExpiredLockProposalTest, BlockServerRestartCostsOnlyTheContendedLocks) {
+  lock_and_unlock_on_second_node(2);
+  cluster.kill_process(kBlockServerHost);
+  cluster.start_process(kBlockServerHost);
+  EXPECT_EQ(resume_and_count_lost_locks(), 2);
+}
+
+TEST_P(ExpiredLockProposalTest, NodeThatLeftBeforeThePauseCostsNoLock) {
+  repeat_pause_without_second_node();
+  crash_hosts({kBlockServerHost});
+  crash_hosts({kBlockServerHost});
+  EXPECT_EQ(resume_and_count_lost_locks(), 0);
+}
+
+TEST_P(ExpiredLockProposalTest, RestartedNodeConfirmsNothing) {
+  lock_and_unlock_on_second_node(kFileCount);
+  crash_hosts({{Role::kNode, 1}});
+  crash_lock_servers();
+  EXPECT_EQ(resume_and_count_lost_locks(), kFileCount);
+}
+
+TEST_P(ExpiredLockProposalTest, LocksTakenByANodeThatCameAndLeftAreLost) {
+  repeat_pause_without_second_node();
+  // After a restart, the slot's generations repeat.
+  crash_hosts({kBlockServerHost, {Role::kNode, 1}});
+  lock_and_unlock_on_second_node(kFileCount);
+  unmount_second_node();
+  crash_hosts({kBlockServerHost});
+  EXPECT_EQ(resume_and_count_lost_locks(), kFileCount);
+}
+
+TEST_P(ExpiredLockProposalTest, ProposalOfAnInterruptedRejoinRestoresNothing) {
+  lock_and_unlock_on_second_node(kFileCount);
+  crash_lock_servers();
+  const uint64_t proposal_count = get_counter("lock.server.file_lock_proposals");
+  const uint64_t lost_count = get_counter("fs.lost_file_lock_holders");
+  get_process(0).resume();
+  ASSERT_TRUE(simulator.run_until(
+      [&] { return get_counter("lock.server.file_lock_proposals") > proposal_count; }));
+  get_process(0).pause();
+  simulator.run_for(3s);
+  resume_and_count_lost_locks();
+  EXPECT_EQ(get_counter("fs.lost_file_lock_holders") - lost_count, kFileCount);
+}
+
+INSTANTIATE_TEST_SUITE_P(Kinds, ExpiredLockProposalTest,
                          testing::Values(FileLockKind::kFlock, FileLockKind::kByteRange));
 
 }  // namespace
