@@ -6,8 +6,8 @@
 
 **Cause.** `timeout` starts its own process group, and the watchdog killed only the original one.
 
-**Fix.** The watchdog reads the command's process id from a pipe, and kills that group too. It misses the group if the
-coordinator dies between the command's start and the write that follows it. No test shows that.
+**Fix.** The watchdog reads the command's process id from a pipe, and kills that group too. The command's own process writes that id
+before it executes the command, and keeps the pipe open until then, so the coordinator may die at any moment.
 
 **Test.** `PowerFenceTest.CommandWithItsOwnProcessGroupDiesWithTheCoordinator` failed without the fix. The original case passes.
 

@@ -7,18 +7,21 @@
 **Cause.** The reference exists only in the lock service, so a grace period decides.
 
 **Fix.** The unmount case is fixed with [62](62-reloaded-orphans-freed-early.md). A lock server now keeps a silent node's
-membership connection while its host acknowledges, as it does for a paused process. Until 5 leases after that connection ends,
-each ledger keeps its earliest 32,768 orphans, and frees them only when a call is short of space.
+membership connection while its host acknowledges, as it does for a paused process. Until 5 leases after the node's host has closed
+that connection, or for 1,800 leases if it has timed out or never existed, each ledger keeps its earliest 32,768 orphans, and frees them only when a call is short of space.
 
 **Test.** `UnlinkedFileTest.StaysReadableAfterALongPause` fails without the fix. Three cases of `ShortageTest` cover a pause of 5 minutes,
 a shortage and the paused node's death. The original case passes.
 
-**Cost.** While a node is paused, removed files stay counted as used.
+`DisconnectedNodeTest` was the expected failure for a node without a connection. Four more cases of `ShortageTest` cover an isolated node and a host without power.
 
-**Open.** A node that is cut off, whose whole machine is paused, or whose lock servers restart during its pause looks dead, and a dead node's
-space must return. It still has 5 leases. `UnlinkedFileTest.StaysReadableAfterALongPauseWithoutAConnection` is the expected failure.
+**Cost.** While a node is paused, and for an hour after a machine has vanished, removed files stay counted as used. Mounting that node id ends it.
+
+**Open.** The file is freed after 5 leases if a call needs its space, and after 1,800 leases without a connection. No complete fix exists: a node that is cut off
+and one that has lost power send the same messages, none, and the space of the second must return. `AbsentNodeTest` has the expected failure.
+From the code, a firewall that resets the connection, or a partition that still passes the node's close, looks like an exit and leaves 5 leases.
 
 **Failed attempts and wrong guesses.** Keeping all orphans until any failed node returns was rejected: one dead machine would make `statfs`
-show a volume that fills up.
+show a volume that fills up. At first a torn view record started the hour for slots that never had a node, and `RandomFaults` failed.
 
 **Independent check.** A node was paused for about 25 s with 200 files open. Two others unlinked them, and one of those unmounted. All stayed readable, and all space returned after the close.

@@ -23,21 +23,31 @@ An independent tester of the locks.
 2. A request carries its age, and the server queues it by that. No clocks are compared.
 3. A server that loses a shard in the view after its own sends the expired locks to the next server. That one adopts
    them unless it has already granted or tested the file, so the shard does not wait for them.
-   **Open:** a crash of the server, the restart of a sole one or of the block server, or a transfer that fails or comes
-   after the rejoin still loses them. The holder is killed, which is safe. `ExpiredLockTest` shows it.
+4. A crash of that server, or a restart of a sole one or of the block server, still lost the record, and so did a skipped view. Each node now
+   remembers under which view it last locked each file. The returning node proposes its lock to the new server as an expired one, asks
+   every other node whether it has used the file since the admission ended, and then reclaims the lock.
+
+## Open
+
+The holder is still killed if the record is lost and another node's process has also started or ended during the absence (`AbsentNodeTest`). If the server and a node
+both die, no survivor can tell whether that node took the lock. Only a durable write before each grant could, and that was not tried.
+The same holds for a lock on another range of the file, a collision of the 18-bit hash, or a node that does not answer within 2 leases.
 
 ## Test
 
 `FileLockRetentionTest.FenceDuringARejoinCostsNoUncontendedLock` and `WaitersKeepTheirOrderAcrossLockServerRestarts`
 failed for all four seeds without the fix. All three original cases pass. `ExpiredLockTransferTest` covers 3.
+`ExpiredLockTest.UncontendedLockSurvivesALockServerCrashDuringAFence` was the expected failure of 4. `ExpiredLockProposalTest` also checks that
+locks which were taken stay lost.
 
 ## Cost
 
-Eight bytes in each file lock message, and protocol version 5.
+Eight bytes in each file lock message, and protocol version 6. Up to about 4 MiB on each node. A rejoin that has to ask can take 2 leases longer.
 
 ## Failed attempts and wrong guesses
 
-None.
+Two races were found by reading the first design of 4. A deposed server could grant the lock after a node had answered, so a proposal waits
+for all reports. A node that had just joined could be missing from the asker's view, so the server sends its view with the reply.
 
 ## Independent check
 

@@ -12,7 +12,9 @@ that server, so its answer is proof. A lock server's is not, because it may have
 machine. There is no setting.
 
 **Open.** Pages that the kernel has cached for a mapping or `sendfile` are read without a request, and a lock's holder
-runs until the node hears of its fence. Only the power fence covers those. No test shows them.
+runs until the node hears of its fence. `StoppedMachineTest.MappingIsFreshIfTheClockIsFrozen` is the expected failure.
+Only the power fence can cover those. A machine can stop just before a load from a valid page, and that load is its first instruction afterwards, so none of its code can intervene.
+The others cannot tell it from a dead machine, so they must either wait for ever or turn it off.
 
 **Test.** All six cases of `StoppedClockTest` failed without the fix. `StoppedMachineTest.FirstReadsAreFreshIfTheClockIsFrozen`,
 the original case, passes and is no longer an expected failure. Half of the simulator's node pauses stop the clock,
@@ -36,5 +38,6 @@ The cost on real processes has not been measured.
 The fix was only read, and no clock was stopped. No defect was seen. The changed tests keep their promises, with these differences:
 
 - `BlockedRenameTest` shows that two renames overlap while one waits for a lock, and no longer while it waits for a flush.
-- Half of the simulator's plain power losses of the array now end all hosts too, so nodes survive fewer of them.
-- The seeds in `failed_seeds.txt` no longer give the schedules that once failed.
+- Stopped clocks and stalled disks had replaced half of the simulator's plain pauses and power losses, also for `failed_seeds.txt`. Each seed now
+  runs with the old mix, and then with the new one. `SeedsThatOnceFailedKeepTheirScenarios` pins their settings, workloads and plans of faults.
+  An interleaving cannot be pinned, and was not in f7b7a14: it changes with any message that the product adds.

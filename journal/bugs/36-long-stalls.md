@@ -11,6 +11,12 @@ postponed a recovery for as long as they lasted (bug 71). One slow node stalled 
 successor subtracts it. No lease is granted to a node while the disk may list it. `model/lease.pml` verifies that rule.
 
 **Open.** The slow node; no fix has been attempted. `StallTest.SlowNodeStallsOthersNoLongerThanADeadOne` is its expected failure.
+A lease cannot be taken back, so a holder that renews it t seconds into a wait and then stops blocks the waiter for t + 2 s. A bound of 3 s
+therefore means fencing each holder that has been slow for 1 s, which is what `lease = "1s"` does. That would kill lock holders on machines that are only busy.
+
+Rule `stall` now limits three of the four history tests to 3 s. They run alone, and a stall excludes the time for which the machine delayed a probe thread.
+In 24 runs at a load average of 70 to over 300, their longest stall was 2.65 s. It stays off in `history.FencedSurvivors`: one of 8 runs had a directory move of 3.18 s,
+which returned 1.04 s after a paused node had rejoined. The cause is unknown.
 
 **Test.** The two stall cases of `SilentNodeTest` failed for all 8 seeds without the fix. The original cases now stall for 2.07 s and 2.0 s.
 

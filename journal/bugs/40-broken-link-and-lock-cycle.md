@@ -12,7 +12,8 @@ a lease. A server that hears more nodes than the coordinator for 0.7 leases repl
 and its search follows waits across files.
 
 **Open.** If no lock server is reachable from all nodes, some node still waits. A process is a different owner on each mount, so a
-cycle that depends on one process using two mounts is not detected. `BlockedLockTest` shows both.
+cycle that depends on one process using two mounts is not detected. `BlockedLockTest` shows both. No fix was attempted. The first needs a relay between lock servers.
+For the second, the kernel scrambles a lock's owner with a key of each mount, and a process id is no substitute: threads can have separate descriptor tables, so it would give false EDEADLK.
 
 **Test.** `BrokenLinkTest` timed out without the fix, for the coordinator and for another server. `LockProgressTest` replaces two expected
 failures, which both showed the bug before the fix. Both original cases pass.
@@ -27,4 +28,4 @@ The search across files gave EDEADLK without a cycle: [bug 136](136-false-deadlo
 which also broke one or two links of a node 12 times, no call failed, and the node without a fault was never fenced.
 `LockProgressTest` is as strict as the tests that it replaced, apart from longer timeouts.
 
-`LockProgressTest` allowed 30 s for EDEADLK where the expected failure had allowed 3 s. With 3 s restored, it passed 30 of 30 runs. Its broken link still has 90 s instead of 6 s, so `BrokenLinkTest` now checks 6 s in virtual time.
+`LockProgressTest` allowed 30 s for EDEADLK where the expected failure had allowed 3 s. With 3 s restored, it passed 30 of 30 runs. Its broken link had 90 s instead of 6 s. With 6 s restored, it passed 32 of 32 runs at a load average of 75, and ctest runs it alone.

@@ -9,13 +9,17 @@
 **Fix.** A node records its unmount in its journal header, also if it cannot close the journal, and the coordinator reads
 that after the fence. A watchdog leads the command's process group, and kills it when the server's socket closes.
 
-**Open.** A node that stops while the block server is down or has restarted can record nothing, and is taken for a failed one. A paused
-coordinator does not enforce the timeout. `SpuriousPowerFenceTest` shows both.
+The watchdog also enforces the timeout, which a paused coordinator did not. A lock server keeps each node's last heartbeat, so a
+node that gave up its admission while the block server was down is spared.
+
+**Open.** A node that stops while the block server is down is taken for a failed one if the next coordinator did not hear it (`SpuriousPowerFenceTest`).
+If no server is running, no fix exists: the node changes nothing outside its machine, so the cluster cannot tell it from a frozen one, which must be turned off.
 
 **Test.** `LateUnmountTest` and `PowerFenceTest.CommandDiesWithTheCoordinator` replace two expected failures, which both showed
-the bug before the fix. Both original cases pass.
+the bug before the fix. Both original cases pass. `CommandTimesOutWhileItsCoordinatorIsPaused` was an expected failure too.
+`SparesANodeThatStoppedWhileOnlyTheBlockServerWasDown` covers the last heartbeat.
 
-**Cost.** One `/bin/sh` for each run of the command.
+**Cost.** One `/bin/sh`, `timeout` and `cat` for each run of the command.
 
 **Failed attempts and wrong guesses.** A closed journal is no evidence, because a replay closes it too.
 
