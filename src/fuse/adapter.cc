@@ -36,6 +36,12 @@ bool can_reopen_new_file(const Credentials& caller, uint32_t mode, int open_flag
          find_root_capability(caller, CAP_DAC_OVERRIDE).value_or(false);
 }
 
+// Unlike a node of an earlier process, it has no unknown state in the kernel.
+void mark_node_new(const KernelNode& node) {
+  node.permissions.mark_new();
+  node.may_have_cached_acl = false;
+}
+
 Task<> reply_on_failure(PendingRequest pending, Task<Status> handler) {
   const Status status = co_await handler;
   fuse_req_t request = pending.release();
@@ -67,6 +73,9 @@ FuseAdapter::FuseAdapter(FileSystem& file_system, Notifier& notifier, Connection
       dentry_mover_(nodes_, mount_root_),
       move_follower_(file_system, nodes_, dentry_mover_, invalidator_) {
   nodes_.on_node_named = std::bind_front(&ConnectionState::record_name, &connection);
+  if (connection.copy_init_request().empty()) {
+    mark_node_new(nodes_.get_node(kRootNodeId));
+  }
 }
 
 void FuseAdapter::attach_to_mount(fuse_session* session, const MountRoot& root) {
@@ -173,7 +182,7 @@ Task<Status> FuseAdapter::reply_to_lookup(fuse_req_t request, EntryName entry,
                                           NodeTable::Clock::time_point start_time) {
   const pid_t thread_id = get_thread_id(request);
   if (const KernelNode* node = nodes_.find_node(entry, attributes.id)) {
-    co_await kernel_sizes_.prepare_lookup_reply(node->id, attributes);
+    co_await kernel_sizes_.get_permissions().prepare_reply(thread_id, node->id, attributes);
   }
   if (const NodeId id = co_await rename_guard_.find_repeated_node(thread_id, attributes.id);
       nodes_.find_node(id) != nullptr) {
@@ -217,6 +226,9 @@ fuse_entry_param FuseAdapter::add_entry(EntryName entry, const Attributes& attri
   // A lookup returns no link count for a directory, and the kernel takes 0 for a removed inode.
   // stat does not show this value: with timeout 0 it always sends GETATTR.
   parameters.attr.st_nlink = std::max(attributes.link_count, 1U);
+  if (const KernelNode& node = nodes_.get_node(parameters.ino); node.lookup_count == 1) {
+    mark_node_new(node);
+  }
   kernel_sizes_.record_reply(parameters.ino, attributes);
   if (attributes.id.is_directory) {
     move_follower_.watch_node(nodes_.get_node(parameters.ino));
@@ -248,6 +260,8 @@ Task<Status> FuseAdapter::get_attributes(fuse_req_t request, NodeId node, bool h
     CO_TRY(co_await check_directory_node(get_thread_id(request), node));
     const Attributes attributes = CO_TRY(
         co_await directory_attributes_.get_attributes(get_thread_id(request), get_inode(node)));
+    co_await kernel_sizes_.get_permissions().prepare_reply(get_thread_id(request), node,
+                                                           attributes);
     if (!move_follower_.has_current_parent(nodes_.get_node(node), attributes)) {
       CO_TRY(co_await wait_for_current_parent(get_thread_id(request), node));
     }

@@ -27,13 +27,6 @@ constexpr std::array kStatCalls = {
     SYS_stat, SYS_lstat,
 #endif
     SYS_fstat, SYS_newfstatat, SYS_statx};
-// These check a file's permissions without its i_rwsem.
-constexpr std::array kUnlockedCheckCalls = {
-#ifdef SYS_open
-    SYS_open,     SYS_creat,     SYS_access,
-#endif
-    SYS_openat,   SYS_openat2,   SYS_faccessat, SYS_faccessat2,
-    SYS_getxattr, SYS_fgetxattr, SYS_execve,    SYS_execveat};
 
 Counter update_timeout_count("fuse.size_update_timeouts");
 
@@ -102,31 +95,6 @@ Task<> KernelSize::wait_for_write_call() {
   }
 }
 
-Task<> KernelSize::update_permissions() { co_await tasks_.run(wait_for_permissions()); }
-
-Task<> KernelSize::prepare_permission_check(pid_t thread_id) {
-  const auto update_if_unlocked = [&]() -> Task<> {
-    const SystemCall call = co_await inspect_system_call(thread_id);
-    if (call.number && std::ranges::count(kUnlockedCheckCalls, *call.number) != 0) {
-      co_await wait_for_permissions();
-    }
-  };
-  co_await tasks_.run(update_if_unlocked());
-}
-
-Task<> KernelSize::wait_for_permissions() {
-  const uint64_t update_count = request_update();
-  bool has_timed_out = false;
-  while (has_stale_permissions() && finished_update_count_ < update_count &&
-         (is_changing_ || !has_timed_out)) {
-    has_timed_out = !co_await state_changed_.wait_for(kKernelLockTimeout);
-  }
-  // A read-only mount refuses the update, but has no write that makes the kernel ignore a reply.
-  has_stale_permissions_ &= has_local_change_ || !has_update_failed_;
-  has_unconfirmed_permissions_ &= !has_update_failed_;
-  has_permission_update_failed_ = has_stale_permissions_ && (has_timed_out || has_update_failed_);
-}
-
 Task<> KernelSize::raise_size(uint64_t size) {
   co_await tasks_.run(store_size(size, /*needs_update=*/true));
 }
@@ -146,7 +114,7 @@ Task<> KernelSize::prepare_allocation_reply(uint64_t min_size) {
 Task<Result<Attributes>> KernelSize::store_current_size() {
   while (true) {
     max_added_size_ = 0;
-    const auto known_permissions = node_.permissions;
+    const uint32_t read_count = node_.permissions.get_read_count();
     const Attributes attributes = CO_TRY(co_await file_system_.get_attributes(node_.inode));
     // A store of the size before a truncation would undo the reply.
     while (has_unapplied_store_above(attributes.size) && max_added_size_ <= attributes.size) {
@@ -155,8 +123,7 @@ Task<Result<Attributes>> KernelSize::store_current_size() {
     co_await store_size(attributes.size, /*needs_update=*/false);
     // Another request may have read a later mode, and wait for this reply to deliver it.
     if (max_added_size_ <= attributes.size &&
-        (node_.permissions == known_permissions ||
-         node_.permissions == std::array{attributes.mode, attributes.uid, attributes.gid})) {
+        !node_.permissions.may_supersede(attributes, read_count)) {
       co_return attributes;
     }
   }
@@ -294,6 +261,16 @@ Task<bool> KernelSize::wait_for_change_end(Instant deadline) {
 }
 
 Task<Result<uint64_t>> KernelSize::read_kernel_size(Instant deadline) {
+  return run_exclusive_read(channel_.read_kernel_size(node_.id, deadline));
+}
+
+Task<std::optional<Result<uint64_t>>> KernelSize::call_with_path(
+    SizeChannel::PathFunction function) {
+  co_return co_await tasks_.run(
+      run_exclusive_read(channel_.call_with_path(node_.id, Instant::max(), std::move(function))));
+}
+
+Task<Result<uint64_t>> KernelSize::run_exclusive_read(Task<Result<uint64_t>> read) {
   while (std::exchange(is_reading_size_, true)) {
     co_await state_changed_.wait();
   }
@@ -301,7 +278,7 @@ Task<Result<uint64_t>> KernelSize::read_kernel_size(Instant deadline) {
     is_reading_size_ = false;
     state_changed_.notify_all();
   };
-  co_return co_await channel_.read_kernel_size(node_.id, deadline);
+  co_return co_await read;
 }
 
 uint64_t KernelSize::request_update() {
@@ -403,7 +380,8 @@ void KernelSize::record_opening_size(uint64_t handle, uint64_t size) {
 }
 
 void KernelSize::confirm_last_reply() {
-  has_unconfirmed_reply_ = has_unconfirmed_permissions_ = false;
+  has_unconfirmed_reply_ = false;
+  node_.permissions.confirm_setattr_reply();
   state_changed_.notify_all();
 }
 

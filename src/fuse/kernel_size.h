@@ -56,22 +56,17 @@ class KernelSize final : public KernelFile {
   // the reply if it could change the size.
   void record_unlocked_reply(uint64_t size);
 
-  // The kernel ignores the mode and the owner in any reply whose size it ignores, so these also
-  // need the SETATTR of SizeChannel. The object may be destroyed during the update.
-  bool has_stale_permissions() const {
-    return has_stale_permissions_ || has_unconfirmed_permissions_;
+  // SizeChannel::call_with_path, during which no read of the size makes the kernel ignore replies.
+  // Evaluates to nullopt if the object is destroyed meanwhile.
+  Task<std::optional<Result<uint64_t>>> call_with_path(SizeChannel::PathFunction function);
+  // Causes the SETATTR of SizeChannel. Returns the value of finished_update_count_ after it.
+  uint64_t request_update();
+  // Whether the kernel may be raising its size from `kernel_size` at this moment.
+  bool is_growing(uint64_t kernel_size) const {
+    return is_storing_ || kernel_size < std::max(node_.kernel_size.min, stored_size_);
   }
-  void mark_permissions_stale() { has_stale_permissions_ = true; }
-  // Precedes a reply to SETATTR. `is_local_change` says that the request has set the mode or the
-  // owner itself, so its call returns only once the kernel has them.
-  void record_permission_reply(bool is_local_change) {
-    has_unconfirmed_permissions_ = has_stale_permissions_ && !is_local_change;
-    has_stale_permissions_ = has_permission_update_failed_ = false;
-  }
-  Task<> update_permissions();
-  // The same for a GETATTR of `thread_id`, if that is a permission check without i_rwsem.
-  Task<> prepare_permission_check(pid_t thread_id);
-  bool has_permission_update_failed() const { return has_permission_update_failed_; }
+  bool is_changing() const { return is_changing_; }
+  bool has_local_change() const { return has_local_change_; }
 
   // The kernel takes `size`, under no lock, at some time before the first use of `handle`.
   void record_opening_size(uint64_t handle, uint64_t size);
@@ -109,7 +104,6 @@ class KernelSize final : public KernelFile {
     bool needs_update = false;  // False if it completes within a request that holds i_rwsem.
   };
 
-  Task<> wait_for_permissions();
   bool has_unapplied_store_above(uint64_t size) const;
   Task<bool> has_current_size(Instant deadline);
   Task<Result<Attributes>> store_current_size();
@@ -125,14 +119,13 @@ class KernelSize final : public KernelFile {
   void record_reply(uint64_t size);
   Task<bool> wait_for_change_end(Instant deadline);
   Task<Result<uint64_t>> read_kernel_size(Instant deadline);
+  Task<Result<uint64_t>> run_exclusive_read(Task<Result<uint64_t>> read);
   void limit_stored_size(uint64_t size);
   void end_change();
   void record_extension(uint64_t min_size);
   void add_recent_size(uint64_t size);
   void add_possible_size(uint64_t size);
   void reset_recent_sizes();
-  // Returns the value of finished_update_count_ after an update that starts from now on.
-  uint64_t request_update();
   Task<> run_updates();
   Task<> lower_size_by_getattr();
 
@@ -148,9 +141,6 @@ class KernelSize final : public KernelFile {
   bool is_changing_ = false;
   bool may_be_announcing_ = false;  // That change may wait for the kernels of other nodes.
   bool has_local_change_ = false;
-  bool has_stale_permissions_ = false;
-  bool has_unconfirmed_permissions_ = false;  // The kernel may have yet to process their reply.
-  bool has_permission_update_failed_ = false;
   bool is_reading_size_ = false;
   bool is_storing_ = false;
   Instant last_fill_wait_time_ = Instant::min();

@@ -23,32 +23,16 @@ void KernelSizes::record_release(NodeId node, uint64_t handle) {
   }
 }
 
-void KernelSizes::record_permissions(NodeId node, const Attributes& attributes) {
-  const std::array permissions{attributes.mode, attributes.uid, attributes.gid};
-  const bool has_changed =
-      std::exchange(nodes_.get_node(node).permissions, permissions) != permissions;
-  if (KernelSize* kernel_size = find_size(node); kernel_size != nullptr && has_changed) {
-    kernel_size->mark_permissions_stale();
-  }
-}
-
-Task<> KernelSizes::prepare_lookup_reply(NodeId node, const Attributes& attributes) {
-  record_permissions(node, attributes);
-  if (KernelSize* kernel_size = find_size(node);
-      kernel_size != nullptr && kernel_size->has_stale_permissions()) {
-    co_await kernel_size->update_permissions();
-  }
-}
-
 bool KernelSizes::has_permission_update_failed(InodeId inode) {
   return std::ranges::any_of(nodes_.find_nodes_of_inode(inode), [this](NodeId node) {
     const KernelSize* kernel_size = find_size(node);
-    return kernel_size != nullptr && kernel_size->has_permission_update_failed();
+    return kernel_size != nullptr && kernel_size->has_local_change() &&
+           nodes_.get_node(node).has_permission_update_failed;
   });
 }
 
 void KernelSizes::record_reply(NodeId node, const Attributes& attributes) {
-  record_permissions(node, attributes);
+  nodes_.get_node(node).permissions.record_read(attributes);
   const uint64_t size = attributes.size;
   if (KernelSize* kernel_size = find_size(node)) {
     kernel_size->record_unlocked_reply(size);
@@ -62,16 +46,15 @@ Task<Result<Attributes>> KernelSizes::get_attributes(pid_t thread_id, NodeId nod
   if (has_handle && find_size(node) != nullptr) {
     get_size(node).confirm_last_reply();
     const Attributes attributes = CO_TRY(co_await read_reply_attributes(node));
-    record_permissions(node, attributes);
+    nodes_.get_node(node).permissions.record_read(attributes);
     get_size(node).end_seek(attributes.size);
     co_return attributes;
   }
-  const Attributes attributes =
-      CO_TRY(co_await file_system_.get_attributes(nodes_.get_node(node).inode));
-  record_permissions(node, attributes);
-  if (KernelSize* kernel_size = find_size(node);
-      kernel_size != nullptr && kernel_size->has_stale_permissions()) {
-    co_await kernel_size->prepare_permission_check(thread_id);
+  const InodeId inode = nodes_.get_node(node).inode;
+  Attributes attributes = CO_TRY(co_await file_system_.get_attributes(inode));
+  if (co_await permissions_.prepare_reply(thread_id, node, attributes)) {
+    // An outdated size would count as a possible offset of an append.
+    attributes = CO_TRY(co_await file_system_.get_attributes(inode));
   }
   if (KernelSize* kernel_size = find_size(node)) {
     co_await kernel_size->prepare_attribute_reply(thread_id, attributes.size);
@@ -91,8 +74,11 @@ Task<Result<Attributes>> KernelSizes::read_reply_attributes(NodeId node) {
         co_return *attributes;
       }
     } else {
+      const ReplyPermissions& permissions = nodes_.get_node(node).permissions;
+      const uint32_t read_count = permissions.get_read_count();
       const auto attributes = co_await file_system_.get_attributes(nodes_.get_node(node).inode);
-      if (find_size(node) == nullptr) {
+      if (find_size(node) == nullptr &&
+          (!attributes || !permissions.may_supersede(*attributes, read_count))) {
         co_return attributes;
       }
     }
@@ -101,7 +87,11 @@ Task<Result<Attributes>> KernelSizes::read_reply_attributes(NodeId node) {
 
 Task<Result<Attributes>> KernelSizes::set_attributes(const Credentials& caller, NodeId node,
                                                      AttributeChanges changes) {
-  const InodeId inode = nodes_.get_node(node).inode;
+  const KernelNode& kernel_node = nodes_.get_node(node);
+  const InodeId inode = kernel_node.inode;
+  ReplyPermissions& permissions = kernel_node.permissions;
+  const uint32_t read_count = permissions.get_read_count();
+  kernel_node.is_truncating = changes.size.has_value();
   const bool is_own_request = channel_.is_own_request(changes);
   changes.file.blocks_write_back = true;
   if (KernelSize* kernel_size = find_size(node); kernel_size != nullptr && is_own_request) {
@@ -126,28 +116,29 @@ Task<Result<Attributes>> KernelSizes::set_attributes(const Credentials& caller, 
       attributes = co_await file_system_.set_attributes(caller, inode, changes);
     }
   }
-  // Another node may have changed the size of an open file while this change was being announced.
-  if (attributes ? find_size(node) != nullptr : attributes.error().code == kNotAtEndOfFile) {
+  // Another node may have changed the inode while this change was being announced.
+  if (attributes ? find_size(node) != nullptr || permissions.may_supersede(*attributes, read_count)
+                 : attributes.error().code == kNotAtEndOfFile) {
     attributes = co_await read_reply_attributes(node);
   }
+  kernel_node.is_truncating = false;
   if (KernelSize* kernel_size = find_size(node)) {
     const bool omits_size = is_own_request && attributes &&
                             attributes->size >= nodes_.get_node(node).kernel_size.max &&
-                            !kernel_size->has_stale_permissions();
+                            !permissions.is_stale();
     kernel_size->end_attribute_change(attributes ? std::optional(attributes->size) : std::nullopt,
                                       /*is_size_in_reply=*/attributes && !omits_size);
     if (omits_size) {
       co_return make_error(SizeChannel::kSizeIsCurrent);
     }
-    if (attributes) {
-      record_permissions(node, *attributes);
-      kernel_size->record_permission_reply(changes.mode || changes.uid || changes.gid);
-    }
   } else if (attributes) {
-    record_permissions(node, *attributes);
     // Until the caller has processed the reply, a stat can still find the kernel's old size.
     SizeBounds& bounds = nodes_.get_node(node).kernel_size;
     bounds = {std::min(bounds.min, attributes->size), attributes->size};
+  }
+  if (attributes) {
+    permissions.record_setattr_reply(static_cast<pid_t>(caller.thread_id), *attributes);
+    kernel_node.has_permission_update_failed = false;
   }
   co_return attributes;
 }

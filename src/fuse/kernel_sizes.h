@@ -4,6 +4,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "fuse/kernel_permissions.h"
 #include "fuse/kernel_size.h"
 
 namespace tandemfs {
@@ -14,9 +15,12 @@ class KernelSizes {
       : file_system_(file_system),
         nodes_(nodes),
         notifier_(notifier),
-        channel_(file_system, nodes) {}
+        channel_(file_system, nodes),
+        permissions_(file_system, nodes, channel_, std::bind_front(&KernelSizes::find_size, this)) {
+  }
 
   SizeChannel& get_channel() { return channel_; }
+  KernelPermissions& get_permissions() { return permissions_; }
 
   // These two follow the change of KernelNode::open_count.
   KernelSize& record_open(NodeId node);
@@ -26,9 +30,7 @@ class KernelSizes {
 
   // The kernel may take `attributes` from a reply.
   void record_reply(NodeId node, const Attributes& attributes);
-  // Precedes the reply to LOOKUP, after which the kernel checks the mode and the owner.
-  Task<> prepare_lookup_reply(NodeId node, const Attributes& attributes);
-  // Whether a lookup has left the kernel with an earlier mode or owner of `inode`.
+  // Whether local writes may have left the kernel with an earlier mode or owner of `inode`.
   bool has_permission_update_failed(InodeId inode);
   // Serves GETATTR. Only that of lseek has a handle, and its caller holds i_rwsem.
   Task<Result<Attributes>> get_attributes(pid_t thread_id, NodeId node, bool has_handle);
@@ -38,7 +40,6 @@ class KernelSizes {
 
  private:
   Task<Result<Attributes>> read_reply_attributes(NodeId node);
-  void record_permissions(NodeId node, const Attributes& attributes);
   KernelSize* find_size(NodeId node);
 
   FileSystem& file_system_;
@@ -46,6 +47,7 @@ class KernelSizes {
   Notifier& notifier_;
   SizeChannel channel_;
   boost::unordered_flat_map<NodeId, std::unique_ptr<KernelSize>> sizes_;
+  KernelPermissions permissions_;
 };
 
 }  // namespace tandemfs

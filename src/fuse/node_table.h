@@ -24,6 +24,7 @@
 #include <vector>
 
 #include "fs/types.h"
+#include "fuse/reply_permissions.h"
 #include "fuse/size_bounds.h"
 #include "runtime/scheduler.h"
 
@@ -51,7 +52,10 @@ struct KernelNode {
   // The table does not index these members.
   mutable uint64_t lookup_count = 0;  // Equals the filesystem references held for this node.
   mutable SizeBounds kernel_size;
-  mutable std::array<uint32_t, 3> permissions{};  // The mode, user and group of the latest reply.
+  mutable ReplyPermissions permissions;
+  mutable bool has_permission_update_failed = false;
+  mutable bool may_have_cached_acl = true;
+  mutable bool is_truncating = false;  // A SETATTR with a size is unanswered.
   // The change time of the latest lookup, and RenameGuard's lookup count when it first had that
   // one.
   mutable int64_t change_time_ns = 0;
@@ -103,6 +107,7 @@ class NodeTable {
   std::vector<NodeId> find_nodes_of_entry(EntryName entry) const;
   // Returns what the latest lookup of `entry` has found, or an empty identifier.
   InodeId find_inode(EntryName entry) const;
+  const auto& get_all_nodes() const { return nodes_; }
   size_t get_node_count() const { return nodes_.size(); }
 
   // Counts one lookup of `inode` as `entry`, and marks the node as the most recently used.

@@ -81,6 +81,12 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
       return;
     }
     FuseAdapter& adapter = get_adapter(request);
+    if (KernelPermissions& permissions = adapter.get_kernel_sizes().get_permissions();
+        permissions.is_helper_request(get_thread_id(request), node)) {
+      adapter.start_attribute_request(request, node,
+                                      permissions.serve_helper_request(request, node));
+      return;
+    }
     adapter.start_attribute_request(request, node,
                                     adapter.get_attributes(request, node, file != nullptr));
   };

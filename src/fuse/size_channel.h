@@ -22,6 +22,8 @@ namespace tandemfs {
 
 class SizeChannel {
  public:
+  using PathFunction = std::function<Result<uint64_t>(int directory, const char* path)>;
+
   // The error with which the daemon answers its SETATTR if the kernel already has the size.
   static constexpr int kSizeIsCurrent = EALREADY;
 
@@ -29,7 +31,11 @@ class SizeChannel {
 
   void attach_to_mount(fuse_session* session, const MountRoot& root);
 
-  // These three require that `node` is open until they end.
+  const MountRoot& get_root() const { return root_; }
+
+  // These four require that `node` is open until they end.
+  // Fails with ETIMEDOUT at `deadline`.
+  Task<Result<uint64_t>> call_with_path(NodeId node, Instant deadline, PathFunction function);
   // Causes the SETATTR, and returns whether the kernel has processed its reply.
   Task<bool> request_attributes(NodeId node);
   Task<Result<uint64_t>> read_kernel_size(NodeId node, Instant deadline);
@@ -49,10 +55,6 @@ class SizeChannel {
   static bool answer_attribute_request(fuse_req_t request, NodeId node);
 
  private:
-  using PathFunction = std::function<Result<uint64_t>(int directory, const char* path)>;
-
-  // Fails with ETIMEDOUT at `deadline`.
-  Task<Result<uint64_t>> call_with_path(NodeId node, Instant deadline, PathFunction function);
   void reply_with_file(fuse_req_t request, std::string_view name);
 
   FileSystem& file_system_;

@@ -61,6 +61,8 @@ void add_xattr_operations(fuse_lowlevel_ops& operations) {
                            size_t buffer_bytes) {
     read_count.add();
     FuseAdapter& adapter = get_adapter(request);
+    adapter.get_nodes().get_node(node).may_have_cached_acl |=
+        std::string_view(name).starts_with("system.posix_acl_");
     adapter.start_attribute_request(request, node,
                                     get_xattr(adapter, request, node, name, buffer_bytes));
   };

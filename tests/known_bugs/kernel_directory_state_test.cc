@@ -44,18 +44,6 @@ TEST_F(KernelDirectoryStateTest, WorkingDirectoryHasNoOldPathOnAPausedNode) {
   EXPECT_KNOWN_BUG(30, path != local / "a");
 }
 
-TEST_F(KernelDirectoryStateTest, DescriptorSeesARemoteChangeOfAnAcl) {
-  const FileDescriptor directory = open_file(local / "a", O_DIRECTORY);
-  const auto try_read_acl = [&] {
-    return get_errno(fgetxattr(directory.get(), "system.posix_acl_default", nullptr, 0));
-  };
-  ASSERT_EQ(try_read_acl(), ENODATA);
-  run_checked_command({"setfacl", "-m", "d:u:1000:r", remote / "a"});
-  const int error = try_read_acl();
-  ASSERT_THAT(error, AnyOf(0, ENODATA));
-  EXPECT_KNOWN_BUG(58, error == 0);
-}
-
 TEST_F(KernelDirectoryStateTest, DescriptorHasNoOldAclOnAPausedNode) {
   const FileDescriptor directory = open_file(local / "a", O_DIRECTORY);
   const auto try_read_acl = [&] {
@@ -71,21 +59,6 @@ TEST_F(KernelDirectoryStateTest, DescriptorHasNoOldAclOnAPausedNode) {
   const int error = try_read_acl();
   ASSERT_THAT(error, AnyOf(0, ENODATA));
   EXPECT_INTERMITTENT_BUG(58, error == 0);
-}
-
-TEST_F(KernelDirectoryStateTest, DescriptorHasNoOldAclFromAPermissionCheck) {
-  if (geteuid() != 0) {
-    GTEST_SKIP() << "switching users requires root";
-  }
-  const FileDescriptor root = open_file(local, O_PATH);
-  FileDescriptor directory;
-  run_as_user({1000, 1000, {}}, [&] {
-    directory = FileDescriptor(openat(root.get(), "a", O_DIRECTORY | O_CLOEXEC));
-  });
-  run_checked_command({"setfacl", "-m", "u:1000:r", remote / "a"});
-  const int error = get_errno(fgetxattr(directory.get(), "system.posix_acl_access", nullptr, 0));
-  ASSERT_THAT(error, AnyOf(0, ENODATA));
-  EXPECT_KNOWN_BUG(58, error == 0);
 }
 
 // No further request follows the lookup of the last component for O_PATH.

@@ -79,27 +79,6 @@ TEST_F(KernelFileStateTest, PermissionCheckOutsideThePidNamespaceStallsNoAppend)
   EXPECT_INTERMITTENT_BUG(111, are_appends_prompt);
 }
 
-TEST_F(KernelFileStateTest, AttributeChangeThroughADescriptorUsesTheNewModeDuringAppends) {
-  if (geteuid() != 0) {
-    GTEST_SKIP() << "changing the user requires root";
-  }
-  create_file("");
-  std::filesystem::create_hard_link(get_mount(0) / "file", get_mount(0) / "link");
-  const FileDescriptor writer = open_on(0, O_WRONLY | O_APPEND);
-  const FileDescriptor file = open_on(1, O_RDONLY);
-  const std::jthread thread = repeat_in_background([&] { EXPECT_EQ(try_write(writer, "r"), 0); });
-  const bool are_changes_permitted = is_always_correct([&] {
-    EXPECT_EQ(chmod((get_mount(0) / "link").c_str(), 0600), 0);
-    get_status(get_mount(1) / "file");
-    EXPECT_EQ(chmod((get_mount(0) / "link").c_str(), 0666), 0);
-    int error = 0;
-    run_as_user({5001, 6001}, [&] { error = get_errno(futimens(file.get(), nullptr)); });
-    EXPECT_THAT(error, testing::AnyOf(0, EACCES));
-    return error == 0;
-  });
-  EXPECT_INTERMITTENT_BUG(135, are_changes_permitted);
-}
-
 TEST_F(KernelFileStateTest, SendfileIsCorrectWhileTwoNodesRewriteTheFile) {
   create_file("");
   const std::array files = {open_on(0), open_on(1)};

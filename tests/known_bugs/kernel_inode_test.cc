@@ -72,12 +72,14 @@ TEST_F(KernelInodeTest, SocketAcceptsConnectionsAfterARemoteRename) {
   EXPECT_KNOWN_BUG(20, error == 0);
 }
 
-TEST_F(KernelInodeTest, NewOwnerCanChangeTheModeAfterARemoteChown) {
+// The kernel sends no request for the open of a FIFO.
+TEST_F(KernelInodeTest, NewOwnerCanChangeTheModeOfAFifoAfterARemoteChown) {
   if (geteuid() != 0) {
     GTEST_SKIP() << "chown requires root";
   }
   const User owner{.uid = 5000, .gid = 5000};
-  const FileDescriptor file = open_file(get_mount(0) / "file", O_RDONLY | O_CREAT);
+  ASSERT_EQ(mkfifo((get_mount(0) / "file").c_str(), 0644), 0);
+  const FileDescriptor file = open_file(get_mount(0) / "file", O_RDWR);
   ASSERT_EQ(chown((get_mount(1) / "file").c_str(), owner.uid, owner.gid), 0);
   int error = 0;
   run_as_user(owner, [&] { error = get_errno(fchmod(file.get(), 0600)); });

@@ -1,0 +1,301 @@
+#include "fuse/kernel_permissions.h"
+
+#include <sys/stat.h>
+
+#include <atomic>
+
+#include "base/counter.h"
+#include "fuse/blocking_call.h"
+#include "fuse/conversions.h"
+#include "fuse/thread_files.h"
+
+namespace tandemfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kRetryInterval = 1ms;
+// No attempt succeeds if the mount's user namespace does not map the owner.
+constexpr int kMaxAttemptCount = 2000;
+// Far more CPU time than a thread needs to apply a reply.
+constexpr uint64_t kMaxReplyProcessingTimeNs = 5'000'000;
+constexpr ptrdiff_t kMaxThreadCount = 16;
+
+// A helper waits for the update of the root, and every update for a read of cached attributes.
+std::counting_semaphore<> helper_thread_slots(kMaxThreadCount);
+std::counting_semaphore<> root_helper_thread_slots(kMaxThreadCount);
+std::counting_semaphore<> reader_thread_slots(kMaxThreadCount);
+
+Counter attempt_count("fuse.permission_update_attempts");
+Counter failure_count("fuse.failed_permission_updates");
+
+Result<struct statx> read_attributes(int directory, const std::string& path, int flags) {
+  struct statx status{};
+  if (statx(directory, path.c_str(), AT_EMPTY_PATH | flags, STATX_BASIC_STATS, &status) != 0) {
+    return make_error(errno);
+  }
+  return status;
+}
+
+FileDescriptor open_by_node_id(const MountRoot& root, NodeId id) {
+  FileDescriptor root_path = root.open_root();
+  if (id == kRootNodeId) {
+    return root_path;
+  }
+  return open_node(FileDescriptor(openat(root_path.get(), ".", O_DIRECTORY | O_CLOEXEC)), id);
+}
+
+timespec convert_to_timespec(const statx_timestamp& time) { return {time.tv_sec, time.tv_nsec}; }
+
+// A reply makes its thread runnable, and the thread applies it before it sleeps again. Unlike
+// "stat" and "syscall", these two files take no lock that a thread holds during a request.
+// Returns false at once if procfs cannot show the thread.
+Task<bool> wait_for_reply_processing(pid_t thread_id) {
+  if (thread_id == 0 || !open_thread_file(getpid(), "schedstat")) {
+    co_return false;
+  }
+  const auto read_cpu_time_ns = [=] {
+    return std::strtoull(read_thread_file(thread_id, "schedstat").c_str(), nullptr, 10);
+  };
+  const auto read_sleep_count = [=]() -> std::optional<std::string> {
+    const std::string status = read_thread_file(thread_id, "status");
+    if (!find_status_value(status, "State").starts_with('R')) {
+      return std::nullopt;
+    }
+    return std::string(find_status_value(status, "voluntary_ctxt_switches"));
+  };
+  const std::optional<std::string> sleep_count = read_sleep_count();
+  const uint64_t end_time_ns = read_cpu_time_ns() + kMaxReplyProcessingTimeNs;
+  while (sleep_count && read_sleep_count() == sleep_count && read_cpu_time_ns() < end_time_ns) {
+    co_await sleep_for(kBlockingCallPollInterval);
+  }
+  co_return true;
+}
+
+}  // namespace
+
+struct KernelPermissions::Attempt {
+  // Runs on the helper thread. errno is that of the open if `file` is empty.
+  Result<uint64_t> request_attributes(const FileDescriptor& file) {
+    if (!file) {
+      return make_error(errno);
+    }
+    std::error_code error;
+    descriptor_path = "/proc" / std::filesystem::read_symlink("/proc/thread-self", error) / "fd" /
+                      std::to_string(file.get());
+    thread_id = gettid();
+    TRY(read_attributes(file.get(), "", AT_STATX_FORCE_SYNC));
+    const struct statx cached = TRY(read_attributes(file.get(), "", AT_STATX_DONT_SYNC));
+    if (ReplyPermissions::Values{cached.stx_mode, cached.stx_uid, cached.stx_gid} !=
+        ReplyPermissions::get_values(attributes)) {
+      return make_error(EAGAIN);
+    }
+    return 0;
+  }
+
+  Attributes attributes;
+  uint32_t version = 0;
+  std::string descriptor_path;  // Valid once thread_id is set.
+  std::atomic<pid_t> thread_id = -1;
+};
+
+KernelPermissions::KernelPermissions(FileSystem& file_system, const NodeTable& nodes,
+                                     SizeChannel& channel,
+                                     std::function<KernelSize*(NodeId)> find_size)
+    : file_system_(file_system),
+      nodes_(nodes),
+      channel_(channel),
+      find_size_(std::move(find_size)),
+      subscriber_(file_system.create_permission_subscriber(*this)) {
+  // Announcements reach only the nodes that reference an inode, and no lookup returns the root.
+  file_system.add_reference(file_system.get_root());
+}
+
+std::vector<InodeId> KernelPermissions::list_inodes() const {
+  std::vector<InodeId> inodes;
+  for (const KernelNode& node : nodes_.get_all_nodes()) {
+    if (node.may_have_cached_acl || node.open_count != 0) {
+      inodes.push_back(node.inode);
+    }
+  }
+  return inodes;
+}
+
+void KernelPermissions::invalidate_acls(InodeId inode, uint64_t skipped_id) {
+  for (const NodeId id : nodes_.find_nodes_of_inode(inode)) {
+    const KernelNode& node = nodes_.get_node(id);
+    if (node.get_kernel_inode_id() != skipped_id &&
+        std::exchange(node.may_have_cached_acl, false)) {
+      channel_.invalidate_attributes(id);
+    }
+  }
+}
+
+Task<> KernelPermissions::update_owner(InodeId inode, uint64_t skipped_id) {
+  for (const NodeId id : nodes_.find_nodes_of_inode(inode)) {
+    const KernelNode* const node = nodes_.find_node(id);
+    if (node == nullptr || node->open_count == 0 || node->get_kernel_inode_id() == skipped_id) {
+      continue;
+    }
+    const Result<Attributes> attributes = co_await file_system_.get_inode_fields(inode);
+    if (!attributes || nodes_.find_node(id) == nullptr) {
+      continue;
+    }
+    node->permissions.record_read(*attributes);
+    const std::shared_ptr<Update> update = start_update(id);
+    // A truncation blocks the update and may wait for the announcing node. It holds i_rwsem, as
+    // does every check of the owner in setattr_prepare, and its reply has the new owner.
+    while (!co_await update->is_finished.wait(get_time() + kRetryInterval) &&
+           (find_size_(id) == nullptr || !node->is_truncating)) {
+    }
+  }
+}
+
+Task<bool> KernelPermissions::prepare_reply(pid_t thread_id, NodeId id,
+                                            const Attributes& attributes) {
+  ReplyPermissions& permissions = nodes_.get_node(id).permissions;
+  if (thread_id != 0 && permissions.get_setattr_thread_id() == thread_id) {
+    permissions.confirm_setattr_reply();
+  }
+  permissions.record_read(attributes);
+  if (permissions.is_current()) {
+    co_return false;
+  }
+  const std::shared_ptr<Update> update = start_update(id);
+  co_return co_await update->is_finished.wait();
+}
+
+std::shared_ptr<KernelPermissions::Update> KernelPermissions::start_update(NodeId id) {
+  std::shared_ptr<Update>& update = updates_[id];
+  if (!update) {
+    update = std::make_shared<Update>();
+    tasks_.spawn(run_update(id, update));
+  }
+  return update;
+}
+
+Task<> KernelPermissions::run_update(NodeId id, std::shared_ptr<Update> update) {
+  const auto is_needed = [&] {
+    const KernelNode* const node = nodes_.find_node(id);
+    return node != nullptr && !node->permissions.is_current();
+  };
+  for (int count = 0; is_needed();) {
+    const Status status = co_await run_attempt(id, *update);
+    if (status || !is_needed()) {
+      continue;
+    }
+    const KernelNode& node = nodes_.get_node(id);
+    KernelSize* const size = find_size_(id);
+    if (status.error().code != EAGAIN || count == kMaxAttemptCount) {
+      // After ESTALE the kernel has no inode yet, or no longer. Other errors would recur.
+      if (status.error().code != ESTALE) {
+        failure_count.add();
+        node.permissions.mark_current();
+        node.has_permission_update_failed = size != nullptr;
+      }
+      break;
+    }
+    // Continuous writes make every attempt fail, but release i_rwsem for a SETATTR.
+    if (size != nullptr) {
+      size->request_update();
+    }
+    count += node.is_truncating || (size != nullptr && size->is_changing()) ? 0 : 1;
+    co_await sleep_for(kRetryInterval);
+  }
+  updates_.erase(id);
+  update->is_finished.set();
+}
+
+bool KernelPermissions::has_version(NodeId id, uint32_t version) const {
+  const KernelNode* const node = nodes_.find_node(id);
+  return node != nullptr && node->permissions.get_version() == version;
+}
+
+Task<Status> KernelPermissions::run_attempt(NodeId id, Update& update) {
+  const KernelNode& node = nodes_.get_node(id);
+  const uint32_t read_count = node.permissions.get_read_count();
+  const auto attempt = std::make_shared<Attempt>();
+  attempt->attributes = CO_TRY(co_await file_system_.get_inode_fields(node.inode));
+  if (nodes_.find_node(id) == nullptr ||
+      node.permissions.may_supersede(attempt->attributes, read_count)) {
+    co_return make_error(EAGAIN);
+  }
+  node.permissions.record_read(attempt->attributes);
+  attempt->version = node.permissions.get_version();
+  const bool is_processed =
+      co_await wait_for_reply_processing(node.permissions.get_setattr_thread_id());
+  if (!has_version(id, attempt->version)) {
+    co_return make_error(EAGAIN);
+  }
+  if (is_processed) {
+    node.permissions.confirm_setattr_reply();
+  }
+  if (!node.permissions.is_current()) {
+    attempt_count.add();
+    update.attempt = attempt;
+    const Status status = co_await run_helper(id, attempt);
+    update.attempt.reset();
+    CO_TRY(status);
+    if (!has_version(id, attempt->version)) {
+      co_return make_error(EAGAIN);
+    }
+    node.permissions.mark_current();
+  }
+  node.has_permission_update_failed = false;
+  co_return {};
+}
+
+Task<Status> KernelPermissions::run_helper(NodeId id, std::shared_ptr<Attempt> attempt) {
+  std::optional<Result<uint64_t>> result;
+  if (KernelSize* const size = find_size_(id)) {
+    // Unlike open_node, this path needs no capability.
+    SizeChannel::PathFunction function = [attempt](int directory, const char* path) {
+      return attempt->request_attributes(
+          FileDescriptor(openat(directory, path, O_PATH | O_CLOEXEC)));
+    };
+    result = co_await size->call_with_path(std::move(function));
+  } else {
+    auto function = [attempt, id, root = channel_.get_root()] {
+      return attempt->request_attributes(open_by_node_id(root, id));
+    };
+    result = co_await run_blocking_call(
+        id == kRootNodeId ? root_helper_thread_slots : helper_thread_slots, Instant::max(),
+        std::move(function));
+  }
+  CO_TRY(result.value_or(make_error(EAGAIN)));
+  co_return {};
+}
+
+bool KernelPermissions::is_helper_request(pid_t thread_id, NodeId id) const {
+  const auto found = updates_.find(id);
+  return found != updates_.end() && found->second->attempt &&
+         found->second->attempt->thread_id == thread_id;
+}
+
+Task<Status> KernelPermissions::serve_helper_request(fuse_req_t request, NodeId id) {
+  if (!is_helper_request(fuse_req_ctx(request)->pid, id)) {
+    co_return make_error(EAGAIN);  // The file has been closed since the request arrived.
+  }
+  const std::shared_ptr<Attempt> attempt = updates_.at(id)->attempt;
+  auto read_cache =
+      std::bind_front(read_attributes, AT_FDCWD, attempt->descriptor_path, AT_STATX_DONT_SYNC);
+  const auto result =
+      co_await run_blocking_call(reader_thread_slots, Instant::max(), std::move(read_cache));
+  const struct statx cached = CO_TRY(result.value_or(make_error(EAGAIN)));
+  const KernelSize* const size = find_size_(id);
+  if (!has_version(id, attempt->version) ||
+      (size != nullptr && size->is_growing(cached.stx_size))) {
+    co_return make_error(EAGAIN);
+  }
+  struct stat reply = convert_to_stat(attempt->attributes);
+  // Another size or modification time would make the kernel wait for the file's pages.
+  reply.st_size = static_cast<off_t>(cached.stx_size);
+  reply.st_mtim = convert_to_timespec(cached.stx_mtime);
+  if (S_ISDIR(reply.st_mode) || cached.stx_nlink == 0) {
+    reply.st_nlink = cached.stx_nlink;
+  }
+  fuse_reply_attr(request, &reply, 0);
+  co_return {};
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <array>
+#include <utility>
+
+#include "fs/types.h"
+
+namespace tandemfs {
+
+// The mode, user and group that were last read for a reply about one kernel inode, and whether the
+// kernel has them. See kernel_permissions.h.
+class ReplyPermissions {
+ public:
+  using Values = std::array<uint32_t, 3>;
+
+  bool is_stale() const { return state_ == State::kStale; }
+  bool is_current() const { return state_ == State::kCurrent; }
+  // Changes with the values, and with each reply to SETATTR.
+  uint32_t get_version() const { return version_; }
+  uint32_t get_read_count() const { return read_count_; }
+  // The thread that may have yet to process a reply to SETATTR, or 0.
+  pid_t get_setattr_thread_id() const { return setattr_thread_id_; }
+
+  // Whether `attributes`, whose read began at `read_count`, may be older than the recorded values.
+  bool may_supersede(const Attributes& attributes, uint32_t read_count) const {
+    return read_count_ != read_count && values_ != get_values(attributes);
+  }
+
+  void record_read(const Attributes& attributes) {
+    ++read_count_;
+    if (std::exchange(values_, get_values(attributes)) != get_values(attributes)) {
+      ++version_;
+      state_ = state_ == State::kNew ? State::kCurrent : State::kStale;
+    }
+  }
+
+  // SETATTR holds i_rwsem, so the kernel has processed the previous reply. It never discards one.
+  void record_setattr_reply(pid_t thread_id, const Attributes& attributes) {
+    confirm_setattr_reply();
+    record_read(attributes);
+    ++version_;
+    setattr_thread_id_ = thread_id;
+    state_ = is_current() ? State::kCurrent : State::kUnconfirmed;
+  }
+
+  void confirm_setattr_reply() {
+    setattr_thread_id_ = 0;
+    state_ = state_ == State::kUnconfirmed ? State::kCurrent : state_;
+  }
+
+  void mark_new() { state_ = State::kNew; }
+  void mark_current() { state_ = State::kCurrent; }
+
+  static Values get_values(const Attributes& attributes) {
+    return {attributes.mode, attributes.uid, attributes.gid};
+  }
+
+ private:
+  enum class State : uint8_t {
+    kNew,          // The kernel has had no reply, and takes the values from the first.
+    kStale,        // The kernel may have other values, or take them from a reply.
+    kUnconfirmed,  // The kernel has them once it has processed the last reply to SETATTR.
+    kCurrent,
+  };
+
+  Values values_{};
+  uint32_t version_ = 0;
+  uint32_t read_count_ = 0;
+  pid_t setattr_thread_id_ = 0;
+  State state_ = State::kStale;
+};
+
+}  // namespace tandemfs
