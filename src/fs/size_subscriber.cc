@@ -133,6 +133,7 @@ Task<> SizeSubscriber::follow_views(Session& session) {
     std::vector<std::pair<ResourceId, uint64_t>> pending;  // With the kernel inode id.
     for (const auto& [resource, subscribers] : session.node.size_subscribers) {
       for (const SizeSubscriber* subscriber : subscribers) {
+        ++subscriber->kernel_.view_change_count;
         pending.emplace_back(resource, subscriber->kernel_inode_id_);
       }
     }

@@ -39,6 +39,9 @@ class KernelFile {
 
   // Set by the SizeSubscriber while an append through another kernel inode waits for that moment.
   Event is_write_call_awaited;
+  // Incremented by the SizeSubscriber when an announcement may have been missed. verify_size
+  // follows.
+  uint64_t view_change_count = 0;
 };
 
 // Exists while a kernel inode has an open file. Create it before reading the size for the open.

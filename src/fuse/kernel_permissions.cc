@@ -158,11 +158,15 @@ Task<bool> KernelPermissions::prepare_reply(pid_t thread_id, NodeId id,
     permissions.confirm_setattr_reply();
   }
   permissions.record_read(attributes);
-  if (permissions.is_current()) {
-    co_return false;
+  bool has_waited = !permissions.is_current();
+  if (has_waited) {
+    const std::shared_ptr<Update> update = start_update(id);
+    co_await update->is_finished.wait();
   }
-  const std::shared_ptr<Update> update = start_update(id);
-  co_return co_await update->is_finished.wait();
+  if (KernelSize* const size = find_size_(id)) {
+    has_waited |= co_await size->wait_for_seek_helper();
+  }
+  co_return has_waited;
 }
 
 std::shared_ptr<KernelPermissions::Update> KernelPermissions::start_update(NodeId id) {

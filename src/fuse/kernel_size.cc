@@ -1,5 +1,6 @@
 #include "fuse/kernel_size.h"
 
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <boost/scope_exit.hpp>
@@ -21,6 +22,10 @@ constexpr Duration kSizePollInterval = std::chrono::milliseconds(10);
 // A poll takes about as long as an update that is not blocked, however slow the machine is.
 constexpr size_t kMinFillPollCount = 200;
 constexpr Duration kMaxFillPollDuration = std::chrono::seconds(10);
+// Once the seek helper has lowered the size, it may wait for a fill that waits for a read of the
+// size.
+constexpr Duration kMaxReplyDelay = std::chrono::milliseconds(100);
+constexpr int kMaxSeekHelperCount = 100;
 constexpr size_t kMaxRecentSizeCount = 64;
 constexpr std::array kStatCalls = {
 #ifdef SYS_open
@@ -79,10 +84,85 @@ Task<bool> KernelSize::has_current_size(Instant deadline) {
 }
 
 Task<> KernelSize::verify_size() {
+  const uint64_t change_count = view_change_count;
   const Result<Attributes> attributes = co_await file_system_.get_attributes(node_.inode);
   if (attributes && node_.kernel_size != SizeBounds{attributes->size, attributes->size}) {
     co_await update_size();
   }
+  verified_view_change_count_ = std::max(verified_view_change_count_, change_count);
+}
+
+Task<> KernelSize::prepare_lock_reply() {
+  // The size is unknown after a restart.
+  if (verified_view_change_count_ != view_change_count || node_.kernel_size.max == INT64_MAX) {
+    co_await verify_size();
+  }
+}
+
+Task<Result<Attributes>> KernelSize::prepare_seek_reply() {
+  for (int count = 0; count < kMaxSeekHelperCount; ++count) {
+    confirm_last_reply();
+    const Attributes attributes = CO_TRY(co_await store_current_size());
+    if (attributes.size < node_.kernel_size.max) {
+      // This fails only without a path to the inode. No update then makes the kernel ignore a
+      // reply.
+      const Result<uint64_t> kernel_size = co_await read_kernel_size(Instant::max());
+      // A store during the read is that of an append which overlaps the call.
+      const Attributes latest = CO_TRY(co_await file_system_.get_attributes(node_.inode));
+      if (kernel_size.value_or(0) > std::max(attributes.size, latest.size)) {
+        co_await run_seek_helper();
+        continue;
+      }
+    }
+    end_seek(attributes.size);
+    co_return attributes;
+  }
+  co_return make_error(EIO);
+}
+
+Task<> KernelSize::run_seek_helper() {
+  const auto thread_id = seek_helper_id_ = std::make_shared<std::atomic<pid_t>>(-1);
+  const SizeChannel::PathFunction request_size = [thread_id](int directory, const char* path) {
+    *thread_id = gettid();
+    struct statx status{};
+    statx(directory, path, AT_STATX_FORCE_SYNC, STATX_SIZE, &status);
+    return Result<uint64_t>(status.stx_size);
+  };
+  Event is_finished;
+  const auto call_helper = [&]() -> Task<> {
+    std::ignore = co_await channel_.call_with_path(node_.id, Instant::max(), request_size);
+    is_finished.set();
+  };
+  TaskScope scope;
+  const auto delay_replies = [&]() -> Task<Result<uint64_t>> {
+    is_delaying_replies_ = true;
+    scope.spawn(call_helper());
+    co_await is_finished.wait(get_time() + kMaxReplyDelay);
+    is_delaying_replies_ = false;
+    co_return 0;
+  };
+  std::ignore = co_await run_exclusive_read(delay_replies());
+  co_await scope.join();
+  seek_helper_id_.reset();
+}
+
+Task<Result<Attributes>> KernelSize::prepare_seek_helper_reply() {
+  const Attributes attributes = CO_TRY(co_await store_current_size());
+  end_seek(attributes.size);
+  co_return attributes;
+}
+
+Task<bool> KernelSize::wait_for_seek_helper() {
+  if (!is_delaying_replies_) {
+    co_return false;
+  }
+  const auto wait_for_end = [this]() -> Task<> {
+    while (is_delaying_replies_) {
+      co_await state_changed_.wait();
+    }
+  };
+  co_await tasks_.run(wait_for_end());
+  co_return true;
 }
 
 Task<> KernelSize::wait_for_write_call() {

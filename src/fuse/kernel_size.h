@@ -11,6 +11,7 @@
 // processing a reply that could lower it again. Only a reply under i_rwsem may lower it, because
 // the next request under i_rwsem proves that the kernel has finished with that reply.
 
+#include <atomic>
 #include <boost/container/flat_map.hpp>
 #include <boost/container/flat_set.hpp>
 #include <boost/container/small_vector.hpp>
@@ -50,6 +51,19 @@ class KernelSize final : public KernelFile {
   // Returns the attributes for the reply to SETATTR, whose size the kernel has at least, or nullopt
   // if the object is destroyed meanwhile.
   Task<std::optional<Result<Attributes>>> prepare_attribute_change_reply();
+  // Returns the attributes for the GETATTR of lseek, whose size the kernel then has. The kernel may
+  // ignore that reply, and its caller's i_rwsem blocks an update, so a helper thread's GETATTR
+  // lowers the size first.
+  Task<Result<Attributes>> prepare_seek_reply();
+  bool is_seek_helper(pid_t thread_id) const {
+    return seek_helper_id_ && *seek_helper_id_ == thread_id;
+  }
+  Task<Result<Attributes>> prepare_seek_helper_reply();
+  // Precedes any other reply, which would make the kernel ignore the helper's. Returns whether it
+  // has waited. The object may be destroyed meanwhile.
+  Task<bool> wait_for_seek_helper();
+  // Precedes the grant of a file lock, whose last holder may have changed the size unannounced.
+  Task<> prepare_lock_reply();
   // Precedes the reply to a FALLOCATE after which the file has at least `min_size` bytes.
   Task<> prepare_allocation_reply(uint64_t min_size);
   // Precedes a reply with `size` to a request that may not hold i_rwsem. Makes the kernel ignore
@@ -82,7 +96,6 @@ class KernelSize final : public KernelFile {
   void end_write(uint64_t handle, uint64_t offset, const Result<WriteResult>& result);
   void end_attribute_change(std::optional<uint64_t> size, bool is_size_in_reply);
   void end_allocation(std::optional<uint64_t> min_size);
-  void end_seek(uint64_t size);
 
   // Whether the offset of the current WRITE may be the kernel's size.
   bool may_be_append_offset(uint64_t offset) const;
@@ -122,6 +135,8 @@ class KernelSize final : public KernelFile {
   Task<Result<uint64_t>> run_exclusive_read(Task<Result<uint64_t>> read);
   void limit_stored_size(uint64_t size);
   void end_change();
+  void end_seek(uint64_t size);
+  Task<> run_seek_helper();
   void record_extension(uint64_t min_size);
   void add_recent_size(uint64_t size);
   void add_possible_size(uint64_t size);
@@ -157,6 +172,9 @@ class KernelSize final : public KernelFile {
   uint64_t finished_update_count_ = 0;
   uint64_t own_request_count_ = 0;
   bool has_update_failed_ = false;
+  uint64_t verified_view_change_count_ = 0;
+  std::shared_ptr<std::atomic<pid_t>> seek_helper_id_;
+  bool is_delaying_replies_ = false;  // For that helper.
   WaitQueue state_changed_;
   TaskScope tasks_;
   std::unique_ptr<SizeSubscriber> subscriber_;

@@ -43,11 +43,12 @@ void KernelSizes::record_reply(NodeId node, const Attributes& attributes) {
 
 Task<Result<Attributes>> KernelSizes::get_attributes(pid_t thread_id, NodeId node,
                                                      bool has_handle) {
-  if (has_handle && find_size(node) != nullptr) {
-    get_size(node).confirm_last_reply();
-    const Attributes attributes = CO_TRY(co_await read_reply_attributes(node));
+  if (KernelSize* size = find_size(node);
+      size != nullptr && (has_handle || size->is_seek_helper(thread_id))) {
+    Task<Result<Attributes>> preparation =
+        has_handle ? size->prepare_seek_reply() : size->prepare_seek_helper_reply();
+    const Attributes attributes = CO_TRY(co_await preparation);
     nodes_.get_node(node).permissions.record_read(attributes);
-    get_size(node).end_seek(attributes.size);
     co_return attributes;
   }
   const InodeId inode = nodes_.get_node(node).inode;

@@ -48,8 +48,8 @@ Task<Status> test_lock(FuseAdapter& adapter, fuse_req_t request, FileLockRequest
   co_return {};
 }
 
-Task<Status> set_lock(FuseAdapter& adapter, fuse_req_t request, FileLockRequest lock_request,
-                      bool is_blocking) {
+Task<Status> set_lock(FuseAdapter& adapter, fuse_req_t request, NodeId node,
+                      FileLockRequest lock_request, bool is_blocking) {
   // The callback cannot run after the reply, which precedes any further read of the device.
   TaskScope interruption;
   if (is_blocking) {
@@ -59,6 +59,9 @@ Task<Status> set_lock(FuseAdapter& adapter, fuse_req_t request, FileLockRequest 
   }
   CO_TRY(co_await adapter.wait_for_other_caller(adapter.get_file_system().get_file_locks().set_lock(
       lock_request, is_blocking ? &interruption : nullptr)));
+  if (lock_request.lock.type != FileLockType::kUnlocked) {
+    co_await adapter.get_kernel_sizes().get_size(node).prepare_lock_reply();
+  }
   co_return reply_with_success(request);
 }
 
@@ -100,7 +103,7 @@ void add_lock_operations(fuse_lowlevel_ops& operations) {
   };
   operations.setlk = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file,
                         struct flock* lock, int is_blocking) {
-    start_handler(set_lock, request, make_range_request(request, node, *file, *lock),
+    start_handler(set_lock, request, node, make_range_request(request, node, *file, *lock),
                   is_blocking != 0);
   };
   operations.flock = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file, int operation) {
@@ -112,7 +115,7 @@ void add_lock_operations(fuse_lowlevel_ops& operations) {
                                        .lock = {.owner = file->lock_owner, .type = type},
                                        .uid = fuse_req_ctx(request)->uid,
                                        .thread_id = static_cast<uint32_t>(get_thread_id(request))};
-    start_handler(set_lock, request, lock_request, (operation & LOCK_NB) == 0);
+    start_handler(set_lock, request, node, lock_request, (operation & LOCK_NB) == 0);
   };
   operations.flush = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
     flush_count.add();

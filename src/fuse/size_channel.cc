@@ -20,7 +20,9 @@ constexpr ptrdiff_t kMaxThreadCount = 256;
 constexpr int kInodeMissing = EAGAIN;
 constexpr Duration kMissingInodeRetryInterval = std::chrono::milliseconds(1);
 
-std::counting_semaphore<> thread_slots(kMaxThreadCount);
+// An update waits for i_rwsem, whose holder may wait for a call that takes no lock.
+std::counting_semaphore<> update_thread_slots(kMaxThreadCount);
+std::counting_semaphore<> read_thread_slots(kMaxThreadCount);
 
 Counter size_update_count("fuse.size_updates");
 
@@ -64,7 +66,7 @@ void SizeChannel::attach_to_mount(fuse_session* session, const MountRoot& root) 
 }
 
 Task<Result<uint64_t>> SizeChannel::call_with_path(NodeId node, Instant deadline,
-                                                   PathFunction function) {
+                                                   PathFunction function, bool takes_inode_lock) {
   // The thread of a cancelled call may still look its name up, so no name is used twice.
   const std::string name = std::to_string(++entry_count_);
   entries_[name] = node;
@@ -76,7 +78,8 @@ Task<Result<uint64_t>> SizeChannel::call_with_path(NodeId node, Instant deadline
     std::ignore = faccessat(directory.get(), path.c_str(), F_OK, 0);
     return result;
   };
-  const auto result = co_await run_blocking_call(thread_slots, deadline, std::move(call));
+  const auto result = co_await run_blocking_call(
+      takes_inode_lock ? update_thread_slots : read_thread_slots, deadline, std::move(call));
   co_return result.value_or(make_error(ETIMEDOUT));
 }
 
@@ -84,7 +87,8 @@ Task<bool> SizeChannel::request_attributes(NodeId node) {
   size_update_count.add();
   while (true) {
     const Result<uint64_t> result = co_await call_with_path(
-        node, Instant::max(), std::bind_front(set_marker_time, marker_time_ns_));
+        node, Instant::max(), std::bind_front(set_marker_time, marker_time_ns_),
+        /*takes_inode_lock=*/true);
     if (result || result.error().code != kInodeMissing) {
       if (!result && !std::exchange(has_logged_failure_, true)) {
         spdlog::warn("cannot update the kernel's file sizes through the mount point: {}",

@@ -35,7 +35,8 @@ class SizeChannel {
 
   // These four require that `node` is open until they end.
   // Fails with ETIMEDOUT at `deadline`.
-  Task<Result<uint64_t>> call_with_path(NodeId node, Instant deadline, PathFunction function);
+  Task<Result<uint64_t>> call_with_path(NodeId node, Instant deadline, PathFunction function,
+                                        bool takes_inode_lock = false);
   // Causes the SETATTR, and returns whether the kernel has processed its reply.
   Task<bool> request_attributes(NodeId node);
   Task<Result<uint64_t>> read_kernel_size(NodeId node, Instant deadline);

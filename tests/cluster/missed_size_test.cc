@@ -1,0 +1,50 @@
+// Changes of a file's size that a node misses while its process is being replaced.
+
+#include <sys/file.h>
+
+#include <csignal>
+#include <thread>
+
+#include "cluster/mapping_fixture.h"
+
+namespace tandemfs {
+namespace {
+
+constexpr size_t kFileCount = 20;
+constexpr off_t kOldSize = 1000;
+
+class MissedSizeTest : public PageCacheTest {
+ protected:
+  // Node 1 resizes the files while node 0 is paused. `check` runs for each of node 0's descriptors,
+  // concurrently with the restart of that node.
+  void check_after_restart(off_t new_size,
+                           const std::function<void(const FileDescriptor&)>& check) {
+    std::vector<FileDescriptor> files;
+    for (size_t index = 0; index < kFileCount; ++index) {
+      write_file(get_mount(1) / std::to_string(index), std::string(kOldSize, 'x'));
+      files.push_back(open_on(0, O_RDWR, std::to_string(index)));
+    }
+    pause_process("node-0");
+    for (size_t index = 0; index < kFileCount; ++index) {
+      EXPECT_EQ(truncate((get_mount(1) / std::to_string(index)).c_str(), new_size), 0);
+    }
+    const std::jthread checker(
+        [&] { run_in_parallel(kFileCount, [&](size_t index) { check(files[index]); }); });
+    crash_node_process("node-0");
+  }
+};
+
+TEST_F(MissedSizeTest, SeekToTheEndFindsATruncation) {
+  check_after_restart(
+      10, [](const FileDescriptor& file) { EXPECT_EQ(lseek(file.get(), 0, SEEK_END), 10); });
+}
+
+TEST_F(MissedSizeTest, SendfileUnderALockFindsAnExtension) {
+  check_after_restart(2 * kOldSize, [](const FileDescriptor& file) {
+    ASSERT_EQ(flock(file.get(), LOCK_SH), 0);
+    EXPECT_EQ(std::ssize(send_file(file)), 2 * kOldSize);
+  });
+}
+
+}  // namespace
+}  // namespace tandemfs
