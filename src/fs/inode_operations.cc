@@ -55,21 +55,22 @@ Status check_attribute_permissions(const Credentials& caller, const Inode& inode
 // Adds the mode change that `changes` implies.
 Status add_implied_mode(const Credentials& caller, const Inode& inode, AttributeChanges& changes) {
   if (changes.mode) {
-    changes.mode = restrict_setgid_bit(caller, changes.gid.value_or(inode.gid), *changes.mode);
+    changes.mode =
+        restrict_setgid_bit(caller, {inode.uid, changes.gid.value_or(inode.gid)}, *changes.mode);
     return {};
   }
   const uint32_t chown_bits =
       changes.uid || changes.gid ? get_bits_cleared_by_chown(caller, inode) : 0;
   // The rules of chmod apply, which the kernel skips because of FUSE_HANDLE_KILLPRIV.
   if (chown_bits != 0 && caller.uid != inode.uid &&
-      !find_root_capability(caller, CAP_FOWNER).value_or(true)) {
+      !find_root_capability(caller, CAP_FOWNER, InodeOwner{inode.uid, inode.gid}).value_or(true)) {
     return make_error(EPERM);
   }
   const uint32_t cleared_bits =
       chown_bits | (changes.size ? get_bits_cleared_by_write(caller, inode) : 0);
   if (cleared_bits != 0) {
-    changes.mode =
-        restrict_setgid_bit(caller, changes.gid.value_or(inode.gid), inode.mode & ~cleared_bits);
+    changes.mode = restrict_setgid_bit(caller, {inode.uid, changes.gid.value_or(inode.gid)},
+                                       inode.mode & ~cleared_bits);
   }
   return {};
 }

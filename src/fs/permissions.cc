@@ -39,11 +39,12 @@ bool is_allowed_by_acl(const Credentials& caller, const Acl& acl, uint32_t mode,
 
 }  // namespace
 
-std::optional<bool> find_root_capability(const Credentials& caller, int capability) {
+std::optional<bool> find_root_capability(const Credentials& caller, int capability,
+                                         std::optional<InodeOwner> owner) {
   if (caller.uid != 0 || !caller.has_capability) {
     return caller.uid == 0;
   }
-  return caller.has_capability(capability);
+  return caller.has_capability(capability, owner);
 }
 
 // An unknown membership or capability never grants access.
@@ -102,9 +103,9 @@ Status check_link_permission(const Credentials& caller, const Inode& inode) {
   return is_allowed ? Status() : make_error(EPERM);
 }
 
-uint32_t restrict_setgid_bit(const Credentials& caller, uint32_t gid, uint32_t mode) {
-  const bool is_kept = (mode & S_ISGID) == 0 || is_group_member(caller, gid) ||
-                       find_root_capability(caller, CAP_FSETID).value_or(false);
+uint32_t restrict_setgid_bit(const Credentials& caller, InodeOwner owner, uint32_t mode) {
+  const bool is_kept = (mode & S_ISGID) == 0 || is_group_member(caller, owner.gid) ||
+                       find_root_capability(caller, CAP_FSETID, owner).value_or(false);
   return is_kept ? mode : mode & ~S_ISGID;
 }
 
@@ -114,7 +115,7 @@ uint32_t get_bits_cleared_by_chown(const Credentials& caller, const InodeFields&
   }
   const uint32_t kept_mode = (inode.mode & S_IXGRP) != 0
                                  ? inode.mode & ~S_ISGID
-                                 : restrict_setgid_bit(caller, inode.gid, inode.mode);
+                                 : restrict_setgid_bit(caller, {inode.uid, inode.gid}, inode.mode);
   return inode.mode & (S_ISUID | ~kept_mode);
 }
 

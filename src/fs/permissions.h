@@ -10,7 +10,8 @@
 namespace tandemfs {
 
 // Whether the caller is user 0 and has `capability`. Returns nullopt if that is unknown.
-std::optional<bool> find_root_capability(const Credentials& caller, int capability);
+std::optional<bool> find_root_capability(const Credentials& caller, int capability,
+                                         std::optional<InodeOwner> owner = std::nullopt);
 
 // Unknown groups count as membership: the kernel has applied the rules that call this.
 bool is_group_member(const Credentials& caller, uint32_t gid);
@@ -33,7 +34,7 @@ Status check_sticky_open_permission(const Credentials& caller, const InodeFields
 Status check_link_permission(const Credentials& caller, const Inode& inode);
 
 // Returns `mode`, without the set-group-ID bit unless the caller may set that for `gid`.
-uint32_t restrict_setgid_bit(const Credentials& caller, uint32_t gid, uint32_t mode);
+uint32_t restrict_setgid_bit(const Credentials& caller, InodeOwner owner, uint32_t mode);
 
 // The set-ID bits that a file loses when `caller` changes its owner or group.
 uint32_t get_bits_cleared_by_chown(const Credentials& caller, const InodeFields& inode);

@@ -31,6 +31,11 @@ struct JournaledChange {
   uint64_t byte_count = 0;   // Of a write.
 };
 
+struct InodeOwner {
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+};
+
 struct Credentials {
   uint32_t uid = 0;
   uint32_t gid = 0;
@@ -43,8 +48,9 @@ struct Credentials {
   std::function<bool(InodeId inode)> is_kernel_check_final;
   uint32_t thread_id = 0;  // 0 if unknown.
   // Whether user 0 has a CAP_ value in the node's user namespace, or nullopt if that is unknown.
-  // Null: it has all.
-  std::function<std::optional<bool>(int capability)> has_capability;
+  // Another user namespace counts if it maps `owner`. Null: it has all.
+  std::function<std::optional<bool>(int capability, std::optional<InodeOwner> owner)>
+      has_capability;
   // Returns the kernel's setting fs.protected_regular. Null: 0.
   int (*read_protected_regular)() = nullptr;
   // If set, called for each change of this caller before its record is sent.

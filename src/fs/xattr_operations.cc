@@ -81,7 +81,7 @@ Result<XattrChange> plan_acl_change(const Credentials& caller, const Inode& inod
     change.value = value;
   }
   if (name == kAccessAclName && !acl->empty()) {
-    change.mode = restrict_setgid_bit(caller, inode.gid,
+    change.mode = restrict_setgid_bit(caller, {inode.uid, inode.gid},
                                       (inode.mode & ~ACCESSPERMS) | get_acl_permission_bits(*acl));
   }
   return change;
@@ -153,7 +153,7 @@ Task<Status> set_inode_xattr(Transaction& transaction, const Credentials& caller
   // The kernel sends this before a truncation or chown has passed its permission check, and
   // ignores exactly this error. Those operations remove the capabilities if they succeed.
   if (name == kCapabilityName && !value &&
-      !find_root_capability(caller, CAP_SETFCAP).value_or(true)) {
+      !find_root_capability(caller, CAP_SETFCAP, InodeOwner{inode.uid, inode.gid}).value_or(true)) {
     co_return make_error(EOPNOTSUPP);
   }
   CO_TRY(check_xattr_permission(caller, inode, name, W_OK));

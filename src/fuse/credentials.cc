@@ -43,6 +43,17 @@ std::optional<Privileges> read_privileges(pid_t thread_id, uid_t uid) {
       std::strtoull(std::string(find_status_value(status, "CapEff")).c_str(), nullptr, 16)};
 }
 
+// Each line of the map has the first ID inside the namespace, the first outside it, and a count.
+bool is_id_mapped(pid_t thread_id, std::string_view map_name, uint32_t id) {
+  const std::vector<uint32_t> values = parse_ids(read_thread_table(thread_id, map_name));
+  for (size_t index = 0; index + 2 < values.size(); index += 3) {
+    if (id >= values[index + 1] && id - values[index + 1] < values[index + 2]) {
+      return true;
+    }
+  }
+  return false;
+}
+
 int read_protected_regular() {
   int level = 2;  // The strictest, if the file cannot be opened.
   std::ifstream("/proc/sys/fs/protected_regular") >> level;
@@ -77,16 +88,13 @@ Credentials get_credentials(fuse_req_t request) {
     const auto privileges = read_privileges(thread_id, uid);
     return !privileges || privileges->capability_mask != 0;
   };
-  caller.has_capability = [=](int capability) -> std::optional<bool> {
+  caller.has_capability = [=](int capability,
+                              std::optional<InodeOwner> owner) -> std::optional<bool> {
     if (const auto privileges = read_privileges(thread_id, uid)) {
-      const bool is_effective = (privileges->capability_mask >> capability & 1) != 0;
-      if (!is_effective || is_in_own_user_namespace(thread_id)) {
-        return is_effective;
-      }
-      // In another user namespace, CAP_FOWNER holds for the files whose owners are mapped there.
-      if (capability != CAP_FOWNER) {
-        return false;
-      }
+      return (privileges->capability_mask >> capability & 1) != 0 &&
+             (is_in_own_user_namespace(thread_id) ||
+              (owner && is_id_mapped(thread_id, "uid_map", owner->uid) &&
+               is_id_mapped(thread_id, "gid_map", owner->gid)));
     }
     return std::nullopt;
   };

@@ -107,9 +107,7 @@ Task<Result<Attributes>> KernelSize::prepare_seek_reply() {
       // This fails only without a path to the inode. No update then makes the kernel ignore a
       // reply.
       const Result<uint64_t> kernel_size = co_await read_kernel_size(Instant::max());
-      // A store during the read is that of an append which overlaps the call.
-      const Attributes latest = CO_TRY(co_await file_system_.get_attributes(node_.inode));
-      if (kernel_size.value_or(0) > std::max(attributes.size, latest.size)) {
+      if (kernel_size.value_or(0) > attributes.size) {
         co_await run_seek_helper();
         continue;
       }
