@@ -85,6 +85,7 @@ void FuseAdapter::attach_to_mount(fuse_session* session, const MountRoot& root) 
 }
 
 void FuseAdapter::use_kernel_features(const fuse_init_in& init) {
+  are_read_buffers_pinned_ = init.minor >= kPinningMinorVersion;
   if (init.minor >= kPruneMinorVersion) {
     invalidator_.enable_pruning();
   }
@@ -161,7 +162,10 @@ Task<Status> FuseAdapter::look_up_entry(fuse_req_t request, const Credentials& c
   const Result<Attributes> attributes = co_await look_up_inode(caller, entry);
   if (!attributes) {
     CO_TRY(co_await rename_guard_.check_lookup(thread_id, std::nullopt));
-    if (attributes.error().code == ENOENT && co_await defer_lookup_error(request, entry)) {
+    const int error = attributes.error().code;
+    Task<bool> reply = error == ENOENT ? defer_lookup_error(request, entry)
+                                       : keep_refused_directory(request, entry, error);
+    if (co_await reply) {
       co_return {};
     }
     co_return tl::unexpected(attributes.error());
