@@ -65,7 +65,7 @@ FuseAdapter::FuseAdapter(FileSystem& file_system, Notifier& notifier, Connection
       nodes_(file_system.get_root(), generate_first_node_id()),
       invalidator_(nodes_, notifier, mount_root_, max_node_count),
       kernel_pages_(file_system, nodes_, notifier),
-      kernel_sizes_(file_system, nodes_, notifier),
+      kernel_sizes_(file_system, nodes_, notifier, connection),
       directory_attributes_(file_system),
       rename_guard_(file_system, nodes_),
       anonymous_rename_guard_(file_system, nodes_, notifier, requests_),

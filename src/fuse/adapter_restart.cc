@@ -134,6 +134,12 @@ Task<std::vector<Bytes>> FuseAdapter::resume_connection(int device) {
     connection_.write_reply(device, request.header, reply ? 0 : EIO, reply.value_or(Bytes()));
   }
 
+  std::map<NodeId, SizeBounds> append_offsets;  // Of open files. restore_handle resets the records.
+  for (const HandleRecord* const handle : connection_.get_handles().list_records()) {
+    if (!get_inode(handle->node).is_directory) {
+      append_offsets[handle->node] = connection_.get_append_offsets(handle->node);
+    }
+  }
   for (const NodeRecord* const record : connection_.get_nodes().list_records()) {
     const KernelNode& node = nodes_.get_node(record->id);
     if (record->is_regular_file) {
@@ -144,6 +150,9 @@ Task<std::vector<Bytes>> FuseAdapter::resume_connection(int device) {
   }
   for (const HandleRecord* const handle : connection_.get_handles().list_records()) {
     restore_handle(*handle);
+  }
+  for (const auto& [node, offsets] : append_offsets) {
+    kernel_sizes_.get_size(node).restore_append_offsets(offsets);
   }
   for (auto& [node, suffix] : written_suffixes) {
     if (nodes_.find_node(node) != nullptr) {
@@ -163,8 +172,6 @@ void FuseAdapter::restore_handle(const HandleRecord& handle) {
     next_directory_handle_ = std::max(next_directory_handle_, handle.handle + 1);
   } else {
     restore_open_file(*this, handle);
-    // Any size starts an update of the kernel's, which is unknown.
-    kernel_sizes_.record_reply(node.id, Attributes());
   }
 }
 
@@ -187,11 +194,18 @@ Task<Result<Bytes>> FuseAdapter::finish_committed_request(const RequestRecord& r
   switch (request.header.opcode) {
     case FUSE_WRITE: {
       const auto write = *ByteReader(request.body_prefix).read_struct<fuse_write_in>();
-      co_return encode_struct(fuse_write_out{
-          .size = std::min(write.size, static_cast<uint32_t>(request.written_byte_count))});
+      const auto byte_count =
+          std::min(write.size, static_cast<uint32_t>(request.written_byte_count));
+      SizeBounds offsets = connection_.get_append_offsets(node);
+      offsets.max = std::max<uint64_t>(offsets.max, write.offset + byte_count);
+      connection_.record_append_offsets(node, offsets);
+      co_return encode_struct(fuse_write_out{.size = byte_count});
     }
     case FUSE_SETATTR: {
       const Attributes attributes = CO_TRY(co_await file_system_.get_attributes(get_inode(node)));
+      SizeBounds offsets = connection_.get_append_offsets(node);
+      offsets.include_size(attributes.size);
+      connection_.record_append_offsets(node, offsets);
       co_return encode_struct(fuse_attr_out{.attr = convert_to_fuse_attributes(attributes)});
     }
     case FUSE_IOCTL:

@@ -7,6 +7,7 @@
 
 #include "base/counter.h"
 #include "fs/page_cache.h"
+#include "fuse/restart/connection_state.h"
 #include "fuse/system_call.h"
 
 namespace tandemfs {
@@ -38,11 +39,12 @@ Counter update_timeout_count("fuse.size_update_timeouts");
 }  // namespace
 
 KernelSize::KernelSize(FileSystem& file_system, Notifier& notifier, SizeChannel& channel,
-                       const KernelNode& node)
+                       const KernelNode& node, ConnectionState& connection)
     : file_system_(file_system),
       notifier_(notifier),
       channel_(channel),
       node_(node),
+      connection_(connection),
       subscriber_(
           file_system.create_size_subscriber(node.inode, *this, node.get_kernel_inode_id())) {
   reset_recent_sizes();
@@ -399,7 +401,19 @@ Task<> KernelSize::lower_size_by_getattr() {
   }
 }
 
+void KernelSize::restore_append_offsets(SizeBounds append_offsets) {
+  set_append_offsets(append_offsets);
+  record_unlocked_reply(append_offsets.min);
+}
+
+void KernelSize::set_append_offsets(SizeBounds offsets) {
+  append_offsets_ = offsets;
+  connection_.record_append_offsets(node_.id, offsets);
+}
+
 void KernelSize::add_recent_size(uint64_t size) {
+  append_offsets_.include_size(size);
+  set_append_offsets(append_offsets_);
   if (recent_sizes_.size() < kMaxRecentSizeCount) {
     recent_sizes_.insert(size);
   } else {
@@ -418,6 +432,7 @@ void KernelSize::add_possible_size(uint64_t size) {
 }
 
 void KernelSize::reset_recent_sizes() {
+  set_append_offsets(node_.kernel_size);
   recent_sizes_ = {node_.kernel_size.min};
   has_unrecorded_sizes_ = !node_.kernel_size.is_exact();
 }
@@ -535,24 +550,27 @@ void KernelSize::end_seek(uint64_t size) {
   record_reply(size);
 }
 
+bool KernelSize::is_recent_size(uint64_t size) const {
+  return has_unrecorded_sizes_ ? append_offsets_.contains(size) : recent_sizes_.contains(size);
+}
+
 bool KernelSize::may_be_append_offset(uint64_t offset) const {
-  return has_unrecorded_sizes_ || recent_sizes_.contains(offset) ||
-         std::ranges::any_of(opening_sizes_,
-                             [&](const auto& entry) { return entry.second == offset; });
+  return is_recent_size(offset) || std::ranges::any_of(opening_sizes_, [&](const auto& entry) {
+           return entry.second == offset;
+         });
 }
 
 Task<bool> KernelSize::confirm_append_offset(uint64_t offset) {
   if (!may_be_append_offset(offset)) {
     co_return false;
   }
-  const auto is_recent = [&] { return has_unrecorded_sizes_ || recent_sizes_.contains(offset); };
-  if (!is_recent()) {
+  if (!is_recent_size(offset)) {
     const Result<uint64_t> size = co_await read_kernel_size(get_time() + kKernelLockTimeout);
     if (size.value_or(offset) == offset) {
       record_reply(offset);
     }
   }
-  co_return is_recent();
+  co_return is_recent_size(offset);
 }
 
 bool KernelSize::may_be_rollback(const AttributeChanges& changes) const {

@@ -22,6 +22,7 @@
 
 namespace tandemfs {
 
+class ConnectionState;
 class PageCache;
 
 // The part of a call that its first WRITE has written in advance; see vectored_write.h.
@@ -34,7 +35,10 @@ struct WrittenSuffix {
 class KernelSize final : public KernelFile {
  public:
   KernelSize(FileSystem& file_system, Notifier& notifier, SizeChannel& channel,
-             const KernelNode& node);
+             const KernelNode& node, ConnectionState& connection);
+
+  // Starts an update of the size, of which an earlier process has recorded only `append_offsets`.
+  void restore_append_offsets(SizeBounds append_offsets);
 
   Task<> update_size() override;
   Task<> verify_size() override;
@@ -138,9 +142,11 @@ class KernelSize final : public KernelFile {
   void end_seek(uint64_t size);
   Task<> run_seek_helper();
   void record_extension(uint64_t min_size);
+  bool is_recent_size(uint64_t size) const;
   void add_recent_size(uint64_t size);
   void add_possible_size(uint64_t size);
   void reset_recent_sizes();
+  void set_append_offsets(SizeBounds offsets);
   Task<> run_updates();
   Task<> lower_size_by_getattr();
 
@@ -148,9 +154,11 @@ class KernelSize final : public KernelFile {
   Notifier& notifier_;
   SizeChannel& channel_;
   const KernelNode& node_;
+  ConnectionState& connection_;
 
   boost::container::small_flat_set<uint64_t, 2> recent_sizes_;
   bool has_unrecorded_sizes_ = false;
+  SizeBounds append_offsets_;  // Of all recent sizes, including the unrecorded ones.
   boost::container::small_flat_map<uint64_t, uint64_t, 1> opening_sizes_;  // By handle.
 
   bool is_changing_ = false;

@@ -10,7 +10,8 @@ KernelSize* KernelSizes::find_size(NodeId node) {
 KernelSize& KernelSizes::record_open(NodeId node) {
   std::unique_ptr<KernelSize>& size = sizes_[node];
   if (!size) {
-    size = std::make_unique<KernelSize>(file_system_, notifier_, channel_, nodes_.get_node(node));
+    size = std::make_unique<KernelSize>(file_system_, notifier_, channel_, nodes_.get_node(node),
+                                        connection_);
   }
   return *size;
 }

@@ -11,10 +11,12 @@ namespace tandemfs {
 
 class KernelSizes {
  public:
-  KernelSizes(FileSystem& file_system, const NodeTable& nodes, Notifier& notifier)
+  KernelSizes(FileSystem& file_system, const NodeTable& nodes, Notifier& notifier,
+              ConnectionState& connection)
       : file_system_(file_system),
         nodes_(nodes),
         notifier_(notifier),
+        connection_(connection),
         channel_(file_system, nodes),
         permissions_(file_system, nodes, channel_, std::bind_front(&KernelSizes::find_size, this)) {
   }
@@ -45,6 +47,7 @@ class KernelSizes {
   FileSystem& file_system_;
   const NodeTable& nodes_;
   Notifier& notifier_;
+  ConnectionState& connection_;
   SizeChannel channel_;
   boost::unordered_flat_map<NodeId, std::unique_ptr<KernelSize>> sizes_;
   KernelPermissions permissions_;

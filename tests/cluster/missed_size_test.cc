@@ -5,6 +5,7 @@
 #include <csignal>
 #include <thread>
 
+#include "cluster/hidden_callers.h"
 #include "cluster/mapping_fixture.h"
 
 namespace tandemfs {
@@ -44,6 +45,30 @@ TEST_F(MissedSizeTest, SendfileUnderALockFindsAnExtension) {
     ASSERT_EQ(flock(file.get(), LOCK_SH), 0);
     EXPECT_EQ(std::ssize(send_file(file)), 2 * kOldSize);
   });
+}
+
+// procfs does not show whether such a write is an append. It holds i_rwsem during the restart.
+TEST_F(MissedSizeTest, IoUringWriteKeepsItsOffsetInARestart) {
+  if (!is_io_uring_permitted()) {
+    GTEST_SKIP() << "io_uring is not permitted";
+  }
+  create_file("abcdef");
+  const FileDescriptor file = open_on(0);
+  const std::jthread writer([&](const std::stop_token& stop) {
+    IoUring ring;
+    while (!stop.stop_requested()) {
+      ASSERT_EQ(ring.run_operation([&](io_uring_sqe* entry) {
+        io_uring_prep_write(entry, file.get(), "XY", 2, 2);
+      }),
+                2);
+    }
+  });
+  ASSERT_TRUE(wait_until([&] { return read_file(get_mount(1) / "file") != "abcdef"; }));
+  for (int round = 0; round < 3; ++round) {
+    pause_process("node-0");
+    crash_node_process("node-0");
+    EXPECT_EQ(read_file(get_mount(0) / "file"), "abXYef");
+  }
 }
 
 }  // namespace

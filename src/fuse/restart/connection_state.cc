@@ -350,6 +350,17 @@ void ConnectionState::record_name(const KernelNode& node) {
   }
 }
 
+void ConnectionState::record_append_offsets(NodeId node, SizeBounds offsets) {
+  if (NodeRecord* const record = nodes_.find_record(node)) {
+    record->append_offsets = offsets;
+  }
+}
+
+SizeBounds ConnectionState::get_append_offsets(NodeId node) {
+  const NodeRecord* const record = nodes_.find_record(node);
+  return record != nullptr ? record->append_offsets : NodeRecord().append_offsets;
+}
+
 void ConnectionState::bind_current_request(const fuse_req* request) {
   if (RequestRecord* const record = requests_.find_record(current_request_id_)) {
     record->bound_request = request;

@@ -27,6 +27,8 @@ struct NodeRecord {
   InodeId inode;
   bool is_regular_file = false;
   bool may_have_pages = false;
+  // The offsets that the kernel may have chosen for an append; see kernel_size.h.
+  SizeBounds append_offsets{0, INT64_MAX};
   uint64_t lookup_count = 0;
   // The IDs of the last requests that have raised and lowered lookup_count.
   uint64_t last_lookup_id = 0;
@@ -112,6 +114,7 @@ class ConnectionState {
 
   // Follows the creation of `node`, and each change of its name.
   void record_name(const KernelNode& node);
+  void record_append_offsets(NodeId node, SizeBounds offsets);
   void record_change(const fuse_req* bound_request, JournaledChange change);
   void record_journal_outcome(const JournalOutcome& outcome);
 
@@ -123,6 +126,7 @@ class ConnectionState {
   std::vector<RequestRecord> list_requests() const;
   // Any process may call this one.
   std::vector<NodeId> list_nodes_with_pages() const;
+  SizeBounds get_append_offsets(NodeId node);
   // Is 0 until the first lookup.
   NodeId get_max_node_id() const { return fields_->max_node_id; }
   const SharedTable<NodeRecord>& get_nodes() const { return nodes_; }
