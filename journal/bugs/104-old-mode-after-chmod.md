@@ -41,3 +41,7 @@ A read of procfs for each GETXATTR of an access ACL.
 
 Taking the inode's lock before the watch avoided immediate invalidations, but the error rate stayed as high in
 a simultaneous comparison.
+
+## Later
+
+The race on files and the old ACL ended with the second fixes of [110](110-permission-check-uses-old-mode.md#the-second-fix) and [58](58-directory-attributes-and-acls.md#the-second-fix).

@@ -26,9 +26,25 @@ tester's script then had no wrong result in 16,635 calls, and so did its test, w
 **Wrong guess.** The case of four callers was expected to remain. It then had no wrong result in 65,282 calls, and a test with eight callers had none in five runs.
 It was then closed too early.
 
-**Open.** A second reader gave the regression test two checking threads and 1,200 steps. At a load average above 100,
+**Reopened.** A second reader gave the regression test two checking threads and 1,200 steps. At a load average above 100,
 4 of 8 runs failed. In three, `faccessat` succeeded after a remote `chmod` had removed the permission. The likely cause, not confirmed: one thread applies a reply
-from before the `chmod` after another has sent its request, so the kernel discards the newer reply. No fix was attempted.
-`PermissionCheckTest.UsesTheNewModeWhileTheAclIsBeingRead` is the expected failure.
+from before the `chmod` after another has sent its request, so the kernel discards the newer reply.
 
-An untried fix: before a reply with a new mode, a helper thread repeats `fstat` until the kernel has that mode. Older replies would then be discarded.
+## The second fix
+
+A LOOKUP or GETATTR reply with a new mode or owner waits until the kernel has them (`src/fuse/kernel_permissions.h`).
+A helper thread calls `statx`. The node answers its GETATTR with the kernel's own size and mtime and the new permissions, and the helper
+repeats that until the kernel's cached attributes show them. The kernel then discards every earlier reply. No kernel lock is taken,
+so the caller may hold `i_rwsem` or be hidden from procfs. A `chmod` of an inode without an ACL sends no further message.
+
+**Test.** `KernelPermissionsTest.ConcurrentChecksOfAClosedFileUseTheNewMode` failed on 55789ad.
+`CheckUsesTheNewModeWhileTheAclIsBeingRead` is the former expected failure with eight checking threads instead of two. It passed its one run on 55789ad.
+The tester's scripts had no wrong result in 1,528 calls on a directory and 6,905 on a file, which is too few to show much.
+
+**Cost.** Two threads and a few requests, once for each kernel inode after a remote change, a hidden caller's change or a restart. It was not measured.
+
+**Wrong guesses.** The first version took a thread that procfs does not show for one that had processed its reply to SETATTR.
+`UnidentifiedCallerGetsTheNewModeDuringLocalWrites` failed in 2 of 12 runs. The first version also ran the helper for the root of every new mount.
+
+**Limits,** by reading and without a test. The helper needs a path to the mount, and `CAP_DAC_READ_SEARCH` unless the inode is the root or an open file.
+Otherwise the old race remains. A delayed reply to a hidden caller's SETATTR can restore an old mode until the next reply that the kernel accepts.

@@ -13,8 +13,14 @@
 
 **Cost.** A read of procfs and up to two updates after a remote change of an open file's mode.
 
-**Still open.** `futimens` and `fsetxattr` check under `i_rwsem`, which the update needs. In the original case, 25 of 86 such calls still gave EACCES
-(`KernelFileStateTest.AttributeChangeThroughADescriptorUsesTheNewModeDuringAppends`). A hidden caller's checks do not wait either.
+**Left open by that fix.** `futimens` and `fsetxattr` check under `i_rwsem`, which the update needs. In the original case, 25 of 86 such calls still gave EACCES.
+A hidden caller's checks did not wait either.
 
 **Failed attempt.** The first version still failed the test: the wait ended when the update's reply was sent, before the kernel had processed it.
 Lookups had that race too. Both now wait for the update's end or the next request under `i_rwsem`.
+
+## The second fix
+
+The [update of 110](110-permission-check-uses-old-mode.md#the-second-fix) needs neither `i_rwsem` nor procfs, and replaces the list of system calls.
+`KernelPermissionsTest.AttributeChangeUsesTheNewModeDuringAppends` and `UnidentifiedCallerGetsTheNewModeDuringLocalWrites` failed on 55789ad.
+The original case had no wrong result in 459 calls.

@@ -14,6 +14,9 @@ The tester's comparison with ext4 had EPERM in nine cases before, and has none n
 
 **Cost.** None.
 
-**Open.** The other two differences. The node would have to read the caller's ID maps.
+## The other two differences
 
-**Expected failure.** `UserNamespaceTest`.
+The node now reads the caller's `uid_map` and `gid_map`. A capability of another user namespace counts if they map the file's owner and group, as in
+`capable_wrt_inode_uidgid`. That also replaces the special case of `CAP_FOWNER`. It costs such a caller two reads of procfs.
+
+Both tests of `UserNamespaceTest` failed on 55789ad. The tester's comparison with ext4 was not repeated.

@@ -6,12 +6,20 @@
 
 **Cause.** `setattr_prepare` compares the caller with the owner that the kernel last saw, and sends no request first.
 
+**Fix.** A change of the owner or group is broadcast to every node that knows the inode (`src/fs/permission_subscriber.h`). Each mount that
+has it open runs the [update of 110](110-permission-check-uses-old-mode.md#the-second-fix) before the `chown` returns, and again after each change of the view.
+
+**Test.** `KernelPermissionsTest.NewOwnerCanChangeTheModeAfterARemoteChown` and `RejoinDeliversAMissedOwnerAndAcl` failed on 55789ad. The original case passes.
+
+**Cost.** A round trip for each `chown` of an inode that another node knows, and a lock handoff if it is open there. If that node is paused, the call waits for its fence.
+
 **Open.** In Linux 6.1.197, 6.12.124 and upstream commit b2128290c299, `fuse_setattr` and `fuse_do_setattr` (`fs/fuse/dir.c`)
-reach `setattr_prepare` without a request for a `chmod`. The call already fails, and changes nothing. Two fixes are conceivable, and neither has been tried:
+reach `setattr_prepare` without a request, so a paused node can neither answer the call nor delay it. The call fails and changes nothing.
 
-- Mounting without `default_permissions` sets `ATTR_FORCE`. The node would then make every permission check alone,
-  but cannot learn the groups and capabilities of an io_uring worker or of a caller outside its PID namespace.
-- A `chown` could wait until every mount that has the file open has run `fstat` on it. An invalidation is not enough:
-  `fuse_reverse_inval_inode` leaves the owner as it is. A paused node would still be wrong.
+The kernel also sends no request when it opens a FIFO or an `O_PATH` descriptor. Updating every cached inode would cover those. That was not built, because
+the helper would make `umount` of an idle mount fail, as in [141](141-eviction-keeps-mount-busy.md).
 
-**Expected failure.** `KernelInodeTest.NewOwnerCanChangeTheModeAfterARemoteChown`.
+**Not chosen.** Mounting without `default_permissions` sets `ATTR_FORCE`. The node would then make every permission check alone,
+but cannot learn the groups and capabilities of an io_uring worker or of a caller outside its PID namespace.
+
+**Expected failure.** `KernelInodeTest.NewOwnerCanChangeTheModeOfAFifoAfterARemoteChown`.

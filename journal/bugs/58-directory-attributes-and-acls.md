@@ -49,7 +49,7 @@ follows a permission check's read of an ACL.
 
 A second tester showed that the remaining invalidations still made permission checks use an old mode
 ([110](110-permission-check-uses-old-mode.md)). That is worse than an old ACL through a descriptor, so `AclInvalidator` is deleted.
-`DescriptorSeesEveryChangeOfAnAcl` became the expected failure `KernelDirectoryStateTest.DescriptorSeesARemoteChangeOfAnAcl`.
+`DescriptorSeesEveryChangeOfAnAcl` became an expected failure.
 
 ## What the kernel allows
 
@@ -57,3 +57,11 @@ In Linux 6.1.197 and 6.12.124, `get_acl` and `__get_acl` (`fs/posix_acl.c`) retu
 can neither answer nor fail that call. They cache every reply but an error, and a paused node cannot invalidate one.
 Without `FUSE_POSIX_ACL`, 6.12 caches nothing (`ACL_DONT_CACHE` in `fs/fuse/inode.c`), but the permission checks of both versions then ignore ACLs.
 That would need a mount without `default_permissions`; see [25](25-fchmod-after-remote-chown.md). A newer kernel's ACL code has not been read.
+
+## The second fix
+
+A change of an ACL, or of the mode of an inode that has one, is broadcast to every node that knows the inode. Each mount whose kernel has read an ACL
+invalidates that inode before the call returns, and after each change of the view. Since the [fix of 110](110-permission-check-uses-old-mode.md#the-second-fix),
+a discarded reply no longer affects a permission check. It costs such a change one round trip. Only the paused node stays open.
+
+`KernelPermissionsTest.DescriptorSeesEveryRemoteChangeOfAnAcl` and `DescriptorHasNoOldAclFromAPermissionCheck` failed on 55789ad. The original case had no old ACL in 40.

@@ -21,7 +21,8 @@ but the second kills the helper after 5 s, before its answer. That for `remount`
 **Cost.** Two system calls for each preloaded rename. `umount` also exits with 32 if a bind mount keeps the node running.
 
 **Open: `F_SETLEASE`.** `fs/fuse` has no `setlease` operation in Linux 6.1.197 or 6.12.124, so `fs/locks.c` calls `generic_setlease`, which decides
-from the local inode's open counts and sends no request. The test shows the same behaviour on 7.3. The node could make it fail only by
+from the local inode's open counts and sends no request. In upstream commit 637315cb400e, `fuse_file_operations` names `generic_setlease` itself,
+under no condition. The test shows the same behaviour on 7.3. The node could make it fail only by
 keeping every open file open for writing itself, which would prevent every `execve`. The sysctl `fs.leases-enable = 0` makes it fail on the whole machine.
 
 **Expected failure.** `KernelInodeTest.ReadLeaseIsRefusedWhileAnotherNodeCanWrite`.
