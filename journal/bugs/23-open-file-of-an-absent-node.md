@@ -14,6 +14,7 @@ that connection, or for 1,800 leases if it has timed out or never existed, each 
 a shortage and the paused node's death. The original case passes.
 
 `DisconnectedNodeTest` was the expected failure for a node without a connection. Four more cases of `ShortageTest` cover an isolated node and a host without power.
+The two for the isolated node failed without the fix.
 
 **Cost.** While a node is paused, and for an hour after a machine has vanished, removed files stay counted as used. Mounting that node id ends it.
 

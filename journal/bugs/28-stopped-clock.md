@@ -35,7 +35,7 @@ The cost on real processes has not been measured.
 
 ## Independent check
 
-The fix was only read, and no clock was stopped. No defect was seen. The changed tests keep their promises, with these differences:
+The fix was read, and no defect was seen. In a later run of a guest with a frozen clock, calls were fresh and a mapping was stale. The changed tests keep their promises, with these differences:
 
 - `BlockedRenameTest` shows that two renames overlap while one waits for a lock, and no longer while it waits for a flush.
 - Stopped clocks and stalled disks had replaced half of the simulator's plain pauses and power losses, also for `failed_seeds.txt`. Each seed now

@@ -17,7 +17,7 @@ If no server is running, no fix exists: the node changes nothing outside its mac
 
 **Test.** `LateUnmountTest` and `PowerFenceTest.CommandDiesWithTheCoordinator` replace two expected failures, which both showed
 the bug before the fix. Both original cases pass. `CommandTimesOutWhileItsCoordinatorIsPaused` was an expected failure too.
-`SparesANodeThatStoppedWhileOnlyTheBlockServerWasDown` covers the last heartbeat.
+`SparesANodeThatStoppedWhileOnlyTheBlockServerWasDown` covers the last heartbeat, as does `NodeThatExitsWhileTheArrayIsDownIsNotPoweredOff`, which failed without it.
 
 **Cost.** One `/bin/sh`, `timeout` and `cat` for each run of the command.
 
