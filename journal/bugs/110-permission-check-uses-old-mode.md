@@ -45,6 +45,7 @@ The tester's scripts had no wrong result in 1,528 calls on a directory and 6,905
 
 **Wrong guesses.** The first version took a thread that procfs does not show for one that had processed its reply to SETATTR.
 `UnidentifiedCallerGetsTheNewModeDuringLocalWrites` failed in 2 of 12 runs. The first version also ran the helper for the root of every new mount.
+When only a bind mount remained, the helper waited for its own update while it opened that mount, which hung `RestartTest.BindMountOutlivesTheNodeProcess`.
 
 **Limits,** by reading and without a test. The helper needs a path to the mount, and `CAP_DAC_READ_SEARCH` unless the inode is the root or an open file.
 Otherwise the old race remains. A delayed reply to a hidden caller's SETATTR can restore an old mode until the next reply that the kernel accepts.

@@ -13,3 +13,5 @@
 **Cost.** 16 bytes for each kernel inode, and a table lookup for each write.
 
 **Not chosen.** Reading the kernel's size after the restart needs no record. But a store may have raised it since the kernel chose an append's offset, and that append would then overwrite data.
+
+**Wrong guess.** In the first version, each overwrite after the restart lowered the bounds to its own end. The script of 161 still failed 1 of 6 runs, and that of 166 passed.

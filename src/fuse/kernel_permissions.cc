@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <atomic>
+#include <csignal>
 
 #include "base/counter.h"
 #include "fuse/blocking_call.h"
@@ -21,9 +22,8 @@ constexpr int kMaxAttemptCount = 2000;
 constexpr uint64_t kMaxReplyProcessingTimeNs = 5'000'000;
 constexpr ptrdiff_t kMaxThreadCount = 16;
 
-// A helper waits for the update of the root, and every update for a read of cached attributes.
+// A helper waits for a read of the cached attributes.
 std::counting_semaphore<> helper_thread_slots(kMaxThreadCount);
-std::counting_semaphore<> root_helper_thread_slots(kMaxThreadCount);
 std::counting_semaphore<> reader_thread_slots(kMaxThreadCount);
 
 Counter attempt_count("fuse.permission_update_attempts");
@@ -158,7 +158,8 @@ Task<bool> KernelPermissions::prepare_reply(pid_t thread_id, NodeId id,
     permissions.confirm_setattr_reply();
   }
   permissions.record_read(attributes);
-  bool has_waited = !permissions.is_current();
+  // A thread of this process does not wait. It may be the update's helper, opening the mount.
+  bool has_waited = !permissions.is_current() && tgkill(getpid(), thread_id, 0) != 0;
   if (has_waited) {
     const std::shared_ptr<Update> update = start_update(id);
     co_await update->is_finished.wait();
@@ -262,9 +263,7 @@ Task<Status> KernelPermissions::run_helper(NodeId id, std::shared_ptr<Attempt> a
     auto function = [attempt, id, root = channel_.get_root()] {
       return attempt->request_attributes(open_by_node_id(root, id));
     };
-    result = co_await run_blocking_call(
-        id == kRootNodeId ? root_helper_thread_slots : helper_thread_slots, Instant::max(),
-        std::move(function));
+    result = co_await run_blocking_call(helper_thread_slots, Instant::max(), std::move(function));
   }
   CO_TRY(result.value_or(make_error(EAGAIN)));
   co_return {};

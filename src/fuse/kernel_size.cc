@@ -517,7 +517,8 @@ void KernelSize::record_extension(uint64_t min_size) {
     reset_recent_sizes();
   } else {
     recent_sizes_.erase(recent_sizes_.begin(), recent_sizes_.lower_bound(bounds.min));
-    add_recent_size(bounds.min);
+    // After a restart, append_offsets_ can have the higher minimum.
+    add_recent_size(std::max(bounds.min, append_offsets_.min));
   }
 }
 
