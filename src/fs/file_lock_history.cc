@@ -107,6 +107,13 @@ Task<bool> FileLockHistory::handle_query(Session& session, ResourceId resource, 
   if (argument == kReadinessQuery) {
     co_return true;
   }
+  // A reply that has found the file free can be in flight. Unlike a grant, it blocks no proposal.
+  for (const FileLockKey key : session.locks->get_file_locks().get_tested_keys()) {
+    if (hash_lock(key, FileLockType::kShared) == (argument & kLockHashMask) ||
+        hash_lock(key, FileLockType::kExclusive) == (argument & kLockHashMask)) {
+      co_return false;
+    }
+  }
   const FileLockHistory& history = session.node.file_lock_history;
   const auto admission = history.admission_view_counts_.find(argument & ~kLockHashMask);
   if (admission == history.admission_view_counts_.end()) {

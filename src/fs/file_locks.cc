@@ -151,8 +151,12 @@ Task<bool> FileLocks::propose_lock(Session& session, FileLockOwner owner) {
 
 Task<> FileLocks::reclaim_lock(Session& session, FileLockOwner owner, Instant proposal_deadline) {
   const View& view = session.node.membership->get_view_tracker().get_view();
+  // A record that was erased between two proposals lacks the first range.
+  FileLockRequest request = make_unlock_request(owner);
+  request.lock.range =
+      get_held_ranges(session, request).find_segment({}, FileLockType::kShared).value().range;
   const auto send_reclaim = [&] {
-    return send_request(session, FileLockOperation::kReclaim, make_unlock_request(owner));
+    return send_request(session, FileLockOperation::kReclaim, request);
   };
   Holder& holder = holders_.at(owner);
   bool is_held = false;

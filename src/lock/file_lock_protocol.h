@@ -54,7 +54,7 @@ enum class FileLockOperation : uint16_t {
   kTry,            // Raises the owner's range to at least the type, unless another owner conflicts.
   kWait,           // As kTry, but waits.
   kAnnounceClose,  // The owner's locks may be released in a moment by a close that has returned.
-  kReclaim,  // Restores the owner's expired locks. kConflict if the server no longer has them.
+  kReclaim,  // Restores the owner's expired locks. kConflict if none of them overlaps the range.
   kPropose,  // Records the range as expired, unless another owner conflicts. kReclaim may follow.
   // From a server.
   kSuccess,

@@ -10,6 +10,11 @@ namespace {
 Counter sent_message_count("lock.client.file_lock_messages");
 Counter repeated_request_count("lock.client.repeated_file_lock_requests");
 
+bool is_conflict_test(const FileLockMessage& request) {
+  return request.operation == FileLockOperation::kTest &&
+         request.lock.type != FileLockType::kUnlocked;
+}
+
 }  // namespace
 
 NodeFileLocks::Request::Request(NodeFileLocks& table, FileLockOperation operation, FileLockKey key,
@@ -18,12 +23,18 @@ NodeFileLocks::Request::Request(NodeFileLocks& table, FileLockOperation operatio
       message_{.key = key, .lock = lock, .operation = operation},
       start_time_(start_time) {
   ++table_.request_count_;
+  if (is_conflict_test(message_)) {
+    table_.tested_keys_.insert(key);
+  }
   send_with_new_id();
 }
 
 NodeFileLocks::Request::~Request() {
   const FileLockKey key = message_.key;
   --table_.request_count_;
+  if (is_conflict_test(message_)) {
+    table_.tested_keys_.erase(table_.tested_keys_.find(key));
+  }
   table_.shards_[key.get_shard_index()].requests.erase(
       {{key, message_.lock.owner}, message_.request_id});
   const bool may_be_granted = (message_.operation == FileLockOperation::kTry ||

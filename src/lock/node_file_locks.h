@@ -13,6 +13,8 @@
 // - An expired owner is reported without ranges, and must request no lock, until a kReclaim has
 //   succeeded.
 
+#include <set>
+
 #include "lock/range_set.h"
 #include "runtime/wait.h"
 
@@ -79,6 +81,8 @@ class NodeFileLocks {
   // Gets each request whose reply is kSuccess, before its sender does.
   using SuccessHandler = std::function<void(const FileLockMessage&)>;
   void set_success_handler(SuccessHandler handler) { handle_success_ = std::move(handler); }
+  // The keys of the outstanding kTest requests that can conflict with a lock.
+  const std::multiset<FileLockKey>& get_tested_keys() const { return tested_keys_; }
 
  private:
   using OwnerId = std::pair<FileLockKey, uint64_t>;
@@ -103,6 +107,7 @@ class NodeFileLocks {
   void send_message(FileLockMessage message);
 
   std::array<Shard, kShardCount> shards_;
+  std::multiset<FileLockKey> tested_keys_;
   ProbeHandler handle_probe_ = [](const FileLockMessage& /*probe*/) {};
   SuccessHandler handle_success_ = [](const FileLockMessage& /*request*/) {};
   uint64_t last_request_id_ = 0;

@@ -279,7 +279,8 @@ void ServerFileLocks::answer_reclaim(File& file, const Request& request) {
   const OwnerId owner = request.get_owner();
   FileLockMessage reply = request.message;
   reply.operation = FileLockOperation::kConflict;
-  if (file.expired_holders.contains(owner)) {
+  if (file.expired_holders.has_conflict(
+          owner, {.range = request.message.lock.range, .type = FileLockType::kExclusive})) {
     change_holder(file, owner, {},
                   [&](Holder& holder) { holder = file.expired_holders.take_holder(owner); });
     reply.operation = FileLockOperation::kSuccess;
