@@ -1,0 +1,42 @@
+# On Linux 6.1, `read` missed its buffer if another thread forked
+
+## Found by
+
+An independent tester of the clients, on Debian 12's own kernel.
+
+## Symptom
+
+With no fault, `read` returned its full count, but part of the buffer kept its old bytes: 18 of 107 reads beside a thread
+that forked. Linux 6.12 and 7.3 were right.
+
+## Cause
+
+Every file is opened with `FOPEN_DIRECT_IO`. In 6.1, `fuse_get_user_pages` references the buffer's pages without pinning
+them. After a fork, a store to any byte of such a page gives the parent a copy, and the reply goes to the old page.
+
+## Fix
+
+On kernels before 6.12 (FUSE 7.41), the node stores the data in the caller's buffer through `/proc/TID/mem` before it
+replies. A copy from before that store receives it, and a later copy includes it. Processes with one thread are skipped.
+
+The store must never reach another buffer. The node checks that the call's descriptor is this file, and that the request
+is still unanswered after it has opened the address space. It never replies while the store is in progress.
+
+Open: the buffer is unknown for io_uring, AIO, 32-bit programs, stacked filesystems, callers outside the node's PID
+namespace, and callers that the node may not trace. Failing all of their reads would be worse than the race.
+
+## Test
+
+`ForkingReaderTest.ReadsGetTheirDataWhileAnotherThreadForks` runs in the guests. On 6.1, 120 of 120 reads were wrong
+without the fix. With it, both forms of the original case pass (575 reads, 300 forks).
+The expected failure `ForkingReaderTest.UnidentifiedReadsGetTheirDataWhileAnotherThreadForks` shows the remainder on 6.1.
+
+## Cost
+
+On those kernels, each read takes one read of procfs. That of a process with several threads also takes a thread and
+two more copies. It was not measured.
+
+## Failed attempts and wrong guesses
+
+Two alternatives were rejected without a trial. Reads through the page cache would inherit the gaps of `sendfile`, and
+`process_vm_writev` names a thread ID, which an `execve` can give to a privileged program.
