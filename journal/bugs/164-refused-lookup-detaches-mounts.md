@@ -18,7 +18,7 @@ from its own check of search permission, and EIO to a former lock holder.
 
 If the name has a directory's dentry, the error is left to the GETATTR that follows, as in `59-mounts-detached.md`. Where
 none follows, EACCES is dropped if the name still has that directory: the kernel has checked search permission in the
-same call, which is all that a local disk does. A former holder's lookup gets EINTR.
+same call, which is all that a local disk does. A former holder's lookup of such a name gets EINTR, and a repetition of its call EIO.
 
 ## Test
 
@@ -31,4 +31,5 @@ Reads of procfs for a refused lookup of a directory.
 
 ## Failed attempts and wrong guesses
 
-None.
+The first version gave a former holder EINTR for every lookup, and broke four tests that expect EIO. The guess was that
+the refused permission check ends every walk first, but `open(O_CREAT)` looks its name up even if `may_o_create` has failed.

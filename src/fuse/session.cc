@@ -81,6 +81,13 @@ bool is_exempt_from_caller_check(ByteSpan request) {
   }
 }
 
+// Another error than EINTR would detach the mounts below the directory.
+bool is_directory_revalidation(const NodeTable& nodes, ByteSpan request) {
+  const fuse_in_header header = *ByteReader(request).read_struct<fuse_in_header>();
+  const auto* const name = reinterpret_cast<const char*>(request.data() + sizeof(header));
+  return header.opcode == FUSE_LOOKUP && nodes.find_hashed_directory({header.nodeid, name}) != 0;
+}
+
 LostFileLocks& get_lost_locks(FuseAdapter& adapter) {
   return adapter.get_file_system().get_file_locks().get_lost_locks();
 }
@@ -254,7 +261,9 @@ Task<> FuseSession::check_and_process_request(Bytes request) {
   if (const Status status = co_await get_lost_locks(*adapter_).check_call(caller)) {
     process_request(request);
   } else {
-    const int error = header.opcode == FUSE_LOOKUP ? EINTR : status.error().code;
+    // A repetition of the call fails at its first permission check.
+    const int error =
+        is_directory_revalidation(adapter_->get_nodes(), request) ? EINTR : status.error().code;
     connection_.write_reply(fuse_session_fd(session_), header, error);
   }
 }
