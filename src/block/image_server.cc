@@ -4,6 +4,7 @@
 #include <sys/prctl.h>
 
 #include <boost/asio/ip/tcp.hpp>
+#include <condition_variable>
 
 #include "base/file_descriptor.h"
 #include "block/storage/boot_id_file.h"
@@ -128,6 +129,10 @@ class ThreadedImageServer final : public ImageServer {
     server_ = TRY(BlockServer::create(threads_.front()->get_device(), *fence_store_,
                                       {.flush_latency = options.flush_latency}));
     update_boot_id_file(boot_id_path_, server_->get_boot_id());
+    if (!boot_id_path_.empty()) {
+      progress_thread_ = std::jthread(std::bind_front(&ThreadedImageServer::record_progress, this),
+                                      options.progress_interval);
+    }
     boost::system::error_code error;
     if (acceptor_.listen(tcp::acceptor::max_listen_connections, error)) {
       return make_system_error(error.value(), "cannot listen on " + endpoint_.to_string());
@@ -160,7 +165,7 @@ class ThreadedImageServer final : public ImageServer {
     }
     if (ownership_) {
       // The increment tells the final state from a copy that was made while the server ran.
-      const uint64_t final_boot_id = server_->get_boot_id() + 1;
+      const uint64_t final_boot_id = server_->get_boot_id() + progress_count_ + 1;
       TRY(ownership_->release(final_boot_id));
       update_boot_id_file(boot_id_path_, final_boot_id);
     }
@@ -198,7 +203,7 @@ class ThreadedImageServer final : public ImageServer {
     TRY(check_log_present(*image_));
     TRY(open_initialized_log(*image_, FileAccess::kReadOnly));  // No takeover cures its errors.
     boot_id_path_ = options.boot_id_path;
-    TRY(check_boot_id_file(boot_id_path_, *image_, TRY(ownership_->load_boot_id())));
+    TRY(check_boot_id_file(boot_id_path_, *image_, *ownership_));
     if (mode == DurabilityMode::kIntentLog) {
       const uint64_t default_bytes = std::min(image_->get_size() / 32, kMaxDefaultLogBytes);
       log_ = TRY(open_or_create_log_file(
@@ -211,6 +216,21 @@ class ThreadedImageServer final : public ImageServer {
     }
     store_ = TRY(ImageStore::create(*image_, log_.get(), get_store_options(options)));
     return {};
+  }
+
+  void record_progress(const std::stop_token& stop_token, Duration interval) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any stop_requested;
+    while (!stop_requested.wait_for(lock, stop_token, interval,
+                                    [&] { return stop_token.stop_requested(); })) {
+      const uint64_t boot_id = server_->get_boot_id() + ++progress_count_;
+      if (const Status status = ownership_->save_run_progress(boot_id)) {
+        update_boot_id_file(boot_id_path_, boot_id);
+      } else {
+        spdlog::warn("cannot advance the boot id: {}", status.error().to_string());
+      }
+    }
   }
 
   void accept_next_connection() {
@@ -237,6 +257,7 @@ class ThreadedImageServer final : public ImageServer {
     }
     workers_.join();
     stream_workers_.join();
+    progress_thread_ = {};
   }
 
   std::unique_ptr<File> image_;
@@ -253,6 +274,8 @@ class ThreadedImageServer final : public ImageServer {
   tcp::acceptor acceptor_{acceptor_thread_};
   Endpoint endpoint_;
   size_t accepted_count_ = 0;
+  uint64_t progress_count_ = 0;
+  std::jthread progress_thread_;
 };
 
 Task<> set_event_on_signal(EventLoop& loop, Event& event) {

@@ -22,6 +22,8 @@ struct BlockServerOptions {
   uint64_t log_bytes = 0;              // 0 selects 1/32 of the image, from 16 MiB to 512 MiB.
   uint64_t cache_bytes = 0;            // 0 selects 1 GiB.
   std::filesystem::path boot_id_path;  // See storage/boot_id_file.h.
+  // A copy of the running volume that is older than this is refused after a crash.
+  Duration progress_interval = std::chrono::minutes(1);
   // Called once, when the server accepts connections.
   std::function<void(const Endpoint&)> on_listening;
 };

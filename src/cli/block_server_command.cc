@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "cli/daemon.h"
 #include "cli/image.h"
+#include "format/directory_page.h"
 #include "net/endpoint.h"
 
 namespace tandemfs {
@@ -37,7 +38,12 @@ std::filesystem::path get_boot_id_path(const Settings& settings,
   if (directory.empty() || !superblock) {
     return {};
   }
-  return directory / fmt::format("boot-id-{:016x}", superblock->volume_id);
+  // Any user may list the directory, and could forge pages with the volume id. No entry has the
+  // name "/".
+  auto path = directory / fmt::format("boot-id-{:016x}", hash_name(*superblock, "/"));
+  std::error_code ignored;
+  rename(directory / fmt::format("boot-id-{:016x}", superblock->volume_id), path, ignored);
+  return path;
 }
 
 Status run_block_server_command(const Arguments& arguments) {

@@ -26,5 +26,15 @@ TEST_F(VolumeIdTest, NameOfTheLockHolderFileDoesNotRevealIt) {
   EXPECT_THAT(names, testing::Not(testing::Contains(testing::HasSubstr(volume_id))));
 }
 
+TEST_F(VolumeIdTest, NameOfTheBootIdFileDoesNotRevealIt) {
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  stop_cluster();
+  const std::vector<std::string> names = list_names(get_directory());
+  const std::string volume_id =
+      fmt::format("{:x}", read_image_superblock(get_image_path()).value().volume_id);
+  EXPECT_THAT(names, testing::Contains(testing::StartsWith("boot-id-")));
+  EXPECT_THAT(names, testing::Not(testing::Contains(testing::HasSubstr(volume_id))));
+}
+
 }  // namespace
 }  // namespace tandemfs

@@ -18,14 +18,23 @@ Status write_boot_id_file(const std::filesystem::path& path, uint64_t boot_id) {
 
 }  // namespace
 
-Status check_boot_id_file(const std::filesystem::path& path, const File& image, uint64_t boot_id) {
+Status check_boot_id_file(const std::filesystem::path& path, const File& image,
+                          VolumeOwnership& ownership) {
   const auto file = open_file(path, FileAccess::kReadOnly);
   if (!file) {
     return file.error().code == ENOENT ? Status() : tl::unexpected(file.error());
   }
-  // An erased owner record has the id 0, and a crash during its creation leaves the file empty.
-  if (boot_id == 0 || (*file)->get_size() == 0 ||
-      TRY(read_sector_struct<uint64_t>(**file, 0)) <= boot_id) {
+  // A crash during its creation leaves the file empty.
+  const uint64_t recorded_id =
+      (*file)->get_size() == 0 ? 0 : TRY(read_sector_struct<uint64_t>(**file, 0));
+  if (recorded_id <= TRY(ownership.load_boot_id())) {
+    return {};
+  }
+  // A takeover raises the id to the wall time, which is too low if the clock is behind.
+  const auto wall_time = std::chrono::system_clock::now().time_since_epoch();
+  if (ownership.follows_takeover() &&
+      std::cmp_greater(recorded_id, wall_time / std::chrono::nanoseconds(1))) {
+    ownership.set_previous_boot_id(recorded_id);
     return {};
   }
   return make_error(

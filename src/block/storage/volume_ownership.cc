@@ -14,6 +14,11 @@ constexpr auto kTakeoverDelay = kOwnerLeaseDuration + std::chrono::seconds(1);
 // In a row. Waiting is safe, because the lease expires meanwhile.
 constexpr int kMaxFailedRenewalCount = 20;
 
+struct RunProgress {
+  uint64_t boot_id = 0;
+  uint64_t complement = 0;  // Of boot_id, in a valid sector.
+};
+
 }  // namespace
 
 Result<std::unique_ptr<VolumeOwnership>> VolumeOwnership::acquire(File& image,
@@ -43,7 +48,13 @@ Status VolumeOwnership::replace_previous_owner(ForeignOwnerPolicy policy) {
                                          path, previous_record_.describe_owner()));
   }
   record_.boot_id = previous_record_.is_valid() ? previous_record_.boot_id : 0;
+  if (const auto progress = read_sector_struct<RunProgress>(image_, kRunProgressOffset);
+      progress && progress->complement == ~progress->boot_id) {
+    record_.boot_id = std::max(record_.boot_id, progress->boot_id);
+  }
+  record_.follows_takeover = previous_record_.is_valid() ? previous_record_.follows_takeover : 0;
   if (policy == ForeignOwnerPolicy::kTakeOver) {  // Makes a restored copy the latest state.
+    record_.follows_takeover = 1;
     const auto wall_time = std::chrono::system_clock::now().time_since_epoch();
     record_.boot_id = std::max<uint64_t>(record_.boot_id, wall_time / std::chrono::nanoseconds(1));
   }
@@ -71,7 +82,15 @@ Status VolumeOwnership::write_record(OwnerState state) {
   return write_sector_struct(image_, kOwnerRecordOffset, record_, Durability::kDurable);
 }
 
+Status VolumeOwnership::save_run_progress(uint64_t boot_id) {
+  // Unlike a failed durable write, a failed volatile one does not end the server.
+  TRY(write_sector_struct(image_, kRunProgressOffset, RunProgress{boot_id, ~boot_id},
+                          Durability::kVolatile));
+  return image_.sync();
+}
+
 Status VolumeOwnership::save_boot_id(uint64_t boot_id) {
+  record_.follows_takeover = 0;
   record_.boot_id = boot_id;
   return write_record(OwnerState::kOwned);
 }

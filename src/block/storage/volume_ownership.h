@@ -41,6 +41,13 @@ class VolumeOwnership final : public FenceStore {
 
   WriteLease& get_lease() { return lease_; }
 
+  bool follows_takeover() const { return record_.follows_takeover != 0; }
+  // Changes only the result of load_boot_id.
+  void set_previous_boot_id(uint64_t boot_id) { record_.boot_id = boot_id; }
+  // Durably raises the boot id that the next owner loads. It has a sector of its own, because a
+  // write of the owner record could undo a takeover.
+  Status save_run_progress(uint64_t boot_id);
+
   Result<uint64_t> load_boot_id() override { return record_.boot_id; }
   Status save_boot_id(uint64_t boot_id) override;
   bool is_boot_current() const override { return lease_.is_valid(); }

@@ -11,6 +11,7 @@
 
 #include "base/text_file.h"
 #include "block/image_file.h"
+#include "block/storage/boot_id_file.h"
 #include "block/storage/volume_ownership.h"
 #include "net/event_loop.h"
 #include "test_support.h"
@@ -306,6 +307,46 @@ TEST_F(ImageServerTest, CopyOfARunningServersImageIsRefusedAfterItsStop) {
   server.reset();
   overwrite_image(0, old_content);
   EXPECT_EQ(get_error_code(ImageServer::start(options)), ESTALE);
+}
+
+TEST_F(ImageServerTest, CopyOfARunningServersImageIsRefusedAfterItsCrash) {
+  options.boot_id_path = directory.get_path("boot-id");
+  options.durability_mode = DurabilityMode::kGroupSync;
+  options.progress_interval = std::chrono::milliseconds(1);
+  start_server();
+  const Bytes old_content = read_file(image_path, 0, kReservedAreaEnd);
+  // The copy may already hold the id of the first update.
+  for (int update = 0; update < 2; ++update) {
+    const Bytes recorded_id = read_file(options.boot_id_path, 0, sizeof(uint64_t));
+    while (read_file(options.boot_id_path, 0, sizeof(uint64_t)) == recorded_id) {
+      std::this_thread::sleep_for(options.progress_interval);
+    }
+  }
+  server.reset();
+  const Bytes latest_content = read_file(image_path, 0, kReservedAreaEnd);
+  overwrite_image(0, old_content);
+  EXPECT_EQ(get_error_code(ImageServer::start(options)), ESTALE);
+  overwrite_image(0, latest_content);
+  start_server();
+}
+
+TEST_F(ImageServerTest, CopyWithoutAnOwnerRecordIsRefused) {
+  options.boot_id_path = directory.get_path("boot-id");
+  start_server();
+  require_value(server->stop());
+  server.reset();
+  overwrite_image(kReservedAreaBegin, Bytes(kReservedAreaEnd - kReservedAreaBegin));
+  EXPECT_EQ(get_error_code(ImageServer::start(options)), ESTALE);
+}
+
+TEST_F(ImageServerTest, TakeoverEndsARefusalWhileTheClockIsBehind) {
+  options.boot_id_path = directory.get_path("boot-id");
+  constexpr uint64_t kFutureBootId = uint64_t{1} << 62;
+  update_boot_id_file(options.boot_id_path, kFutureBootId);
+  EXPECT_EQ(get_error_code(ImageServer::start(options)), ESTALE);
+  require_value(take_over_image(image_path));
+  start_server();
+  EXPECT_GT(connect_writer().get_registration().boot_id, kFutureBootId);
 }
 
 TEST_F(ImageServerTest, ExclusiveAccessAppliesAndRemovesTheLog) {
