@@ -59,5 +59,22 @@ TEST_F(DamagedJournalTest, StaleHeaderIsReportedAndRepaired) {
   EXPECT_EQ(read_file(get_mount(0) / name), "body");
 }
 
+TEST_F(DamagedJournalTest, RepairOfATruncatedImageStatesItsSizeAndKeepsTheLog) {
+  write_file(get_mount(0) / name, "body");
+  kill_processes(list_process_names());
+  const uint64_t size = std::filesystem::file_size(get_image_path());
+  std::filesystem::resize_file(get_image_path(), size - kMebibyte);
+  for (const CommandLine& arguments :
+       {CommandLine{"fsck", "--repair", get_image_path()},
+        CommandLine{"fsck", "--repair", "--salvage-log", get_image_path()}}) {
+    const ProcessResult repair = run_command(make_tandemfs_command(arguments));
+    EXPECT_EQ(repair.exit_code, 8);
+    EXPECT_THAT(repair.error_output, HasSubstr(std::to_string(size)));
+  }
+  std::filesystem::resize_file(get_image_path(), size);
+  restart_processes();
+  EXPECT_EQ(read_file(get_mount(0) / name), "body");
+}
+
 }  // namespace
 }  // namespace tandemfs

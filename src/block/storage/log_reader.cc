@@ -123,9 +123,6 @@ tl::unexpected<Error> make_mismatch_error(const File& log, const File& image) {
 }
 
 Result<bool> belongs_to_image(const LogHeader& header, const File& log, File& image) {
-  if (header.image_bytes > image.get_size()) {
-    return false;
-  }
   if (header.version != kUnstampedLogVersion) {
     const auto stamp = TRY(read_image_stamp(image));
     return stamp.log_id == header.log_id && stamp.tail_position >= header.tail_position &&
@@ -181,6 +178,13 @@ Result<std::optional<LogReader>> LogReader::open(File& log, File& image) {
   }
   if (!TRY(belongs_to_image(header, log, image))) {
     return make_mismatch_error(log, image);
+  }
+  if (header.image_bytes > image.get_size()) {
+    return make_error(EXDEV,
+                      fmt::format("{} has {} bytes, but had {} when its intent log {} was written; "
+                                  "keep the log, and extend the image with truncate",
+                                  image.get_path().string(), image.get_size(), header.image_bytes,
+                                  log.get_path().string()));
   }
   header.image_bytes = image.get_size();  // It may have been extended since the log was created.
   return LogReader(log, image, header);
