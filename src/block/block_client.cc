@@ -76,6 +76,18 @@ class NbdClient final : public BlockClient {
     co_return Status();
   }
 
+  Task<Status> allocate_range(uint64_t offset, uint64_t length) override {
+    if (!can_allocate_) {
+      co_return make_error(EOPNOTSUPP);
+    }
+    const Result<Bytes> reply = co_await execute(nbd::kAllocate, 0, offset, length);
+    if (!reply && reply.error().code == EINVAL) {
+      can_allocate_ = false;
+      co_return make_error(EOPNOTSUPP);
+    }
+    co_return reply ? Status() : tl::unexpected(reply.error());
+  }
+
   Task<Status> extend(uint64_t size) override {
     const Bytes reply = CO_TRY(co_await execute(nbd::kExtend, 0, size, 0));
     export_.size = std::max(export_.size, nbd::decode_struct<nbd::Big64>(reply)->value());
@@ -291,7 +303,8 @@ class NbdClient final : public BlockClient {
         fmt::format("command {} at offset {} with length {} failed: {}", request.command.value(),
                     request.offset.value(), request.length.value(), Error{code}.to_string());
     if (request.command == nbd::kRead || request.command == nbd::kFence ||
-        request.command == nbd::kExtend || request.command == nbd::kTrim) {
+        request.command == nbd::kExtend || request.command == nbd::kTrim ||
+        request.command == nbd::kAllocate) {
       return Error{request.command == nbd::kRead ? EIO : code, std::move(message)};
     }
     return make_error(code, std::move(message));
@@ -346,6 +359,7 @@ class NbdClient final : public BlockClient {
   std::array<SentRequest, kPingCookie + 1> sent_requests_;  // Indexed by cookie.
   std::vector<uint32_t> free_cookies_ = std::vector<uint32_t>(nbd::kMaxRequestsInFlight);
   uint64_t bytes_in_flight_ = 0;
+  bool can_allocate_ = true;
   bool has_received_ = false;  // Since the last tick.
   TaskScope tasks_;
 };

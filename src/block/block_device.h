@@ -44,6 +44,11 @@ class BlockDevice {
   virtual Task<Status> flush() = 0;
   // Deallocates a range, whose content is then unspecified.
   virtual Task<Status> discard(uint64_t offset, uint64_t length) = 0;
+  // Reserves space in the filesystem under a sparse image for a range of up to 2 GiB, and keeps its
+  // content. The length 0 only tests for free space. Fails with ENOSPC or EOPNOTSUPP.
+  virtual Task<Status> allocate_range(uint64_t /*offset*/, uint64_t /*length*/) {
+    co_return make_error(EOPNOTSUPP);
+  }
   // Durably enlarges the device to at least `size`, and updates get_size, also for an enlargement
   // by anyone else. Fails with ENOSPC if the device cannot be that large.
   virtual Task<Status> extend(uint64_t size) {

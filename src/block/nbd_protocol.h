@@ -77,6 +77,7 @@ enum Command : uint16_t {
   kFence = 0x7403,
   kCompareAndWrite = 0x7404,
   kExtend = 0x7410,
+  kAllocate = 0x7411,
 };
 
 // Each value equals the Linux errno of the same meaning.

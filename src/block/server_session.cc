@@ -183,6 +183,8 @@ Task<Result<Bytes>> ServerSession::execute(const Operation& operation) {
       co_return co_await fence(request.offset);
     case nbd::kExtend:
       co_return co_await extend(operation);
+    case nbd::kAllocate:
+      co_return co_await allocate_range(operation);
     case nbd::kWrite:
     case nbd::kTrim:
     case nbd::kCompareAndWrite:
@@ -241,6 +243,23 @@ Task<Result<Bytes>> ServerSession::extend(const Operation& operation) {
   Bytes reply;
   append_struct(reply, nbd::Big64(device_.get_size()));
   co_return reply;
+}
+
+Task<Result<Bytes>> ServerSession::allocate_range(const Operation& operation) {
+  const nbd::Request& request = operation.request;
+  if (request.length != 0) {
+    if (!operation.registration) {
+      co_return make_error(nbd::kErrorNotPermitted);
+    }
+    CO_TRY(check_not_fenced(operation.registration));
+    CO_TRY(check_range(request.offset, request.length, nbd::kErrorInvalid));
+  }
+  const Status status = co_await device_.allocate_range(request.offset, request.length);
+  if (const int code = get_error_code(status); code == ENOSPC || code == EOPNOTSUPP) {
+    co_return make_error(code == ENOSPC ? nbd::kErrorNoSpace : nbd::kErrorInvalid);
+  }
+  CO_TRY(report_device_error(status, request));
+  co_return Bytes();
 }
 
 Task<Status> ServerSession::modify(const Operation& operation) {

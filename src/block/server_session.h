@@ -42,6 +42,7 @@ class ServerSession {
   Task<Result<Bytes>> execute(const Operation& operation);
   Task<Result<Bytes>> read(const Operation& operation);
   Task<Result<Bytes>> fence(uint64_t slot);
+  Task<Result<Bytes>> allocate_range(const Operation& operation);
   Task<Result<Bytes>> extend(const Operation& operation);
   Task<Status> modify(const Operation& operation);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/counter.h"
+#include "fs/backing_space.h"
 #include "fs/data_change.h"
 #include "fs/extent_tree.h"
 #include "fs/features.h"
@@ -174,6 +175,7 @@ Task<Result<StagedWrite>> stage_file_data(Transaction& transaction, Inode& inode
       std::fill_n(&old_addresses[part.file_block - first_block], part.block_count, 0);
     }
   }
+  CO_TRY(co_await allocate_backing_for_data(session, new_addresses, unwritten_extents.empty()));
   data = data.first(std::min(data.size(), block_count * kBlockBytes - head_bytes));
 
   StagedWrite write = CO_TRY(co_await pad_to_blocks(session, inode, old_addresses, offset, data));

@@ -120,6 +120,10 @@ class Ledger {
   size_t unreturned_run_count = 0;
   // Transactions that wait for room in the free queue.
   WaitQueue free_queue_waiters;
+  // The start and end of a range in which every reserved block has space under a sparse image. A
+  // free block may be discarded, so each new reservation empties it.
+  std::pair<uint64_t, uint64_t> backed_range;
+
   WaitQueue reservation_changed;
   WaitQueue free_queue_changed;
   WaitQueue orphan_removed;  // Or the orphan table has grown.

@@ -2,7 +2,7 @@
 
 #include "base/counter.h"
 #include "base/planted_bug.h"
-#include "fs/block_io.h"
+#include "fs/backing_space.h"
 #include "journal/batch_io.h"
 
 namespace tandemfs {
@@ -166,12 +166,15 @@ Task<Status> LockedRegion::convert_blocks(size_t index, ChunkMap& map, ChunkKind
   co_return {};
 }
 
+Task<Status> LockedRegion::prepare_new_units() {
+  CO_TRY(co_await allocate_backing_for_pages(session_, unread_ranges_));
+  session_.ledger->backed_range = {};
+  co_await invalidate_foreign_pages();
+  co_return {};
+}
+
 Task<> LockedRegion::invalidate_foreign_pages() {
   const std::vector<DiskRange> ranges = std::exchange(unread_ranges_, {});
-  // A complete restore overwrites all other space.
-  if ((superblock_.required_features & kFeatureGrown) == 0) {
-    co_return;
-  }
   std::vector<DiskWrite> erasures;
   const auto visit = [&](size_t index, ByteSpan bytes) {
     for (uint64_t offset = 0; offset < bytes.size(); offset += kSectorBytes) {

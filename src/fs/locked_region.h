@@ -37,13 +37,16 @@ class LockedRegion {
   Task<Status> return_runs(std::span<const Run> runs);
   Task<Status> discard_free_units(size_t index, ChunkSummary expected);
 
-  // Call it before the commit of a reservation or conversion. After a restore, free units may hold
-  // valid pages of another history, and replay must prefer the pages that will replace them.
-  // Versions continue above such a chunk header. Other pages are erased, because they may be the
-  // data of a deleted file, whose owner would otherwise choose the version.
-  Task<> invalidate_foreign_pages();
+  // Call it before the commit of a reservation or conversion. Fails with ENOSPC if the filesystem
+  // under the image is full.
+  Task<Status> prepare_new_units();
 
  private:
+  // Free units may hold valid pages that a restore or a deleted file has left, and replay must
+  // prefer the pages that will replace them. Versions continue above such a chunk header. Other
+  // pages are erased, because they may be the data of a deleted file, whose owner would otherwise
+  // choose the version.
+  Task<> invalidate_foreign_pages();
   uint64_t get_chunk_address(size_t index) const {
     return superblock_.get_chunk_address(first_chunk_ + index);
   }

@@ -73,7 +73,7 @@ Task<Result<ReservationResult>> reserve_or_convert(Transaction& transaction, Loc
     unit_count -= region.reserve_units(*index, map, kind, unit_count, run_count);
     if (runs.empty()) {
       CO_TRY(co_await region.convert_blocks(*index, map, kind, unit_count));
-      co_await region.invalidate_foreign_pages();
+      CO_TRY(co_await region.prepare_new_units());
       co_return ReservationResult::kConverted;
     }
     index = choose_chunk(session.superblock, region.get_page(), kind, choice);
@@ -81,7 +81,7 @@ Task<Result<ReservationResult>> reserve_or_convert(Transaction& transaction, Loc
       break;
     }
   }
-  co_await region.invalidate_foreign_pages();
+  CO_TRY(co_await region.prepare_new_units());
   co_return ReservationResult::kReserved;
 }
 

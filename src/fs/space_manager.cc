@@ -208,7 +208,9 @@ Task<Result<bool>> SpaceManager::fill_reservation(ChunkKind kind, uint64_t unit_
     if (has_reserved && *has_reserved) {
       continue;
     }
-    if (!has_reserved && !failed_regions.insert(state.candidate.region).second) {
+    // ENOSPC is that of the filesystem under the image, which no other region avoids.
+    if (!has_reserved && (has_reserved.error().code == ENOSPC ||
+                          !failed_regions.insert(state.candidate.region).second)) {
       co_return tl::unexpected(has_reserved.error());
     }
     if (state.candidate.choice == ChunkChoice::kContiguous) {

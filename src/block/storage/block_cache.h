@@ -38,6 +38,7 @@ class BlockCache {
 
   // Empties the write-back queue, and returns its block offsets in ascending order.
   std::vector<uint64_t> take_queued_offsets();
+  uint64_t get_queued_count() const { return queued_count_; }
   // The queue's length as a fraction of the capacity, or 1 if a write has found the cache full
   // since the queue was taken.
   double get_queued_fraction() const;

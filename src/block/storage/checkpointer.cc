@@ -27,8 +27,6 @@ constexpr double kPlannedFraction = 0.8;
 constexpr auto kMaxStartInterval = 10s;
 constexpr auto kMaxSweepTime = 5s;
 constexpr auto kRetryInterval = 1s;
-// Each may take a group of its own, which has two blocks.
-constexpr size_t kMaxUnwritableBlockCount = kLogReserveBytes / (2 * kBlockBytes) - 1;
 
 // Spreads a sweep evenly over the log space, the cache space or the time that it may use.
 class SweepPacer {

@@ -15,6 +15,9 @@
 
 namespace tandemfs {
 
+// Each may take a group of its own, which has two blocks.
+inline constexpr size_t kMaxUnwritableBlockCount = kLogReserveBytes / (2 * kBlockBytes) - 1;
+
 // Thread-safe.
 class Checkpointer {
  public:

@@ -71,6 +71,27 @@ class SystemFile final : public File {
     return status.has_value();
   }
 
+  Status allocate_range(uint64_t offset, uint64_t length) override {
+    if (kind_ == FileKind::kRawDevice) {
+      return make_error(EOPNOTSUPP);
+    }
+    struct stat attributes{};
+    TRY(check_result(fstat(descriptor_.get(), &attributes), "stat"));
+    // A full XFS fails fallocate even for a file without holes.
+    if (attributes.st_blocks * S_BLKSIZE >= attributes.st_size) {
+      return {};
+    }
+    if (length == 0) {
+      return check_free_space();
+    }
+    Status status = run_gated_write([&] {
+      return check_result(fallocate(descriptor_.get(), FALLOC_FL_KEEP_SIZE,
+                                    static_cast<off_t>(offset), static_cast<off_t>(length)),
+                          "allocate in");
+    });
+    return !status && status.error().code == EDQUOT ? make_error(ENOSPC) : status;
+  }
+
   Status allocate_size(uint64_t size) override {
     const std::lock_guard lock(size_mutex_);
     const uint64_t present_size = lseek(descriptor_.get(), 0, SEEK_END);
@@ -95,7 +116,9 @@ class SystemFile final : public File {
     }
     const uint64_t begin = round_down(offset, alignment_);
     const AlignedBuffer buffer(round_up(offset + data.size(), alignment_) - begin);
+    std::unique_lock lock(partial_write_mutex_, std::defer_lock);
     if (buffer.get_bytes().size() != data.size()) {
+      lock.lock();
       TRY(read(begin, buffer.get_bytes()));
     }
     std::ranges::copy(data, &buffer.get_bytes()[offset - begin]);
@@ -123,6 +146,15 @@ class SystemFile final : public File {
       return transfer("write", pwritev2, offset, data,
                       durability != Durability::kVolatile ? RWF_DSYNC : 0);
     });
+  }
+
+  Status check_free_space() const {
+    struct statfs file_system{};
+    TRY(check_result(fstatfs(descriptor_.get(), &file_system), "stat the filesystem of"));
+    // A filesystem without a size limit reports 0 blocks.
+    const bool is_full =
+        file_system.f_blocks != 0 && file_system.f_bavail * file_system.f_bsize < kMebibyte;
+    return is_full ? make_error(ENOSPC) : Status();
   }
 
   bool is_aligned(uint64_t offset, ByteSpan buffer) const {
@@ -159,7 +191,8 @@ class SystemFile final : public File {
   FileKind kind_;
   FileId id_;
   uint64_t device_number_;
-  uint64_t alignment_;  // That O_DIRECT requires, or 1.
+  uint64_t alignment_;              // That O_DIRECT requires, or 1.
+  std::mutex partial_write_mutex_;  // Two threads may write parts of one 4 KiB sector.
   std::mutex size_mutex_;
   std::atomic<uint64_t> size_;
 };

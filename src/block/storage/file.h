@@ -78,6 +78,10 @@ class File {
   Status write_ranges(std::span<RangeWrite> writes);
   // Returns false, and does nothing, if the file cannot deallocate.
   virtual Result<bool> discard(uint64_t offset, uint64_t length) = 0;
+  // See BlockDevice::allocate_range.
+  virtual Status allocate_range(uint64_t /*offset*/, uint64_t /*length*/) {
+    return make_error(EOPNOTSUPP);
+  }
   // Enlarges a regular file, sparsely. Fails with ENOSPC if the file stays smaller than `size`.
   virtual Status allocate_size(uint64_t /*size*/) { return make_error(ENOSPC); }
   // Makes get_size return the file's present size.

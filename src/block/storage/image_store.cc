@@ -12,6 +12,8 @@ Counter streamed_byte_counter("block.storage.streamed_bytes");
 
 // Plain writes start a commit at this size, so a durable write never waits behind many of them.
 constexpr uint64_t kEagerCommitBytes = 256 * kKibibyte;
+// A longer range may get a streamed write, which bypasses the log.
+constexpr uint64_t kMaxUnbackedRangeBytes = 128 * kKibibyte;
 
 Result<std::unique_ptr<LogWriter>> open_log(File& log, File& image, BlockCache& cache,
                                             bool pads_first_lap) {
@@ -127,6 +129,22 @@ Status ImageStore::discard(uint64_t offset, uint64_t length) {
     TRY(revoke_records(begin, end - begin));
   }
   return is_discarded ? Status() : tl::unexpected(is_discarded.error());
+}
+
+Status ImageStore::allocate_range(uint64_t offset, uint64_t length) {
+  Status status = is_read_only_ ? make_error(EOPNOTSUPP) : image_.allocate_range(offset, length);
+  if (status || status.error().code != ENOSPC || !log_ || length == 0 ||
+      length > kMaxUnbackedRangeBytes) {
+    return status;
+  }
+  const uint64_t block_count =
+      divide_rounding_up(offset + length, kBlockBytes) - offset / kBlockBytes;
+  const uint64_t unbacked_count = unbacked_block_count_ += block_count;
+  if (unbacked_count <= kMaxUnwritableBlockCount) {
+    return {};
+  }
+  unbacked_block_count_ -= block_count;
+  return status;
 }
 
 Status ImageStore::revoke_records(uint64_t offset, uint64_t length) {

@@ -44,6 +44,8 @@ class ImageStore {
   // Writes `data` to the image only. Until it returns, no other write may overlap it.
   Status write_streamed(uint64_t offset, ByteSpan data);
   Status discard(uint64_t offset, uint64_t length);
+  // Also succeeds for a few blocks that have no space, if the log can keep them indefinitely.
+  Status allocate_range(uint64_t offset, uint64_t length);
   Status extend(uint64_t size);
   // Makes the image durable and complete by itself. No write may be in progress or follow.
   Status close();
@@ -65,6 +67,8 @@ class ImageStore {
   const bool is_read_only_;
   const std::unique_ptr<BlockCache> cache_;
   const std::unique_ptr<LogWriter> log_;
+  // The blocks that may have no space: those of the replayed log, and those from allocate_range.
+  std::atomic<uint64_t> unbacked_block_count_ = cache_->get_queued_count();
   GroupCommitter committer_;
   std::optional<Checkpointer> checkpointer_;
 };

@@ -149,6 +149,11 @@ Task<Status> LoopDevice::discard(uint64_t offset, uint64_t length) {
   return run_on_worker([&store = store_, offset, length] { return store.discard(offset, length); });
 }
 
+Task<Status> LoopDevice::allocate_range(uint64_t offset, uint64_t length) {
+  return run_on_worker(
+      [&store = store_, offset, length] { return store.allocate_range(offset, length); });
+}
+
 Task<Status> LoopDevice::extend(uint64_t size) {
   return run_on_worker([&store = store_, size] { return store.extend(size); });
 }

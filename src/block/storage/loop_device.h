@@ -22,6 +22,7 @@ class LoopDevice final : public BlockDevice {
   Task<Status> write_durably_by(uint64_t offset, ByteSpan data, Instant due_time) override;
   Task<Status> flush() override;
   Task<Status> discard(uint64_t offset, uint64_t length) override;
+  Task<Status> allocate_range(uint64_t offset, uint64_t length) override;
   Task<Status> extend(uint64_t size) override;
 
  private:

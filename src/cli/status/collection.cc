@@ -196,6 +196,10 @@ Task<Status> inspect_volume(Network& network, Endpoint block_server, Json& repor
     report["recoveries"].push_back(describe_recovery(entry));
   }
   co_await run_with_timeout(locate_locks(*device, superblock, locks), kQueryTimeout);
+  const Status allocation = co_await device->allocate_range(0, 0);
+  if (!allocation && allocation.error().code == ENOSPC) {
+    report["problems"].push_back("the filesystem under the image is full");
+  }
   // The block server's cache answers reads even if its disk takes no writes.
   co_return co_await device->flush();
 }

@@ -91,7 +91,8 @@ TEST_F(SharedDirectoryTest, ManySubdirectoriesAreCreatedWithoutRevokingTheRoot) 
 
 // Each name costs one wait, and a bucket needs four of its own to split.
 TEST_F(SharedDirectoryTest, WaitsSpreadOverManyBucketsSplitThem) {
-  create_entries(20, S_IFREG | 0644, /*name_bytes=*/5);
+  // More entries can split the buckets down to their minimum width.
+  create_entries(10, S_IFREG | 0644, /*name_bytes=*/5);
   // A bucket's contention count returns to 0 after a second without a change.
   simulator.run_for(1100ms);
   const uint64_t initial_count = get_counter("fs.directory_contention_splits");
@@ -133,7 +134,8 @@ TEST_F(SharedDirectoryTest, OnlyListingsDuringWritesDelayTheNext) {
 }
 
 TEST_F(SharedDirectoryTest, ModificationTimeIsThatOfTheLastChangeOfALongSharedPeriod) {
-  create_entries(20, S_IFREG | 0644, /*name_bytes=*/5);
+  // More entries can split the buckets down to their minimum width.
+  create_entries(10, S_IFREG | 0644, /*name_bytes=*/5);
   const uint64_t ended_count = get_counter("fs.shared_periods_ended");
   int64_t last_start_time_ns = 0;
   int64_t last_return_time_ns = 0;

@@ -281,15 +281,47 @@ TEST_F(RepairTest, NodeThatHasOnlyReadRejoinsAfterTheRepairOfItsJournalHeader) {
   EXPECT_EQ(read_path(0, root, "new"), "new");
 }
 
+// A group_sync commit writes its sectors in no particular order.
+TEST_F(RepairTest, PowerLossRevivesNoInodeWhoseBlockIsReusedForData) {
+  const InodeId directory = create_directory(0, root, "removed");
+  for (int index = 0; index < 300; ++index) {
+    drop_reference(0, create_file(0, directory, std::to_string(index), "data"));
+  }
+  stop_cleanly();
+  const uint64_t file_count = check_crash_image().file_count;
+  mount_all_nodes();
+  const InodeId filler = create_file(1, root, "filler");
+  const auto allocate_all_blocks = [&] {
+    return get_error(run(1, get_node(1).allocate_range(caller, filler, 0, 0, kVolumeBytes)));
+  };
+  ASSERT_EQ(allocate_all_blocks(), ENOSPC);
+  for (int index = 0; index < 300; ++index) {
+    ASSERT_TRUE(unlink(0, directory, std::to_string(index)));
+  }
+  std::vector<std::unique_ptr<SimulatedDisk>> images;
+  disk.set_write_observer(
+      [&](uint64_t) { images.push_back(disk.create_crash_image(PowerLossMode::kRandom)); });
+  ASSERT_EQ(allocate_all_blocks(), ENOSPC);
+  disk.set_write_observer({});
+  ASSERT_GT(images.size(), 20);
+  for (const auto& image : images) {
+    const RepairReport report = simulator.run(repair_volume(*image, {})).value();
+    ASSERT_FALSE(report.is_repaired);
+    ASSERT_THAT(report.check.errors, testing::IsEmpty());
+    ASSERT_EQ(report.check.file_count, file_count + 1 - 300);
+  }
+}
+
 class GrownSpaceTest : public RepairTest {
  protected:
   // Fills the free chunks with valid pages, whose versions are get_version(address, is_header).
   void expect_new_files_survive_power_loss(
-      const std::function<uint64_t(uint64_t, bool)>& get_version) {
+      const std::function<uint64_t(uint64_t, bool)>& get_version,
+      uint64_t features = kFeatureGrown) {
     stop_cleanly();
     Superblock grown = superblock;
     grown.required_features =
-        simulator.run(read_superblock(disk)).value().required_features | kFeatureGrown;
+        simulator.run(read_superblock(disk)).value().required_features | features;
     disk.write_immediately(0, encode_superblock(grown));
     for (uint64_t chunk = 0; chunk < superblock.chunk_count; ++chunk) {
       const uint64_t start = superblock.get_chunk_address(chunk);
@@ -327,6 +359,12 @@ TEST_F(GrownSpaceTest, ReplayPrefersNewPagesToAnyThatARestoreHasLeft) {
 TEST_F(GrownSpaceTest, FileDataCannotMakeVersionsOverflow) {
   expect_new_files_survive_power_loss(
       [](uint64_t, bool is_header) { return is_header ? kInitialPageVersion : UINT64_MAX - 100; });
+}
+
+TEST_F(GrownSpaceTest, ReplayTakesNoFileDataForAPageWithoutAGrowthEither) {
+  expect_new_files_survive_power_loss(
+      [](uint64_t, bool is_header) { return is_header ? kInitialPageVersion : INT64_MAX; },
+      /*features=*/0);
 }
 
 }  // namespace
