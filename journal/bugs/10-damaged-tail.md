@@ -7,22 +7,28 @@
 **Cause.** Only a later record could show that an invalid one had been durable.
 
 **Fix.** Each record and group ends in 8 bytes of parity, which locate one wrong byte. A wrong bit in a record's header or a group's length is found by trial.
-The checksum verifies every correction. For larger damage, the journal header states what is durable about 100 ms after a commit, and replay fails if it ends earlier.
+The checksum verifies every correction. For larger damage, the journal header states what is durable, and replay fails if it ends earlier.
+A record is acknowledged, and its pages go home, only once the block server has such a header. The node does not wait for that write's flush.
 
 Each commit of the intent log ends with a second durable write, which states its end. Damage of any size to a committed group is therefore reported.
 
-**Open for journals:** larger damage to the records of the last 100 ms before a crash, or of a checkpoint that the crash interrupted, can still look like a torn write.
-A record that was erased and one that was never written leave the same bytes, so only a second durable write before each call returns can tell them apart.
-That would double the flushes of every call, and was not attempted.
+**Open:** damage of more than a byte still looks like a torn write if the block server also dies before it commits that header, which it starts within 2 ms,
+and the node is lost too. An erased record and one that was never written leave the same bytes, and evidence in the record's own flush can reach the disk without the record.
+So only a second flush in each call, or a second copy of each record, would close this. Neither was tried.
 
 **Test.** `ReplayTest.CorrectsAFlippedBitAnywhereInTheLastRecord` and `FailsInsteadOfUndoingAnErasedLastRecordThatIsAtHome`, and `ImageStoreTest.FlippedBitInTheLastGroupIsCorrected` and
 `ErasedLastGroupIsDetectedAsSoonAsItsCommitHasEnded`. All failed without the fix. The script's three cases pass.
-`LostImageStateTest.DamageToTheLastJournalRecordIsReported` in `tests/known_bugs` shows what remains.
+`DamagedJournalTest.DamageToTheLastRecordIsReported`, `ReplayTest.FailsIfTheLastRecordIsErasedAsSoonAsItIsAcknowledged` and
+`JournalTest.RecordIsNotAcknowledgedOrSentHomeBeforeTheHeaderStatesIt` failed while the header followed after 100 ms. `ReplayTest.FailsIfTheLastRecordIsErasedAfterAPowerLoss` shows what remains.
+
+Tests that count or block a journal's writes now allow for the header's. `FailsWithoutWritingIfADurableRecordIsDamaged` loses that write, so that it still tests the later record.
+Three minimum rates of `DeliveryModelTest` are 14/18 of what they were, because a delivery's serial section has 8 round trips instead of 6. Their latency limits are unchanged.
 
 Existing tests that flipped one bit to make a record invalid now flip two. An earlier copy of a log is refused with EUCLEAN instead of EXDEV if it looks like one
-that has lost its end. `BackgroundWriteMergesAdjacentPagesAndDoesNotFlush` also expects the header's write.
+that has lost its end.
 
-**Cost.** One more pass over each record and group, and up to ten sector writes a second for each busy node. The log's second write cost 4% to 55% of the deliveries
+**Cost.** One more pass over each record and group, and one more round trip and sector write for each commit. With round trips of 2 ms, eight simulated nodes make 429 deliveries a second instead of over 531.
+The log's second write cost 4% to 55% of the deliveries
 in the first second of four pairs of runs, on a machine with a load average of 66. It does not apply to raw devices.
 
 **Failed attempts and wrong guesses.** Reporting a single wrong byte as damage was rejected: a torn sector can differ from its old content in one byte, and a power loss would then need a repair. Correcting it is right in both cases.

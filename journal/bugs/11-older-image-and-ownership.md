@@ -10,16 +10,21 @@
 **Fix.** (1) The view record keeps its last version of each of three earlier boots, and the coordinator admits nobody while a connected node knows a later one. (2) A corrupt record needs `take-over`.
 
 (3) The block server writes its boot id to its state directory at each start and clean stop, and refuses a volume with a lower one until `take-over`.
+It also advances the id once a minute, in a sector of its own, because a write of the owner record could undo a takeover. An erased owner record counts as the lowest id.
+A flag in the owner record lets `take-over` end a refusal while the clock is behind the recorded id.
 
 The coordinator also skipped a node's journal verification after read errors, and took the result of another process with the same node id. It now waits, and matches results by connection.
 
-**Open:** an older image is still accepted by a host that has not served a later state, if its owner record is erased, or if it was copied during a run that then crashed.
-Advancing the id during a run would rewrite the owner record while a takeover may replace it.
+**Open:** an older image is still accepted by a host that has not served a later state, while no node that knows better is mounted. No fix is possible:
+every byte that the processes can read is then as it was when the copy was the current image, which had to be accepted.
+A tester also saw a waiting node admitted before the node that knew better had connected, in 11 of 59 restores (170). No fix was tried; a wait for connections would only narrow that race.
+A copy from the last minute before a crash of the server is accepted too. Only a flush of the state directory in every commit would close that gap.
 (4) has no fix within the processes: the write has left them, the disk applies it unconditionally, and the new owner uses the same addresses.
 Only the array can reject it, as with SCSI reservations, which were not tried.
 
 **Test.** `OlderImageTest.ReaderThatConnectsAfterTheElectionIsNotAdmitted` and `CrashedImageTest.CorruptOwnerRecordNeedsATakeover` failed on the old program. The scripts for (1) and (2) pass.
 `StorageDamageTest.EarlierCopyOfTheImageNeedsATakeover`, `ImageServerTest.CopyOfARunningServersImageIsRefusedAfterItsStop` and both cases of `RestorationTest` failed without their fixes.
+`ImageServerTest.CopyOfARunningServersImageIsRefusedAfterItsCrash`, `CopyWithoutAnOwnerRecordIsRefused` and `TakeoverEndsARefusalWhileTheClockIsBehind` were run only with their fixes.
 `OlderImageTest` now removes the boot id file, so that it still tests the nodes, and two restores in `backup_test.cc` run `take-over`. `LostImageStateTest` in `tests/known_bugs` shows (4) and the rest of (3).
 
 **Cost.** 48 bytes of the view record. A corrupt owner record or a restore needs `take-over`.
@@ -29,5 +34,4 @@ Only the array can reject it, as with SCSI reservations, which were not tried.
 **Independent check.** The script for (1) passes. The check found bug 107 in this fix.
 
 **Second independent check.** After both a kill and a clean stop, no start was refused following a move of the image, a run with another state directory, a run or repair by f7b7a14, interrupted starts, a repair,
-`take-over`, or `mkfs`. `OlderImageTest` and the two restore tests keep all their assertions. The check found bug 146. From the code, `take-over` does not end a refusal while the clock is behind the recorded boot id;
-deleting the file that the message names does.
+`take-over`, or `mkfs`. `OlderImageTest` and the two restore tests keep all their assertions. The check found bug 146.

@@ -7,10 +7,10 @@
 
 **Cause.** Only streamed writes fail. The log still takes the view record, so `status` sees a problem only during a recovery.
 
-**Open.** It ends with [31](31-full-backing-store.md).
+**Fix.** With the fix of [31](31-full-backing-store.md), the writer gets ENOSPC. `status` fails while the image has holes and its filesystem has less than 1 MiB free.
 
-**Failed attempt.** [experiments/backing_space/changes.patch](../../experiments/backing_space/changes.patch) has the block server allocate space before a node uses it, so
-that the writer gets ENOSPC. Its test passed 30 of 30 runs, and so did the original case once. It broke `FullFilesystemTest.KilledServerRestartsAndServesFromItsLog`,
-where a delivery on a full filesystem then got ENOSPC, and is not in the product.
+**Test.** `FullImageFilesystemTest.WritersGetEnospcAndReadersContinue`. Without the check, `status` exited 0.
 
-**Expected failure.** `FullImageFilesystemTest.StatusFailsWhileTheWriterHangs`.
+**Cost.** One request for each `status`.
+
+**Failed attempts and wrong guesses.** See 31.

@@ -17,11 +17,15 @@ There, a sync or a durable write can give ENOSPC, after which the server failed 
 That of [69](69-failed-flush-and-discard.md): the server exits, and the first restart that finds space resumes service.
 Retrying the sync would be wrong, because the kernel reports a lost write only once.
 
-**Open:** while there is no space, readers still wait, because the coordinator must write to keep its lease. A reserve
-of space, with ENOSPC for allocations while it is in use, would need changes in the protocol and the nodes. See the
-attempt below. `FullImageFilesystemTest.ReadersContinue` is the expected failure.
+A node now has the block server allocate its slot, and each block before its first use. Writers then get ENOSPC, every committed write has space, and readers continue.
+With an intent log, the server still accepts short ranges without space, up to the 127 blocks that the log can keep indefinitely.
+
+**Open:** an allocation reserves nothing on a copy-on-write filesystem or a thin device, and a sparse copy can turn used blocks into holes. All callers then wait for space,
+as for the unwritable block of 69, whose expected failure covers it.
 
 ## Test
+
+`FullImageFilesystemTest.WritersGetEnospcAndReadersContinue`, in both durability modes, replaces the expected failure in which a reader hung.
 
 `DiskErrorTest.RestartsFailUntilAFlushHasSpaceAndCallsThenResume`; the old server still ran after 60 s. The original
 script has no supervisor, so its callers wait until its manual restart, on XFS and btrfs. In a copy that restarts a
@@ -30,14 +34,14 @@ Its first btrfs run timed out in the set-up on a loaded machine, so the copy all
 
 ## Cost
 
-See 69.
+A round trip for each reservation of metadata and each MiB of new data. The ring of a mounted node takes its whole space in the image. See also 69.
 
 ## Failed attempts and wrong guesses
 
-Nodes allocated each block under the image before using it, with a new command. On a full tmpfs, writers then got ENOSPC and
-readers continued, in 30 of 30 runs. It is not released: deliveries that the intent log accepts today failed, which
-`FullFilesystemTest.KilledServerRestartsAndServesFromItsLog` forbids, and the other tests had not all been run.
+The first version refused every allocation on a full filesystem, also for the deliveries that the intent log can hold, and so broke
+`FullFilesystemTest.KilledServerRestartsAndServesFromItsLog`. That test is unchanged. The second accepted long ranges without space too, and their streamed writes made the node rejoin.
 
 ## Independent check
 
 Only the exit and restart were tested, with failed flushes: see [69](69-failed-flush-and-discard.md). No filesystem was filled. The regression test restarts the server, whereas the expected failure that it replaced required the same process to resume.
+That is not restored. After a failed sync the kernel may have dropped any write since the last one, and the cache may have evicted its copy, so only a replay of all journals, as at a restart, is correct.

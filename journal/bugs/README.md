@@ -46,10 +46,8 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 111 | [A change of attributes on another node stalls appends for a second](111-attribute-change-stalls-appends.md) |
 | 116 | [An inotify watch kept a removed file's space](116-inotify-keeps-space.md) |
 | 123 | [`cp` and `sendfile` return zeros while the same mount rewrites the file](123-zeros-during-local-truncation.md) |
-| 128 | [`status` succeeds while a full backing store blocks a writer](128-status-with-full-backing-store.md) |
 | 130 | [After a long pause, a node kept the space of a later file](130-stale-inode-keeps-its-successor.md) |
 | 131 | [A remote truncation alone gave `sendfile` zeros after a stall](131-zeros-after-remote-truncation.md) |
-| 132 | [A repair trusted an earlier version of a journal header](132-stale-journal-header.md) |
 | 134 | [`sendfile` gave EINTR beside `lseek` and one remote writer](134-seek-blocks-short-fill.md) |
 | 135 | [Calls on a descriptor use an old mode while the file grows](135-descriptor-uses-old-mode.md) |
 | 141 | [`umount` gives EBUSY while watched files are removed elsewhere](141-eviction-keeps-mount-busy.md) |
@@ -153,7 +151,9 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 125 | [ENOSPC after the removal of a closed file, while its node unlinks others](125-enospc-beside-other-unlinks.md) |
 | 126 | [Discards never reached a dm-thin device](126-thin-device-discard.md) |
 | 127 | [One flipped bit in the stamp made an intact log unusable](127-flipped-stamp-bit.md) |
+| 128 | [`status` succeeds while a full backing store blocks a writer](128-status-with-full-backing-store.md) |
 | 129 | [The kernel refused the barrier for queued closes](129-close-barrier-refused.md) |
+| 132 | [Replay and repair trusted an earlier version of a journal header](132-stale-journal-header.md) |
 | 133 | [A write of many segments gave EIO in a restart, but took effect](133-vectored-write-fails-in-restart.md) |
 | 136 | [EDEADLK without a cycle](136-false-deadlock.md) |
 | 137 | [A lock server's restart early in a pause lost uncontended locks](137-early-shard-move-loses-locks.md) |
@@ -172,6 +172,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 151 | [A repeated truncating `open` overwrote a renamed file](151-retried-open-truncates-renamed-file.md) |
 | 158 | [A restart with thousands of open files stalled the node for minutes](158-restart-with-open-files-stalls.md) |
 | 160 | [`cluster down` killed a paused node](160-cluster-down-kills-paused-node.md) |
+| 165 | [A repair of a truncated image blamed its intact log](165-truncated-image-blames-log.md) |
 
 ## Leads
 
@@ -183,15 +184,14 @@ From reading, or seen once. None has a test.
   A change of a size stops waiting for a kernel whose inode lock is held for seconds (111).
   After a local write and `remount,ro`, a remote `chmod` may deny a caller with capabilities (79).
 - **Recovery:** sparse restores (5) and the repair of a stale directory page (94) rely on clocks.
-  A user who learns the volume id may forge a page that replay or a repair accepts (106). In the simulator, 1,024 mounts that start in new directories of a grown volume stall for 3 s (5).
+  A user who learns the volume id may forge a page that the repair of a damaged chunk header accepts (106). In the simulator, 1,024 mounts that start in new directories of a grown volume stall for 3 s (5).
 - **Restarts:** two steps of the recovery of requests have no test (7).
   A node that has only read a later state forgets it when its process dies (11).
 - **Locks:** a lock server that skips a view transfers no file locks (24).
   A coordinator that dies just after it starts a fence command can leave it running (138). Dovecot once logged "duplicate transaction log sequence" after a pause.
-- **Space:** a power loss during a `group_sync` commit might lose a freed inode's tombstone. A node in a crash loop may postpone freeing on a full volume.
+- **Space:** a node in a crash loop may postpone freeing on a full volume.
   93 may remain without `FUSE_NOTIFY_PRUNE`.
 - **Names:** the symbolic link that a restarted `open` keeps may outlive its call (57, 151).
-- **Storage:** `take-over` cannot end a refusal while the clock is behind the recorded boot id (11). 145 may remain after a sparse restore of a live snapshot.
 - **Operation:** `cluster up` may drop `image` and comments from a hand-written `cluster.toml`. `status` cannot see a hung node that still sends heartbeats. A failed thread start in `tandemfs-notify` ends the node.
 - **From the [unreleased rewrite](../hot-path-rewrite/README.md):** 2 of 720,000 directory renames gave a wrong ENOENT, and separate machines stalled for 3.2 s.
   Whether the product shares those causes is unknown.
