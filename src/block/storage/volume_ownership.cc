@@ -14,6 +14,10 @@ constexpr auto kTakeoverDelay = kOwnerLeaseDuration + std::chrono::seconds(1);
 // In a row. Waiting is safe, because the lease expires meanwhile.
 constexpr int kMaxFailedRenewalCount = 20;
 
+uint64_t read_wall_time_ns() {
+  return std::chrono::system_clock::now().time_since_epoch() / std::chrono::nanoseconds(1);
+}
+
 struct RunProgress {
   uint64_t boot_id = 0;
   uint64_t complement = 0;  // Of boot_id, in a valid sector.
@@ -55,8 +59,7 @@ Status VolumeOwnership::replace_previous_owner(ForeignOwnerPolicy policy) {
   record_.follows_takeover = previous_record_.is_valid() ? previous_record_.follows_takeover : 0;
   if (policy == ForeignOwnerPolicy::kTakeOver) {  // Makes a restored copy the latest state.
     record_.follows_takeover = 1;
-    const auto wall_time = std::chrono::system_clock::now().time_since_epoch();
-    record_.boot_id = std::max<uint64_t>(record_.boot_id, wall_time / std::chrono::nanoseconds(1));
+    record_.boot_id = std::max(record_.boot_id, read_wall_time_ns());
   }
   previous_claim_token_ = TRY(read_sector_struct<uint64_t>(image_, kClaimTokenOffset));
   TRY(write_sector_struct(image_, kClaimTokenOffset, record_.token, Durability::kDurable));
@@ -98,6 +101,9 @@ Status VolumeOwnership::save_boot_id(uint64_t boot_id) {
 Status VolumeOwnership::release(uint64_t min_boot_id) {
   OwnerRecord record = record_;
   record.boot_id = std::max(record.boot_id, min_boot_id);
+  if (record.boot_id == 0) {  // A repair has replaced an erased record.
+    record.boot_id = read_wall_time_ns();
+  }
   record.state = OwnerState::kReleased;
   record.update_checksum();
   return write_final_record(record);
