@@ -231,6 +231,10 @@ TEST_F(OlderImageTest, ReaderThatConnectsAfterTheElectionIsNotAdmitted) {
   auto error =
       std::async(std::launch::async, [&] { return try_open(get_mount(1) / "later", O_RDONLY); });
   EXPECT_EQ(error.wait_for(2s), std::future_status::timeout);
+  EXPECT_TRUE(wait_until([&] {
+    return query_status().at("problems").dump().find("writes that node 1 knows") !=
+           std::string::npos;
+  }));
   restart.reset();  // It would start node 1 again.
   kill_processes({"node-1"});
 }

@@ -6,6 +6,7 @@
 #include "fs/region_table.h"
 #include "journal/replay.h"
 #include "lock/status.h"
+#include "membership/peer_table.h"
 #include "membership/recovery_history.h"
 #include "membership/timing.h"
 
@@ -78,7 +79,7 @@ Json describe_nodes(const std::vector<Reply>& replies, const View& view) {
     }
     Json node = {{"id", id},
                  {"state", entry.state == NodeState::kActive ? "active" : "recovering"},
-                 {"generation", entry.generation}};
+                 {"generation", entry.generation < kEarlierBootFlag ? entry.generation : 0}};
     if (const auto found = members.find(id); found != members.end()) {
       const MemberReport& member = found->second;
       node["address"] = member.address.to_string();
@@ -124,6 +125,9 @@ Json list_problems(const ClusterConfig& config, const std::vector<Reply>& replie
       problems.push_back(status.error().to_string());
     } else if (instance != 0 && (!replies[id] || replies[id]->instance != instance)) {
       problems.push_back(fmt::format("lock server {} does not serve its shards", id));
+    }
+    if (replies[id] && replies[id]->refusing_node) {
+      problems.push_back(describe_lost_writes(*replies[id]->refusing_node));
     }
   }
   // Only a node replays, so the flag is normal until the first one mounts.
