@@ -35,3 +35,8 @@ Only the array can reject it, as with SCSI reservations, which were not tried.
 
 **Second independent check.** After both a kill and a clean stop, no start was refused following a move of the image, a run with another state directory, a run or repair by f7b7a14, interrupted starts, a repair,
 `take-over`, or `mkfs`. `OlderImageTest` and the two restore tests keep all their assertions. The check found bug 146.
+
+**Also open (159).** A node's restarted process refuses an older image without telling the coordinator, which admits other nodes.
+[An attempt](../../experiments/successor_refusal/changes.patch) starts its membership client earlier. The tester's script still showed the bug, in one run on a loaded machine, so it is not in the product.
+
+**Latest rerun.** The scripts for (1) and (2) pass. The cases for (3) and (4) still show the bug.

@@ -51,3 +51,5 @@ None.
 Under a verified load of 25,793 operations, which had no error or mismatch, 6 flushes failed, 3 of them followed by a power loss. The server exited 1 each time, and calls resumed after its restart. Three periods with discard errors injected caused no rejoin.
 
 **Second independent check.** The check of the unwritable block found bug 147.
+
+**Latest rerun.** The unchanged script still fails in its flush case, which has no supervisor, and for the unwritable block.
