@@ -170,6 +170,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 149 | [A stop during a restart left the mount](149-stop-during-restart.md) |
 | 150 | [A bind mount alone was not resumed](150-bind-mount-is-not-resumed.md) |
 | 151 | [A repeated truncating `open` overwrote a renamed file](151-retried-open-truncates-renamed-file.md) |
+| 156 | [`status` succeeded while the cluster refused a restored image](156-status-with-refused-image.md) |
 | 158 | [A restart with thousands of open files stalled the node for minutes](158-restart-with-open-files-stalls.md) |
 | 160 | [`cluster down` killed a paused node](160-cluster-down-kills-paused-node.md) |
 | 165 | [A repair of a truncated image blamed its intact log](165-truncated-image-blames-log.md) |
