@@ -42,16 +42,13 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 69 | [A failed flush failed all reads, and a failed discard fenced the node](69-failed-flush-and-discard.md) |
 | 77 | [The power fence turns off healthy machines](77-power-fence-hits-healthy-machine.md) |
 | 95 | [A small write of many segments is torn](95-torn-vectored-write.md) |
-| 110 | [A permission check uses the mode from before a remote `chmod`](110-permission-check-uses-old-mode.md) |
 | 111 | [A change of attributes on another node stalls appends for a second](111-attribute-change-stalls-appends.md) |
 | 116 | [An inotify watch kept a removed file's space](116-inotify-keeps-space.md) |
 | 123 | [`cp` and `sendfile` return zeros while the same mount rewrites the file](123-zeros-during-local-truncation.md) |
 | 130 | [After a long pause, a node kept the space of a later file](130-stale-inode-keeps-its-successor.md) |
 | 131 | [A remote truncation alone gave `sendfile` zeros after a stall](131-zeros-after-remote-truncation.md) |
 | 134 | [`sendfile` gave EINTR beside `lseek` and one remote writer](134-seek-blocks-short-fill.md) |
-| 135 | [Calls on a descriptor use an old mode while the file grows](135-descriptor-uses-old-mode.md) |
 | 141 | [`umount` gives EBUSY while watched files are removed elsewhere](141-eviction-keeps-mount-busy.md) |
-| 152 | [Root of another user namespace gets less than on ext4](152-root-of-another-user-namespace.md) |
 | 157 | [A restart between a rename's lookups gives EEXIST](157-restart-between-lookups-of-a-rename.md) |
 | 169 | [A backup does not mount beside a waiting node (no test)](169-copy-refused-beside-waiting-node.md) |
 
@@ -137,6 +134,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 107 | [Every upgrade reported a corrupt view record](107-upgrade-reports-corrupt-view-record.md) |
 | 108 | [A shortage of space frees open files during a rejoin](108-shortage-frees-open-files.md) |
 | 109 | [A full orphan table failed large truncations](109-truncation-needs-orphan-entry.md) |
+| 110 | [A permission check uses the mode from before a remote `chmod`](110-permission-check-uses-old-mode.md) |
 | 112 | [ENOSPC after the last close of an unlinked file, while other writers are short of space](112-enospc-during-concurrent-shortages.md) |
 | 113 | [Racing file renames made a directory unusable](113-unrelated-directory-estale.md) |
 | 114 | [A rejoin detached mounts after a cycle of renames](114-rotation-detaches-mount.md) |
@@ -155,6 +153,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 129 | [The kernel refused the barrier for queued closes](129-close-barrier-refused.md) |
 | 132 | [Replay and repair trusted an earlier version of a journal header](132-stale-journal-header.md) |
 | 133 | [A write of many segments gave EIO in a restart, but took effect](133-vectored-write-fails-in-restart.md) |
+| 135 | [Calls on a descriptor use an old mode while the file grows](135-descriptor-uses-old-mode.md) |
 | 136 | [EDEADLK without a cycle](136-false-deadlock.md) |
 | 137 | [A lock server's restart early in a pause lost uncontended locks](137-early-shard-move-loses-locks.md) |
 | 138 | [A fence command under `timeout` outlived its coordinator](138-fence-command-escapes-watchdog.md) |
@@ -170,10 +169,14 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 149 | [A stop during a restart left the mount](149-stop-during-restart.md) |
 | 150 | [A bind mount alone was not resumed](150-bind-mount-is-not-resumed.md) |
 | 151 | [A repeated truncating `open` overwrote a renamed file](151-retried-open-truncates-renamed-file.md) |
+| 152 | [Root of another user namespace gets less than on ext4](152-root-of-another-user-namespace.md) |
+| 155 | [`lseek` returned an old size after a rejoin](155-stale-seek-after-rejoin.md) |
 | 156 | [`status` succeeded while the cluster refused a restored image](156-status-with-refused-image.md) |
 | 158 | [A restart with thousands of open files stalled the node for minutes](158-restart-with-open-files-stalls.md) |
 | 160 | [`cluster down` killed a paused node](160-cluster-down-kills-paused-node.md) |
+| 161 | [A restart failed overwrites by io_uring](161-hidden-write-fails-in-restart.md) |
 | 165 | [A repair of a truncated image blamed its intact log](165-truncated-image-blames-log.md) |
+| 166 | [A restart failed overwrites from another PID namespace](161-hidden-write-fails-in-restart.md) |
 
 ## Leads
 
