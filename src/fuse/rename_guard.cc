@@ -4,6 +4,7 @@
 #include <cstdio>
 
 #include "base/counter.h"
+#include "fuse/deferred_lookup_error.h"
 #include "fuse/thread_files.h"
 #include "fuse/unreferenced_lookup.h"
 
@@ -28,11 +29,17 @@ bool may_be_same_call(const std::string& first, const std::string& second) {
 
 }  // namespace
 
-Status RenameGuard::begin_lookup(pid_t thread_id, EntryName entry) {
-  if (histories_.size() >= kMaxHistoryCount) {
+RenameGuard::History& RenameGuard::find_or_create_history(pid_t thread_id) {
+  if (histories_.size() >= kMaxHistoryCount && !histories_.contains(thread_id)) {
     histories_.clear();
   }
-  History& history = histories_[thread_id];
+  return histories_[thread_id];
+}
+
+Status RenameGuard::begin_lookup(pid_t thread_id, EntryName entry) {
+  const bool is_known = histories_.contains(thread_id);
+  History& history = find_or_create_history(thread_id);
+  history.has_unknown_start = !is_known;
   // The kernel repeats a failed revalidation as a fresh lookup within the same call.
   const bool is_adjacent = !std::exchange(history.has_permission_check, false);
   history.is_repeated = is_adjacent && entry == history.current.get_entry_name();
@@ -173,9 +180,7 @@ tl::unexpected<Error> RenameGuard::restart_lookup(pid_t thread_id) {
 }
 
 void RenameGuard::record_permission_check(pid_t thread_id) {
-  if (const auto found = histories_.find(thread_id); found != histories_.end()) {
-    found->second.has_permission_check = true;
-  }
+  find_or_create_history(thread_id).has_permission_check = true;
 }
 
 bool RenameGuard::is_restarted(pid_t thread_id) const {
@@ -240,6 +245,9 @@ Task<Status> RenameGuard::check_history(pid_t thread_id, History history,
                                         std::optional<InodeId> inode) {
   if (inode && inode->is_directory) {
     co_await retire_if_stale_ancestor(thread_id, history, *inode);
+  }
+  if (history.has_unknown_start && inode) {
+    co_return co_await check_unknown_source(thread_id, history, *inode);
   }
   // Callers outside the daemon's PID namespace all have ID 0, so none of them may be restarted.
   if (thread_id == 0 || !history.is_rename_target) {
@@ -344,6 +352,20 @@ Task<Status> RenameGuard::check_source_change(pid_t thread_id, const History& hi
   const bool is_known_target = inode != history.previous.inode &&
                                nodes_.find_node(history.current.get_entry_name(), inode) != nullptr;
   if (is_consistent.value_or(false) || is_known_target) {
+    co_return {};
+  }
+  co_return restart_lookup(thread_id);
+}
+
+Task<Status> RenameGuard::check_unknown_source(pid_t thread_id, const History& history,
+                                               InodeId inode) {
+  const SystemCall call = co_await inspect_system_call(thread_id);
+  if (call.kind != SystemCall::Kind::kRename || call.target.filename() != history.current.name) {
+    co_return {};
+  }
+  // For a valid dentry, ESTALE would detach the mounts on and below it.
+  if (nodes_.find_node(history.current.get_entry_name(), inode) != nullptr &&
+      (inode.is_directory || may_have_mount_point(thread_id, {&history.current.name, 1}))) {
     co_return {};
   }
   co_return restart_lookup(thread_id);

@@ -117,6 +117,9 @@ class RenameGuard {
     NodeId repeated_node = 0;           // The earlier reply, if is_repeated.
     bool has_permission_check = false;  // Since `current`.
     bool is_rename_target = false;      // `current` is, and `previous` is the source.
+    // No permission check has preceded `current`, so the node's previous process may have answered
+    // the lookup of a rename's source.
+    bool has_unknown_start = false;
     bool is_restarted = false;
     bool may_restart = true;
     bool has_symbolic_link = false;
@@ -128,6 +131,7 @@ class RenameGuard {
     RestartedCreate restarted_create;
   };
 
+  History& find_or_create_history(pid_t thread_id);
   Task<Status> check_history(pid_t thread_id, History history, std::optional<InodeId> inode);
   // Returns the error that restarts the call of the thread's current lookup.
   tl::unexpected<Error> restart_lookup(pid_t thread_id);
@@ -135,6 +139,7 @@ class RenameGuard {
   Task<> retire_if_stale_ancestor(pid_t thread_id, const History& history, InodeId directory);
   Task<Status> check_source_ancestry(pid_t thread_id, const History& history);
   Task<Status> check_source_change(pid_t thread_id, const History& history, InodeId inode);
+  Task<Status> check_unknown_source(pid_t thread_id, const History& history, InodeId inode);
   Task<bool> have_coexisted(const History& history, InodeId inode);
   std::shared_ptr<const InodeId> adopt_reference(InodeId inode);
   Task<bool> has_changed(const Lookup& lookup);
