@@ -49,8 +49,10 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 131 | [A remote truncation alone gave `sendfile` zeros after a stall](131-zeros-after-remote-truncation.md) |
 | 134 | [`sendfile` gave EINTR beside `lseek` and one remote writer](134-seek-blocks-short-fill.md) |
 | 141 | [`umount` gives EBUSY while watched files are removed elsewhere](141-eviction-keeps-mount-busy.md) |
-| 157 | [A restart between a rename's lookups gives EEXIST](157-restart-between-lookups-of-a-rename.md) |
+| 163 | [On Linux 6.1, `read` missed its buffer if another thread forked](163-read-during-fork.md) |
+| 167 | [A preloaded rename reports its control file to inotify](167-control-file-in-inotify.md) |
 | 169 | [A backup does not mount beside a waiting node (no test)](169-copy-refused-beside-waiting-node.md) |
+| 171 | [A killed `rmdir` or `rename` detaches mounts on Linux 6.1 and 6.12](171-killed-removal-detaches-mounts.md) |
 
 ## Fixed
 
@@ -170,13 +172,20 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 150 | [A bind mount alone was not resumed](150-bind-mount-is-not-resumed.md) |
 | 151 | [A repeated truncating `open` overwrote a renamed file](151-retried-open-truncates-renamed-file.md) |
 | 152 | [Root of another user namespace gets less than on ext4](152-root-of-another-user-namespace.md) |
+| 153 | [A documented alert fired on a healthy cluster](153-commit-alert-always-fires.md) |
+| 154 | [`cluster down` left the nodes of f7b7a14 running](154-cluster-down-misses-older-nodes.md) |
 | 155 | [`lseek` returned an old size after a rejoin](155-stale-seek-after-rejoin.md) |
 | 156 | [`status` succeeded while the cluster refused a restored image](156-status-with-refused-image.md) |
+| 157 | [A restart between a rename's lookups gave EEXIST](157-restart-between-lookups-of-a-rename.md) |
 | 158 | [A restart with thousands of open files stalled the node for minutes](158-restart-with-open-files-stalls.md) |
 | 160 | [`cluster down` killed a paused node](160-cluster-down-kills-paused-node.md) |
 | 161 | [A restart failed overwrites by io_uring](161-hidden-write-fails-in-restart.md) |
+| 162 | [A directory had its old path again after a local rename](162-helper-undoes-local-move.md) |
+| 164 | [A refused lookup detached mounts on Linux 6.1 and 6.12](164-refused-lookup-detaches-mounts.md) |
 | 165 | [A repair of a truncated image blamed its intact log](165-truncated-image-blames-log.md) |
 | 166 | [A restart failed overwrites from another PID namespace](161-hidden-write-fails-in-restart.md) |
+| 168 | [After a rejoin, a walk missed the mount below a moved directory](168-walk-misses-mount-after-rejoin.md) |
+| 172 | [A rejoining node kept a byte range that another node had locked](172-partial-proposal-gives-two-holders.md) |
 
 ## Leads
 
@@ -189,7 +198,8 @@ From reading, or seen once. None has a test.
   After a local write and `remount,ro`, a remote `chmod` may deny a caller with capabilities (79).
 - **Recovery:** sparse restores (5) and the repair of a stale directory page (94) rely on clocks.
   A user who learns the volume id may forge a page that the repair of a damaged chunk header accepts (106). In the simulator, 1,024 mounts that start in new directories of a grown volume stall for 3 s (5).
-- **Restarts:** two steps of the recovery of requests have no test (7).
+- **Restarts:** two steps of the recovery of requests have no test (7). A restart forgets deferred lookup errors, and the
+  source of a rename onto a known directory (157).
   A node that has only read a later state forgets it when its process dies (11).
 - **Locks:** a lock server that skips a view transfers no file locks (24).
   A coordinator that dies just after it starts a fence command can leave it running (138). Dovecot once logged "duplicate transaction log sequence" after a pause.

@@ -26,8 +26,10 @@ TEST_F(KilledRemovalTest, MountSurvivesKillsOfFailingRemovals) {
     for (int round = 0; round < 40 && is_mounted; ++round) {
       const pid_t child = fork();
       ASSERT_GE(child, 0);
-      while (child == 0) {
-        rmdir(directory.c_str());
+      if (child == 0) {
+        while (rmdir(directory.c_str()) != 0) {
+        }
+        _exit(1);
       }
       std::this_thread::sleep_for(std::chrono::milliseconds(10 + round));
       pause_process("node-0");
