@@ -37,14 +37,6 @@ Result<struct statx> read_attributes(int directory, const std::string& path, int
   return status;
 }
 
-FileDescriptor open_by_node_id(const MountRoot& root, NodeId id) {
-  FileDescriptor root_path = root.open_root();
-  if (id == kRootNodeId) {
-    return root_path;
-  }
-  return open_node(FileDescriptor(openat(root_path.get(), ".", O_DIRECTORY | O_CLOEXEC)), id);
-}
-
 timespec convert_to_timespec(const statx_timestamp& time) { return {time.tv_sec, time.tv_nsec}; }
 
 // A reply makes its thread runnable, and the thread applies it before it sleeps again. Unlike
@@ -192,11 +184,14 @@ Task<> KernelPermissions::run_update(NodeId id, std::shared_ptr<Update> update) 
     const KernelNode& node = nodes_.get_node(id);
     KernelSize* const size = find_size_(id);
     if (status.error().code != EAGAIN || count == kMaxAttemptCount) {
-      // After ESTALE the kernel has no inode yet, or no longer. Other errors would recur.
+      // After ESTALE the kernel has no inode yet, or no longer. After ETIMEDOUT, the next
+      // request starts another update. Other errors would recur.
       if (status.error().code != ESTALE) {
         failure_count.add();
-        node.permissions.mark_current();
         node.has_permission_update_failed = size != nullptr;
+        if (status.error().code != ETIMEDOUT) {
+          node.permissions.mark_current();
+        }
       }
       break;
     }
@@ -253,12 +248,8 @@ Task<Status> KernelPermissions::run_attempt(NodeId id, Update& update) {
 Task<Status> KernelPermissions::run_helper(NodeId id, std::shared_ptr<Attempt> attempt) {
   std::optional<Result<uint64_t>> result;
   if (KernelSize* const size = find_size_(id)) {
-    // Unlike open_node, this path needs no capability.
-    SizeChannel::PathFunction function = [attempt](int directory, const char* path) {
-      return attempt->request_attributes(
-          FileDescriptor(openat(directory, path, O_PATH | O_CLOEXEC)));
-    };
-    result = co_await size->call_with_path(std::move(function));
+    SizeChannel::FileFunction function = std::bind_front(&Attempt::request_attributes, attempt);
+    result = co_await size->call_with_file(std::move(function));
   } else {
     auto function = [attempt, id, root = channel_.get_root()] {
       return attempt->request_attributes(open_by_node_id(root, id));

@@ -36,6 +36,10 @@ constexpr std::array kStatCalls = {
 
 Counter update_timeout_count("fuse.size_update_timeouts");
 
+Result<uint64_t> read_file_size(int sync_flag, const FileDescriptor& file) {
+  return read_size(sync_flag | AT_EMPTY_PATH, file.get(), "");
+}
+
 }  // namespace
 
 KernelSize::KernelSize(FileSystem& file_system, Notifier& notifier, SizeChannel& channel,
@@ -106,9 +110,12 @@ Task<Result<Attributes>> KernelSize::prepare_seek_reply() {
     confirm_last_reply();
     const Attributes attributes = CO_TRY(co_await store_current_size());
     if (attributes.size < node_.kernel_size.max) {
-      // This fails only without a path to the inode. No update then makes the kernel ignore a
-      // reply.
-      const Result<uint64_t> kernel_size = co_await read_kernel_size(Instant::max());
+      // This fails only if the path to the inode is absent or blocked. No update then makes the
+      // kernel ignore a reply.
+      const SizeChannel::FileFunction read_cache =
+          std::bind_front(read_file_size, AT_STATX_DONT_SYNC);
+      const Result<uint64_t> kernel_size =
+          co_await run_exclusive_read(channel_.call_with_file(node_.id, read_cache));
       if (kernel_size.value_or(0) > attributes.size) {
         co_await run_seek_helper();
         continue;
@@ -122,15 +129,13 @@ Task<Result<Attributes>> KernelSize::prepare_seek_reply() {
 
 Task<> KernelSize::run_seek_helper() {
   const auto thread_id = seek_helper_id_ = std::make_shared<std::atomic<pid_t>>(-1);
-  const SizeChannel::PathFunction request_size = [thread_id](int directory, const char* path) {
+  const SizeChannel::FileFunction request_size = [thread_id](const FileDescriptor& file) {
     *thread_id = gettid();
-    struct statx status{};
-    statx(directory, path, AT_STATX_FORCE_SYNC, STATX_SIZE, &status);
-    return Result<uint64_t>(status.stx_size);
+    return read_file_size(AT_STATX_FORCE_SYNC, file);
   };
   Event is_finished;
   const auto call_helper = [&]() -> Task<> {
-    std::ignore = co_await channel_.call_with_path(node_.id, Instant::max(), request_size);
+    std::ignore = co_await channel_.call_with_file(node_.id, request_size);
     is_finished.set();
   };
   TaskScope scope;
@@ -344,10 +349,10 @@ Task<Result<uint64_t>> KernelSize::read_kernel_size(Instant deadline) {
   return run_exclusive_read(channel_.read_kernel_size(node_.id, deadline));
 }
 
-Task<std::optional<Result<uint64_t>>> KernelSize::call_with_path(
-    SizeChannel::PathFunction function) {
+Task<std::optional<Result<uint64_t>>> KernelSize::call_with_file(
+    SizeChannel::FileFunction function) {
   co_return co_await tasks_.run(
-      run_exclusive_read(channel_.call_with_path(node_.id, Instant::max(), std::move(function))));
+      run_exclusive_read(channel_.call_with_file(node_.id, std::move(function))));
 }
 
 Task<Result<uint64_t>> KernelSize::run_exclusive_read(Task<Result<uint64_t>> read) {
@@ -478,8 +483,8 @@ void KernelSize::confirm_last_reply() {
   state_changed_.notify_all();
 }
 
-void KernelSize::begin_change(bool may_change_size) {
-  may_be_announcing_ = may_change_size;
+void KernelSize::begin_change(bool may_announce) {
+  may_be_announcing_ = may_announce;
   is_changing_ = true;
   has_local_change_ = true;
   confirm_last_reply();

@@ -74,9 +74,9 @@ class KernelSize final : public KernelFile {
   // the reply if it could change the size.
   void record_unlocked_reply(uint64_t size);
 
-  // SizeChannel::call_with_path, during which no read of the size makes the kernel ignore replies.
+  // SizeChannel::call_with_file, during which no read of the size makes the kernel ignore replies.
   // Evaluates to nullopt if the object is destroyed meanwhile.
-  Task<std::optional<Result<uint64_t>>> call_with_path(SizeChannel::PathFunction function);
+  Task<std::optional<Result<uint64_t>>> call_with_file(SizeChannel::FileFunction function);
   // Causes the SETATTR of SizeChannel. Returns the value of finished_update_count_ after it.
   uint64_t request_update();
   // Whether the kernel may be raising its size from `kernel_size` at this moment.
@@ -93,7 +93,7 @@ class KernelSize final : public KernelFile {
   // Starts any request that holds i_rwsem.
   void confirm_last_reply();
   // Starts WRITE, SETATTR or FALLOCATE, which hold i_rwsem and may wait for other nodes.
-  void begin_change(bool may_change_size = true);
+  void begin_change(bool may_announce = true);
   // Starts the SETATTR of SizeChannel.
   void begin_own_request();
   // One of these precedes the reply. The size is nullopt if the request has failed.

@@ -99,7 +99,7 @@ Task<Result<Attributes>> KernelSizes::set_attributes(const Credentials& caller, 
   if (KernelSize* kernel_size = find_size(node); kernel_size != nullptr && is_own_request) {
     kernel_size->begin_own_request();
   } else if (kernel_size != nullptr) {
-    kernel_size->begin_change(/*may_change_size=*/changes.size.has_value());
+    kernel_size->begin_change(/*may_announce=*/changes.size || changes.uid || changes.gid);
     // A rollback to the kernel's size must not remove what another node has appended.
     changes.file.requires_end_of_file = kernel_size->may_be_rollback(changes);
   }

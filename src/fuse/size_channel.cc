@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <atomic>
 #include <boost/scope_exit.hpp>
 
 #include "base/counter.h"
@@ -19,10 +20,12 @@ constexpr ptrdiff_t kMaxThreadCount = 256;
 // The kernel has yet to process the reply to CREATE.
 constexpr int kInodeMissing = EAGAIN;
 constexpr Duration kMissingInodeRetryInterval = std::chrono::milliseconds(1);
+constexpr Duration kOpenTimeout = std::chrono::seconds(1);
 
 // An update waits for i_rwsem, whose holder may wait for a call that takes no lock.
 std::counting_semaphore<> update_thread_slots(kMaxThreadCount);
 std::counting_semaphore<> read_thread_slots(kMaxThreadCount);
+std::counting_semaphore<> handle_thread_slots(kMaxThreadCount);
 
 Counter size_update_count("fuse.size_updates");
 
@@ -44,15 +47,23 @@ Result<uint64_t> set_marker_time(int64_t time_ns, int directory, const char* pat
   return 0;
 }
 
-Result<uint64_t> read_size(int sync_flag, int directory, const char* path) {
+}  // namespace
+
+Result<uint64_t> read_size(int flags, int directory, const char* path) {
   struct statx status{};
-  if (statx(directory, path, sync_flag, STATX_SIZE, &status) != 0) {
+  if (statx(directory, path, flags, STATX_SIZE, &status) != 0) {
     return make_error(errno);
   }
   return status.stx_size;
 }
 
-}  // namespace
+FileDescriptor open_by_node_id(const MountRoot& root, NodeId id) {
+  FileDescriptor root_path = root.open_root();
+  if (id == kRootNodeId) {
+    return root_path;
+  }
+  return open_node(FileDescriptor(openat(root_path.get(), ".", O_DIRECTORY | O_CLOEXEC)), id);
+}
 
 SizeChannel::SizeChannel(FileSystem& file_system, const NodeTable& nodes)
     : file_system_(file_system),
@@ -81,6 +92,48 @@ Task<Result<uint64_t>> SizeChannel::call_with_path(NodeId node, Instant deadline
   const auto result = co_await run_blocking_call(
       takes_inode_lock ? update_thread_slots : read_thread_slots, deadline, std::move(call));
   co_return result.value_or(make_error(ETIMEDOUT));
+}
+
+Task<Result<uint64_t>> SizeChannel::call_with_file(NodeId node, FileFunction function) {
+  if (!invalidate_attributes(node)) {
+    co_return make_error(kInodeMissing);
+  }
+  auto call = [function, node, root = root_]() -> std::optional<Result<uint64_t>> {
+    const FileDescriptor file = open_by_node_id(root, node);
+    return file ? std::optional(function(file)) : std::nullopt;
+  };
+  const auto outcome =
+      co_await run_blocking_call(handle_thread_slots, Instant::max(), std::move(call));
+  if (const std::optional<Result<uint64_t>> result = outcome.value_or(std::nullopt)) {
+    co_return *result;
+  }
+  co_return co_await call_with_file_by_path(node, std::move(function));
+}
+
+Task<Result<uint64_t>> SizeChannel::call_with_file_by_path(NodeId node, FileFunction function) {
+  // Set by the open or by the timeout, so `function` never runs after ETIMEDOUT.
+  const auto is_decided = std::make_shared<std::atomic<bool>>(false);
+  const PathFunction open_and_call = [function = std::move(function), is_decided](
+                                         int directory, const char* path) -> Result<uint64_t> {
+    const FileDescriptor file(openat(directory, path, O_PATH | O_CLOEXEC));
+    if (!file) {
+      return make_error(errno);
+    }
+    return is_decided->exchange(true) ? make_error(ETIMEDOUT) : function(file);
+  };
+  Result<uint64_t> result = make_error(ETIMEDOUT);
+  Event is_finished;
+  const auto run_call = [&]() -> Task<> {
+    result = co_await call_with_path(node, Instant::max(), open_and_call);
+    is_finished.set();
+  };
+  TaskScope scope;
+  scope.spawn(run_call());
+  co_await is_finished.wait(get_time() + kOpenTimeout);
+  if (is_decided->exchange(true)) {
+    co_await scope.join();
+  }
+  co_return result;
 }
 
 Task<bool> SizeChannel::request_attributes(NodeId node) {

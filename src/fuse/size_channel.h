@@ -20,9 +20,15 @@
 
 namespace tandemfs {
 
+// Calls statx with `flags`.
+Result<uint64_t> read_size(int flags, int directory, const char* path);
+
+// Returns an O_PATH descriptor, or an empty one. Sends requests, and takes no kernel lock.
+FileDescriptor open_by_node_id(const MountRoot& root, NodeId id);
+
 class SizeChannel {
  public:
-  using PathFunction = std::function<Result<uint64_t>(int directory, const char* path)>;
+  using FileFunction = std::function<Result<uint64_t>(const FileDescriptor& file)>;
 
   // The error with which the daemon answers its SETATTR if the kernel already has the size.
   static constexpr int kSizeIsCurrent = EALREADY;
@@ -34,9 +40,11 @@ class SizeChannel {
   const MountRoot& get_root() const { return root_; }
 
   // These four require that `node` is open until they end.
-  // Fails with ETIMEDOUT at `deadline`.
-  Task<Result<uint64_t>> call_with_path(NodeId node, Instant deadline, PathFunction function,
-                                        bool takes_inode_lock = false);
+  // Calls `function` with an O_PATH descriptor, for a request whose caller may hold any kernel
+  // lock. A lookup of the control directory takes the root's i_rwsem, so this prefers a file
+  // handle. Without CAP_DAC_READ_SEARCH it uses the path, and fails with ETIMEDOUT if that is
+  // blocked.
+  Task<Result<uint64_t>> call_with_file(NodeId node, FileFunction function);
   // Causes the SETATTR, and returns whether the kernel has processed its reply.
   Task<bool> request_attributes(NodeId node);
   Task<Result<uint64_t>> read_kernel_size(NodeId node, Instant deadline);
@@ -56,6 +64,12 @@ class SizeChannel {
   static bool answer_attribute_request(fuse_req_t request, NodeId node);
 
  private:
+  using PathFunction = std::function<Result<uint64_t>(int directory, const char* path)>;
+
+  // Fails with ETIMEDOUT at `deadline`.
+  Task<Result<uint64_t>> call_with_path(NodeId node, Instant deadline, PathFunction function,
+                                        bool takes_inode_lock = false);
+  Task<Result<uint64_t>> call_with_file_by_path(NodeId node, FileFunction function);
   void reply_with_file(fuse_req_t request, std::string_view name);
 
   FileSystem& file_system_;
