@@ -96,11 +96,18 @@ std::vector<uint64_t> read_failed_seeds() {
   return seeds;
 }
 
-TEST(SimulationTest, SeedsThatOnceFailedPass) {
-  for (const uint64_t seed : read_failed_seeds()) {
-    expect_simulation_passes(draw_scenario(seed));
+// Each shard has its own CTest timeout, which matters under AddressSanitizer.
+constexpr size_t kSeedShardCount = 4;
+using FailedSeedTest = testing::TestWithParam<size_t>;
+
+TEST_P(FailedSeedTest, SeedsThatOnceFailedPass) {
+  const std::vector<uint64_t> seeds = read_failed_seeds();
+  for (size_t index = GetParam(); index < seeds.size(); index += kSeedShardCount) {
+    expect_simulation_passes(draw_scenario(seeds[index]));
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(Shards, FailedSeedTest, testing::Range(size_t{0}, kSeedShardCount));
 
 // The seeds of f7b7a14. A new fault belongs in a variant, because a new FaultType changes all
 // plans.
