@@ -26,3 +26,5 @@ From the code, a firewall that resets the connection, or a partition that still 
 show a volume that fills up. At first a torn view record started the hour for slots that never had a node, and `RandomFaults` failed.
 
 **Independent check.** A node was paused for about 25 s with 200 files open. Two others unlinked them, and one of those unmounted. All stayed readable, and all space returned after the close.
+In a second check, a node was killed with all lock servers. Two others filled and emptied the volume six times, and each time got at least 166 of its 172 MiB.
+`statfs` showed less than 1 MiB free, also for the emptied volume, until the node was mounted again.

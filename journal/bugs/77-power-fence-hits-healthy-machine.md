@@ -28,3 +28,5 @@ the bug before the fix. Both original cases pass. `CommandTimesOutWhileItsCoordi
 A node unmounted before or after the lock servers stopped, mounted again and was paused, alone or with a kill of the block server
 or of all lock servers. The command ran once in each of the six cases, and for no other node. A command under `timeout`
 still outlived its coordinator: [bug 138](138-fence-command-escapes-watchdog.md). The two new tests are as strict as the old ones.
+
+With all lock servers paused, a command under `timeout` ended at `power_fence_timeout`. The retry succeeded, and no child process remained.

@@ -30,7 +30,7 @@ A reader who wrote none of these changes compared each with its predecessor.
 
 ## Excuses that remain
 
-- No history run of CI limits stalls below 20 s, and each has one fixed plan of faults.
+- `history.FencedSurvivors` does not limit stalls below 20 s, and each history run of CI has one fixed plan of faults.
 - In the simulator, a small disk excuses any ENOSPC or short write, and an absence of 4 leases or a second fault excuses ESTALE.
 - A read that sees its node's unfinished store is not checked. Times after `fallocate` are not compared.
 - Tests retry EINTR from an io_uring append (29), and wait for `getcwd` during a lookup of the new name (30).
@@ -81,3 +81,15 @@ Three were too slow to finish: the directory streams of 34, the later steps of 3
 - [33](33-many-mapped-files.md#a-second-cause) was listed as fixed, and still showed.
 - 104 was listed as fixed, and gave 9 wrong answers of 36,272 through a descriptor of a file. See [110](110-permission-check-uses-old-mode.md).
 - All other failures were listed as open: 11, 20, 25, 29, 30, 43, 45, 58, 63, 69, 110, 128, 135, 150 and 152.
+
+## A reading of rule `stall` and the membership tests
+
+By a reader who wrote none of these changes. Repetitions ran three at a time, at a load average of 70 to 160.
+
+| Change | Verdict |
+| --- | --- |
+| Rule `stall` in three history tests (4aad910, d3eb7ce) | Stricter. `EachFaultType` passed 13 of 13 runs, `DefaultSettings` 21 of 21 and `IoctlRename` 30 of 30, with stalls of at most 2.22 s. With `--lease 4` the rule failed, at 3.90 s and 3.76 s. `FencedSurvivors` is unchanged. |
+| The host probe | It excused under 1 s in 58 of those runs, and 12 to 14 s in three. It shares the image's filesystem, so it would also excuse a stall that the product causes by saturating that disk. |
+| Each seed runs the original faults, then the variants (2d0e576) | Stricter. The seeds that once failed then took 360 s of their 900 s under AddressSanitizer, so they now run in four shards. |
+| The broken link's limit of 6 s (b4643ff) | Restored, and CTest runs it alone. 10 of 10; the whole test took 3.7 to 4.4 s. It has no probe, so a slow disk can fail it. |
+| The expected failures of 23, 24 and 77 became regression tests | As strict: the same steps and limits. 10 of 10 each. That of 77 proves nothing if load delays its pause beyond the command's 2 s. |
