@@ -60,5 +60,5 @@ locks, while nodes were paused or cut off and lock servers were stopped, killed 
 confirmed twice. A restart in the first lease of a pause still killed a holder: [bug 137](137-early-shard-move-loses-locks.md).
 
 A third tester checked the proposals, and found [bug 172](172-partial-proposal-gives-two-holders.md). Twelve processes on four nodes incremented counters under locks, through 169 pauses
-and 165 crashes of servers or other nodes. None of 49,455 increments was lost or confirmed twice. If two nodes are paused across a server's crash, the first to rejoin
+and 175 crashes of servers or other nodes. None of 49,455 increments was lost or confirmed twice. If two nodes are paused across a server's crash, the first to rejoin
 does not wait for the second, and loses its locks: in 14 of 49 runs, although both were resumed at once.
