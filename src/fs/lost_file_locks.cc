@@ -177,6 +177,16 @@ bool LostFileLocks::is_descendant_of_surviving_holder(const CallerProcess& proce
   });
 }
 
+bool LostFileLocks::has_running_holder(uint32_t process_id, uint64_t ancestry_tag) const {
+  return std::any_of(surviving_holders_.lower_bound({process_id, 0, 0}),
+                     surviving_holders_.lower_bound({process_id + 1, 0, 0}),
+                     [&](const auto& entry) {
+                       const SurvivingHolder& holder = entry.second;
+                       return holder.record.ancestry_tag == ancestry_tag && holder.process &&
+                              holder.process->has_thread(process_id);
+                     });
+}
+
 // Repeats the scan for the new processes after one was unreadable, because that may have forked.
 Task<> LostFileLocks::add_tagged_processes(std::set<uint64_t> ancestry_tags) {
   std::set<uint32_t> previous_ids;
@@ -190,7 +200,7 @@ Task<> LostFileLocks::add_tagged_processes(std::set<uint64_t> ancestry_tags) {
       const std::optional<uint64_t> tag = process ? process->read_ancestry_tag() : std::nullopt;
       if (!tag) {
         is_complete = false;
-      } else if (ancestry_tags.contains(*tag)) {
+      } else if (ancestry_tags.contains(*tag) && !has_running_holder(id, *tag)) {
         spdlog::warn("process {} descends from a former lock holder; its calls fail with EIO", id);
         add_surviving_holder(
             {.process_id = id, .open_ticks = process->get_open_ticks(), .ancestry_tag = *tag},

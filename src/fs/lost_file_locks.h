@@ -210,7 +210,8 @@ class LostFileLocks {
     return !surviving_holders_.empty() || !hidden_holder_uids_.empty();
   }
   bool is_descendant_of_surviving_holder(const CallerProcess& process) const;
-  // Adds each process that has one of `ancestry_tags` as a surviving holder.
+  bool has_running_holder(uint32_t process_id, uint64_t ancestry_tag) const;
+  // Adds each process that has one of `ancestry_tags` as a surviving holder, unless it is one.
   Task<> add_tagged_processes(std::set<uint64_t> ancestry_tags);
   void start_exit_polling();
   void refuse_calls(const std::shared_ptr<CallerProcess>& process);

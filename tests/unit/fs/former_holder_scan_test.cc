@@ -13,25 +13,27 @@ using namespace std::chrono_literals;
 
 constexpr uint32_t kHolderId = 100;  // The last process of the machine.
 constexpr uint64_t kLockHandle = 7;
+constexpr uint64_t kAncestryTag = 9;  // Of every process.
 
 class SingleThreadedProcess final : public CallerProcess {
  public:
-  SingleThreadedProcess(uint32_t id, std::set<uint32_t>& running_ids)
-      : id_(id), running_ids_(running_ids) {}
+  SingleThreadedProcess(uint32_t id, uint64_t open_ticks, std::set<uint32_t>& running_ids)
+      : id_(id), open_ticks_(open_ticks), running_ids_(running_ids) {}
 
   uint32_t get_id() const override { return id_; }
-  uint64_t get_open_ticks() const override { return 0; }
+  uint64_t get_open_ticks() const override { return open_ticks_; }
   std::set<uint32_t> list_thread_ids() const override { return {id_}; }
   bool has_thread(uint32_t thread_id) const override {
     return thread_id == id_ && running_ids_.contains(id_);
   }
   bool has_later_descendant(uint32_t /*thread_id*/) const override { return false; }
   uint64_t set_ancestry_tag() override { return 0; }
-  std::optional<uint64_t> read_ancestry_tag() const override { return 0; }
+  std::optional<uint64_t> read_ancestry_tag() const override { return kAncestryTag; }
   bool send_kill_signal() override { return running_ids_.erase(id_) != 0; }
 
  private:
   uint32_t id_;
+  uint64_t open_ticks_;
   std::set<uint32_t>& running_ids_;
 };
 
@@ -45,7 +47,7 @@ class SlowInspector final : public ProcessInspector {
 
   std::set<uint32_t> list_process_ids() const override { return running_ids_; }
   std::shared_ptr<CallerProcess> open_process(uint32_t thread_id) override {
-    return std::make_shared<SingleThreadedProcess>(thread_id, running_ids_);
+    return std::make_shared<SingleThreadedProcess>(thread_id, ++open_ticks_, running_ids_);
   }
   Task<std::optional<ProcessSnapshot>> inspect_process(
       uint32_t thread_id, std::set<uint64_t> /*inode_numbers*/) override {
@@ -63,6 +65,19 @@ class SlowInspector final : public ProcessInspector {
 
  private:
   std::set<uint32_t> running_ids_;
+  uint64_t open_ticks_ = 0;
+};
+
+class HolderIdRecorder final : public SurvivingHolderRecorder {
+ public:
+  void record_surviving_holder(const SurvivingHolderRecord& holder) override {
+    process_ids.insert(holder.process_id);
+  }
+  void erase_surviving_holder(const SurvivingHolderRecord& holder) override {
+    process_ids.extract(holder.process_id);
+  }
+
+  std::multiset<uint32_t> process_ids;
 };
 
 TEST(FormerHolderScanTest, KillsTheHolderFirstAlthoughTheScanOutlastsTheTimeout) {
@@ -74,6 +89,27 @@ TEST(FormerHolderScanTest, KillsTheHolderFirstAlthoughTheScanOutlastsTheTimeout)
                  {.handles = {kLockHandle}, .thread_id = kHolderId});
   simulator.run(locks.terminate_former_holders(2s));
   EXPECT_FALSE(inspector.list_process_ids().contains(kHolderId));
+}
+
+// Each exit starts a scan for the tag, and each record keeps a descriptor open.
+TEST(FormerHolderScanTest, RecordsEachDescendantOnce) {
+  Simulator simulator(1);
+  SlowInspector inspector;
+  HolderIdRecorder recorder;
+  LostFileLocks locks;
+  locks.set_process_inspector(inspector);
+  locks.set_mount_recorder(recorder);
+  const auto run_test = [&]() -> Task<> {
+    locks.add_surviving_holder({.process_id = kHolderId, .ancestry_tag = kAncestryTag},
+                               inspector.open_process(kHolderId));
+    for (uint32_t id = kHolderId; id > kHolderId - 3; --id) {
+      inspector.open_process(id)->send_kill_signal();
+      co_await sleep_for(5s);
+      EXPECT_TRUE(std::ranges::equal(recorder.process_ids, inspector.list_process_ids()))
+          << recorder.process_ids.size() << " records after the exit of process " << id;
+    }
+  };
+  simulator.run(run_test());
 }
 
 }  // namespace
