@@ -69,7 +69,8 @@ SizeChannel::SizeChannel(FileSystem& file_system, const NodeTable& nodes)
     : file_system_(file_system),
       nodes_(nodes),
       directory_name_(fmt::format(".tandemfs-{:016x}", generate_random())),
-      marker_time_ns_(static_cast<int64_t>(generate_random() >> 2)) {}
+      marker_time_ns_(static_cast<int64_t>(generate_random() >> 2)),
+      last_entry_number_(generate_random()) {}
 
 void SizeChannel::attach_to_mount(fuse_session* session, const MountRoot& root) {
   session_ = session;
@@ -79,7 +80,7 @@ void SizeChannel::attach_to_mount(fuse_session* session, const MountRoot& root) 
 Task<Result<uint64_t>> SizeChannel::call_with_path(NodeId node, Instant deadline,
                                                    PathFunction function, bool takes_inode_lock) {
   // The thread of a cancelled call may still look its name up, so no name is used twice.
-  const std::string name = std::to_string(++entry_count_);
+  const std::string name = std::to_string(++last_entry_number_);
   entries_[name] = node;
   BOOST_SCOPE_EXIT_ALL(&) { entries_.erase(name); };
   auto call = [function = std::move(function), root = root_, path = directory_name_ + '/' + name] {

@@ -79,7 +79,8 @@ class SizeChannel {
   fuse_session* session_ = nullptr;
   MountRoot root_;
   std::map<std::string, NodeId, std::less<>> entries_;
-  uint64_t entry_count_ = 0;
+  // Starts at random, because the kernel keeps the dentries of a killed node process.
+  uint64_t last_entry_number_;
   bool has_logged_failure_ = false;
 };
 

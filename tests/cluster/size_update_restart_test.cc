@@ -1,0 +1,51 @@
+// A node's process dies while it updates the kernel's sizes of open files.
+
+#include <atomic>
+
+#include "known_bugs/fault_fixture.h"
+
+namespace tandemfs {
+namespace {
+
+constexpr int kFileCount = 16;
+
+using SizeUpdateRestartTest = FaultFixture;
+
+// Each process makes more updates than its predecessor, whose dentries are still in the kernel.
+TEST_F(SizeUpdateRestartTest, InterruptedUpdatesMakeNoLaterUpdateFail) {
+  start_cluster({.node_count = 2, .lock_server_count = 1});
+  const auto is_stopping = std::make_shared<std::atomic<bool>>(false);
+  std::vector<BackgroundCall> calls;
+  for (int index = 0; index < kFileCount; ++index) {
+    const std::string name = std::to_string(index);
+    write_file(get_mount(0) / name, "");
+    calls.push_back(start_call(
+        [is_stopping, local_path = get_mount(0) / name, remote_path = get_mount(1) / name] {
+          const FileDescriptor local_file = open_file(local_path, O_RDWR);
+          const FileDescriptor remote_file = open_file(remote_path, O_RDWR);
+          int error = 0;
+          for (off_t size = 1; error == 0 && !*is_stopping; size ^= 1) {
+            error = get_errno(ftruncate(remote_file.get(), size));
+          }
+          return error;
+        }));
+  }
+  uint64_t min_update_count = 50;
+  for (int process_index = 0; process_index < 3; ++process_index) {
+    if (process_index > 0) {
+      min_update_count = 2 * query_counter("node-0", "fuse.size_updates");
+      crash_node_process("node-0");
+      EXPECT_EQ(wait_for_result(start_write(get_mount(0) / "file"), 60s), 0);
+    }
+    EXPECT_TRUE(wait_until(
+        [&] { return query_counter("node-0", "fuse.size_updates") >= min_update_count; }, 60s));
+  }
+  *is_stopping = true;
+  for (const BackgroundCall& call : calls) {
+    EXPECT_EQ(wait_for_result(call, 60s), 0);
+  }
+  EXPECT_THAT(read_log("node-0"), testing::Not(testing::HasSubstr("cannot update")));
+}
+
+}  // namespace
+}  // namespace tandemfs
