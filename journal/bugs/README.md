@@ -1,6 +1,7 @@
 # Bugs
 
 One entry for each bug of f7b7a14 and later. A number is only an identifier. [cost.md](cost.md) has the cost of the fixes.
+[dovecot-dbox.md](dovecot-dbox.md) traces a loss of mail on mdbox to Dovecot.
 
 ## Open, wholly or in part
 
