@@ -187,6 +187,9 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 166 | [A restart failed overwrites from another PID namespace](161-hidden-write-fails-in-restart.md) |
 | 168 | [After a rejoin, a walk missed the mount below a moved directory](168-walk-misses-mount-after-rejoin.md) |
 | 172 | [A rejoining node kept a byte range that another node had locked](172-partial-proposal-gives-two-holders.md) |
+| 174 | [A mount hung if its original path no longer led to it](174-moved-mount-hangs.md) |
+| 175 | [The descendants of a former lock holder used up the node's descriptors](175-descendant-records-leak.md) |
+| 177 | [An update of the kernel's size failed after a restart](177-size-update-fails-after-restart.md) |
 
 ## Leads
 
@@ -204,6 +207,8 @@ From reading, or seen once. None has a test.
   A node that has only read a later state forgets it when its process dies (11).
 - **Locks:** a lock server that skips a view transfers no file locks (24).
   A coordinator that dies just after it starts a fence command can leave it running (138). Dovecot once logged "duplicate transaction log sequence" after a pause.
+- **Mail:** kills of node processes, which kill lock holders, damaged Dovecot's mdbox and mbox files. So did kills of its sessions on a local disk.
+  One mbox run left 71 of 756 messages unfetched, probably because its client failed on a truncated one; two local runs left none.
 - **Space:** a node in a crash loop may postpone freeing on a full volume.
   93 may remain without `FUSE_NOTIFY_PRUNE`.
 - **Names:** the symbolic link that a restarted `open` keeps may outlive its call (57, 151).

@@ -93,3 +93,17 @@ By a reader who wrote none of these changes. Repetitions ran three at a time, at
 | Each seed runs the original faults, then the variants (2d0e576) | Stricter. The seeds that once failed then took 360 s of their 900 s under AddressSanitizer, so they now run in four shards. |
 | The broken link's limit of 6 s (b4643ff) | Restored, and CTest runs it alone. 10 of 10; the whole test took 3.7 to 4.4 s. It has no probe, so a slow disk can fail it. |
 | The expected failures of 23, 24 and 77 became regression tests | As strict: the same steps and limits. 10 of 10 each. That of 77 proves nothing if load delays its pause beyond the command's 2 s. |
+
+## Tests changed with the later fixes of restarts and lost locks
+
+Read by an independent tester of those fixes.
+
+| Test | Verdict |
+| --- | --- |
+| `CloseAfterANewMountDoesNotEndTheLoss` (60) | Stricter than its expected failure: it requires EIO, and adds a description's lock. |
+| `OrphanOfALockHolderTest` (44) | Stricter: the orphan's call must run and fail, also after a scan, a restart and a new mount. |
+| `BindMountOutlivesTheNodeProcess` (150) | The same steps and limit, and it requires success. It showed [174](174-moved-mount-hangs.md). |
+| `PartlyReadDirectoryFailsUntilItIsRewound` | Replaced by stricter tests, which compare names. EIO and the rewind are still checked, for a pass beyond 16 MiB. |
+| `NodeIsNotMountedWhileItsPausedPredecessorHasHolders` | The same assertions. Only the refused process runs without the leak check. |
+| `NextMountEndsTheCallsOfANodeWhoseProcessesWereAllKilled` (67) | As strict: a write after the fence still fails it. A run in which the kernel writes the page before the pause does not exercise the hang. |
+| `FormerHolderScanTest` | Only its fake process changed. |
