@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <bit>
 #include <climits>
+#include <iterator>
+#include <sstream>
 
 #include "fuse/blocking_call.h"
 #include "fuse/thread_files.h"
@@ -18,6 +20,28 @@ namespace {
 constexpr ptrdiff_t kMaxThreadCount = 1024;
 
 std::counting_semaphore<> memory_write_slots(kMaxThreadCount);
+
+// Returns the fields of a stat file that follow the command name.
+std::vector<std::string> read_stat_fields(pid_t thread_id, std::string_view name) {
+  const std::string text = read_thread_file(thread_id, name);
+  std::istringstream fields(text.substr(text.rfind(')') + 1));
+  return {std::istream_iterator<std::string>(fields), std::istream_iterator<std::string>()};
+}
+
+// Only another thread's page fault copies a page of the buffer. The fault counts of the process
+// include those of its exited threads.
+bool may_have_faults_of_other_threads(pid_t thread_id) {
+  constexpr size_t kMinorFaultIndex = 7;
+  constexpr size_t kMajorFaultIndex = 9;
+  constexpr size_t kThreadCountIndex = 17;
+  const std::vector<std::string> thread = read_stat_fields(thread_id, "stat");
+  if (thread.size() <= kThreadCountIndex || thread[kThreadCountIndex] != "1") {
+    return true;
+  }
+  const std::vector<std::string> process = read_stat_fields(thread_id, "../../stat");
+  return process.size() != thread.size() || process[kMinorFaultIndex] != thread[kMinorFaultIndex] ||
+         process[kMajorFaultIndex] != thread[kMajorFaultIndex];
+}
 
 bool is_vectored_read(const SystemCallRegisters& call) {
   return call.number == SYS_readv || call.number == SYS_preadv || call.number == SYS_preadv2;
@@ -75,8 +99,7 @@ bool store_data(const DirectRead& read, const SystemCallRegisters& call, const B
 }  // namespace
 
 Task<> fill_read_buffer(DirectRead read, ByteSpan data) {
-  if (data.empty() ||
-      find_status_value(read_thread_file(read.thread_id, "status"), "Threads") == "1") {
+  if (data.empty() || !may_have_faults_of_other_threads(read.thread_id)) {
     co_return;
   }
   const auto call = parse_system_call_registers(co_await wait_for_system_call_text(read.thread_id));

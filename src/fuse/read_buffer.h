@@ -19,7 +19,7 @@ struct DirectRead {
 };
 
 // Precedes the reply to `read`, and stores `data` where the kernel will. Does nothing for a process
-// with one thread, or if procfs does not show the buffer.
+// that has had only one thread, or if procfs does not show the buffer.
 Task<> fill_read_buffer(DirectRead read, ByteSpan data);
 
 }  // namespace tandemfs
