@@ -262,8 +262,8 @@ void FuseAdapter::forget_lookups(NodeId node, uint64_t count) {
 Task<Status> FuseAdapter::get_attributes(fuse_req_t request, NodeId node, bool has_handle) {
   if (get_inode(node).is_directory) {
     CO_TRY(co_await check_directory_node(get_thread_id(request), node));
-    const Attributes attributes = CO_TRY(
-        co_await directory_attributes_.get_attributes(get_thread_id(request), get_inode(node)));
+    const Attributes attributes = CO_TRY(co_await directory_attributes_.get_attributes(
+        get_thread_id(request), get_inode(node), get_device_number()));
     co_await kernel_sizes_.get_permissions().prepare_reply(get_thread_id(request), node,
                                                            attributes);
     if (!move_follower_.has_current_parent(nodes_.get_node(node), attributes)) {

@@ -3,6 +3,7 @@
 #include "base/counter.h"
 #include "fs/move_watcher.h"
 #include "fuse/kernel_stack.h"
+#include "fuse/mount_table.h"
 #include "fuse/thread_files.h"
 
 namespace tandemfs {
@@ -13,7 +14,8 @@ Counter busy_stat_count("fuse.busy_directory_stats");
 
 }  // namespace
 
-Task<Result<Attributes>> DirectoryAttributes::get_attributes(pid_t thread_id, InodeId directory) {
+Task<Result<Attributes>> DirectoryAttributes::get_attributes(pid_t thread_id, InodeId directory,
+                                                             dev_t device) {
   bool is_permission_check = false;
   if (!file_system_.is_directory_idle(directory)) {
     is_permission_check = co_await detector_.is_checking_permission(thread_id);
@@ -26,8 +28,10 @@ Task<Result<Attributes>> DirectoryAttributes::get_attributes(pid_t thread_id, In
   // Every path walk begins with this request.
   MoveWatcher& watcher = file_system_.get_move_watcher();
   co_await watcher.wait_for_resumed_watches();
-  // A lookup of a new name would create a second dentry, which has no mounts below it.
-  if (watcher.may_have_missed_moves() && !is_own_thread(thread_id)) {
+  // A lookup of a new name would create a second dentry, which has no mounts below it. The wait
+  // grows with the number of missed moves, so only a submount justifies it.
+  if (watcher.may_have_missed_moves() && !is_own_thread(thread_id) &&
+      (has_submount(thread_id, device) || has_submount(getpid(), device))) {
     const std::optional<KernelStack> stack = co_await KernelStack::read_stack(thread_id);
     if (stack && stack->is_walking_path()) {
       co_await watcher.wait_for_missed_moves();

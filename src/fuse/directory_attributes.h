@@ -14,7 +14,8 @@ class DirectoryAttributes {
  public:
   explicit DirectoryAttributes(FileSystem& file_system) : file_system_(file_system) {}
 
-  Task<Result<Attributes>> get_attributes(pid_t thread_id, InodeId directory);
+  // `device` is that of the mount.
+  Task<Result<Attributes>> get_attributes(pid_t thread_id, InodeId directory, dev_t device);
 
  private:
   FileSystem& file_system_;

@@ -18,4 +18,7 @@ struct MountEntry {
 std::optional<std::vector<MountEntry>> read_mount_table();
 std::optional<std::vector<MountEntry>> read_mount_table(pid_t thread_id);
 
+// Whether procfs shows a mount inside a mount of `device` in the thread's namespace.
+bool has_submount(pid_t thread_id, dev_t device);
+
 }  // namespace tandemfs

@@ -172,6 +172,22 @@ TEST_F(ReusedDirectoryNameTest, FirstWalkAfterAFaultReachesTheMountBelowAMovedDi
   });
 }
 
+TEST_F(ReusedDirectoryNameTest, WalkAfterARejoinDoesNotWaitForOtherMovesWithoutASubmount) {
+  write_file(get_mount(0) / "unrelated", "");
+  std::future<int> error;
+  {
+    const KernelDirectoryLock lock(get_parent(0));
+    pause_process("node-0");
+    EXPECT_EQ(try_rename(get_parent(1) / "a", get_parent(1) / "b", RENAME_EXCHANGE), 0);
+    signal_process("node-0", SIGCONT);
+    error = std::async(std::launch::async,
+                       [&] { return try_open(get_mount(0) / "unrelated", O_RDONLY); });
+    EXPECT_TRUE(wait_until(
+        [&] { return error.wait_for(std::chrono::seconds(0)) == std::future_status::ready; }));
+  }
+  EXPECT_EQ(error.get(), 0);
+}
+
 // Lookups of former names make the helper thread check dentries while later renames move them.
 TEST_F(ReusedDirectoryNameTest, DescriptorsFollowRandomLocalMoves) {
   const std::array<Path, 2> roots = {get_parent(0), get_directory() / "reference"};
