@@ -187,8 +187,10 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 166 | [A restart failed overwrites from another PID namespace](161-hidden-write-fails-in-restart.md) |
 | 168 | [After a rejoin, a walk missed the mount below a moved directory](168-walk-misses-mount-after-rejoin.md) |
 | 172 | [A rejoining node kept a byte range that another node had locked](172-partial-proposal-gives-two-holders.md) |
+| 173 | [On Linux 6.1, `read` missed its buffer if the forking thread had exited](173-read-beside-exited-thread.md) |
 | 174 | [A mount hung if its original path no longer led to it](174-moved-mount-hangs.md) |
 | 175 | [The descendants of a former lock holder used up the node's descriptors](175-descendant-records-leak.md) |
+| 176 | [After a rejoin, every path walk waited for all missed moves](176-rejoin-stalls-all-walks.md) |
 | 177 | [An update of the kernel's size failed after a restart](177-size-update-fails-after-restart.md) |
 
 ## Leads
