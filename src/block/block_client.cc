@@ -175,8 +175,9 @@ class NbdClient final : public BlockClient {
     if (has_failed()) {
       co_return make_disconnected_error();
     }
-    if (length > kMaxTransferBytes) {
-      co_return make_error(EINVAL, fmt::format("length {} exceeds {}", length, kMaxTransferBytes));
+    const uint64_t max_length = command == nbd::kAllocate ? UINT32_MAX : kMaxTransferBytes;
+    if (length > max_length) {
+      co_return make_error(EINVAL, fmt::format("length {} exceeds {}", length, max_length));
     }
     Call call;
     call.request = {.flags = flags,

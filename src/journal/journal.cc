@@ -456,11 +456,12 @@ class RingJournal final : public Journal {
 
 // For the coordinator's records and the slot. A failure must not keep the node from reading, and a
 // full XFS fails the call even if the range has no hole.
-Task<> allocate_backing_for_slot(BlockDevice& device, const Superblock& superblock, uint32_t slot) {
+Task<Status> allocate_backing_for_slot(BlockDevice& device, const Superblock& superblock,
+                                       uint32_t slot) {
   const uint64_t start = superblock.get_journal_header_address(slot);
   std::ignore = co_await device.allocate_range(0, superblock.slots_offset);
-  std::ignore = co_await device.allocate_range(
-      start, superblock.get_journal_header_address(slot + 1) - start);
+  co_return co_await device.allocate_range(start,
+                                           superblock.get_journal_header_address(slot + 1) - start);
 }
 
 }  // namespace
@@ -483,10 +484,13 @@ Task<Result<std::unique_ptr<Journal>>> Journal::open(BlockDevice& device,
   const JournalArea area(device, superblock, slot);
   const JournalHeader header{.journal_id = generate_journal_id(previous.journal_id),
                              .state = JournalState::kOpen};
-  co_await allocate_backing_for_slot(device, superblock, slot);
-  // Whatever the ring holds must not pass for a later journal; see stale_header.h.
-  const Bytes marker = encode_empty_ring_marker();
-  CO_TRY(co_await area.write_ring(0, marker, Durability::kDurable));
+  const Status allocation = co_await allocate_backing_for_slot(device, superblock, slot);
+  // Whatever the ring holds must not pass for a later journal; see stale_header.h. A marker without
+  // space would fail the commits of all nodes.
+  if (allocation || allocation.error().code != ENOSPC) {
+    const Bytes marker = encode_empty_ring_marker();
+    CO_TRY(co_await area.write_ring(0, marker, Durability::kDurable));
+  }
   CO_TRY(co_await area.write_header(header));
   co_return std::make_unique<RingJournal>(device, area, header.journal_id, std::move(options));
 }

@@ -21,6 +21,41 @@ class FullImageFilesystemTest : public FaultFixture,
     FaultFixture::TearDown();
   }
 
+  void create_image(CommandLine options) {
+    fs::create_directory(image_directory);
+    ASSERT_EQ(mount("tmpfs", image_directory.c_str(), "tmpfs", 0, "size=96M"), 0);
+    options.insert(options.begin(), {"mkfs", image_directory / "image", "--size", "256M"});
+    run_checked_command(make_tandemfs_command(options));
+    fs::create_symlink(image_directory / "image", get_image_path());
+  }
+
+  void start_two_nodes() {
+    run_checked_command(
+        make_tandemfs_command({"cluster", "up", get_directory(), "--nodes", "2", "--lock-servers",
+                               "1", "--durability-mode", GetParam()}));
+  }
+
+  int fill_image_filesystem() {
+    return try_write_file(image_directory / "filler", std::string(96 * kMebibyte, 'x'));
+  }
+
+  void start_third_node_without_space() {
+    create_image({});
+    start_two_nodes();
+    write_file(get_mount(0) / "file", "data");
+    stop_cluster();  // No pending discard may free space later.
+    start_two_nodes();
+    ASSERT_EQ(fill_image_filesystem(), ENOSPC);
+    start_node(2);
+    ASSERT_TRUE(wait_for_mount(2));
+  }
+
+  BackgroundCall start_rename(size_t node) {
+    return start_call([mount = get_mount(node)] {
+      return get_errno(rename((mount / "file").c_str(), (mount / "renamed").c_str()));
+    });
+  }
+
   // Returns the first error, or kStillBlocked.
   int write_files_until_error(size_t file_bytes) {
     const BackgroundCall writer = start_call([this, file_bytes] {
@@ -41,15 +76,11 @@ INSTANTIATE_TEST_SUITE_P(Modes, FullImageFilesystemTest,
                          [](const auto& info) { return info.param; });
 
 TEST_P(FullImageFilesystemTest, WritersGetEnospcAndReadersContinue) {
-  fs::create_directory(image_directory);
-  ASSERT_EQ(mount("tmpfs", image_directory.c_str(), "tmpfs", 0, "size=64M"), 0);
-  run_checked_command(make_tandemfs_command({"mkfs", image_directory / "image", "--size", "256M"}));
-  fs::create_symlink(image_directory / "image", get_image_path());
-  run_checked_command(
-      make_tandemfs_command({"cluster", "up", get_directory(), "--nodes", "2", "--lock-servers",
-                             "1", "--durability-mode", GetParam()}));
+  // The default journal of a volume of 64 GiB or more.
+  create_image({"--nodes", "2", "--journal-size", "32M"});
+  start_two_nodes();
   write_file(get_mount(0) / "file", "data");
-  ASSERT_EQ(try_write_file(image_directory / "filler", std::string(64 * kMebibyte, 'x')), ENOSPC);
+  ASSERT_EQ(fill_image_filesystem(), ENOSPC);
   for (const size_t file_bytes : {kMebibyte, 16 * kKibibyte, size_t{0}}) {
     ASSERT_EQ(write_files_until_error(file_bytes), ENOSPC);
     ASSERT_EQ(wait_for_result(start_read(get_mount(1) / "file"), 60s), 0);
@@ -67,6 +98,23 @@ TEST_P(FullImageFilesystemTest, WritersGetEnospcAndReadersContinue) {
   EXPECT_TRUE(read_file(get_mount(1) / "last") == data);
   kill_cluster();
   EXPECT_EQ(run_fsck().exit_code, 0);
+}
+
+TEST_P(FullImageFilesystemTest, FirstMountOfANodeReadsAndStallsNoOther) {
+  ASSERT_NO_FATAL_FAILURE(start_third_node_without_space());
+  EXPECT_EQ(wait_for_result(start_read(get_mount(2) / "file"), 60s), 0);
+  EXPECT_EQ(wait_for_result(start_rename(0), 60s), 0);
+}
+
+using UnallocatedJournalTest = FullImageFilesystemTest;
+
+INSTANTIATE_TEST_SUITE_P(Modes, UnallocatedJournalTest, testing::Values("group_sync"),
+                         [](const auto& info) { return info.param; });
+
+TEST_P(UnallocatedJournalTest, RenameReturns) {
+  ASSERT_NO_FATAL_FAILURE(start_third_node_without_space());
+  const int result = wait_for_result(start_rename(2));
+  EXPECT_INTERMITTENT_BUG(182, result != kStillBlocked);
 }
 
 }  // namespace
