@@ -72,7 +72,7 @@ TEST_F(DeliveryModelTest, IdleDirectoriesResumeWithoutATurnOfEachNode) {
   DeliveryModel model({.node_count = 32, .round_trip_us = 2000});
   model.run_deliveries(1s);
   model.suspend_deliveries(5s);
-  expect_start_without_stall(model, /*max_latency=*/250ms, /*min_delivery_count=*/778);
+  expect_start_without_stall(model, /*max_latency=*/250ms, /*min_delivery_count=*/785);
 }
 
 // All nodes list tmp/ when it has been quiet for long enough to merge.
@@ -80,7 +80,7 @@ TEST_F(DeliveryModelTest, WritersThatReturnDuringMergesWaitForOneMergingNode) {
   DeliveryModel model({.node_count = 32, .round_trip_us = 2000});
   model.run_deliveries(1500ms);
   model.suspend_deliveries(17s, /*listing_delay=*/12s);
-  expect_start_without_stall(model, /*max_latency=*/350ms, /*min_delivery_count=*/778);
+  expect_start_without_stall(model, /*max_latency=*/350ms, /*min_delivery_count=*/785);
 }
 
 TEST_F(DeliveryModelTest, RootThatFillsInItsFirstTurnsBecomesParallelToo) {

@@ -316,9 +316,11 @@ TEST_F(ImageServerTest, CopyOfARunningServersImageIsRefusedAfterItsCrash) {
   start_server();
   const Bytes old_content = read_file(image_path, 0, kReservedAreaEnd);
   // The copy may already hold the id of the first update.
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::minutes(1);
   for (int update = 0; update < 2; ++update) {
     const Bytes recorded_id = read_file(options.boot_id_path, 0, sizeof(uint64_t));
     while (read_file(options.boot_id_path, 0, sizeof(uint64_t)) == recorded_id) {
+      ASSERT_LT(std::chrono::steady_clock::now(), deadline) << "the boot id does not advance";
       std::this_thread::sleep_for(options.progress_interval);
     }
   }

@@ -134,8 +134,7 @@ TEST_F(SharedDirectoryTest, OnlyListingsDuringWritesDelayTheNext) {
 }
 
 TEST_F(SharedDirectoryTest, ModificationTimeIsThatOfTheLastChangeOfALongSharedPeriod) {
-  // More entries can split the buckets down to their minimum width.
-  create_entries(10, S_IFREG | 0644, /*name_bytes=*/5);
+  create_entries(20, S_IFREG | 0644, /*name_bytes=*/5);
   const uint64_t ended_count = get_counter("fs.shared_periods_ended");
   int64_t last_start_time_ns = 0;
   int64_t last_return_time_ns = 0;

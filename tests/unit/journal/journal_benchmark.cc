@@ -81,7 +81,7 @@ class JournalBenchmark {
     const auto journal = (co_await Journal::open(device, superblock_, slot, {})).value();
     if (!has_write_back) {
       device.block_writes(
-          [](const auto& write) { return write.durability != Durability::kDurable; });
+          [this](const auto& write) { return write.offset >= superblock_.chunks_offset; });
     }
     const uint64_t first_inode = add_chunk(*journal, ChunkKind::kInodes);
     const uint64_t first_bucket = add_chunk(*journal, ChunkKind::kPages);
