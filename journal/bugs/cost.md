@@ -37,3 +37,16 @@ It was repeated for that reason.
 | Onto one name | 1,321; 2,337; 1,387 | 670; 1,216; 1,820 |
 | One writer, 4 KiB calls, MB/s | 60.3; 72.4; 63.3 | 3.1; 3.2; 3.4 |
 | One writer, 1 MiB calls, MB/s | 666; 865; 599 | 158; 181; 226 |
+
+## With the journal header's round trip
+
+f7b7a14 and 1f17e23, by the same method. The host took some CPU time from the last pair, in which one call stalled for more than 3 s with no fault.
+
+| | f7b7a14 | 1f17e23 | Ratio of medians |
+| --- | --- | --- | --- |
+| 64 nodes, deliveries/s | 14,364; 14,828; 11,358 | 5,904; 5,825; 5,470 | 0.41 |
+| With 8 mounts each | 15,321; 15,917; 13,578 | 7,737; 7,537; 6,870 | 0.49 |
+| Its longest stall, ms | 1,304; 1,443; 1,361 | 2,800; 2,599; 3,157 | 2.06 |
+| Onto one name | 2,969; 3,088; 2,838 | 2,149; 2,079; 2,002 | 0.70 |
+| One writer, 4 KiB calls, MB/s | 64.9; 98.7; 77.9 | 3.2; 3.1; 3.1 | 0.04 |
+| One writer, 1 MiB calls, MB/s | 834; 833; 796 | 229; 218; 211 | 0.26 |

@@ -8,6 +8,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <fstream>
 #include <future>
 
 #include "base/detached_thread.h"
@@ -22,6 +23,14 @@ Status run_until_cancelled(const std::vector<std::string>& command, pid_t proces
                            int watchdog_pipe) {
   if (access(command[0].c_str(), X_OK) != 0) {
     return make_system_error(errno, "cannot start " + command[0]);
+  }
+  // The shell would interpret any other file, and succeed for an empty one.
+  std::string magic(4, '\0');
+  if (std::ifstream file(command[0]); file.is_open()) {
+    file.read(magic.data(), std::ssize(magic));
+    if (!magic.starts_with("#!") && magic != "\177ELF") {
+      return make_system_error(ENOEXEC, "cannot start " + command[0]);
+    }
   }
   // The child has the pipe open until it has written its id, so the watchdog cannot miss that.
   std::vector<std::string> arguments = {"/bin/sh", "-c", R"(echo $$ >&3 && exec "$0" "$@" 3>&-)"};

@@ -47,6 +47,11 @@ TEST_F(PowerFenceCommandTest, ErrorNamesTheCause) {
       ENOENT);
 }
 
+TEST_F(PowerFenceCommandTest, EmptyProgramFails) {
+  ASSERT_TRUE(write_text_file(path_, "", 0755, IfExists::kReplace));
+  EXPECT_FALSE(loop_.run(run_power_fence_command(loop_, {path_}, 0, std::chrono::hours(1))));
+}
+
 TEST_F(PowerFenceCommandTest, LoopRunsMeanwhileAndCancellationKillsTheProcessGroup) {
   const FileDescriptor file(open(path_.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600));
   const auto run_until_cancelled = [&]() -> Task<> {
