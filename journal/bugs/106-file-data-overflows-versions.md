@@ -18,7 +18,7 @@ which the fix of bug 60 had put into a file name in `/run`.
 
 **Related fixes,** from reading. The name of the block server's boot id file also revealed the volume id, and is now a keyed hash. Reservations erase newer pages on every volume,
 at the cost of a read, because replay prefers such a page to the journal's. `VolumeIdTest.NameOfTheBootIdFileDoesNotRevealIt` and `GrownSpaceTest.ReplayTakesNoFileDataForAPageWithoutAGrowthEither`
-were run only with the fixes. File data could also pass for a ring's first record without any secret, and a repair of the header then dropped the journal. That record now needs a page of the volume:
+failed with those fixes disabled, and the tester's script still passes. File data could also pass for a ring's first record without any secret, and a repair of the header then dropped the journal. That record now needs a page of the volume:
 `JournalRepairTest.FileDataIsNotTakenForTheRecordOfAJournalWithoutHeader` failed before. Behind a lost chunk header, only the volume id tells pages from data.
 
 A suspected loss of tombstones in a power loss did not show in `RepairTest.PowerLossRevivesNoInodeWhoseBlockIsReusedForData`.

@@ -24,7 +24,7 @@ Only the array can reject it, as with SCSI reservations, which were not tried.
 
 **Test.** `OlderImageTest.ReaderThatConnectsAfterTheElectionIsNotAdmitted` and `CrashedImageTest.CorruptOwnerRecordNeedsATakeover` failed on the old program. The scripts for (1) and (2) pass.
 `StorageDamageTest.EarlierCopyOfTheImageNeedsATakeover`, `ImageServerTest.CopyOfARunningServersImageIsRefusedAfterItsStop` and both cases of `RestorationTest` failed without their fixes.
-`ImageServerTest.CopyOfARunningServersImageIsRefusedAfterItsCrash`, `CopyWithoutAnOwnerRecordIsRefused` and `TakeoverEndsARefusalWhileTheClockIsBehind` were run only with their fixes.
+`ImageServerTest.CopyOfARunningServersImageIsRefusedAfterItsCrash`, `CopyWithoutAnOwnerRecordIsRefused` and `TakeoverEndsARefusalWhileTheClockIsBehind` failed with their fixes disabled; the first by waiting for ever, so it now has a timeout.
 `OlderImageTest` now removes the boot id file, so that it still tests the nodes, and two restores in `backup_test.cc` run `take-over`. `LostImageStateTest` in `tests/known_bugs` shows (4) and the rest of (3).
 
 **Cost.** 48 bytes of the view record. A corrupt owner record or a restore needs `take-over`.
@@ -40,3 +40,5 @@ Only the array can reject it, as with SCSI reservations, which were not tried.
 [An attempt](../../experiments/successor_refusal/changes.patch) starts its membership client earlier. The tester's script still showed the bug, in one run on a loaded machine, so it is not in the product.
 
 **Latest rerun.** The scripts for (1) and (2) pass. The cases for (3) and (4) still show the bug.
+
+**Third independent check.** After runs of over a minute, no start was refused following a kill, a clean stop, or a repair by this build or f7b7a14, with sectors of 512 and 4,096 bytes.

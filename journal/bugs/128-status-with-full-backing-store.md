@@ -14,3 +14,5 @@
 **Cost.** One request for each `status`.
 
 **Failed attempts and wrong guesses.** See 31.
+
+**Independent check.** The tester's script passes. The check found bug 181.

@@ -17,3 +17,5 @@ Only a snapshot from between its admission and that write still looks like a los
 **Cost.** The repair reads the view record, and a join takes one more durable write.
 
 **Failed attempts and wrong guesses.** None.
+
+**Independent check.** The tester's script passes with the marker. The check found bug 182.

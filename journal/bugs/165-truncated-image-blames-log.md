@@ -8,7 +8,7 @@
 
 **Fix.** The stamp decides. If it matches, the error states the size to restore with `truncate`.
 
-**Test.** `DamagedJournalTest.RepairOfATruncatedImageStatesItsSizeAndKeepsTheLog`. It was run only with the fix; the old message had no size.
+**Test.** `DamagedJournalTest.RepairOfATruncatedImageStatesItsSizeAndKeepsTheLog`. It fails without the fix. The tester's script passes, and keeps all 30 messages.
 
 **Cost.** None.
 

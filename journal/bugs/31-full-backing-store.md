@@ -45,3 +45,6 @@ The first version refused every allocation on a full filesystem, also for the de
 
 Only the exit and restart were tested, with failed flushes: see [69](69-failed-flush-and-discard.md). No filesystem was filled. The regression test restarts the server, whereas the expected failure that it replaced required the same process to resume.
 That is not restored. After a failed sync the kernel may have dropped any write since the last one, and the cache may have evicted its copy, so only a replay of all journals, as at a restart, is correct.
+
+A second check reran both original scripts with the allocation: callers resumed on a copy-on-write filesystem, and on tmpfs writers got ENOSPC, a reader continued and all 3,971 deliveries were intact.
+It found bugs 181 and 182. With the fix of 181, ext4, XFS and tmpfs were filled, every file could be read and removed, and writes succeeded again within 21 s, the delay of a discard.

@@ -54,6 +54,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 167 | [A preloaded rename reports its control file to inotify](167-control-file-in-inotify.md) |
 | 169 | [A backup does not mount beside a waiting node (no test)](169-copy-refused-beside-waiting-node.md) |
 | 171 | [A killed `rmdir` or `rename` detaches mounts on Linux 6.1 and 6.12](171-killed-removal-detaches-mounts.md) |
+| 182 | [A node's first mount on a full filesystem stalled the others (partly fixed)](182-first-mount-on-full-filesystem.md) |
 
 ## Fixed
 
@@ -192,6 +193,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 175 | [The descendants of a former lock holder used up the node's descriptors](175-descendant-records-leak.md) |
 | 176 | [After a rejoin, every path walk waited for all missed moves](176-rejoin-stalls-all-walks.md) |
 | 177 | [An update of the kernel's size failed after a restart](177-size-update-fails-after-restart.md) |
+| 181 | [A full filesystem under a large volume still stalled readers](181-default-journal-disables-enospc.md) |
 
 ## Leads
 

@@ -107,3 +107,17 @@ Read by an independent tester of those fixes.
 | `NodeIsNotMountedWhileItsPausedPredecessorHasHolders` | The same assertions. Only the refused process runs without the leak check. |
 | `NextMountEndsTheCallsOfANodeWhoseProcessesWereAllKilled` (67) | As strict: a write after the fence still fails it. A run in which the kernel writes the page before the pause does not exercise the hang. |
 | `FormerHolderScanTest` | Only its fake process changed. |
+
+## Tests that changed with the journal header in each commit
+
+By a reader who wrote none of the changes.
+
+| Test | Verdict |
+| --- | --- |
+| `LockWaitsCostLessThanSevenPercentOfTheRate` | As strict: still 93% of the bound. It made 1,101 deliveries for a floor of 1,062, and makes 852 for 826. |
+| The other two floors of `DeliveryModelTest` | Looser by under 1%: 1,179 and 1,110 deliveries for 1,000 became 922 and 871 for 778. Raised to 785. |
+| `WaitsSpreadOverManyBucketsSplitThem` | As strict: it still fails without the rule. With 15 or 20 entries for each node it fails even with the rule, so it depends on the set-up's timing. |
+| `ModificationTimeIsThatOfTheLastChangeOfALongSharedPeriod` | Its set-up was halved without need. Restored. |
+| `JournalTest` | As strict. Counts are still exact, and the added write must be the header's, with no flush. |
+| `ReplayTest`, `LargeReplayTest` | As strict. The same message is required, and the gate still blocks every home write. |
+| `journal_benchmark` | It had that gate too, blocked the header's write, and hung. Repaired. |
