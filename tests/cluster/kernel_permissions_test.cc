@@ -92,9 +92,11 @@ TEST_F(KernelPermissionsTest, CheckUsesTheNewModeWhileTheAclIsBeingRead) {
   const std::jthread acl_reader = repeat_as_user(0, [path = local / "directory"] {
     ASSERT_EQ(get_errno(getxattr(path.c_str(), kAccessAcl, nullptr, 0)), ENODATA);
   });
-  EXPECT_EQ(
-      count_wrong_checks(remote / "directory", 1200, 8, [&] { return try_read_access(directory); }),
-      0);
+  for (const size_t thread_count : {2, 8}) {
+    EXPECT_EQ(count_wrong_checks(remote / "directory", 1200, thread_count,
+                                 [&] { return try_read_access(directory); }),
+              0);
+  }
 }
 
 TEST_F(KernelPermissionsTest, ConcurrentChecksOfAClosedFileUseTheNewMode) {
@@ -108,7 +110,9 @@ TEST_F(KernelPermissionsTest, AttributeChangeUsesTheNewModeDuringAppends) {
   const FileDescriptor writer = open_file(remote / "file", O_WRONLY | O_APPEND);
   const FileDescriptor file = open_file(local / "file", O_RDONLY);
   const std::jthread appender = repeat_as_user(0, [&] { EXPECT_EQ(try_write(writer, "r"), 0); });
-  for (int round = 0; round < 200 && !HasFailure(); ++round) {
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(5);
+  for (int round = 0; (round < 200 || std::chrono::steady_clock::now() < deadline) && !HasFailure();
+       ++round) {
     ASSERT_EQ(chmod((remote / "link").c_str(), 0600), 0);
     get_status(local / "file");
     ASSERT_EQ(chmod((remote / "link").c_str(), 0666), 0);

@@ -3,6 +3,8 @@
 #include <sys/inotify.h>
 #include <sys/mount.h>
 
+#include <thread>
+
 #include "known_bugs/fault_fixture.h"
 
 namespace tandemfs {
@@ -31,6 +33,25 @@ TEST_F(BusyMountTest, RemoteUnlinksOfWatchedFilesDoNotFailAnUnmount) {
       is_busy = get_errno(umount2(get_mount(0).c_str(), MNT_EXPIRE)) == EBUSY;
       ASSERT_EQ(try_open(get_mount(0), O_PATH), 0);
     }
+  }
+  EXPECT_INTERMITTENT_BUG(141, !is_busy);
+}
+
+// The helper thread that delivers the new owner outlives the descriptor.
+TEST_F(BusyMountTest, RemoteChownDoesNotFailAnUnmountAfterTheLastClose) {
+  if (geteuid() != 0) {
+    GTEST_SKIP() << "umount2 requires root";
+  }
+  start_cluster({.node_count = 2, .lock_server_count = 1});
+  const std::jthread changer([path = get_mount(1)](const std::stop_token& stop) {
+    for (uid_t uid = 5000; !stop.stop_requested(); ++uid) {
+      ASSERT_EQ(chown(path.c_str(), uid, 0), 0);
+    }
+  });
+  bool is_busy = false;
+  for (int round = 0; round < 200 && !is_busy; ++round) {
+    ASSERT_EQ(try_open(get_mount(0), O_DIRECTORY), 0);
+    is_busy = get_errno(umount2(get_mount(0).c_str(), MNT_EXPIRE)) == EBUSY;
   }
   EXPECT_INTERMITTENT_BUG(141, !is_busy);
 }
