@@ -17,3 +17,9 @@ Four ordinary unmounts early in such a run succeeded.
 **Open.** The thread uses the mount itself for the few system calls that make the clone. `BusyMountTest.RemoteUnlinksOfWatchedFilesDoNotFailAnUnmount` is the expected failure.
 
 **Failed attempts and wrong guesses.** A mount namespace for the thread was rejected, because it would keep every other filesystem in use.
+
+## A second cause
+
+An independent tester closed the last descriptors of ten mounts and unmounted each at once, while another node changed the owners of the open inodes.
+Three gave EBUSY. None did after 0.3 s, or on 55789ad. The helper thread that delivers a new owner, since the fix of [25](25-fchmod-after-remote-chown.md), outlives the descriptor.
+No fix was tried. `BusyMountTest.RemoteChownDoesNotFailAnUnmountAfterTheLastClose` showed it in 2 of 30 runs.
