@@ -55,6 +55,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 169 | [A backup does not mount beside a waiting node (no test)](169-copy-refused-beside-waiting-node.md) |
 | 171 | [A killed `rmdir` or `rename` detaches mounts on Linux 6.1 and 6.12](171-killed-removal-detaches-mounts.md) |
 | 182 | [A node's first mount on a full filesystem stalled the others (partly fixed)](182-first-mount-on-full-filesystem.md) |
+| 183 | [`sendfile` beside a `link` into the root stalls for 12 s](183-sendfile-waits-for-root-lock.md) |
 
 ## Fixed
 
@@ -193,6 +194,8 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 175 | [The descendants of a former lock holder used up the node's descriptors](175-descendant-records-leak.md) |
 | 176 | [After a rejoin, every path walk waited for all missed moves](176-rejoin-stalls-all-walks.md) |
 | 177 | [An update of the kernel's size failed after a restart](177-size-update-fails-after-restart.md) |
+| 178 | [`unlink` of an open file in the root hung after a remote `chmod`](178-helper-waits-for-root-lock.md) |
+| 179 | [`chown` and a remote `fallocate` waited for each other](179-chown-stalls-beside-fallocate.md) |
 | 181 | [A full filesystem under a large volume still stalled readers](181-default-journal-disables-enospc.md) |
 
 ## Leads

@@ -121,3 +121,17 @@ By a reader who wrote none of the changes.
 | `JournalTest` | As strict. Counts are still exact, and the added write must be the header's, with no flush. |
 | `ReplayTest`, `LargeReplayTest` | As strict. The same message is required, and the gate still blocks every home write. |
 | `journal_benchmark` | It had that gate too, blocked the header's write, and hung. Repaired. |
+
+## The fixes of the kernel's permissions and sizes
+
+| Former expected failure | Verdict |
+| --- | --- |
+| 110 | The same steps and check, but eight threads had replaced two. It now runs with both counts. |
+| 135 | Weaker on a fast machine: 200 rounds instead of 5 s. It now runs for at least both, 30 of 30. |
+| 25 | Stricter: 20 owners, a directory and the root, and EPERM for the former owner. The expected failure that remains uses a FIFO. |
+| 58, after a remote change | Stricter: it compares the values after four changes of three inodes. |
+| 58, after a permission check | As strict. |
+| 152 | Stricter: the attribute must be absent afterwards. |
+
+With the program of 55789ad, the tests of 25, 58, 135 and 152 failed. `CheckUsesTheNewModeWhileTheAclIsBeingRead` and `ConcurrentChecksOfAClosedFileUseTheNewMode`
+each passed 13 of 13 runs on a loaded machine, so they detect 110 only rarely. The original cases of 25, 58, 104, 110 and 135 pass with the fixes.
