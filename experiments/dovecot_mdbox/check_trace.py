@@ -136,7 +136,10 @@ def check_names(calls):
             if paths and call.result is not None and (call.result >= 0 or call.result == -2):
                 lookups.append((paths[0], call))
         elif not call.result:
-            updates = [(paths[1], inodes.get(paths[0]))] if call.type in "mk" else []
+            source_inode, history = inodes.get(paths[0]), changes.get(paths[0], [])
+            if source_inode == 0 and len(history) > 1 and history[-1][1] > call.start:
+                source_inode = history[-2][2]  # `call` overlaps the removal of its source.
+            updates = [(paths[1], source_inode)] if call.type in "mk" else []
             updates += [(paths[0], 0)] if call.type in "mu" else []
         for path, inode in updates:
             inodes[path] = inode

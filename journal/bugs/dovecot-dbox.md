@@ -46,7 +46,8 @@ The same load ran on ext4, where one Dovecot's sessions were stopped at a time, 
 | mdbox, with up to 2 ms added to each call and 20 ms to each write; two runs, each given 200 s to drain | One never fetched 22 confirmed messages. The other stalled for 182 s on the lock file. |
 | sdbox, with half those delays | No loss. Expunged messages were listed again in 2 of 2 runs, as in 2 of 3 on tandemfs. |
 
-Maildir on tandemfs, with pauses and kills, lost none of 788 and 1,234 messages, and listed no expunged one. A
+Maildir on tandemfs, with pauses and kills, lost none of 4,159 messages in five drained runs, and listed no expunged one.
+The checker found no violation in the last two, which used only LMTP. A
 killed LMTP session can cause a duplicate, because Postfix gets no answer and retries.
 
 ## Fix
@@ -58,5 +59,5 @@ A former holder that was not killed could write without its lock ([44](44-former
 
 - The first controls on ext4 lost nothing in 19,000 messages, which pointed at tandemfs. Their appends were too short to meet a rebuild.
 - The checker's first version missed `O_APPEND` set by `F_SETFL`, and failed on ext4 too.
-- It still reports wrongly a `link` that overlaps a rename of its source, a lookup after the unmount, and a reused
-  inode that a process without the library writes.
+- It then took a `link` that overlaps a rename of its source for a violation.
+- It still reports wrongly a lookup after the unmount, and a reused inode that a process without the library writes.
