@@ -140,13 +140,14 @@ TEST_F(PageCacheTest, StoresAndWritesToOnePageAreAllKeptThroughALockServerFailur
 
 TEST_F(PageCacheTest, WritesThroughTheHoldersKernelInodeSurviveItsStores) {
   ModelKernel& kernel = create_kernel(0);
-  const auto increment = [&]() -> Task<> {
+  // It outlives this function, and so captures nothing.
+  const auto increment = [](ModelKernel& user) -> Task<> {
     while (true) {
-      ++(co_await kernel.access_page(true))->front();
+      ++(co_await user.access_page(true))->front();
       co_await sleep_for(Duration(generate_random() % 400'000));
     }
   };
-  cluster.spawn_client(0, increment());
+  cluster.spawn_client(0, increment(kernel));
   ModelKernel& reader = create_kernel(1);
   for (uint8_t value = 1; value < 50; ++value) {
     simulator.run_for(value * 100us);
