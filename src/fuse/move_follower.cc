@@ -161,6 +161,9 @@ Task<> MoveFollower::run_correction(NodeId id, std::shared_ptr<Correction> corre
         correction->is_unreachable) {
       failure_count.add();
       correction->has_failed = true;
+      if (!correction->is_unreachable) {
+        schedule_rehash(id, std::max(kSlowReplyProcessingTime, 2 * correction->delay));
+      }
       break;
     }
     const Result<bool> is_correct = co_await advance_correction(id, *correction);
@@ -351,7 +354,9 @@ void MoveFollower::schedule_rehash(NodeId id, Duration delay) {
 Task<> MoveFollower::rehash_dentry(NodeId id, Duration delay) {
   co_await sleep_for(delay);
   scheduled_rehashes_.erase({id, delay});
-  start_correction(id)->must_rehash = true;
+  const std::shared_ptr<Correction> correction = start_correction(id);
+  correction->must_rehash = true;
+  correction->delay = delay;
 }
 
 Task<> MoveFollower::unhash_dentry(NodeId id) {

@@ -57,6 +57,7 @@ class MoveFollower {
     std::optional<bool> has_dropped_unused_dentries;  // Set after the attempt.
     bool is_unreachable = false;  // DentryMover::run_move has failed with ENODEV.
     bool has_failed = false;
+    Duration delay{};  // After which it was started. The retry of a failure doubles it.
     Event is_finished;
   };
 

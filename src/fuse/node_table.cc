@@ -179,8 +179,7 @@ std::vector<NodeId> NodeTable::find_revalidated_directories(EntryName entry,
 NodeId NodeTable::find_primary_node(InodeId directory) const {
   std::vector<NodeId> ids = find_nodes_of_inode(directory);
   std::erase_if(ids, [&](NodeId id) { return get_node(id).parent == 0 && id != kRootNodeId; });
-  const auto get_rank = [&](NodeId id) { return std::pair(get_node(id).is_retired, id); };
-  return ids.empty() ? 0 : std::ranges::min(ids, {}, get_rank);
+  return ids.empty() ? 0 : std::ranges::min(ids);
 }
 
 void NodeTable::remove_entry(EntryName entry, std::span<const NodeId> excluded) {

@@ -188,6 +188,38 @@ TEST_F(ReusedDirectoryNameTest, WalkAfterARejoinDoesNotWaitForOtherMovesWithoutA
   EXPECT_EQ(error.get(), 0);
 }
 
+TEST_F(ReusedDirectoryNameTest, DescriptorsGetTheirPathsAfterConcurrentMovesOnTwoNodes) {
+  std::vector<FileDescriptor> directories;  // Alternately of node 0 and node 1.
+  for (const char* name : {"a/a", "a/b", "b/a", "b/b", "c/a", "c/b"}) {
+    create_directories(get_parent(0) / name);
+    directories.push_back(open_file(get_parent(0) / name, O_PATH));
+    directories.push_back(open_file(get_parent(1) / name, O_PATH));
+  }
+  run_in_parallel(6, [&](size_t thread) {
+    std::mt19937_64 random(thread);
+    const auto generate_path = [&] {
+      Path path = get_parent(thread % 2);
+      for (uint64_t depth = 1 + random() % 3; depth > 0; --depth) {
+        path /= std::string(1, "abc"[random() % 3]);
+      }
+      return path;
+    };
+    for (int step = 0; step < 150; ++step) {
+      const Path source = generate_path();
+      EXPECT_THAT(try_rename(source, generate_path(), RENAME_EXCHANGE),
+                  testing::AnyOf(0, ENOENT, EINVAL));
+    }
+  });
+  for (size_t index = 0; index < directories.size(); ++index) {
+    const ino_t inode_number = get_status(directories[index]).st_ino;
+    ASSERT_TRUE(wait_until([&] {
+      const Path name = get_path(directories[index]).lexically_relative(get_parent(index % 2));
+      struct stat status{};
+      return stat((get_parent(2) / name).c_str(), &status) == 0 && status.st_ino == inode_number;
+    })) << get_path(directories[index]);
+  }
+}
+
 // Lookups of former names make the helper thread check dentries while later renames move them.
 TEST_F(ReusedDirectoryNameTest, DescriptorsFollowRandomLocalMoves) {
   const std::array<Path, 2> roots = {get_parent(0), get_directory() / "reference"};
