@@ -6,5 +6,11 @@
 
 **Cause.** A copy has the volume's id, so its node takes the other for a [hung predecessor](101-former-holders-run-on.md).
 
-**Still open,** with no test. A copy at other addresses looks like a volume that has moved, whose old node's holders must not reach the new mount. The refusal is
+**Still open.** A copy at other addresses looks like a volume that has moved, whose old node's holders must not reach the new mount. The refusal is
 the safe answer, and lasts only while the block server is down. The error now mentions copies.
+
+**Test.** `LockHolderIdentityTest.CopyMountsBesideAWaitingNodeWithALockHolder` is the expected failure.
+
+**Cost.** None, since only the message changed. Start the block server first, or mount the copy on another machine.
+
+**Failed attempts and wrong guesses.** No fix was tried, for the reason above.

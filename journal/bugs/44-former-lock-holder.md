@@ -88,6 +88,7 @@ A descriptor that was closed and opened again during its inspection counted as u
 ## Still open
 
 - An orphan still escapes if it resets that limit, or if the node may not set it: that takes `CAP_SYS_RESOURCE` for another user's process.
+  `LockHolderIdentityTest.OrphanOfAnUntaggedHolderCannotWrite` is the expected failure.
 - By reading, a process that opens and maps the lock file between the inspections of its descriptors and of its mappings gets EIO until it exits.
 - A process that inherited a mapping and also has a descriptor of its own of that file is taken to be unrelated.
 - A lookup or `stat` that a surviving holder started before the rejoin is answered.
