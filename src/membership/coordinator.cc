@@ -101,11 +101,7 @@ HeartbeatReply Coordinator::handle_heartbeat(Peer& peer) {
   }
   nodes_.handle_heartbeat(peer.heartbeat);
   dispatcher_.notify_peers_changed();
-  HeartbeatReply reply = nodes_.make_reply(peer.heartbeat);
-  if (const std::optional<ViewRecord>& durable = publisher_.get_durable_record()) {
-    reply.durable_record = durable->get_version();
-  }
-  return reply;
+  return nodes_.make_reply(peer.heartbeat);
 }
 
 // If `peer` is the process that the view has for its id, counts its heartbeat against every other

@@ -16,6 +16,7 @@
 //    has shown it absent, not even one that a power loss has reverted.
 // 6. No lock of an expelled node is reassigned before PowerFencer::fence_node has returned for it.
 // 7. No lease is granted to a node that the record on the disk may list in silent_nodes.
+// 8. No lease is granted while a connected node knows a later state of the volume.
 //
 // All progress is in the view record. A successor repeats an unfinished recovery from the fence.
 
@@ -275,7 +276,7 @@ void NodeManager::handle_heartbeat(const Heartbeat& heartbeat) {
     return;
   }
   const bool is_admitted = draft_.admits(heartbeat);
-  if (is_admitted) {
+  if (is_admitted && !has_lost_durable_record()) {
     extend_lease(node_id);
   }
   if (!publisher_.has_lease()) {
@@ -305,7 +306,8 @@ HeartbeatReply NodeManager::make_reply(const Heartbeat& heartbeat) {
   const bool is_durable =
       heartbeat.state == PeerState::kMember || (durable && durable->view.nodes[node_id] == entry);
   const Slot& slot = slots_[node_id];
-  if (!publisher_.has_lease() || slot.is_busy || !draft_.admits(heartbeat) || !is_durable) {
+  if (!publisher_.has_lease() || slot.is_busy || !draft_.admits(heartbeat) || !is_durable ||
+      has_lost_durable_record()) {
     return {};
   }
   extend_lease(node_id);
@@ -314,7 +316,8 @@ HeartbeatReply NodeManager::make_reply(const Heartbeat& heartbeat) {
   }
   return {.outcome = HeartbeatOutcome::kLeaseGranted,
           .admission = {draft_.view.boot_id, node_id, entry.generation},
-          .lease_ns = publisher_.get_grantable_lease().count()};
+          .lease_ns = publisher_.get_grantable_lease().count(),
+          .durable_record = durable ? durable->get_version() : RecordVersion{}};
 }
 
 std::optional<Duration> NodeManager::get_remaining_lease(const Heartbeat& heartbeat) {
@@ -325,6 +328,9 @@ std::optional<Duration> NodeManager::get_remaining_lease(const Heartbeat& heartb
 }
 
 std::string NodeManager::describe_lease_expiry(uint32_t node_id) {
+  if (has_lost_durable_record()) {
+    return "its lease was not renewed, because a node knows a later state of the volume";
+  }
   std::string cause = "it has no connection, so it has exited or is cut off";
   for (const auto& [peer_id, peer] : context_.peers.get_peers()) {
     if (peer.is_node() && peer.heartbeat.id == node_id) {
