@@ -17,7 +17,7 @@ The coordinator also skipped a node's journal verification after read errors, an
 
 **Open:** an older image is still accepted by a host that has not served a later state, while no node that knows better is mounted. No fix is possible:
 every byte that the processes can read is then as it was when the copy was the current image, which had to be accepted.
-A tester also saw a waiting node admitted before the node that knew better had connected, in 11 of 59 restores (170). No fix was tried; a wait for connections would only narrow that race.
+A node that connects late stops the others only [after a lease](170-waiting-node-admitted-to-older-image.md).
 A copy from the last minute before a crash of the server is accepted too. Only a flush of the state directory in every commit would close that gap.
 (4) has no fix within the processes: the write has left them, the disk applies it unconditionally, and the new owner uses the same addresses.
 Only the array can reject it, as with SCSI reservations, which were not tried.
@@ -35,9 +35,6 @@ Only the array can reject it, as with SCSI reservations, which were not tried.
 
 **Second independent check.** After both a kill and a clean stop, no start was refused following a move of the image, a run with another state directory, a run or repair by f7b7a14, interrupted starts, a repair,
 `take-over`, or `mkfs`. `OlderImageTest` and the two restore tests keep all their assertions. The check found bug 146.
-
-**Also open (159).** A node's restarted process refuses an older image without telling the coordinator, which admits other nodes.
-[An attempt](../../experiments/successor_refusal/changes.patch) starts its membership client earlier. The tester's script still showed the bug, in one run on a loaded machine, so it is not in the product.
 
 **Latest rerun.** The scripts for (1) and (2) pass. The cases for (3) and (4) still show the bug.
 

@@ -13,4 +13,4 @@ lacked a synced file, and a descriptor of it gave ESTALE, in 2 of 2 runs. Withou
 
 **Cost.** One copy of 32 bytes for each journal record.
 
-**Still open,** by reading. A node that has only read the later state forgets that with its process, as in [11](11-older-image-and-ownership.md).
+**Later.** The next process did not tell the lock servers, and forgot a state that it had only read: see [159](159-restarted-node-does-not-report-older-image.md).

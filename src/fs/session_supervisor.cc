@@ -62,6 +62,7 @@ SessionSupervisor::SessionSupervisor(Network& network, MountOptions options)
     node_.has_rejoined = true;
     node_.last_file_handle = state->last_file_handle;
     previous_tail_ = state->journal_tail;
+    inherited_view_ = state->durable_view;
     for (const auto& [inode, count] : state->reference_counts) {
       node_.references.add_references(inode, count);
     }
@@ -200,6 +201,19 @@ Task<Status> SessionSupervisor::restore_journal(BlockDevice& device) {
   co_return co_await trim_journal(device, area.get_slot());
 }
 
+void SessionSupervisor::start_membership_client() {
+  const MountOptions& options = node_.options;
+  node_.membership =
+      MembershipClient::create(network_, options.cluster, options.node_id, replay_journals,
+                               std::bind_front(&SessionSupervisor::restore_journal, this));
+  if (RestartRecorder* const recorder = options.restart_recorder) {
+    const uint64_t volume_id = node_.superblock.volume_id;
+    node_.membership->track_durable_record(
+        volume_id == inherited_view_.volume_id ? inherited_view_.version : RecordVersion{},
+        [=](RecordVersion version) { recorder->record_durable_view({volume_id, version}); });
+  }
+}
+
 Task<Result<Superblock>> SessionSupervisor::read_verified_superblock(BlockDevice& device) {
   const Superblock superblock = CO_TRY(co_await read_superblock(device));
   if (node_.membership && superblock.volume_id != node_.superblock.volume_id) {
@@ -207,7 +221,14 @@ Task<Result<Superblock>> SessionSupervisor::read_verified_superblock(BlockDevice
   }
   if (previous_tail_) {
     const JournalArea area(device, superblock, node_.options.node_id);
-    CO_TRY(co_await verify_journal_tail(area, *previous_tail_));
+    const Status status = co_await verify_journal_tail(area, *previous_tail_);
+    // A restarted process must report its refusal to the lock servers, although it never joins.
+    if (!status && status.error().code == EUCLEAN && !node_.membership &&
+        superblock.volume_id == inherited_view_.volume_id) {
+      node_.superblock = superblock;
+      start_membership_client();
+    }
+    CO_TRY(status);
   }
   co_return superblock;
 }
@@ -250,9 +271,7 @@ Task<Result<Error>> SessionSupervisor::run_session() {
                                              options.node_id, node_.superblock.slot_count));
   }
   if (!node_.membership) {
-    node_.membership =
-        MembershipClient::create(network_, options.cluster, options.node_id, replay_journals,
-                                 std::bind_front(&SessionSupervisor::restore_journal, this));
+    start_membership_client();
   }
   const Registration admission = CO_TRY(co_await node_.membership->join());
   if (!node_.membership->has_kept_file_locks()) {

@@ -103,6 +103,8 @@ class SessionSupervisor {
   bool is_record_committed(uint64_t journal_id, uint64_t sequence) const;
 
   Task<> supervise();
+  // Requires node_.superblock.
+  void start_membership_client();
   // Fails unless `device` holds the volume of the earlier sessions, with their durable records.
   Task<Result<Superblock>> read_verified_superblock(BlockDevice& device);
   Task<Result<std::unique_ptr<BlockClient>>> connect_to_array();
@@ -123,6 +125,7 @@ class SessionSupervisor {
   Registration last_admission_;
   // Of the last journal that this process has had, other than that of session_.
   std::optional<JournalTail> previous_tail_;
+  DurableView inherited_view_;
   // The last sequence that took effect, for each earlier journal of this process.
   std::map<uint64_t, uint64_t> journal_outcomes_;
   std::unique_ptr<Session> session_;

@@ -96,6 +96,12 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
     }
   }
 
+  void track_durable_record(RecordVersion inherited_version,
+                            std::function<void(RecordVersion)> on_advance) override {
+    durable_record_ = inherited_version;
+    on_durable_record_advance_ = std::move(on_advance);
+  }
+
   ViewTracker& get_view_tracker() override { return views_; }
 
  private:
@@ -199,7 +205,12 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
       const Duration lease =
           std::clamp(Duration(reply.lease_ns), Duration::zero(), apply_drift_margin(timing_.lease));
       lease_end_ = std::max(lease_end_, send_time + lease);
-      durable_record_ = std::max(durable_record_, reply.durable_record);
+      if (reply.durable_record > durable_record_) {
+        durable_record_ = reply.durable_record;
+        if (on_durable_record_advance_) {
+          on_durable_record_advance_(durable_record_);
+        }
+      }
       lease_renewals_.notify_all();
     }
   }
@@ -262,6 +273,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   bool keeps_file_locks_ = false;
   KnownGeometry geometry_;
   RecordVersion durable_record_;
+  std::function<void(RecordVersion)> on_durable_record_advance_;
   FixedText<160> abandonment_reason_;
   std::optional<Registration> admission_;
   Instant lease_end_ = Instant::min();

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "membership/member_report.h"
+#include "membership/messages.h"
 #include "membership/view_tracker.h"
 
 namespace tandemfs {
@@ -51,6 +52,11 @@ class MembershipClient {
 
   // Makes `geometry` visible in the status of the lock servers.
   virtual void report_geometry(KnownGeometry geometry) = 0;
+
+  // Reports `inherited_version` of the view record as durable, so that the lock servers refuse an
+  // older image. `on_advance` gets each later version. Call this directly after create.
+  virtual void track_durable_record(RecordVersion inherited_version,
+                                    std::function<void(RecordVersion)> on_advance) = 0;
 
   virtual ViewTracker& get_view_tracker() = 0;
 };

@@ -26,8 +26,8 @@ InheritedState SupervisorLink::recover_state(bool has_shared_mappings) {
   lock_holders_.build_index();
   surviving_holders_.build_index();
   InheritedState state;
-  if (JournalTail tail = journal_tails_->tails[journal_tails_->current_index];
-      tail.journal_id != 0) {
+  state.durable_view = durable_view_->get_value();
+  if (JournalTail tail = journal_tail_->get_value(); tail.journal_id != 0) {
     tail.has_records_in_flight = false;  // record_journal_outcome decides their requests.
     state.journal_tail = tail;
   }
@@ -77,14 +77,6 @@ void SupervisorLink::record_journal_outcome(const JournalOutcome& outcome) {
   for (ConnectionState& connection : connections) {
     connection.record_journal_outcome(outcome);
   }
-}
-
-void SupervisorLink::record_journal_tail(const JournalTail& tail) {
-  const size_t index = 1 - journal_tails_->current_index;
-  journal_tails_->tails[index] = tail;
-  order_stores();
-  journal_tails_->current_index = index;
-  order_stores();
 }
 
 void SupervisorLink::record_lock_holder(const LockHolderRecord& holder) {

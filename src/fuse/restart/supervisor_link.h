@@ -34,7 +34,8 @@ class SupervisorLink final : public RestartRecorder {
   void end_supervision() const { send_supervisor_message(message_socket.get(), kNoDevice); }
 
   void record_journal_outcome(const JournalOutcome& outcome) override;
-  void record_journal_tail(const JournalTail& tail) override;
+  void record_journal_tail(const JournalTail& tail) override { journal_tail_->store_value(tail); }
+  void record_durable_view(const DurableView& view) override { durable_view_->store_value(view); }
   void record_lock_holder(const LockHolderRecord& holder) override;
   void erase_lock_holder(const FileLockOwner& owner, uint64_t handle) override;
   void record_surviving_holder(const SurvivingHolderRecord& holder) override {
@@ -64,15 +65,26 @@ class SupervisorLink final : public RestartRecorder {
     }
   };
 
-  // A process can die while it overwrites a tail, so it overwrites the older one.
-  struct JournalTails {
-    std::array<JournalTail, 2> tails;
+  // A process can die while it overwrites a value, so it overwrites the older one.
+  template <typename T>
+  struct DoubleBuffer {
+    std::array<T, 2> values;
     size_t current_index;
+
+    const T& get_value() const { return values[current_index]; }
+    void store_value(const T& value) {
+      const size_t index = 1 - current_index;
+      values[index] = value;
+      order_stores();
+      current_index = index;
+      order_stores();
+    }
   };
 
   static constexpr size_t kMaxNodeNameBytes = 63;
 
-  JournalTails* journal_tails_ = map_shared_array<JournalTails>(1);
+  DoubleBuffer<JournalTail>* journal_tail_ = map_shared_array<DoubleBuffer<JournalTail>>(1);
+  DoubleBuffer<DurableView>* durable_view_ = map_shared_array<DoubleBuffer<DurableView>>(1);
   size_t* failed_start_count_ = map_shared_array<size_t>(1);
   char* node_name_ = map_shared_array<char>(kMaxNodeNameBytes + 1);
   SharedTable<KeyedLockHolder> lock_holders_;

@@ -1,0 +1,63 @@
+// A backup is served while node 0, which has used a later state, stays mounted.
+
+#include "known_bugs/fault_fixture.h"
+
+namespace tandemfs {
+namespace {
+
+class RestoredBackupTest : public FaultFixture {
+ protected:
+  static void copy_image(const Path& image_path, const Path& output_directory) {
+    std::filesystem::create_directory(output_directory);
+    run_checked_command(
+        {"sh", "-c", R"(cp --sparse=always "$0"* "$1")", image_path, output_directory});
+  }
+
+  void expect_refusal_after_node_restart() {
+    terminate_process("lock-0");
+    terminate_process("block");
+    crash_node_process("node-0");
+    copy_image(backup_directory / get_image_path().filename(), get_directory());
+    run_checked_command(make_tandemfs_command({"take-over", get_image_path()}));
+    start_daemon("block", {"block-server", get_image_path()});
+    ASSERT_TRUE(wait_for_log("node-0", "has lost acknowledged writes"));
+    start_daemon("lock-0", {"lock-server", "--id", "0"});
+    ASSERT_TRUE(wait_for_log("lock-0", "writes that node 0 knows as durable"));
+    start_node(1);
+    EXPECT_FALSE(wait_for_mount(1, 4s));
+  }
+
+  const Path backup_directory = get_directory() / "backup";
+};
+
+TEST_F(RestoredBackupTest, RestartedNodeMakesTheClusterRefuseACopyFromACleanStop) {
+  start_cluster({.node_count = 1, .lock_server_count = 1, .volume_size = "256M"});
+  stop_cluster();
+  copy_image(get_image_path(), backup_directory);
+  restart_processes();
+  write_file(get_mount(0) / "message", "durable");
+  expect_refusal_after_node_restart();
+}
+
+TEST_F(RestoredBackupTest, RestartedNodeMakesTheClusterRefuseASnapshotOfTheSameRun) {
+  start_cluster({.node_count = 1, .lock_server_count = 1, .volume_size = "256M"});
+  pause_process("block");
+  copy_image(get_image_path(), backup_directory);
+  signal_process("block", SIGCONT);
+  write_file(get_mount(0) / "message", "durable");
+  expect_refusal_after_node_restart();
+}
+
+TEST_F(RestoredBackupTest, CoordinatorWaitsForALeaseAfterATakeover) {
+  start_cluster({.node_count = 1, .lock_server_count = 1, .volume_size = "256M"});
+  stop_cluster();
+  run_checked_command(make_tandemfs_command({"take-over", get_image_path()}));
+  restart_processes();
+  EXPECT_GE(query_counter("lock-0", "membership.stale_lease_waits"), 1);
+  stop_cluster();
+  restart_processes();
+  EXPECT_EQ(query_counter("lock-0", "membership.stale_lease_waits"), 0);
+}
+
+}  // namespace
+}  // namespace tandemfs
