@@ -19,5 +19,6 @@ and their programs can lose file locks. It used to block only admissions.
 
 **Still open,** as part of [11](11-older-image-and-ownership.md). Nodes can use the older image until one lease after the node that knows better has connected. That happens if it
 is paused or cut off throughout the wait, or if there is no wait: without `take-over`, or for a copy that lists no node and has a log or was never served.
+`PausedLaterNodeTest.OlderImageIsRefused` is the expected failure.
 
 **Failed attempts and wrong guesses.** The first version waited at every start after a clean stop. It failed `Admission.CleanlyStoppedVolumeStartsWithoutLeaseWait`.

@@ -1,5 +1,4 @@
-#include "cluster/local_cluster.h"
-#include "known_bugs/known_bug.h"
+#include "known_bugs/fault_fixture.h"
 
 namespace tandemfs {
 namespace {
@@ -24,6 +23,26 @@ TEST_F(LostImageStateTest, OlderImageIsRefusedOnAnotherHost) {
   const ProcessResult start =
       run_command(make_tandemfs_command({"cluster", "up", get_directory()}));
   EXPECT_KNOWN_BUG(11, start.exit_code != 0);
+}
+
+using PausedLaterNodeTest = FaultFixture;
+
+TEST_F(PausedLaterNodeTest, OlderImageIsRefused) {
+  start_cluster({.node_count = 1, .lock_server_count = 1, .volume_size = "256M"});
+  stop_cluster();
+  const Path backup_path = get_directory() / "backup.img";
+  run_checked_command({"cp", "--sparse=always", get_image_path(), backup_path});
+  restart_processes();
+  write_file(get_mount(0) / "message", "body");
+  pause_process("node-0");
+  terminate_process("lock-0");
+  terminate_process("block");
+  std::filesystem::rename(backup_path, get_image_path());
+  run_checked_command(make_tandemfs_command({"take-over", get_image_path()}));
+  start_daemon("block", {"block-server", get_image_path()});
+  start_daemon("lock-0", {"lock-server", "--id", "0"});
+  start_node(1);
+  EXPECT_KNOWN_BUG(170, !wait_for_mount(1));
 }
 
 // The test stands in for a disk path that delivers a write of the previous owner late.
