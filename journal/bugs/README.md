@@ -52,7 +52,8 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 141 | [`umount` gives EBUSY while watched files are removed elsewhere](141-eviction-keeps-mount-busy.md) |
 | 163 | [On Linux 6.1, `read` missed its buffer if another thread forked](163-read-during-fork.md) |
 | 167 | [A preloaded rename reports its control file to inotify](167-control-file-in-inotify.md) |
-| 169 | [A backup does not mount beside a waiting node (no test)](169-copy-refused-beside-waiting-node.md) |
+| 169 | [A backup does not mount beside a waiting node](169-copy-refused-beside-waiting-node.md) |
+| 170 | [A waiting node was admitted to an older image](170-waiting-node-admitted-to-older-image.md) |
 | 171 | [A killed `rmdir` or `rename` detaches mounts on Linux 6.1 and 6.12](171-killed-removal-detaches-mounts.md) |
 | 182 | [A node's first mount on a full filesystem stalled the others (partly fixed)](182-first-mount-on-full-filesystem.md) |
 | 183 | [`sendfile` beside a `link` into the root stalls for 12 s](183-sendfile-waits-for-root-lock.md) |
@@ -181,6 +182,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 156 | [`status` succeeded while the cluster refused a restored image](156-status-with-refused-image.md) |
 | 157 | [A restart between a rename's lookups gave EEXIST](157-restart-between-lookups-of-a-rename.md) |
 | 158 | [A restart with thousands of open files stalled the node for minutes](158-restart-with-open-files-stalls.md) |
+| 159 | [A restarted node refused an older image, but the cluster accepted it](159-restarted-node-does-not-report-older-image.md) |
 | 160 | [`cluster down` killed a paused node](160-cluster-down-kills-paused-node.md) |
 | 161 | [A restart failed overwrites by io_uring](161-hidden-write-fails-in-restart.md) |
 | 162 | [A directory had its old path again after a local rename](162-helper-undoes-local-move.md) |
