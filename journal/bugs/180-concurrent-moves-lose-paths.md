@@ -7,7 +7,7 @@ An independent tester of the fixes of directory moves.
 ## Symptom
 
 Two nodes exchanged nested directories at once. After the load had ended, `getcwd` in an open directory kept giving ENOENT
-or a path with `.tandemfs-`: 28 of 85 rounds.
+or a path with `.tandemfs-`: 28 of 85 rounds, and 32 of 85 on 55789ad. With one move at a time, every path was right.
 
 ## Cause
 

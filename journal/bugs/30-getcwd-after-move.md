@@ -50,17 +50,7 @@ One node moved and exchanged six nested directories at random, while another cre
 them. After each of 1,668 rounds, the path of every descriptor and its `..` were right. They were also right
 after 15 rounds of moves during a pause.
 
-## Open: `getcwd` stays wrong after moves by two nodes (180)
-
-Found by an independent tester of the fixes of 59 and 162. Two processes on each of two nodes renamed or exchanged nine
-nested directories at random for 1.5 s, beside three that looked them up. At rest, `getcwd` through a descriptor from before
-the moves was wrong in 28 of 85 rounds, and still wrong 1.5 s later. Most gave ENOENT, and some a path with a temporary
-`.tandemfs-` name. 55789ad had 32 of 85, so those fixes did not cause it. With one move at a time, every path was right.
-
-The cause is not proven, no fix was tried, and no test shows it. A guess: `NodeTable::move_node` retires a replaced node, and
-a younger dentry of its directory then becomes the primary one.
-
-In both builds, `getcwd` also kept giving a path for a directory that had been removed, in runs with pauses of its node.
+A later check found `180-concurrent-moves-lose-paths.md`. `getcwd` also kept giving a path for a directory that had been removed, in runs with pauses of its node.
 
 ## The offset after racing appends
 

@@ -198,7 +198,9 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 177 | [An update of the kernel's size failed after a restart](177-size-update-fails-after-restart.md) |
 | 178 | [`unlink` of an open file in the root hung after a remote `chmod`](178-helper-waits-for-root-lock.md) |
 | 179 | [`chown` and a remote `fallocate` waited for each other](179-chown-stalls-beside-fallocate.md) |
+| 180 | [After concurrent moves, `getcwd` stayed wrong](180-concurrent-moves-lose-paths.md) |
 | 181 | [A full filesystem under a large volume still stalled readers](181-default-journal-disables-enospc.md) |
+| 184 | [An empty fence program counted as a success](184-empty-fence-program.md) |
 
 ## Leads
 
@@ -221,6 +223,8 @@ From reading, or seen once. None has a test.
 - **Space:** a node in a crash loop may postpone freeing on a full volume.
   93 may remain without `FUSE_NOTIFY_PRUNE`.
 - **Names:** the symbolic link that a restarted `open` keeps may outlive its call (57, 151).
+- **Storage:** a crash after removals on a full backing store may lose the pending discards, so ENOSPC may persist. A repair of a restored `nbdcopy` image may
+  get it accepted without `take-over`. A delayed read of the view record may log a false "volume lacks writes".
 - **Operation:** `cluster up` may drop `image` and comments from a hand-written `cluster.toml`. `status` cannot see a hung node that still sends heartbeats. A failed thread start in `tandemfs-notify` ends the node.
 - **From the [unreleased rewrite](../hot-path-rewrite/README.md):** 2 of 720,000 directory renames gave a wrong ENOENT, and separate machines stalled for 3.2 s.
   Whether the product shares those causes is unknown.

@@ -112,6 +112,17 @@ TEST_F(DiskErrorTest, RestartsFailUntilAFlushHasSpaceAndCallsThenResume) {
   EXPECT_EQ(read_file(get_mount(1) / "new"), "data");
 }
 
+// Full copy-on-write storage fails the flush of an overwrite.
+TEST_F(DiskErrorTest, ReadersContinueWhileAFlushHasNoSpace) {
+  start_cluster_with_child_server();
+  disk->inject_fault({.operation = kFlush, .error = ENOSPC});
+  start_write(get_mount(0) / "new");
+  ASSERT_TRUE(wait_for_failed_operation());
+  const int result = wait_for_result(start_read(get_mount(1) / "file"));
+  ASSERT_THAT(result, testing::AnyOf(0, kStillBlocked));
+  EXPECT_INTERMITTENT_BUG(31, result == 0);
+}
+
 TEST_F(DiskErrorTest, FailedDiscardFencesNoNode) {
   start_cluster_on_disk("discard_delay = '1s'\n");
   disk->inject_fault({.operation = kDiscard, .count = 1});
