@@ -27,3 +27,8 @@ without the fix, and was removed.
 
 With one writer and readers on either node, about 12,000 copies had no zeros. With `lseek` among the readers' calls, one writer was
 [enough for EINTR](134-seek-blocks-short-fill.md).
+
+## An attempt at the remainder
+
+A blocked short fill was made to wait for the size three times before it fails. The expected failure still showed in 2 of 2 runs, so the change
+was not kept. That build also had the attempt at [134](134-seek-blocks-short-fill.md).

@@ -15,5 +15,12 @@
 **Independent check.** The original case passes. Nothing else was tried.
 
 **Open.** A descriptor that gives ESTALE still keeps the successor until it is closed:
-`RetainedSpaceTest.StaleDescriptorDoesNotKeepALaterFileWithItsInodeNumber` gave ENOSPC in 30 of 30 runs. No fix was attempted.
+`RetainedSpaceTest.StaleDescriptorDoesNotKeepALaterFileWithItsInodeNumber` gave ENOSPC in 30 of 30 runs.
 A reference at the lock server names no generation, so the node would have to read the inode before it answers that the file is open.
+
+## An attempt at the remainder
+
+Dropping an inode's references when a rejoined node finds it freed still gave ENOSPC in 6 of 6 runs, because the descriptor's size subscriber
+also counts as an open file. [Ignoring subscribers too](../../experiments/stale_references/changes.patch) passed 2 of 2 runs, but was not kept. By reading, a live subscriber
+that answers "not open" misses later size broadcasts, and a descriptor whose inode has not been loaded since keeps its reference.
+Ignoring only the subscribers of freed generations is left to try.

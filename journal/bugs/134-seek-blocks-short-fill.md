@@ -15,5 +15,10 @@ The original case had no error or stall in 6,558 calls.
 
 **Cost.** One notification for each `lseek` to the end.
 
-**Open.** With such a descriptor, `CreatedFileSeekTest` counted timeouts in 30 of 30 runs. No fix was attempted. The kernel applies the size in the
+**Open.** With such a descriptor, `CreatedFileSeekTest` counted timeouts in 30 of 30 runs. The kernel applies the size in the
 reply to CREATE at an unknown time, so a kernel that ignored the reply to `lseek` could return that size.
+
+## An attempt at the remainder
+
+Without the condition `opening_sizes_.empty()` in `KernelSize::end_seek`, the test counted no timeout in 2 of 2 runs. That build also had the attempt at
+[123](123-zeros-during-local-truncation.md). The change was not kept: by reading, it replaces a stall with the wrong `lseek` result above. That result was not reproduced.

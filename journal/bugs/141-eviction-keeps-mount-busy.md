@@ -23,3 +23,8 @@ Four ordinary unmounts early in such a run succeeded.
 An independent tester closed the last descriptors of ten mounts and unmounted each at once, while another node changed the owners of the open inodes.
 Three gave EBUSY. None did after 0.3 s, or on 55789ad. The helper thread that delivers a new owner, since the fix of [25](25-fchmod-after-remote-chown.md), outlives the descriptor.
 No fix was tried. `BusyMountTest.RemoteChownDoesNotFailAnUnmountAfterTheLastClose` showed it in 2 of 30 runs.
+
+## An attempt at the first cause
+
+One clone for the life of the mount would avoid the window. With such a clone open, `umount` succeeded, but the node still served a `mkdir`
+through it 3 s later, in 2 of 2 runs. The clone keeps the superblock, so `umount` would no longer end the node. This was not built into the node.

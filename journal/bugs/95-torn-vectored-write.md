@@ -24,3 +24,10 @@ call then returns the acknowledged length. Writing an append in advance would du
 
 A model of vectored writes of up to 1,024 segments, appends and truncations on two nodes, under signals and partly from a mapping of the same file, was
 right in 273 rounds. Polled `io_submit` writes completed. A restart [gave EIO](133-vectored-write-fails-in-restart.md).
+
+## An attempt at the remainder
+
+A [prototype](../../experiments/vectored_append/changes.patch) appended a whole `writev` in its first request. While another thread changed the last segment,
+20 appends of 191,840 bytes in all left 219,840, in 2 of 2 runs. The size was right without it. The offset of an append does not show whether a request
+starts a call, so one whose data has changed is appended again. That is worse than a visible prefix. Acknowledging without the comparison was not built:
+it could drop a new call after one that a fault had ended early.
