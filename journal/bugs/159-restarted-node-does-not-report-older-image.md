@@ -18,3 +18,7 @@ The tester's script passes, with a copy from a clean stop and with a snapshot of
 
 **Failed attempts and wrong guesses.** The first attempt fixed only the first cause, and the script still failed. It relied on the coordinator's request to verify the journal.
 By reading, a copy from a clean stop lists no node, so that phase ended before any node had connected, and the node's heartbeats carried no version.
+
+**Checked by** a second independent tester, who found no regression. An older image and then the current one were served five times after a `grow`, with no, one or both
+nodes restarted. A third node never mounted the older image, and all resumed on the current one. SIGTERM ends a refusing process at once.
+A restart *during* the refusal interrupts it: see [170](170-waiting-node-admitted-to-older-image.md).

@@ -22,3 +22,11 @@ is paused or cut off throughout the wait, or if there is no wait: without `take-
 `PausedLaterNodeTest.OlderImageIsRefused` is the expected failure.
 
 **Failed attempts and wrong guesses.** The first version waited at every start after a clean stop. It failed `Admission.CleanlyStoppedVolumeStartsWithoutLeaseWait`.
+
+**Checked by** a second independent tester, who found no regression. No node was refused and no confirmed file was lost in 215 random sequences of stops, kills, pauses,
+repairs, `take-over` and failovers, on image files and on two loop devices, or in 99 power losses. Clean and crashed volumes of f7b7a14 survive `take-over`.
+The other nodes resume once a forgotten node is stopped. Recorded histories under faults passed with 3 and 16 nodes.
+
+That tester found one more trigger of the open part. The refusal lasts only while a node that knows the later state is connected. When the only such node's process
+was killed and replaced, a waiting node mounted the older image, confirmed a delivery, and was fenced again within 1.5 leases: 3 of 3 runs, and 0 of 3 without the kill.
+With 55789ad it stayed admitted. The trigger has no test of its own. Remembering the refusal for a lease would only narrow the race, and was not tried.
