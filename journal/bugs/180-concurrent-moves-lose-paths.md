@@ -32,3 +32,10 @@ None was measured.
 ## Failed attempts and wrong guesses
 
 The first guess was that the younger dentry was only briefly in use. Checking again each second left 25 of 38 rounds wrong.
+
+## What remains
+
+A second independent tester opened directories during the moves. At rest, `getcwd` failed or was wrong for 8 of 166 such descriptors, and for 7 of 134
+without this fix. In 4 of 4 further runs it still gave ENOENT after 20 s and another `fchdir`. `..` was always right, and so was
+`getcwd` in directories that were opened afterwards. The likely cause, from reading: such a descriptor has a younger dentry,
+which stays unhashed. This is part of 30.

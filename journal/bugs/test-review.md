@@ -135,3 +135,15 @@ By a reader who wrote none of the changes.
 
 With the program of 55789ad, the tests of 25, 58, 135 and 152 failed. `CheckUsesTheNewModeWhileTheAclIsBeingRead` and `ConcurrentChecksOfAClosedFileUseTheNewMode`
 each passed 13 of 13 runs on a loaded machine, so they detect 110 only rarely. The original cases of 25, 58, 104, 110 and 135 pass with the fixes.
+
+## Late changes to old tests
+
+By a reader who wrote none of the changes, from reading only.
+
+| Test | Verdict |
+| --- | --- |
+| `SeedsThatOnceFailedPass` | As strict: each seed is in exactly one of the four shards, with the same check, and no filter excludes the new name. The shards together have four times the wall-clock timeout. |
+| `FormerHolderScanTest` | As strict: the old test's steps and checks are unchanged. Its holder still gets no tag, so the fake's new tag matches nothing. |
+| `WritesThroughTheHoldersKernelInodeSurviveItsStores` | As strict: the same loop takes as a parameter a kernel that lives as long as the node's process. |
+| `MountSurvivesAnExchangeDuringLookups` (59) | The same check and rounds, but its walker now opens `a`, not `a/inner`. `MountSurvivesALookupDuringAnExchange` covers a walk through `a` with one forced interleaving, not with a loop. |
+| `MountSurvivesAnInversionOfAncestryOnAPausedNode` (59), deleted | Its three moves are the first round of `MountsSurviveRandomMovesOnAPausedNode`, which must pass. |
