@@ -35,3 +35,16 @@ One more lookup for each move of a dentry.
 
 The failure first showed as ENOENT for a rename by a path from `/proc/self/fd`, in one of four runs. The new code for 59 was
 suspected, until a script showed the same on the commit before it.
+
+## Second fix
+
+The test then failed in 1 of 7 runs under load, with a temporary name in the wrong parent. The move that vacates a name (59) checked
+its source when the helper started, and not at its lookup. With random delays in the helper, 86 of 94 runs failed, and 1 of 64
+once that check had been moved.
+
+That last failure left a dentry unhashed. By reading, the helper had taken a dentry before a rename, and revalidated it afterwards.
+The node now starts no check for a lookup by the thread that made the rename, which cannot hold the old dentry, and drops a plan if the
+node was renamed meanwhile. One thread's renames then start no helper, and 100 of 100 runs passed with the delays.
+
+So the test no longer reaches the comparison of the plan with the volume. `DescriptorsFollowRandomMovesByManyThreads` does, but it is an
+expected failure of 30, because the race of the revalidation remains for several threads.

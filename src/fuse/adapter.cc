@@ -126,7 +126,7 @@ Task<> FuseAdapter::serve_lookup(PendingRequest pending, NodeId parent, std::str
   if (!status) {
     if (status.error().code != EINTR) {
       if (!dentry_mover_.is_helper(get_thread_id(request))) {
-        record_lookup_result({parent, name}, {}, start_time);
+        record_lookup_result(get_thread_id(request), {parent, name}, {}, start_time);
       }
       nodes_.mark_unhashed({parent, name});
     }
@@ -212,7 +212,7 @@ Task<Status> FuseAdapter::reply_to_lookup(fuse_req_t request, EntryName entry,
       co_return {};
     }
   }
-  record_lookup_result(entry, attributes.id, start_time);
+  record_lookup_result(thread_id, entry, attributes.id, start_time);
   const fuse_entry_param parameters = add_entry(entry, attributes);
   reply_with_entry(request, parameters);
   rename_guard_.record_reply(thread_id, parameters.ino, attributes);

@@ -131,7 +131,7 @@ class FuseAdapter {
   // now and the lookup is a revalidation, in which any other node could unhash it. Else returns 0.
   Task<NodeId> find_moved_primary_node(pid_t thread_id, EntryName entry, InodeId directory);
   // Precedes the reply to a lookup that arrived at `start_time`. `inode` is empty for an error.
-  void record_lookup_result(EntryName entry, InodeId inode,
+  void record_lookup_result(pid_t thread_id, EntryName entry, InodeId inode,
                             NodeTable::Clock::time_point start_time);
   void reply_with_known_node(fuse_req_t request, NodeId node, const Attributes& attributes);
   // Returns the error with which a GETATTR of the directory must fail.

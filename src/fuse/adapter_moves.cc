@@ -208,9 +208,9 @@ Task<NodeId> FuseAdapter::find_moved_primary_node(pid_t thread_id, EntryName ent
   co_return stack && stack->is_revalidating() ? find_node() : 0;
 }
 
-void FuseAdapter::record_lookup_result(EntryName entry, InodeId inode,
+void FuseAdapter::record_lookup_result(pid_t thread_id, EntryName entry, InodeId inode,
                                        NodeTable::Clock::time_point start_time) {
-  for (const NodeId id : nodes_.find_revalidated_directories(entry, start_time)) {
+  for (const NodeId id : nodes_.find_revalidated_directories(entry, start_time, thread_id)) {
     if (get_inode(id) != inode) {
       move_follower_.record_invalidation(id);
     }

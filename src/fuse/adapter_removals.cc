@@ -232,6 +232,7 @@ Task<Status> FuseAdapter::rename_entry(fuse_req_t request, NodeId source_parent,
   std::vector<NodeId> excluded;
   exclude_other_directories(nodes_, source, lookups.source, is_certain, excluded);
   exclude_other_directories(nodes_, target, lookups.target, is_certain, excluded);
+  const auto start_time = NodeTable::Clock::now();
   // The kernel moves the dentries that it looked up, even if the rename found other inodes. The
   // next lookup then returns another node ID, which replaces the dentry.
   if (mode == RenameMode::kExchange) {
@@ -241,6 +242,7 @@ Task<Status> FuseAdapter::rename_entry(fuse_req_t request, NodeId source_parent,
     nodes_.move_entry(source, target, excluded);
   }
   nodes_.set_dentry_parent(lookups.source, target_parent);
+  nodes_.record_renaming_thread(get_thread_id(request), start_time);
   co_return reply_with_success(request);
 }
 

@@ -93,9 +93,6 @@ Task<Status> DentryMover::run_move(Move move) {
   }
   const KernelNode* const parent = nodes_.find_node(node->parent);
   ActiveMove active{move, {parent != nullptr ? parent->inode : InodeId(), node->name, node->inode}};
-  if (move.vacated_entry.value_or(active.source) != active.source) {
-    co_return make_error(EINTR);
-  }
   std::vector<std::string> old_path;
   while (move.method != Method::kLookUpNewName && node->id != kRootNodeId) {
     active.old_nodes.insert(active.old_nodes.begin(), node->id);
@@ -190,6 +187,10 @@ Result<NodeId> DentryMover::select_last_node(EntryName entry) const {
   const Move& move = active_->move;
   const KernelNode* const node = nodes_.find_node(move.node);
   if (node == nullptr || node->parent == 0) {
+    return make_error(EINTR);
+  }
+  if (move.vacated_entry &&
+      node->get_entry_name() != EntryName{entry.parent, move.vacated_entry->name}) {
     return make_error(EINTR);
   }
   const bool is_source = entry == node->get_entry_name();

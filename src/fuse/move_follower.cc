@@ -197,6 +197,11 @@ Task<Result<bool>> MoveFollower::advance_correction(NodeId id, Correction& corre
     co_return true;
   }
   DentryMover::Move move{id, Method::kLookUpNewName, CO_TRY(co_await find_path(node.inode))};
+  if (const KernelNode* current = nodes_.find_node(id);
+      current == nullptr || current->is_changing_name ||
+      current->get_entry_name() != node.get_entry_name()) {
+    co_return false;  // A local rename may explain the difference.
+  }
   // An ancestor that has moved comes first. The helper's walk would give it a second dentry.
   if (const NodeId ancestor = find_misplaced_ancestor(move.new_path); ancestor != 0) {
     Correction ancestor_correction;

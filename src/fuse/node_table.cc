@@ -159,7 +159,8 @@ NodeId NodeTable::find_hashed_directory(EntryName entry) const {
 }
 
 std::vector<NodeId> NodeTable::find_revalidated_directories(EntryName entry,
-                                                            Clock::time_point start_time) const {
+                                                            Clock::time_point start_time,
+                                                            pid_t thread_id) const {
   std::vector<NodeId> ids;
   if (const NodeId id = find_hashed_directory(entry); id != 0) {
     ids.push_back(id);
@@ -168,11 +169,21 @@ std::vector<NodeId> NodeTable::find_revalidated_directories(EntryName entry,
     if (former.end_time + kRevalidationDelay < start_time) {
       break;
     }
-    if (EntryName{former.parent, former.name} == entry && find_node(former.node) != nullptr) {
+    if (EntryName{former.parent, former.name} == entry && find_node(former.node) != nullptr &&
+        (thread_id == 0 || thread_id != former.renaming_thread_id)) {
       ids.push_back(former.node);
     }
   }
   return ids;
+}
+
+void NodeTable::record_renaming_thread(pid_t thread_id, Clock::time_point start_time) {
+  for (FormerName& former : former_names_) {
+    if (former.end_time < start_time) {
+      break;
+    }
+    former.renaming_thread_id = thread_id;
+  }
 }
 
 // The oldest has the mounts and the working directories from before a move.

@@ -122,9 +122,11 @@ class NodeTable {
   // Returns the node of that dentry if it is a directory, and else 0.
   NodeId find_hashed_directory(EntryName entry) const;
   // Returns the directories whose dentry a lookup that arrived at `start_time` may be revalidating,
-  // the likeliest first. A dentry may have moved since.
-  std::vector<NodeId> find_revalidated_directories(EntryName entry,
-                                                   Clock::time_point start_time) const;
+  // the likeliest first. A dentry may have moved since, but not by a rename of `thread_id`.
+  std::vector<NodeId> find_revalidated_directories(EntryName entry, Clock::time_point start_time,
+                                                   pid_t thread_id = 0) const;
+  // Follows the changes of names since `start_time`, which a RENAME of the thread has caused.
+  void record_renaming_thread(pid_t thread_id, Clock::time_point start_time);
   // Of the nodes of a directory, returns the one that should have its name, or 0.
   NodeId find_primary_node(InodeId directory) const;
 
@@ -168,6 +170,7 @@ class NodeTable {
     NodeId parent = 0;
     std::string name;
     Clock::time_point end_time;
+    pid_t renaming_thread_id = 0;
   };
 
   const KernelNode* reattach_node(EntryName entry, InodeId inode);

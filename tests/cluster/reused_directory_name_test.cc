@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "cluster/hidden_callers.h"
+#include "known_bugs/known_bug.h"
 
 namespace tandemfs {
 namespace {
@@ -220,9 +221,10 @@ TEST_F(ReusedDirectoryNameTest, DescriptorsGetTheirPathsAfterConcurrentMovesOnTw
   }
 }
 
-// Lookups of former names make the helper thread check dentries while later renames move them.
-TEST_F(ReusedDirectoryNameTest, DescriptorsFollowRandomLocalMoves) {
-  const std::array<Path, 2> roots = {get_parent(0), get_directory() / "reference"};
+// Makes equal renames below both roots. Returns the first seed before which the paths of their open
+// directories differ.
+std::optional<uint64_t> find_seed_with_wrong_path(const std::array<Path, 2>& roots,
+                                                  std::launch policy) {
   std::array<std::vector<FileDescriptor>, 2> directories;
   for (size_t index = 0; index < roots.size(); ++index) {
     for (const char* name : {"", "a", "a/inner", "a/inner/a", "b", "b/inner"}) {
@@ -240,15 +242,32 @@ TEST_F(ReusedDirectoryNameTest, DescriptorsFollowRandomLocalMoves) {
   for (uint64_t seed = 0; seed < select_size(4000, 100000); ++seed) {
     std::mt19937_64 random(seed);
     const std::vector<Path> paths = list_paths(1);
-    ASSERT_EQ(list_paths(0), paths) << "seed " << seed;
+    if (list_paths(0) != paths) {
+      return seed;
+    }
     const Path& source = paths[1 + random() % (paths.size() - 1)];
     const Path& parent = paths[random() % paths.size()];
     const Path target = parent / (random() % 2 == 0 ? "a" : "b");
     const unsigned flags = random() % 4 == 0 ? RENAME_EXCHANGE : RENAME_NOREPLACE;
-    ASSERT_EQ(try_rename(roots[0] / source, roots[0] / target, flags),
+    EXPECT_EQ(std::async(policy, try_rename, roots[0] / source, roots[0] / target, flags).get(),
               try_rename(roots[1] / source, roots[1] / target, flags))
         << "seed " << seed;
   }
+  return std::nullopt;
+}
+
+TEST_F(ReusedDirectoryNameTest, DescriptorsFollowRandomLocalMoves) {
+  EXPECT_EQ(find_seed_with_wrong_path({get_parent(0), get_directory() / "reference"},
+                                      std::launch::deferred),
+            std::nullopt);
+}
+
+// Another thread's lookup of a former name makes the helper thread check a dentry, which later
+// renames move.
+TEST_F(ReusedDirectoryNameTest, DescriptorsFollowRandomMovesByManyThreads) {
+  const auto seed =
+      find_seed_with_wrong_path({get_parent(0), get_directory() / "reference"}, std::launch::async);
+  EXPECT_INTERMITTENT_BUG(30, !seed);
 }
 
 }  // namespace
