@@ -214,7 +214,8 @@ From reading, or seen once. None has a test.
 - **Recovery:** sparse restores (5) and the repair of a stale directory page (94) rely on clocks.
   A user who learns the volume id may forge a page that the repair of a damaged chunk header accepts (106). In the simulator, 1,024 mounts that start in new directories of a grown volume stall for 3 s (5).
 - **Restarts:** two steps of the recovery of requests have no test (7). A restart forgets deferred lookup errors, and the
-  source of a rename onto a known directory (157).
+  source of a rename onto a known directory. One during a rename's second attempt may give ESTALE (157).
+  A restarted process may join another volume briefly, if that is being served.
   A node that has only read a later state forgets it when its process dies (11).
 - **Locks:** a lock server that skips a view transfers no file locks (24).
   A coordinator that dies just after it starts a fence command can leave it running (138). Dovecot once logged "duplicate transaction log sequence" after a pause.
@@ -225,6 +226,7 @@ From reading, or seen once. None has a test.
 - **Names:** the symbolic link that a restarted `open` keeps may outlive its call (57, 151).
 - **Storage:** a crash after removals on a full backing store may lose the pending discards, so ENOSPC may persist. A repair of a restored `nbdcopy` image may
   get it accepted without `take-over`. A delayed read of the view record may log a false "volume lacks writes".
+- **Stalls:** two runs with 16 nodes on a few shared cores stalled for 7.0 and 9.9 s (36).
 - **Operation:** `cluster up` may drop `image` and comments from a hand-written `cluster.toml`. `status` cannot see a hung node that still sends heartbeats. A failed thread start in `tandemfs-notify` ends the node.
 - **From the [unreleased rewrite](../hot-path-rewrite/README.md):** 2 of 720,000 directory renames gave a wrong ENOENT, and separate machines stalled for 3.2 s.
   Whether the product shares those causes is unknown.
