@@ -5,19 +5,41 @@ Checks the records of trace_calls.c against a model of a local disk. A call that
 take effect wholly or not at all; a write must do so before the next change of its file.
 """
 import collections
+import dataclasses
 import math
 import os
 import pathlib
 import struct
 import sys
+import typing
 
-Call = collections.namedtuple("Call", "start end process type inode offset value result data")
+
+class Call(typing.NamedTuple):
+    start: float
+    end: float
+    process: str
+    type: str
+    inode: int
+    offset: int
+    value: int
+    result: int | None
+    data: bytes
+
+
+@dataclasses.dataclass(order=True)
+class LockInterval:
+    start: float
+    end: float
+    call: Call
+
+
+State = tuple[bytes, frozenset[Call]]
 HEADER = struct.Struct("6q")
 F_WRLCK, F_UNLCK = 1, 2
-counts = collections.Counter()
+counts: collections.Counter[str] = collections.Counter()
 
 
-def read_calls(path):
+def read_calls(path: pathlib.Path) -> list[Call]:
     content, position, calls = path.read_bytes(), 0, []
     while position + HEADER.size <= len(content):
         time, type_code, inode, offset, value, size = HEADER.unpack_from(content, position)
@@ -36,19 +58,19 @@ def read_calls(path):
     return calls
 
 
-def report_violation(rule, call, detail=""):
+def report_violation(rule: str, call: Call, detail: object = "") -> None:
     counts["violation: " + rule] += 1
     if counts["violation: " + rule] <= 5:
         print("VIOLATION", rule, call._replace(data=call.data[-60:]), detail)
 
 
-def is_match(call, content):
+def is_match(call: Call, content: bytes) -> bool:
     if call.type == "s":
         return len(content) == call.offset
     return content[call.offset:call.offset + call.value] == call.data
 
 
-def apply_change(call, content):
+def apply_change(call: Call, content: bytes) -> bytes:
     if call.type != "w":
         size = call.offset if call.type == "t" else 0
         return content[:size].ljust(size, b"\0")
@@ -56,7 +78,7 @@ def apply_change(call, content):
     return content[:offset].ljust(offset, b"\0") + data + content[offset + len(data):]
 
 
-def expand_states(states, changes):
+def expand_states(states: list[State], changes: set[Call]) -> list[State]:
     """Adds each state that any sequence of the pending `changes` leads to."""
     states = list(states)
     for content, applied in states:
@@ -67,11 +89,13 @@ def expand_states(states, changes):
     return states
 
 
-def check_content(calls):
+def check_content(calls: list[Call]) -> None:
     """Each read and size must match a content that the file can have had during the call."""
     events = [(call.start, False, call) for call in calls]
     events += [(call.end, True, call) for call in calls if call.result is not None]
-    states, changes, unmatched = [], set(), set()
+    states: list[State] = []
+    changes: set[Call] = set()
+    unmatched: set[Call] = set()
     for _, is_end, call in sorted(events, key=lambda event: event[:2]):
         if call.type == "o":
             if is_end and call.offset & (os.O_EXCL | os.O_TRUNC):
@@ -101,32 +125,34 @@ def check_content(calls):
             report_violation("content", call, [len(content) for content, _ in states])
 
 
-def check_locks(processes):
+def check_locks(processes: list[list[Call]]) -> None:
     """A holder must not start and complete a call after another process has acquired its lock."""
     intervals = collections.defaultdict(list)
     for calls in processes:
-        held = {}
+        held: dict[int, LockInterval] = {}
         for call in calls:
             if call.type == "c" or (call.type == "l" and call.offset == F_UNLCK):
                 held.pop(call.inode, None)
             elif call.result is not None and call.result >= 0:
                 for interval in held.values():
-                    interval[1] = call.start
+                    interval.end = call.start
                 if call.type == "l" and call.offset == F_WRLCK:
-                    held[call.inode] = [call.end, call.end, call]
+                    held[call.inode] = LockInterval(call.end, call.end, call)
                     intervals[call.inode].append(held[call.inode])
     for file_intervals in intervals.values():
-        latest_end = 0
-        for start, end, call in sorted(i for i in file_intervals if i[1] > i[0]):
+        latest_end = 0.0
+        for interval in sorted(i for i in file_intervals if i.end > i.start):
             counts["locks"] += 1
-            if start < latest_end:
-                report_violation("lock", call)
-            latest_end = max(latest_end, end)
+            if interval.start < latest_end:
+                report_violation("lock", interval.call)
+            latest_end = max(latest_end, interval.end)
 
 
-def check_names(calls):
+def check_names(calls: list[Call]) -> None:
     """Each open and stat must find the inode of a change that no later change has replaced."""
-    changes, lookups, inodes = collections.defaultdict(list), [], {}
+    changes: dict[bytes, list[tuple[float, float, int | None]]] = collections.defaultdict(list)
+    inodes: dict[bytes, int | None] = {}
+    lookups = []
     for call in sorted((call for call in calls if call.type in "osmku"), key=lambda c: c.start):
         paths = [os.path.normpath(path.split(b"/mail/", 1)[1]) for path in call.data.split()]
         updates = []
@@ -154,12 +180,12 @@ def check_names(calls):
                 report_violation("name", call)
 
 
-def main():
+def main() -> int:
     processes = [read_calls(path) for path in pathlib.Path(sys.argv[1]).iterdir()]
     calls = [call for process_calls in processes for call in process_calls]
     files = collections.defaultdict(list)
     for call in calls:
-        if (call.result or 0) < 0:
+        if call.result is not None and call.result < 0:
             counts[f"{call.type}: {os.strerror(-call.result)}"] += 1
         elif call.inode and call.type in "owtrs":
             files[call.inode].append(call)

@@ -16,13 +16,14 @@ BODY_HALF = (b"x" * 62 + b"\r\n") * 4096
 
 
 class Session:
-    def __init__(self, home):
+    def __init__(self, home: str) -> None:
         self.process = subprocess.Popen(
             ["/usr/lib/dovecot/imap", "-c", f"{home}/dovecot.conf"], bufsize=0,
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, env={"HOME": home, "USER": "user"},
             user=MAIL_UID, group=MAIL_UID, extra_groups=[], cwd="/")
 
-    def run_command(self, command):
+    def run_command(self, command: bytes) -> bytes:
+        assert self.process.stdin and self.process.stdout
         self.process.stdin.write(command + b"\r\n")
         lines = []
         for line in self.process.stdout:
@@ -31,22 +32,23 @@ class Session:
                 break
         return b"".join(lines)
 
-    def start_append(self, subject):
+    def start_append(self, subject: bytes) -> "Session":
+        assert self.process.stdin
         header = b"Subject: %s\r\n\r\n" % subject
         size = len(header) + 2 * len(BODY_HALF)
         self.process.stdin.write(b"a APPEND INBOX {%d+}\r\n" % size + header + BODY_HALF)
         time.sleep(1)
         return self
 
-    def finish_append(self):
+    def finish_append(self) -> None:
         response = self.run_command(BODY_HALF)
         assert b"a OK" in response, response
 
-    def log_out(self):
+    def log_out(self) -> None:
         self.process.communicate(b"a LOGOUT\r\n")
 
 
-def main():
+def main() -> int:
     with tempfile.TemporaryDirectory(dir=sys.argv[2]) as home:
         os.chown(home, MAIL_UID, MAIL_UID)
         pathlib.Path(home, "dovecot.conf").write_text(
