@@ -15,16 +15,22 @@ for a preloaded rename now gets ETXTBSY.
 **Cost.** 24 bytes for each node ID. A dynamic loader in use is also protected through its other names, which is stricter than ext4.
 A CREATE that finds an existing file in a race is not checked.
 
-**Open, for sockets and FIFOs.** `connect` and the `open` of a FIFO send no request of their own, so only a shared node ID can help.
+**Fix, for sockets and FIFOs.** `connect` and the `open` of a FIFO send no request of their own, so all names of such a file get its oldest
+node ID. The exception is the lookup of a rename's target that finds the source's inode, after that has changed: it gets a new ID, so the kernel
+sends RENAME. Without a thread ID, that is any lookup by another name while `AnonymousRenameGuard` suspects the inode.
 Device nodes are unaffected, because every mount is `nodev`.
+
+**Tests.** `SpecialFileTest`. Without the fix, the first two cases gave ECONNREFUSED and ENXIO. The two races guard the exception.
+
+**Cost.** The node table records up to 16 further names of a shared ID, for its eviction, and a restart loses them. Before Linux 6.18, the dentry of
+another name keeps the removed file's inode until it is looked up or the kernel drops it. An `open` without a thread ID can be mistaken for
+that rename's lookup, if it overlaps a change of the inode while the directory of another of its names is locked. It then gets a separate pipe.
 
 **Failed attempt.** With one node ID for each file, the FIFO had its reader. Two racing renames of a FIFO never both succeeded in 3,762 rounds.
 But `RENAME_EXCHANGE` of `a` and a missing `b`, racing with another node's rename of `a` to `b`, returned 0 in 208 of 2,471 rounds,
 against 0 of 2,476 without the change. The kernel finds one inode under both names, and sends no RENAME.
 
-**Not built.** Sharing the ID except in a rename's lookups. Each switch invalidates the dentry, so any user could detach a mount that covers a socket.
-
-**Expected failure.** `KernelInodeTest`.
+**Not built.** Sharing the ID except in all lookups of a rename. Each switch invalidates the dentry, so any user could detach a mount that covers a socket.
 
 ## Independent check
 

@@ -13,7 +13,6 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 7 | [A dead node process makes Postfix bounce mail](07-daemon-death-bounces-mail.md) |
 | 10 | [Damage was read as the end of a journal or log](10-damaged-tail.md) |
 | 11 | [An older image or a second owner was accepted](11-older-image-and-ownership.md) |
-| 20 | [One file has several kernel inodes](20-several-kernel-inodes.md) |
 | 23 | [An absent node loses its open, unlinked files](23-open-file-of-an-absent-node.md) |
 | 24 | [A paused node lost locks that nobody had asked for](24-uncontended-lock-lost.md) |
 | 25 | [The new owner's `fchmod` gives EPERM](25-fchmod-after-remote-chown.md) |
@@ -78,6 +77,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 17 | [A lock that nobody held gave EINTR](17-uncontended-lock-eintr.md) |
 | 18 | [A lock outlived its holder's close](18-lock-outlives-close.md) |
 | 19 | [Wrong sizes on a read-only mount, and calls that missed stores](19-kernel-state.md) |
+| 20 | [One file has several kernel inodes](20-several-kernel-inodes.md) |
 | 21 | [Writes of up to 256 KiB were split](21-torn-writes.md) |
 | 22 | [Freeing was not resumed](22-unfinished-freeing.md) |
 | 27 | [`status` succeeded during an outage](27-status-during-outage.md) |

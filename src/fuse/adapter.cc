@@ -36,6 +36,18 @@ bool can_reopen_new_file(const Credentials& caller, uint32_t mode, int open_flag
          find_root_capability(caller, CAP_DAC_OVERRIDE).value_or(false);
 }
 
+// The kernel keeps the state of these types in its inode, and sends no request for their use.
+bool needs_shared_node(const Attributes& file) {
+  return S_ISFIFO(file.mode) || S_ISSOCK(file.mode);
+}
+
+NodeTable::Reuse select_node_reuse(const Attributes& file, bool may_share_node = true) {
+  if (!needs_shared_node(file)) {
+    return NodeTable::Reuse::kSameEntry;
+  }
+  return may_share_node ? NodeTable::Reuse::kOldestOfInode : NodeTable::Reuse::kNone;
+}
+
 // Unlike a node of an earlier process, it has no unknown state in the kernel.
 void mark_node_new(const KernelNode& node) {
   node.permissions.mark_new();
@@ -185,7 +197,8 @@ Task<Status> FuseAdapter::reply_to_lookup(fuse_req_t request, EntryName entry,
                                           const Attributes& attributes,
                                           NodeTable::Clock::time_point start_time) {
   const pid_t thread_id = get_thread_id(request);
-  if (const KernelNode* node = nodes_.find_node(entry, attributes.id)) {
+  if (const KernelNode* node =
+          nodes_.find_node(entry, attributes.id, select_node_reuse(attributes))) {
     co_await kernel_sizes_.get_permissions().prepare_reply(thread_id, node->id, attributes);
   }
   if (const NodeId id = co_await rename_guard_.find_repeated_node(thread_id, attributes.id);
@@ -212,8 +225,14 @@ Task<Status> FuseAdapter::reply_to_lookup(fuse_req_t request, EntryName entry,
       co_return {};
     }
   }
+  bool is_moved_source = false;
+  if (needs_shared_node(attributes) && is_anonymous) {
+    is_moved_source = anonymous_rename_guard_.may_be_moved_source(entry, attributes.id);
+  } else if (needs_shared_node(attributes)) {
+    is_moved_source = co_await rename_guard_.is_moved_source(thread_id, attributes.id);
+  }
   record_lookup_result(thread_id, entry, attributes.id, start_time);
-  const fuse_entry_param parameters = add_entry(entry, attributes);
+  const fuse_entry_param parameters = add_entry(entry, attributes, !is_moved_source);
   reply_with_entry(request, parameters);
   rename_guard_.record_reply(thread_id, parameters.ino, attributes);
   if (is_anonymous) {
@@ -222,8 +241,10 @@ Task<Status> FuseAdapter::reply_to_lookup(fuse_req_t request, EntryName entry,
   co_return {};
 }
 
-fuse_entry_param FuseAdapter::add_entry(EntryName entry, const Attributes& attributes) {
-  fuse_entry_param parameters{.ino = nodes_.add_lookup(entry, attributes.id).id,
+fuse_entry_param FuseAdapter::add_entry(EntryName entry, const Attributes& attributes,
+                                        bool may_share_node) {
+  const NodeTable::Reuse reuse = select_node_reuse(attributes, may_share_node);
+  fuse_entry_param parameters{.ino = nodes_.add_lookup(entry, attributes.id, reuse).id,
                               .attr = convert_to_stat(attributes),
                               .attr_timeout = kNoCaching,
                               .entry_timeout = kNoCaching};

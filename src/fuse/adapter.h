@@ -140,7 +140,9 @@ class FuseAdapter {
   // Fails with ESTALE if the thread might otherwise follow an outdated "..".
   Task<Status> wait_for_current_parent(pid_t thread_id, NodeId id);
   // Transfers the filesystem reference that came with `attributes` to a node.
-  fuse_entry_param add_entry(EntryName entry, const Attributes& attributes);
+  // Unless `may_share_node`, a FIFO or socket gets a new node.
+  fuse_entry_param add_entry(EntryName entry, const Attributes& attributes,
+                             bool may_share_node = true);
   void reply_with_entry(fuse_req_t request, const fuse_entry_param& parameters);
 
   FileSystem& file_system_;

@@ -111,6 +111,12 @@ Task<bool> AnonymousRenameGuard::must_restart(EntryName entry, const Attributes&
   co_return false;
 }
 
+bool AnonymousRenameGuard::may_be_moved_source(EntryName entry, InodeId inode) const {
+  return std::ranges::any_of(suspects_, [&](const auto& suspect) {
+    return suspect.second.inode == inode && suspect.second.get_entry_name() != entry;
+  });
+}
+
 Task<bool> AnonymousRenameGuard::has_lost_name(const KernelNode& source, const Attributes& target) {
   const KernelNode* const parent = nodes_.find_node(source.parent);
   if (parent == nullptr || (source.inode == target.id && target.link_count == 1)) {

@@ -28,6 +28,8 @@ class AnonymousRenameGuard {
 
   // Whether the lookup of `entry`, which has found `target`, must be answered with ESTALE.
   Task<bool> must_restart(EntryName entry, const Attributes& target);
+  // As RenameGuard::is_moved_source, for the lookup of `entry`.
+  bool may_be_moved_source(EntryName entry, InodeId inode) const;
   void record_reply(NodeId node);
 
   // Follows a request for which the kernel has locked `parent` exclusively, after its lookups.

@@ -185,6 +185,11 @@ Task<> CacheInvalidator::prune_nodes(std::span<const NodeId> ids) {
 
 Task<> CacheInvalidator::invalidate_entries(std::vector<NodeId> ids) {
   for (const NodeId id : ids) {
+    for (const auto& [parent, name] : nodes_.list_other_entries(id)) {
+      if (!nodes_.has_hashed_dentry({parent, name})) {
+        co_await notifier_.invalidate_entry(parent, name);
+      }
+    }
     const KernelNode* const node = nodes_.find_node(id);
     if (node != nullptr && node->open_count == 0 && node->parent != 0 &&
         !nodes_.has_lost_name(*node)) {

@@ -11,6 +11,8 @@ namespace {
 
 // A thread can be preempted between taking a dentry and sending its LOOKUP.
 constexpr auto kRevalidationDelay = std::chrono::milliseconds(200);
+// Of one shared node. The kernel drops further dentries only when it is short of memory.
+constexpr size_t kMaxOtherEntryCount = 16;
 
 Counter removed_node_count("fuse.removed_nodes");
 
@@ -51,6 +53,19 @@ const KernelNode* NodeTable::find_node(EntryName entry, InodeId inode) const {
   const auto found = std::find_if(
       begin, end, [&](const KernelNode& node) { return node.inode == inode && !node.is_retired; });
   return found == end ? nullptr : &*found;
+}
+
+const KernelNode* NodeTable::find_node(EntryName entry, InodeId inode, Reuse reuse) const {
+  if (reuse == Reuse::kOldestOfInode) {
+    const std::vector<NodeId> ids = find_nodes_of_inode(inode);
+    return ids.empty() ? nullptr : find_node(std::ranges::min(ids));
+  }
+  return reuse == Reuse::kSameEntry ? find_node(entry, inode) : nullptr;
+}
+
+NodeTable::EntrySet NodeTable::list_other_entries(NodeId id) const {
+  const auto found = other_entries_.find(id);
+  return found == other_entries_.end() ? EntrySet() : found->second;
 }
 
 InodeId NodeTable::find_inode(EntryName entry) const {
@@ -96,10 +111,21 @@ const KernelNode* NodeTable::reattach_node(EntryName entry, InodeId inode) {
   return nullptr;
 }
 
-const KernelNode& NodeTable::add_lookup(EntryName entry, InodeId inode) {
-  const KernelNode* existing = find_node(entry, inode);
-  if (existing == nullptr) {
+void NodeTable::share_node(const KernelNode& node, EntryName entry) {
+  EntrySet& entries = other_entries_[node.id];
+  entries.erase({entry.parent, std::string(entry.name)});
+  if (node.parent != 0 && entries.size() < kMaxOtherEntryCount) {
+    entries.emplace(node.parent, node.name);
+  }
+  set_entry_names({node.id}, entry);
+}
+
+const KernelNode& NodeTable::add_lookup(EntryName entry, InodeId inode, Reuse reuse) {
+  const KernelNode* existing = find_node(entry, inode, reuse);
+  if (existing == nullptr && reuse == Reuse::kSameEntry) {
     existing = reattach_node(entry, inode);
+  } else if (existing != nullptr && existing->get_entry_name() != entry) {
+    share_node(*existing, entry);
   }
   for (const KernelNode& node :
        boost::make_iterator_range(nodes_.get<ByName>().equal_range(entry))) {
@@ -134,6 +160,7 @@ void NodeTable::forget_lookups(NodeId id, uint64_t count) {
   if (node.lookup_count == 0 && id != kRootNodeId) {
     removed_node_count.add();
     adjust_child_count(node.parent, -1);
+    other_entries_.erase(id);
     nodes_.erase(nodes_.iterator_to(node));
   }
 }

@@ -5,6 +5,9 @@
 // two renames of one file onto one name would find source and target identical, and return
 // success without sending RENAME. IDs are never reused.
 //
+// A FIFO or socket is the exception, because its state is in the kernel's inode. All of its names
+// share its oldest node, whose own name is that of the latest lookup.
+//
 // Names mirror the kernel's dentries, not the volume: they change as the dentries do after a
 // local rename or unlink, whichever inodes that operation found on the volume, and when
 // DentryMover moves one.
@@ -17,7 +20,9 @@
 #include <boost/multi_index/key.hpp>
 #include <boost/multi_index/sequenced_index.hpp>
 #include <boost/multi_index_container.hpp>
+#include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -86,6 +91,10 @@ struct KernelNode {
 class NodeTable {
  public:
   using Clock = std::chrono::steady_clock;
+  using EntrySet = std::set<std::pair<NodeId, std::string>>;
+
+  // Which node a lookup returns, if that exists. Otherwise it gets a new one.
+  enum class Reuse : uint8_t { kSameEntry, kOldestOfInode, kNone };
 
   // Bounds a walk up the dentries, which can form a cycle if one that a rename moved was unknown.
   static constexpr size_t kMaxDepth = 4096;
@@ -102,6 +111,9 @@ class NodeTable {
   const KernelNode* find_node(NodeId id) const;
   // Returns the node that a lookup of `entry` which finds `inode` would reuse, or null.
   const KernelNode* find_node(EntryName entry, InodeId inode) const;
+  const KernelNode* find_node(EntryName entry, InodeId inode, Reuse reuse) const;
+  // Returns the entries at which a shared node may have dentries, besides its own.
+  EntrySet list_other_entries(NodeId id) const;
   // Requires a node that the kernel holds, as it does every node named in an unanswered request.
   const KernelNode& get_node(NodeId id) const;
   std::vector<NodeId> find_nodes_of_entry(EntryName entry) const;
@@ -111,7 +123,7 @@ class NodeTable {
   size_t get_node_count() const { return nodes_.size(); }
 
   // Counts one lookup of `inode` as `entry`, and marks the node as the most recently used.
-  const KernelNode& add_lookup(EntryName entry, InodeId inode);
+  const KernelNode& add_lookup(EntryName entry, InodeId inode, Reuse reuse = Reuse::kSameEntry);
   // Removes the node, other than the root, when no lookup remains.
   void forget_lookups(NodeId id, uint64_t count);
 
@@ -174,12 +186,14 @@ class NodeTable {
   };
 
   const KernelNode* reattach_node(EntryName entry, InodeId inode);
+  void share_node(const KernelNode& node, EntryName entry);
   std::vector<NodeId> find_affected_nodes(EntryName entry, std::span<const NodeId> excluded) const;
   void set_entry_names(const std::vector<NodeId>& ids, EntryName entry);
   void adjust_child_count(NodeId parent, int difference);
 
   boost::multi_index_container<KernelNode, Indexes> nodes_;
   NodeId next_id_;
+  std::map<NodeId, EntrySet> other_entries_;
   boost::circular_buffer<FormerName> former_names_{64};  // Of directories, the latest first.
 };
 

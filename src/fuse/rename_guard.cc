@@ -439,6 +439,16 @@ Task<Result<bool>> RenameGuard::are_lookups_consistent(const History& history, I
   co_return false;
 }
 
+Task<bool> RenameGuard::is_moved_source(pid_t thread_id, InodeId inode) {
+  const auto found = histories_.find(thread_id);
+  if (found == histories_.end() || !found->second.is_rename_target ||
+      found->second.previous.inode != inode) {
+    co_return false;
+  }
+  const Lookup source = found->second.previous;
+  co_return co_await has_changed(source);
+}
+
 Task<NodeId> RenameGuard::find_repeated_node(pid_t thread_id, InodeId inode) {
   const auto found = histories_.find(thread_id);
   const NodeId id = found != histories_.end() ? found->second.repeated_node : 0;

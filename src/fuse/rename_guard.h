@@ -48,6 +48,9 @@ class RenameGuard {
   // succeeds without a change. Otherwise returns 0. Precedes check_lookup, which that node has
   // passed.
   Task<NodeId> find_repeated_node(pid_t thread_id, InodeId inode);
+  // Whether the lookup is of a rename's target, and has found the source's `inode`, which may have
+  // lost the source's name. With one node for both, the call would succeed without RENAME.
+  Task<bool> is_moved_source(pid_t thread_id, InodeId inode);
   void record_reply(pid_t thread_id, NodeId node, const Attributes& attributes);
 
   // Call these two before record_other_request. The first returns 0 if the node is unknown.
