@@ -17,17 +17,19 @@ The library opens the control file for writing, so that the kernel checks the wa
 
 ## Fix
 
-None yet. The kernel reports every open of a child to its parent's watchers, and no reply suppresses that. An ioctl on
-the directory itself would lose the proof that the caller's mount is writable (`../concurrent-renames.md`).
+The kernel reports an open to the watchers of the file's parent, and no reply suppresses that. The name of 256 bytes is now
+a directory, which the library only walks through, and the control file is its only entry. A library and a node of different
+builds get EISDIR or ENOTDIR, and use the system call.
 
 ## Test
 
-The expected failure `ControlFileTest.PreloadedRenameReportsNoWrittenFile`.
+`RenameIoctlTest.WatchersGetNoEventForTheControlFile` read events without the fix. `ControlDirectorySupportsNothingElse`
+sends the node each kind of request that can name the new directory.
 
 ## Cost
 
-None.
+One more cached dentry and kernel inode for each directory. A fanotify mark on the whole mount still sees the open.
 
 ## Failed attempts and wrong guesses
 
-No fix was tried.
+An ioctl on the directory itself would lose the proof that the caller's mount is writable (`../concurrent-renames.md`).

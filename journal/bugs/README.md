@@ -50,7 +50,6 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 134 | [`sendfile` gave EINTR beside `lseek` and one remote writer](134-seek-blocks-short-fill.md) |
 | 141 | [`umount` gives EBUSY while watched files are removed elsewhere](141-eviction-keeps-mount-busy.md) |
 | 163 | [On Linux 6.1, `read` missed its buffer if another thread forked](163-read-during-fork.md) |
-| 167 | [A preloaded rename reports its control file to inotify](167-control-file-in-inotify.md) |
 | 169 | [A backup does not mount beside a waiting node](169-copy-refused-beside-waiting-node.md) |
 | 170 | [A waiting node was admitted to an older image](170-waiting-node-admitted-to-older-image.md) |
 | 171 | [A killed `rmdir` or `rename` detaches mounts on Linux 6.1 and 6.12](171-killed-removal-detaches-mounts.md) |
@@ -189,6 +188,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 164 | [A refused lookup detached mounts on Linux 6.1 and 6.12](164-refused-lookup-detaches-mounts.md) |
 | 165 | [A repair of a truncated image blamed its intact log](165-truncated-image-blames-log.md) |
 | 166 | [A restart failed overwrites from another PID namespace](161-hidden-write-fails-in-restart.md) |
+| 167 | [A preloaded rename reports its control file to inotify](167-control-file-in-inotify.md) |
 | 168 | [After a rejoin, a walk missed the mount below a moved directory](168-walk-misses-mount-after-rejoin.md) |
 | 172 | [A rejoining node kept a byte range that another node had locked](172-partial-proposal-gives-two-holders.md) |
 | 173 | [On Linux 6.1, `read` missed its buffer if the forking thread had exited](173-read-beside-exited-thread.md) |

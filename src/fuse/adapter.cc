@@ -20,8 +20,8 @@ constexpr double kNoCaching = 0;
 Counter restarted_create_count("fuse.restarted_creates");
 
 // A file handle of name_to_handle_at is a node ID, so no other mount, earlier or concurrent, may
-// have used the same IDs. The highest bit is RenameChannel::kControlBit.
-NodeId generate_first_node_id() { return kRootNodeId + 1 + (generate_random() >> 2); }
+// have used the same IDs. The two highest bits belong to RenameChannel.
+NodeId generate_first_node_id() { return kRootNodeId + 1 + (generate_random() >> 3); }
 
 // For a file that has got its name since the kernel's lookup. A link or rename sets only the change
 // time, so equal times show that O_TRUNC has no modification time to update either.

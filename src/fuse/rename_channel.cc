@@ -30,20 +30,40 @@ bool write_reply(int device, const fuse_in_header& request, int error, void* bod
   return writev(device, parts, 2) >= 0;
 }
 
-fuse_attr make_control_attributes(const fuse_in_header& request) {
-  return {.ino = request.nodeid & ~RenameChannel::kControlBit,
-          .mode = S_IFREG | 0222,
+bool is_control_directory(NodeId node) {
+  return (node & RenameChannel::kControlBit) != 0 &&
+         (node & RenameChannel::kControlDirectoryBit) != 0;
+}
+
+fuse_attr make_control_attributes(const fuse_in_header& request, NodeId node) {
+  return {.ino = node & ~RenameChannel::kControlBit,
+          .mode = is_control_directory(node) ? S_IFDIR | 0111U : S_IFREG | 0222U,
           .nlink = 1,
           .uid = request.uid,
           .gid = request.gid};
 }
 
-void reply_with_control_entry(int device, const fuse_in_header& request) {
-  fuse_entry_out entry{.nodeid = request.nodeid | RenameChannel::kControlBit,
+void reply_with_control_entry(int device, const fuse_in_header& request, NodeId node) {
+  fuse_entry_out entry{.nodeid = node,
                        .entry_valid = kControlTimeoutSeconds,
                        .attr_valid = kControlTimeoutSeconds,
-                       .attr = make_control_attributes(request)};
+                       .attr = make_control_attributes(request, node)};
   write_reply(device, request, 0, &entry, sizeof(entry));
+}
+
+// Returns a node of `request` that has RenameChannel::kControlBit, or 0.
+NodeId find_control_node(ByteSpan request) {
+  ByteReader reader(request);
+  const fuse_in_header header = *reader.read_struct<fuse_in_header>();
+  NodeId node = header.nodeid;
+  if ((node & RenameChannel::kControlBit) == 0) {
+    if (header.opcode == FUSE_LINK) {
+      node = reader.read_struct<fuse_link_in>()->oldnodeid;
+    } else if (header.opcode == FUSE_RENAME || header.opcode == FUSE_RENAME2) {
+      node = reader.read_struct<fuse_rename_in>()->newdir;  // fuse_rename2_in starts with it too.
+    }
+  }
+  return (node & RenameChannel::kControlBit) != 0 ? node : 0;
 }
 
 std::string_view get_name(const char (&name)[NAME_MAX + 1]) {
@@ -57,23 +77,31 @@ bool RenameChannel::answer_control_request(int device, ByteSpan request) {
   const fuse_in_header header = *reader.read_struct<fuse_in_header>();
   if (header.opcode == FUSE_LOOKUP) {
     const ByteSpan name = request.subspan(sizeof(header), request.size() - sizeof(header) - 1);
-    const bool is_control = mount_device_ && std::ranges::equal(name, as_byte_span(kControlName));
-    if (is_control) {
-      reply_with_control_entry(device, header);
+    if ((header.nodeid & kControlBit) == 0) {
+      const bool is_control =
+          mount_device_ && std::ranges::equal(name, as_byte_span(kControlDirectoryName));
+      if (is_control) {
+        reply_with_control_entry(device, header,
+                                 header.nodeid | kControlBit | kControlDirectoryBit);
+      }
+      return is_control;
     }
-    return is_control;
+    if (is_control_directory(header.nodeid) &&
+        std::ranges::equal(name, as_byte_span(kControlFileName))) {
+      reply_with_control_entry(device, header, header.nodeid & ~kControlDirectoryBit);
+      return true;
+    }
   }
-  const NodeId node =
-      header.opcode == FUSE_LINK ? reader.read_struct<fuse_link_in>()->oldnodeid : header.nodeid;
-  if ((node & kControlBit) == 0 || header.opcode == FUSE_IOCTL || header.opcode == FUSE_FORGET) {
+  const NodeId node = find_control_node(request);
+  if (node == 0 || header.opcode == FUSE_IOCTL || header.opcode == FUSE_FORGET) {
     return false;
   }
+  if (node == kControlBit && (header.opcode == FUSE_LOOKUP || header.opcode == FUSE_GETATTR)) {
+    return false;  // It belongs to SizeChannel.
+  }
   if (header.opcode == FUSE_GETATTR) {
-    if (node == kControlBit) {
-      return false;  // It belongs to SizeChannel.
-    }
     fuse_attr_out reply{.attr_valid = kControlTimeoutSeconds,
-                        .attr = make_control_attributes(header)};
+                        .attr = make_control_attributes(header, node)};
     write_reply(device, header, 0, &reply, sizeof(reply));
   } else if (header.opcode == FUSE_OPEN &&
              (reader.read_struct<fuse_open_in>()->flags & O_ACCMODE) == O_WRONLY) {

@@ -5,7 +5,8 @@
 //
 // Any user can forge the ioctl, so it must allow no more than rename(2) does:
 //
-// - Each directory has an unlisted control file, which can be opened only for writing. The ioctl
+// - Each directory has a control file in an unlisted subdirectory. It can be opened only for
+// writing. The ioctl
 //   names the two directories by control files that its own thread has open. The kernel has then
 //   walked to both with the caller's credentials, inside its chroot and on writable mounts.
 // - The filesystem checks the permissions of the rename itself, as for RENAME.
@@ -35,12 +36,14 @@ class RenameChannel {
 
   // Control files have no entry in the node table. Their ID is their directory's with this bit.
   static constexpr NodeId kControlBit = NodeId{1} << 63;
+  // The ID of a control directory is its control file's with this bit.
+  static constexpr NodeId kControlDirectoryBit = NodeId{1} << 62;
 
   // Until this call, there are no control files. `mount_device` is the st_dev of the mount.
   void enable_ioctl(dev_t mount_device) { mount_device_ = mount_device; }
 
-  // Answers `request` on `device` and returns true if it concerns a control file, except for IOCTL
-  // and FORGET. No other handler therefore meets the ID of one.
+  // Answers `request` on `device` and returns true if it concerns a control file or directory,
+  // except for IOCTL and FORGET. No other handler therefore meets the ID of one.
   bool answer_control_request(int device, ByteSpan request);
 
   // Replies if and only if it succeeds.

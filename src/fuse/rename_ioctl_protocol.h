@@ -11,15 +11,22 @@
 
 namespace tandemfs {
 
-// Exceeds NAME_MAX, so it is the name of no real file, and other filesystems refuse it.
-inline constexpr auto kControlNameBytes = [] {
-  std::array<char, NAME_MAX + 1> bytes{};
+inline constexpr std::string_view kControlFileName = "control";
+
+inline constexpr auto kControlPathBytes = [] {
+  std::array<char, NAME_MAX + 2 + kControlFileName.size()> bytes{};
   bytes.fill('_');
   constexpr std::string_view kPrefix = ".tandemfs-rename-1";
   kPrefix.copy(bytes.data(), kPrefix.size());
+  bytes[NAME_MAX + 1] = '/';
+  kControlFileName.copy(&bytes[NAME_MAX + 2], kControlFileName.size());
   return bytes;
 }();
-inline constexpr std::string_view kControlName{kControlNameBytes.data(), kControlNameBytes.size()};
+// Of a directory's control file. The kernel reports the open of a file to the inotify watches of
+// its parent, so the file has a directory of its own.
+inline constexpr std::string_view kControlPath{kControlPathBytes.data(), kControlPathBytes.size()};
+// Exceeds NAME_MAX, so it is the name of no real file, and other filesystems refuse it.
+inline constexpr std::string_view kControlDirectoryName = kControlPath.substr(0, NAME_MAX + 1);
 
 // Sent to the control file of the source's directory.
 struct RenameIoctl {

@@ -41,7 +41,7 @@ std::optional<Name> split_path(int directory, const char* path, char (&output)[N
   const std::string_view name = slash != nullptr ? slash + 1 : path;
   const auto prefix_length = static_cast<size_t>(name.data() - path);
   if (name.empty() || name == "." || name == ".." || name.size() > NAME_MAX ||
-      prefix_length + kControlName.size() >= PATH_MAX) {
+      prefix_length + kControlPath.size() >= PATH_MAX) {
     return std::nullopt;
   }
   std::memcpy(output, name.data(), name.size());
@@ -53,8 +53,8 @@ class ControlFile {
   explicit ControlFile(const Name& name) {
     char path[PATH_MAX];
     std::memcpy(path, name.path, name.prefix_length);
-    std::memcpy(path + name.prefix_length, kControlName.data(), kControlName.size());
-    path[name.prefix_length + kControlName.size()] = '\0';
+    std::memcpy(path + name.prefix_length, kControlPath.data(), kControlPath.size());
+    path[name.prefix_length + kControlPath.size()] = '\0';
     fd_ = static_cast<int>(syscall(SYS_openat, name.directory, path,
                                    O_WRONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK | O_NOCTTY));
     if (fd_ >= 0) {

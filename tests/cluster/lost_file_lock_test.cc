@@ -37,7 +37,7 @@ int try_lock(const FileDescriptor& file, int command, int16_t type) {
 }
 
 int rename_by_ioctl(const Path& directory) {
-  const FileDescriptor control = open_file(directory / kControlName, O_WRONLY);
+  const FileDescriptor control = open_file(directory / kControlPath, O_WRONLY);
   RenameIoctl arguments{.target_control_number = get_status(control).st_ino,
                         .source_name = "journal",
                         .target_name = "moved"};

@@ -2,6 +2,7 @@
 
 #include <sched.h>
 #include <sys/file.h>
+#include <sys/inotify.h>
 #include <sys/mount.h>
 #include <sys/xattr.h>
 
@@ -65,11 +66,11 @@ class RenameIoctlTest : public ClusterTest {
   }
 
   static FileDescriptor open_control(const Path& directory) {
-    return open_file(directory / kControlName, O_WRONLY);
+    return open_file(directory / kControlPath, O_WRONLY);
   }
 
   static uint64_t get_control_number(const Path& directory) {
-    return get_status(directory / kControlName).st_ino;
+    return get_status(directory / kControlPath).st_ino;
   }
 
   // Returns a RenameIoctlResult or the negated errno.
@@ -178,8 +179,8 @@ TEST_F(RenameIoctlTest, ForgedRequestPassesNoPermissionCheck) {
   run_as_user(kUser, [&] {
     const FileDescriptor open = open_control(base / "open");
     const uint64_t open_number = get_status(open).st_ino;
-    EXPECT_EQ(try_open(base / "closed" / kControlName, O_WRONLY), EACCES);
-    EXPECT_EQ(try_open(base / "closed/inner" / kControlName, O_WRONLY), EACCES);
+    EXPECT_EQ(try_open(base / "closed" / kControlPath, O_WRONLY), EACCES);
+    EXPECT_EQ(try_open(base / "closed/inner" / kControlPath, O_WRONLY), EACCES);
     EXPECT_EQ(forge_ioctl(open, "file", inner_number, "x"), -EBADF);
     EXPECT_EQ(forge_ioctl(inner, "file", open_number, "x"), -EBADF);
     EXPECT_EQ(forge_ioctl(open, "file", UINT64_MAX, "x"), -EBADF);
@@ -232,7 +233,7 @@ TEST_F(RenameIoctlTest, ReadOnlyMountsAndMountPointsAreRespected) {
     EXPECT_EQ(try_preloaded_rename(local / "open/file", local / "bound/x"), EXDEV);
     EXPECT_EQ(try_preloaded_rename(covered, local / "open/x"), EBUSY);
     EXPECT_EQ(try_preloaded_rename(local / "open/file", covered), EBUSY);
-    EXPECT_EQ(try_open(read_only / kControlName, O_RDONLY), EPERM);
+    EXPECT_EQ(try_open(read_only / kControlPath, O_RDONLY), EPERM);
     const FileDescriptor open = open_control(local / "open");
     EXPECT_EQ(forge_ioctl(open, "file", get_control_number(read_only), "x"), -EBADF);
     EXPECT_EQ(forge_ioctl(open, "file", get_status(open).st_ino, "covered"), kNeedsSystemCall);
@@ -290,13 +291,13 @@ using DefaultRenameIoctlTest = ClusterTest;
 TEST_F(DefaultRenameIoctlTest, PreloadLibraryUsesTheSystemCall) {
   start_cluster({.node_count = 1});
   write_file(get_mount(0) / "file", "");
-  EXPECT_EQ(try_open(get_mount(0) / kControlName, O_WRONLY), ENAMETOOLONG);
+  EXPECT_EQ(try_open(get_mount(0) / kControlPath, O_WRONLY), ENAMETOOLONG);
   EXPECT_EQ(try_preloaded_rename(get_mount(0) / "file", get_mount(0) / "moved"), 0);
   EXPECT_EQ(query_counter("node-0", "fuse.ioctl_renames"), 0);
 }
 
 TEST_F(RenameIoctlTest, ControlFileSupportsNothingElse) {
-  const Path path = local / kControlName;
+  const Path path = local / kControlPath;
   const FileDescriptor control = open_control(local);
   EXPECT_EQ(try_write(control, "x"), EPERM);
   EXPECT_EQ(get_errno(fsync(control.get())), EPERM);
@@ -306,9 +307,41 @@ TEST_F(RenameIoctlTest, ControlFileSupportsNothingElse) {
   EXPECT_EQ(get_errno(flock(control.get(), LOCK_EX)), EPERM);
   EXPECT_EQ(get_errno(fsetxattr(control.get(), "user.x", "", 0, 0)), EPERM);
   EXPECT_EQ(get_errno(link(path.c_str(), (local / "link").c_str())), EPERM);
-  EXPECT_EQ(get_errno(unlink(path.c_str())), ENAMETOOLONG);
-  EXPECT_EQ(try_rename(path, local / "moved"), ENAMETOOLONG);
+  EXPECT_EQ(get_errno(unlink(path.c_str())), EPERM);
+  EXPECT_EQ(try_rename(path, local / "moved"), EPERM);
   EXPECT_THAT(list_names(local), ElementsAre());
+}
+
+TEST_F(RenameIoctlTest, ControlDirectorySupportsNothingElse) {
+  const Path path = local / kControlDirectoryName;
+  create_directory(local / "directory", 0755);
+  const Path file = local / "directory/file";
+  EXPECT_EQ(try_open(path, O_DIRECTORY), EPERM);
+  EXPECT_EQ(try_open(path, O_WRONLY), EISDIR);  // An older library then makes the system call.
+  EXPECT_EQ(try_open(path / "new", O_WRONLY | O_CREAT), EPERM);
+  EXPECT_EQ(try_open(path / kControlPath, O_WRONLY), EPERM);
+  EXPECT_EQ(get_errno(chmod(path.c_str(), 0777)), EPERM);
+  EXPECT_EQ(get_errno(link(file.c_str(), (path / "new").c_str())), EPERM);
+  EXPECT_EQ(try_rename(file, local / kControlPath), EPERM);
+  EXPECT_EQ(try_rename(file, local / kControlPath, RENAME_EXCHANGE), EPERM);
+  EXPECT_EQ(get_errno(rmdir(path.c_str())), ENAMETOOLONG);
+  EXPECT_EQ(try_rename(path, local / "moved"), ENAMETOOLONG);
+  EXPECT_EQ(try_rename(local / "directory", path), ENAMETOOLONG);
+  EXPECT_EQ(try_preloaded_rename(file, local / "moved"), 0);
+  EXPECT_EQ(get_errno(rmdir((local / "directory").c_str())), 0);
+  EXPECT_THAT(list_names(local), ElementsAre("moved"));
+}
+
+TEST_F(RenameIoctlTest, WatchersGetNoEventForTheControlFile) {
+  create_directory(local / "from", 0755);
+  const FileDescriptor events(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
+  for (const Path& path : {local, local / "from"}) {
+    ASSERT_GE(inotify_add_watch(events.get(), path.c_str(), IN_ALL_EVENTS), 0);
+  }
+  ASSERT_EQ(try_preloaded_rename(local / "from/file", local / "moved"), 0);
+  ASSERT_EQ(count_ioctl_renames(), 1);
+  std::array<char, 4096> buffer{};
+  EXPECT_EQ(get_errno(read(events.get(), buffer.data(), buffer.size())), EAGAIN);
 }
 
 TEST_F(RenameIoctlTest, CallerOutsideTheNodesPidNamespaceUsesTheSystemCall) {
