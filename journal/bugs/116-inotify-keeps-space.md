@@ -12,11 +12,16 @@ The watcher gets `IN_DELETE_SELF`.
 
 **Test.** `UnlinkedNodeEvictionTest.InotifyWatchDoesNotKeepTheSpaceOfARemovedFile` failed without the fix. The original case passes, also with a hard link.
 
-**Cost.** 20 ms more for each batch of evictions. `open_by_handle_at` needs `CAP_DAC_READ_SEARCH`, so a node that is not root still has the bug.
+**Cost.** 20 ms more for each batch of evictions.
 
 **Failed attempts and wrong guesses.** `FUSE_NOTIFY_DELETE` clears the link count, but was not tried: it needs a dentry, which a watch does not keep.
 
 **Independent check.** The original case passes. The helper thread caused [141](141-eviction-keeps-mount-busy.md).
 
-**Open.** On a node without `CAP_DAC_READ_SEARCH`, `RetainedSpaceTest.InotifyWatchKeepsNoSpaceOnANodeThatCannotOpenHandles` gave ENOSPC in 30 of 30 runs.
-No fix was attempted.
+## Nodes without capabilities
+
+`open_by_handle_at` needs `CAP_DAC_READ_SEARCH`, so such a node kept the bug. It now reads a regular file's attributes through the private
+directory of `SizeChannel`, which needs no capability. `UnprivilegedEvictionTest.InotifyWatchKeepsNoSpaceOnANodeThatCannotOpenHandles`
+failed without that.
+
+The helper uses the mount itself for that `statx`, which is part of 141. A watch on another type of file still keeps its inode on such a node.

@@ -12,7 +12,7 @@ Four ordinary unmounts early in such a run succeeded.
 
 **Test.** `UnlinkedNodeEvictionTest.EvictionOfAWatchedFileDoesNotKeepTheMountBusy` failed without the fix. The original case gives 2 of 2,237.
 
-**Cost.** The clone needs `CAP_SYS_ADMIN` and a mount that is not unbindable. Otherwise 116 remains.
+**Cost.** The clone needs `CAP_SYS_ADMIN` and a mount that is not unbindable. Otherwise the thread uses the mount itself.
 
 **Open.** The thread uses the mount itself for the few system calls that make the clone. `BusyMountTest.RemoteUnlinksOfWatchedFilesDoNotFailAnUnmount` is the expected failure.
 

@@ -43,7 +43,6 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 77 | [The power fence turns off healthy machines](77-power-fence-hits-healthy-machine.md) |
 | 95 | [A small write of many segments is torn](95-torn-vectored-write.md) |
 | 111 | [A change of attributes on another node stalls appends for a second](111-attribute-change-stalls-appends.md) |
-| 116 | [An inotify watch kept a removed file's space](116-inotify-keeps-space.md) |
 | 123 | [`cp` and `sendfile` return zeros while the same mount rewrites the file](123-zeros-during-local-truncation.md) |
 | 130 | [After a long pause, a node kept the space of a later file](130-stale-inode-keeps-its-successor.md) |
 | 131 | [A remote truncation alone gave `sendfile` zeros after a stall](131-zeros-after-remote-truncation.md) |
@@ -144,6 +143,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 113 | [Racing file renames made a directory unusable](113-unrelated-directory-estale.md) |
 | 114 | [A rejoin detached mounts after a cycle of renames](114-rotation-detaches-mount.md) |
 | 115 | [A failed asynchronous write removes another node's appends](115-rollback-removes-appends.md) |
+| 116 | [An inotify watch kept a removed file's space](116-inotify-keeps-space.md) |
 | 117 | [A directory that took a removed directory's name lost its mounts](117-eviction-hits-new-directory.md) |
 | 118 | [After a rejoin, a node did not follow directory moves for seconds](118-moves-after-a-rejoin.md) |
 | 119 | [A repeated `grow` destroyed the files in the grown space](119-repeated-growth-destroys-files.md) |

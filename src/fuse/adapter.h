@@ -97,6 +97,8 @@ class FuseAdapter {
                                 NodeId looked_up_node, bool may_restart);
   // `directory` is the node that RMDIR has looked up, or 0.
   Status finish_removal(fuse_req_t request, EntryName entry, NodeId directory, Status status);
+  // A CacheInvalidator::PathRefresher. Ignores other types, for which SizeChannel has no path.
+  Task<> refresh_regular_file(NodeId id);
   void record_missing_entry(EntryName entry);
   Task<Status> rename_entry(fuse_req_t request, NodeId source_parent, std::string source_name,
                             NodeId target_parent, std::string target_name, unsigned flags,

@@ -168,6 +168,16 @@ Status FuseAdapter::finish_removal(fuse_req_t request, EntryName entry, NodeId d
   return status;
 }
 
+Task<> FuseAdapter::refresh_regular_file(NodeId id) {
+  if (nodes_.find_node(id) == nullptr) {
+    co_return;
+  }
+  const Result<Attributes> file = co_await file_system_.get_inode_fields(get_inode(id));
+  if (file && S_ISREG(file->mode)) {
+    std::ignore = co_await kernel_sizes_.get_channel().refresh_kernel_size(id);
+  }
+}
+
 // Follows ENOENT for a removal or rename, after which Linux 6.12 unhashes the dentry and 6.1 does
 // not. For a file, the FORGET that follows an unhashing shows the difference.
 void FuseAdapter::record_missing_entry(EntryName entry) {

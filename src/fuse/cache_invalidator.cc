@@ -3,8 +3,6 @@
 #include <sys/mount.h>
 #include <sys/stat.h>
 
-#include <variant>
-
 #include "fuse/blocking_call.h"
 #include "fuse/mount.h"
 
@@ -31,17 +29,23 @@ int remount_unchanged(const MountRoot& root) {
 }
 
 // An inotify watch keeps its inode until the kernel drops a dentry of it while it knows that the
-// link count is 0. The dentry of open_by_handle_at is dropped at its close.
-std::monostate refresh_link_counts(const MountRoot& root, const std::vector<NodeId>& ids) {
+// link count is 0. The dentry of open_by_handle_at is dropped at its close. Returns the nodes that
+// the process lacks the capabilities to open.
+std::vector<NodeId> refresh_link_counts(const MountRoot& root, const std::vector<NodeId>& ids) {
   // A descriptor of the mount itself would make umount fail with EBUSY.
   const FileDescriptor clone(
       open_tree(root.open_root().get(), "", AT_EMPTY_PATH | OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
   const FileDescriptor mount(openat(clone.get(), ".", O_DIRECTORY | O_CLOEXEC));
+  std::vector<NodeId> remaining_ids;
   for (const NodeId id : ids) {
-    struct stat status{};
-    fstat(open_node(mount, id).get(), &status);
+    if (const FileDescriptor file = open_node(mount, id)) {
+      struct stat status{};
+      fstat(file.get(), &status);
+    } else if (errno != ESTALE) {
+      remaining_ids.push_back(id);
+    }
   }
-  return {};
+  return remaining_ids;
 }
 
 bool is_in_use(const KernelNode& node) { return node.open_count != 0 || node.child_count != 0; }
@@ -49,8 +53,12 @@ bool is_in_use(const KernelNode& node) { return node.open_count != 0 || node.chi
 }  // namespace
 
 CacheInvalidator::CacheInvalidator(NodeTable& nodes, Notifier& notifier, const MountRoot& root,
-                                   size_t max_node_count)
-    : nodes_(nodes), notifier_(notifier), root_(root), max_node_count_(max_node_count) {
+                                   size_t max_node_count, PathRefresher refresh_by_path)
+    : nodes_(nodes),
+      notifier_(notifier),
+      root_(root),
+      max_node_count_(max_node_count),
+      refresh_by_path_(std::move(refresh_by_path)) {
   tasks_.spawn(run_evictions());
   tasks_.spawn(retry_unlinked_inodes());
 }
@@ -149,9 +157,14 @@ Task<> CacheInvalidator::evict_unlinked_nodes(std::vector<NodeId> ids) {
     return node == nullptr || node->open_count != 0 ||
            std::exchange(node->has_refreshed_link_count, true);
   });
-  if (!ids.empty()) {
-    co_await run_blocking_call(refresh_thread_slots, Instant::max(),
-                               std::bind_front(refresh_link_counts, root_, std::move(ids)));
+  if (ids.empty()) {
+    co_return;
+  }
+  const auto remaining_ids =
+      co_await run_blocking_call(refresh_thread_slots, Instant::max(),
+                                 std::bind_front(refresh_link_counts, root_, std::move(ids)));
+  for (const NodeId id : remaining_ids.value_or(std::vector<NodeId>())) {
+    co_await refresh_by_path_(id);
   }
 }
 

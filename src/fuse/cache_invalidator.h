@@ -17,8 +17,11 @@ namespace tandemfs {
 
 class CacheInvalidator {
  public:
+  // Makes the kernel read a node's attributes through a temporary dentry, without any capability.
+  using PathRefresher = std::function<Task<>(NodeId)>;
+
   CacheInvalidator(NodeTable& nodes, Notifier& notifier, const MountRoot& root,
-                   size_t max_node_count);
+                   size_t max_node_count, PathRefresher refresh_by_path);
 
   void enable_pruning() { can_prune_ = true; }
 
@@ -51,6 +54,7 @@ class CacheInvalidator {
   Notifier& notifier_;
   const MountRoot& root_;
   size_t max_node_count_;
+  PathRefresher refresh_by_path_;
   bool can_prune_ = false;
   std::vector<InodeId> unlinked_inodes_;
   std::set<InodeId> retried_inodes_;          // The unlinked inodes that may still have a node.

@@ -192,7 +192,7 @@ bool SizeChannel::answer_attribute_request(fuse_req_t request, NodeId node) {
 
 void SizeChannel::reply_with_file(fuse_req_t request, std::string_view name) {
   const auto found = entries_.find(name);
-  if (found == entries_.end()) {
+  if (found == entries_.end() || nodes_.find_node(found->second) == nullptr) {
     fuse_reply_err(request, ENOENT);
     return;
   }

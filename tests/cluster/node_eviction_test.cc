@@ -5,6 +5,7 @@
 #include <sys/inotify.h>
 
 #include "cluster/hidden_callers.h"
+#include "known_bugs/fault_fixture.h"
 
 namespace tandemfs {
 namespace {
@@ -86,6 +87,25 @@ TEST_F(UnlinkedNodeEvictionTest, InotifyWatchDoesNotKeepTheSpaceOfARemovedFile) 
   const FileDescriptor watch(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
   ASSERT_GE(inotify_add_watch(watch.get(), (get_mount(0) / "file").c_str(), IN_DELETE_SELF), 0);
   ASSERT_EQ(get_errno(unlink((get_mount(1) / "file").c_str())), 0);
+  EXPECT_TRUE(wait_until(is_space_free));
+}
+
+using UnprivilegedEvictionTest = FaultFixture;
+
+TEST_F(UnprivilegedEvictionTest, InotifyWatchKeepsNoSpaceOnANodeThatCannotOpenHandles) {
+  constexpr uint64_t kFileSize = 64 << 20;
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  start_node(1, {}, {"setpriv", "--bounding-set=-dac_read_search", "--inh-caps=-dac_read_search"});
+  ASSERT_TRUE(wait_for_mount(1));
+  const uint64_t initial_free_bytes = get_free_bytes(get_mount(0));
+  const auto is_space_free = [&] {
+    return get_free_bytes(get_mount(0)) + kFileSize / 2 > initial_free_bytes;
+  };
+  write_file(get_mount(0) / "file", std::string(kFileSize, 'x'));
+  ASSERT_TRUE(wait_until(std::not_fn(is_space_free)));
+  const FileDescriptor watch(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
+  ASSERT_GE(inotify_add_watch(watch.get(), (get_mount(1) / "file").c_str(), IN_DELETE_SELF), 0);
+  std::filesystem::remove(get_mount(0) / "file");
   EXPECT_TRUE(wait_until(is_space_free));
 }
 

@@ -1,7 +1,5 @@
 // Removed files that no process has open, and that still keep their space.
 
-#include <sys/inotify.h>
-
 #include "known_bugs/fault_fixture.h"
 
 namespace tandemfs {
@@ -37,22 +35,6 @@ TEST_F(RetainedSpaceTest, StaleDescriptorDoesNotKeepALaterFileWithItsInodeNumber
   const int error = posix_fallocate(filler.get(), 0, kMebibyte);
   ASSERT_THAT(error, AnyOf(0, ENOSPC));
   EXPECT_KNOWN_BUG(130, error == 0);
-}
-
-TEST_F(RetainedSpaceTest, InotifyWatchKeepsNoSpaceOnANodeThatCannotOpenHandles) {
-  start_cluster({.node_count = 1, .lock_server_count = 1, .volume_size = "32M"});
-  start_node(1, {}, {"setpriv", "--bounding-set=-dac_read_search", "--inh-caps=-dac_read_search"});
-  ASSERT_TRUE(wait_for_mount(1));
-  const FileDescriptor target = open_file(get_mount(0) / "target", O_WRONLY | O_CREAT);
-  ASSERT_EQ(
-      posix_fallocate(open_file(get_mount(0) / "file", O_WRONLY | O_CREAT).get(), 0, kGibibyte),
-      ENOSPC);
-  const FileDescriptor watch(inotify_init1(IN_CLOEXEC));
-  ASSERT_GE(inotify_add_watch(watch.get(), (get_mount(1) / "file").c_str(), IN_DELETE_SELF), 0);
-  std::filesystem::remove(get_mount(0) / "file");
-  const int error = posix_fallocate(target.get(), 0, kMebibyte);
-  ASSERT_THAT(error, AnyOf(0, ENOSPC));
-  EXPECT_KNOWN_BUG(116, error == 0);
 }
 
 }  // namespace
