@@ -6,9 +6,27 @@
 
 **Cause.** A request lacks the call's flags and its restart count, which the node reads from procfs.
 
-**Open.** Writes, and names from outside the PID namespace.
+**Open.** Writes by io_uring, and writes and names from outside the PID namespace.
 
 **Expected failure.** `RacingIoUringTest`, `RacingPidNamespaceTest`.
+
+## Which callers are affected
+
+A request has the caller's ID in the PID namespace of the process that mounted, which includes every namespace below it. A program in a
+container is therefore identified by a node on the host. Only a node in a container has callers with ID 0. Twelve processes on two nodes, 10 s each:
+
+| Load | Callers in a container | Nodes in containers |
+| --- | --- | --- |
+| Write a temporary file, and rename it onto one of two names | 2,052 renames, no error | 1,006 renames, no error |
+| The same, with consumers that claim by rename | 1,428 claims, no ESTALE | 1,043 claims, no ESTALE |
+| Locking by `mkdir` | 6,150 calls, no ESTALE | 1 ESTALE in 3,685 |
+
+A lookup without a thread ID is restarted only if a name that such a caller has looked up has become absent on another node, or changed
+between file and directory. The first load does neither. With consumers, a rename that is restarted twice remains possible. `HiddenCallerTest` has the first and the last load.
+
+## Writes of 32-bit programs: fixed on x86
+
+The node now translates the numbers of their write calls too. `HiddenCallerTest.WritesOfA32BitProgramAtTheEndGiveNoEintr` saw EINTR without that.
 
 ## Names by io_uring: fixed
 

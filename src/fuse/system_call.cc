@@ -168,15 +168,25 @@ bool may_have_parent_component(pid_t thread_id, int64_t number, const Arguments&
          });
 }
 
-// Of the calls of a 32-bit program, translates only the renames on x86.
+// Of the calls of a 32-bit program, translates only the renames and writes on x86.
 std::optional<int64_t> find_native_number(const SystemCallRegisters& call) {
   if (!call.is_32_bit) {
     return call.number;
   }
 #ifdef __x86_64__
   // The numbers of <asm/unistd_32.h>, whose macros have the names of the native ones.
-  for (const auto& [number, native_number] :
-       {std::pair{38, SYS_rename}, {302, SYS_renameat}, {353, SYS_renameat2}}) {
+  for (const auto& [number, native_number] : {std::pair{38, SYS_rename},
+                                              {302, SYS_renameat},
+                                              {353, SYS_renameat2},
+                                              {4, SYS_write},
+                                              {146, SYS_writev},
+                                              {181, SYS_pwrite64},
+                                              {334, SYS_pwritev},
+                                              {379, SYS_pwritev2},
+                                              {187, SYS_sendfile},
+                                              {239, SYS_sendfile},
+                                              {313, SYS_splice},
+                                              {377, SYS_copy_file_range}}) {
     if (call.number == number) {
       return native_number;
     }
@@ -208,7 +218,11 @@ Task<SystemCall> inspect_system_call(pid_t thread_id) {
       inspection_thread_slots, get_time() + kInspectionTimeout,
       std::bind_front(read_system_call, thread_id, *number, registers->arguments));
   SystemCall result = call.value_or(SystemCall());
-  result.number = number;
+  // A 64-bit thread whose code and stack are below 4 GiB passes for 32-bit, and its stat for a
+  // write.
+  if (!registers->is_32_bit) {
+    result.number = number;
+  }
   co_return result;
 }
 
