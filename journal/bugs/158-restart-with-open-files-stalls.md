@@ -11,3 +11,4 @@
 **Test.** `BlockingCallTest.WaitersForAThreadDoNotSlowTheEventLoop` failed without the fix. The original case now makes 200 deliveries in the first 10 s and 893 in the next, against 972 before the kill.
 
 **Cost that remains.** Callers share the node with the updates. With 20,000 files, it made 13 deliveries in the first 10 s, which the original script still reports, and 576 in the next.
+Each update is needed, because the kernel's size is unknown after a restart. `SizeUpdateRestartTest.RestartUpdatesEachIdleOpenFileOnce` counts them.

@@ -24,7 +24,7 @@ directory. Beside three processes that did so, 1 of 8 creates after a pause stil
 
 `ReusedDirectoryNameTest.WalkAfterARejoinDoesNotWaitForOtherMovesWithoutASubmount` holds the helper back with a blocked
 `getdents`. Without the fix, the walk had not returned after 60 s. The original cases now take 0.2 and 2.3 s, and those of
-168 still pass.
+168 still pass. The same test with a submount is an expected failure of 59.
 
 ## Cost
 

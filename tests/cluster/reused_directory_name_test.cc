@@ -189,6 +189,55 @@ TEST_F(ReusedDirectoryNameTest, WalkAfterARejoinDoesNotWaitForOtherMovesWithoutA
   EXPECT_EQ(error.get(), 0);
 }
 
+TEST_F(ReusedDirectoryNameTest, WalkAfterARejoinDoesNotWaitForOtherMovesWithASubmount) {
+  write_file(get_mount(0) / "unrelated", "");
+  bool is_walk_finished = false;
+  run_in_parallel(1, [&](size_t) {
+    mount_private_tmpfs(get_parent(0) / "a/inner");
+    std::future<int> error;
+    {
+      const KernelDirectoryLock lock(get_parent(0));
+      pause_process("node-0");
+      EXPECT_EQ(try_rename(get_parent(1) / "a", get_parent(1) / "b", RENAME_EXCHANGE), 0);
+      signal_process("node-0", SIGCONT);
+      error = std::async(std::launch::async,
+                         [&] { return try_open(get_mount(0) / "unrelated", O_RDONLY); });
+      is_walk_finished = error.wait_for(std::chrono::seconds(3)) == std::future_status::ready;
+    }
+    EXPECT_EQ(error.get(), 0);
+  });
+  EXPECT_INTERMITTENT_BUG(59, is_walk_finished);
+}
+
+// A lookup that precedes the helper thread's gives the directory a second dentry, and only one of
+// the two can have the name.
+TEST_F(ReusedDirectoryNameTest, DirectoryThatIsOpenedDuringItsMoveGetsItsPath) {
+  const Path new_path = get_mount(0) / "new";
+  create_directories(get_mount(0) / "old");
+  const FileDescriptor older = open_file(get_mount(0) / "old", O_PATH);
+  FileDescriptor younger;
+  std::future<int> exchange;
+  std::future<int> move;
+  {
+    // The helper thread follows one move at a time, and blocks in the exchange.
+    const KernelDirectoryLock lock(get_parent(0));
+    exchange = std::async(std::launch::async, [&] {
+      return try_rename(get_parent(1) / "a", get_parent(1) / "b", RENAME_EXCHANGE);
+    });
+    EXPECT_TRUE(wait_until([&] { return read_file(get_parent(2) / "a/content") == "b"; }));
+    move = std::async(std::launch::async,
+                      [&] { return try_rename(get_mount(1) / "old", get_mount(1) / "new"); });
+    EXPECT_TRUE(wait_until([&] {
+      younger = FileDescriptor(open(new_path.c_str(), O_PATH | O_CLOEXEC));
+      return static_cast<bool>(younger);
+    }));
+  }
+  ASSERT_EQ(exchange.get(), 0);
+  ASSERT_EQ(move.get(), 0);
+  ASSERT_TRUE(wait_until([&] { return get_path(older) == new_path; }));
+  EXPECT_INTERMITTENT_BUG(30, get_path(younger) == new_path);
+}
+
 TEST_F(ReusedDirectoryNameTest, DescriptorsGetTheirPathsAfterConcurrentMovesOnTwoNodes) {
   std::vector<FileDescriptor> directories;  // Alternately of node 0 and node 1.
   for (const char* name : {"a/a", "a/b", "b/a", "b/b", "c/a", "c/b"}) {

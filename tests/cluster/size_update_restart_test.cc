@@ -47,5 +47,25 @@ TEST_F(SizeUpdateRestartTest, InterruptedUpdatesMakeNoLaterUpdateFail) {
   EXPECT_THAT(read_log("node-0"), testing::Not(testing::HasSubstr("cannot update")));
 }
 
+// Callers share the node with these updates.
+TEST_F(SizeUpdateRestartTest, RestartUpdatesEachIdleOpenFileOnce) {
+  constexpr uint64_t kIdleFileCount = 500;
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  std::vector<FileDescriptor> files(kIdleFileCount);
+  run_in_parallel(10, [&](size_t thread) {
+    for (size_t index = thread; index < files.size(); index += 10) {
+      files[index] = open_file(get_mount(0) / std::to_string(index), O_RDWR | O_CREAT);
+    }
+  });
+  crash_node_process("node-0");
+  write_file(get_mount(0) / "file", "");
+  const auto count_updates = [&] { return query_counter("node-0", "fuse.size_updates"); };
+  ASSERT_TRUE(wait_until([&] { return count_updates() >= kIdleFileCount; }));
+  for (const FileDescriptor& file : files) {
+    EXPECT_EQ(get_status(file).st_size, 0);
+  }
+  EXPECT_LT(count_updates(), 2 * kIdleFileCount);
+}
+
 }  // namespace
 }  // namespace tandemfs
