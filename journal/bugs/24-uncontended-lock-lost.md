@@ -26,10 +26,16 @@ An independent tester of the locks.
 4. A crash of that server, or a restart of a sole one or of the block server, still lost the record, and so did a skipped view. Each node now
    remembers under which view it last locked each file. The returning node proposes its lock to the new server as an expired one, asks
    every other node whether it has used the file since the admission ended, and then reclaims the lock.
+5. A process that started during the absence had not seen the asker's admission, and so confirmed nothing. It now knows which registration of its
+   slot its admission directly followed. If that is the one in the asker's last view, no other process came between, and its history is complete.
+6. The asker gave up at once on an absent node, which was often just paused too. It now waits for it, within the same 2 leases.
+7. A lock server that skips a view transfers nothing, which costs only the proof of 3 and cannot give two holders. But if an admission had both started
+   and ended in the skipped views, the server did not send the new view before its next grant. A node could then date that grant too early, and confirm
+   a lock that it had taken. The server now sends the view whenever a node's entry has changed. This was found by reading, and not seen on real processes.
 
 ## Open
 
-The holder is still killed if the record is lost and another node's process has also started or ended during the absence (`AbsentNodeTest`). If the server and a node
+The holder is still killed if the record is lost and another node's process has also ended during the absence (`AbsentNodeTest`). If the server and a node
 both die, no survivor can tell whether that node took the lock. Only a durable write before each grant could, and that was not tried.
 The same holds for a lock on another range of the file, a collision of the 18-bit hash, or a node that does not answer within 2 leases.
 
@@ -40,10 +46,11 @@ failed for all four seeds without the fix. All three original cases pass. `Expir
 `ExpiredLockTest.UncontendedLockSurvivesALockServerCrashDuringAFence` was the expected failure of 4. `ExpiredLockProposalTest` also checks that
 locks which were taken stay lost. Eight of its 12 cases failed without the fix, and four when two safety checks were removed. The lock load below, with
 158 pauses of nodes and kills of servers, lost none of 40,457 increments.
+The two `NodeThatStarted` cases and `RejoinWaitsForAnotherPausedNode` failed without 5 and 6, and `FailoverTest.ServerThatSkippedAnAdmissionSendsTheViewThatEndsIt` without 7.
 
 ## Cost
 
-Eight bytes in each file lock message, and protocol version 6. Up to about 4 MiB on each node. A rejoin that has to ask can take 2 leases longer.
+Eight bytes in each file lock message, and protocol version 6. Up to about 4 MiB on each node. A rejoin that has to ask can take 2 leases longer, and does so if a node has ended meanwhile.
 
 ## Failed attempts and wrong guesses
 
@@ -61,4 +68,4 @@ confirmed twice. A restart in the first lease of a pause still killed a holder: 
 
 A third tester checked the proposals, and found [bug 172](172-partial-proposal-gives-two-holders.md). Twelve processes on four nodes incremented counters under locks, through 169 pauses
 and 175 crashes of servers or other nodes. None of 49,455 increments was lost or confirmed twice. If two nodes are paused across a server's crash, the first to rejoin
-does not wait for the second, and loses its locks: in 14 of 49 runs, although both were resumed at once.
+did not wait for the second, and lost its locks: in 14 of 49 runs, although both were resumed at once. That led to fix 6.

@@ -8,7 +8,7 @@ namespace {
 // Bounds the memory. A collision makes an intact lock count as lost.
 constexpr uint64_t kLockHashMask = (uint64_t{1} << 18) - 1;
 constexpr size_t kMaxAdmissionCount = size_t{4} * kMaxNodeCount;
-// Any other query is hash_admission | hash_lock.
+// Any other query is hash_admission or hash_preceding_registration, combined with hash_lock.
 constexpr uint64_t kReadinessQuery = 0;
 
 uint32_t hash_lock(FileLockKey key, FileLockType type) {
@@ -18,6 +18,10 @@ uint32_t hash_lock(FileLockKey key, FileLockType type) {
 // The highest bit is 0, unlike that of Session's other broadcasts.
 uint64_t hash_admission(Registration admission) {
   return compute_checksum(get_struct_bytes(admission), 0) >> 1 & ~kLockHashMask;
+}
+
+uint64_t hash_preceding_registration(uint32_t registration_hash) {
+  return hash_admission({.boot_id = 0, .slot = kMaxNodeCount, .generation = registration_hash});
 }
 
 }  // namespace
@@ -60,6 +64,10 @@ void FileLockHistory::record_success(const View& view, const FileLockMessage& re
   }
 }
 
+void FileLockHistory::record_preceding_registration(uint32_t registration_hash) {
+  admission_view_counts_.try_emplace(hash_preceding_registration(registration_hash), view_count_++);
+}
+
 void FileLockHistory::set_baseline(const View& view, Registration admission) {
   if (view.is_member(admission)) {
     baseline_ = {admission, view};
@@ -77,26 +85,38 @@ Task<bool> FileLockHistory::confirm_unused(Session& session, FileLockKey key,
   if (!baseline_) {
     co_return false;
   }
-  const uint64_t argument = hash_admission(baseline_->admission) | hash_lock(key, type);
+  const uint32_t lock_hash = hash_lock(key, type);
   for (uint32_t slot = 0; slot < session.superblock.slot_count; ++slot) {
-    if (slot != session.node.options.node_id && !co_await query_slot(session, slot, argument)) {
+    if (slot != session.node.options.node_id && !co_await query_slot(session, slot, lock_hash)) {
       co_return false;
     }
   }
   co_return true;
 }
 
-Task<bool> FileLockHistory::query_slot(Session& session, uint32_t slot, uint64_t argument) const {
+Task<bool> FileLockHistory::query_slot(Session& session, uint32_t slot, uint32_t lock_hash) const {
   const View& view = session.node.membership->get_view_tracker().get_view();
   const ResourceId resource = Ledger::get_resource(session.superblock, slot);
-  while (view.nodes[slot].state != NodeState::kAbsent) {
-    if (co_await session.locks->broadcast(resource, kReadinessQuery)) {
-      co_return co_await session.locks->broadcast(resource, argument);
+  const bool was_active = baseline_->view.nodes[slot].state == NodeState::kActive;
+  const uint32_t registration_hash = baseline_->view.hash_last_registration(slot);
+  for (;; co_await sleep_for(session.node.options.cluster.lease / 40)) {
+    if (view.nodes[slot].state == NodeState::kAbsent) {
+      if (!was_active && view.hash_last_registration(slot) == registration_hash) {
+        co_return true;
+      }
+    } else if (co_await session.locks->broadcast(resource, kReadinessQuery)) {
+      break;
     }
-    co_await sleep_for(session.node.options.cluster.lease / 40);
   }
-  co_return baseline_->view.nodes[slot].state != NodeState::kActive &&
-      baseline_->view.hash_last_registration(slot) == view.hash_last_registration(slot);
+  if (co_await session.locks->broadcast(resource,
+                                        hash_admission(baseline_->admission) | lock_hash)) {
+    co_return true;
+  }
+  if (was_active) {
+    co_return false;
+  }
+  co_return co_await session.locks->broadcast(
+      resource, hash_preceding_registration(registration_hash) | lock_hash);
 }
 
 Task<bool> FileLockHistory::handle_query(Session& session, ResourceId resource, uint64_t argument) {

@@ -347,12 +347,17 @@ Task<Status> SessionSupervisor::open_session(Registration admission) {
         CO_TRY(co_await Journal::read_outcome(*session.device, node_.superblock, slot));
     recorder->record_journal_outcome(outcome);
   }
+  bool is_last_user_of_slot = false;
   if (previous_tail_) {
     const JournalOutcome outcome =
         CO_TRY(co_await Journal::read_outcome(*session.device, node_.superblock, slot));
-    if (outcome.journal_id != previous_tail_->journal_id) {
-      node_.file_lock_history = {};  // Another process may have locked files under this node id.
-    }
+    is_last_user_of_slot = outcome.journal_id == previous_tail_->journal_id;
+  }
+  if (!is_last_user_of_slot) {
+    node_.file_lock_history = {};  // Another process may have locked files under this node id.
+  }
+  if (const auto registration_hash = node_.membership->get_preceding_registration_hash()) {
+    node_.file_lock_history.record_preceding_registration(*registration_hash);
   }
   session.scope.spawn(node_.file_lock_history.follow_views(views));
   // Both locks precede the journal; see join_progress.h.

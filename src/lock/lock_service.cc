@@ -119,9 +119,10 @@ void LockService::apply_latest_view() {
     }
   }
   // A node that is cut off from the coordinator must not act on dropped references before it knows
-  // of the failure, which starts a grace period.
+  // of the failure, which starts a grace period. FileLockHistory needs that order too. An admission
+  // may have started and ended in skipped views, so any change of a node counts.
   for (const Session& session : sessions_) {
-    if (recovered_nodes.any() && session.connection != nullptr) {
+    if (changed_nodes.any() && session.connection != nullptr) {
       send_lock_frame(*session.connection->stream, LockFrameType::kView, get_struct_bytes(view));
     }
   }

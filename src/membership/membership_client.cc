@@ -59,6 +59,10 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
 
   bool has_kept_file_locks() const override { return keeps_file_locks_; }
 
+  std::optional<uint32_t> get_preceding_registration_hash() const override {
+    return admission_ == next_registration_ ? last_registration_hash_ : std::nullopt;
+  }
+
   void abandon(std::string_view reason, bool holds_file_locks) override {
     keeps_file_locks_ = holds_file_locks && !is_absent();
     abandonment_reason_ = FixedText<160>(reason);
@@ -132,6 +136,12 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
       const uint64_t instance = view.lock_server_instances[view.coordinator];
       if (std::exchange(coordinator_instance, instance) != instance) {
         request_heartbeats();
+      }
+      if (node_id_ < kMaxNodeCount && view.nodes[node_id_].state != NodeState::kActive) {
+        const uint32_t generation = view.nodes[node_id_].generation;
+        next_registration_ = {view.boot_id, node_id_,
+                              generation >= kEarlierBootFlag ? 1 : generation + 1};
+        last_registration_hash_ = view.hash_last_registration(node_id_);
       }
       if (keeps_file_locks_ && is_absent()) {
         keeps_file_locks_ = false;
@@ -276,6 +286,9 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   std::function<void(RecordVersion)> on_durable_record_advance_;
   FixedText<160> abandonment_reason_;
   std::optional<Registration> admission_;
+  // Of the latest view in which the node's slot was not active, and the result of its next fence.
+  std::optional<uint32_t> last_registration_hash_;
+  Registration next_registration_;
   Instant lease_end_ = Instant::min();
   std::optional<Error> refusal_;
   Error connect_error_{ETIMEDOUT, {}};

@@ -173,6 +173,45 @@ TEST_P(ExpiredLockProposalTest, LocksTakenByANodeThatCameAndLeftAreLost) {
   EXPECT_EQ(resume_and_count_lost_locks(), kFileCount);
 }
 
+TEST_P(ExpiredLockProposalTest, NodeThatStartedDuringThePauseCostsOnlyItsLocks) {
+  repeat_pause_without_second_node();
+  crash_hosts({{Role::kNode, 1}});
+  lock_and_unlock_on_second_node(2);
+  crash_lock_servers();
+  EXPECT_EQ(resume_and_count_lost_locks(), 2);
+}
+
+TEST_P(ExpiredLockProposalTest, NodeThatStartedAfterABlockServerRestartCostsOnlyItsLocks) {
+  repeat_pause_without_second_node();
+  crash_hosts({kBlockServerHost});
+  crash_hosts({{Role::kNode, 1}});
+  lock_and_unlock_on_second_node(2);
+  crash_lock_servers();
+  EXPECT_EQ(resume_and_count_lost_locks(), 2);
+}
+
+TEST_P(ExpiredLockProposalTest, SecondNewProcessOfANodeConfirmsNothing) {
+  repeat_pause_without_second_node();
+  crash_hosts({{Role::kNode, 1}});
+  lock_and_unlock_on_second_node(kFileCount);
+  unmount_second_node();
+  crash_hosts({kBlockServerHost, {Role::kNode, 1}});
+  EXPECT_EQ(resume_and_count_lost_locks(), kFileCount);
+}
+
+TEST_P(ExpiredLockProposalTest, RejoinWaitsForAnotherPausedNode) {
+  lock_and_unlock_on_second_node(2);
+  get_process(1).pause();
+  crash_lock_servers();
+  const uint64_t lost_count = get_counter("fs.lost_file_lock_holders");
+  get_process(0).resume();
+  simulator.run_for(2s);
+  get_process(1).resume();
+  simulator.run_for(5s);
+  get_attributes(0, root);
+  EXPECT_EQ(get_counter("fs.lost_file_lock_holders") - lost_count, 2);
+}
+
 TEST_P(ExpiredLockProposalTest, ProposalOfAnInterruptedRejoinRestoresNothing) {
   lock_and_unlock_on_second_node(kFileCount);
   crash_lock_servers();

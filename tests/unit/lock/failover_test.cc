@@ -20,6 +20,18 @@ void restart_server(TestCluster& cluster) {
   cluster.start_server(0);
 }
 
+// FileLockHistory relies on this view to date the server's later answers.
+TEST_F(FailoverTest, ServerThatSkippedAnAdmissionSendsTheViewThatEndsIt) {
+  TestCluster cluster;
+  constexpr uint32_t kSlot = 7;
+  cluster.view.nodes[kSlot] = {NodeState::kActive, 1};
+  cluster.create_next_view();
+  cluster.view.nodes[kSlot] = {NodeState::kAbsent, 2};
+  cluster.servers[0]->views.offer_view(cluster.create_next_view());
+  cluster.run_until_quiescent();
+  EXPECT_EQ(cluster.nodes[0]->views.get_view().epoch, cluster.view.epoch);
+}
+
 TEST_F(FailoverTest, RecoveringNodeKeepsHoldsAndLosesRequests) {
   TestCluster cluster;
   cluster.write_version(0, kResource, 4);
