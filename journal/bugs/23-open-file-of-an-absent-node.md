@@ -10,13 +10,17 @@
 membership connection while its host acknowledges, as it does for a paused process. Until 5 leases after the node's host has closed
 that connection, or for 1,800 leases if it has timed out or never existed, each ledger keeps its earliest 32,768 orphans, and frees them only when a call is short of space.
 
+That first made `statfs` count the kept files as used, so an emptied volume could look full for an hour. A ledger now reads the block count of each kept orphan that no member
+references. Heartbeats carry each node's sum to the coordinator, whose replies carry the total, and `statfs` adds it to the free space. It decides nothing else.
+
 **Test.** `UnlinkedFileTest.StaysReadableAfterALongPause` fails without the fix. Three cases of `ShortageTest` cover a pause of 5 minutes,
 a shortage and the paused node's death. The original case passes.
 
 `DisconnectedNodeTest` was the expected failure for a node without a connection. Four more cases of `ShortageTest` cover an isolated node and a host without power.
-The two for the isolated node failed without the fix.
+The two for the isolated node failed without the fix, and so did the two `Statistics` cases without theirs.
 
-**Cost.** While a node is paused, and for an hour after a machine has vanished, removed files stay counted as used. Mounting that node id ends it.
+**Cost.** While a node is paused, and for an hour after a machine has vanished, kept files are not discarded from a sparse image, and `tandemfs status` counts them as used.
+`statfs` counts their inodes as free, but not those 512 bytes each. Each new view costs a lock query and a read for each kept file. Protocol version 7.
 
 **Open.** The file is freed after 5 leases if a call needs its space, and after 1,800 leases without a connection. No complete fix exists: a node that is cut off
 and one that has lost power send the same messages, none, and the space of the second must return. `AbsentNodeTest` has the expected failure.

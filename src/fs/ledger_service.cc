@@ -177,20 +177,64 @@ bool LedgerService::is_in_grace_period() const {
   return view.is_reclaim_paused == kGracePeriod || restored_epoch_ != view.epoch;
 }
 
-Task<> LedgerService::wait_for_grace_period() {
+Task<> LedgerService::wait_for_grace_period(InodeId id) {
   const View& view = session_.node.membership->get_view_tracker().get_view();
   bool is_retained = false;
+  TaskScope report_scope;
   for (;; co_await grace_period_changed_.wait()) {
     if (!is_in_grace_period()) {
       if (view.is_reclaim_paused != kOverdueNode || shortage_count_ > 0 ||
           (!is_retained && retained_count_ == kMaxRetainedOrphanCount)) {
         break;
       }
-      retained_count_ += std::exchange(is_retained, true) ? 0 : 1;
+      if (!std::exchange(is_retained, true)) {
+        ++retained_count_;
+        report_scope.spawn(report_retained_space(id));
+      }
     }
     needs_restored_epoch_.set();
   }
   retained_count_ -= is_retained ? 1 : 0;
+}
+
+Task<> LedgerService::report_retained_space(InodeId id) {
+  RetainedSpace& space = session_.node.membership->get_local_retained_space();
+  for (;;) {
+    // A node that rejoins may restore a reference.
+    const uint32_t epoch = restored_epoch_;
+    co_await session_.locks->wait_until_sole_holder(get_inode_resource(id));
+    const uint64_t block_count = co_await count_orphan_blocks(id);
+    space.block_count += block_count;
+    ++space.inode_count;
+    BOOST_SCOPE_EXIT_ALL(&) {
+      space.block_count -= block_count;
+      --space.inode_count;
+    };
+    while (restored_epoch_ == epoch) {
+      co_await grace_period_changed_.wait();
+    }
+  }
+}
+
+Task<uint64_t> LedgerService::count_orphan_blocks(InodeId id) {
+  const auto reader = inode_readers_.emplace(inode_readers_.end());
+  BOOST_SCOPE_EXIT_ALL(&) {
+    inode_readers_.erase(reader);
+    if (!inode_readers_.empty()) {
+      inode_readers_.front().notify_all();
+    }
+  };
+  while (reader != inode_readers_.begin()) {
+    co_await reader->wait();
+  }
+  const auto body = [id](Transaction& transaction) -> Task<Result<uint64_t>> {
+    const ResourceId resource = get_inode_resource(id);
+    CO_TRY(co_await transaction.lock(resource, LockMode::kShared));
+    const InodePage inode =
+        CO_TRY(co_await transaction.read_page<InodePage>(resource, get_inode_address(id)));
+    co_return inode.block_count + (id.is_directory ? 1 : 0);
+  };
+  co_return (co_await run_transaction(session_, body, &ledger_)).value_or(0);
 }
 
 Task<> LedgerService::advance_restored_epoch() {
@@ -246,7 +290,7 @@ Task<> LedgerService::wait_until_unreferenced(InodeId id) {
   const View& view = session_.node.membership->get_view_tracker().get_view();
   for (uint32_t epoch = 0; epoch != view.epoch;) {
     epoch = view.epoch;
-    co_await wait_as_referenced(wait_for_grace_period());
+    co_await wait_as_referenced(wait_for_grace_period(id));
     co_await wait_as_referenced(session_.locks->wait_until_sole_holder(resource));
     if (!session_.node.options.optimizations.disables_orphan_batching) {
       has_unreferenced_orphans_.set();

@@ -3,6 +3,8 @@
 // The background work that turns a ledger's orphans and free queue back into free space. A node
 // runs it for its own ledger, and for those of absent nodes.
 
+#include <list>
+
 #include "fs/session.h"
 
 namespace tandemfs {
@@ -49,7 +51,11 @@ class LedgerService {
   // Whether a node that has lost its locks may be about to restore its references.
   bool is_in_grace_period() const;
   // Then also waits for an overdue node, unless space is short or too many orphans do so already.
-  Task<> wait_for_grace_period();
+  Task<> wait_for_grace_period(InodeId id);
+  // Has statfs count the orphan as free whenever no member references it. Never returns.
+  Task<> report_retained_space(InodeId id);
+  // Returns 0 if the inode is unreadable.
+  Task<uint64_t> count_orphan_blocks(InodeId id);
   Task<> advance_restored_epoch();
   Task<> sweep_orphans();
   Task<> drain_free_queue();
@@ -77,6 +83,8 @@ class LedgerService {
   Event needs_restored_epoch_;
   WaitQueue grace_period_changed_;
   WaitQueue release_started_;
+  // The calls of count_orphan_blocks. Only the first runs, which bounds the memory.
+  std::list<WaitQueue> inode_readers_;
   // The entries of the orphan table whose transactions are running.
   size_t freeing_count_ = 0;
   // The orphans that no node references, by address, each waiting for the next sweep.

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <bitset>
+#include <ranges>
 
 namespace tandemfs {
 namespace {
@@ -35,6 +37,20 @@ ViewRecord make_first_draft(const ServerContext& context, const Predecessor& pre
     }
   }
   return draft;
+}
+
+// A node's newest connection counts, because a replaced one may linger.
+RetainedSpace sum_retained_space(PeerTable& peers, const ViewRecord& draft) {
+  RetainedSpace total;
+  std::bitset<kMaxNodeCount> counted_nodes;
+  for (const auto& [peer_id, peer] : std::views::reverse(peers.get_peers())) {
+    if (peer.is_node() && draft.admits(peer.heartbeat) && !counted_nodes[peer.heartbeat.id]) {
+      counted_nodes.set(peer.heartbeat.id);
+      total.block_count += peer.heartbeat.retained_space.block_count;
+      total.inode_count += peer.heartbeat.retained_space.inode_count;
+    }
+  }
+  return total;
 }
 
 }  // namespace
@@ -101,7 +117,11 @@ HeartbeatReply Coordinator::handle_heartbeat(Peer& peer) {
   }
   nodes_.handle_heartbeat(peer.heartbeat);
   dispatcher_.notify_peers_changed();
-  return nodes_.make_reply(peer.heartbeat);
+  HeartbeatReply reply = nodes_.make_reply(peer.heartbeat);
+  if (const ViewRecord& draft = publisher_.get_draft(); draft.view.is_reclaim_paused != 0) {
+    reply.retained_space = sum_retained_space(context_.peers, draft);
+  }
+  return reply;
 }
 
 // If `peer` is the process that the view has for its id, counts its heartbeat against every other

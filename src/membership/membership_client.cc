@@ -100,6 +100,9 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
     }
   }
 
+  RetainedSpace& get_local_retained_space() override { return local_retained_space_; }
+  RetainedSpace get_total_retained_space() const override { return total_retained_space_; }
+
   void track_durable_record(RecordVersion inherited_version,
                             std::function<void(RecordVersion)> on_advance) override {
     durable_record_ = inherited_version;
@@ -186,6 +189,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
             .silent_server_mask = find_silent_servers(),
             .geometry = geometry_,
             .durable_record = durable_record_,
+            .retained_space = local_retained_space_,
             .abandonment_reason = abandonment_reason_};
   }
 
@@ -215,6 +219,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
       const Duration lease =
           std::clamp(Duration(reply.lease_ns), Duration::zero(), apply_drift_margin(timing_.lease));
       lease_end_ = std::max(lease_end_, send_time + lease);
+      total_retained_space_ = reply.retained_space;
       if (reply.durable_record > durable_record_) {
         durable_record_ = reply.durable_record;
         if (on_durable_record_advance_) {
@@ -282,6 +287,8 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   uint32_t join_count_ = 0;
   bool keeps_file_locks_ = false;
   KnownGeometry geometry_;
+  RetainedSpace local_retained_space_;
+  RetainedSpace total_retained_space_;
   RecordVersion durable_record_;
   std::function<void(RecordVersion)> on_durable_record_advance_;
   FixedText<160> abandonment_reason_;

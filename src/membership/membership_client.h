@@ -56,6 +56,11 @@ class MembershipClient {
   // Makes `geometry` visible in the status of the lock servers.
   virtual void report_geometry(KnownGeometry geometry) = 0;
 
+  // The node's share, which the caller maintains and each heartbeat reports.
+  virtual RetainedSpace& get_local_retained_space() = 0;
+  // The sum of all members' shares. It lags by two heartbeat intervals.
+  virtual RetainedSpace get_total_retained_space() const = 0;
+
   // Reports `inherited_version` of the view record as durable, so that the lock servers refuse an
   // older image. `on_advance` gets each later version. Call this directly after create.
   virtual void track_durable_record(RecordVersion inherited_version,

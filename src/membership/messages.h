@@ -39,6 +39,12 @@ struct RecordVersion {
   auto operator<=>(const RecordVersion&) const = default;
 };
 
+// Of removed inodes that are kept only for an overdue node. A shortage frees them.
+struct RetainedSpace {
+  uint64_t block_count = 0;
+  uint64_t inode_count = 0;
+};
+
 enum class PeerState : uint32_t { kLockServer, kIdleNode, kJoining, kMember, kLeaving };
 
 struct Heartbeat {
@@ -60,6 +66,7 @@ struct Heartbeat {
   uint32_t silent_server_mask = 0;
   KnownGeometry geometry;        // Of a node.
   RecordVersion durable_record;  // Of a node: the latest that a coordinator has reported to it.
+  RetainedSpace retained_space;  // Of a node: in the ledgers that it holds.
   FixedText<160> abandonment_reason;
 
   bool is_from_node() const { return state != PeerState::kLockServer; }
@@ -92,6 +99,7 @@ struct HeartbeatReply {
   Registration admission;        // For kLeaseGranted.
   int64_t lease_ns = 0;          // For kLeaseGranted: the usable time, from send_time_ns.
   RecordVersion durable_record;  // For kLeaseGranted: a view record that is durable, or zeros.
+  RetainedSpace retained_space;  // For kLeaseGranted: of all members. Zeros in a repeated reply.
   SharedSettings settings;       // For kSettingsMismatch: the coordinator's.
   uint64_t slot_count = 0;       // For kNodeIdOutOfRange.
 };

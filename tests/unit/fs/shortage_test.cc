@@ -44,6 +44,10 @@ class ShortageTest : public FaultInjectionTest {
     EXPECT_TRUE(run(1, get_node(1).read(orphan, 0, 7)));
   }
 
+  VolumeStatistics get_statistics(uint32_t node) {
+    return run(node, get_node(node).get_statistics()).value();
+  }
+
   InodeId file;
   InodeId orphan;
   InodeId closed_inode;
@@ -111,6 +115,39 @@ TEST_F(ShortageTest, SpaceOfAHostWithoutPowerReturnsAfterAnHour) {
   cluster.kill_process({Role::kNode, 1}, KillMode::kHost);
   simulator.run_for(1h + 30s);
   EXPECT_EQ(check_crash_image().orphan_count, 0U);
+}
+
+TEST_F(ShortageTest, StatisticsCountOrphansKeptForAHostWithoutPowerAsFree) {
+  expect_faults();
+  const VolumeStatistics full = get_statistics(0);
+  cluster.kill_process({Role::kNode, 1}, KillMode::kHost);
+  simulator.run_for(30s);
+  ASSERT_EQ(check_crash_image().orphan_count, 1U);
+  const VolumeStatistics retained = get_statistics(0);
+  EXPECT_EQ(retained.used_inode_count, full.used_inode_count - 1);
+  EXPECT_EQ(get_statistics(2).free_bytes, retained.free_bytes);
+
+  simulator.run_for(1h);
+  ASSERT_EQ(check_crash_image().orphan_count, 0U);
+  const VolumeStatistics freed = get_statistics(0);
+  EXPECT_EQ(freed.used_inode_count, retained.used_inode_count);
+  EXPECT_LE(retained.free_bytes, freed.free_bytes);
+  EXPECT_GE(retained.free_bytes + kBlockBytes, freed.free_bytes);
+}
+
+TEST_F(ShortageTest, StatisticsCountTheOpenFileOfAPresentNodeAsUsed) {
+  expect_faults();
+  const uint64_t free_bytes = get_statistics(2).free_bytes;
+  cluster.kill_process({Role::kNode, 0}, KillMode::kHost);
+  simulator.run_for(30s);
+  EXPECT_EQ(get_statistics(2).free_bytes, free_bytes);
+
+  get_process(1).pause();
+  simulator.run_for(30s);
+  EXPECT_GT(get_statistics(2).free_bytes, free_bytes);
+  get_process(1).resume();
+  simulator.run_for(30s);
+  EXPECT_EQ(get_statistics(2).free_bytes, free_bytes);
 }
 
 TEST_F(ShortageTest, FreesTheOpenFileOfANodeThatStaysPaused) {
