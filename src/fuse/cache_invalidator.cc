@@ -1,5 +1,6 @@
 #include "fuse/cache_invalidator.h"
 
+#include <fcntl.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
 
