@@ -14,13 +14,19 @@
 
 **Independent check.** The original case passes. Nothing else was tried.
 
-**Open.** A descriptor that gives ESTALE still keeps the successor until it is closed:
-`RetainedSpaceTest.StaleDescriptorDoesNotKeepALaterFileWithItsInodeNumber` gave ENOSPC in 30 of 30 runs.
-A reference at the lock server names no generation, so the node would have to read the inode before it answers that the file is open.
+## A descriptor that gives ESTALE
 
-## An attempt at the remainder
+Such a descriptor still kept the successor until it was closed. A reference at the lock server names no generation, and the descriptor's size
+subscriber counted as an open file.
 
-Dropping an inode's references when a rejoined node finds it freed still gave ENOSPC in 6 of 6 runs, because the descriptor's size subscriber
-also counts as an open file. [Ignoring subscribers too](../../experiments/stale_references/changes.patch) passed 2 of 2 runs, but was not kept. By reading, a live subscriber
-that answers "not open" misses later size broadcasts, and a descriptor whose inode has not been loaded since keeps its reference.
-Ignoring only the subscribers of freed generations is left to try.
+**Fix.** When a node that has rejoined finds an inode freed, it drops all references to it. Only a subscriber whose inode is still referenced counts as an
+open file. Each rejoin reads the inode of every open file, so the program need not use its descriptor.
+
+**Test.** `ReusedInodeNumberTest.StaleDescriptorDoesNotKeepTheSuccessor`, the former expected failure, gave ENOSPC on a62285d.
+
+**Cost.** None.
+
+**Failed attempts.** Dropping only the references gave ENOSPC in 6 of 6 runs. Ignoring all subscribers passed, but by reading a live one that answers
+"not open" misses later size broadcasts.
+
+**Limit,** by reading. The node does not see an `O_PATH` descriptor, so that keeps its reference until its next use or its close.

@@ -27,6 +27,15 @@ Task<Status> load_acls(Transaction& transaction, Inode& inode) {
   co_return {};
 }
 
+// A reference that outlived its inode during an absence would keep each later inode at its address,
+// because all generations have one lock.
+tl::unexpected<Error> report_freed_inode(LocalNode& node, InodeId id) {
+  if (node.has_rejoined) {
+    node.references.drop_references(id, UINT64_MAX);
+  }
+  return make_error(ESTALE);
+}
+
 }  // namespace
 
 bool are_valid_extents(const Superblock& superblock, std::span<const Extent> entries,
@@ -66,7 +75,7 @@ Attributes Inode::get_attributes() const {
 }
 
 Task<Result<Inode>> load_inode(Transaction& transaction, InodeId id, LockMode mode) {
-  const LocalNode& node = transaction.get_session().node;
+  LocalNode& node = transaction.get_session().node;
   const SharedBytes image = CO_TRY(co_await read_inode_image(transaction, id, mode));
   auto inode = decode_inode(image, id);
   if (inode && inode->id == id) {
@@ -75,7 +84,7 @@ Task<Result<Inode>> load_inode(Transaction& transaction, InodeId id, LockMode mo
     }
     // A node that rejoins may still have it open.
     if (inode->link_count == 0 && inode->change_time_ns == kFreeingChangeTimeNs) {
-      co_return make_error(ESTALE);
+      co_return report_freed_inode(node, id);
     }
     if ((inode->flags & kInodeFlagHasAcl) != 0) {
       CO_TRY(co_await load_acls(transaction, *inode));
@@ -88,7 +97,7 @@ Task<Result<Inode>> load_inode(Transaction& transaction, InodeId id, LockMode mo
   if (!image && is_protected) {
     co_return report_corrupt_page(get_inode_address(id));
   }
-  co_return make_error(ESTALE);
+  co_return report_freed_inode(node, id);
 }
 
 Task<Result<Inode>> load_linked_inode(Transaction& transaction, uint64_t address, bool is_directory,

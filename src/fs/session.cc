@@ -99,7 +99,7 @@ Task<bool> Session::is_open_locally(ResourceId resource) {
     }
     // A subscriber that answered false would miss later broadcasts.
     const bool is_open = co_await node.options.is_inode_open(inode);
-    if (is_open || node.size_subscribers.contains(resource)) {
+    if (is_open || SizeSubscriber::has_live_subscriber(*this, resource)) {
       co_return true;
     }
   }

@@ -92,6 +92,14 @@ Task<> SizeSubscriber::notify_cluster(Session& session, InodeId inode, Notice no
   co_await notify_local_subscribers(session, resource, notice, skipped_id);
 }
 
+// An open file references its inode until load_inode finds that freed.
+bool SizeSubscriber::has_live_subscriber(const Session& session, ResourceId resource) {
+  const std::vector<InodeId> inodes = session.node.references.list_referenced_inodes(resource);
+  return std::ranges::any_of(list_subscribers(session, resource), [&](const auto* subscriber) {
+    return std::ranges::count(inodes, subscriber->inode_) != 0;
+  });
+}
+
 Task<bool> SizeSubscriber::handle_broadcast(Session& session, ResourceId resource,
                                             uint64_t argument) {
   co_await notify_local_subscribers(session, resource, static_cast<Notice>(argument),

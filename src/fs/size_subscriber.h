@@ -61,6 +61,8 @@ class SizeSubscriber {
   static Task<> announce_size(Session& session, InodeId inode, uint64_t kernel_inode_id);
   // Updates LockGuard::may_have_subscribers, if this node holds the lock of `inode` exclusively.
   static Task<> query_subscribers(Session& session, InodeId inode);
+  // Whether `resource` has a subscriber whose inode is not known to have been freed.
+  static bool has_live_subscriber(const Session& session, ResourceId resource);
   // Implements LockOwner::handle_broadcast.
   static Task<bool> handle_broadcast(Session& session, ResourceId resource, uint64_t argument);
   // Refreshes all sizes now and after each change of the view, because a fenced node misses

@@ -89,17 +89,23 @@ TEST_F(UnlinkedFileTest, SurvivesAShortageBeforeItsNodeRejoins) {
 class ReusedInodeNumberTest : public ClusterTest {
  protected:
   // Removes a file that fills the volume, and whose inode number node 0 has cached for an earlier
-  // file. Returns an empty file.
-  FileDescriptor remove_successor() {
+  // file. Node 0 keeps the earlier file open with `open_flags`, if any. Returns an empty file.
+  FileDescriptor remove_successor(std::optional<int> open_flags = std::nullopt) {
     start_cluster({.node_count = 2, .lock_server_count = 1, .volume_size = "32M"});
     FileDescriptor filler = open_file(get_mount(1) / "filler", O_WRONLY | O_CREAT);
     write_file(get_mount(1) / "first", "");
     const ino_t inode_number = get_status(get_mount(0) / "first").st_ino;
+    if (open_flags) {
+      stale_file = open_file(get_mount(0) / "first", *open_flags);
+    }
     pause_process("node-0");
     EXPECT_TRUE(wait_until_node_is_absent(0));
     std::filesystem::remove(get_mount(1) / "first");
     EXPECT_EQ(posix_fallocate(filler.get(), 0, kGibibyte), ENOSPC);  // This frees the inode.
     signal_process("node-0", SIGCONT);
+    if (struct stat status{}; open_flags) {
+      EXPECT_EQ(get_errno(fstat(stale_file.get(), &status)), ESTALE);
+    }
     EXPECT_EQ(ftruncate(filler.get(), 0), 0);
     std::string name;
     for (int index = 0; name.empty() || get_status(get_mount(1) / name).st_ino != inode_number;) {
@@ -112,7 +118,15 @@ class ReusedInodeNumberTest : public ClusterTest {
     std::filesystem::remove(get_mount(1) / name);
     return filler;
   }
+
+  FileDescriptor stale_file;
 };
+
+TEST_F(ReusedInodeNumberTest, StaleDescriptorDoesNotKeepTheSuccessor) {
+  const FileDescriptor file = remove_successor(O_RDONLY);
+  EXPECT_EQ(posix_fallocate(file.get(), 0, kMebibyte), 0);
+  stale_file = FileDescriptor();
+}
 
 TEST_F(ReusedInodeNumberTest, InodeFreedDuringAPauseDoesNotKeepItsSuccessor) {
   const FileDescriptor file = remove_successor();
