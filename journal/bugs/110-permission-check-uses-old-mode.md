@@ -40,6 +40,8 @@ so the caller may hold `i_rwsem` or be hidden from procfs. A `chmod` of an inode
 **Test.** `KernelPermissionsTest.ConcurrentChecksOfAClosedFileUseTheNewMode` failed on 55789ad.
 `CheckUsesTheNewModeWhileTheAclIsBeingRead` is the former expected failure with eight checking threads instead of two. It passed its one run on 55789ad.
 The tester's scripts had no wrong result in 1,528 calls on a directory and 6,905 on a file, which is too few to show much.
+Under load, both tests later passed 13 of 13 runs without the fix. `CheckWhoseReplyIsDiscardedUsesTheNewMode` needs no race: while the node is paused,
+a write that fails in the kernel overtakes the check's request. It fails if the reply does not wait for the helper.
 
 **Cost.** Two threads and a few requests, once for each kernel inode after a remote change, a hidden caller's change or a restart. It was not measured.
 

@@ -15,7 +15,8 @@ script found no zeros in 1,668 copies by its three methods.
 
 **Still open.** If two nodes rewrite the file at once, `sendfile` on one of them can give EINTR
 (`KernelFileStateTest.SendfileIsCorrectWhileTwoNodesRewriteTheFile`). Only a reply under `i_rwsem` reliably lowers the size, and the
-writer that holds it waits for the fill's page. By reading, the rest of the file's last page can then still be sent as zeros.
+writer that holds it waits for the fill's page. While that writer is a truncation, `FUSE_I_SIZE_UNSTABLE` makes `fuse_change_attributes` and
+`fuse_read_update_size` ignore every other reply, so the fill can only fail or give zeros. Linux 6.1 and 6.12 do not use the page cache for `sendfile`.
 
 **Cost.** In 8 s of that load, 73 of 136 copies gave EINTR, none had zeros, and 8 of 34 rewrites took 1 to 3 s. Before, 181 of 436
 copies had zeros, and 14 of 112 rewrites took over 1 s.
@@ -32,3 +33,16 @@ With one writer and readers on either node, about 12,000 copies had no zeros. Wi
 
 A blocked short fill was made to wait for the size three times before it fails. The expected failure still showed in 2 of 2 runs, so the change
 was not kept. That build also had the attempt at [134](134-seek-blocks-short-fill.md).
+
+## The last page
+
+A blocked fill that ended in the last page still succeeded, so that a mapping got no SIGBUS. With two writers of 1,000 and 2,000 bytes, 1,357 of 24,129 copies had zeros.
+
+**Fix.** It now fails too, unless it is of one page and procfs shows that its thread is in no `sendfile`, `splice` or `copy_file_range`. Two such loads then had no zeros in 21,242 copies.
+
+**Test.** That of [131](131-zeros-after-remote-truncation.md), which also checks the mapping.
+
+**Cost.** 135 of those calls gave EINTR, against 13 in one load before. In the same race, a mapping of a hidden caller can get SIGBUS in the last page.
+
+**Still open.** `sendfile` gets the zeros if a mapping has filled that page meanwhile (`KernelFileStateTest.SendfileGetsNoZerosFromThePageOfAMapping`).
+Failing that fill too would kill every program that reads valid bytes of a mapping in this race.

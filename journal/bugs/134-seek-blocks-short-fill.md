@@ -15,10 +15,13 @@ The original case had no error or stall in 6,558 calls.
 
 **Cost.** One notification for each `lseek` to the end.
 
-**Open.** With such a descriptor, `CreatedFileSeekTest` counted timeouts in 30 of 30 runs. The kernel applies the size in the
-reply to CREATE at an unknown time, so a kernel that ignored the reply to `lseek` could return that size.
+## The second fix
 
-## An attempt at the remainder
+With such a descriptor, timeouts remained. The kernel invalidated the pages for a new mtime only because the node asked for `AUTO_INVAL_DATA`,
+which is older than the [page lock](../page-cache.md) and redundant beside it. The flag and the first fix's notification are removed.
 
-Without the condition `opening_sizes_.empty()` in `KernelSize::end_seek`, the test counted no timeout in 2 of 2 runs. That build also had the attempt at
-[123](123-zeros-during-local-truncation.md). The change was not kept: by reading, it replaces a stall with the wrong `lseek` result above. That result was not reproduced.
+**Test.** `PageCacheTest.SeekInACreatedFileDoesNotBlockSendfileDuringRemoteTruncations` replaces the expected failure. On a62285d it got EINTR and counted 3 timeouts.
+
+**Cost.** None.
+
+**Failed attempt.** Making the kernel ignore the reply with such a descriptor too ended the timeouts. By reading, `lseek` could then return the size in the reply to CREATE.

@@ -8,5 +8,13 @@ All those calls stalled for 12 s. None stalled in a subdirectory, or without the
 **Cause,** by reading. A remount drops the dentry of the control directory, as memory pressure would. Its next lookup needs the root's `i_rwsem`, as in
 [178](178-helper-waits-for-root-lock.md). `link` holds that and waits for an update of the size, which waits for a page, whose fill waits for the lookup until a timeout.
 
-**Open.** No fix was tried. `read_kernel_size` could open the file by its handle, as the helpers of 178 do.
-`ControlDirectoryTest.LinkInTheRootCausesNoTimeoutOfASizeUpdate` is the expected failure, and showed it in 30 of 30 runs.
+**Fix.** Every update and read of the kernel's size opens the file by its handle, as the helpers of 178 do.
+
+**Test.** `KernelLockCycleTest.SendfileBesideALinkInTheRootCausesNoTimeout` is the former expected failure, and no longer accepts EINTR. It failed on a62285d.
+So did `RemoteTruncationDoesNotWaitForTheRootLock`, which needs no race.
+
+**Cost.** Each of those calls opens the root instead of making two lookups. It was not measured.
+
+**Still open.** A node without `CAP_DAC_READ_SEARCH` cannot open a handle, and keeps the path and the stall
+(`ControlDirectoryTest.RootLockDoesNotBlockANodeThatCannotOpenHandles`). A permanent descriptor of the control directory would make `umount` fail.
+The original load stalled such a node in 1 of 40 runs, against 3 of 10 on a62285d.

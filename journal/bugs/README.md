@@ -44,9 +44,6 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 95 | [A small write of many segments is torn](95-torn-vectored-write.md) |
 | 111 | [A change of attributes on another node stalls appends for a second](111-attribute-change-stalls-appends.md) |
 | 123 | [`cp` and `sendfile` return zeros while the same mount rewrites the file](123-zeros-during-local-truncation.md) |
-| 130 | [After a long pause, a node kept the space of a later file](130-stale-inode-keeps-its-successor.md) |
-| 131 | [A remote truncation alone gave `sendfile` zeros after a stall](131-zeros-after-remote-truncation.md) |
-| 134 | [`sendfile` gave EINTR beside `lseek` and one remote writer](134-seek-blocks-short-fill.md) |
 | 141 | [`umount` gives EBUSY while watched files are removed elsewhere](141-eviction-keeps-mount-busy.md) |
 | 163 | [On Linux 6.1, `read` missed its buffer if another thread forked](163-read-during-fork.md) |
 | 169 | [A backup does not mount beside a waiting node](169-copy-refused-beside-waiting-node.md) |
@@ -156,8 +153,11 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 127 | [One flipped bit in the stamp made an intact log unusable](127-flipped-stamp-bit.md) |
 | 128 | [`status` succeeds while a full backing store blocks a writer](128-status-with-full-backing-store.md) |
 | 129 | [The kernel refused the barrier for queued closes](129-close-barrier-refused.md) |
+| 130 | [After a long pause, a node kept the space of a later file](130-stale-inode-keeps-its-successor.md) |
+| 131 | [A remote truncation alone gave `sendfile` zeros after a stall](131-zeros-after-remote-truncation.md) |
 | 132 | [Replay and repair trusted an earlier version of a journal header](132-stale-journal-header.md) |
 | 133 | [A write of many segments gave EIO in a restart, but took effect](133-vectored-write-fails-in-restart.md) |
+| 134 | [`sendfile` gave EINTR beside `lseek` and one remote writer](134-seek-blocks-short-fill.md) |
 | 135 | [Calls on a descriptor use an old mode while the file grows](135-descriptor-uses-old-mode.md) |
 | 136 | [EDEADLK without a cycle](136-false-deadlock.md) |
 | 137 | [A lock server's restart early in a pause lost uncontended locks](137-early-shard-move-loses-locks.md) |

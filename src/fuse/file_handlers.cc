@@ -1,5 +1,7 @@
 #include "fuse/file_handlers.h"
 
+#include <sys/syscall.h>
+
 #include <boost/scope_exit.hpp>
 
 #include "fs/file_locks.h"
@@ -9,6 +11,7 @@
 #include "fuse/lock_handlers.h"
 #include "fuse/read_buffer.h"
 #include "fuse/request.h"
+#include "fuse/thread_files.h"
 
 namespace tandemfs {
 namespace {
@@ -83,19 +86,32 @@ Task<Status> read_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, ui
   co_return {};
 }
 
+// Returns false if the thread may be sending cached pages, of which it takes all bytes below the
+// kernel's size. The thread of a readahead may have left its call.
+Task<bool> is_in_page_fault(pid_t thread_id) {
+  constexpr std::array kSpliceCalls = {SYS_sendfile, SYS_splice, SYS_copy_file_range};
+  co_await wait_until_thread_sleeps(thread_id);
+  const std::string text = read_thread_file(thread_id, "syscall");
+  const auto call = parse_system_call_registers(text);
+  co_return call ? !call->is_32_bit && std::ranges::count(kSpliceCalls, call->number) == 0
+                 : text.starts_with("-1 ");
+}
+
 Task<Status> read_pages(FuseAdapter& adapter, fuse_req_t request, NodeId node, uint64_t offset,
                         size_t length, uint64_t handle) {
   KernelPages& pages = adapter.get_kernel_pages();
   const KernelPages::FillId fill_id = pages.begin_fill(handle);
   BOOST_SCOPE_EXIT_ALL(&) { pages.end_fill(fill_id); };
   const Bytes data = CO_TRY(co_await pages.read_pages(node, offset, length));
-  const uint64_t end_offset = offset + data.size();
-  // The kernel would serve pages of zeros. It repeats a failed readahead one page at a time.
   if (data.size() < length &&
       !co_await adapter.get_kernel_sizes().get_size(node).prepare_short_fill(
-          end_offset, *pages.find_cache(node)) &&
-      round_to_pages({offset, end_offset}).end < offset + length) {
-    co_return make_error(EINTR);
+          offset + data.size(), *pages.find_cache(node))) {
+    // The kernel would serve zeros as data. It repeats a failed readahead one page at a time. Only
+    // a mapping is entitled to the zeros in the last page.
+    const bool is_last_page = !data.empty() && std::cmp_equal(length, getpagesize());
+    if (!is_last_page || !co_await is_in_page_fault(get_thread_id(request))) {
+      co_return make_error(EINTR);
+    }
   }
   fuse_reply_buf(request, reinterpret_cast<const char*>(data.data()), data.size());
   co_return {};

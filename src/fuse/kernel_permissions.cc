@@ -18,8 +18,6 @@ using namespace std::chrono_literals;
 constexpr Duration kRetryInterval = 1ms;
 // No attempt succeeds if the mount's user namespace does not map the owner.
 constexpr int kMaxAttemptCount = 2000;
-// Far more CPU time than a thread needs to apply a reply.
-constexpr uint64_t kMaxReplyProcessingTimeNs = 5'000'000;
 constexpr ptrdiff_t kMaxThreadCount = 16;
 
 // A helper waits for a read of the cached attributes.
@@ -35,33 +33,6 @@ Result<struct statx> read_attributes(int directory, const std::string& path, int
     return make_error(errno);
   }
   return status;
-}
-
-timespec convert_to_timespec(const statx_timestamp& time) { return {time.tv_sec, time.tv_nsec}; }
-
-// A reply makes its thread runnable, and the thread applies it before it sleeps again. Unlike
-// "stat" and "syscall", these two files take no lock that a thread holds during a request.
-// Returns false at once if procfs cannot show the thread.
-Task<bool> wait_for_reply_processing(pid_t thread_id) {
-  if (thread_id == 0 || !open_thread_file(getpid(), "schedstat")) {
-    co_return false;
-  }
-  const auto read_cpu_time_ns = [=] {
-    return std::strtoull(read_thread_file(thread_id, "schedstat").c_str(), nullptr, 10);
-  };
-  const auto read_sleep_count = [=]() -> std::optional<std::string> {
-    const std::string status = read_thread_file(thread_id, "status");
-    if (!find_status_value(status, "State").starts_with('R')) {
-      return std::nullopt;
-    }
-    return std::string(find_status_value(status, "voluntary_ctxt_switches"));
-  };
-  const std::optional<std::string> sleep_count = read_sleep_count();
-  const uint64_t end_time_ns = read_cpu_time_ns() + kMaxReplyProcessingTimeNs;
-  while (sleep_count && read_sleep_count() == sleep_count && read_cpu_time_ns() < end_time_ns) {
-    co_await sleep_for(kBlockingCallPollInterval);
-  }
-  co_return true;
 }
 
 }  // namespace
@@ -222,8 +193,9 @@ Task<Status> KernelPermissions::run_attempt(NodeId id, Update& update) {
   }
   node.permissions.record_read(attempt->attributes);
   attempt->version = node.permissions.get_version();
+  // A reply makes its thread runnable, and the thread applies it before it sleeps again.
   const bool is_processed =
-      co_await wait_for_reply_processing(node.permissions.get_setattr_thread_id());
+      co_await wait_until_thread_sleeps(node.permissions.get_setattr_thread_id());
   if (!has_version(id, attempt->version)) {
     co_return make_error(EAGAIN);
   }
@@ -282,9 +254,8 @@ Task<Status> KernelPermissions::serve_helper_request(fuse_req_t request, NodeId 
     co_return make_error(EAGAIN);
   }
   struct stat reply = convert_to_stat(attempt->attributes);
-  // Another size or modification time would make the kernel wait for the file's pages.
+  // Another size would make the kernel wait for the file's pages.
   reply.st_size = static_cast<off_t>(cached.stx_size);
-  reply.st_mtim = convert_to_timespec(cached.stx_mtime);
   if (S_ISDIR(reply.st_mode) || cached.stx_nlink == 0) {
     reply.st_nlink = cached.stx_nlink;
   }

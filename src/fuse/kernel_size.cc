@@ -37,7 +37,7 @@ constexpr std::array kStatCalls = {
 Counter update_timeout_count("fuse.size_update_timeouts");
 
 Result<uint64_t> read_file_size(int sync_flag, const FileDescriptor& file) {
-  return read_size(sync_flag | AT_EMPTY_PATH, file.get(), "");
+  return read_size(sync_flag, file.get(), "");
 }
 
 }  // namespace
@@ -548,11 +548,6 @@ void KernelSize::end_allocation(std::optional<uint64_t> min_size) {
 
 void KernelSize::end_seek(uint64_t size) {
   has_unconfirmed_reply_ = size < node_.kernel_size.max;
-  // After a new mtime, the caller would wait under i_rwsem for a short fill, which waits for an
-  // update. A kernel that already has `size` is therefore made to ignore the reply.
-  if (!has_unconfirmed_reply_ && opening_sizes_.empty() && can_update()) {
-    channel_.invalidate_attributes(node_.id);
-  }
   record_reply(size);
 }
 

@@ -12,12 +12,13 @@ namespace tandemfs {
 namespace {
 
 void configure_connection(void* /*user_data*/, fuse_conn_info* connection) {
-  // AUTO_INVAL_DATA drops cached pages when an attribute reply shows a new modification time.
   // DONT_MASK leaves the umask to the filesystem, which ignores it under a default ACL.
   // ATOMIC_O_TRUNC is absent, because the kernel can refuse a truncation after OPEN.
+  // AUTO_INVAL_DATA is absent, because PageCache drops the pages. With it, a reply with a new
+  // modification time makes its caller wait for all fills, which lseek does under i_rwsem.
   connection->want =
-      connection->capable & (FUSE_CAP_ASYNC_READ | FUSE_CAP_AUTO_INVAL_DATA | FUSE_CAP_DONT_MASK |
-                             FUSE_CAP_POSIX_ACL | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS);
+      connection->capable & (FUSE_CAP_ASYNC_READ | FUSE_CAP_DONT_MASK | FUSE_CAP_POSIX_ACL |
+                             FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS);
   connection->max_write = kMaxFuseWriteBytes;
   // Readahead that waits for a page lock must not keep RELEASE or a write-back in the kernel's
   // queue.

@@ -41,7 +41,8 @@ struct stat make_directory_attributes() {
 Result<uint64_t> set_marker_time(int64_t time_ns, int directory, const char* path) {
   const timespec times[] = {{0, UTIME_OMIT},
                             {time_ns / kNanosecondsPerSecond, time_ns % kNanosecondsPerSecond}};
-  if (utimensat(directory, path, times, 0) != 0 && errno != SizeChannel::kSizeIsCurrent) {
+  if (utimensat(directory, path, times, AT_EMPTY_PATH) != 0 &&
+      errno != SizeChannel::kSizeIsCurrent) {
     return make_error(errno);
   }
   return 0;
@@ -51,7 +52,7 @@ Result<uint64_t> set_marker_time(int64_t time_ns, int directory, const char* pat
 
 Result<uint64_t> read_size(int flags, int directory, const char* path) {
   struct statx status{};
-  if (statx(directory, path, flags, STATX_SIZE, &status) != 0) {
+  if (statx(directory, path, flags | AT_EMPTY_PATH, STATX_SIZE, &status) != 0) {
     return make_error(errno);
   }
   return status.stx_size;
@@ -78,7 +79,8 @@ void SizeChannel::attach_to_mount(fuse_session* session, const MountRoot& root) 
 }
 
 Task<Result<uint64_t>> SizeChannel::call_with_path(NodeId node, Instant deadline,
-                                                   PathFunction function, bool takes_inode_lock) {
+                                                   PathFunction function,
+                                                   ThreadSlots& thread_slots) {
   // The thread of a cancelled call may still look its name up, so no name is used twice.
   const std::string name = std::to_string(++last_entry_number_);
   entries_[name] = node;
@@ -90,22 +92,39 @@ Task<Result<uint64_t>> SizeChannel::call_with_path(NodeId node, Instant deadline
     std::ignore = faccessat(directory.get(), path.c_str(), F_OK, 0);
     return result;
   };
-  const auto result = co_await run_blocking_call(
-      takes_inode_lock ? update_thread_slots : read_thread_slots, deadline, std::move(call));
+  const auto result = co_await run_blocking_call(thread_slots, deadline, std::move(call));
   co_return result.value_or(make_error(ETIMEDOUT));
 }
 
-Task<Result<uint64_t>> SizeChannel::call_with_file(NodeId node, FileFunction function) {
+Task<std::optional<Result<uint64_t>>> SizeChannel::call_with_handle(NodeId node, Instant deadline,
+                                                                    FileFunction function,
+                                                                    ThreadSlots& thread_slots) {
   if (!invalidate_attributes(node)) {
     co_return make_error(kInodeMissing);
   }
-  auto call = [function, node, root = root_]() -> std::optional<Result<uint64_t>> {
+  auto call = [function = std::move(function), node,
+               root = root_]() -> std::optional<Result<uint64_t>> {
     const FileDescriptor file = open_by_node_id(root, node);
     return file ? std::optional(function(file)) : std::nullopt;
   };
-  const auto outcome =
-      co_await run_blocking_call(handle_thread_slots, Instant::max(), std::move(call));
-  if (const std::optional<Result<uint64_t>> result = outcome.value_or(std::nullopt)) {
+  const auto outcome = co_await run_blocking_call(thread_slots, deadline, std::move(call));
+  co_return outcome.value_or(Result<uint64_t>(make_error(ETIMEDOUT)));
+}
+
+Task<Result<uint64_t>> SizeChannel::call_with_handle_or_path(NodeId node, Instant deadline,
+                                                             PathFunction function,
+                                                             ThreadSlots& thread_slots) {
+  FileFunction call = [function](const FileDescriptor& file) { return function(file.get(), ""); };
+  if (const auto result =
+          co_await call_with_handle(node, deadline, std::move(call), thread_slots)) {
+    co_return *result;
+  }
+  co_return co_await call_with_path(node, deadline, std::move(function), thread_slots);
+}
+
+Task<Result<uint64_t>> SizeChannel::call_with_file(NodeId node, FileFunction function) {
+  if (const auto result =
+          co_await call_with_handle(node, Instant::max(), function, handle_thread_slots)) {
     co_return *result;
   }
   co_return co_await call_with_file_by_path(node, std::move(function));
@@ -125,7 +144,7 @@ Task<Result<uint64_t>> SizeChannel::call_with_file_by_path(NodeId node, FileFunc
   Result<uint64_t> result = make_error(ETIMEDOUT);
   Event is_finished;
   const auto run_call = [&]() -> Task<> {
-    result = co_await call_with_path(node, Instant::max(), open_and_call);
+    result = co_await call_with_path(node, Instant::max(), open_and_call, read_thread_slots);
     is_finished.set();
   };
   TaskScope scope;
@@ -140,9 +159,9 @@ Task<Result<uint64_t>> SizeChannel::call_with_file_by_path(NodeId node, FileFunc
 Task<bool> SizeChannel::request_attributes(NodeId node) {
   size_update_count.add();
   while (true) {
-    const Result<uint64_t> result = co_await call_with_path(
+    const Result<uint64_t> result = co_await call_with_handle_or_path(
         node, Instant::max(), std::bind_front(set_marker_time, marker_time_ns_),
-        /*takes_inode_lock=*/true);
+        update_thread_slots);
     if (result || result.error().code != kInodeMissing) {
       if (!result && !std::exchange(has_logged_failure_, true)) {
         spdlog::warn("cannot update the kernel's file sizes through the mount point: {}",
@@ -155,11 +174,13 @@ Task<bool> SizeChannel::request_attributes(NodeId node) {
 }
 
 Task<Result<uint64_t>> SizeChannel::read_kernel_size(NodeId node, Instant deadline) {
-  return call_with_path(node, deadline, std::bind_front(read_size, AT_STATX_DONT_SYNC));
+  return call_with_handle_or_path(node, deadline, std::bind_front(read_size, AT_STATX_DONT_SYNC),
+                                  read_thread_slots);
 }
 
 Task<Result<uint64_t>> SizeChannel::refresh_kernel_size(NodeId node) {
-  return call_with_path(node, Instant::max(), std::bind_front(read_size, AT_STATX_FORCE_SYNC));
+  return call_with_handle_or_path(
+      node, Instant::max(), std::bind_front(read_size, AT_STATX_FORCE_SYNC), read_thread_slots);
 }
 
 bool SizeChannel::invalidate_attributes(NodeId node) {

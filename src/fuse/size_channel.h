@@ -7,12 +7,15 @@
 // The daemon therefore calls utimensat with a random time, and answers the request that has this
 // time without a change.
 //
-// The file may have no name, so the path leads through an unlisted control directory with a random
-// name. Each of its entries answers one lookup, and the next lookup removes the dentry.
+// The file may have no name, so it is opened by its handle, which takes no kernel lock. Without
+// CAP_DAC_READ_SEARCH, a path leads through an unlisted control directory with a random name, whose
+// lookup takes the root's i_rwsem. Each of its entries answers one lookup, and the next lookup
+// removes the dentry.
 
 #include <fuse_lowlevel.h>
 
 #include <map>
+#include <semaphore>
 
 #include "fs/file_system.h"
 #include "fuse/mount_root.h"
@@ -20,7 +23,7 @@
 
 namespace tandemfs {
 
-// Calls statx with `flags`.
+// Calls statx with `flags`. `path` may be empty.
 Result<uint64_t> read_size(int flags, int directory, const char* path);
 
 // Returns an O_PATH descriptor, or an empty one. Sends requests, and takes no kernel lock.
@@ -41,9 +44,7 @@ class SizeChannel {
 
   // These four require that `node` is open until they end.
   // Calls `function` with an O_PATH descriptor, for a request whose caller may hold any kernel
-  // lock. A lookup of the control directory takes the root's i_rwsem, so this prefers a file
-  // handle. Without CAP_DAC_READ_SEARCH it uses the path, and fails with ETIMEDOUT if that is
-  // blocked.
+  // lock. Fails with ETIMEDOUT if it needs the path, and that is blocked.
   Task<Result<uint64_t>> call_with_file(NodeId node, FileFunction function);
   // Causes the SETATTR, and returns whether the kernel has processed its reply.
   Task<bool> request_attributes(NodeId node);
@@ -65,10 +66,17 @@ class SizeChannel {
 
  private:
   using PathFunction = std::function<Result<uint64_t>(int directory, const char* path)>;
+  using ThreadSlots = std::counting_semaphore<>;
 
-  // Fails with ETIMEDOUT at `deadline`.
+  // These three fail with ETIMEDOUT at `deadline`. The first evaluates to nullopt if the handle
+  // cannot be opened.
+  Task<std::optional<Result<uint64_t>>> call_with_handle(NodeId node, Instant deadline,
+                                                         FileFunction function,
+                                                         ThreadSlots& thread_slots);
+  Task<Result<uint64_t>> call_with_handle_or_path(NodeId node, Instant deadline,
+                                                  PathFunction function, ThreadSlots& thread_slots);
   Task<Result<uint64_t>> call_with_path(NodeId node, Instant deadline, PathFunction function,
-                                        bool takes_inode_lock = false);
+                                        ThreadSlots& thread_slots);
   Task<Result<uint64_t>> call_with_file_by_path(NodeId node, FileFunction function);
   void reply_with_file(fuse_req_t request, std::string_view name);
 

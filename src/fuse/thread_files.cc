@@ -90,6 +90,31 @@ std::string_view find_status_value(std::string_view status, std::string_view key
   return status.substr(0, status.find('\n'));
 }
 
+// Unlike "stat" and "syscall", these two files take no lock that a thread holds during a request.
+Task<bool> wait_until_thread_sleeps(pid_t thread_id) {
+  // Far more CPU time than a thread needs to send a request or to apply a reply.
+  constexpr uint64_t kMaxRunTimeNs = 5'000'000;
+  if (thread_id == 0 || !open_thread_file(getpid(), "schedstat")) {
+    co_return false;
+  }
+  const auto read_cpu_time_ns = [=] {
+    return std::strtoull(read_thread_file(thread_id, "schedstat").c_str(), nullptr, 10);
+  };
+  const auto read_sleep_count = [=]() -> std::optional<std::string> {
+    const std::string status = read_thread_file(thread_id, "status");
+    if (!find_status_value(status, "State").starts_with('R')) {
+      return std::nullopt;
+    }
+    return std::string(find_status_value(status, "voluntary_ctxt_switches"));
+  };
+  const std::optional<std::string> sleep_count = read_sleep_count();
+  const uint64_t end_time_ns = read_cpu_time_ns() + kMaxRunTimeNs;
+  while (sleep_count && read_sleep_count() == sleep_count && read_cpu_time_ns() < end_time_ns) {
+    co_await sleep_for(kPollInterval);
+  }
+  co_return true;
+}
+
 Task<std::string> wait_for_system_call_text(pid_t thread_id) {
   while (true) {
     if (std::string text = read_thread_file(thread_id, "syscall"); text != kRunningThreadText) {

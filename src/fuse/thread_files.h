@@ -36,6 +36,10 @@ bool is_in_own_user_namespace(pid_t thread_id);
 // Returns the value of the line `key` in the content of "status", or an empty string.
 std::string_view find_status_value(std::string_view status, std::string_view key);
 
+// Also returns once the thread has used 5 ms of CPU time. Returns false at once if procfs cannot
+// show the thread.
+Task<bool> wait_until_thread_sleeps(pid_t thread_id);
+
 // The content of "syscall" until the thread has begun to wait.
 inline constexpr std::string_view kRunningThreadText = "running\n";
 // Returns the first other content. Requires an unanswered synchronous request of the thread. There

@@ -12,6 +12,12 @@
 
 namespace tandemfs {
 
+// Whether the thread sleeps in the system call `number`.
+inline bool is_in_system_call(pid_t thread_id, int64_t number) {
+  return thread_id != 0 && read_file(Path("/proc") / std::to_string(thread_id) / "syscall")
+                               .starts_with(std::to_string(number) + ' ');
+}
+
 class IoUring : boost::noncopyable {
  public:
   IoUring() {

@@ -4,7 +4,7 @@
 
 #include <atomic>
 
-#include "cluster/local_cluster.h"
+#include "cluster/blocked_write.h"
 
 namespace tandemfs {
 namespace {
@@ -50,6 +50,45 @@ TEST_F(KernelLockCycleTest, SeekBesideALinkInTheRootFollowsRemoteTruncations) {
       calls[index]();
     }
   });
+}
+
+TEST_F(KernelLockCycleTest, RemoteTruncationDoesNotWaitForTheRootLock) {
+  if (!BlockedWrite::is_permitted()) {
+    GTEST_SKIP() << "userfaultfd is not permitted";
+  }
+  truncate_while_root_is_locked(local, remote);
+  EXPECT_EQ(query_counter("node-0", "fuse.size_update_timeouts"), 0);
+}
+
+// link holds the root's i_rwsem and can wait for a fill, which reads the kernel's size.
+TEST_F(KernelLockCycleTest, SendfileBesideALinkInTheRootCausesNoTimeout) {
+  const FileDescriptor writer = open_file(remote / "file", O_CREAT | O_WRONLY);
+  const FileDescriptor reader = open_file(local / "file", O_RDONLY);
+  const FileDescriptor sink = open_file("/dev/null", O_WRONLY);
+  const std::vector<std::function<void()>> calls = {
+      [&] {
+        EXPECT_EQ(ftruncate(writer.get(), 20000), 0);
+        EXPECT_EQ(ftruncate(writer.get(), 5000), 0);
+      },
+      [&] {
+        off_t offset = 0;
+        EXPECT_EQ(get_errno(sendfile(sink.get(), reader.get(), &offset, 20000)), 0);
+      },
+      [&] {
+        EXPECT_EQ(
+            mount(nullptr, local.c_str(), nullptr, MS_REMOUNT | MS_NOSUID | MS_NODEV, nullptr), 0);
+      },
+      [&] {
+        EXPECT_EQ(link((local / "file").c_str(), (local / "link").c_str()), 0);
+        EXPECT_EQ(unlink((local / "link").c_str()), 0);
+      }};
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(3);
+  run_in_parallel(calls.size(), [&](size_t index) {
+    while (std::chrono::steady_clock::now() < deadline && !HasFailure()) {
+      calls[index]();
+    }
+  });
+  EXPECT_EQ(query_counter("node-0", "fuse.size_update_timeouts"), 0);
 }
 
 // The kernel accepts no new owner during fallocate, whose new size waited for chown's i_rwsem.

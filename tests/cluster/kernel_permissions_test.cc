@@ -1,5 +1,6 @@
 // The kernel's copies of an inode's mode, owner and ACLs, after a change through another mount.
 
+#include <sys/syscall.h>
 #include <sys/xattr.h>
 
 #include <atomic>
@@ -102,6 +103,27 @@ TEST_F(KernelPermissionsTest, CheckUsesTheNewModeWhileTheAclIsBeingRead) {
 TEST_F(KernelPermissionsTest, ConcurrentChecksOfAClosedFileUseTheNewMode) {
   const FileDescriptor file = open_file(local / "file", O_PATH);
   EXPECT_EQ(count_wrong_checks(remote / "file", 1200, 8, [&] { return try_read_access(file); }), 0);
+}
+
+// A write that fails in the kernel sends no request, and makes it discard the replies to all
+// pending attribute requests.
+TEST_F(KernelPermissionsTest, CheckWhoseReplyIsDiscardedUsesTheNewMode) {
+  const FileDescriptor file = open_file(local / "file", O_WRONLY);
+  const auto* const unmapped_address = std::bit_cast<const char*>(uintptr_t{1});
+  for (const bool is_readable : {false, true}) {
+    ASSERT_EQ(chmod((remote / "file").c_str(), is_readable ? 0644 : 0600), 0);
+    pause_process("node-0");
+    std::atomic<pid_t> thread_id = 0;
+    const std::jthread checker([&] {
+      run_as_user({5001, 6001}, [&] {
+        thread_id = gettid();
+        EXPECT_EQ(try_read_access(file), is_readable ? 0 : EACCES);
+      });
+    });
+    EXPECT_TRUE(wait_until([&] { return is_in_system_call(thread_id, SYS_faccessat2); }));
+    EXPECT_EQ(get_errno(pwrite(file.get(), unmapped_address, 1, 0)), EFAULT);
+    signal_process("node-0", SIGCONT);
+  }
 }
 
 // futimens checks the mode under i_rwsem. Each append invalidates the kernel's attributes.

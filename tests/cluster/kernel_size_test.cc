@@ -11,6 +11,7 @@
 #include <map>
 #include <thread>
 
+#include "cluster/blocked_write.h"
 #include "cluster/hidden_callers.h"
 #include "cluster/mapping_fixture.h"
 
@@ -60,11 +61,6 @@ off_t get_cached_size(const FileDescriptor& file) {
   int remaining_bytes = 0;
   EXPECT_EQ(ioctl(file.get(), FIONREAD, &remaining_bytes), 0);
   return lseek(file.get(), 0, SEEK_CUR) + remaining_bytes;
-}
-
-bool is_in_system_call(pid_t thread_id, int64_t number) {
-  return thread_id != 0 && read_file(Path("/proc") / std::to_string(thread_id) / "syscall")
-                               .starts_with(std::to_string(number) + ' ');
 }
 
 // Counts the records by their first byte, and those with different bytes under '?'.
@@ -179,6 +175,24 @@ TEST_F(KernelTruncationTest, SendfileThatOverlapsALocalTruncationReturnsNoZeros)
   const FileDescriptor remote_file = open_on(1, O_RDONLY);
   const FileDescriptor file = open_on(0);
   check_sendfile_during_truncations(file, file);
+}
+
+// No update of the size can take i_rwsem, so node 1's kernel keeps the old size.
+TEST_F(KernelTruncationTest, OnlyAMappingGetsTheZerosOfTheLastPageWhileTheSizeIsOutdated) {
+  if (!BlockedWrite::is_permitted()) {
+    GTEST_SKIP() << "userfaultfd is not permitted";
+  }
+  const FileDescriptor remote_file = open_on(0);
+  write_range(remote_file, 0, "kept, removed");
+  const FileDescriptor file = open_on(1);
+  const Mapping mapping(file, kPageBytes, PROT_READ, MAP_PRIVATE);
+  const BlockedWrite write(file);
+  ASSERT_EQ(ftruncate(remote_file.get(), 4), 0);
+  const FileDescriptor copy(memfd_create("copy", MFD_CLOEXEC));
+  const int error = get_errno(sendfile(copy.get(), file.get(), nullptr, kPageBytes));
+  EXPECT_THAT(error, testing::AnyOf(0, EINTR));
+  EXPECT_EQ(read_contents(copy), error == 0 ? "kept" : "");
+  EXPECT_EQ(mapping.load(0, 5), std::string("kept\0", 5));
 }
 
 // The write fails before it sends a request, and the kernel then truncates to its own size.

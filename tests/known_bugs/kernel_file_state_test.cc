@@ -6,6 +6,7 @@
 #include <csignal>
 #include <thread>
 
+#include "cluster/blocked_write.h"
 #include "cluster/hidden_callers.h"
 #include "cluster/mapping_fixture.h"
 #include "known_bugs/known_bug.h"
@@ -96,6 +97,23 @@ TEST_F(KernelFileStateTest, SendfileIsCorrectWhileTwoNodesRewriteTheFile) {
     return error == 0 && read_contents(copy).find('\0') == std::string::npos;
   });
   EXPECT_INTERMITTENT_BUG(123, are_copies_correct);
+}
+
+// The bug needs a kernel whose sendfile uses the page cache, such as Linux 7.3.
+TEST_F(KernelFileStateTest, SendfileGetsNoZerosFromThePageOfAMapping) {
+  if (!BlockedWrite::is_permitted()) {
+    GTEST_SKIP() << "userfaultfd is not permitted";
+  }
+  create_file("kept, removed");
+  const std::array files = {open_on(0), open_on(1)};
+  const Mapping mapping(files[1], kPageBytes, PROT_READ, MAP_PRIVATE);
+  const BlockedWrite write(files[1]);
+  ASSERT_EQ(ftruncate(files[0].get(), 4), 0);
+  ASSERT_EQ(mapping.load(0, 4), "kept");
+  const FileDescriptor copy(memfd_create("copy", MFD_CLOEXEC));
+  ASSERT_THAT(get_errno(sendfile(copy.get(), files[1].get(), nullptr, kPageBytes)),
+              testing::AnyOf(0, EINTR));
+  EXPECT_INTERMITTENT_BUG(123, read_contents(copy).find('\0') == std::string::npos);
 }
 
 }  // namespace
