@@ -18,6 +18,8 @@ a shortage and the paused node's death. The original case passes.
 
 `DisconnectedNodeTest` was the expected failure for a node without a connection. Four more cases of `ShortageTest` cover an isolated node and a host without power.
 The two for the isolated node failed without the fix, and so did the two `Statistics` cases without theirs.
+On real processes, with one node paused, 32,000 files of 16 KiB were written and removed. `statfs` then showed 17 MiB less than on the new volume, and 517 MiB less without the fix.
+The removing node's peak memory was 89 MiB instead of 70.
 
 **Cost.** While a node is paused, and for an hour after a machine has vanished, kept files are not discarded from a sparse image, and `tandemfs status` counts them as used.
 `statfs` counts their inodes as free, but not those 512 bytes each. Each new view costs a lock query and a read for each kept file. Protocol version 7.

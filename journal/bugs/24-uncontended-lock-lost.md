@@ -47,6 +47,7 @@ failed for all four seeds without the fix. All three original cases pass. `Expir
 locks which were taken stay lost. Eight of its 12 cases failed without the fix, and four when two safety checks were removed. The lock load below, with
 158 pauses of nodes and kills of servers, lost none of 40,457 increments.
 The two `NodeThatStarted` cases and `RejoinWaitsForAnotherPausedNode` failed without 5 and 6, and `FailoverTest.ServerThatSkippedAnAdmissionSendsTheViewThatEndsIt` without 7.
+On real processes, two nodes were paused across a crash of the lock server, and resumed 1 s apart. The first one's holder was killed in 4 of 4 rounds without 6, and in none with it.
 
 ## Cost
 

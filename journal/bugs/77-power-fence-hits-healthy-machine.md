@@ -14,6 +14,7 @@ node that gave up its admission while the block server was down is spared.
 
 **Open.** A node that stops while the block server is down is taken for a failed one if the next coordinator did not hear it (`SpuriousPowerFenceTest`).
 If no server is running, no fix exists: the node changes nothing outside its machine, so the cluster cannot tell it from a frozen one, which must be turned off.
+A process that outlives the unmount until it has reported it would not help after SIGTERM or a reboot, and was not tried. Neither was a copy of final heartbeats between lock servers.
 
 **Test.** `LateUnmountTest` and `PowerFenceTest.CommandDiesWithTheCoordinator` replace two expected failures, which both showed
 the bug before the fix. Both original cases pass. `CommandTimesOutWhileItsCoordinatorIsPaused` was an expected failure too.

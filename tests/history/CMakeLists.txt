@@ -16,7 +16,7 @@ add_test(NAME history.EachFaultType
          COMMAND ${run_history} --faults 12 --nodes 4 --rate 250 --require-counters
                  fs.absorbed_renames,fs.rename_target_fetches)
 # Faults that fence a node which survives, so that nothing that has returned may be undone.
-# Without rule `stall`: a directory move that overlaps a rejoin can exceed 3 s (bug 36).
+# Without rule `stall`: on a loaded machine, a directory move can exceed 3 s (bug 36).
 add_test(NAME history.FencedSurvivors
          COMMAND tandemfs-history run --faults 10 --nodes 3 --rate 250 --fault-types
                  node-stop,block-kill,block-term)
