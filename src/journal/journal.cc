@@ -4,8 +4,8 @@
 //   durable_ .. issued_       in durable writes, which complete in any order, or not yet stated
 //   after issued_             in memory; all are sealed except possibly the last
 //
-// A damaged record looks like a torn one, so a record counts as durable only once the block server
-// has a header that states it. That write needs no flush.
+// A damaged record looks like a torn one, so a record counts as durable only once a durable header
+// states it. That write follows the record's, or a torn record could look like a damaged one.
 //
 // Ring space is reused only after the header that releases it is durable, and that header is
 // written only after the released records' updates have been written home and flushed.
@@ -42,6 +42,11 @@ Counter checkpoint_count("journal.checkpoints");
 Counter ring_full_count("journal.ring_full");
 Counter capacity_wait_count("journal.capacity_waits");
 LatencyHistogram write_latency("journal.write");
+
+Durability get_commit_durability() {
+  return is_bug_planted(PlantedBug::kAcknowledgeBeforeFlush) ? Durability::kVolatile
+                                                             : Durability::kDurable;
+}
 
 // The end of a record in the journal.
 struct Boundary {
@@ -308,9 +313,7 @@ class RingJournal final : public Journal {
     const Instant start_time = get_time();
     const auto [address, offset, length] = part;
     const ByteSpan bytes = ByteSpan(*buffer).subspan(offset, length);
-    const Durability durability = is_bug_planted(PlantedBug::kAcknowledgeBeforeFlush)
-                                      ? Durability::kVolatile
-                                      : Durability::kDurable;
+    const Durability durability = get_commit_durability();
     if (const Status status = co_await device_.write(address, bytes, durability); !status) {
       spdlog::debug("write of journal record {} failed: {}", sequence, status.error().to_string());
       co_return;
@@ -345,7 +348,7 @@ class RingJournal final : public Journal {
                                .start_position = start.position,
                                .durable_sequence = written_sequence_,
                                .has_unmounted = is_close_requested_ ? 1U : 0U};
-    const Durability durability = is_checkpoint ? Durability::kDurable : Durability::kVolatile;
+    const Durability durability = is_checkpoint ? Durability::kDurable : get_commit_durability();
     CO_TRY(co_await area_.write_header(header, durability));
     while (durable_.sequence < header.durable_sequence) {
       retire_record();

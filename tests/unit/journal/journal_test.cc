@@ -39,13 +39,13 @@ class JournalTest : public testing::Test, public TestVolume {
   const uint64_t block = get_block_address(0);
 };
 
-TEST_F(JournalTest, CommitIsOneDurableWriteAndNoFlush) {
+TEST_F(JournalTest, CommitIsDurableWritesOfRecordAndHeaderAndNoFlush) {
   const uint64_t flush_count = disk.get_statistics().flush_count;
   commit(*journal, {make_inode(inode, 2, 7), make_page(page, 2)}, {make_data(inode, 7, block, 1)});
   const auto writes = device.take_writes();
   ASSERT_EQ(writes.size(), 2);
   EXPECT_TRUE(is_durable_write(writes[0]));
-  EXPECT_TRUE(is_header_write(writes[1]) && !is_durable_write(writes[1]));
+  EXPECT_TRUE(is_header_write(writes[1]) && is_durable_write(writes[1]));
   EXPECT_EQ(writes[0].offset, superblock.get_journal_ring_offset(0));
   EXPECT_EQ(disk.get_statistics().flush_count, flush_count);
   EXPECT_EQ(journal->get_durable_sequence(), 1);

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "format/journal_format.h"
-#include "known_bugs/known_bug.h"
 #include "unit/journal/gated_device.h"
 #include "unit/journal/test_volume.h"
 
@@ -143,8 +142,11 @@ TEST_P(ReplayTest, StopsAtAMissingRecordThatWasNeverDurable) {
 }
 
 TEST_P(ReplayTest, FailsWithoutWritingIfADurableRecordIsDamaged) {
+  const uint64_t header_address = superblock.get_journal_header_address(0);
+  const Bytes initial_header = disk.read_immediately(header_address, kSectorBytes);
   commit_inode_versions(2, 4);
-  disk.lose_power(PowerLossMode::kDropAll);  // The header then states no record.
+  disk.lose_power(PowerLossMode::kDropAll);
+  disk.write_immediately(header_address, initial_header);  // It states no record.
   const uint64_t write_count = disk.get_statistics().write_count;
   for (const uint64_t offset : {offsetof(RecordHeader, record_bytes), sizeof(RecordHeader) + 50}) {
     flip_bit(ring + kSectorBytes + offset);
@@ -195,7 +197,9 @@ TEST_P(ReplayTest, FailsIfTheLastRecordIsErasedAfterAPowerLoss) {
   commit_inode_versions(2, 1);
   disk.lose_power(PowerLossMode::kDropAll);
   disk.write_immediately(ring, Bytes(kSectorBytes));
-  EXPECT_KNOWN_BUG(10, !crash_and_replay());
+  const Status status = crash_and_replay();
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.error().message, HasSubstr("the header states that it was durable"));
 }
 
 TEST_P(ReplayTest, FailsOnACorruptJournalHeader) {
