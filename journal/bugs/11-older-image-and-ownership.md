@@ -17,10 +17,11 @@ The coordinator also skipped a node's journal verification after read errors, an
 
 **Open:** an older image is still accepted by a host that has not served a later state, while no node that knows better is mounted. No fix is possible:
 every byte that the processes can read is then as it was when the copy was the current image, which had to be accepted.
-A node that connects late stops the others only [after a lease](170-waiting-node-admitted-to-older-image.md).
+A node that connects late stops the others only [from then on](170-waiting-node-admitted-to-older-image.md).
+One that has only read a later state keeps it across a restart of its process since [159](159-restarted-node-does-not-report-older-image.md).
 A copy from the last minute before a crash of the server is accepted too. Only a flush of the state directory in every commit would close that gap.
 (4) has no fix within the processes: the write has left them, the disk applies it unconditionally, and the new owner uses the same addresses.
-Only the array can reject it, as with SCSI reservations, which were not tried.
+No wait helps, because nothing bounds the delay of a path. Only the array can reject it, as with SCSI reservations. Those were not tried: an image file or loop device has none.
 
 **Test.** `OlderImageTest.ReaderThatConnectsAfterTheElectionIsNotAdmitted` and `CrashedImageTest.CorruptOwnerRecordNeedsATakeover` failed on the old program. The scripts for (1) and (2) pass.
 `StorageDamageTest.EarlierCopyOfTheImageNeedsATakeover`, `ImageServerTest.CopyOfARunningServersImageIsRefusedAfterItsStop` and both cases of `RestorationTest` failed without their fixes.

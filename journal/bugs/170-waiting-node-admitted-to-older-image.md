@@ -17,9 +17,20 @@ The coordinator renews no lease while a connected node knows a later state, so a
 **Cost.** The first start after such a `take-over` takes one lease more. A forgotten node that returns after a deliberate restore stalls every node until it is stopped,
 and their programs can lose file locks. It used to block only admissions.
 
-**Still open,** as part of [11](11-older-image-and-ownership.md). Nodes can use the older image until one lease after the node that knows better has connected. That happens if it
-is paused or cut off throughout the wait, or if there is no wait: without `take-over`, or for a copy that lists no node and has a log or was never served.
+**Second fix.** A lock server keeps a node's refusal for two leases after its connection has closed, which covers the restart of its process. That holds for the view record's version
+and for the verification of its journal. When a refusal begins, the coordinator fences the admitted nodes at the block server at once, so they confirm nothing more.
+The cluster therefore accepts an older image two leases after the last such node has stopped.
+
+`RestoredViewRecordTest.RefusalOutlastsTheConnectionOfTheLaterNode`, `LateConnectionFencesTheMembersBeforeTheirLeasesEnd` and `RestorationTest.RefusalContinuesAcrossARestartOfTheRefusingProcess` failed without it.
+On real processes, three restarts of the refusing node admitted the waiting one three times before, and never after. Its recovery began 0.6 s after the refusal instead of 2.0 s.
+
+**Still open,** as part of [11](11-older-image-and-ownership.md). Nodes use the older image while no node that knows better is connected or was in the last two leases.
 `PausedLaterNodeTest.OlderImageIsRefused` is the expected failure.
+
+- A node that has not yet connected cannot be waited for. The copy does not list it, so the servers see the same as after a deliberate restore with that node stopped, which must end in service.
+- A longer absence is the same as the documented way to accept an older image, which is to stop the node. Keeping the refusal until the lock servers restart would close that case, but end that procedure.
+- A forgotten node stalls all others after a deliberate restore. Its return is the same event as the late connection after an accidental one: the same image, `take-over` and heartbeat.
+  The cluster cannot continue in one case and stop in the other without a new command for the operator's intent, so it stops, and logs the node's id.
 
 **Failed attempts and wrong guesses.** The first version waited at every start after a clean stop. It failed `Admission.CleanlyStoppedVolumeStartsWithoutLeaseWait`.
 
@@ -27,6 +38,6 @@ is paused or cut off throughout the wait, or if there is no wait: without `take-
 repairs, `take-over` and failovers, on image files and on two loop devices, or in 99 power losses. Clean and crashed volumes of f7b7a14 survive `take-over`.
 The other nodes resume once a forgotten node is stopped. Recorded histories under faults passed with 3 and 16 nodes.
 
-That tester found one more trigger of the open part. The refusal lasts only while a node that knows the later state is connected. When the only such node's process
+That tester found one more trigger of the open part. The refusal lasted only while a node that knew the later state was connected. When the only such node's process
 was killed and replaced, a waiting node mounted the older image, confirmed a delivery, and was fenced again within 1.5 leases: 3 of 3 runs, and 0 of 3 without the kill.
-With 55789ad it stayed admitted. The trigger has no test of its own. Remembering the refusal for a lease would only narrow the race, and was not tried.
+With 55789ad it stayed admitted. The second fix covers it.

@@ -99,13 +99,8 @@ bool Election::has_lost_durable_record(const Observation& observation) {
   if (!record || record->view.boot_id == context_.array.get_boot_id()) {
     return false;
   }
-  for (const auto& [peer_id, peer] : context_.peers.get_peers()) {
-    if (peer.is_node() && peer.heartbeat.durable_record > record->get_version()) {
-      context_.peers.report_lost_writes(peer.heartbeat.id);
-      return true;
-    }
-  }
-  return false;
+  return context_.peers.report_lost_record(
+      [&](RecordVersion version) { return version > record->get_version(); });
 }
 
 const char* Election::find_takeover_reason(const Observation& observation) {

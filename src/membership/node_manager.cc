@@ -16,7 +16,8 @@
 //    has shown it absent, not even one that a power loss has reverted.
 // 6. No lock of an expelled node is reassigned before PowerFencer::fence_node has returned for it.
 // 7. No lease is granted to a node that the record on the disk may list in silent_nodes.
-// 8. No lease is granted while a connected node knows a later state of the volume.
+// 8. No lease is granted while a connected node knows a later state of the volume, or for
+//    refusal_retention afterwards. Members are then fenced at once, so that they confirm nothing.
 //
 // All progress is in the view record. A successor repeats an unfinished recovery from the fence.
 
@@ -243,13 +244,8 @@ bool NodeManager::has_missed_rejoin_deadline(const Slot& slot, Duration now) con
 }
 
 bool NodeManager::has_lost_durable_record() {
-  for (const auto& [peer_id, peer] : context_.peers.get_peers()) {
-    if (peer.is_node() && draft_.has_diverged_before(peer.heartbeat.durable_record)) {
-      context_.peers.report_lost_writes(peer.heartbeat.id);
-      return true;
-    }
-  }
-  return false;
+  return context_.peers.report_lost_record(
+      [this](RecordVersion version) { return draft_.has_diverged_before(version); });
 }
 
 bool NodeManager::may_admit(const Heartbeat& heartbeat) const {
@@ -347,7 +343,8 @@ std::string NodeManager::describe_lease_expiry(uint32_t node_id) {
 }
 
 void NodeManager::check_deadlines() {
-  has_lost_durable_record();  // Reports the refusal even while no node asks to join.
+  // Reports the refusal even while no node asks to join.
+  const bool is_volume_refused = has_lost_durable_record();
   update_silent_nodes();
   const Duration now = get_listening_time();
   if (!are_servers_available()) {
@@ -364,6 +361,9 @@ void NodeManager::check_deadlines() {
     if (state == NodeState::kActive && now >= slots_[node_id].lease_end) {
       lease_expiry_counter.add();
       start_transition(node_id, recover_node(node_id, describe_lease_expiry(node_id)));
+    } else if (state == NodeState::kActive && is_volume_refused && !slots_[node_id].is_fenced) {
+      slots_[node_id].is_fenced = true;
+      start_transition(node_id, discard_result(fence_slot(node_id)));
     } else if (state == NodeState::kRecovering) {
       resumed_recovery_counter.add();
       start_transition(node_id, recover_node(node_id, "its recovery was interrupted"));
@@ -434,6 +434,7 @@ Task<> NodeManager::admit_node(Heartbeat heartbeat) {
   draft_.join_tokens[node_id] = heartbeat.get_join_token();
   co_await publisher_.commit_draft();
   slots_[node_id].lease_end = get_listening_time() + context_.timing.lease;
+  slots_[node_id].is_fenced = false;
   admission_counter.add();
   spdlog::info("admitted node {} with generation {}", node_id, admission.generation);
 }

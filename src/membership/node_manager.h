@@ -30,6 +30,8 @@ class NodeManager {
   struct Slot {
     // A transition is in progress, and no lease is granted.
     bool is_busy = false;
+    // The latest admission has been fenced within its lease, because the volume is an older copy.
+    bool is_fenced = false;
     // No lease for this node id lasts beyond this time.
     Duration lease_end{};
     // No lease is granted before this write, because an earlier one may list the node as silent.

@@ -16,7 +16,7 @@ PeerTable::Connection::~Connection() {
   if (const Peer& peer = get_peer(); peer.is_node()) {
     ClosedConnection& closed = table_.closed_connections_[peer.heartbeat.id];
     if (id_ >= closed.peer_id) {
-      closed = {id_, peer.heartbeat, peer.has_timed_out};
+      closed = {id_, peer.heartbeat, peer.has_timed_out, table_.get_listening_time()};
     }
   }
   table_.peers_.erase(id_);
@@ -120,6 +120,24 @@ void PeerTable::report_lost_writes(uint32_t node_id) {
     refusing_node_ = node_id;
     spdlog::error(describe_lost_writes(node_id));
   }
+}
+
+bool PeerTable::report_lost_record(const std::function<bool(RecordVersion)>& is_lost) {
+  for (const auto& [peer_id, peer] : peers_) {
+    if (peer.is_node() && is_lost(peer.heartbeat.durable_record)) {
+      report_lost_writes(peer.heartbeat.id);
+      return true;
+    }
+  }
+  const Duration oldest_time = get_listening_time() - timing_.refusal_retention;
+  for (const auto& [node_id, closed] : closed_connections_) {
+    if (closed.close_time > oldest_time && is_lost(closed.heartbeat.durable_record) &&
+        !is_node_connected(node_id)) {
+      report_lost_writes(node_id);
+      return true;
+    }
+  }
+  return false;
 }
 
 std::optional<uint32_t> PeerTable::find_refusing_node() const {

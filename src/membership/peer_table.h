@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "membership/messages.h"
@@ -106,6 +107,9 @@ class PeerTable {
 
   // The node refuses the volume, which lacks durable writes. Repeat the call at least once a lease.
   void report_lost_writes(uint32_t node_id);
+  // Calls report_lost_writes and returns true if `is_lost` holds for the durable record of a node
+  // that is connected, or that was within MembershipTiming::refusal_retention.
+  bool report_lost_record(const std::function<bool(RecordVersion)>& is_lost);
   std::optional<uint32_t> find_refusing_node() const;
 
   bool is_node_connected(uint32_t node_id) const;
@@ -121,6 +125,7 @@ class PeerTable {
     PeerId peer_id = 0;
     Heartbeat heartbeat;
     bool has_timed_out = false;
+    Duration close_time{};
   };
 
   const SharedSettings settings_;

@@ -45,6 +45,7 @@ Task<> ReplayDispatcher::restore_journals(Registration registration,
 Task<> ReplayDispatcher::restore_journal(PeerTable::PeerId peer_id, ReplayTicket ticket) {
   const MembershipTiming& timing = context_.timing;
   Instant deadline = get_time() + timing.peer_timeout;
+  bool has_refused = false;
   while (true) {
     const Result<uint32_t> result = co_await run_assignment(peer_id, ticket);
     if (result) {
@@ -52,6 +53,7 @@ Task<> ReplayDispatcher::restore_journal(PeerTable::PeerId peer_id, ReplayTicket
     }
     if (const int code = result.error().code; code == EUCLEAN || code == EIO) {
       if (code == EUCLEAN) {
+        has_refused = true;
         context_.peers.report_lost_writes(ticket.journal_slot);
       } else {
         spdlog::warn(
@@ -65,6 +67,9 @@ Task<> ReplayDispatcher::restore_journal(PeerTable::PeerId peer_id, ReplayTicket
     } else {
       spdlog::warn("node {} has not verified its journal: {}", ticket.journal_slot,
                    result.error().to_string());
+      if (has_refused) {
+        co_await sleep_for(timing.refusal_retention);
+      }
       co_return;
     }
   }

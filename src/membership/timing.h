@@ -27,6 +27,8 @@ struct MembershipTiming {
   Duration peer_timeout = lease / 2;
   Duration reconnect_grace = lease / 10;
   Duration idle_connection_timeout = 2 * lease;
+  // A node's refusal of an older image outlasts its connection, for its next process to repeat it.
+  Duration refusal_retention = 2 * lease;
   Duration max_reclaim_pause = 5 * lease;
   Duration max_overdue_time = 1800 * lease;  // Of a node without a connection.
 };

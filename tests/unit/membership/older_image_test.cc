@@ -70,6 +70,24 @@ TEST_F(RestoredViewRecordTest, WaitingNodeIsNotAdmittedBeforeALaterNodeReconnect
   EXPECT_TRUE(cluster.run_until_stable(10s));
 }
 
+TEST_F(RestoredViewRecordTest, RefusalOutlastsTheConnectionOfTheLaterNode) {
+  restart_with_older_record();
+  cluster.get_node(1).process->resume();
+  cluster.run_for(30s);
+  cluster.get_node(1).process->kill();
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.get_node(0).admission_count, 0);
+  EXPECT_TRUE(cluster.run_until_stable(7s));
+}
+
+TEST_F(RestoredViewRecordTest, LateConnectionFencesTheMembersBeforeTheirLeasesEnd) {
+  cluster.run_for(5s);
+  restart_with_older_record();
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_node(0).has_lease(); }, 10s));
+  cluster.get_node(1).process->resume();
+  EXPECT_TRUE(cluster.run_until([&] { return !cluster.get_node(0).has_lease(); }, 700ms));
+}
+
 TEST_F(RestoredViewRecordTest, NodeKnowsTheLaterStateFromItsAdmission) {
   restart_with_older_record();
   cluster.get_node(1).process->resume();

@@ -29,6 +29,19 @@ TEST_F(RestorationTest, ReadErrorsDelayEveryAdmission) {
   EXPECT_TRUE(cluster.run_until_stable(10s));
 }
 
+TEST_F(RestorationTest, RefusalContinuesAcrossARestartOfTheRefusingProcess) {
+  cluster.get_node(0).restoration_error_code = EUCLEAN;
+  cluster.start_array();
+  cluster.run_for(30s);
+  cluster.get_node(0).process->kill();
+  cluster.run_for(3s);
+  cluster.start_node(0).restoration_error_code = EUCLEAN;
+  cluster.run_for(30s);
+  EXPECT_EQ(cluster.get_node(1).admission_count, 1);
+  cluster.get_node(0).process->kill();
+  EXPECT_TRUE(cluster.run_until_stable(10s));
+}
+
 TEST_F(RestorationTest, SecondProcessOfANodeIdDoesNotAnswerForTheFirst) {
   cluster.get_node(0).restoration_error_code = EUCLEAN;
   cluster.start_node(0, "second host");
