@@ -1,4 +1,4 @@
-# 182: a node's first mount on a full filesystem stalled the others (partly fixed)
+# 182: a node's first mount on a full filesystem stalled the others
 
 **Found by** an independent tester of the fixes of [31](31-full-backing-store.md) and [145](145-repair-replays-abandoned-records.md).
 
@@ -6,13 +6,16 @@
 
 **Cause.** The node ignored the failed allocation of its slot, and wrote the ring's marker into a hole. Every later commit failed on that block.
 
-**Fix.** After ENOSPC, the node writes no marker.
+**Fix.** After ENOSPC, the node writes no marker. Each of its changes repeats the allocation first, and fails with ENOSPC until that succeeds. At first its records stalled all nodes.
 
-**Open:** if such a node changes anything, its records have no space either, and all nodes wait until there is some. An intent log only delays that.
-A refusal of the mount was not tried: a full XFS also fails the allocation of a slot without holes, so no node could rejoin there.
+A full XFS also fails the allocation of a range without holes, which would keep a rejoined node from removing files. After ENOSPC, the block server therefore asks `FS_IOC_FIEMAP`,
+and accepts a range that has no hole and no shared extent.
 
-**Test.** `FullImageFilesystemTest.FirstMountOfANodeReadsAndStallsNoOther` did not mount in `group_sync` mode without the fix. The tester's script passes. `UnallocatedJournalTest` shows what remains.
+**Test.** `FullImageFilesystemTest.FirstMountOfANodeReadsAndStallsNoOther` did not mount in `group_sync` mode without the fix. The tester's script passes.
+`NodeWithoutJournalSpaceGetsEnospcUntilThereIsSpace` hung in that mode without the second step, and replaces the expected failure.
+XFS has no test. In one run on a full XFS, a restarted node renamed and removed files, and a new node listed them and got ENOSPC for a rename.
 
-**Cost.** Until its first record, such a ring lacks the protection of 145 against a sparse restore.
+**Cost.** Until its first record, such a ring lacks the protection of 145 against a sparse restore. Such a node cannot remove files, and an intent log no longer takes its first changes.
+By reading, its `stat` of a directory fails too if that has to end a shared period.
 
 **Failed attempts and wrong guesses.** The first script passed without the fix, probably because a pending discard freed space. It now restarts the cluster first.

@@ -22,6 +22,8 @@ With an intent log, the server still accepts short ranges without space, up to t
 
 **Open:** an allocation reserves nothing on a copy-on-write filesystem or a thin device, and a sparse copy can turn used blocks into holes. All callers then wait for space,
 as for the unwritable block of 69, whose expected failure covers it.
+Readers wait because each lease depends on a write of the view record, and a fenced node's locks on a replay. A read without those could be stale.
+No fix was attempted: it needs leases that are kept outside the volume.
 
 ## Test
 

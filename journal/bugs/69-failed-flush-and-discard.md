@@ -28,6 +28,8 @@ blocks again, and advances. `ImageStoreTest.UnwritableBlockStaysInTheLogAndFails
 
 **Open:** a block that stays unwritable fails every commit in `group_sync` mode, and so stalls all nodes. A flush covers
 the writes of all connections, and that mode has no second place for the block. No fix was attempted.
+Letting the flush succeed would lose data: a checkpoint would release the journal's only durable copy of the block. Failing it only for the block's writer would too,
+because a page can move to another node before it is flushed, and a replay relies on one flush for all nodes' writes.
 
 ## Test
 

@@ -50,13 +50,14 @@ ChunkUsage estimate_usage(Version1ChunkSummary summary, uint64_t chunk_bytes) {
 
 std::optional<DecodedRegion> decode_region(ByteSpan image, uint64_t chunk_bytes) {
   if (auto page = RegionPage::decode(image)) {
-    return DecodedRegion{std::move(*page)};
+    return DecodedRegion{.page = std::move(*page), .page_version = get_page_header(image).version};
   }
   auto old_page = Version1RegionPage::decode(image);
   if (!old_page) {
     return std::nullopt;
   }
-  DecodedRegion region{.version_1_summaries = std::move(old_page->items)};
+  DecodedRegion region{.version_1_summaries = std::move(old_page->items),
+                       .page_version = get_page_header(image).version};
   region.page.items.resize(region.version_1_summaries.size());
   for (size_t index = 0; index < region.page.items.size(); ++index) {
     replace_chunk_usage(region.page, index, {},

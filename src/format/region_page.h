@@ -23,6 +23,7 @@ struct DecodedRegion {
   RegionPage page;
   // Empty unless `page` consists of the estimates for these summaries.
   std::vector<Version1ChunkSummary> version_1_summaries;
+  uint64_t page_version = 0;
 
   bool may_omit_free_blocks() const {
     return !version_1_summaries.empty() && page.spare_inode_count >= kInodesPerBlock;

@@ -12,7 +12,11 @@ constexpr size_t kMaxSingleBlockCount = 32;
 
 Task<Status> allocate_range(Session& session, DiskRange range) {
   const Status status = co_await session.device->allocate_range(range.address, range.length);
-  co_return !status && status.error().code == ENOSPC ? status : Status();
+  if (status || status.error().code != ENOSPC) {
+    co_return Status();
+  }
+  session.discards.start_volume_discard();
+  co_return status;
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/counter.h"
+#include "fs/region_table.h"
 #include "fs/regions.h"
 
 namespace tandemfs {
@@ -31,7 +32,6 @@ void DiscardQueue::add_chunk(uint64_t chunk, ChunkSummary summary) {
 }
 
 Task<> DiscardQueue::discard_continuously() {
-  const View& view = session_.node.membership->get_view_tracker().get_view();
   while (true) {
     while (chunks_.empty()) {
       co_await arrivals_.wait();
@@ -41,13 +41,51 @@ Task<> DiscardQueue::discard_continuously() {
     for (std::optional<uint64_t> chunk = 0; chunk;) {
       const Instant start_time = get_time();
       chunk = co_await discard_next_chunk(*chunk, change_limit);
-      const int64_t node_count =
-          std::ranges::count(view.nodes, NodeState::kActive, &NodeEntry::state);
-      // The cap is for a wait that a recovery has caused.
-      co_await sleep_for(std::min<Duration>(
-          (get_time() - start_time) * (kMinPauseFactor + node_count), std::chrono::seconds(1)));
+      co_await pause_after_discard(start_time);
     }
   }
+}
+
+Task<> DiscardQueue::pause_after_discard(Instant start_time) {
+  const View& view = session_.node.membership->get_view_tracker().get_view();
+  const int64_t node_count = std::ranges::count(view.nodes, NodeState::kActive, &NodeEntry::state);
+  // The cap is for a wait that a recovery has caused.
+  co_await sleep_for(std::min<Duration>((get_time() - start_time) * (kMinPauseFactor + node_count),
+                                        std::chrono::seconds(1)));
+}
+
+void DiscardQueue::start_volume_discard() {
+  const uint32_t epoch = session_.node.membership->get_view_tracker().get_view().epoch;
+  if (session_.node.options.discard_delay && !is_discarding_volume_ &&
+      std::exchange(volume_discard_epoch_, epoch) != epoch) {
+    is_discarding_volume_ = true;
+    session_.scope.spawn(discard_used_regions());
+  }
+}
+
+Task<> DiscardQueue::discard_used_regions() {
+  std::map<uint64_t, std::vector<ChunkSummary>> regions;
+  const auto visit = [&](uint64_t region, const DecodedRegion& decoded) {
+    if (decoded.page_version != kInitialPageVersion) {
+      regions[region] = decoded.page.items;
+    }
+    return true;
+  };
+  if (!co_await scan_region_table(session_, 0, visit)) {
+    volume_discard_epoch_ = 0;
+  }
+  for (const auto& [region, summaries] : regions) {
+    for (size_t index = 0; index < summaries.size(); ++index) {
+      const ChunkSummary summary = summaries[index];
+      if (summary.kind == ChunkKind::kFree || summary.free_block_count > 0) {
+        const Instant start_time = get_time();
+        std::ignore =
+            co_await discard_free_units(session_, region * kChunksPerRegion + index, summary);
+        co_await pause_after_discard(start_time);
+      }
+    }
+  }
+  is_discarding_volume_ = false;
 }
 
 Task<> DiscardQueue::discard_remaining(Duration duration) {

@@ -45,6 +45,11 @@ struct LedgerChanges {
   std::optional<Orphan> added_orphan;
   std::optional<std::pair<size_t, Orphan>> removed_orphan;  // With its page index.
   std::optional<uint64_t> added_overflow_address;  // Of a new overflow page of the orphan table.
+
+  bool empty() const {
+    return reserved.empty() && freed.empty() && returned.empty() && !added_orphan &&
+           !removed_orphan && !added_overflow_address;
+  }
 };
 
 // A transaction's wait for units. The reservation manager completes it.

@@ -364,6 +364,10 @@ bool Transaction::check_ledger_capacity() {
 
 bool Transaction::finish(bool succeeded) {
   if (succeeded) {
+    if (!session_.journal->has_backing() && !(pages_.empty() && ledger_changes.empty())) {
+      precondition_ = [this] { return session_.journal->allocate_backing(); };
+      return false;
+    }
     if (ledger_ != nullptr) {
       if (!check_ledger_capacity()) {
         return false;

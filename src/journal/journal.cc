@@ -48,6 +48,17 @@ Durability get_commit_durability() {
                                                              : Durability::kDurable;
 }
 
+// For the coordinator's records and the slot. Returns false after ENOSPC for the slot. Any other
+// error is left to the later write.
+Task<bool> allocate_backing_for_slot(BlockDevice& device, const JournalArea& area) {
+  const Superblock& superblock = area.get_superblock();
+  const uint64_t start = superblock.get_journal_header_address(area.get_slot());
+  const uint64_t end = superblock.get_journal_header_address(area.get_slot() + 1);
+  std::ignore = co_await device.allocate_range(0, superblock.slots_offset);
+  const Status status = co_await device.allocate_range(start, end - start);
+  co_return status || status.error().code != ENOSPC;
+}
+
 // The end of a record in the journal.
 struct Boundary {
   uint64_t sequence = 0;
@@ -76,8 +87,14 @@ struct Record {
 
 class RingJournal final : public Journal {
  public:
-  RingJournal(BlockDevice& device, const JournalArea& area, uint64_t id, Options options)
-      : device_(device), area_(area), id_(id), options_(std::move(options)), write_back_(device) {
+  RingJournal(BlockDevice& device, const JournalArea& area, uint64_t id, Options options,
+              bool has_backing)
+      : device_(device),
+        area_(area),
+        id_(id),
+        options_(std::move(options)),
+        has_backing_(has_backing),
+        write_back_(device) {
     scope_.spawn(run_commits());
     scope_.spawn(run_header_writes());
     scope_.spawn(run_checkpoints());
@@ -91,6 +108,15 @@ class RingJournal final : public Journal {
   }
   SharedBytes find_dirty(uint64_t owner, uint64_t address) const override {
     return write_back_.find_dirty(owner, address);
+  }
+
+  bool has_backing() const override { return has_backing_; }
+
+  Task<Status> allocate_backing() override {
+    if (co_await allocate_backing_for_slot(device_, area_)) {
+      has_backing_ = true;
+    }
+    co_return has_backing_ ? Status() : make_error(ENOSPC);
   }
 
   Task<> wait_for_capacity() override {
@@ -430,6 +456,7 @@ class RingJournal final : public Journal {
   const JournalArea area_;
   const uint64_t id_;
   const Options options_;
+  bool has_backing_;
 
   Boundary checkpoint_;
   Boundary durable_;
@@ -457,16 +484,6 @@ class RingJournal final : public Journal {
   TaskScope scope_;
 };
 
-// For the coordinator's records and the slot. A failure must not keep the node from reading, and a
-// full XFS fails the call even if the range has no hole.
-Task<Status> allocate_backing_for_slot(BlockDevice& device, const Superblock& superblock,
-                                       uint32_t slot) {
-  const uint64_t start = superblock.get_journal_header_address(slot);
-  std::ignore = co_await device.allocate_range(0, superblock.slots_offset);
-  co_return co_await device.allocate_range(start,
-                                           superblock.get_journal_header_address(slot + 1) - start);
-}
-
 }  // namespace
 
 Task<Result<JournalOutcome>> Journal::read_outcome(BlockDevice& device,
@@ -487,15 +504,17 @@ Task<Result<std::unique_ptr<Journal>>> Journal::open(BlockDevice& device,
   const JournalArea area(device, superblock, slot);
   const JournalHeader header{.journal_id = generate_journal_id(previous.journal_id),
                              .state = JournalState::kOpen};
-  const Status allocation = co_await allocate_backing_for_slot(device, superblock, slot);
+  // A failure must not keep the node from reading.
+  const bool has_backing = co_await allocate_backing_for_slot(device, area);
   // Whatever the ring holds must not pass for a later journal; see stale_header.h. A marker without
   // space would fail the commits of all nodes.
-  if (allocation || allocation.error().code != ENOSPC) {
+  if (has_backing) {
     const Bytes marker = encode_empty_ring_marker();
     CO_TRY(co_await area.write_ring(0, marker, Durability::kDurable));
   }
   CO_TRY(co_await area.write_header(header));
-  co_return std::make_unique<RingJournal>(device, area, header.journal_id, std::move(options));
+  co_return std::make_unique<RingJournal>(device, area, header.journal_id, std::move(options),
+                                          has_backing);
 }
 
 }  // namespace tandemfs

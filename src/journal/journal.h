@@ -61,6 +61,12 @@ class Journal {
 
   virtual uint64_t get_id() const = 0;
 
+  // False if the filesystem under the image had no space for the ring. A record would then fail the
+  // commits of all nodes, so call allocate_backing before the first append.
+  virtual bool has_backing() const = 0;
+  // Fails only with ENOSPC.
+  virtual Task<Status> allocate_backing() = 0;
+
   // Waits while the records that are not yet durable exceed their memory limit.
   virtual Task<> wait_for_capacity() = 0;
 

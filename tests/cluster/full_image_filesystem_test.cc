@@ -106,15 +106,41 @@ TEST_P(FullImageFilesystemTest, FirstMountOfANodeReadsAndStallsNoOther) {
   EXPECT_EQ(wait_for_result(start_rename(0), 60s), 0);
 }
 
-using UnallocatedJournalTest = FullImageFilesystemTest;
+TEST_P(FullImageFilesystemTest, NodeWithoutJournalSpaceGetsEnospcUntilThereIsSpace) {
+  ASSERT_NO_FATAL_FAILURE(start_third_node_without_space());
+  ASSERT_EQ(wait_for_result(start_rename(2), 30s), ENOSPC);
+  EXPECT_EQ(wait_for_result(start_read(get_mount(1) / "file"), 60s), 0);
+  fs::remove(image_directory / "filler");
+  ASSERT_EQ(wait_for_result(start_rename(2), 60s), 0);
+  EXPECT_EQ(read_file(get_mount(1) / "renamed"), "data");
+  kill_cluster();
+  EXPECT_EQ(run_fsck().exit_code, 0);
+}
 
-INSTANTIATE_TEST_SUITE_P(Modes, UnallocatedJournalTest, testing::Values("group_sync"),
+using LostDiscardTest = FullImageFilesystemTest;
+
+INSTANTIATE_TEST_SUITE_P(Modes, LostDiscardTest, testing::Values("group_sync"),
                          [](const auto& info) { return info.param; });
 
-TEST_P(UnallocatedJournalTest, RenameReturns) {
-  ASSERT_NO_FATAL_FAILURE(start_third_node_without_space());
-  const int result = wait_for_result(start_rename(2));
-  EXPECT_INTERMITTENT_BUG(182, result != kStillBlocked);
+TEST_P(LostDiscardTest, EnospcDiscardsWhatACrashedNodeHadQueued) {
+  create_image({"--nodes", "2"});
+  write_file(get_config_path(), "discard_delay = '3600s'\n");
+  start_two_nodes();
+  const auto get_free_bytes = [this] { return fs::space(get_mount(0)).free; };
+  const uint64_t initial_free_bytes = get_free_bytes();
+  write_file(get_mount(0) / "removed", std::string(32 * kMebibyte, 'x'));
+  write_file(get_mount(0) / "kept", std::string(kMebibyte, 'x'));
+  const FileDescriptor file = open_file(get_mount(0) / "preallocated", O_RDWR | O_CREAT);
+  ASSERT_EQ(fallocate(file.get(), 0, 0, 8 * kMebibyte), 0);
+  fs::remove(get_mount(0) / "removed");
+  ASSERT_TRUE(wait_until([&] { return get_free_bytes() > initial_free_bytes - 12 * kMebibyte; }));
+  crash_node_process("node-0");
+  ASSERT_EQ(wait_for_result(start_read(get_mount(0) / "kept"), 60s), 0);
+  ASSERT_EQ(fill_image_filesystem(), ENOSPC);
+  const std::string data = generate_data(8 * kMebibyte, 1);
+  EXPECT_TRUE(wait_until(
+      [&] { return pwrite(file.get(), data.data(), data.size(), 0) == std::ssize(data); }));
+  EXPECT_EQ(read_file(get_mount(1) / "kept"), std::string(kMebibyte, 'x'));
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/fiemap.h>
 #include <linux/fs.h>
 #include <linux/magic.h>
 #include <sys/file.h>
@@ -77,7 +78,7 @@ class SystemFile final : public File {
     }
     struct stat attributes{};
     TRY(check_result(fstat(descriptor_.get(), &attributes), "stat"));
-    // A full XFS fails fallocate even for a file without holes.
+    // A full XFS fails fallocate even for a range without holes.
     if (attributes.st_blocks * S_BLKSIZE >= attributes.st_size) {
       return {};
     }
@@ -89,7 +90,10 @@ class SystemFile final : public File {
                                     static_cast<off_t>(offset), static_cast<off_t>(length)),
                           "allocate in");
     });
-    return !status && status.error().code == EDQUOT ? make_error(ENOSPC) : status;
+    if (status || (status.error().code != ENOSPC && status.error().code != EDQUOT)) {
+      return status;
+    }
+    return is_range_allocated(offset, length) ? Status() : make_error(ENOSPC);
   }
 
   Status allocate_size(uint64_t size) override {
@@ -146,6 +150,26 @@ class SystemFile final : public File {
       return transfer("write", pwritev2, offset, data,
                       durability != Durability::kVolatile ? RWF_DSYNC : 0);
     });
+  }
+
+  // Whether the range has no hole and no shared extent. SEEK_HOLE counts unwritten extents as
+  // holes.
+  bool is_range_allocated(uint64_t offset, uint64_t length) const {
+    alignas(fiemap) std::array<uint8_t, sizeof(fiemap) + sizeof(fiemap_extent)> buffer{};
+    auto* const request = reinterpret_cast<fiemap*>(buffer.data());
+    const fiemap_extent* const extent = request->fm_extents;
+    for (const uint64_t end = offset + length; offset < end;
+         offset = extent->fe_logical + extent->fe_length) {
+      request->fm_start = offset;
+      request->fm_length = end - offset;
+      request->fm_extent_count = 1;
+      if (ioctl(descriptor_.get(), FS_IOC_FIEMAP, request) != 0 ||
+          request->fm_mapped_extents == 0 || extent->fe_logical > offset ||
+          (extent->fe_flags & FIEMAP_EXTENT_SHARED) != 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   Status check_free_space() const {
