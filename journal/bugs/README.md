@@ -201,6 +201,8 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 180 | [After concurrent moves, `getcwd` stayed wrong](180-concurrent-moves-lose-paths.md) |
 | 181 | [A full filesystem under a large volume still stalled readers](181-default-journal-disables-enospc.md) |
 | 184 | [An empty fence program counted as a success](184-empty-fence-program.md) |
+| 185 | [A local exchange detached the mounts below its directories](185-local-exchange-detaches-mounts.md) |
+| 190 | [A mount below an equal name caused ESTALE](190-unrelated-mount-gives-estale.md) |
 
 ## Leads
 

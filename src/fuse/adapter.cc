@@ -108,6 +108,7 @@ void FuseAdapter::start_request(fuse_req_t request, Task<Status> handler) {
   connection_.bind_current_request(request);
   ++request_count_;
   rename_guard_.record_other_request(get_thread_id(request));
+  walk_barrier_.leave_directory(get_thread_id(request));
   requests_.spawn(reply_on_failure(PendingRequest(request), std::move(handler)));
 }
 
@@ -135,6 +136,7 @@ Task<> FuseAdapter::serve_lookup(PendingRequest pending, NodeId parent, std::str
   const Credentials caller = get_credentials(pending.get());
   const auto start_time = NodeTable::Clock::now();
   const Status status = co_await look_up_entry(pending.get(), caller, {parent, name}, start_time);
+  walk_barrier_.leave_directory(static_cast<pid_t>(caller.thread_id));
   fuse_req_t request = pending.release();
   if (!status) {
     if (status.error().code != EINTR) {
@@ -283,6 +285,7 @@ void FuseAdapter::forget_lookups(NodeId node, uint64_t count) {
 
 Task<Status> FuseAdapter::get_attributes(fuse_req_t request, NodeId node, bool has_handle) {
   if (get_inode(node).is_directory) {
+    walk_barrier_.leave_directory(get_thread_id(request));
     CO_TRY(co_await check_directory_node(get_thread_id(request), node));
     const Attributes attributes = CO_TRY(co_await directory_attributes_.get_attributes(
         get_thread_id(request), get_inode(node), get_device_number()));
@@ -291,6 +294,7 @@ Task<Status> FuseAdapter::get_attributes(fuse_req_t request, NodeId node, bool h
     if (!move_follower_.has_current_parent(nodes_.get_node(node), attributes)) {
       CO_TRY(co_await wait_for_current_parent(get_thread_id(request), node));
     }
+    co_await walk_barrier_.enter_directory(get_thread_id(request), node);
     co_return reply_with_attributes(request, attributes);
   }
   const Attributes attributes =

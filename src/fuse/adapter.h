@@ -21,6 +21,7 @@
 #include "fuse/rename_channel.h"
 #include "fuse/rename_guard.h"
 #include "fuse/restart/connection_state.h"
+#include "fuse/walk_barrier.h"
 #include "fuse/write_limiter.h"
 
 namespace tandemfs {
@@ -124,6 +125,8 @@ class FuseAdapter {
   // For a lookup that has failed with another `error`. Replies and returns true if the name has a
   // directory whose dentry can be kept.
   Task<bool> keep_refused_directory(fuse_req_t request, EntryName entry, int error);
+  // Whether the thread's or the node's namespace has a mount below the dentry at `entry`.
+  bool has_mount_below(pid_t thread_id, EntryName entry) const;
   // For a lookup that has found `inode`, and at whose arrival the name had the directory `id`, or
   // 0. Replies and returns true if that has moved with a mount below it, and the thread's next
   // request can restart the call with ESTALE.
@@ -160,6 +163,7 @@ class FuseAdapter {
   RenameChannel rename_channel_;
   DentryMover dentry_mover_;
   MoveFollower move_follower_;
+  WalkBarrier walk_barrier_;
   WriteLimiter write_limiter_{file_system_};
   size_t dependent_request_count_ = 0;  // In wait_for_other_caller.
   bool are_read_buffers_pinned_ = false;

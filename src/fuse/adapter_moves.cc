@@ -7,6 +7,7 @@
 #include "fuse/conversions.h"
 #include "fuse/deferred_lookup_error.h"
 #include "fuse/kernel_stack.h"
+#include "fuse/mount_table.h"
 #include "fuse/request.h"
 #include "fuse/thread_files.h"
 #include "fuse/unreferenced_lookup.h"
@@ -24,6 +25,20 @@ constexpr Duration kFailureDelay = 10s;
 constexpr Duration kDeadlockPollInterval = 10ms;
 
 Counter deferred_error_count("fuse.deferred_lookup_errors");
+
+// Returns the path from the filesystem's root, or "/" if an ancestor has lost its name.
+std::filesystem::path find_entry_path(const NodeTable& nodes, EntryName entry) {
+  std::filesystem::path path = entry.name;
+  for (size_t depth = 0; entry.parent != kRootNodeId; ++depth) {
+    const KernelNode* const parent = nodes.find_node(entry.parent);
+    if (parent == nullptr || depth == NodeTable::kMaxDepth) {
+      return "/";
+    }
+    entry = parent->get_entry_name();
+    path = entry.name / path;
+  }
+  return "/" / path;
+}
 
 }  // namespace
 
@@ -102,12 +117,22 @@ Task<Status> FuseAdapter::check_directory_node(pid_t thread_id, NodeId node) {
 }
 
 Task<Status> FuseAdapter::look_up_for_mover(fuse_req_t request, EntryName entry) {
+  std::optional<KernelStack> stack;
+  if (dentry_mover_.is_last_lookup()) {
+    stack = co_await KernelStack::read_stack(get_thread_id(request));
+  }
   const NodeId node = CO_TRY(dentry_mover_.select_node(entry));
   if (node != 0) {
     const Result<Attributes> attributes = co_await file_system_.get_inode_fields(get_inode(node));
     const bool is_outdated = co_await move_follower_.is_move_outdated(node);
     if (!attributes || is_outdated || dentry_mover_.select_node(entry).value_or(0) != node ||
         dentry_mover_.is_leaving_parent(node, attributes->parent_number)) {
+      co_return make_error(EINTR);
+    }
+    // A revalidation holds no lock, so its dentry may be the one from before a local rename, which
+    // any other node would unhash. Only a fresh lookup has anything to repair.
+    if (stack && stack->is_revalidating() && dentry_mover_.is_rehash(entry)) {
+      dentry_mover_.record_hashed_dentry();
       co_return make_error(EINTR);
     }
     if (const NodeId hashed = nodes_.find_hashed_directory(entry); hashed != 0 && hashed != node) {
@@ -161,13 +186,23 @@ Task<bool> FuseAdapter::keep_refused_directory(fuse_req_t request, EntryName ent
   co_return true;
 }
 
+bool FuseAdapter::has_mount_below(pid_t thread_id, EntryName entry) const {
+  const std::filesystem::path path = find_entry_path(nodes_, entry);
+  return has_submount_below(thread_id, get_device_number(), path) ||
+         has_submount_below(getpid(), get_device_number(), path);
+}
+
 // open(2) has only one restart, which a racing create may need, so only a mount justifies its use.
 Task<bool> FuseAdapter::defer_restart(fuse_req_t request, EntryName entry, InodeId inode,
                                       NodeId id) {
   const KernelNode* const node = nodes_.find_node(id);
-  if (node == nullptr || node->inode == inode || !node->is_hashed() ||
-      (!has_nested_mount_below(get_thread_id(request), entry.name) &&
-       !has_nested_mount_below(getpid(), entry.name))) {
+  if (node == nullptr || node->inode == inode || !node->is_hashed()) {
+    co_return false;
+  }
+  const pid_t thread_id = get_thread_id(request);
+  // After a local rename, the kernel may have the dentry at either name.
+  if (!has_mount_below(thread_id, entry) &&
+      (node->get_entry_name() == entry || !has_mount_below(thread_id, node->get_entry_name()))) {
     co_return false;
   }
   co_return co_await reply_and_defer_error(request, entry, {id, ESTALE});

@@ -120,6 +120,12 @@ void FuseAdapter::start_rename(fuse_req_t request, EntryName source, EntryName t
   Task<Status> handler = rename_entry(request, source.parent, std::string(source.name),
                                       target.parent, std::string(target.name), flags, lookups,
                                       may_restart_call(rename_guard_, thread_id));
+  if (std::ranges::any_of(std::array{source, target}, [&](EntryName entry) {
+        return nodes_.find_hashed_directory(entry) != 0 && has_mount_below(thread_id, entry);
+      })) {
+    handler =
+        walk_barrier_.run_rename(thread_id, {source.parent, target.parent}, std::move(handler));
+  }
   if (!lookups.has_regular_files) {
     handler = move_follower_.run_local_change(std::move(handler));
   }

@@ -47,19 +47,4 @@ bool may_have_mount_point(pid_t thread_id, std::span<const std::string> names) {
   });
 }
 
-bool has_nested_mount_below(pid_t thread_id, std::string_view name) {
-  const auto mounts = read_mount_table(thread_id).value_or(std::vector<MountEntry>());
-  for (const MountEntry& outer : mounts) {
-    const auto is_below_name = [&](const MountEntry& mount) {
-      const auto parent = mount.path.parent_path().lexically_relative(outer.path);
-      return !parent.empty() && *parent.begin() != ".." &&
-             std::ranges::count(parent, std::filesystem::path(name)) != 0;
-    };
-    if (outer.is_tandemfs && std::ranges::any_of(mounts, is_below_name)) {
-      return true;
-    }
-  }
-  return false;
-}
-
 }  // namespace tandemfs

@@ -21,7 +21,4 @@ Task<bool> is_revalidation_before_getattr(pid_t thread_id);
 // Whether the thread's namespace may have a mount point whose last component is one of `names`.
 bool may_have_mount_point(pid_t thread_id, std::span<const std::string> names);
 
-// Whether the thread's namespace has a mount inside a tandemfs mount, below a directory `name`.
-bool has_nested_mount_below(pid_t thread_id, std::string_view name);
-
 }  // namespace tandemfs

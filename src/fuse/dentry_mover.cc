@@ -105,10 +105,13 @@ Task<Status> DentryMover::run_move(Move move) {
   std::vector<std::string> new_path;
   std::ranges::transform(move.new_path, std::back_inserter(new_path), &PathComponent::name);
   active_ = std::move(active);
-  const Status status = *co_await run_blocking_call(
+  Status status = *co_await run_blocking_call(
       helper_thread_slots, Instant::max(),
       std::bind_front(run_helper, root_,
                       HelperCalls{move.method, old_path, new_path, active_->helper}));
+  if (active_->is_already_hashed) {
+    status = {};
+  }
   // A revalidation holds no lock, so a local rename may have overtaken the helper.
   node = nodes_.find_node(move.node);
   if (status && active_->lookup_parent != 0 && node != nullptr &&
@@ -152,6 +155,12 @@ std::vector<std::string> DentryMover::list_changing_names() const {
     return {};
   }
   return {active_->source.name, active_->move.new_path.back().name};
+}
+
+bool DentryMover::is_rehash(EntryName entry) const {
+  const KernelNode* const node = nodes_.find_node(active_->move.node);
+  return node != nullptr && node->get_entry_name() == entry && node->is_hashed() &&
+         !node->is_retired;
 }
 
 Result<NodeId> DentryMover::select_node(EntryName entry) const {

@@ -64,7 +64,17 @@ class DentryMover {
   // The old and the new name of the active move.
   std::vector<std::string> list_changing_names() const;
 
-  // These four serve the helper's requests.
+  // These serve the helper's requests.
+  // Whether the helper is looking up the last component for Method::kLookUpNewName.
+  bool is_last_lookup() const {
+    return active_->helper->phase == Phase::kLastComponent &&
+           active_->move.method == Method::kLookUpNewName;
+  }
+  // Whether the table already has the moved node's dentry at `entry`.
+  bool is_rehash(EntryName entry) const;
+  // The last lookup is a revalidation of that dentry, and gets EINTR. The move then succeeds
+  // without a change.
+  void record_hashed_dentry() { active_->is_already_hashed = true; }
   // Returns the reply to a lookup, or 0 if it needs the volume.
   Result<NodeId> select_node(EntryName entry) const;
   bool is_in_new_path(EntryName entry, InodeId inode) const;
@@ -88,6 +98,7 @@ class DentryMover {
     std::shared_ptr<HelperState> helper = std::make_shared<HelperState>();
     NodeId lookup_parent = 0;  // Of the lookup of the new name that has returned `move.node`.
     std::pair<NodeId, std::string> entry_at_lookup;  // Of `move.node` in the table, at that time.
+    bool is_already_hashed = false;
   };
   struct HelperCalls {
     Method method = Method::kLookUpNewName;

@@ -6,8 +6,8 @@
 
 #include <algorithm>
 #include <climits>
+#include <map>
 #include <memory>
-#include <set>
 #include <sstream>
 
 #include "fuse/thread_files.h"
@@ -29,6 +29,46 @@ std::optional<std::vector<MountEntry>> read_table_file(const std::string& path) 
   return mounts;
 }
 
+// As in mountinfo.
+std::string escape_path(const std::filesystem::path& path) {
+  std::string text;
+  for (const char byte : path.native()) {
+    const bool is_special = byte == ' ' || byte == '\t' || byte == '\n' || byte == '\\';
+    text += is_special ? fmt::format("\\{:03o}", static_cast<int>(byte)) : std::string(1, byte);
+  }
+  return text;
+}
+
+// Returns the escaped paths of the mount points on `device`, from the root of that filesystem.
+std::vector<std::string> list_submount_paths(pid_t thread_id, dev_t device) {
+  struct Mount {
+    uint64_t parent_id = 0;
+    std::string device;
+    std::string root;
+    std::string mount_point;
+  };
+  std::map<uint64_t, Mount> mounts;
+  std::istringstream table(read_thread_table(thread_id, "mountinfo"));
+  uint64_t id = 0;
+  Mount mount;
+  for (std::string rest;
+       table >> id >> mount.parent_id >> mount.device >> mount.root >> mount.mount_point;
+       std::getline(table, rest)) {
+    mounts[id] = mount;
+  }
+  const std::string expected_device = fmt::format("{}:{}", major(device), minor(device));
+  std::vector<std::string> paths;
+  for (const auto& [child_id, child] : mounts) {
+    if (const auto parent = mounts.find(child.parent_id);
+        parent != mounts.end() && parent->second.device == expected_device) {
+      using Path = std::filesystem::path;
+      paths.push_back(Path(parent->second.root) /
+                      Path(child.mount_point).lexically_relative(parent->second.mount_point));
+    }
+  }
+  return paths;
+}
+
 }  // namespace
 
 std::optional<std::vector<MountEntry>> read_mount_table() {
@@ -40,20 +80,13 @@ std::optional<std::vector<MountEntry>> read_mount_table(pid_t thread_id) {
 }
 
 bool has_submount(pid_t thread_id, dev_t device) {
-  const std::string expected_device = fmt::format("{}:{}", major(device), minor(device));
-  std::istringstream table(read_thread_table(thread_id, "mountinfo"));
-  std::vector<uint64_t> device_mount_ids;
-  std::set<uint64_t> parent_ids;
-  uint64_t mount_id = 0;
-  uint64_t parent_id = 0;
-  for (std::string field; table >> mount_id >> parent_id >> field; std::getline(table, field)) {
-    parent_ids.insert(parent_id);
-    if (field == expected_device) {
-      device_mount_ids.push_back(mount_id);
-    }
-  }
-  return std::ranges::any_of(device_mount_ids,
-                             [&](uint64_t id) { return parent_ids.contains(id); });
+  return !list_submount_paths(thread_id, device).empty();
+}
+
+bool has_submount_below(pid_t thread_id, dev_t device, const std::filesystem::path& directory) {
+  const std::string prefix = escape_path(directory / "");
+  return std::ranges::any_of(list_submount_paths(thread_id, device),
+                             [&](const std::string& path) { return path.starts_with(prefix); });
 }
 
 }  // namespace tandemfs

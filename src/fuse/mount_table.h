@@ -20,5 +20,7 @@ std::optional<std::vector<MountEntry>> read_mount_table(pid_t thread_id);
 
 // Whether procfs shows a mount inside a mount of `device` in the thread's namespace.
 bool has_submount(pid_t thread_id, dev_t device);
+// The same for a mount below `directory`, whose path is from the root of that filesystem.
+bool has_submount_below(pid_t thread_id, dev_t device, const std::filesystem::path& directory);
 
 }  // namespace tandemfs

@@ -111,6 +111,67 @@ TEST_F(ReusedDirectoryNameTest, MountSurvivesALookupDuringAnExchange) {
   });
 }
 
+// Each thread's lookups of the other's former names make the helper thread check both dentries.
+TEST_F(ReusedDirectoryNameTest, MountsSurviveLocalExchangesByAlternatingThreads) {
+  run_in_parallel(1, [&](size_t) {
+    const std::array<Path, 2> paths = {get_parent(0) / "a", get_parent(0) / "b"};
+    for (const Path& path : paths) {
+      mount_private_tmpfs(path / "inner");
+      write_file(path / "inner/file", "");
+    }
+    for (uint64_t round = 0; round < select_size(500, 10000); ++round) {
+      ASSERT_EQ(
+          std::async(std::launch::async, try_rename, paths[0], paths[1], RENAME_EXCHANGE).get(), 0);
+    }
+    for (const Path& path : paths) {
+      EXPECT_EQ(try_open(path / "inner/file", O_RDONLY), 0);
+    }
+  });
+}
+
+TEST_F(ReusedDirectoryNameTest, MountsSurviveLocalExchangesDuringLookups) {
+  run_in_parallel(1, [&](size_t) {
+    const std::array<Path, 2> paths = {get_parent(0) / "a", get_parent(0) / "b"};
+    for (const Path& path : paths) {
+      mount_private_tmpfs(path / "inner");
+      write_file(path / "inner/file", "");
+    }
+    std::atomic<bool> is_finished = false;
+    run_in_parallel(1 + paths.size(), [&](size_t thread) {
+      if (thread < paths.size()) {
+        do {
+          ASSERT_EQ(try_open(paths[thread], O_PATH), 0);
+          ASSERT_EQ(try_open(paths[thread] / "inner/file", O_RDONLY), 0);
+        } while (!is_finished);
+        return;
+      }
+      for (uint64_t round = 0; round < select_size(200, 5000); ++round) {
+        EXPECT_EQ(try_rename(paths[0], paths[1], RENAME_EXCHANGE), 0);
+      }
+      is_finished = true;
+    });
+  });
+}
+
+TEST_F(ReusedDirectoryNameTest, MountBelowAnEqualNameRestartsNoCall) {
+  run_in_parallel(1, [&](size_t) {
+    for (const Path& path : {get_mount(0) / "other/a/inner", get_mount(0) / "a/inner"}) {
+      create_directories(path);
+      mount_private_tmpfs(path);
+    }
+    const std::jthread walker([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        ASSERT_EQ(try_open(get_parent(0) / "a/content", O_RDONLY), 0);
+      }
+    });
+    for (size_t round = 0; round < 100; ++round) {
+      const Path parent = get_parent(round % 2);
+      ASSERT_EQ(try_rename(parent / "a", parent / "b", RENAME_EXCHANGE), 0);
+    }
+  });
+  EXPECT_EQ(query_counter("node-0", "fuse.deferred_lookup_errors"), 0);
+}
+
 TEST_F(ReusedDirectoryNameTest, MountsSurviveRandomMovesOnAPausedNode) {
   run_in_parallel(1, [&](size_t) {
     std::vector<FileDescriptor> local_directories;

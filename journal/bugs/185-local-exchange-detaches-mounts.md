@@ -1,0 +1,27 @@
+# 185: a local exchange detached the mounts below its directories
+
+**Found by** an independent tester of the core.
+
+**Symptom.** On one mount, two threads took turns to exchange two directories, or one did so while another called `stat`. A mount below
+one of them was detached, often within 35 exchanges, and later writes went to the covered directory.
+
+**Cause.** A revalidation holds no lock, and its LOOKUP does not name the dentry. One that had taken its dentry before the kernel applied the
+rename got the node from after it, and `d_invalidate` detached the mounts. Without overlapping calls, the revalidation was the helper thread's,
+which checks a dentry after another thread has looked up its former name.
+
+**Fix.**
+
+- The helper's check gets EINTR if its stack shows a revalidation. The dentry is then hashed, so there is nothing to repair.
+- If the caller's or the node's namespace has a mount below a renamed directory, `WalkBarrier` keeps other walks out of both parents until the kernel
+  has applied the rename.
+
+**Tests.** In `ReusedDirectoryNameTest`, `MountsSurviveLocalExchangesByAlternatingThreads` failed 4 of 4 runs without the first part, and
+`MountsSurviveLocalExchangesDuringLookups` 3 of 3 without the second. The original script passes in both modes, with over 2,600 exchanges each.
+
+**Cost.** Each rename of a directory reads up to four mount tables. With a mount below it, walks through its parents wait for the rename, and
+it waits up to 2 s for the walks that have begun.
+
+**Remains,** as part of [59](59-mounts-detached.md): a mount that is only in a third namespace, a walk that takes longer than those 2 s or whose
+thread the node cannot inspect, and the helper's own walk to a subdirectory that has just moved. These are known from the code.
+
+**Failed attempts and wrong guesses.** With only the first part, a concurrent `stat` still lost a mount after 22 exchanges.
