@@ -219,8 +219,7 @@ From reading, or seen once. None has a test.
   source of a rename onto a known directory. One during a rename's second attempt may give ESTALE (157).
   A restarted process may join another volume briefly, if that is being served.
   A node that has only read a later state forgets it when its process dies (11).
-- **Locks:** a lock server that skips a view transfers no file locks (24).
-  A coordinator that dies just after it starts a fence command can leave it running (138). Dovecot once logged "duplicate transaction log sequence" after a pause.
+- **Locks:** a coordinator that dies just after it starts a fence command can leave it running (138). Dovecot once logged "duplicate transaction log sequence" after a pause.
 - **Mail:** kills of node processes, which kill lock holders, damaged Dovecot's mdbox and mbox files. So did kills of its sessions on a local disk.
   One mbox run left 71 of 756 messages unfetched, probably because its client failed on a truncated one; two local runs left none.
 - **Space:** a node in a crash loop may postpone freeing on a full volume.
