@@ -2,7 +2,6 @@
 #include <unistd.h>
 
 #include "block/image_file.h"
-#include "block/storage/volume_ownership.h"
 #include "cli/commands.h"
 #include "cli/image.h"
 #include "cli/units.h"
@@ -57,22 +56,11 @@ Result<RepairReport> check_or_repair_image(Arguments arguments) {
                           path, loop.run(check_volume(*device, arguments.options.on_progress))))};
 }
 
-// An image without a superblock has no owner, and with an erased owner record, the block server
-// would take it for an earlier copy.
-Status restore_owner_record(const std::string& path) {
-  const auto image = TRY(open_file(path, FileAccess::kReadWrite));
-  const auto ownership = TRY(VolumeOwnership::acquire(*image));
-  return ownership ? ownership->release() : Status();
-}
-
 int run_fsck(const Arguments& arguments) {
   const Result<RepairReport> result = check_or_repair_image(arguments);
   if (!result) {
     report_status(tl::unexpected(result.error()));
     return kOperationalErrorExitCode;
-  }
-  if (result->is_repaired && arguments.options.restores_missing_superblock) {
-    report_status(restore_owner_record(arguments.image_path));
   }
   const FsckReport& report = result->check;
   for (const std::string& error : report.errors) {

@@ -101,9 +101,6 @@ Status VolumeOwnership::save_boot_id(uint64_t boot_id) {
 Status VolumeOwnership::release(uint64_t min_boot_id) {
   OwnerRecord record = record_;
   record.boot_id = std::max(record.boot_id, min_boot_id);
-  if (record.boot_id == 0) {  // A repair has replaced an erased record.
-    record.boot_id = read_wall_time_ns();
-  }
   record.state = OwnerState::kReleased;
   record.update_checksum();
   return write_final_record(record);
