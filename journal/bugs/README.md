@@ -11,7 +11,6 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | Bug | Entry |
 | --- | --- |
 | 7 | [A dead node process makes Postfix bounce mail](07-daemon-death-bounces-mail.md) |
-| 10 | [Damage was read as the end of a journal or log](10-damaged-tail.md) |
 | 11 | [An older image or a second owner was accepted](11-older-image-and-ownership.md) |
 | 23 | [An absent node loses its open, unlinked files](23-open-file-of-an-absent-node.md) |
 | 24 | [A paused node lost locks that nobody had asked for](24-uncontended-lock-lost.md) |
@@ -49,7 +48,6 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 169 | [A backup does not mount beside a waiting node](169-copy-refused-beside-waiting-node.md) |
 | 170 | [A waiting node was admitted to an older image](170-waiting-node-admitted-to-older-image.md) |
 | 171 | [A killed `rmdir` or `rename` detaches mounts on Linux 6.1 and 6.12](171-killed-removal-detaches-mounts.md) |
-| 182 | [A node's first mount on a full filesystem stalled the others (partly fixed)](182-first-mount-on-full-filesystem.md) |
 | 183 | [`sendfile` beside a `link` into the root stalls for 12 s](183-sendfile-waits-for-root-lock.md) |
 
 ## Fixed
@@ -64,6 +62,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 6 | [A refused mkfs detached the intent log](06-refused-mkfs-detaches-log.md) |
 | 8 | [A failed `ZERO_RANGE` had zeroed the data](08-failed-zero-range.md) |
 | 9 | [The documented backups and restores lost data](09-backup-procedures.md) |
+| 10 | [Damage was read as the end of a journal or log](10-damaged-tail.md) |
 | 12 | [A preloaded rename moved a mount point](12-ioctl-moves-mount-point.md) |
 | 13 | [The rename ioctl allowed more than `rename`](13-ioctl-exceeds-permissions.md) |
 | 14 | [A chain of lock waiters stopped the cluster](14-deadlock-search.md) |
@@ -200,9 +199,12 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 179 | [`chown` and a remote `fallocate` waited for each other](179-chown-stalls-beside-fallocate.md) |
 | 180 | [After concurrent moves, `getcwd` stayed wrong](180-concurrent-moves-lose-paths.md) |
 | 181 | [A full filesystem under a large volume still stalled readers](181-default-journal-disables-enospc.md) |
+| 182 | [A node's first mount on a full filesystem stalled the others](182-first-mount-on-full-filesystem.md) |
 | 184 | [An empty fence program counted as a success](184-empty-fence-program.md) |
 | 185 | [A local exchange detached the mounts below its directories](185-local-exchange-detaches-mounts.md) |
 | 190 | [A mount below an equal name caused ESTALE](190-unrelated-mount-gives-estale.md) |
+| 191 | [A repair got an older `nbdcopy` image accepted](191-repair-accepts-older-copy.md) |
+| 193 | [ENOSPC persisted after a crash had lost the pending discards](193-lost-discards-keep-enospc.md) |
 
 ## Leads
 
@@ -218,15 +220,13 @@ From reading, or seen once. None has a test.
 - **Restarts:** two steps of the recovery of requests have no test (7). A restart forgets deferred lookup errors, and the
   source of a rename onto a known directory. One during a rename's second attempt may give ESTALE (157).
   A restarted process may join another volume briefly, if that is being served.
-  A node that has only read a later state forgets it when its process dies (11).
 - **Locks:** a coordinator that dies just after it starts a fence command can leave it running (138). Dovecot once logged "duplicate transaction log sequence" after a pause.
 - **Mail:** kills of node processes, which kill lock holders, damaged Dovecot's mdbox and mbox files. So did kills of its sessions on a local disk.
   One mbox run left 71 of 756 messages unfetched, probably because its client failed on a truncated one; two local runs left none.
 - **Space:** a node in a crash loop may postpone freeing on a full volume.
   93 may remain without `FUSE_NOTIFY_PRUNE`.
 - **Names:** the symbolic link that a restarted `open` keeps may outlive its call (57, 151).
-- **Storage:** a crash after removals on a full backing store may lose the pending discards, so ENOSPC may persist. A repair of a restored `nbdcopy` image may
-  get it accepted without `take-over`. A delayed read of the view record may log a false "volume lacks writes".
+- **Storage:** a delayed read of the view record may log a false "volume lacks writes".
 - **Stalls:** two runs with 16 nodes on a few shared cores stalled for 7.0 and 9.9 s (36).
 - **Operation:** `cluster up` may drop `image` and comments from a hand-written `cluster.toml`. `status` cannot see a hung node that still sends heartbeats. A failed thread start in `tandemfs-notify` ends the node.
 - **From the [unreleased rewrite](../hot-path-rewrite/README.md):** 2 of 720,000 directory renames gave a wrong ENOENT, and separate machines stalled for 3.2 s.
