@@ -25,8 +25,9 @@ two cases, with no stall. `RemoteTruncationAfterGrowthReachesSendfileDuringModeC
 
 **Cost.** A read of procfs for a GETATTR that races both a local change of attributes and a remote append.
 
-**Still open.** A hidden caller's permission check cannot be told from a `stat`, and still ends by the timeout
-(`KernelFileStateTest.PermissionCheckOutsideThePidNamespaceStallsNoAppend`). A change of the size still stops waiting for a kernel
+**Still open.** A hidden caller's permission check cannot be told from a `stat`. After a truncation it still ends by the timeout
+(`KernelFileStateTest.PermissionCheckAfterAHiddenTruncationStallsNoAppend`), because only `i_rwsem` shows that the kernel has finished zeroing pages.
+So does that of a caller that the node may not trace. A change of the size still stops waiting for a kernel
 whose `i_rwsem` is held for seconds: without that timeout, a truncation of a file with dirty pages could deadlock two nodes.
 
 **Failed attempts and wrong guesses.** None.
@@ -38,3 +39,16 @@ The original trigger stalled none of 839 appends. Model loads with concurrent `s
 
 The new test was weaker than the expected failure that it replaced: it accepted four timeouts of 1 s, and omitted the other user's `futimens`.
 Both are [restored](test-review.md).
+
+## Callers outside the PID namespace
+
+The store waits only for proof that the kernel has applied the last reply to SETATTR. For such a caller's change without a size, the node now also accepts
+the reply's ctime in the kernel's cache, which it reads without `i_rwsem`. The kernel is made to ignore every other reply meanwhile, so no other can deliver that time.
+
+**Test.** `PageCacheTest.PermissionChecksOutsideThePidNamespaceDoNotStallRemoteAppends` is the former expected failure, with four concurrent readers
+and the node's count of timeouts. That expected failure no longer showed in 10 runs. On a62285d the new test also found a wrong answer: after the timeout,
+`fstat` showed a record that `sendfile` and a mapping could not read yet.
+
+**Cost.** One more update of the size if a `stat` or lookup follows such a change.
+
+**Not built.** Answering every hidden GETATTR at once would let `stat` show a size that a mapping cannot reach yet.

@@ -40,3 +40,6 @@ two more copies. It was not measured.
 
 Two alternatives were rejected without a trial. Reads through the page cache would inherit the gaps of `sendfile`, and
 `process_vm_writev` names a thread ID, which an `execve` can give to a privileged program.
+
+A third, also without a trial, is to fail only a read during which its process has forked. The race starts in `fuse_get_user_pages`, before the request exists, and
+ends within the node's own write of the reply, so no check by the node covers it. A comparison with the previous read would fail each first read after any fork.

@@ -31,3 +31,9 @@ A [prototype](../../experiments/vectored_append/changes.patch) appended a whole 
 20 appends of 191,840 bytes in all left 219,840, in 2 of 2 runs. The size was right without it. The offset of an append does not show whether a request
 starts a call, so one whose data has changed is appended again. That is worse than a visible prefix. Acknowledging without the comparison was not built:
 it could drop a new call after one that a fault had ended early.
+
+## Why the call is not failed instead
+
+`fuse_write_in` has an offset, a size and the descriptor's flags, but no segment count and no mark of a last request. The first request of a hidden caller's
+split call therefore equals a whole `write` of the same bytes, and `fuse_direct_io` sends the second only after its reply. It can be refused only together with every write
+of 256 bytes or more. A visible append could be refused or shortened, but that would break programs that append 1,024 segments at a time, and never read concurrently. Neither was built.

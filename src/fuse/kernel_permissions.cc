@@ -256,6 +256,8 @@ Task<Status> KernelPermissions::serve_helper_request(fuse_req_t request, NodeId 
   struct stat reply = convert_to_stat(attempt->attributes);
   // Another size would make the kernel wait for the file's pages.
   reply.st_size = static_cast<off_t>(cached.stx_size);
+  // See KernelSize::reserve_change_time.
+  reply.st_ctim = {cached.stx_ctime.tv_sec, cached.stx_ctime.tv_nsec};
   if (S_ISDIR(reply.st_mode) || cached.stx_nlink == 0) {
     reply.st_nlink = cached.stx_nlink;
   }

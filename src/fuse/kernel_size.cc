@@ -226,11 +226,26 @@ Task<> KernelSize::store_size_for_getattr(pid_t thread_id, uint64_t size) {
     const SystemCall call = co_await inspect_system_call(thread_id);
     if (!call.number) {
       deadline = get_time() + kKernelLockTimeout;
+      co_await confirm_reply_by_change_time(deadline);
     } else if (std::ranges::count(kStatCalls, *call.number) == 0) {
       co_return;
     }
   }
   co_await wait_for_store(store, deadline);
+}
+
+// fuse_do_setattr sets the times and the size under one lock, which a store takes too.
+Task<> KernelSize::confirm_reply_by_change_time(Instant deadline) {
+  while (reply_change_time_ns_) {
+    const Result<uint64_t> time_ns =
+        co_await run_exclusive_read(channel_.read_kernel_change_time(node_.id, deadline));
+    if (!time_ns) {
+      co_return;
+    }
+    if (reply_change_time_ns_ == *time_ns) {
+      confirm_last_reply();
+    }
+  }
 }
 
 std::shared_ptr<KernelSize::PendingStore> KernelSize::start_store(uint64_t size,
@@ -451,8 +466,9 @@ void KernelSize::limit_stored_size(uint64_t size) {
 
 void KernelSize::record_unlocked_reply(uint64_t size) {
   if (!can_update()) {
+    release_change_time();
     record_reply(size);
-  } else if (node_.kernel_size != SizeBounds{size, size}) {
+  } else if (node_.kernel_size != SizeBounds{size, size} || is_change_time_reserved_) {
     channel_.invalidate_attributes(node_.id);
     add_possible_size(size);
     request_update();
@@ -468,6 +484,7 @@ void KernelSize::record_reply(uint64_t size) {
 }
 
 void KernelSize::record_opening_size(uint64_t handle, uint64_t size) {
+  release_change_time();
   opening_sizes_[handle] = size;
   if (node_.open_count == 1 && requested_update_count_ == 0) {
     node_.kernel_size = {size, size};
@@ -477,7 +494,20 @@ void KernelSize::record_opening_size(uint64_t handle, uint64_t size) {
   }
 }
 
+// After a reply that lowers the size, the kernel also zeroes cached bytes, which no time shows.
+void KernelSize::record_change_time(const Attributes& attributes) {
+  if (is_change_time_reserved_ && attributes.size >= node_.kernel_size.max) {
+    reply_change_time_ns_ = attributes.change_time_ns;
+  }
+}
+
+void KernelSize::release_change_time() {
+  is_change_time_reserved_ = false;
+  reply_change_time_ns_.reset();
+}
+
 void KernelSize::confirm_last_reply() {
+  release_change_time();
   has_unconfirmed_reply_ = false;
   node_.permissions.confirm_setattr_reply();
   state_changed_.notify_all();

@@ -94,6 +94,12 @@ class KernelSize final : public KernelFile {
   void confirm_last_reply();
   // Starts WRITE, SETATTR or FALLOCATE, which hold i_rwsem and may wait for other nodes.
   void begin_change(bool may_announce = true);
+  // Follows begin_change for a SETATTR that sets a new change time and no size. The kernel takes
+  // that time from no other reply, so its cached time shows without i_rwsem that it has applied
+  // this one.
+  void reserve_change_time() { is_change_time_reserved_ = true; }
+  // Precedes end_attribute_change for a reply with `attributes`.
+  void record_change_time(const Attributes& attributes);
   // Starts the SETATTR of SizeChannel.
   void begin_own_request();
   // One of these precedes the reply. The size is nullopt if the request has failed.
@@ -127,6 +133,7 @@ class KernelSize final : public KernelFile {
   Task<> store_size(uint64_t size, bool needs_update,
                     Instant confirmation_deadline = Instant::max());
   Task<> store_size_for_getattr(pid_t thread_id, uint64_t size);
+  Task<> confirm_reply_by_change_time(Instant deadline);
   // Returns null if the kernel has at least `size`.
   std::shared_ptr<PendingStore> start_store(uint64_t size, bool needs_update);
   // `confirmation_deadline` ends only a wait for has_unconfirmed_reply_.
@@ -138,6 +145,7 @@ class KernelSize final : public KernelFile {
   Task<Result<uint64_t>> read_kernel_size(Instant deadline);
   Task<Result<uint64_t>> run_exclusive_read(Task<Result<uint64_t>> read);
   void limit_stored_size(uint64_t size);
+  void release_change_time();
   void end_change();
   void end_seek(uint64_t size);
   Task<> run_seek_helper();
@@ -169,6 +177,8 @@ class KernelSize final : public KernelFile {
   Instant last_fill_wait_time_ = Instant::min();
   // No request under i_rwsem has arrived since the last reply that could lower the size.
   bool has_unconfirmed_reply_ = false;
+  bool is_change_time_reserved_ = false;
+  std::optional<uint64_t> reply_change_time_ns_;  // Of that reply, if it is reserved.
   uint64_t max_added_size_ = 0;  // Since store_current_size began to read the inode.
   boost::container::flat_map<uint64_t, std::shared_ptr<PendingStore>>
       unapplied_stores_;  // By size.

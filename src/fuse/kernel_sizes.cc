@@ -100,6 +100,11 @@ Task<Result<Attributes>> KernelSizes::set_attributes(const Credentials& caller, 
     kernel_size->begin_own_request();
   } else if (kernel_size != nullptr) {
     kernel_size->begin_change(/*may_announce=*/changes.size || changes.uid || changes.gid);
+    // Each SETATTR sets the change time. procfs makes this unnecessary for the callers that it
+    // shows.
+    if (caller.thread_id == 0 && !changes.size) {
+      kernel_size->reserve_change_time();
+    }
     // A rollback to the kernel's size must not remove what another node has appended.
     changes.file.requires_end_of_file = kernel_size->may_be_rollback(changes);
   }
@@ -128,6 +133,9 @@ Task<Result<Attributes>> KernelSizes::set_attributes(const Credentials& caller, 
     const bool omits_size = is_own_request && attributes &&
                             attributes->size >= nodes_.get_node(node).kernel_size.max &&
                             !permissions.is_stale();
+    if (attributes) {
+      kernel_size->record_change_time(*attributes);
+    }
     kernel_size->end_attribute_change(attributes ? std::optional(attributes->size) : std::nullopt,
                                       /*is_size_in_reply=*/attributes && !omits_size);
     if (omits_size) {

@@ -48,6 +48,14 @@ Result<uint64_t> set_marker_time(int64_t time_ns, int directory, const char* pat
   return 0;
 }
 
+Result<uint64_t> read_cached_change_time(int directory, const char* path) {
+  struct statx status{};
+  if (statx(directory, path, AT_STATX_DONT_SYNC | AT_EMPTY_PATH, STATX_CTIME, &status) != 0) {
+    return make_error(errno);
+  }
+  return status.stx_ctime.tv_sec * kNanosecondsPerSecond + status.stx_ctime.tv_nsec;
+}
+
 }  // namespace
 
 Result<uint64_t> read_size(int flags, int directory, const char* path) {
@@ -176,6 +184,10 @@ Task<bool> SizeChannel::request_attributes(NodeId node) {
 Task<Result<uint64_t>> SizeChannel::read_kernel_size(NodeId node, Instant deadline) {
   return call_with_handle_or_path(node, deadline, std::bind_front(read_size, AT_STATX_DONT_SYNC),
                                   read_thread_slots);
+}
+
+Task<Result<uint64_t>> SizeChannel::read_kernel_change_time(NodeId node, Instant deadline) {
+  return call_with_handle_or_path(node, deadline, read_cached_change_time, read_thread_slots);
 }
 
 Task<Result<uint64_t>> SizeChannel::refresh_kernel_size(NodeId node) {

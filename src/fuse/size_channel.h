@@ -42,13 +42,15 @@ class SizeChannel {
 
   const MountRoot& get_root() const { return root_; }
 
-  // These four require that `node` is open until they end.
+  // These five require that `node` is open until they end.
   // Calls `function` with an O_PATH descriptor, for a request whose caller may hold any kernel
   // lock. Fails with ETIMEDOUT if it needs the path, and that is blocked.
   Task<Result<uint64_t>> call_with_file(NodeId node, FileFunction function);
   // Causes the SETATTR, and returns whether the kernel has processed its reply.
   Task<bool> request_attributes(NodeId node);
   Task<Result<uint64_t>> read_kernel_size(NodeId node, Instant deadline);
+  // In nanoseconds.
+  Task<Result<uint64_t>> read_kernel_change_time(NodeId node, Instant deadline);
   // Causes a GETATTR, whose reply the kernel may ignore.
   Task<Result<uint64_t>> refresh_kernel_size(NodeId node);
 

@@ -7,6 +7,7 @@
 #include <future>
 #include <thread>
 
+#include "cluster/hidden_callers.h"
 #include "cluster/mapping_fixture.h"
 
 namespace tandemfs {
@@ -103,6 +104,25 @@ TEST_F(PageCacheTest, PermissionChecksUnderTheInodeLockDoNotStallRemoteAppends) 
   });
   check_records_during_appends(open_on(0, O_WRONLY | O_APPEND), reader);
   EXPECT_EQ(query_counter("node-1", "fuse.size_update_timeouts"), 0);
+}
+
+TEST_F(PageCacheTest, PermissionChecksOutsideThePidNamespaceDoNotStallRemoteAppends) {
+  if (!can_create_pid_namespace()) {
+    GTEST_SKIP() << "creating a PID namespace requires root";
+  }
+  create_file("");
+  ContainedNode node(get_config_path(), get_directory() / "contained");
+  {
+    const FileDescriptor reader = open_file(node.get_mount() / "file", O_RDONLY);
+    const std::jthread thread = repeat_in_background([&] {
+      EXPECT_EQ(futimens(reader.get(), nullptr), 0);
+      EXPECT_EQ(fsetxattr(reader.get(), "user.key", "v", 1, 0), 0);
+    });
+    check_records_during_appends(open_on(0, O_WRONLY | O_APPEND), reader);
+  }
+  EXPECT_THAT(node.stop_node(),
+              testing::AllOf(testing::HasSubstr("fuse.size_updates="),
+                             testing::Not(testing::HasSubstr("fuse.size_update_timeouts="))));
 }
 
 TEST_F(PageCacheTest, ChangeOfTimesByAnotherUserDoesNotStallAppends) {

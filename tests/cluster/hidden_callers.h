@@ -81,8 +81,17 @@ class ContainedNode {
   }
 
   ~ContainedNode() {
+    if (process_) {
+      stop_node();
+    }
+  }
+
+  // Returns the node's log, which ends with its nonzero counters. Requires that no file is open.
+  std::string stop_node() {
     const ProcessResult result = process_->wait_for_exit(std::chrono::seconds(60));
+    process_.reset();
     EXPECT_EQ(result.exit_code, 0) << result.error_output;
+    return result.error_output;
   }
 
   const Path& get_mount() const { return mount_point_; }

@@ -60,16 +60,16 @@ TEST_F(KernelFileStateTest, SmallIoUringWriteOfManySegmentsIsAtomic) {
   EXPECT_INTERMITTENT_BUG(95, are_writes_atomic);
 }
 
-TEST_F(KernelFileStateTest, PermissionCheckOutsideThePidNamespaceStallsNoAppend) {
+TEST_F(KernelFileStateTest, PermissionCheckAfterAHiddenTruncationStallsNoAppend) {
   if (!can_create_pid_namespace()) {
     GTEST_SKIP() << "creating a PID namespace requires root";
   }
   create_file("");
   const ContainedNode node(get_config_path(), get_directory() / "contained");
   const FileDescriptor writer = open_on(0, O_WRONLY | O_APPEND);
-  const FileDescriptor file = open_file(node.get_mount() / "file", O_RDONLY);
+  const FileDescriptor file = open_file(node.get_mount() / "file", O_WRONLY);
   const std::jthread thread = repeat_in_background([&] {
-    EXPECT_EQ(futimens(file.get(), nullptr), 0);
+    EXPECT_THAT(get_errno(ftruncate(file.get(), 0)), testing::AnyOf(0, EINTR));
     EXPECT_EQ(fsetxattr(file.get(), "user.key", "v", 1, 0), 0);
   });
   const bool are_appends_prompt = is_always_correct([&] {
