@@ -49,9 +49,19 @@ within the 110 s limit on f7b7a14. They now end, but three consumers made only 2
 got ESTALE. `MoveFinishesWhileUnidentifiedCallersKeepTheMountBusy` accepts such errors, so it shows only that
 the move ends.
 
+## Second fix: creators outside the node's PID namespace
+
+Their GETATTR is the same before `..`, where it must wait, and under the directory's lock, where it must not. But only the helper's
+rename needs that lock, and its lookup does not. On a mount that has had such a caller, the helper now repeats the lookup until a
+notification shows that the lock has been free, for 0.5 s at most.
+
+With four creators in the moving directory and five threads that renamed other files, renames stalled for 22 to 25 s in 8 of 8 runs before, and
+creators got ESTALE. With the fix, the longest took 1.3 s in 8 runs with 2,600 moves, and no call failed. Such a move can take 0.5 s more.
+
 ## Open
 
-The stall remains for callers outside the node's PID namespace.
-`KernelDirectoryStateTest.UnidentifiedCreatorsInAMovedDirectoryStallNoRename` saw a rename take 10 s in 2 of 8 runs.
-Their GETATTR is the same before `..`, where it must wait, and under the directory's lock, where it must not. A shorter
-timeout would fail more calls with a second ESTALE. No fix was tried.
+A caller that renames into or out of the directory holds the rename mutex during its GETATTR, and every way to move a dentry to another
+parent needs that. Renames stalled for 12 to 24 s in 3 of 3 runs, with and without the fix. Creators can still cause the stall if all
+lookups of the 0.5 s find the mutex taken, and during an exchange. A shorter timeout would fail more calls with a second ESTALE.
+
+Both cases of `UnidentifiedCallerInMovedDirectoryTest` are therefore expected failures.

@@ -129,6 +129,9 @@ void FuseAdapter::start_link_read(fuse_req_t request, NodeId node) {
 void FuseAdapter::start_lookup(fuse_req_t request, NodeId parent, std::string name) {
   ++request_count_;
   deferred_errors_.erase(get_thread_id(request));
+  if (get_thread_id(request) == 0) {
+    move_follower_.record_unidentified_caller();
+  }
   requests_.spawn(serve_lookup(PendingRequest(request), parent, std::move(name)));
 }
 

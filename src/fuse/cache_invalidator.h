@@ -36,6 +36,10 @@ class CacheInvalidator {
   bool is_pinned(InodeId inode) const;
   // Follows the decrement of KernelNode::open_count.
   void record_release(const KernelNode& node);
+  // Returns when the kernel has held the i_rwsem of `directory` exclusively.
+  Task<> wait_for_directory_lock(NodeId directory) {
+    co_await notifier_.expire_entry(directory, "/");  // No entry has this name.
+  }
   // Keeps working directories and mounts. Waits until `deadline` at most. Returns false without
   // CAP_SYS_ADMIN.
   Task<bool> drop_unused_dentries(Instant deadline);

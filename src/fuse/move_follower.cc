@@ -23,6 +23,8 @@ constexpr Duration kReplyProcessingTime = 50ms;
 constexpr Duration kSlowReplyProcessingTime = 1s;
 // The moves of several directories can form a cycle.
 constexpr Duration kReplacedMoveTimeout = 100ms;
+// The holder of a directory's lock may also hold the rename mutex, which the helper's lookup needs.
+constexpr Duration kLockedDirectoryTimeout = 500ms;
 // A remount also writes dirty pages.
 constexpr Duration kDropTimeout = 1s;
 constexpr size_t kScanEntryCount = 2048;
@@ -321,6 +323,9 @@ Task<Status> MoveFollower::move_dentry(DentryMover::Move move) {
   }
   const KernelNode before = nodes_.get_node(move.node);
   Status status = co_await mover_.run_move(move);
+  if (!status && status.error().code == ESTALE && has_unidentified_callers_) {
+    status = co_await repeat_move_while_locked(move);
+  }
   if (!status && status.error().code == ESTALE) {
     move.method = Method::kRename;
     status = co_await mover_.run_move(move);
@@ -335,6 +340,26 @@ Task<Status> MoveFollower::move_dentry(DentryMover::Move move) {
     correct_children_of_other_nodes(*node);
   }
   co_return status;
+}
+
+// A rename takes the directory's lock and a lookup does not. The permission check of an
+// unidentified caller waits for the move even under that lock.
+Task<Status> MoveFollower::repeat_move_while_locked(DentryMover::Move move) {
+  Event is_unlocked;
+  const auto probe_lock = [&]() -> Task<> {
+    co_await invalidator_.wait_for_directory_lock(move.node);
+    is_unlocked.set();
+  };
+  TaskScope scope;
+  scope.spawn(probe_lock());
+  const Instant deadline = get_time() + kLockedDirectoryTimeout;
+  while (!co_await is_unlocked.wait(get_time() + kRetryInterval) && get_time() < deadline) {
+    const Status status = co_await mover_.run_move(move);
+    if (status || status.error().code != ESTALE) {
+      co_return status;
+    }
+  }
+  co_return make_error(ESTALE);
 }
 
 void MoveFollower::correct_children_of_other_nodes(const KernelNode& primary) {

@@ -101,35 +101,67 @@ TEST_F(KernelDirectoryStateTest, DirectoryStaysUsableIfARemovalRacesSeveralMoves
   EXPECT_INTERMITTENT_BUG(55, stale_count == 0);
 }
 
-// The creator's permission check waits for the helper thread, which holds the rename mutex and
-// waits for the creator's lock.
-TEST_F(KernelDirectoryStateTest, UnidentifiedCreatorsInAMovedDirectoryStallNoRename) {
-  if (!can_create_pid_namespace()) {
-    GTEST_SKIP() << "cannot create a PID namespace";
-  }
-  using std::chrono::steady_clock;
-  const ContainedNode node(get_config_path(), get_directory() / "contained");
-  const FileDescriptor directory = open_file(node.get_mount() / "a/inner", O_PATH);
-  write_file(remote / "a/file", "");
-  const auto deadline = steady_clock::now() + std::chrono::seconds(10);
-  steady_clock::duration longest_rename{};
-  run_in_parallel(6, [&](size_t thread) {
-    Path source = thread == 0 ? node.get_mount() / "a/file" : remote / "a/inner";
-    Path target = thread == 0 ? node.get_mount() / "b/file" : remote / "b/inner";
-    for (auto start = steady_clock::now(); start < deadline; start = steady_clock::now()) {
-      if (thread >= 2) {
-        mknodat(directory.get(), "file", S_IFREG, 0);
-        unlinkat(directory.get(), "file", 0);
-        continue;
-      }
-      ASSERT_EQ(try_rename(source, target), 0);
-      std::swap(source, target);
-      if (thread == 0) {
-        longest_rename = std::max(longest_rename, steady_clock::now() - start);
-      }
+class UnidentifiedCallerInMovedDirectoryTest : public KernelDirectoryStateTest {
+ protected:
+  void SetUp() override {
+    if (!can_create_pid_namespace()) {
+      GTEST_SKIP() << "cannot create a PID namespace";
     }
+    KernelDirectoryStateTest::SetUp();
+  }
+
+  // For 3 s, node 1 moves a directory, `changer_count` threads repeat `change` on a descriptor of
+  // it, and four threads rename other files. Returns whether one of those renames took 10 s.
+  bool has_stalled_rename(size_t changer_count, const std::function<void(int)>& change) const {
+    using std::chrono::steady_clock;
+    constexpr size_t kRenamerCount = 4;
+    const ContainedNode node(get_config_path(), get_directory() / "contained");
+    const FileDescriptor directory = open_file(node.get_mount() / "a/inner", O_PATH);
+    const auto deadline = steady_clock::now() + std::chrono::seconds(3);
+    std::atomic<bool> has_stalled = false;
+    run_in_parallel(kRenamerCount + 1 + changer_count, [&](size_t thread) {
+      const bool is_renamer = thread < kRenamerCount;
+      const std::string name = is_renamer ? std::to_string(thread) : "inner";
+      const Path& mount = is_renamer ? node.get_mount() : remote;
+      Path source = mount / "a" / name;
+      Path target = mount / "b" / name;
+      if (is_renamer) {
+        write_file(remote / "a" / name, "");
+      }
+      for (auto start = steady_clock::now(); start < deadline; start = steady_clock::now()) {
+        if (thread > kRenamerCount) {
+          change(directory.get());
+          continue;
+        }
+        ASSERT_EQ(try_rename(source, target), 0);
+        std::swap(source, target);
+        if (is_renamer && steady_clock::now() - start >= std::chrono::seconds(10)) {
+          has_stalled = true;
+        }
+      }
+    });
+    return has_stalled;
+  }
+};
+
+// The creator's permission check waits for the helper thread. If that finds the rename mutex taken
+// until its timeout, it queues for the mutex, and then waits for the creator's lock.
+TEST_F(UnidentifiedCallerInMovedDirectoryTest, CreatorsStallNoRename) {
+  const bool has_stalled = has_stalled_rename(4, [](int directory) {
+    mknodat(directory, "file", S_IFREG, 0);
+    unlinkat(directory, "file", 0);
   });
-  EXPECT_INTERMITTENT_BUG(64, longest_rename < std::chrono::seconds(10));
+  EXPECT_INTERMITTENT_BUG(64, !has_stalled);
+}
+
+// This caller holds the rename mutex itself during its permission check.
+TEST_F(UnidentifiedCallerInMovedDirectoryTest, RenamerStallsNoOtherRename) {
+  const Path target = get_directory() / "contained/file";
+  const bool has_stalled = has_stalled_rename(1, [&](int directory) {
+    mknodat(directory, "file", S_IFREG, 0);
+    renameat(directory, "file", AT_FDCWD, target.c_str());
+  });
+  EXPECT_INTERMITTENT_BUG(64, !has_stalled);
 }
 
 }  // namespace
