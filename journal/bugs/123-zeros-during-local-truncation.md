@@ -47,6 +47,6 @@ A blocked fill that ended in the last page still succeeded, so that a mapping go
 **Still open.** `sendfile` gets the zeros if a mapping has filled that page meanwhile (`KernelFileStateTest.SendfileGetsNoZerosFromThePageOfAMapping`).
 Failing that fill too would kill every program that reads valid bytes of a mapping in this race.
 
-Without a mapping, longer runs of the two writers had zeros in 1 of about 69,000 copies, and EINTR in 15% of the calls that returned data or an error. One writer, on either node, caused
+Without a mapping, longer runs of the two writers had zeros in 1 of about 69,000 copies, and EINTR in 14% of the calls that returned data or an error. One writer, on either node, caused
 neither in over 15 million copies. By reading, a store or a reply to WRITE from before the truncation raises the kernel's size after the fill has been served.
 [Making the fill wait for those](../../experiments/growing_fill/changes.patch) still gave zeros in 1 of about 52,000 copies, so it was not kept. It misses a WRITE that is still unanswered.
