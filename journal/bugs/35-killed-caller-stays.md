@@ -13,8 +13,15 @@ ends if its thread has SIGKILL pending.
 
 **Cost.** The blocks allocated so far stay with the file, and its times have changed. Punching and zeroing cannot be undone, so they finish.
 
-**Open.** A caller outside the node's PID namespace, or of a node that is stalled, still waits for the end of its call.
-Both cases of `UnkillableCallerTest` showed that in 30 of 30 runs. No fix was attempted. INTERRUPT does not say whether the signal is fatal,
-so a hidden caller would get EINTR for any signal. A stalled node cannot know whether the change that it has sent will take effect.
+**A stalled node.** Every path walk begins with a GETATTR of a directory. If the node has no session or no lease when that arrives, its handler starts only
+after the stall, and a killed caller gets EINTR before that. The node polls twice a second, because the kernel sends one INTERRUPT, for the first signal.
+Both cases of `StalledCallerTest` failed without the fix.
+
+**Open.** A caller outside the node's PID namespace still waits for the end of its call. So does one whose call on a stalled node uses a descriptor, or began
+before the node noticed the fault. `UnkillableCallerTest` shows both. A stalled node cannot know whether the change that it has sent will take effect,
+and a transaction can be cancelled only with its session.
+
+**Failed attempt.** INTERRUPT does not say whether the signal is fatal. When [each one ended](../../experiments/daemon_remainders/README.md) a hidden caller's allocation,
+a timer signal with `SA_RESTART` made `fallocate` fail with EINTR.
 
 **Independent check.** The regression test allowed 20 s where the expected failure had allowed 3 s. With 3 s restored, it passed 30 of 30 runs on a loaded machine. An `fallocate` that fails with ENOSPC now leaves a smaller size (71 instead of 108 MiB on a volume of 128 MiB).

@@ -275,6 +275,17 @@ class ClusterFileSystem final : public FileSystem {
     return supervisor_.run_in_session(compute_volume_statistics);
   }
 
+  bool is_stalled() const override {
+    return supervisor_.find_session() == nullptr || !node_.membership->has_lease();
+  }
+
+  Task<> wait_for_end_of_stall() override {
+    std::ignore = co_await supervisor_.run_in_session([](Session& session) -> Task<Status> {
+      co_await session.node.membership->wait_for_lease();
+      co_return {};
+    });
+  }
+
  private:
   // Runs an operation that changes no file data.
   template <typename Body>

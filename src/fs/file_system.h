@@ -167,6 +167,11 @@ class FileSystem {
   // writers.
   virtual Instant get_next_listing_time(InodeId directory) const = 0;
   virtual Task<Result<VolumeStatistics>> get_statistics() = 0;
+
+  // Whether the node has no session or no lease, so that operations wait.
+  virtual bool is_stalled() const = 0;
+  // Also returns if the node has been refused for good. Unlike an operation, it may be cancelled.
+  virtual Task<> wait_for_end_of_stall() = 0;
 };
 
 }  // namespace tandemfs

@@ -4,7 +4,7 @@
 #include "fuse/conversions.h"
 #include "fuse/file_handlers.h"
 #include "fuse/kernel_protocol.h"
-#include "fuse/request.h"
+#include "fuse/killed_caller.h"
 #include "fuse/space_handlers.h"
 #include "fuse/xattr_handlers.h"
 
@@ -88,8 +88,12 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
                                       permissions.serve_helper_request(request, node));
       return;
     }
-    adapter.start_attribute_request(request, node,
-                                    adapter.get_attributes(request, node, file != nullptr));
+    Task<Status> handler = adapter.get_attributes(request, node, file != nullptr);
+    // Every path walk begins with such a request.
+    if (adapter.get_inode(node).is_directory) {
+      handler = run_after_stall(request, std::move(handler));
+    }
+    adapter.start_attribute_request(request, node, std::move(handler));
   };
   operations.setattr = [](fuse_req_t request, fuse_ino_t node, struct stat* values, int field_mask,
                           fuse_file_info* file) {

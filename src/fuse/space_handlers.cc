@@ -3,29 +3,13 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <charconv>
-#include <csignal>
-
 #include "format/inode_pages.h"
 #include "fuse/conversions.h"
 #include "fuse/file_handlers.h"
-#include "fuse/request.h"
-#include "fuse/thread_files.h"
+#include "fuse/killed_caller.h"
 
 namespace tandemfs {
 namespace {
-
-// The kernel interrupts a request for any signal. A fatal one makes SIGKILL pending in each thread.
-bool is_caller_killed(fuse_req_t request) {
-  if (fuse_req_interrupted(request) == 0) {
-    return false;
-  }
-  const std::string status = read_thread_file(get_thread_id(request), "status");
-  const std::string_view digits = find_status_value(status, "SigPnd");
-  uint64_t pending_mask = 0;
-  std::from_chars(digits.begin(), digits.end(), pending_mask, 16);
-  return (pending_mask >> (SIGKILL - 1) & 1) != 0;
-}
 
 // Most blocks of a long range are allocated first, which changes neither the content nor the size.
 // The call itself then skips them, or meets the same error.

@@ -1,4 +1,7 @@
-// Signals to a caller that is in a long fallocate.
+// Signals to a caller that is in a long fallocate, or waits for a stalled node.
+
+#include <fmt/format.h>
+#include <sys/syscall.h>
 
 #include "known_bugs/fault_fixture.h"
 
@@ -41,6 +44,51 @@ TEST_F(KilledCallerTest, NonfatalSignalDoesNotEndAnAllocation) {
       wait_until([&] { return get_status(get_mount(0) / "file").st_size == 2 * kGibibyte; }));
   caller->send_signal(SIGCONT);
 }
+
+// The parameter is the server that is down.
+class StalledCallerTest : public FaultFixture, public testing::WithParamInterface<std::string> {
+ protected:
+  // Returns once the process `name` is blocked in creating the directory `name`.
+  Subprocess& start_caller(const std::string& name) {
+    const Path pid_path = get_directory() / "run" / (name + ".pid");
+    Subprocess& caller = callers_.emplace_back(
+        CommandLine{"sh", "-c", R"(echo $$ >"$0.new"; mv "$0.new" "$0"; exec mkdir "$1")", pid_path,
+                    get_mount(0) / name});
+    EXPECT_TRUE(wait_until([&] {
+      return std::filesystem::exists(pid_path) &&
+             read_file(fmt::format("/proc/{}/syscall", get_process_id(name)))
+                 .starts_with(fmt::format("{} ", SYS_mkdir));
+    }));
+    return caller;
+  }
+
+ private:
+  std::list<Subprocess> callers_;
+};
+
+TEST_P(StalledCallerTest, OnlyAFatalSignalEndsACallByPath) {
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  kill_processes({GetParam()});
+  if (GetParam() == "block") {
+    ASSERT_TRUE(wait_for_log("node-0", "stalls its operations"));
+  } else {
+    std::this_thread::sleep_for(read_cluster_config().lease * 3 / 2);
+  }
+  Subprocess& survivor = start_caller("survivor");
+  Subprocess& victim = start_caller("victim");
+  survivor.send_signal(SIGSTOP);
+  victim.send_signal(SIGSTOP);
+  // The node reads both requests and their INTERRUPTs meanwhile.
+  std::this_thread::sleep_for(1s);
+  victim.send_signal(SIGKILL);
+  EXPECT_TRUE(wait_until([&] { return !is_process_running("victim"); }, kHangTimeout));
+  survivor.send_signal(SIGCONT);
+  restart_processes();
+  EXPECT_EQ(survivor.wait_for_exit().exit_code, 0);
+  EXPECT_THAT(list_names(get_mount(0)), testing::ElementsAre("survivor"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Servers, StalledCallerTest, testing::Values("block", "lock-0"));
 
 }  // namespace
 }  // namespace tandemfs
