@@ -51,9 +51,17 @@ locker's system call for that, once for each thread. `SurvivingLockHolderTest.Cl
 
 The cost: a process that only has a file open on which another held a `flock` must be restarted.
 
+## A close before the next mount
+
+The list now has each locker's process ID and start time, until it unlocks or closes the file. The next mount kills a listed locker
+whatever it has open. A close erases the entry at once, because the release of a description can be lost in an unmount.
+`SurvivingLockHolderTest.LockerThatClosesBeforeTheNextMountIsKilled` failed without the fix.
+
+The cost: reads of procfs for each lock call and each close of a locked file. A program that has recovered from ENOTCONN by itself is killed too.
+
 ## Still open
 
-A holder that closes the dead descriptor before the next mount can use it (`DaemonFailureTest.CloseBeforeTheNextMountDoesNotEndTheLossOfALock`). No process of
+A holder that has only inherited the description, or had closed a duplicate of it, can use the next mount if it closes the dead descriptor before that (`DaemonFailureTest.CloseBeforeTheNextMountDoesNotEndTheLossOfALock`). No process of
 the node runs meanwhile, and the kernel keeps no trace of a closed descriptor. The new mount also accepts a holder outside the node's PID namespace, which no request identifies.
 
 ## Failed attempts and wrong guesses

@@ -226,6 +226,7 @@ Status FileLocks::record_grant(const FileLockRequest& request) {
       spdlog::error("refusing a file lock: {}", status.error().to_string());
       return make_error(ENOLCK);
     }
+    recorder_->record_locker(get_owner(request), request.thread_id);
   }
   Holder& holder = holders_[get_owner(request)];
   holder.handles.insert(request.handle);
@@ -436,6 +437,12 @@ Task<Status> FileLocks::close_descriptor(InodeId inode, Writer closer,
   if (!holders_.contains(process) &&
       (next_owner == owners_by_handle_.end() || next_owner->first != file.handle)) {
     co_return {};
+  }
+  // The closer may be giving up a description, whose release the node may never receive.
+  if (recorder_ != nullptr) {
+    for (const FileLockOwner& owner : list_owners(file.handle)) {
+      recorder_->erase_locker(owner, closer.thread_id);
+    }
   }
   const auto marker = lost_locks_.closing_descriptors.emplace(closer.thread_id, file.handle);
   BOOST_SCOPE_EXIT_ALL(&) { lost_locks_.closing_descriptors.erase(marker); };

@@ -39,6 +39,10 @@ class FileLockRecorder {
   // Succeeds without effect if `owner` is recorded.
   virtual Status record_holder(const FileLockOwner& owner, uint32_t thread_id) = 0;
   virtual void erase_holder(const FileLockOwner& owner) = 0;
+  // The thread is setting a lock of the recorded `owner`. Its process counts as a holder until
+  // erase_holder or erase_locker, even if it closes the file after the node's process has ended.
+  virtual void record_locker(const FileLockOwner& owner, uint32_t thread_id) = 0;
+  virtual void erase_locker(const FileLockOwner& owner, uint32_t thread_id) = 0;
 };
 
 class FileLocks {

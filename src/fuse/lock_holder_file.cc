@@ -19,10 +19,11 @@ struct LockHolderFileRecord {
     kHolder,
     kProcessLockHolder,
     kSurvivingHolder,
-    kAncestryTag
+    kAncestryTag,
+    kLocker
   };
 
-  uint64_t number = 0;  // By type: of the device or the inode, the open ticks, or the tag.
+  uint64_t number = 0;  // By type: of the device or the inode, the open or start ticks, or the tag.
   uint32_t process_id = 0;
   Type type = Type::kFree;
 };
@@ -58,6 +59,10 @@ void parse_records(std::string_view content, bool is_abandoned, AbandonedLocks& 
       open_ticks = std::max(open_ticks, record->number);
     } else if (record->type == RecordType::kAncestryTag) {
       surviving_holders[record->process_id].ancestry_tag = record->number;
+    } else if (record->type == RecordType::kLocker) {
+      if (is_abandoned) {
+        locks.lockers.emplace(record->process_id, record->number);
+      }
     } else if (record->type != RecordType::kFree) {
       if (record->type == RecordType::kHolder || !is_abandoned) {
         files.inode_numbers.insert(record->number);
@@ -138,7 +143,32 @@ Status LockHolderFile::record_holder(const FileLockOwner& owner, uint32_t thread
                                                                   : RecordType::kHolder});
 }
 
-void LockHolderFile::erase_holder(const FileLockOwner& owner) { erase_record(owner); }
+void LockHolderFile::erase_holder(const FileLockOwner& owner) {
+  for (auto entry = record_indexes_.lower_bound(LockerKey(owner, 0));
+       entry != record_indexes_.end() && entry->first <= RecordKey(LockerKey(owner, UINT32_MAX));) {
+    erase_record(RecordKey((entry++)->first));
+  }
+  erase_record(owner);
+}
+
+void LockHolderFile::record_locker(const FileLockOwner& owner, uint32_t thread_id) {
+  const std::shared_ptr<CallerProcess> process = open_process(thread_id);
+  if (!process || record_indexes_.contains(LockerKey(owner, process->get_id()))) {
+    return;
+  }
+  const uint32_t id = process->get_id();
+  if (const Status status =
+          insert_record(LockerKey(owner, id), {read_start_ticks(id), id, RecordType::kLocker});
+      !status) {
+    spdlog::error("the next mount may not kill process {}: {}", id, status.error().to_string());
+  }
+}
+
+void LockHolderFile::erase_locker(const FileLockOwner& owner, uint32_t thread_id) {
+  if (const std::shared_ptr<CallerProcess> process = open_process(thread_id)) {
+    erase_record(LockerKey(owner, process->get_id()));
+  }
+}
 
 void LockHolderFile::record_surviving_holder(const SurvivingHolderRecord& holder) {
   const Status status =

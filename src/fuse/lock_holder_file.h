@@ -18,6 +18,8 @@ struct AbandonedLocks {
   FileSet files;  // Omits those that had only locks of processes, which nobody inherits.
   std::vector<SurvivingHolderRecord> surviving_holders;
   std::map<uint32_t, std::set<uint64_t>> inode_numbers_by_locker;  // By process ID.
+  // The ID and start ticks of each locker that had not closed its file when the writer exited.
+  std::set<std::pair<uint32_t, uint64_t>> lockers;
   // The locked files of writers that still run: a paused predecessor, or a node of a volume's copy.
   FileSet files_of_running_writers;
 };
@@ -36,12 +38,16 @@ class LockHolderFile final : public FileLockRecorder, public SurvivingHolderReco
 
   Status record_holder(const FileLockOwner& owner, uint32_t thread_id) override;
   void erase_holder(const FileLockOwner& owner) override;
+  void record_locker(const FileLockOwner& owner, uint32_t thread_id) override;
+  void erase_locker(const FileLockOwner& owner, uint32_t thread_id) override;
   void record_surviving_holder(const SurvivingHolderRecord& holder) override;
   void erase_surviving_holder(const SurvivingHolderRecord& holder) override;
 
  private:
+  using LockerKey = std::pair<FileLockOwner, uint32_t>;  // With the process ID.
   // A surviving holder takes two records, which the flag tells apart.
-  using RecordKey = std::variant<dev_t, FileLockOwner, std::pair<SurvivingHolderRecord::Key, bool>>;
+  using RecordKey =
+      std::variant<dev_t, FileLockOwner, LockerKey, std::pair<SurvivingHolderRecord::Key, bool>>;
 
   Status create_file();
   Status insert_record(const RecordKey& key, const LockHolderFileRecord& record);

@@ -33,6 +33,12 @@ void inherit_surviving_holder(LostFileLocks& lost_locks, const SurvivingHolderRe
   lost_locks.add_surviving_holder(holder, reopen_process(holder.process_id, holder.open_ticks));
 }
 
+void terminate_locker(LostFileLocks& lost_locks, const std::shared_ptr<CallerProcess>& process) {
+  spdlog::warn("killing process {}, which lost a file lock when the node's last process ended",
+               process->get_id());
+  lost_locks.terminate_process(process);
+}
+
 }  // namespace
 
 LockHolderMonitor::LockHolderMonitor(FileLocks& locks)
@@ -68,9 +74,18 @@ Task<Status> LockHolderMonitor::terminate_abandoned_holders() {
     const std::shared_ptr<CallerProcess> process = open_process(thread_id);
     const FileSet files{abandoned.files.devices, inode_numbers};
     if (process && co_await has_disconnected_file(thread_id, files)) {
-      spdlog::warn("killing process {}, which lost a file lock when the node's last process ended",
-                   process->get_id());
-      locks_.get_lost_locks().terminate_process(process);
+      terminate_locker(locks_.get_lost_locks(), process);
+      std::erase_if(abandoned.lockers,
+                    [&](auto locker) { return locker.first == process->get_id(); });
+    }
+  }
+  // terminate_inherited_holders handles the lockers of a resumed mount.
+  if (inspector_.get_devices().empty()) {
+    for (const auto& [process_id, start_ticks] : abandoned.lockers) {
+      if (const auto process = open_process(process_id);
+          process && read_start_ticks(process_id) == start_ticks) {
+        terminate_locker(locks_.get_lost_locks(), process);
+      }
     }
   }
   co_await refuse_possible_holders(abandoned.files);

@@ -12,9 +12,9 @@ class LockHolderMonitor {
  public:
   explicit LockHolderMonitor(FileLocks& locks);
 
-  // Kills each process that set a lock through an earlier mount and still has the file open. That
-  // mount can no longer identify descriptions, so the calls of any other process that has the file
-  // open fail until it exits. Fails while an earlier process that has holders is paused. Call
+  // Kills each process that set a lock through an earlier mount and had the file open at its end.
+  // That mount can no longer identify descriptions, so the calls of any other process that has the
+  // file open fail until it exits. Fails while an earlier process that has holders is paused. Call
   // it before mounting.
   Task<Status> terminate_abandoned_holders();
   // Starts to kill the holders on the mounts that this process has resumed, as after a fence.

@@ -150,6 +150,8 @@ std::shared_ptr<CallerProcess> open_process(uint32_t thread_id) {
   return process->has_thread(thread_id) ? process : nullptr;
 }
 
+uint64_t read_start_ticks(uint32_t process_id) { return read_origin(process_id).start_ticks; }
+
 std::shared_ptr<CallerProcess> reopen_process(uint32_t process_id, uint64_t open_ticks) {
   const auto process = std::make_shared<ProcfsProcess>(process_id, open_ticks);
   const bool is_same_process =

@@ -19,6 +19,9 @@ std::set<uint32_t> list_process_ids();
 // procfs that decide whether to kill the process.
 std::shared_ptr<CallerProcess> open_process(uint32_t thread_id);
 
+// In clock ticks since the boot. Is 0 if the process has been reaped.
+uint64_t read_start_ticks(uint32_t process_id);
+
 // Returns the process that had `process_id` at `open_ticks`, or null if it has exited.
 std::shared_ptr<CallerProcess> reopen_process(uint32_t process_id, uint64_t open_ticks);
 

@@ -1,6 +1,7 @@
 // Former holders of a file lock that the node does not kill.
 
 #include <csignal>
+#include <list>
 
 #include "cluster/local_cluster.h"
 
@@ -104,6 +105,51 @@ TEST_F(SurvivingLockHolderTest, CloseAfterANewMountDoesNotEndTheLoss) {
     EXPECT_THAT(holder.wait_for_exit().error_output, testing::HasSubstr("Input/output error"));
     EXPECT_FALSE(std::filesystem::remove(get_mount(1) / "stale")) << lock_command;
   }
+}
+
+TEST_F(SurvivingLockHolderTest, LockerThatClosesBeforeTheNextMountIsKilled) {
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  constexpr const char* kScript = R"py(
+import fcntl, os, sys, time
+directory, mount, name, function, action = sys.argv[1:]
+file = os.open(f"{mount}/{name}", os.O_RDWR | os.O_CREAT)
+getattr(fcntl, function)(file, fcntl.LOCK_EX)
+exec(action)
+os.mkdir(f"{directory}/{name}.locked")
+while not os.path.exists(f"{directory}/killed"):
+    time.sleep(0.02)
+os.closerange(3, 100)
+os.mkdir(f"{directory}/{name}.closed")
+sys.stdin.read()
+os.mkdir(f"{mount}/{name}.written")
+)py";
+  // In the last case a mapping delays the release, as if the node had ended just after the close.
+  const std::vector<CommandLine> cases = {
+      {"flock", "flock", ""},
+      {"lockf", "lockf", ""},
+      {"unlocked", "flock", "fcntl.flock(file, fcntl.LOCK_UN)"},
+      {"closed", "flock",
+       "import ctypes; ctypes.CDLL(None).mmap(None, 1, 1, 2, file, None); os.close(file)"}};
+  std::list<Subprocess> lockers;
+  for (CommandLine command : cases) {
+    command.insert(command.begin(), {"python3", "-c", kScript, get_directory(), get_mount(0)});
+    lockers.emplace_back(command);
+  }
+  const auto have_all_markers = [&](const std::string& suffix) {
+    return std::ranges::all_of(cases, [&](const CommandLine& arguments) {
+      return std::filesystem::exists(get_directory() / (arguments[0] + suffix));
+    });
+  };
+  ASSERT_TRUE(wait_until([&] { return have_all_markers(".locked"); }));
+  kill_processes({"node-0"});
+  write_file(get_directory() / "killed", "");
+  ASSERT_TRUE(wait_until([&] { return have_all_markers(".closed"); }));
+  restart_processes();
+  std::vector<int> exit_codes;
+  for (Subprocess& locker : lockers) {
+    exit_codes.push_back(locker.wait_for_exit().exit_code);
+  }
+  EXPECT_THAT(exit_codes, testing::ElementsAre(128 + SIGKILL, 128 + SIGKILL, 0, 0));
 }
 
 TEST_F(SurvivingLockHolderTest, NewMountAcceptsOtherUsersOfAFileWithAProcessLock) {
