@@ -10,6 +10,7 @@
 before it executes the command, and keeps the pipe open until then, so the coordinator may die at any moment.
 
 **Test.** `PowerFenceTest.CommandWithItsOwnProcessGroupDiesWithTheCoordinator` failed without the fix. The original case passes.
+In `CommandDiesWithACoordinatorThatHasJustStartedIt`, the command kills its coordinator as its first step. That test came after the fix, and was not seen to fail.
 
 **Cost.** None.
 

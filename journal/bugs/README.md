@@ -220,7 +220,7 @@ From reading, or seen once. None has a test.
 - **Restarts:** two steps of the recovery of requests have no test (7). A restart forgets deferred lookup errors, and the
   source of a rename onto a known directory. One during a rename's second attempt may give ESTALE (157).
   A restarted process may join another volume briefly, if that is being served.
-- **Locks:** a coordinator that dies just after it starts a fence command can leave it running (138). Dovecot once logged "duplicate transaction log sequence" after a pause.
+- **Locks:** Dovecot once logged "duplicate transaction log sequence" after a pause.
 - **Mail:** kills of node processes, which kill lock holders, damaged Dovecot's mdbox and mbox files. So did kills of its sessions on a local disk.
   One mbox run left 71 of 756 messages unfetched, probably because its client failed on a truncated one; two local runs left none.
 - **Space:** a node in a crash loop may postpone freeing on a full volume.

@@ -65,5 +65,19 @@ TEST_F(PowerFenceTest, CommandWithItsOwnProcessGroupDiesWithTheCoordinator) {
   EXPECT_TRUE(wait_until([&] { return !is_command_running(); }, 30s));
 }
 
+// The command's first step kills the coordinator, before timeout(1) starts another process group.
+TEST_F(PowerFenceTest, CommandDiesWithACoordinatorThatHasJustStartedIt) {
+  constexpr const char* kScript = R"(
+exec 9>>"$0"
+flock 9 && echo started >&9 && kill -KILL $PPID
+exec timeout 600 sh -c 'for i in $(seq 100); do [ -e "$0" ] && sleep 1; done' "$0")";
+  configure_power_fence(kScript, "power_fence_timeout = '600s'");
+  start_cluster({.node_count = 2, .lock_server_count = 1});
+  kill_processes({"node-1"});
+  wait_for_process_exit("lock-0");
+  ASSERT_EQ(read_file(record_path), "started\n");
+  EXPECT_TRUE(wait_until([&] { return !is_command_running(); }, 30s));
+}
+
 }  // namespace
 }  // namespace tandemfs
