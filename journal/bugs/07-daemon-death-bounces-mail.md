@@ -51,6 +51,10 @@ measured. SIGSTOP to the `tandemfs mount` process alone no longer pauses a node.
 | A partly read directory gave EIO | The node copies each pass into the shared memory, 16 MiB in all. A new scan could show both names of a rename. | `PartlyReadDirectoryContinuesItsPass` |
 | With 64 mounts, 4,200 waiting calls overflowed one mount's table, and any later crash disconnected all | The mounts share each table's capacity | `OneOfManyMountsCanHaveMostOfTheRequests` |
 | The supervisor gave up after five crashes in 30 s | The next process then fails the inherited requests, one of which may be the cause. The supervisor gives up only if five in a row never began to serve. | `CrashesOfProcessesThatHaveServedKeepTheMount` |
+| Passes beyond 16 MiB gave EIO | They are copied to an unlinked file that the supervisor holds. That doubles the use of `/tmp` by a large listing. | `PassesBeyondTheMemoryLimitContinue` |
+| SIGHUP or SIGUSR2 killed the supervisor | Both processes ignore them, and SIGXFSZ. A closed terminal no longer ends a node. | `HangupAndUnusedSignalsKeepTheMount` |
+| An idle node's supervisor was the larger process (19.9 and 19.5 MB), so the OOM killer would have chosen it | The node process raises its `oom_score_adj` by 1, which needs no privilege | `OomKillerPrefersTheNodeProcessToItsSupervisor`, which compares only that setting |
+| An unmounted mount point took writes | The systemd unit, and the helper for a line of fstab, make an empty one immutable. `rmdir` then needs `chattr -i`. | `MountHelperTest.UnmountedDirectoryOfAnFstabEntryAcceptsNoFile` |
 
 Handles of rename control files do not collide, by reading: each process starts them at a random 63-bit number.
 
@@ -75,11 +79,12 @@ Each mechanism was disabled in a scratch build.
 
 The first three are in `DaemonFailureTest`.
 
-- A killed supervisor disconnects the mount. The child could serve on, but SIGKILL of `tandemfs mount` is the released way to end a node, and the
-  next mount would be refused for its live id. Whichever processes hold the device can be killed together. No fix was written.
-- An unmounted mount point takes writes. Root can create files in any directory that is neither immutable nor covered by a mount, and both also
-  prevent the `rmdir` that follows an unmount in scripts. The deployment guide has the operator make it immutable.
-- A pass that does not fit into the 16 MiB gives EIO until it is rewound.
+- A killed supervisor disconnects the mount. In an [attempt](../../experiments/daemon_remainders/README.md) the child served on, and a write succeeded.
+  But the documented `kill -9`, `fusermount3 -u -z` and `mount` then failed with "node id 0 is in use", because a process had a file open.
+  Whichever processes hold the device can also be killed together.
+- A mount point takes writes while it is unmounted if it is not empty, if its filesystem has no immutable attribute, or if it was mounted by hand.
+  Scripts remove such a directory after the unmount, which the attribute prevents.
+- A pass that fits neither into the 16 MiB nor into `/tmp` gives EIO until it is rewound.
 - A table that has overflowed stays so, because the lost record cannot be rebuilt. That takes two million open files or 262,144 waiting calls.
 
 ## Failed attempts and wrong guesses

@@ -13,4 +13,6 @@ the safe answer, and lasts only while the block server is down. The error now me
 
 **Cost.** None, since only the message changed. Start the block server first, or mount the copy on another machine.
 
-**Failed attempts and wrong guesses.** No fix was tried, for the reason above.
+**Failed attempts and wrong guesses.** An [attempt](../../experiments/daemon_remainders/README.md) mounted anyway, and made a surviving holder of each process that had
+a locked file open. The copy mounted, and refused that process. But the list of such holders is named after the volume's id, so the original node inherited it at its
+next restart, and gave EIO to a process that had lost no lock. The refusal does less harm.

@@ -12,6 +12,7 @@ struct Arguments {
   std::vector<std::string> mount_flags;
   std::string pid_path;
   uint32_t node_id = 0;
+  bool protects_mount_points = false;
 };
 
 Result<int> run_mount_command(const Arguments& arguments) {
@@ -22,6 +23,7 @@ Result<int> run_mount_command(const Arguments& arguments) {
                            .polling_duration = settings.polling_duration,
                            .allows_shared_mappings = settings.allows_shared_mappings,
                            .serves_rename_ioctl = settings.serves_rename_ioctl,
+                           .protects_mount_points = arguments.protects_mount_points,
                            .mount_flags = arguments.mount_flags};
   if (!arguments.mount_points.empty()) {
     fuse_options.mount_points = {arguments.mount_points.begin(), arguments.mount_points.end()};
@@ -69,6 +71,9 @@ void add_mount_command(CLI::App& app, int& exit_code) {
       ->check(CLI::IsMember({"ro", "noexec"}));
   command.add_option("--pid-file", arguments.pid_path,
                      "Keep the id of the process that serves the mounts in this file");
+  command.add_flag(
+      "--protect-mount-points", arguments.protects_mount_points,
+      "Make each empty mount point immutable, so that it takes no file while unmounted");
   add_cluster_options(command, arguments.sources);
   add_setting_options(
       command, arguments.sources,

@@ -175,6 +175,11 @@ class NodeProcess {
             errno, fmt::format("cannot remove the disconnected mount; run: fusermount3 -u -z {}",
                                mount_point.string()));
       }
+      if (const Status status =
+              options_.protects_mount_points ? protect_mount_point(mount_point) : Status();
+          !status) {
+        spdlog::warn("{}; it takes writes while it is unmounted", status.error().to_string());
+      }
       FuseSession& session =
           sessions_.emplace_back(loop_, file_system, *notifiers_[index], link_, index, options_);
       CO_TRY(session.mount());

@@ -29,6 +29,7 @@ struct FuseOptions {
   // pinned, and writes dirty pages one by one, so shared mappings can lose stores.
   bool allows_shared_mappings = false;
   bool serves_rename_ioctl = false;      // See RenameChannel.
+  bool protects_mount_points = false;    // See protect_mount_point.
   std::vector<std::string> mount_flags;  // "ro" and "noexec".
 };
 

@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/fs.h>
 #include <linux/openat2.h>
 #include <spawn.h>
+#include <sys/ioctl.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -54,6 +56,26 @@ void run_fusermount(const std::filesystem::path& mount_point) {
 bool is_disconnected_mount(const std::filesystem::path& path) {
   struct statfs statistics{};
   return statfs(path.c_str(), &statistics) != 0 && (errno == ENOTCONN || errno == ECONNABORTED);
+}
+
+Status protect_mount_point(const std::filesystem::path& path) {
+  if (struct statx status{};
+      statx(AT_FDCWD, path.c_str(), AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC, 0, &status) == 0 &&
+      (status.stx_attributes & (STATX_ATTR_IMMUTABLE | STATX_ATTR_MOUNT_ROOT)) != 0) {
+    return {};
+  }
+  const std::string context = fmt::format("cannot make mount point {} immutable", path.string());
+  if (std::error_code error; !std::filesystem::is_empty(path, error)) {
+    return make_system_error(error ? error.value() : ENOTEMPTY, context);
+  }
+  const FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  int flags = 0;
+  if (ioctl(directory.get(), FS_IOC_GETFLAGS, &flags) != 0) {
+    return make_system_error(errno, context);
+  }
+  flags |= FS_IMMUTABLE_FL;
+  const bool is_protected = ioctl(directory.get(), FS_IOC_SETFLAGS, &flags) == 0 || errno == EROFS;
+  return is_protected ? Status() : make_system_error(errno, context);
 }
 
 FileDescriptor resolve_path(const FileDescriptor& directory, const std::filesystem::path& path,

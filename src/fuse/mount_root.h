@@ -9,6 +9,10 @@ namespace tandemfs {
 // Whether `path` is a FUSE mount whose daemon has exited, or exits during this call.
 bool is_disconnected_mount(const std::filesystem::path& path);
 
+// Sets the immutable attribute of the directory `path`, so that it takes no file while nothing is
+// mounted on it. Leaves the root of a mount unchanged, and fails if the directory is not empty.
+Status protect_mount_point(const std::filesystem::path& path);
+
 // Returns an O_PATH descriptor, or an empty one. Follows no symbolic link. `flags` combines further
 // RESOLVE_ values of openat2.
 FileDescriptor resolve_path(const FileDescriptor& directory, const std::filesystem::path& path,

@@ -5,7 +5,9 @@
 #include <dirent.h>
 #include <fmt/format.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
+#include "base/bytes.h"
 #include "cluster/file_helpers.h"
 
 namespace tandemfs {
@@ -28,7 +30,7 @@ inline std::vector<std::string> read_names(const FileDescriptor& directory,
 }
 
 // Returns streams of `path` that have returned "." and "..". Their passes exceed the 16 MiB that a
-// node keeps for its next process.
+// node keeps in memory for its next process.
 inline std::vector<FileDescriptor> fill_listing_table(const Path& path) {
   for (int index = 0; index < 100; ++index) {
     write_file(path / fmt::format("{:0255}", index), "");
@@ -38,6 +40,12 @@ inline std::vector<FileDescriptor> fill_listing_table(const Path& path) {
     EXPECT_EQ(read_names(directories.emplace_back(open_file(path, O_RDONLY)), 1).size(), 2);
   }
   return directories;
+}
+
+// Leaves the node process space for its log, but not for the passes of fill_listing_table.
+inline void limit_listing_file(pid_t process_id) {
+  const rlimit limit{kMebibyte, kMebibyte};
+  ASSERT_EQ(prlimit(process_id, RLIMIT_FSIZE, &limit, nullptr), 0);
 }
 
 }  // namespace tandemfs

@@ -30,12 +30,26 @@ class MountHelperTest : public ClusterTest {
   void TearDown() override {
     umount2(bind_mount_point.c_str(), MNT_DETACH);
     run_command({TANDEMFS_PACKAGING_DIRECTORY "/umount.fuse.tandemfs", mount_point, "--lazy"});
+    if (fs::exists(fstab_path)) {
+      run_command({"chattr", "-i", mount_point});
+    }
     ClusterTest::TearDown();
   }
 
   void run_helper(const std::string& options) {
-    run_checked_command({get_directory() / "sbin/mount.tandemfs", "tandemfs", mount_point, "-o",
+    run_checked_command({"env", "LIBMOUNT_FSTAB=" + fstab_path.string(),
+                         get_directory() / "sbin/mount.tandemfs", "tandemfs", mount_point, "-o",
                          options + ",id=1,config=" + get_config_path().string()});
+  }
+
+  void add_fstab_entry() {
+    write_file(fstab_path, "tandemfs " + mount_point.string() + "/ tandemfs id=1 0 0\n");
+  }
+
+  void mount_and_unmount() {
+    run_helper("rw");
+    EXPECT_EQ(try_write_file(mount_point / "file", "data"), 0);
+    run_checked_command({TANDEMFS_PACKAGING_DIRECTORY "/umount.fuse.tandemfs", mount_point});
   }
 
   static uint64_t get_mount_flags(const Path& path) {
@@ -45,8 +59,33 @@ class MountHelperTest : public ClusterTest {
   }
 
   const Path mount_point = get_directory() / "mount";
+  const Path fstab_path = get_directory() / "fstab";
   const Path bind_mount_point = get_directory() / "bound";
 };
+
+TEST_F(MountHelperTest, UnmountedDirectoryOfAnFstabEntryAcceptsNoFile) {
+  if (run_command({"chattr", "+i", bind_mount_point}).exit_code != 0) {
+    GTEST_SKIP() << "cannot set the immutable attribute";
+  }
+  run_checked_command({"chattr", "-i", bind_mount_point});
+  add_fstab_entry();
+  for (int count = 0; count < 2; ++count) {
+    mount_and_unmount();
+    EXPECT_EQ(try_write_file(mount_point / "local", ""), EPERM);
+  }
+}
+
+TEST_F(MountHelperTest, NonemptyDirectoryOfAnFstabEntryStaysMutable) {
+  add_fstab_entry();
+  write_file(mount_point / "local", "");
+  mount_and_unmount();
+  EXPECT_TRUE(fs::remove(mount_point / "local"));
+}
+
+TEST_F(MountHelperTest, DirectoryWithoutAnFstabEntryCanBeRemoved) {
+  mount_and_unmount();
+  EXPECT_TRUE(fs::remove(mount_point));
+}
 
 TEST_F(MountHelperTest, ReadOnlyMountIsNeverWritable) {
   {

@@ -245,8 +245,73 @@ TEST_F(RestartTest, PartlyReadDirectoryContinuesItsPass) {
   EXPECT_THAT(read_names(directory), testing::Contains(testing::EndsWith(".new")).Times(60));
 }
 
+// The last stream has several batches in the file, whose earlier content has been truncated.
+TEST_F(RestartTest, PassesBeyondTheMemoryLimitContinue) {
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  const Path path = get_mount(0) / "large";
+  fs::create_directory(path);
+  write_file(path / "file", "");
+  for (int index = 0; index < 1100; ++index) {
+    fs::create_hard_link(path / "file", path / fmt::format("{:0250}", index));
+  }
+  fill_listing_table(get_mount(0));
+  std::vector<FileDescriptor> directories = fill_listing_table(get_mount(0));
+  const std::vector<std::string> root_names = read_names(open_file(get_mount(0), O_RDONLY));
+  const std::vector<std::string> expected_names = read_names(open_file(path, O_RDONLY));
+  FileDescriptor large_directory = open_file(path, O_RDONLY);
+  std::vector<std::string> names = read_names(large_directory, 1);
+  fs::rename(path / "file", path / "renamed");
+  for (const size_t min_count : {size_t{500}, SIZE_MAX}) {
+    crash_node_process("node-0");
+    std::ranges::copy(read_names(large_directory, min_count), std::back_inserter(names));
+  }
+  ASSERT_EQ(names, expected_names);
+  EXPECT_THAT(root_names, testing::IsSupersetOf(read_names(directories.back())));
+  EXPECT_EQ(read_names(directories[directories.size() - 2]), read_names(directories.front()));
+
+  const auto get_temporary_bytes = [&] {
+    off_t byte_count = 0;
+    for (const Path& entry :
+         fs::directory_iterator(fmt::format("/proc/{}/fd", get_process_id("node-0")))) {
+      if (struct stat status{};
+          stat(entry.c_str(), &status) == 0 && S_ISREG(status.st_mode) && status.st_nlink == 0) {
+        byte_count += status.st_size;
+      }
+    }
+    return byte_count;
+  };
+  ASSERT_GT(get_temporary_bytes(), 0);
+  directories.clear();
+  large_directory = FileDescriptor();
+  EXPECT_TRUE(wait_until([&] { return get_temporary_bytes() == 0; }));
+}
+
+TEST_F(RestartTest, OomKillerPrefersTheNodeProcessToItsSupervisor) {
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  const auto read_adjustment = [&](const std::string& name) {
+    return std::stoi(read_file(fmt::format("/proc/{}/oom_score_adj", get_process_id(name))));
+  };
+  const int supervisor_adjustment = read_adjustment(*find_supervisor_name("node-0"));
+  if (std::abs(supervisor_adjustment) == 1000) {
+    GTEST_SKIP() << "oom_score_adj is at its limit";
+  }
+  EXPECT_GT(read_adjustment("node-0"), supervisor_adjustment);
+}
+
+TEST_F(RestartTest, HangupAndUnusedSignalsKeepTheMount) {
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  const pid_t process_id = get_process_id("node-0");
+  for (const int signal_number : {SIGHUP, SIGUSR2}) {
+    ASSERT_EQ(kill(get_process_id(*find_supervisor_name("node-0")), signal_number), 0);
+    ASSERT_EQ(kill(process_id, signal_number), 0);
+  }
+  EXPECT_EQ(try_write_file(get_mount(0) / "file", "data"), 0);
+  EXPECT_EQ(get_process_id("node-0"), process_id);
+}
+
 TEST_F(RestartTest, PassBeyondTheRecordedBytesFailsUntilItIsRewound) {
   start_cluster({.node_count = 1, .lock_server_count = 1});
+  limit_listing_file(get_process_id("node-0"));
   const std::vector<FileDescriptor> directories = fill_listing_table(get_mount(0));
   crash_node_process("node-0");
   std::array<char, kBlockBytes> buffer{};
@@ -258,6 +323,7 @@ TEST_F(RestartTest, PassBeyondTheRecordedBytesFailsUntilItIsRewound) {
 
 TEST_F(RestartTest, ClosedDirectoriesLeaveSpaceForLaterPasses) {
   start_cluster({.node_count = 1, .lock_server_count = 1});
+  limit_listing_file(get_process_id("node-0"));
   fill_listing_table(get_mount(0));
   const size_t name_count = list_names(get_mount(0)).size() + 2;
   const FileDescriptor directory = open_file(get_mount(0), O_RDONLY);

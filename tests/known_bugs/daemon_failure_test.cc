@@ -33,15 +33,17 @@ TEST_F(DaemonFailureTest, MountPointOfAStoppedNodeAcceptsNoFile) {
   EXPECT_KNOWN_BUG(7, try_write_file(get_mount(0) / "file", "data") != 0);
 }
 
-TEST_F(DaemonFailureTest, EveryPartlyReadDirectoryContinuesAfterARestart) {
+TEST_F(DaemonFailureTest, EveryPartlyReadDirectoryContinuesWithoutTemporarySpace) {
   start_cluster({.node_count = 1, .lock_server_count = 1});
+  limit_listing_file(get_process_id("node-0"));
   const std::vector<FileDescriptor> directories = fill_listing_table(get_mount(0));
   crash_node_process("node-0");
   dirent64 entry{};
   EXPECT_KNOWN_BUG(7, getdents64(directories.back().get(), &entry, sizeof(entry)) > 0);
 }
 
-// While no process of the node runs, nothing can observe who has the descriptor.
+// The shell has not set the lock, and while no process of the node runs, nothing can observe that
+// it has the descriptor.
 TEST_F(DaemonFailureTest, CloseBeforeTheNextMountDoesNotEndTheLossOfALock) {
   start_cluster({.node_count = 1, .lock_server_count = 1});
   constexpr const char* kScript = R"sh(

@@ -4,7 +4,7 @@
 // it. A new scan could show both names of a rename, or neither.
 
 #include "fs/file_system.h"
-#include "fuse/restart/shared_table.h"
+#include "fuse/restart/listing_file.h"
 
 namespace tandemfs {
 
@@ -12,13 +12,14 @@ class ListingTable {
  public:
   ListingTable();
   // Shares its capacity with `sibling`.
-  explicit ListingTable(const ListingTable* sibling) : chunks_(sibling->chunks_.create_sibling()) {}
+  explicit ListingTable(const ListingTable* sibling)
+      : chunks_(sibling->chunks_.create_sibling()), file_(&sibling->file_) {}
 
   // Each node process calls this first.
   void recover_state();
 
   // Returns a listing that copies each pass of `listing`. If `is_inherited`, it first continues the
-  // pass of an earlier process, and fails with EIO if the table had no space for that.
+  // pass of an earlier process, and fails with EIO if neither memory nor file had space for that.
   std::unique_ptr<DirectoryListing> wrap_listing(uint64_t handle,
                                                  std::unique_ptr<DirectoryListing> listing,
                                                  bool is_inherited);
@@ -27,7 +28,7 @@ class ListingTable {
  private:
   class RecordedListing;
 
-  // A pass is complete if it has the chunk with index 0, which holds no entry.
+  // The one with index 0 holds no entry; see pass_records.h.
   struct Chunk {
     uint64_t handle = 0;
     uint64_t index = 0;
@@ -39,6 +40,7 @@ class ListingTable {
   };
 
   SharedTable<Chunk> chunks_;
+  ListingFile file_;
 };
 
 }  // namespace tandemfs

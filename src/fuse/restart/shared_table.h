@@ -58,6 +58,14 @@ class SharedTable {
   // Whether an insertion into this table or a sibling has ever failed.
   bool has_overflowed() const { return pool_->header->has_overflowed; }
 
+  // Whether this table and its siblings are empty.
+  bool are_all_slots_free() const { return pool_->free_slots.size() == pool_->header->slot_count; }
+
+  // Is below the capacity, and unique among the records of this table and its siblings.
+  size_t get_slot_index(const Record& record) const {
+    return slots_by_key_.at(record.get_key()) - pool_->slots;
+  }
+
   std::vector<Record*> list_records() const {
     std::vector<Record*> records;
     for (Slot& slot : get_slots()) {

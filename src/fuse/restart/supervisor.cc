@@ -1,5 +1,6 @@
 #include "fuse/restart/supervisor.h"
 
+#include <linux/oom.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
@@ -35,6 +36,14 @@ Status write_pid_file(const std::filesystem::path& path, pid_t process_id) {
     return make_system_error(errno, "cannot write " + path.string());
   }
   return {};
+}
+
+// An idle node process is no larger than its supervisor, whose death would disconnect the mounts.
+void raise_oom_score() {
+  constexpr const char* kPath = "/proc/self/oom_score_adj";
+  if (int score = 0; std::ifstream(kPath) >> score && score > OOM_SCORE_ADJ_MIN) {
+    std::ofstream(kPath) << std::min(score + 1, OOM_SCORE_ADJ_MAX);
+  }
 }
 
 class Supervisor {
@@ -98,7 +107,10 @@ class Supervisor {
       sigaddset(&signals, signal_number);
     }
     std::signal(SIGCHLD, SIG_DFL);
-    std::signal(SIGPIPE, SIG_IGN);
+    // Their default action would disconnect the mounts. The node process inherits this.
+    for (const int signal_number : {SIGHUP, SIGPIPE, SIGUSR2, SIGXFSZ}) {
+      std::signal(signal_number, SIG_IGN);
+    }
     sigprocmask(SIG_BLOCK, &signals, &node_signal_mask_);
     sigaddset(&node_signal_mask_, SIGUSR1);
     signals_ = FileDescriptor(signalfd(-1, &signals, SFD_CLOEXEC));
@@ -128,6 +140,7 @@ class Supervisor {
     if (getppid() != supervisor_id) {
       return EXIT_FAILURE;
     }
+    raise_oom_score();
     signals_ = FileDescriptor();
     message_socket_ = FileDescriptor();
     supervision_socket_ = FileDescriptor();
