@@ -202,6 +202,10 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 182 | [A node's first mount on a full filesystem stalled the others](182-first-mount-on-full-filesystem.md) |
 | 184 | [An empty fence program counted as a success](184-empty-fence-program.md) |
 | 185 | [A local exchange detached the mounts below its directories](185-local-exchange-detaches-mounts.md) |
+| 186 | [A line of fstab with `x-systemd.automount` never mounted](186-automount-never-mounts.md) |
+| 187 | [SIGUSR1 to the unit of an fstab mount unmounted it](187-counter-signal-unmounts.md) |
+| 188 | [`tandemfs mount DIRECTORY/.` hung](188-mount-point-with-dot-hangs.md) |
+| 189 | [A read failed because another process had lost an `fcntl` lock](189-shared-descriptor-read-fails.md) |
 | 190 | [A mount below an equal name caused ESTALE](190-unrelated-mount-gives-estale.md) |
 | 191 | [A repair got an older `nbdcopy` image accepted](191-repair-accepts-older-copy.md) |
 | 193 | [ENOSPC persisted after a crash had lost the pending discards](193-lost-discards-keep-enospc.md) |

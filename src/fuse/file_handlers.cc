@@ -67,15 +67,16 @@ Task<Status> open_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, in
 }
 
 Task<Status> read_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, uint64_t offset,
-                       size_t length, uint64_t handle) {
+                       size_t length, Writer reader) {
   const Bytes data = CO_TRY(co_await adapter.get_file_system().read(
       adapter.get_inode(node), offset, length, make_open_file(request, node, {})));
-  // The reader believes that its lock excludes writers.
-  if (get_lost_locks(adapter).contains_handle(handle)) {
-    co_return make_error(EIO);
-  }
+  const bool has_lost_lock = get_lost_locks(adapter).contains_handle(reader.file.handle);
   if (!data.empty()) {
     co_await adapter.get_kernel_sizes().get_size(node).raise_size(offset + data.size());
+  }
+  // A former holder believes that its lock excludes writers. Another process may share its handle.
+  if (has_lost_lock) {
+    CO_TRY(co_await get_lost_locks(adapter).check_call(reader));
   }
   if (!adapter.are_read_buffers_pinned()) {
     co_await fill_read_buffer({get_thread_id(request), adapter.get_device_number(),
@@ -194,7 +195,7 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
       get_lost_locks(adapter).record_page_read(adapter.get_inode(node), get_writer(request, *file));
       start_handler(read_pages, request, node, offset, length, file->fh);
     } else {
-      start_handler(read_file, request, node, offset, length, file->fh);
+      start_handler(read_file, request, node, offset, length, get_writer(request, *file));
     }
   };
   operations.write = [](fuse_req_t request, fuse_ino_t node, const char* data, size_t length,

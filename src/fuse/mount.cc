@@ -276,8 +276,10 @@ class NodeProcess {
   TaskScope stoppable_;
 };
 
-// Mounting inside one of its own mounts would make the daemon wait for itself.
-Status validate_mount_points(const std::vector<std::filesystem::path>& mount_points) {
+// Mounting inside one of its own mounts, or by a path that leads through one, as DIRECTORY/. does,
+// would make the daemon wait for itself.
+Result<std::vector<std::filesystem::path>> resolve_mount_points(
+    const std::vector<std::filesystem::path>& mount_points) {
   std::vector<std::filesystem::path> paths;
   for (const std::filesystem::path& mount_point : mount_points) {
     std::error_code error;
@@ -296,17 +298,18 @@ Status validate_mount_points(const std::vector<std::filesystem::path>& mount_poi
             EINVAL, fmt::format("mount points {} and {} overlap", other.string(), path.string()));
       }
     }
-    paths.push_back(path);
+    // The removal of ".." changes the meaning of a path with a symbolic link.
+    paths.push_back(is_disconnected && !is_disconnected_mount(path) ? mount_point : path);
   }
-  return {};
+  return paths;
 }
 
 }  // namespace
 
-Status run_mount(const ClusterKey& key, MountOptions mount_options, const FuseOptions& fuse_options,
+Status run_mount(const ClusterKey& key, MountOptions mount_options, FuseOptions fuse_options,
                  SupervisorLink& link) {
   if (!link.is_restart()) {
-    TRY(validate_mount_points(fuse_options.mount_points));
+    fuse_options.mount_points = TRY(resolve_mount_points(fuse_options.mount_points));
   }
   Notifiers notifiers;
   for (const ConnectionState& connection : link.connections) {

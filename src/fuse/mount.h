@@ -38,7 +38,7 @@ struct FuseOptions {
 // joined. As root, it replaces the mount of a node that was killed. If `link` has the
 // connections of an earlier process, it serves those instead of mounting. Sets
 // `mount_options.on_inode_unlinked`. Forks, so no other thread may hold a lock.
-Status run_mount(const ClusterKey& key, MountOptions mount_options, const FuseOptions& fuse_options,
+Status run_mount(const ClusterKey& key, MountOptions mount_options, FuseOptions fuse_options,
                  SupervisorLink& link);
 
 }  // namespace tandemfs

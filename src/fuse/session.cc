@@ -161,7 +161,7 @@ Status FuseSession::mount() {
   std::error_code error;
   const std::filesystem::path canonical_path = std::filesystem::canonical(mount_point_, error);
   // libfuse prints the reason of a failure to stderr.
-  if (error || fuse_session_mount(session_, mount_point_.c_str()) != 0) {
+  if (error || fuse_session_mount(session_, canonical_path.c_str()) != 0) {
     return make_error(EIO, fmt::format("cannot mount FUSE on {}", mount_point_.string()));
   }
   mount_root_ = MountRoot(canonical_path);

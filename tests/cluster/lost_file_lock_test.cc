@@ -257,6 +257,29 @@ TEST_F(FormerHolderTest, InheritedDescriptorsCountAndOtherOpensOfTheLockFileDoNo
   EXPECT_EQ(read_file(get_mount(1) / "journal"), "valid");
 }
 
+// The holder cannot close the file while its write waits, so its lock is still listed as lost.
+TEST_F(FormerHolderTest, WaitingReadThroughTheSharedDescriptorOfAProcessLockSucceeds) {
+  const FileDescriptor file = open_on(0);
+  const SuspendedProcess holder([&](const Suspend& suspend) {
+    if (try_lock(file, F_SETLK, F_WRLCK) == 0) {
+      suspend();
+    }
+    return try_write(file, "stale");
+  });
+  const SuspendedProcess reader([&](const Suspend& suspend) {
+    suspend();
+    char byte = 0;
+    return get_errno(pread(file.get(), &byte, 1, 0));
+  });
+  take_lock_from_paused_node();
+  holder.resume();
+  reader.resume();
+  std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  resume_node();
+  EXPECT_EQ(reader.wait_for_exit(), 0);
+  EXPECT_EQ(holder.wait_for_exit(), kKilledExitCode);
+}
+
 TEST_F(FormerHolderTest, SharedDescriptorOfAProcessLockDoesNotCount) {
   const FileDescriptor file = open_on(0);
   const SuspendedProcess holder([&](const Suspend& suspend) {

@@ -3,6 +3,8 @@
 #include <sys/mount.h>
 #include <sys/statvfs.h>
 
+#include <csignal>
+#include <fstream>
 #include <regex>
 #include <thread>
 
@@ -85,6 +87,53 @@ TEST_F(MountHelperTest, NonemptyDirectoryOfAnFstabEntryStaysMutable) {
 TEST_F(MountHelperTest, DirectoryWithoutAnFstabEntryCanBeRemoved) {
   mount_and_unmount();
   EXPECT_TRUE(fs::remove(mount_point));
+}
+
+// systemctl kill signals every process of a unit.
+TEST_F(MountHelperTest, CounterSignalToAllProcessesKeepsTheMount) {
+  run_helper("rw");
+  size_t process_count = 0;
+  for (const Path& entry : fs::directory_iterator("/proc")) {
+    std::string command;
+    for (std::ifstream file(entry / "cmdline"); std::getline(file, command, '\0');) {
+      if (command == mount_point) {
+        process_count += kill(std::stoi(entry.filename()), SIGUSR1) == 0 ? 1 : 0;
+        break;
+      }
+    }
+  }
+  ASSERT_GE(process_count, 3);
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+  EXPECT_EQ(try_write_file(mount_point / "file", "data"), 0);
+  EXPECT_THAT(list_names(get_mount(0)), testing::ElementsAre("file"));
+  EXPECT_EQ(
+      run_command({TANDEMFS_PACKAGING_DIRECTORY "/umount.fuse.tandemfs", mount_point}).exit_code,
+      0);
+}
+
+// autofs blocks an access by any other process group until the reader of its pipe has answered.
+TEST_F(MountHelperTest, NodeMountsOnAnAutomountPoint) {
+  constexpr const char* kScript = R"py(
+import os, subprocess, sys
+reader, writer = os.pipe()
+options = f"fd={writer},pgrp={os.getpgrp()},minproto=5,maxproto=5,direct"
+if subprocess.call(["mount", "-t", "autofs", "-o", options, "test", sys.argv[3]], pass_fds=[writer]):
+    sys.exit(77)
+sys.exit(subprocess.call(sys.argv[1:]))
+)py";
+  const ProcessResult result = run_command(
+      {"setsid", "--wait", "python3", "-c", kScript, get_directory() / "sbin/mount.tandemfs",
+       "tandemfs", mount_point, "-o", "id=1,timeout=30,config=" + get_config_path().string()});
+  if (result.exit_code == 77) {
+    GTEST_SKIP() << "cannot mount autofs";
+  }
+  EXPECT_EQ(result.exit_code, 0) << result.error_output;
+  if (result.exit_code == 0) {
+    EXPECT_EQ(
+        run_command({TANDEMFS_PACKAGING_DIRECTORY "/umount.fuse.tandemfs", mount_point}).exit_code,
+        0);
+  }
+  EXPECT_EQ(umount2(mount_point.c_str(), MNT_DETACH), 0);
 }
 
 TEST_F(MountHelperTest, ReadOnlyMountIsNeverWritable) {

@@ -332,6 +332,19 @@ TEST_F(RestartTest, ClosedDirectoriesLeaveSpaceForLaterPasses) {
   EXPECT_EQ(read_count + read_names(directory).size(), name_count);
 }
 
+// The second path leads through the first mount.
+TEST_F(RestartTest, MountPointsMayHaveDotComponents) {
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  const Path first = get_mount(1);
+  const Path second = get_mount(1) += ".1";
+  fs::create_directory(first);
+  fs::create_directory(second);
+  start_daemon("node-1", {"mount", first / ".", first / ".." / second.filename(), "--id", "1"});
+  ASSERT_TRUE(wait_for_log("node-1", "is mounted on", 30s));
+  EXPECT_EQ(wait_for_result(start_write(second / "file"), 30s), 0);
+  EXPECT_THAT(list_names(first), ElementsAre("file"));
+}
+
 TEST_F(RestartTest, BindMountOutlivesTheNodeProcess) {
   start_cluster({.node_count = 1, .lock_server_count = 1});
   const Path path = get_directory() / "bind";

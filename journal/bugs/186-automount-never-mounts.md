@@ -1,0 +1,16 @@
+# 186: a line of fstab with `x-systemd.automount` never mounted
+
+**Found by** an independent tester of the operator's tools.
+
+**Symptom.** The first access blocked until the mount timed out.
+
+**Cause.** autofs blocks each access to the directory until the mount has ended, except by the automounter's process group. The helper
+started the node in a new session, so the node's check of its mount point waited for itself.
+
+**Fix.** On an autofs directory, the node stays in the helper's process group.
+
+**Test.** `MountHelperTest.NodeMountsOnAnAutomountPoint`, which needs a kernel with autofs.
+
+**Cost.** None.
+
+**Failed attempts and wrong guesses.** None.
