@@ -8,7 +8,7 @@
 
 **Fix.** That request is SIGALRM. The shell and the log's pipeline ignore SIGUSR1 and SIGUSR2.
 
-**Test.** `MountHelperTest.CounterSignalToAllProcessesKeepsTheMount` failed without the fix.
+**Test.** `MountHelperTest.CounterSignalToAllProcessesKeepsTheMount` failed without the fix. The original case, under systemd, was not rerun.
 
 **Cost.** None.
 

@@ -93,6 +93,8 @@ A descriptor that was closed and opened again during its inspection counted as u
 - A process that inherited a mapping and also has a descriptor of its own of that file is taken to be unrelated.
 - A lookup or `stat` that a surviving holder started before the rejoin is answered.
 
+The last three have no test, and no fix was attempted.
+
 ## Failed attempts and wrong guesses
 
 `IndexStaysConsistentWhenItsNodeIsFencedDuringASync` timed out with the fix. Its killed session was never

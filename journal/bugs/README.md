@@ -49,6 +49,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 170 | [A waiting node was admitted to an older image](170-waiting-node-admitted-to-older-image.md) |
 | 171 | [A killed `rmdir` or `rename` detaches mounts on Linux 6.1 and 6.12](171-killed-removal-detaches-mounts.md) |
 | 183 | [`sendfile` beside a `link` into the root stalls for 12 s](183-sendfile-waits-for-root-lock.md) |
+| 196 | [A path reaches the empty directory while a disconnected mount is replaced](196-replaced-mount-gives-enoent.md) |
 
 ## Fixed
 
