@@ -23,7 +23,7 @@ same call, which is all that a local disk does. A former holder's lookup of such
 ## Test
 
 `RefusedLookupTest.MountsSurviveWalksThatRaceAChangeOfTheMode` runs in the guests, and lost both mounts on 6.1 without
-the fix. It passes on 6.1 and 6.12, and both original cases pass on 6.1. The lock holder's case is `FormerHolderRefusedLookupTest`, which also runs in the guests.
+the fix. It passes on 6.1 and 6.12, and both original cases pass on 6.1. The lock holder's case is `FormerHolderRefusedLookupTest`, which also runs in the guests, and lost its mount on 6.1 when the node answered EIO.
 
 ## Cost
 

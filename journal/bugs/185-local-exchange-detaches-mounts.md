@@ -19,9 +19,10 @@ which checks a dentry after another thread has looked up its former name.
 `MountsSurviveLocalExchangesDuringLookups` 3 of 3 without the second. The original script passes in both modes, with over 2,600 exchanges each.
 
 **Cost.** Each rename of a directory reads up to four mount tables. With a mount below it, walks through its parents wait for the rename, and
-it waits up to 2 s for the walks that have begun.
+it waits up to 2 s for the walks that have begun. A thread that computes right after its request adds up to 200 ms.
 
 **Remains,** as part of [59](59-mounts-detached.md): a mount that is only in a third namespace, a walk that takes longer than those 2 s or whose
 thread the node cannot inspect, and the helper's own walk to a subdirectory that has just moved. These are known from the code.
 
-**Failed attempts and wrong guesses.** With only the first part, a concurrent `stat` still lost a mount after 22 exchanges.
+**Failed attempts and wrong guesses.** With only the first part, a concurrent `stat` still lost a mount after 22 exchanges. The barrier first gave a runnable thread 5 ms of
+CPU time to reach its dentry. The second test then failed in an emulated 6.1 guest on a busy host. With 200 ms it passed on 6.1 and 6.12.

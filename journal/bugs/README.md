@@ -50,6 +50,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 171 | [A killed `rmdir` or `rename` detaches mounts on Linux 6.1 and 6.12](171-killed-removal-detaches-mounts.md) |
 | 183 | [`sendfile` beside a `link` into the root stalls for 12 s](183-sendfile-waits-for-root-lock.md) |
 | 196 | [A path reaches the empty directory while a disconnected mount is replaced](196-replaced-mount-gives-enoent.md) |
+| 197 | [An inotify watch misses a write through another name](197-watch-misses-other-name.md) |
 
 ## Fixed
 
@@ -210,6 +211,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 190 | [A mount below an equal name caused ESTALE](190-unrelated-mount-gives-estale.md) |
 | 191 | [A repair got an older `nbdcopy` image accepted](191-repair-accepts-older-copy.md) |
 | 193 | [ENOSPC persisted after a crash had lost the pending discards](193-lost-discards-keep-enospc.md) |
+| 195 | [A restart during a local rename detached a mount](195-restart-during-rename-detaches-mount.md) |
 
 ## Leads
 

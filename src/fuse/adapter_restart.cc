@@ -132,6 +132,12 @@ Task<std::vector<Bytes>> FuseAdapter::resume_connection(int device) {
     }
     // Another error than EIO would deny the effect, and ESTALE would repeat the call.
     connection_.write_reply(device, request.header, reply ? 0 : EIO, reply.value_or(Bytes()));
+    if (reply && (opcode == FUSE_RENAME || opcode == FUSE_RENAME2)) {
+      const NodeId target_parent =
+          ByteReader(request.body_prefix).read_struct<fuse_rename_in>()->newdir;
+      walk_barrier_.record_resumed_rename(static_cast<pid_t>(request.header.pid),
+                                          {request.header.nodeid, target_parent});
+    }
   }
 
   std::map<NodeId, SizeBounds> append_offsets;  // Of open files. restore_handle resets the records.

@@ -441,8 +441,11 @@ Task<Result<bool>> RenameGuard::are_lookups_consistent(const History& history, I
 
 Task<bool> RenameGuard::is_moved_source(pid_t thread_id, InodeId inode) {
   const auto found = histories_.find(thread_id);
-  if (found == histories_.end() || !found->second.is_rename_target ||
-      found->second.previous.inode != inode) {
+  if (found == histories_.end() || found->second.has_unknown_start) {
+    const SystemCall::Kind kind = (co_await inspect_system_call(thread_id)).kind;
+    co_return kind == SystemCall::Kind::kRename || kind == SystemCall::Kind::kUnknown;
+  }
+  if (!found->second.is_rename_target || found->second.previous.inode != inode) {
     co_return false;
   }
   const Lookup source = found->second.previous;

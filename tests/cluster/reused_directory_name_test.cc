@@ -153,6 +153,31 @@ TEST_F(ReusedDirectoryNameTest, MountsSurviveLocalExchangesDuringLookups) {
   });
 }
 
+TEST_F(ReusedDirectoryNameTest, MountSurvivesRestartsDuringLocalRenamesAndLookups) {
+  constexpr size_t kWalkerCount = 8;
+  run_in_parallel(1, [&](size_t) {
+    const std::array<Path, 2> paths = {get_parent(0) / "a", get_parent(0) / "c"};
+    mount_private_tmpfs(paths[0] / "inner");
+    write_file(paths[0] / "inner/file", "");
+    std::atomic<uint64_t> rename_count = 0;
+    std::atomic<bool> is_finished = false;
+    run_in_parallel(kWalkerCount + 2, [&](size_t thread) {
+      while (thread < kWalkerCount && !is_finished) {
+        ASSERT_THAT(try_open(paths[thread % 2] / "inner", O_PATH), testing::AnyOf(0, ENOENT));
+      }
+      for (; thread == kWalkerCount && !is_finished; ++rename_count) {
+        ASSERT_EQ(try_rename(paths[rename_count % 2], paths[1 - rename_count % 2]), 0);
+      }
+      for (uint64_t round = 0; !is_finished; is_finished = ++round == select_size(6, 100)) {
+        const uint64_t min_count = rename_count + 3;
+        EXPECT_TRUE(wait_until([&] { return rename_count >= min_count; }));
+        crash_node_process("node-0");
+      }
+    });
+    EXPECT_EQ(try_open(paths[rename_count % 2] / "inner/file", O_RDONLY), 0);
+  });
+}
+
 TEST_F(ReusedDirectoryNameTest, MountBelowAnEqualNameRestartsNoCall) {
   run_in_parallel(1, [&](size_t) {
     for (const Path& path : {get_mount(0) / "other/a/inner", get_mount(0) / "a/inner"}) {

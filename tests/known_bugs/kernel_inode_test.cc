@@ -1,5 +1,7 @@
 // State that the kernel keeps in its own inode.
 
+#include <sys/inotify.h>
+
 #include "known_bugs/fault_fixture.h"
 
 namespace tandemfs {
@@ -21,6 +23,18 @@ TEST_F(KernelInodeTest, ReadLeaseIsRefusedWhileAnotherNodeCanWrite) {
   }
   ASSERT_THAT(error, AnyOf(0, EAGAIN));
   EXPECT_KNOWN_BUG(63, error == EAGAIN);
+}
+
+TEST_F(KernelInodeTest, WatchReportsAWriteThroughAHardLink) {
+  write_file(get_mount(0) / "file", "");
+  std::filesystem::create_hard_link(get_mount(0) / "file", get_mount(0) / "link");
+  const FileDescriptor watch(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
+  ASSERT_GE(inotify_add_watch(watch.get(), (get_mount(0) / "file").c_str(), IN_CLOSE_WRITE), 0);
+  write_file(get_mount(0) / "link", "data");
+  std::array<char, 4096> events{};
+  const int error = get_errno(read(watch.get(), events.data(), events.size()));
+  ASSERT_THAT(error, AnyOf(0, EAGAIN));
+  EXPECT_KNOWN_BUG(197, error == 0);
 }
 
 // The kernel sends no request for the open of a FIFO.
