@@ -22,9 +22,15 @@ Four ordinary unmounts early in such a run succeeded.
 
 An independent tester closed the last descriptors of ten mounts and unmounted each at once, while another node changed the owners of the open inodes.
 Three gave EBUSY. None did after 0.3 s, or on 55789ad. The helper thread that delivers a new owner, since the fix of [25](25-fchmod-after-remote-chown.md), outlives the descriptor.
-No fix was tried. `BusyMountTest.RemoteChownDoesNotFailAnUnmountAfterTheLastClose` showed it in 2 of 30 runs.
+`BusyMountTest.RemoteChownDoesNotFailAnUnmountAfterTheLastClose` showed it in 2 of 30 runs.
 
 ## An attempt at the first cause
 
 One clone for the life of the mount would avoid the window. With such a clone open, `umount` succeeded, but the node still served a `mkdir`
 through it 3 s later, in 2 of 2 runs. The clone keeps the superblock, so `umount` would no longer end the node. This was not built into the node.
+
+## An attempt at the second cause
+
+`experiments/detached_permission_helper` lets that thread use a detached clone too, for directories and closed files. While another node repeated `chown`
+of a directory, a process then opened it 11 to 43 times in 15 s, against about 1,330 without the patch, in three runs each. The likely cause is that a
+slower attempt more often meets the next change. Neither build gave EBUSY in those runs, and the window of making the clone would remain. It was undone.
