@@ -27,7 +27,8 @@ loses two races in one call, the call fails and changes nothing.
 Open: an identified call that has been restarted already takes effect instead. Paths then lead to a new kernel
 inode, and the dead one fails with ESTALE. No reply avoids both: success sets `S_DEAD`, and a second ESTALE reaches the
 caller. This is known from the code. `KernelDirectoryStateTest.DirectoryStaysUsableIfARemovalRacesSeveralMoves` looks
-for it, but did not meet it in eight runs.
+for it, but did not meet it in eight runs. Nor did 769 calls of `rmdir` on a name that three other nodes were exchanging with empty directories.
+No fix was tried.
 
 ## Test
 
