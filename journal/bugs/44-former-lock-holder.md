@@ -115,8 +115,10 @@ recorder's session; no test covers that rule. `StoresOfAKilledHolderAreDiscarded
 its page fault, before any store.
 
 `PageThatAKilledHolderDirtiedBeforeTheFenceIsDiscarded` now covers such a store. Its first version showed that the
-file's next reader on that node gets EIO, which is open and was not attempted
-(`ExpiredLockTest.DiscardedPageOfAKilledHolderFailsNoLaterReader`).
+file's next reader on that node gets EIO, which is open
+(`ExpiredLockTest.DiscardedPageOfAKilledHolderFailsNoLaterReader`). An [attempt](../../experiments/daemon_remainders/README.md) acknowledged the
+refused write-back, and recorded the loss in the node so that other processes with a mapping would still learn of it. The reader then succeeded,
+but a rename of the file gave EIO, which lasts until a truncation. The kernel's error fails only one call.
 
 Of the change for holders that are not killed: 300 idle processes that had the locked file open, and 16 that kept opening it, got no EIO
 when its holder lost the lock. A restart of the node's process [ended the refusal](142-restart-forgets-former-holders.md). The two tests that now expect EIO
