@@ -48,3 +48,5 @@ node was renamed meanwhile. One thread's renames then start no helper, and 100 o
 
 So the test no longer reaches the comparison of the plan with the volume. `DescriptorsFollowRandomMovesByManyThreads` does, but it is an
 expected failure of 30, because the race of the revalidation remains for several threads.
+
+Since the fix of [185](185-local-exchange-detaches-mounts.md), `DescriptorsFollowRandomMovesByManyThreads` saw no wrong path in 24 runs. It now fails if one lasts.

@@ -80,3 +80,8 @@ So a lookup of the old name during the move still detaches the mounts in these c
   it. A LOOKUP does not name the dentry that it revalidates.
 
 A walk through the new name during the move can see the covered directory.
+
+An independent tester moved directories by plain renames on three nodes at once, and lost inner mounts in 7 of 7 rounds.
+
+Known from the code: if a node's process dies between applying an exchange to its node table and the reply, `apply_rename` applies it again.
+The volume still decides each lookup, but the next one can replace the dentry and detach its mounts.

@@ -357,7 +357,7 @@ TEST_F(ReusedDirectoryNameTest, DescriptorsGetTheirPathsAfterConcurrentMovesOnTw
 }
 
 // Makes equal renames below both roots. Returns the first seed before which the paths of their open
-// directories differ.
+// directories differ, and expects that difference to end.
 std::optional<uint64_t> find_seed_with_wrong_path(const std::array<Path, 2>& roots,
                                                   std::launch policy) {
   std::array<std::vector<FileDescriptor>, 2> directories;
@@ -378,6 +378,7 @@ std::optional<uint64_t> find_seed_with_wrong_path(const std::array<Path, 2>& roo
     std::mt19937_64 random(seed);
     const std::vector<Path> paths = list_paths(1);
     if (list_paths(0) != paths) {
+      EXPECT_TRUE(wait_until([&] { return list_paths(0) == paths; })) << "seed " << seed;
       return seed;
     }
     const Path& source = paths[1 + random() % (paths.size() - 1)];
