@@ -33,6 +33,10 @@ class ImageFile final : public OfflineImage {
       spdlog::warn("{} has not been released on {}; results are invalid if it is in use there",
                    image_->get_path().string(), owner->describe_owner());
     }
+    if (access == ImageAccess::kSalvage && ownership_ && TRY(is_salvaged_without_loss(*image_))) {
+      log_damage_ = "an interrupted repair has applied every write of the corrupt intent log";
+      return {};
+    }
     Status status = (owner ? check_log_present(*image_) : Status()).and_then([this] {
       return load_intact_log();
     });
@@ -44,9 +48,7 @@ class ImageFile final : public OfflineImage {
   }
 
   const std::string& get_log_damage() const override { return log_damage_; }
-  bool has_lost_writes() const override {
-    return !log_damage_.empty() && (!log_reader_ || log_reader_->has_lost_groups());
-  }
+  bool has_lost_writes() const override { return has_lost_writes_; }
 
   uint64_t get_size() const override { return round_down(image_->get_size(), kSectorBytes); }
 
@@ -111,12 +113,14 @@ class ImageFile final : public OfflineImage {
     const std::filesystem::path log_path = get_log_path(image_->get_path());
     auto log = open_file(log_path, FileAccess::kReadOnly);
     if (!log && log.error().code == ENOENT) {
+      has_lost_writes_ = true;
       log_damage_ =
           fmt::format("the intent log {} is missing; its writes are lost", log_path.string());
       return {};
     }
     log_ = TRY(std::move(log));
     log_reader_ = TRY(LogReader::open_damaged(*log_, *image_));
+    has_lost_writes_ = !log_reader_ || log_reader_->has_lost_groups();
     TRY(index_log());
     log_damage_ = fmt::format(
         "the intent log {} is corrupt, and is kept as {}; its intact groups hold {} sectors, and "
@@ -180,6 +184,7 @@ class ImageFile final : public OfflineImage {
   std::unique_ptr<VolumeOwnership> ownership_;
   std::optional<Status> preparation_status_;  // nullopt until the first change.
   std::string log_damage_;
+  bool has_lost_writes_ = false;
   std::unique_ptr<File> log_;
   std::optional<LogReader> log_reader_;
   // By image offset. They differ from the log's file where the reader has corrected a byte.

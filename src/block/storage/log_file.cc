@@ -6,6 +6,13 @@
 #include "block/storage/image_store.h"
 
 namespace tandemfs {
+namespace {
+
+// The `run_id` of a stamp without a `log_id`, from a salvage until the end of its repair.
+constexpr uint64_t kLossySalvageRunId = 1;
+constexpr uint64_t kLosslessSalvageRunId = 2;
+
+}  // namespace
 
 std::filesystem::path get_log_path(const std::filesystem::path& image_path) {
   std::error_code error;
@@ -83,6 +90,10 @@ Status salvage_image(File& image, const std::optional<LogReader>& reader) {
       return image.write(offset, data, Durability::kVolatile);
     }));
     TRY(image.sync());
+    // Before the rename, after which nothing else shows that the log was complete.
+    if (!reader->has_lost_groups()) {
+      TRY(write_image_stamp(image, {.run_id = kLosslessSalvageRunId}, Durability::kDurable));
+    }
   }
   const std::filesystem::path log_path = get_log_path(image.get_path());
   std::error_code error;
@@ -91,7 +102,15 @@ Status salvage_image(File& image, const std::optional<LogReader>& reader) {
     return make_system_error(error.value(), "cannot rename " + log_path.string());
   }
   TRY(sync_parent_directory(log_path));
-  return write_image_stamp(image, ImageStamp{.run_id = 1}, Durability::kDurable);
+  if (TRY(is_salvaged_without_loss(image))) {
+    return {};
+  }
+  return write_image_stamp(image, {.run_id = kLossySalvageRunId}, Durability::kDurable);
+}
+
+Result<bool> is_salvaged_without_loss(File& image) {
+  const auto stamp = TRY(read_image_stamp(image));
+  return stamp.log_id == 0 && stamp.run_id == kLosslessSalvageRunId;
 }
 
 }  // namespace tandemfs

@@ -31,4 +31,7 @@ std::filesystem::path choose_damaged_log_path(const File& image);
 // requires a log that cannot exist, so the image stays refused until the caller erases the stamp.
 Status salvage_image(File& image, const std::optional<LogReader>& reader);
 
+// Whether salvage_image has applied every write of the log, and its stamp has not been erased yet.
+Result<bool> is_salvaged_without_loss(File& image);
+
 }  // namespace tandemfs

@@ -415,6 +415,30 @@ TEST_F(ImageServerTest, InterruptedSalvageLeavesTheImageRefused) {
   start_server();
 }
 
+TEST_F(ImageServerTest, RepeatedSalvageReportsALossOnlyIfTheInterruptedOneDid) {
+  for (const bool is_log_removed : {false, true}) {
+    crash_with_logged_write();
+    std::fstream(log_path) << "damage";
+    if (is_log_removed) {
+      fs::remove(log_path);
+    }
+    auto device = require_value(open_image_file(image_path, ImageAccess::kSalvage));
+    ASSERT_EQ(device->has_lost_writes(), is_log_removed);
+    for (const bool is_log_renamed : {true, false, true}) {
+      require_value(EventLoop(options.key).run(device->flush()));
+      const Bytes interrupted_content = read_file(image_path, 0, kReservedAreaEnd);
+      device.reset();
+      overwrite_image(0, interrupted_content);
+      if (!is_log_renamed && !is_log_removed) {
+        fs::rename(log_path.string() + ".damaged", log_path);
+      }
+      device = require_value(open_image_file(image_path, ImageAccess::kSalvage));
+      EXPECT_EQ(device->has_lost_writes(), is_log_removed);
+    }
+    require_value(EventLoop(options.key).run(device->flush()));
+  }
+}
+
 TEST_F(ImageServerTest, RunningServerAnswersNothingAfterItsRecordIsReplaced) {
   start_server();
   Writer writer = connect_writer();
