@@ -276,6 +276,21 @@ TEST_F(AdministrationTest, ClusterDownStopsANodeWithoutASupervisor) {
   EXPECT_EQ(get_errno(flock(pid_file.get(), LOCK_SH | LOCK_NB)), 0);
 }
 
+TEST_F(AdministrationTest, ClusterUpRefusesPathsThatItWouldIgnore) {
+  create_directories(get_directory());
+  const Path config_path = get_directory() / "cluster.toml";
+  for (const std::string line : {R"(image = "volume.img")", R"(mount_points = ["/srv/mail"])"}) {
+    write_file(config_path, line);
+    const ProcessResult result =
+        run_command(make_tandemfs_command({"cluster", "up", get_directory(), "--nodes", "1"}));
+    EXPECT_EQ(result.exit_code, 1);
+    EXPECT_THAT(result.error_output, HasSubstr("remove " + line.substr(0, line.find(' '))));
+    EXPECT_EQ(read_file(config_path), line);
+    EXPECT_FALSE(exists(get_image_path()));
+    stop_cluster();
+  }
+}
+
 TEST_F(AdministrationTest, ConfiguredMetricsAddressThatIsInUseIsAnError) {
   start_cluster_with({"--metrics-address", "127.0.0.1:0"});
   const uint16_t used_port = get_metrics_port("block");

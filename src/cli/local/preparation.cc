@@ -76,6 +76,21 @@ Status prepare_image(const ClusterDirectory& directory, const ClusterUpOptions& 
   return {};
 }
 
+Status require_default_paths(const ClusterDirectory& directory, const Settings& settings) {
+  const auto make_conflict = [&](std::string_view key, const std::filesystem::path& path) {
+    return make_error(
+        EINVAL, fmt::format("a local cluster always uses {}; remove {} from {}", path.string(), key,
+                            directory.get_config_path().string()));
+  };
+  if (!settings.image.empty() && settings.image.lexically_normal() != directory.get_image_path()) {
+    return make_conflict("image", directory.get_image_path());
+  }
+  if (!settings.mount_points.empty()) {
+    return make_conflict("mount_points", directory.get_path() / "mnt");
+  }
+  return {};
+}
+
 Status require_compatible_settings(const Settings& running, const Settings& requested) {
   const auto make_conflict = [](std::string_view flag, const std::string& value) {
     return make_error(
@@ -112,6 +127,7 @@ Result<Settings> prepare_cluster(const ClusterDirectory& directory,
     sources.config_file = directory.get_config_path();
   }
   Settings settings = TRY(load_settings(sources));
+  TRY(require_default_paths(directory, settings));
   if (options.lock_server_count != 0) {
     settings.cluster.lock_servers.resize(options.lock_server_count);
   } else if (settings.cluster.lock_servers.empty()) {
