@@ -1,12 +1,25 @@
+#include <fcntl.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
+#include "base/file_descriptor.h"
 #include "bench/command.h"
 #include "cli/commands.h"
 #include "cli/units.h"
 
 namespace tandemfs {
 namespace {
+
+// Otherwise an image or a socket would get a closed one's number, and with it the program's output.
+Status open_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) < 0 && open("/dev/null", O_RDWR) < 0) {
+      return make_system_error(errno, "cannot open /dev/null");
+    }
+  }
+  return {};
+}
 
 void read_integers_as_decimal(CLI::App& command) {
   for (CLI::Option* const option : command.get_options()) {
@@ -21,6 +34,9 @@ void read_integers_as_decimal(CLI::App& command) {
 }
 
 int run_command_line(int argument_count, char** arguments) {
+  if (const Status status = open_standard_descriptors(); !status) {
+    return report_status(status);
+  }
   spdlog::set_default_logger(spdlog::stderr_logger_mt("tandemfs"));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ [%l] %v", spdlog::pattern_time_type::utc);
 

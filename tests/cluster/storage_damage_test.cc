@@ -71,6 +71,19 @@ TEST_F(StorageDamageTest, RepairWithoutTheLogRestrictsAFileWhoseBlocksWereReused
   }
 }
 
+TEST_F(StorageDamageTest, RepairWithClosedStandardDescriptorsWritesNoMessageToTheImage) {
+  start_cluster_with_log();
+  kill_processes(list_process_names());
+  fs::remove(get_image_path().string() + ".log");
+  const uint64_t image_bytes = fs::file_size(get_image_path());
+  CommandLine command = {"sh", "-c", R"(exec "$@" >&- 2>&-)", "sh"};
+  std::ranges::copy(make_tandemfs_command({"fsck", "--repair", "--salvage-log", get_image_path()}),
+                    std::back_inserter(command));
+  EXPECT_EQ(run_command(command).exit_code, 1);
+  EXPECT_EQ(fs::file_size(get_image_path()), image_bytes);
+  EXPECT_EQ(read_file(get_image_path()).find("its writes are lost"), std::string::npos);
+}
+
 TEST_F(StorageDamageTest, DamageToTheLastGroupBeforeACrashIsReported) {
   start_cluster_with_log();
   const std::string name = "delivered message";
