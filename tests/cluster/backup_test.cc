@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <csignal>
 
+#include "block/storage/owner_record.h"
 #include "cli/image.h"
 #include "cli/settings.h"
 #include "cluster/local_cluster.h"
@@ -313,6 +314,23 @@ class RawDeviceBackupTest : public BackupTest {
 TEST_F(RawDeviceBackupTest, CopyRestores) {
   stop_cluster();
   expect_procedure_succeeds("Copy a raw device");
+  change_tree_and_restore("Restore a raw device");
+  expect_image_has_original_tree();
+}
+
+// A snapshot of a served image has a log, and names that server's host as its owner.
+TEST_F(RawDeviceBackupTest, CopyWithALogRestoresOnAnotherHost) {
+  stop_cluster();
+  expect_procedure_succeeds("Copy a raw device");
+  write_file(backup_image.string() + ".log", "");
+  OwnerRecord owner =
+      *read_owner_record(*open_file(backup_image, FileAccess::kReadOnly).value()).value();
+  owner.kernel_boot_id = {};
+  owner.host_name = {'?'};
+  owner.state = OwnerState::kOwned;
+  owner.update_checksum();
+  write_range(open_file(backup_image, O_WRONLY), kOwnerRecordOffset,
+              as_string_view(get_struct_bytes(owner)));
   change_tree_and_restore("Restore a raw device");
   expect_image_has_original_tree();
 }
