@@ -210,8 +210,12 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 189 | [A read failed because another process had lost an `fcntl` lock](189-shared-descriptor-read-fails.md) |
 | 190 | [A mount below an equal name caused ESTALE](190-unrelated-mount-gives-estale.md) |
 | 191 | [A repair got an older `nbdcopy` image accepted](191-repair-accepts-older-copy.md) |
+| 192 | [`cluster up` ignored `image`, and mounted an empty volume](192-cluster-up-ignores-image.md) |
 | 193 | [ENOSPC persisted after a crash had lost the pending discards](193-lost-discards-keep-enospc.md) |
+| 194 | [A repeated salvage reported a loss that had not happened](194-interrupted-salvage-reports-loss.md) |
 | 195 | [A restart during a local rename detached a mount](195-restart-during-rename-detaches-mount.md) |
+| 198 | [With a closed standard descriptor, messages went to the image](198-output-reaches-the-image.md) |
+| 199 | [The restore of a raw device stopped on another host](199-restore-on-another-host.md) |
 
 ## Leads
 
@@ -227,16 +231,16 @@ From reading, or seen once. None has a test.
 - **Restarts:** two steps of the recovery of requests have no test (7). A restart forgets deferred lookup errors, and the
   source of a rename onto a known directory. One during a rename's second attempt may give ESTALE (157).
   A restarted process may join another volume briefly, if that is being served.
-- **Locks:** Dovecot once logged "duplicate transaction log sequence" after a pause.
+- **Locks:** on Linux 6.1, an idle `flock` holder still ran 2 s after its restarted node had answered others; its own calls are checked. Dovecot once logged "duplicate transaction log sequence" after a pause.
 - **Mail:** kills of node processes, which kill lock holders, damaged Dovecot's mdbox and mbox files. So did kills of its sessions on a local disk.
-  One mbox run left 71 of 756 messages unfetched, probably because its client failed on a truncated one; two local runs left none.
+  After kills of supervisors, Dovecot once logged "UIDs not ordered" and changed a UID; the harness may have removed a live lock file.
 - **Space:** a node in a crash loop may postpone freeing on a full volume.
   93 may remain without `FUSE_NOTIFY_PRUNE`.
 - **Names:** the symbolic link that a restarted `open` keeps may outlive its call (57, 151).
 - **Storage:** a delayed read of the view record may log a false "volume lacks writes".
 - **Stalls:** two runs with 16 nodes on a few shared cores stalled for 7.0 and 9.9 s (36).
-- **Operation:** `cluster up` may drop `image` and comments from a hand-written `cluster.toml`. `status` cannot see a hung node that still sends heartbeats. A failed thread start in `tandemfs-notify` ends the node.
+- **Operation:** the mount helper polls `findmnt` every 50 ms, which took over 30 s of CPU in a loaded emulator. `status` cannot see a hung node that still sends heartbeats. A failed thread start in `tandemfs-notify` ends the node.
 - **From the [unreleased rewrite](../hot-path-rewrite/README.md):** 2 of 720,000 directory renames gave a wrong ENOENT, and separate machines stalled for 3.2 s.
   Whether the product shares those causes is unknown.
 
-Not tested independently: nodes that are not root, the units under a real systemd, and most of the product on Debian 12's kernels.
+Not tested independently: a package upgrade under systemd, a failover between two machines, a node that is not root under Yama's `ptrace_scope`, and most of the product on Debian 12's kernels.

@@ -61,3 +61,12 @@ A former holder that was not killed could write without its lock ([44](44-former
 - The checker's first version missed `O_APPEND` set by `F_SETFL`, and failed on ext4 too.
 - It then took a `link` that overlaps a rename of its source for a violation.
 - It still reports wrongly a lookup after the unmount, and a reused inode that a process without the library writes.
+
+## Expunges that return, and mbox
+
+An independent tester of the clients followed two earlier observations.
+
+- **Expunged UIDs after a supervisor's kill.** None of 42,878 returned unlinks and renames was undone in 24 kills of supervisors and 41 of node processes. On ext4, with an `unlink` that fails
+  with ENOTCONN, Dovecot answers "OK Expunge completed" and keeps the UID. Three Maildir runs on a cluster, with 60 kills, returned no message.
+- **71 of 756 mbox messages unfetched.** That run was not reproduced. Killed sessions on ext4 give the symptoms of node kills: truncated messages, `FETCH` commands that end the session, changed UIDs and
+  returning expunges. That the client stopped at such a `FETCH` is an inference.
