@@ -160,6 +160,10 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
     }
   }
 
+  void handle_final_heartbeat(uint32_t server_id, const Heartbeat& heartbeat) override {
+    peers_.record_copied_heartbeat(server_id, heartbeat);
+  }
+
   Task<> serve_peer(std::unique_ptr<Stream> stream) {
     using enum MembershipMessage;
     const PeerTable::Connection connection(peers_, std::move(stream));
@@ -167,7 +171,11 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
     while (const Result<Frame> frame = co_await receive_frame(*peer.stream)) {
       if (const auto heartbeat = decode_membership_message<Heartbeat>(*frame, kHeartbeat);
           heartbeat && heartbeat->state <= PeerState::kLeaving) {
+        const bool was_lock_server = peer.is_lock_server();
         peers_.record_heartbeat(peer, *heartbeat);
+        if (peer.is_lock_server() && !was_lock_server) {
+          peers_.send_final_heartbeats(peer);
+        }
         peers_.send_reply(peer,
                           coordinator_ ? coordinator_->handle_heartbeat(peer) : HeartbeatReply{});
       } else if (const auto result =

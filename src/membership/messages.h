@@ -16,6 +16,7 @@ enum class MembershipMessage : uint16_t {
   kView,
   kReplayTicket,
   kReplayResult,
+  kFinalHeartbeat,  // To a lock server that has connected: the last Heartbeat of a node.
 };
 
 // The settings that must be equal in all processes of a cluster. Addresses are not among them,

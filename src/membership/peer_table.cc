@@ -160,9 +160,26 @@ bool PeerTable::has_node_exited(uint32_t node_id) const {
          !is_node_connected(node_id);
 }
 
-const Heartbeat* PeerTable::find_final_heartbeat(uint32_t node_id) const {
-  const auto closed = closed_connections_.find(node_id);
-  return closed == closed_connections_.end() ? nullptr : &closed->second.heartbeat;
+std::vector<Heartbeat> PeerTable::list_final_heartbeats(uint32_t node_id) const {
+  std::vector<Heartbeat> heartbeats;
+  if (const auto copies = copied_heartbeats_.find(node_id); copies != copied_heartbeats_.end()) {
+    for (const auto& [server_id, heartbeat] : copies->second) {
+      heartbeats.push_back(heartbeat);
+    }
+  }
+  if (const auto closed = closed_connections_.find(node_id); closed != closed_connections_.end()) {
+    heartbeats.push_back(closed->second.heartbeat);
+  }
+  return heartbeats;
+}
+
+void PeerTable::send_final_heartbeats(Peer& peer) const {
+  for (uint32_t node_id = 0; node_id < kMaxNodeCount; ++node_id) {
+    if (const std::vector<Heartbeat> heartbeats = list_final_heartbeats(node_id);
+        !heartbeats.empty()) {
+      send_membership_message(*peer.stream, MembershipMessage::kFinalHeartbeat, heartbeats.back());
+    }
+  }
 }
 
 void PeerTable::close_idle_connections() {

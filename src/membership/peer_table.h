@@ -115,8 +115,14 @@ class PeerTable {
   bool is_node_connected(uint32_t node_id) const;
   // Whether the node has no connection, and its own host has closed the latest one.
   bool has_node_exited(uint32_t node_id) const;
-  // Returns the last heartbeat of the node's latest connection among the closed ones, or null.
-  const Heartbeat* find_final_heartbeat(uint32_t node_id) const;
+  // Returns the last heartbeats of the node's latest closed connection: those that other lock
+  // servers have sent, and then this server's own. Any of them can be of an earlier process.
+  std::vector<Heartbeat> list_final_heartbeats(uint32_t node_id) const;
+  // Sends one for each node to a lock server, which may have been down when the node exited.
+  void send_final_heartbeats(Peer& peer) const;
+  void record_copied_heartbeat(uint32_t server_id, const Heartbeat& heartbeat) {
+    copied_heartbeats_[heartbeat.id][server_id] = heartbeat;
+  }
   // Keeps that of a paused node, which shows that its process still exists.
   void close_idle_connections();
 
@@ -134,6 +140,8 @@ class PeerTable {
   ListeningClock clock_{timing_.max_listening_gap};
   std::map<PeerId, Peer> peers_;
   std::map<uint32_t, ClosedConnection> closed_connections_;  // By node id.
+  // By node id, and then by the id of the lock server that has sent the copy.
+  std::map<uint32_t, std::map<uint32_t, Heartbeat>> copied_heartbeats_;
   PeerId next_peer_id_ = 0;
   uint32_t refusing_node_ = 0;
   Instant refusal_time_ = Instant::min();

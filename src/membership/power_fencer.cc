@@ -45,9 +45,11 @@ bool PowerFencer::has_ended_admission(uint32_t node_id, ViewVersion expulsion_ve
   const NodeReport& report = reports_[node_id];
   const uint32_t join_token = publisher_.get_draft().join_tokens[node_id];
   // The node may have exited before this term, while the block server was down.
-  const Heartbeat* const final_heartbeat = context_.peers.find_final_heartbeat(node_id);
+  const auto ends_admission = [&](const Heartbeat& heartbeat) {
+    return has_given_up_admission(heartbeat, join_token);
+  };
   return report.abandoned_join_token == join_token ||
-         (final_heartbeat != nullptr && has_given_up_admission(*final_heartbeat, join_token)) ||
+         std::ranges::any_of(context_.peers.list_final_heartbeats(node_id), ends_admission) ||
          report.unadmitted_view_version >= expulsion_version;
 }
 

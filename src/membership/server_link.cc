@@ -82,6 +82,9 @@ Task<Error> ServerLink::receive_messages() {
       owner_.handle_reply(latest_heartbeat_, *reply);
     } else if (const auto ticket = decode_membership_message<ReplayTicket>(*frame, kReplayTicket)) {
       owner_.handle_ticket(*this, *ticket);
+    } else if (const auto heartbeat = decode_membership_message<Heartbeat>(*frame, kFinalHeartbeat);
+               heartbeat && heartbeat->id < kMaxNodeCount) {
+      owner_.handle_final_heartbeat(server_id_, *heartbeat);
     } else if (const auto view = decode_membership_message<View>(*frame, kView);
                view && is_valid_view(*view, config_.lock_servers.size())) {
       views_.offer_view(*view);

@@ -69,6 +69,15 @@ class PowerFenceTest : public testing::TestWithParam<uint64_t> {
     return *cluster.get_server(cluster.disk.get_view().coordinator).process;
   }
 
+  void restart_servers_in_turn() {
+    for (uint32_t server_id = 0; server_id < cluster.config.lock_servers.size(); ++server_id) {
+      cluster.get_server(server_id).process->kill();
+      cluster.run_for(1s);
+      cluster.start_server(server_id);
+      cluster.run_for(1s);
+    }
+  }
+
   void restart_array(bool tears_view_record = false) {
     cluster.get_array().kill();
     cluster.disk.get_simulated_disk().lose_power();
@@ -187,6 +196,36 @@ TEST_P(PowerFenceTest, NodeThatExitsWhileTheArrayIsDownIsNotPoweredOff) {
   cluster.run_for(30s);
   cluster.start_array();
   expect_no_power_fence();
+}
+
+TEST_P(PowerFenceTest, FinalHeartbeatSurvivesARollingRestartOfTheLockServers) {
+  cluster.get_array().kill();
+  cluster.run_for(1s);
+  cluster.get_node(0).process->kill();
+  restart_servers_in_turn();
+  cluster.start_array();
+  expect_no_power_fence();
+}
+
+TEST_P(PowerFenceTest, CopiedFinalHeartbeatSparesNoSuccessor) {
+  cluster.get_array().kill();
+  cluster.run_for(1s);
+  cluster.get_node(0).process->kill();
+  restart_servers_in_turn();
+  cluster.start_node(0);
+  cluster.start_array();
+  expect_no_power_fence();
+  cluster.get_node(0).process->pause();
+  expect_reassignment_only_after_power_off(0);
+}
+
+TEST_P(PowerFenceTest, CopiedFinalHeartbeatOfAMemberPreventsNoPowerOff) {
+  cluster.get_node(0).process->kill();
+  cluster.get_array().kill();
+  restart_servers_in_turn();
+  cluster.start_array();
+  wait_for_attempt();
+  EXPECT_THAT(attempted_node_ids, Each(0));
 }
 
 TEST_P(PowerFenceTest, FinalHeartbeatOfAnEarlierProcessSparesNoSuccessor) {
