@@ -290,6 +290,10 @@ std::vector<FileLockOwner> FileLocks::list_owners(uint64_t handle) const {
 
 Task<Result<std::optional<FileLock>>> FileLocks::find_conflict(FileLockRequest request) {
   co_await wait_for_running_releases(request.inode);
+  if (request.lock.type == FileLockType::kUnlocked) {
+    co_return co_await supervisor_.run_in_session(
+        [&](Session& session) { return find_own_lock(session, request); });
+  }
   const auto test_lock = [&](Session& session) -> Task<Result<FileLockMessage>> {
     co_await session.confirm_admission();
     co_return co_await send_request(session, FileLockOperation::kTest, request);
@@ -297,6 +301,19 @@ Task<Result<std::optional<FileLock>>> FileLocks::find_conflict(FileLockRequest r
   const FileLockMessage reply = CO_TRY(co_await supervisor_.run_in_session(test_lock));
   co_return reply.operation == FileLockOperation::kSuccess ? std::nullopt
                                                            : std::optional(reply.lock);
+}
+
+Task<Result<std::optional<FileLock>>> FileLocks::find_own_lock(Session& session,
+                                                               FileLockRequest request) {
+  co_await session.confirm_admission();
+  CO_TRY(co_await check_caller(request));
+  co_await session.node.membership->wait_for_lease();
+  const auto segment =
+      get_held_ranges(session, request).find_segment(request.lock.range, FileLockType::kShared);
+  if (!segment) {
+    co_return std::optional<FileLock>();
+  }
+  co_return std::optional(FileLock{.range = segment->range, .type = segment->type});
 }
 
 Task<Status> FileLocks::check_caller(FileLockRequest request) {

@@ -54,7 +54,8 @@ class FileLocks {
   // If false, close_descriptor and release_handle have no effect and succeed.
   bool has_lock_state(InodeId inode) const { return contains_inode(holders_, inode); }
 
-  // F_GETLK. The process ID of a lock on another node is 0.
+  // F_GETLK. The process ID of a lock on another node is 0. With kUnlocked, which only
+  // F_OFD_GETLK permits, it returns the owner's first lock in the range.
   Task<Result<std::optional<FileLock>>> find_conflict(FileLockRequest request);
   // Locks, converts or unlocks. If `interruption` is null, a conflict gives EAGAIN. Otherwise the
   // call waits, and fails with EINTR once that scope is closed, or with EDEADLK. Until a conflict
@@ -100,6 +101,7 @@ class FileLocks {
                                              Instant start_time = get_time());
   Task<Status> check_caller(FileLockRequest request);
   Task<Status> raise_lock(FileLockRequest request, TaskScope* interruption);
+  Task<Result<std::optional<FileLock>>> find_own_lock(Session& session, FileLockRequest request);
   Task<Status> request_lock(Session& session, FileLockOperation operation, FileLockRequest request,
                             Instant start_time);
   Task<> wait_for_running_releases(InodeId inode);

@@ -25,6 +25,15 @@ TEST_F(KernelInodeTest, ReadLeaseIsRefusedWhileAnotherNodeCanWrite) {
   EXPECT_KNOWN_BUG(63, error == EAGAIN);
 }
 
+TEST_F(KernelInodeTest, LockQueryReportsNoProcessForADescriptionLock) {
+  const FileDescriptor file = open_file(get_mount(0) / "file", O_RDWR | O_CREAT);
+  struct flock lock{.l_type = F_WRLCK};
+  ASSERT_EQ(fcntl(file.get(), F_OFD_SETLK, &lock), 0);
+  ASSERT_EQ(fcntl(file.get(), F_GETLK, &lock), 0);
+  ASSERT_EQ(lock.l_type, F_WRLCK);
+  EXPECT_KNOWN_BUG(201, lock.l_pid == -1);
+}
+
 TEST_F(KernelInodeTest, WatchReportsAWriteThroughAHardLink) {
   write_file(get_mount(0) / "file", "");
   std::filesystem::create_hard_link(get_mount(0) / "file", get_mount(0) / "link");

@@ -232,6 +232,19 @@ TEST_F(FileLockTest, RangesConflictBetweenNodesAndBetweenOwnersOfOneNode) {
   EXPECT_EQ(try_lock(open(1, 3), kExclusive), 0);
 }
 
+TEST_F(FileLockTest, QueryWithoutALockTypeFindsOnlyTheOwnersLock) {
+  const Descriptor holder = open(0, 1);
+  ASSERT_EQ(try_lock(holder, kShared, {10, 20}), 0);
+  ASSERT_EQ(try_lock(holder, kExclusive, {30, 40}), 0);
+  const FileLock first = find_conflict(holder, kUnlocked, {15, 35}).value_or(FileLock());
+  EXPECT_EQ(std::pair(first.range, first.type), std::pair(ByteRange{10, 20}, kShared));
+  const FileLock second = find_conflict(holder, kUnlocked, {20, 35}).value_or(FileLock());
+  EXPECT_EQ(std::pair(second.range, second.type), std::pair(ByteRange{30, 40}, kExclusive));
+  EXPECT_FALSE(find_conflict(holder, kUnlocked, {20, 30}));
+  EXPECT_FALSE(find_conflict(open(0, 2), kUnlocked, {}));
+  EXPECT_FALSE(find_conflict(open(1, 1), kUnlocked, {}));
+}
+
 TEST_F(FileLockTest, WaitersAreServedInArrivalOrderAndCanBeInterrupted) {
   const std::array descriptors = {open(0, 1), open(2, 1), open(1, 1), open(0, 2)};
   ASSERT_EQ(try_lock(descriptors[0], kExclusive), 0);
