@@ -43,3 +43,9 @@ Two alternatives were rejected without a trial. Reads through the page cache wou
 
 A third, also without a trial, is to fail only a read during which its process has forked. The race starts in `fuse_get_user_pages`, before the request exists, and
 ends within the node's own write of the reply, so no check by the node covers it. A comparison with the previous read would fail each first read after any fork.
+
+## The kernel's source
+
+In `fs/fuse/file.c` of Linux 6.1.197, `fuse_direct_io` calls `fuse_get_user_pages`, which uses `iov_iter_get_pages2`, and only then `fuse_send_read`. That sends the handle, offset, size,
+flags and lock owner, but no address. After the reply it releases the pages and returns the count, without checking that they are still mapped. So a fork before the request is queued, or after the
+node's last check, leaves no trace in the protocol, and only failing every such caller's reads would be sure. In 6.12.124 and upstream commit 637315cb400e the function uses `iov_iter_extract_pages`, which pins the pages.

@@ -23,7 +23,7 @@ With an intent log, the server still accepts short ranges without space, up to t
 **Open:** an allocation reserves nothing on a copy-on-write filesystem or a thin device, and a sparse copy can turn used blocks into holes. All callers then wait for space,
 as for the unwritable block of 69, whose expected failure covers it.
 Readers wait because each lease depends on a write of the view record, and a fenced node's locks on a replay. A read without those could be stale.
-No fix was attempted: it needs leases that are kept outside the volume.
+A complete fix needs leases that are kept outside the volume, and was not built. See the attempt below for btrfs.
 
 ## Test
 
@@ -50,3 +50,12 @@ That is not restored. After a failed sync the kernel may have dropped any write 
 
 A second check reran both original scripts with the allocation: callers resumed on a copy-on-write filesystem, and on tmpfs writers got ENOSPC, a reader continued and all 3,971 deliveries were intact.
 It found bugs 181 and 182. With the fix of 181, ext4, XFS and tmpfs were filled, every file could be read and removed, and writes succeeded again within 21 s, the delay of a discard.
+
+## An attempt at the remainder
+
+The original script reports a hang because it does not restart the server, which exits as it should. With a restart after 1 s, as in the unit, an outage of 8 s
+delayed a call by at most 10.4 s on XFS after a reflink copy and 9.0 s on btrfs, with no error and no mismatch. In one more btrfs run, on a62285d, the server did not start.
+Its log was not kept, and ten further starts succeeded.
+
+With copy-on-write off for the image and the log (`chattr +C` on their directory), the longest call on btrfs took 0.8 s, in one run. `mkfs` does not set that flag, because it also turns
+off btrfs's checksums, and the node verifies no file data when it reads: a wait would be traded for undetected corruption. It does nothing for XFS or a thin device.

@@ -12,7 +12,7 @@ a lease. A server that hears more nodes than the coordinator for 0.7 leases repl
 and its search follows waits across files.
 
 **Open.** If no lock server is reachable from all nodes, some node still waits. A process is a different owner on each mount, so a
-cycle that depends on one process using two mounts is not detected. `BlockedLockTest` shows both. No fix was attempted. The first needs a relay between lock servers.
+cycle that depends on one process using two mounts is not detected. `BlockedLockTest` shows both. The first needs a relay between lock servers, which was not tried.
 For the second, the kernel scrambles a lock's owner with a key of each mount, and a process id is no substitute: threads can have separate descriptor tables, so it would give false EDEADLK.
 
 **Test.** `BrokenLinkTest` timed out without the fix, for the coordinator and for another server. `LockProgressTest` replaces two expected
@@ -20,7 +20,9 @@ failures, which both showed the bug before the fix. Both original cases pass.
 
 **Cost.** One node's broken link takes a server from all nodes. One server handles all `fcntl` locks.
 
-**Failed attempts and wrong guesses.** None.
+**Failed attempts and wrong guesses.** A [prototype](../../experiments/deadlock_by_process_id/changes.patch) followed waits by process id. Two processes in a cycle through
+two mounts got EDEADLK. So did a thread with its own descriptor table that was in no cycle, and that got its lock on a local filesystem and without the prototype.
+A comparison of descriptor tables with `kcmp` between the nodes of one machine was not built.
 
 ## Independent check
 

@@ -16,3 +16,6 @@
 descriptors and working directories can take the reserved entries. A complete fix needs a format that links orphans through their inodes.
 
 **Independent check.** The regression test allowed 15 s where the expected failure had allowed 3 s. With 3 s restored, it passed 30 of 30 runs on a loaded machine.
+
+**An attempt at the remainder.** A [prototype](../../experiments/unrecorded_orphans/changes.patch) kept an orphan only in memory if the table was full. All 4,000 unlinks of
+open files on a full volume succeeded. After a kill of the node and a new mount, `fsck` found 289 errors, for inodes with no link that nothing would free. That is worse than ENOSPC.

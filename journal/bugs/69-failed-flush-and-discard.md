@@ -27,7 +27,7 @@ With an intent log, an unwritable block failed every checkpoint, so the log fill
 blocks again, and advances. `ImageStoreTest.UnwritableBlockStaysInTheLogAndFailsNoWrite` failed without that.
 
 **Open:** a block that stays unwritable fails every commit in `group_sync` mode, and so stalls all nodes. A flush covers
-the writes of all connections, and that mode has no second place for the block. No fix was attempted.
+the writes of all connections, and that mode has no second place for the block. See the attempt below.
 Letting the flush succeed would lose data: a checkpoint would release the journal's only durable copy of the block. Failing it only for the block's writer would too,
 because a page can move to another node before it is flushed, and a replay relies on one flush for all nodes' writes.
 
@@ -54,4 +54,11 @@ Under a verified load of 25,793 operations, which had no error or mismatch, 6 fl
 
 **Second independent check.** The check of the unwritable block found bug 147.
 
-**Latest rerun.** The unchanged script still fails in its flush case, which has no supervisor, and for the unwritable block.
+**Latest rerun.** The unchanged script still fails in its flush case, which has no supervisor. With a restart after 1 s and the same 10 s limit, all 20 reads succeed.
+The unwritable block is a real stall.
+
+## An attempt at the remainder
+
+A [prototype](../../experiments/cached_unwritable_blocks/changes.patch) keeps the unwritable block in the cache, and lets the flush succeed. The other node's deliveries then
+completed. But after both nodes had unmounted and the server was killed, a `chmod` that had returned was lost. That is worse than the stall.
+A fix needs a durable second place for the block, which the format of a raw device lacks.

@@ -12,15 +12,20 @@ that after the fence. A watchdog leads the command's process group, and kills it
 The watchdog also enforces the timeout, which a paused coordinator did not. A lock server keeps each node's last heartbeat, so a
 node that gave up its admission while the block server was down is spared.
 
-**Open.** A node that stops while the block server is down is taken for a failed one if the next coordinator did not hear it (`SpuriousPowerFenceTest`).
+A lock server sends these final heartbeats to each lock server that connects, so they survive a rolling restart. An old copy spares nobody: a heartbeat counts only for the admission whose join token it gives up.
+
+**Open.** A node that stops while the block server is down is taken for a failed one if all lock servers are down at once before the block server returns (`SpuriousPowerFenceTest`).
+A broken link can have the same effect, if the next coordinator did not hear the node, and had connected to the other servers before it stopped.
 If no server is running, no fix exists: the node changes nothing outside its machine, so the cluster cannot tell it from a frozen one, which must be turned off.
-A process that outlives the unmount until it has reported it would not help after SIGTERM or a reboot, and was not tried. Neither was a copy of final heartbeats between lock servers.
+A process that outlives the unmount until it has reported it would not help after SIGTERM or a reboot, and was not tried.
 
 **Test.** `LateUnmountTest` and `PowerFenceTest.CommandDiesWithTheCoordinator` replace two expected failures, which both showed
 the bug before the fix. Both original cases pass. `CommandTimesOutWhileItsCoordinatorIsPaused` was an expected failure too.
 `SparesANodeThatStoppedWhileOnlyTheBlockServerWasDown` covers the last heartbeat, as does `NodeThatExitsWhileTheArrayIsDownIsNotPoweredOff`, which failed without it.
+`FinalHeartbeatSurvivesARollingRestartOfTheLockServers` failed without the copies. On real processes, that case ran the command without them, and not with them.
+Two `CopiedFinalHeartbeat` tests check that a failed node is still powered off.
 
-**Cost.** One `/bin/sh`, `timeout` and `cat` for each run of the command.
+**Cost.** One `/bin/sh`, `timeout` and `cat` for each run of the command. The copies need protocol version 8.
 
 **Failed attempts and wrong guesses.** A closed journal is no evidence, because a replay closes it too.
 

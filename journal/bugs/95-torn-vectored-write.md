@@ -37,3 +37,10 @@ it could drop a new call after one that a fault had ended early.
 `fuse_write_in` has an offset, a size and the descriptor's flags, but no segment count and no mark of a last request. The first request of a hidden caller's
 split call therefore equals a whole `write` of the same bytes, and `fuse_direct_io` sends the second only after its reply. It can be refused only together with every write
 of 256 bytes or more. A visible append could be refused or shortened, but that would break programs that append 1,024 segments at a time, and never read concurrently. Neither was built.
+
+This was checked in `fs/fuse/file.c` of Linux 6.1.197, 6.12.124 and upstream commit 637315cb400e:
+
+- `fuse_get_user_pages` takes a page for each segment, and stops at `max_pages`. `fuse_direct_io` passes only that request's offset and length to `fuse_send_write`, never the remaining count.
+- Only an asynchronous call through `fuse_direct_IO` can send a request before the previous reply, and a reply cannot wait for a request that may not exist.
+- An error for a later request makes the call return the bytes so far (`res > 0 ? res : err`), so the prefix stays.
+- In 6.1 and 6.12, the limit of 256 pages is the constant `FUSE_MAX_MAX_PAGES`. Reading the request with `splice` does not show the segments either, because `fuse_copy_page` (`fs/fuse/dev.c`) copies user pages.

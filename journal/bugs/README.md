@@ -51,6 +51,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 183 | [`sendfile` beside a `link` into the root stalls for 12 s](183-sendfile-waits-for-root-lock.md) |
 | 196 | [A path reaches the empty directory while a disconnected mount is replaced](196-replaced-mount-gives-enoent.md) |
 | 197 | [An inotify watch misses a write through another name](197-watch-misses-other-name.md) |
+| 201 | [A lock query gives the wrong `l_pid`](201-lock-query-process-id.md) |
 
 ## Fixed
 
@@ -216,6 +217,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 195 | [A restart during a local rename detached a mount](195-restart-during-rename-detaches-mount.md) |
 | 198 | [With a closed standard descriptor, messages went to the image](198-output-reaches-the-image.md) |
 | 199 | [The restore of a raw device stopped on another host](199-restore-on-another-host.md) |
+| 200 | [`F_OFD_GETLK` with `F_UNLCK` found no lock](200-own-lock-query.md) |
 
 ## Leads
 
