@@ -218,6 +218,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 198 | [With a closed standard descriptor, messages went to the image](198-output-reaches-the-image.md) |
 | 199 | [The restore of a raw device stopped on another host](199-restore-on-another-host.md) |
 | 200 | [`F_OFD_GETLK` with `F_UNLCK` found no lock](200-own-lock-query.md) |
+| 202 | [`grow` on a full filesystem stalled all nodes](202-growth-on-full-filesystem.md) |
 
 ## Leads
 

@@ -61,6 +61,9 @@ class VolumeGrower {
     // The storage has lost the superblock's write of an earlier run, whose chunks may be in use.
     const bool is_superblock_stale = copy.superblock.chunk_count > superblock_.chunk_count;
     CO_TRY(validate_device_size(is_superblock_stale ? copy.superblock : superblock_, device_bytes));
+    if (device_bytes > device_.get_size()) {
+      CO_TRY(co_await allocate_backing({}));
+    }
     if (const Status status = co_await device_.extend(device_bytes); !status) {
       co_return make_error(
           status.error().code,
@@ -87,6 +90,18 @@ class VolumeGrower {
   }
 
  private:
+  // A write into a hole of a full filesystem would stall every node. An empty `range` only tests
+  // for free space. Any error but ENOSPC is left to the write.
+  Task<Status> allocate_backing(DiskRange range) {
+    const Status status = co_await device_.allocate_range(range.address, range.length);
+    if (!status && status.error().code == ENOSPC) {
+      co_return make_error(ENOSPC,
+                           "the filesystem under the image is full; free space there, and run grow "
+                           "again");
+    }
+    co_return Status();
+  }
+
   Task<Status> write_superblock_copies(GrowthHistory history) {
     const SharedBytes sector =
         share_bytes(encode_superblock_copy({superblock_, get_wall_time_ns(), history}));
@@ -109,7 +124,12 @@ class VolumeGrower {
       seal_page(image, superblock_.get_chunk_address(chunk), device_.get_boot_id(),
                 superblock_.volume_id);
       writes.push_back(make_page_write(share_bytes(std::move(image))));
+      CO_TRY(co_await allocate_backing({writes.back().address, writes.back().length}));
     }
+    const uint64_t table_end = superblock_.get_region_address(superblock_.get_region_count());
+    const uint64_t new_table_end =
+        superblock_.get_region_address(divide_rounding_up(chunk_count, kChunksPerRegion));
+    CO_TRY(co_await allocate_backing({table_end, new_table_end - table_end}));
     for (uint64_t region = superblock_.get_region_count(); region * kChunksPerRegion < chunk_count;
          ++region) {
       RegionPage page;

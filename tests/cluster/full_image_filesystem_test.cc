@@ -117,6 +117,28 @@ TEST_P(FullImageFilesystemTest, NodeWithoutJournalSpaceGetsEnospcUntilThereIsSpa
   EXPECT_EQ(run_fsck().exit_code, 0);
 }
 
+TEST_P(FullImageFilesystemTest, GrowthFailsAndStallsNoNode) {
+  create_image({"--nodes", "2"});
+  start_two_nodes();
+  write_file(get_mount(0) / "file", "data");
+  stop_cluster();  // No pending discard may free space later.
+  start_two_nodes();
+  const CommandLine grow =
+      make_tandemfs_command({"grow", "--config", get_config_path(), "--size", "4G"});
+  const Path filler_path = image_directory / "filler";
+  ASSERT_EQ(fill_image_filesystem(), ENOSPC);
+  const ProcessResult result = Subprocess(grow).wait_for_exit(60s);
+  EXPECT_EQ(result.exit_code, 1);
+  ASSERT_THAT(result.error_output, testing::HasSubstr("the filesystem under the image is full"));
+  EXPECT_EQ(fs::file_size(get_image_path()), 256 * kMebibyte);
+  ASSERT_EQ(wait_for_result(start_rename(0), 60s), 0);
+  ASSERT_EQ(wait_for_result(start_read(get_mount(1) / "renamed"), 60s), 0);
+  fs::remove(filler_path);
+  run_checked_command(grow);
+  kill_cluster();
+  EXPECT_EQ(run_fsck().exit_code, 0);
+}
+
 using LostDiscardTest = FullImageFilesystemTest;
 
 INSTANTIATE_TEST_SUITE_P(Modes, LostDiscardTest, testing::Values("group_sync"),
