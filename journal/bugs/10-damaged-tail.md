@@ -54,3 +54,6 @@ The test of an erased group is stricter than before, and `PowerLossAtAnyRequestL
 
 **Third independent check.** The script passes with the header in each commit. Three nodes made 51,000 verified calls through 205 power losses under ext4 and XFS, with no error, loss, refusal or repair.
 Five crashed volumes each of f7b7a14 and 55789ad opened whole.
+
+**Fourth independent check.** On a raw device with flushes of 50 ms, the disk lost power and the node was killed as soon as a rename had returned, and a sector of its record was erased.
+fsck reported the record in 3 of 3 runs, and nothing without the erasure. With a62285d it called the volume clean in 2 of 2. None of 33 power losses under load was taken for damage.

@@ -41,3 +41,7 @@ The other nodes resume once a forgotten node is stopped. Recorded histories unde
 That tester found one more trigger of the open part. The refusal lasted only while a node that knew the later state was connected. When the only such node's process
 was killed and replaced, a waiting node mounted the older image, confirmed a delivery, and was fenced again within 1.5 leases: 3 of 3 runs, and 0 of 3 without the kill.
 With 55789ad it stayed admitted. The second fix covers it.
+
+**Independent check** of the second fix. In three runs, a node on the older image confirmed its last delivery within 20 ms of the later node's return. In one, it confirmed none across four kills of that node's process,
+and resumed 4.2 s after its stop, with every delivery. A deliberate restore under running lock servers mounted in 4.9 s.
+Once a node had mounted the older image, serving the current one did not end the wait, in 3 of 3 runs and with a62285d: that node then refuses it, and has to be stopped.

@@ -19,3 +19,7 @@ XFS has no test. In one run on a full XFS, a restarted node renamed and removed 
 By reading, its `stat` of a directory fails too if that has to end a shared period.
 
 **Failed attempts and wrong guesses.** The first script passed without the fix, probably because a pending discard freed space. It now restarts the cluster first.
+
+**Independent check.** On a full ext4 with `group_sync` and a full XFS with an intent log, a new node read, listed, locked and kept an unlinked file open. Its creates, overwrites and unlinks got ENOSPC, and the overwritten files were unchanged.
+Its restart stalled no other node, it read as the sole survivor, and it wrote once there was space. After all writers of a busy directory had been killed, its `stat` and listing of that directory
+gave ENOSPC until another node's `stat`, in 2 of 2 runs, and not with free space. The check also found [202](202-growth-on-full-filesystem.md).

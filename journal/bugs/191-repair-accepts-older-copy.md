@@ -14,3 +14,5 @@
 **Cost.** A volume whose owner record was erased needs `take-over` after its repair. The block server's refusal says so.
 
 **Failed attempts and wrong guesses.** None.
+
+**Independent check.** The script passes. A grown volume whose first sector was erased started after `--restore-superblock` without `take-over`. With its first MiB erased, it was refused until `take-over`, and then had its file.

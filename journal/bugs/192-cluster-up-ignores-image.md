@@ -13,3 +13,5 @@
 **Cost.** Such a file must be edited. Comments in it are still dropped, which the manual now says.
 
 **Failed attempts and wrong guesses.** The test's first `mount_points` was relative, which the parser already refuses, so that half was not seen to fail without the fix.
+
+**Independent check.** The script passes. Another `image` and an absolute `mount_points` were refused, with the file unchanged. `disk.img`, `./disk.img` and its absolute path were accepted. An absolute path to it through a symbolic link was refused.

@@ -15,3 +15,6 @@ It does so at most once for each view, because a queue is lost only with an admi
 Calls get ENOSPC until the pass has reached the space. Its duration on a large volume was not measured.
 
 **Failed attempts and wrong guesses.** None. Adding the chunks to the ordinary queue was rejected, because they would delay the discards of new removals.
+
+**Independent check.** Three nodes made 60,000 verified calls on ext4, XFS and btrfs in both modes, while the filesystem was filled repeatedly, through 55 node kills, 33 power losses, 29 growths, pauses and server kills.
+They discarded at least 8 GiB with a `discard_delay` of an hour, so by this pass alone. No file was wrong, and fsck was clean. On btrfs the pass discarded space only with `nodatacow`; otherwise the block server exited, as in [31](31-full-backing-store.md).

@@ -13,3 +13,6 @@
 **Cost.** None.
 
 **Failed attempts and wrong guesses.** Erasing the stamp first was rejected by reading: the next run would not know the id of a log with a corrupt header, and would find no group in it.
+
+**Independent check.** The script passes. A salvage was killed at each of 16 system calls around the rename and at its end, and repeated. With a damaged header, the root kept its mode every time.
+With erased groups, it became private every time. All 32 volumes passed fsck and had every file.

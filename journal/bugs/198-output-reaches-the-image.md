@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Failed attempts and wrong guesses.** None.
+
+**Independent check.** With closed standard descriptors, `cluster up`, `cluster down`, `fsck --repair` and `take-over` succeeded, and the image kept its size. The daemons' output went to their logs.

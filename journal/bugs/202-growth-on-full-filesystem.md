@@ -13,3 +13,5 @@
 **Cost.** At most 224 more requests. If the space runs out between the two steps, the image stays extended, with the old volume.
 
 **Failed attempts and wrong guesses.** None.
+
+**Independent check.** The script passes in its three variants. Under load on ext4 and XFS that were filled repeatedly, 25 of 26 runs of `grow` failed and one succeeded. No call took over 3.4 s, and no file was wrong.

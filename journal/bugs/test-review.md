@@ -147,3 +147,15 @@ By a reader who wrote none of the changes, from reading only.
 | `WritesThroughTheHoldersKernelInodeSurviveItsStores` | As strict: the same loop takes as a parameter a kernel that lives as long as the node's process. |
 | `MountSurvivesAnExchangeDuringLookups` (59) | The same check and rounds, but its walker now opens `a`, not `a/inner`. `MountSurvivesALookupDuringAnExchange` covers a walk through `a` with one forced interleaving, not with a loop. |
 | `MountSurvivesAnInversionOfAncestryOnAPausedNode` (59), deleted | Its three moves are the first round of `MountsSurviveRandomMovesOnAPausedNode`, which must pass. |
+
+## The durable journal header, and the repair without an owner record
+
+By a tester who wrote none of the changes.
+
+| Test | Verdict |
+| --- | --- |
+| `LockWaitsCostLessThanSevenPercentOfTheRate` | As strict: 93% of the model's bound, as before. It measures 384 against 372, and fails with 361 if locks are not returned promptly, and with 343 without the exclusive prefetch. |
+| `IdleDirectoriesResumeWithoutATurnOfEachNode`, `WritersThatReturnDuringMergesWaitForOneMergingNode` | As strict: the minimums fell by the same 10% as the bound, and the latency limits are unchanged. They measure 760 and 764 against 706, and fail with 704 and 564 without that prefetch. |
+| `OtherNamesOfThePagesDoNotWait` | As strict: the create takes 2.9 flushes, and 3.9 if it starts after the rename, so 3.5 separates them. Without name visibility the test fails, by its unchanged check of the lookups. |
+| `FailsWithoutWritingIfADurableRecordIsDamaged` | As strict: the same state and message. It fails in both modes if replay ignores what a later record states. |
+| `RestoresTheSuperblockOfAGrownVolume` | Its checks of the repair are unchanged. It no longer requires a start without `take-over`, which is the fix of 191, and a new test requires the refusal. So no test of real processes starts a volume with a restored superblock and an intact owner record. That worked by hand. By reading, it can still fail. |
