@@ -50,3 +50,16 @@ f7b7a14 and 1f17e23, by the same method. The host took some CPU time from the la
 | Onto one name | 2,969; 3,088; 2,838 | 2,149; 2,079; 2,002 | 0.70 |
 | One writer, 4 KiB calls, MB/s | 64.9; 98.7; 77.9 | 3.2; 3.1; 3.1 | 0.04 |
 | One writer, 1 MiB calls, MB/s | 834; 833; 796 | 229; 218; 211 | 0.26 |
+
+## With the journal header's flush
+
+f7b7a14 and 3144e4a, by the same method. The fix of [10](10-damaged-tail.md) gives each change a second flush. The host took some CPU time from the last run of f7b7a14.
+
+| | f7b7a14 | 3144e4a | Ratio of medians |
+| --- | --- | --- | --- |
+| 64 nodes, deliveries/s | 15,077; 14,748; 12,607 | 4,540; 5,161; 5,083 | 0.34 |
+| With 8 mounts each | 15,373; 14,857; 13,630 | 6,930; 7,423; 8,030 | 0.50 |
+| Its longest stall, ms | 1,467; 1,385; 1,314 | 2,040; 2,177; 2,296 | 1.57 |
+| Onto one name | 3,097; 3,169; 2,780 | 1,659; 1,628; 1,680 | 0.54 |
+| One writer, 4 KiB calls, MB/s | 91.0; 68.7; 90.2 | 1.7; 1.7; 1.8 | 0.02 |
+| One writer, 1 MiB calls, MB/s | 839; 848; 807 | 169; 178; 192 | 0.21 |
