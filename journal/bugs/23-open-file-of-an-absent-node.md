@@ -34,3 +34,8 @@ show a volume that fills up. At first a torn view record started the hour for sl
 **Independent check.** A node was paused for about 25 s with 200 files open. Two others unlinked them, and one of those unmounted. All stayed readable, and all space returned after the close.
 In a second check, a node was killed with all lock servers. Two others filled and emptied the volume six times, and each time got at least 166 of its 172 MiB.
 `statfs` showed less than 1 MiB free, also for the emptied volume, until the node was mounted again.
+
+A third check covered the count in `statfs`. With one node paused, about 180 MiB in 1,000 files and directories were removed. Nine of ten rounds then added a fault or a restart of a node or of servers.
+Ten seconds later, `write` or `fallocate` got the reported free space to within 1 MiB each time. Files that a member had open counted as used, and stayed intact.
+For up to about 5 s after a further fault, `statfs` showed up to 207 MiB too little free space. One sample, just after a rejoin, showed at least 22 MiB too much.
+The emptied volume showed 4 MiB less than the new one after each round, which was not explained. `fsck` found the image of the last two rounds clean.

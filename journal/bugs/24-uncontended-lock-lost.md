@@ -70,3 +70,8 @@ confirmed twice. A restart in the first lease of a pause still killed a holder: 
 A third tester checked the proposals, and found [bug 172](172-partial-proposal-gives-two-holders.md). Twelve processes on four nodes incremented counters under locks, through 169 pauses
 and 175 crashes of servers or other nodes. None of 49,455 increments was lost or confirmed twice. If two nodes are paused across a server's crash, the first to rejoin
 did not wait for the second, and lost its locks: in 14 of 49 runs, although both were resumed at once. That led to fix 6.
+
+A fourth tester checked 5 and 6. In 122 rounds, a node with 12 holders was paused while the lock servers or the block server crashed, and three other nodes
+started, stopped, were killed or paused, and took its locks. None of the 291 holders whose lock was taken wrote again, and 817 kept theirs. The other 356 were killed although
+nobody had taken their locks, all in rounds in which another node's process had ended. The holder was also killed in 4 of 4 runs in which a second process used a paused node's id, took the lock and exited.
+After another node's unmount, two rejoins took 5.3 and 5.5 s, and no call on the other nodes took more than 0.1 s. The order of views in 7 was not tested.

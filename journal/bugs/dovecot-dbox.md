@@ -70,3 +70,17 @@ An independent tester of the clients followed two earlier observations.
   with ENOTCONN, Dovecot answers "OK Expunge completed" and keeps the UID. Three Maildir runs on a cluster, with 60 kills, returned no message.
 - **71 of 756 mbox messages unfetched.** That run was not reproduced. Killed sessions on ext4 give the symptoms of node kills: truncated messages, `FETCH` commands that end the session, changed UIDs and
   returning expunges. That the client stopped at such a `FETCH` is an inference.
+
+## Independent check: removed folders return, on any disk
+
+Without faults, five clients created, renamed and deleted their own Maildir folders of one user through three Dovecot 2.3.19 instances, with `mmap_disable = yes`.
+`LIST` showed folders that had been renamed or deleted, and `CREATE` then gave "Mailbox already exists". **This is Dovecot's too**, and needs its mailbox list index.
+
+| Two runs of 60 s each | Wrong `LIST` replies | With `mailbox_list_index = no` |
+| --- | --- | --- |
+| tandemfs | 46 of 110 | 0 of 142 |
+| ext4 | 2,407 of 2,614 | 0 of 5,278 |
+| ext4, with up to 2 ms added to file calls | 118 of 394 | 0 of 524 |
+
+A folder that has returned counts in each later reply. On tandemfs, the folder's directory existed on all three mounts. On ext4, Dovecot made 559 folder directories for 535 successful `CREATE` commands,
+and 443 for 443 without the index, so it creates them again itself. That also happened with `mmap_disable = no`.
