@@ -51,4 +51,6 @@ and the node's count of timeouts. That expected failure no longer showed in 10 r
 
 **Cost.** One more update of the size if a `stat` or lookup follows such a change.
 
+A remote `chmod` [still caused the stall](204-remote-chmod-stalls-appends.md).
+
 **Not built.** Answering every hidden GETATTR at once would let `stat` show a size that a mapping cannot reach yet.

@@ -42,7 +42,8 @@ A blocked fill that ended in the last page still succeeded, so that a mapping go
 
 **Test.** That of [131](131-zeros-after-remote-truncation.md), which also checks the mapping.
 
-**Cost.** 135 of those calls gave EINTR, against 13 in one load before. In the same race, a mapping of a hidden caller can get SIGBUS in the last page.
+**Cost.** 135 of those calls gave EINTR, against 13 in one load before. In the same race, a mapping of a hidden caller got [SIGBUS in the last page](203-hidden-mapping-gives-sigbus.md),
+so the fix was undone for threads that procfs does not show.
 
 **Still open.** `sendfile` gets the zeros if a mapping has filled that page meanwhile (`KernelFileStateTest.SendfileGetsNoZerosFromThePageOfAMapping`).
 Failing that fill too would kill every program that reads valid bytes of a mapping in this race.

@@ -52,6 +52,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 196 | [A path reaches the empty directory while a disconnected mount is replaced](196-replaced-mount-gives-enoent.md) |
 | 197 | [An inotify watch misses a write through another name](197-watch-misses-other-name.md) |
 | 201 | [A lock query gives the wrong `l_pid`](201-lock-query-process-id.md) |
+| 205 | [`sendfile` failed while a paused node held the root's lock](205-paused-root-holder-fails-sendfile.md) |
 
 ## Fixed
 
@@ -219,6 +220,8 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 199 | [The restore of a raw device stopped on another host](199-restore-on-another-host.md) |
 | 200 | [`F_OFD_GETLK` with `F_UNLCK` found no lock](200-own-lock-query.md) |
 | 202 | [`grow` on a full filesystem stalled all nodes](202-growth-on-full-filesystem.md) |
+| 203 | [A mapping outside the node's PID namespace gave SIGBUS](203-hidden-mapping-gives-sigbus.md) |
+| 204 | [A remote `chmod` beside a hidden permission check stalled appends](204-remote-chmod-stalls-appends.md) |
 
 ## Leads
 

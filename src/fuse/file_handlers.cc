@@ -88,14 +88,15 @@ Task<Status> read_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, ui
 }
 
 // Returns false if the thread may be sending cached pages, of which it takes all bytes below the
-// kernel's size. The thread of a readahead may have left its call.
-Task<bool> is_in_page_fault(pid_t thread_id) {
+// kernel's size. The thread of a readahead may have left its call. Returns true if procfs does not
+// show the thread, because a failed fill kills the reader of a mapping.
+Task<bool> may_be_in_page_fault(pid_t thread_id) {
   constexpr std::array kSpliceCalls = {SYS_sendfile, SYS_splice, SYS_copy_file_range};
   co_await wait_until_thread_sleeps(thread_id);
   const std::string text = read_thread_file(thread_id, "syscall");
   const auto call = parse_system_call_registers(text);
   co_return call ? !call->is_32_bit && std::ranges::count(kSpliceCalls, call->number) == 0
-                 : text.starts_with("-1 ");
+                 : text.empty() || text.starts_with("-1 ");
 }
 
 Task<Status> read_pages(FuseAdapter& adapter, fuse_req_t request, NodeId node, uint64_t offset,
@@ -110,7 +111,7 @@ Task<Status> read_pages(FuseAdapter& adapter, fuse_req_t request, NodeId node, u
     // The kernel would serve zeros as data. It repeats a failed readahead one page at a time. Only
     // a mapping is entitled to the zeros in the last page.
     const bool is_last_page = !data.empty() && std::cmp_equal(length, getpagesize());
-    if (!is_last_page || !co_await is_in_page_fault(get_thread_id(request))) {
+    if (!is_last_page || !co_await may_be_in_page_fault(get_thread_id(request))) {
       co_return make_error(EINTR);
     }
   }

@@ -328,8 +328,11 @@ Task<bool> KernelSize::prepare_short_fill(uint64_t end_offset, const PageCache& 
   bool is_blocked = false;
   for (size_t poll_count = 1; finished_update_count_ < update_count; ++poll_count) {
     const Result<uint64_t> size = co_await read_kernel_size(get_time() + kKernelLockTimeout);
+    // The read and the update also time out while another node holds the root's lock.
+    const bool may_be_larger =
+        node_.kernel_size.max > end_offset || has_unconfirmed_reply_ || is_changing_;
     if (finished_update_count_ >= update_count ||
-        (size ? *size <= end_offset : size.error().code != ETIMEDOUT)) {
+        (size ? *size <= end_offset : size.error().code != ETIMEDOUT || !may_be_larger)) {
       break;
     }
     last_fill_wait_time_ = get_time();
@@ -392,7 +395,14 @@ uint64_t KernelSize::request_update() {
 Task<> KernelSize::run_updates() {
   while (finished_update_count_ < requested_update_count_) {
     ++started_update_count_;
+    const uint64_t own_request_count = own_request_count_;
     has_update_failed_ = !co_await channel_.request_attributes(node_.id);
+    // The call has returned, so the kernel has applied its reply. A second own request would be
+    // that of a cancelled call.
+    if (!has_update_failed_ && is_last_request_own_ &&
+        own_request_count_ == own_request_count + 1) {
+      confirm_last_reply();
+    }
     has_unconfirmed_reply_ = has_unconfirmed_reply_ && !has_update_failed_;
     if (has_update_failed_) {
       state_changed_.notify_all();
@@ -508,7 +518,7 @@ void KernelSize::release_change_time() {
 
 void KernelSize::confirm_last_reply() {
   release_change_time();
-  has_unconfirmed_reply_ = false;
+  has_unconfirmed_reply_ = is_last_request_own_ = false;
   node_.permissions.confirm_setattr_reply();
   state_changed_.notify_all();
 }
@@ -523,6 +533,7 @@ void KernelSize::begin_change(bool may_announce) {
 void KernelSize::begin_own_request() {
   ++own_request_count_;
   confirm_last_reply();
+  is_last_request_own_ = true;
 }
 
 void KernelSize::end_change() {

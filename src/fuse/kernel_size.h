@@ -177,6 +177,7 @@ class KernelSize final : public KernelFile {
   Instant last_fill_wait_time_ = Instant::min();
   // No request under i_rwsem has arrived since the last reply that could lower the size.
   bool has_unconfirmed_reply_ = false;
+  bool is_last_request_own_ = false;  // The last one under i_rwsem is the SETATTR of SizeChannel.
   bool is_change_time_reserved_ = false;
   std::optional<uint64_t> reply_change_time_ns_;  // Of that reply, if it is reserved.
   uint64_t max_added_size_ = 0;  // Since store_current_size began to read the inode.

@@ -9,11 +9,13 @@
 
 #include "cluster/hidden_callers.h"
 #include "cluster/mapping_fixture.h"
+#include "cluster/paused_root_holder_fixture.h"
 
 namespace tandemfs {
 namespace {
 
 constexpr size_t kRecordBytes = 100;
+constexpr size_t kRecordCount = 600;
 
 std::jthread repeat_in_background(std::function<void()> function) {
   return std::jthread([function = std::move(function)](const std::stop_token& stop) {
@@ -24,15 +26,15 @@ std::jthread repeat_in_background(std::function<void()> function) {
 }
 
 // Reads the last record that fstat shows through `reader`, while `writer` appends.
-void check_records_during_appends(const FileDescriptor& writer, const FileDescriptor& reader) {
-  constexpr size_t kRecordCount = 600;
+void check_records_during_appends(const FileDescriptor& writer, const FileDescriptor& reader,
+                                  size_t record_count = kRecordCount) {
   constexpr size_t kReaderCount = 4;
   const std::string record(kRecordBytes, 'r');
-  const Mapping mapping(reader, kRecordCount * kRecordBytes, PROT_READ, MAP_PRIVATE);
+  const Mapping mapping(reader, record_count * kRecordBytes, PROT_READ, MAP_PRIVATE);
   std::atomic<bool> is_writing = true;
   run_in_parallel(kReaderCount + 1, [&](size_t index) {
     if (index == kReaderCount) {
-      for (size_t count = 0; count < kRecordCount; ++count) {
+      for (size_t count = 0; count < record_count; ++count) {
         EXPECT_EQ(try_write(writer, record), 0);
       }
       is_writing = false;
@@ -106,23 +108,49 @@ TEST_F(PageCacheTest, PermissionChecksUnderTheInodeLockDoNotStallRemoteAppends) 
   EXPECT_EQ(query_counter("node-1", "fuse.size_update_timeouts"), 0);
 }
 
-TEST_F(PageCacheTest, PermissionChecksOutsideThePidNamespaceDoNotStallRemoteAppends) {
-  if (!can_create_pid_namespace()) {
-    GTEST_SKIP() << "creating a PID namespace requires root";
-  }
-  create_file("");
-  ContainedNode node(get_config_path(), get_directory() / "contained");
+// Changes the attributes of "file" through `node` while `writer` appends, and then stops `node`.
+void check_appends_during_hidden_changes(const FileDescriptor& writer, ContainedNode& node,
+                                         size_t record_count = kRecordCount) {
   {
     const FileDescriptor reader = open_file(node.get_mount() / "file", O_RDONLY);
     const std::jthread thread = repeat_in_background([&] {
       EXPECT_EQ(futimens(reader.get(), nullptr), 0);
       EXPECT_EQ(fsetxattr(reader.get(), "user.key", "v", 1, 0), 0);
     });
-    check_records_during_appends(open_on(0, O_WRONLY | O_APPEND), reader);
+    check_records_during_appends(writer, reader, record_count);
   }
   EXPECT_THAT(node.stop_node(),
               testing::AllOf(testing::HasSubstr("fuse.size_updates="),
                              testing::Not(testing::HasSubstr("fuse.size_update_timeouts="))));
+}
+
+TEST_F(PageCacheTest, PermissionChecksOutsideThePidNamespaceDoNotStallRemoteAppends) {
+  if (!can_create_pid_namespace()) {
+    GTEST_SKIP() << "creating a PID namespace requires root";
+  }
+  create_file("");
+  ContainedNode node(get_config_path(), get_directory() / "contained");
+  check_appends_during_hidden_changes(open_on(0, O_WRONLY | O_APPEND), node);
+}
+
+// The node delivers a new mode in the reply to its own SETATTR, which also has a size.
+TEST_F(PageCacheTest, RemoteModeChangesBesideHiddenPermissionChecksDoNotStallAppends) {
+  if (!can_create_pid_namespace()) {
+    GTEST_SKIP() << "creating a PID namespace requires root";
+  }
+  create_file("");
+  ContainedNode node(get_config_path(), get_directory() / "contained");
+  const FileDescriptor file = open_on(1, O_RDONLY);
+  mode_t mode = 0600;
+  const std::jthread thread = repeat_in_background([&] {
+    EXPECT_EQ(fchmod(file.get(), mode ^= S_IRGRP), 0);
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  });
+  check_appends_during_hidden_changes(open_on(0, O_WRONLY | O_APPEND), node, /*record_count=*/200);
+}
+
+TEST_F(PausedRootHolderTest, SendfileOfAGrownFileSucceeds) {
+  EXPECT_EQ(send_file_after_append(), "abcd");
 }
 
 TEST_F(PageCacheTest, ChangeOfTimesByAnotherUserDoesNotStallAppends) {

@@ -5,7 +5,3 @@ target_link_libraries(tandemfs_fault_fixture PUBLIC tandemfs_cluster_fixture tan
                                                     PkgConfig::fuse3)
 
 add_test_program(known_bugs tandemfs_fault_fixture PkgConfig::liburing)
-target_compile_definitions(
-  known_bugs_test PRIVATE TANDEMFS_PRELOAD_LIBRARY="$<TARGET_FILE:tandemfs-preload>"
-                          TANDEMFS_PACKAGING_DIRECTORY="${PROJECT_SOURCE_DIR}/packaging")
-add_dependencies(known_bugs_test tandemfs-preload)

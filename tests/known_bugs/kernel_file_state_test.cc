@@ -37,6 +37,14 @@ bool is_always_correct(const std::function<bool()>& is_correct) {
   return true;
 }
 
+// Calls sendfile for the first page of `file`, which may fail with EINTR.
+bool is_zero_byte_sent(const FileDescriptor& file) {
+  const FileDescriptor copy(memfd_create("copy", MFD_CLOEXEC));
+  EXPECT_THAT(get_errno(sendfile(copy.get(), file.get(), nullptr, kPageBytes)),
+              testing::AnyOf(0, EINTR));
+  return read_contents(copy).find('\0') != std::string::npos;
+}
+
 TEST_F(KernelFileStateTest, SmallIoUringWriteOfManySegmentsIsAtomic) {
   if (!is_io_uring_permitted()) {
     GTEST_SKIP() << "io_uring is not permitted";
@@ -110,10 +118,20 @@ TEST_F(KernelFileStateTest, SendfileGetsNoZerosFromThePageOfAMapping) {
   const BlockedWrite write(files[1]);
   ASSERT_EQ(ftruncate(files[0].get(), 4), 0);
   ASSERT_EQ(mapping.load(0, 4), "kept");
-  const FileDescriptor copy(memfd_create("copy", MFD_CLOEXEC));
-  ASSERT_THAT(get_errno(sendfile(copy.get(), files[1].get(), nullptr, kPageBytes)),
-              testing::AnyOf(0, EINTR));
-  EXPECT_INTERMITTENT_BUG(123, read_contents(copy).find('\0') == std::string::npos);
+  EXPECT_INTERMITTENT_BUG(123, !is_zero_byte_sent(files[1]));
+}
+
+// The bug needs the same kernels.
+TEST_F(KernelFileStateTest, SendfileOutsideThePidNamespaceGetsNoZerosFromTheLastPage) {
+  if (!BlockedWrite::is_permitted() || !can_create_pid_namespace()) {
+    GTEST_SKIP() << "userfaultfd and a PID namespace require root";
+  }
+  create_file("kept, removed");
+  const ContainedNode node(get_config_path(), get_directory() / "contained");
+  const std::array files = {open_on(0), open_file(node.get_mount() / "file", O_RDWR)};
+  const BlockedWrite write(files[1]);
+  ASSERT_EQ(ftruncate(files[0].get(), 4), 0);
+  EXPECT_INTERMITTENT_BUG(123, !is_zero_byte_sent(files[1]));
 }
 
 }  // namespace
