@@ -222,6 +222,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 202 | [`grow` on a full filesystem stalled all nodes](202-growth-on-full-filesystem.md) |
 | 203 | [A mapping outside the node's PID namespace gave SIGBUS](203-hidden-mapping-gives-sigbus.md) |
 | 204 | [A remote `chmod` beside a hidden permission check stalled appends](204-remote-chmod-stalls-appends.md) |
+| 207 | [The documented remedy for an older image did not end the wait](207-remedy-for-an-older-image.md) |
 
 ## Leads
 

@@ -48,6 +48,35 @@ TEST_F(RestoredBackupTest, RestartedNodeMakesTheClusterRefuseASnapshotOfTheSameR
   expect_refusal_after_node_restart();
 }
 
+TEST_F(RestoredBackupTest, CurrentImageIsServedOnceTheNodeOfTheOlderOneHasStopped) {
+  const Path current_directory = get_directory() / "current";
+  const auto serve_copy = [this](const Path& directory) {
+    copy_image(directory / get_image_path().filename(), get_directory());
+    run_checked_command(make_tandemfs_command({"take-over", get_image_path()}));
+    start_daemon("block", {"block-server", get_image_path()});
+  };
+  start_cluster({.node_count = 1, .lock_server_count = 1, .volume_size = "256M"});
+  stop_cluster();
+  copy_image(get_image_path(), backup_directory);
+  restart_processes();
+  write_file(get_mount(0) / "message", "durable");
+  pause_process("node-0");
+  terminate_process("lock-0");
+  terminate_process("block");
+  copy_image(get_image_path(), current_directory);
+  serve_copy(backup_directory);
+  start_daemon("lock-0", {"lock-server", "--id", "0"});
+  start_node(1);
+  ASSERT_TRUE(wait_for_mount(1));
+  signal_process("node-0", SIGCONT);
+  ASSERT_TRUE(wait_for_log("lock-0", "writes that node 0 knows as durable"));
+  kill_processes({"node-1"});
+  terminate_process("block");
+  serve_copy(current_directory);
+  ASSERT_EQ(wait_for_result(start_read(get_mount(0) / "message"), 60s), 0);
+  EXPECT_EQ(read_file(get_mount(0) / "message"), "durable");
+}
+
 TEST_F(RestoredBackupTest, CoordinatorWaitsForALeaseAfterATakeover) {
   start_cluster({.node_count = 1, .lock_server_count = 1, .volume_size = "256M"});
   stop_cluster();
