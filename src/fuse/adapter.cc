@@ -256,7 +256,8 @@ fuse_entry_param FuseAdapter::add_entry(EntryName entry, const Attributes& attri
                               .entry_timeout = kNoCaching};
   // A lookup returns no link count for a directory, and the kernel takes 0 for a removed inode.
   // stat does not show this value: with timeout 0 it always sends GETATTR.
-  parameters.attr.st_nlink = std::max(attributes.link_count, 1U);
+  parameters.attr.st_nlink =
+      nodes_.get_kernel_link_count(parameters.ino, std::max(attributes.link_count, 1U));
   if (const KernelNode& node = nodes_.get_node(parameters.ino); node.lookup_count == 1) {
     mark_node_new(node);
   }
@@ -302,14 +303,20 @@ Task<Status> FuseAdapter::get_attributes(fuse_req_t request, NodeId node, bool h
   }
   const Attributes attributes =
       CO_TRY(co_await kernel_sizes_.get_attributes(get_thread_id(request), node, has_handle));
+  // stat needs the true link count, which the kernel must not cache (get_kernel_link_count). If the
+  // permissions cannot be updated separately, the kernel needs those of this reply.
+  if (nodes_.is_shared(node) && attributes.link_count != 0 &&
+      !nodes_.get_node(node).has_permission_update_failed) {
+    kernel_sizes_.get_channel().invalidate_attributes(node);
+  }
   co_return reply_with_attributes(request, attributes);
 }
 
 Task<Status> FuseAdapter::set_attributes(fuse_req_t request, NodeId node,
                                          AttributeChanges changes) {
   const Credentials caller = get_credentials(request);
-  const Attributes attributes =
-      CO_TRY(co_await kernel_sizes_.set_attributes(caller, node, changes));
+  Attributes attributes = CO_TRY(co_await kernel_sizes_.set_attributes(caller, node, changes));
+  attributes.link_count = nodes_.get_kernel_link_count(node, attributes.link_count);
   co_return reply_with_attributes(request, attributes);
 }
 

@@ -257,7 +257,9 @@ void FuseAdapter::reply_with_known_node(fuse_req_t request, NodeId node,
   file_system_.add_reference(attributes.id);
   ++nodes_.get_node(node).lookup_count;
   kernel_sizes_.record_reply(node, attributes);
-  reply_with_entry(request, {.ino = node, .attr = convert_to_stat(attributes)});
+  fuse_entry_param parameters{.ino = node, .attr = convert_to_stat(attributes)};
+  parameters.attr.st_nlink = nodes_.get_kernel_link_count(node, attributes.link_count);
+  reply_with_entry(request, parameters);
 }
 
 }  // namespace tandemfs

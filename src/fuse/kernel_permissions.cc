@@ -159,7 +159,7 @@ Task<> KernelPermissions::run_update(NodeId id, std::shared_ptr<Update> update) 
       // request starts another update. Other errors would recur.
       if (status.error().code != ESTALE) {
         failure_count.add();
-        node.has_permission_update_failed = size != nullptr;
+        node.has_permission_update_failed = size != nullptr || nodes_.is_shared(id);
         if (status.error().code != ETIMEDOUT) {
           node.permissions.mark_current();
         }
@@ -258,6 +258,7 @@ Task<Status> KernelPermissions::serve_helper_request(fuse_req_t request, NodeId 
   reply.st_size = static_cast<off_t>(cached.stx_size);
   // See KernelSize::reserve_change_time.
   reply.st_ctim = {cached.stx_ctime.tv_sec, cached.stx_ctime.tv_nsec};
+  reply.st_nlink = nodes_.get_kernel_link_count(id, attempt->attributes.link_count);
   if (S_ISDIR(reply.st_mode) || cached.stx_nlink == 0) {
     reply.st_nlink = cached.stx_nlink;
   }

@@ -68,6 +68,11 @@ NodeTable::EntrySet NodeTable::list_other_entries(NodeId id) const {
   return found == other_entries_.end() ? EntrySet() : found->second;
 }
 
+uint32_t NodeTable::get_kernel_link_count(NodeId id, uint32_t link_count) const {
+  constexpr uint32_t kSharedNodeLinkCount = 65000;
+  return link_count != 0 && is_shared(id) ? kSharedNodeLinkCount : link_count;
+}
+
 InodeId NodeTable::find_inode(EntryName entry) const {
   const auto [begin, end] = nodes_.get<ByName>().equal_range(entry);
   const auto found = std::find_if_not(begin, end, std::mem_fn(&KernelNode::is_superseded));

@@ -114,6 +114,12 @@ class NodeTable {
   const KernelNode* find_node(EntryName entry, InodeId inode, Reuse reuse) const;
   // Returns the entries at which a shared node may have dentries, besides its own.
   EntrySet list_other_entries(NodeId id) const;
+  // Whether lookups of more than one entry have returned the node.
+  bool is_shared(NodeId id) const { return other_entries_.contains(id); }
+  // Returns the link count for a reply that no caller sees. The kernel decrements its count after
+  // an unlink even if a concurrent reply has included that unlink, and refuses link(2) at 0. A
+  // shared node therefore gets a count that the decrements do not exhaust.
+  uint32_t get_kernel_link_count(NodeId id, uint32_t link_count) const;
   // Requires a node that the kernel holds, as it does every node named in an unanswered request.
   const KernelNode& get_node(NodeId id) const;
   std::vector<NodeId> find_nodes_of_entry(EntryName entry) const;

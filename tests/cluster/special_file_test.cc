@@ -1,8 +1,11 @@
 // The kernel keeps the state of a FIFO or socket in its inode, so all names need one node ID.
 
+#include <poll.h>
+#include <sys/inotify.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
+#include <atomic>
 #include <barrier>
 
 #include "cluster/hidden_callers.h"
@@ -11,7 +14,10 @@ namespace tandemfs {
 namespace {
 
 namespace fs = std::filesystem;
+using testing::AllOf;
 using testing::Contains;
+using testing::Ge;
+using testing::Le;
 using testing::UnorderedElementsAre;
 
 // `function` is bind or connect.
@@ -94,6 +100,38 @@ TEST_F(SpecialFileTest, RemovedFifoIsEvictedByEachName) {
   fs::remove(remote / "b/f");
   EXPECT_TRUE(
       wait_until([&] { return query_counter("node-0", "fuse.removed_nodes") > removed_count; }));
+}
+
+TEST_F(SpecialFileTest, LinkSucceedsWhileOtherNamesAreRemoved) {
+  ASSERT_EQ(mkfifo((local / "f").c_str(), 0644), 0);
+  constexpr size_t kLinkerCount = 4;
+  std::atomic<size_t> running_count = kLinkerCount;
+  run_in_parallel(kLinkerCount + 2, [&](size_t index) {
+    if (index >= kLinkerCount) {
+      while (running_count != 0 && !HasFailure()) {
+        EXPECT_THAT(get_status(local / "f").st_nlink, AllOf(Ge(1), Le(kLinkerCount + 1)));
+      }
+      return;
+    }
+    const Path path = local / std::to_string(index) / "link";
+    fs::create_directory(path.parent_path());
+    for (uint64_t round = 0; round < select_size(100, 5000) && !HasFailure(); ++round) {
+      EXPECT_EQ(get_errno(link((local / "f").c_str(), path.c_str())), 0) << "round " << round;
+      EXPECT_EQ(get_errno(unlink(path.c_str())), 0) << "round " << round;
+    }
+    --running_count;
+  });
+}
+
+TEST_F(SpecialFileTest, WatchReportsTheRemovalOfTheLastName) {
+  ASSERT_EQ(mkfifo((local / "a/f").c_str(), 0644), 0);
+  fs::create_hard_link(local / "a/f", local / "b/f");
+  const FileDescriptor watcher(inotify_init1(IN_CLOEXEC));
+  ASSERT_GE(inotify_add_watch(watcher.get(), (local / "a/f").c_str(), IN_DELETE_SELF), 0);
+  fs::remove(local / "a/f");
+  fs::remove(local / "b/f");
+  pollfd request{.fd = watcher.get(), .events = POLLIN};
+  EXPECT_TRUE(wait_until([&] { return poll(&request, 1, 0) == 1; }));
 }
 
 TEST_F(SpecialFileTest, OnlyOneOfTwoRacingRenamesSucceeds) {
