@@ -233,7 +233,7 @@ Task<Status> FuseAdapter::reply_to_lookup(fuse_req_t request, EntryName entry,
   }
   bool is_moved_source = false;
   if (needs_shared_node(attributes) && is_anonymous) {
-    is_moved_source = anonymous_rename_guard_.may_be_moved_source(entry, attributes.id);
+    is_moved_source = co_await anonymous_rename_guard_.may_be_moved_source(entry, attributes);
   } else if (needs_shared_node(attributes)) {
     is_moved_source = co_await rename_guard_.is_moved_source(thread_id, attributes.id);
   }

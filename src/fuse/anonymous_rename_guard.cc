@@ -15,6 +15,7 @@ constexpr Duration kBusyProbeTimeout = std::chrono::milliseconds(2);
 constexpr Duration kIdleProbeTimeout = std::chrono::milliseconds(200);
 // Each probe is a thread of the notifier.
 constexpr size_t kMaxProbeCount = 32;
+constexpr size_t kMaxNameLookupCount = 64;
 
 Counter restart_count("fuse.restarted_anonymous_lookups");
 
@@ -111,10 +112,39 @@ Task<bool> AnonymousRenameGuard::must_restart(EntryName entry, const Attributes&
   co_return false;
 }
 
-bool AnonymousRenameGuard::may_be_moved_source(EntryName entry, InodeId inode) const {
-  return std::ranges::any_of(suspects_, [&](const auto& suspect) {
-    return suspect.second.inode == inode && suspect.second.get_entry_name() != entry;
-  });
+Task<bool> AnonymousRenameGuard::may_be_moved_source(EntryName entry, const Attributes& target) {
+  for (const auto& [key, source] : std::map(suspects_)) {
+    if (source.inode != target.id || source.get_entry_name() == entry || !suspects_.contains(key)) {
+      continue;
+    }
+    const std::array entries{source.get_entry_name(), entry};
+    if (!co_await has_both_names(target, entries)) {
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
+// Every link, rename and unlink sets the inode's change time.
+Task<bool> AnonymousRenameGuard::has_both_names(const Attributes& target,
+                                                std::array<EntryName, 2> entries) {
+  int64_t change_time_ns = target.change_time_ns;
+  size_t confirmed_count = 0;
+  for (size_t index = 0; index < kMaxNameLookupCount && confirmed_count < entries.size(); ++index) {
+    const EntryName entry = entries.at(index % entries.size());
+    const KernelNode* const parent = nodes_.find_node(entry.parent);
+    if (parent == nullptr) {
+      co_return false;
+    }
+    const Result<Attributes> found =
+        co_await look_up_unreferenced(file_system_, parent->inode, std::string(entry.name));
+    if (!found || found->id != target.id) {
+      co_return false;
+    }
+    confirmed_count = found->change_time_ns == change_time_ns ? confirmed_count + 1 : 0;
+    change_time_ns = found->change_time_ns;
+  }
+  co_return confirmed_count == entries.size();
 }
 
 Task<bool> AnonymousRenameGuard::has_lost_name(const KernelNode& source, const Attributes& target) {

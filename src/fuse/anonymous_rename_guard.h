@@ -8,6 +8,7 @@
 // lost its name and its parent is still locked, a lookup that finds a new target is answered with
 // ESTALE. The kernel restarts the call, or, if it has done so already, fails it with that error.
 
+#include <array>
 #include <boost/circular_buffer.hpp>
 #include <map>
 #include <set>
@@ -29,7 +30,7 @@ class AnonymousRenameGuard {
   // Whether the lookup of `entry`, which has found `target`, must be answered with ESTALE.
   Task<bool> must_restart(EntryName entry, const Attributes& target);
   // As RenameGuard::is_moved_source, for the lookup of `entry`.
-  bool may_be_moved_source(EntryName entry, InodeId inode) const;
+  Task<bool> may_be_moved_source(EntryName entry, const Attributes& target);
   void record_reply(NodeId node);
 
   // Follows a request for which the kernel has locked `parent` exclusively, after its lookups.
@@ -47,6 +48,9 @@ class AnonymousRenameGuard {
   uint64_t add_suspect(const KernelNode& source);
   Task<> probe_parent(NodeId parent);
   Task<bool> has_lost_name(const KernelNode& source, const Attributes& target);
+  // Whether `target` is seen to have both names at one instant. A rename between them then
+  // succeeds without a change.
+  Task<bool> has_both_names(const Attributes& target, std::array<EntryName, 2> entries);
 
   FileSystem& file_system_;
   const NodeTable& nodes_;

@@ -2,6 +2,8 @@
 
 #include <sys/inotify.h>
 
+#include "cluster/fifo_race.h"
+#include "cluster/hidden_callers.h"
 #include "known_bugs/fault_fixture.h"
 
 namespace tandemfs {
@@ -44,6 +46,20 @@ TEST_F(KernelInodeTest, WatchReportsAWriteThroughAHardLink) {
   const int error = get_errno(read(watch.get(), events.data(), events.size()));
   ASSERT_THAT(error, AnyOf(0, EAGAIN));
   EXPECT_KNOWN_BUG(197, error == 0);
+}
+
+TEST_F(KernelInodeTest, FifoKeepsItsReaderDuringRemoteRenamesWithoutThreadIds) {
+  if (!can_create_pid_namespace()) {
+    GTEST_SKIP() << "cannot create a PID namespace";
+  }
+  const ContainedNode node(get_config_path(), get_directory() / "contained");
+  const int failure_count = count_opens_without_reader(node.get_mount(), [&] {
+    EXPECT_EQ(try_rename(get_mount(1) / "second/fifo", get_mount(1) / "moved"), 0);
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    EXPECT_EQ(try_rename(get_mount(1) / "moved", get_mount(1) / "second/fifo"), 0);
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  });
+  EXPECT_INTERMITTENT_BUG(211, failure_count == 0);
 }
 
 // The kernel sends no request for the open of a FIFO.
