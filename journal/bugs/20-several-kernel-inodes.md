@@ -17,15 +17,15 @@ A CREATE that finds an existing file in a race is not checked.
 
 **Fix, for sockets and FIFOs.** `connect` and the `open` of a FIFO send no request of their own, so all names of such a file get its oldest
 node ID. The exception is the lookup of a rename's target that finds the source's inode, after that has changed: it gets a new ID, so the kernel
-sends RENAME. Without a thread ID, that is any lookup by another name while `AnonymousRenameGuard` suspects the inode.
+sends RENAME. Without a thread ID, that is any lookup by another name while `AnonymousRenameGuard` suspects the inode, unless both names exist.
 A possible rename whose earlier lookups a restart has erased gets one too. Watches and leases on regular files are [197](197-watch-misses-other-name.md).
 Device nodes are unaffected, because every mount is `nodev`.
 
 **Tests.** `SpecialFileTest`. Without the fix, the first two cases gave ECONNREFUSED and ENXIO. Without the exception, `OnlyOneOfTwoRacingRenamesSucceeds` failed 2 of 2 runs, and without the further names below, `RemovedFifoIsEvictedByEachName` failed on 6.1.
 
 **Cost.** The node table records up to 16 further names of a shared ID, for its eviction, and a restart loses them. Before Linux 6.18, the dentry of
-another name keeps the removed file's inode until it is looked up or the kernel drops it. An `open` without a thread ID can be mistaken for
-that rename's lookup, if it overlaps a change of the inode while the directory of another of its names is locked. It then gets a separate pipe.
+another name keeps the removed file's inode until it is looked up or the kernel drops it.
+The fix caused [206](206-fifo-link-gives-enoent.md) and [211](211-hidden-fifo-open-gives-enxio.md).
 
 **Failed attempt.** With one node ID for each file, the FIFO had its reader. Two racing renames of a FIFO never both succeeded in 3,762 rounds.
 But `RENAME_EXCHANGE` of `a` and a missing `b`, racing with another node's rename of `a` to `b`, returned 0 in 208 of 2,471 rounds,

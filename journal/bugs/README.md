@@ -53,6 +53,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 197 | [An inotify watch misses a write through another name](197-watch-misses-other-name.md) |
 | 201 | [A lock query gives the wrong `l_pid`](201-lock-query-process-id.md) |
 | 205 | [`sendfile` failed while a paused node held the root's lock](205-paused-root-holder-fails-sendfile.md) |
+| 211 | [A hidden caller's `open` of a FIFO finds no reader](211-hidden-fifo-open-gives-enxio.md) |
 
 ## Fixed
 
@@ -222,6 +223,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 202 | [`grow` on a full filesystem stalled all nodes](202-growth-on-full-filesystem.md) |
 | 203 | [A mapping outside the node's PID namespace gave SIGBUS](203-hidden-mapping-gives-sigbus.md) |
 | 204 | [A remote `chmod` beside a hidden permission check stalled appends](204-remote-chmod-stalls-appends.md) |
+| 206 | [`link` of a FIFO or socket gave ENOENT](206-fifo-link-gives-enoent.md) |
 | 207 | [The documented remedy for an older image did not end the wait](207-remedy-for-an-older-image.md) |
 
 ## Leads
