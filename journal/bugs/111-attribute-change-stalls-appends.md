@@ -54,3 +54,5 @@ and the node's count of timeouts. That expected failure no longer showed in 10 r
 A remote `chmod` [still caused the stall](204-remote-chmod-stalls-appends.md).
 
 **Not built.** Answering every hidden GETATTR at once would let `stat` show a size that a mapping cannot reach yet.
+
+**Independent check.** Hidden changes of times, mode, owner and extended attributes stalled none of about 760 appends, and `stat` showed no unreadable size, until a remote `chmod` was added (204).

@@ -51,3 +51,6 @@ Failing that fill too would kill every program that reads valid bytes of a mappi
 Without a mapping, longer runs of the two writers had zeros in 1 of about 69,000 copies, and EINTR in 14% of the calls that returned data or an error. One writer, on either node, caused
 neither in over 15 million copies. By reading, a store or a reply to WRITE from before the truncation raises the kernel's size after the fill has been served.
 [Making the fill wait for those](../../experiments/growing_fill/changes.patch) still gave zeros in 1 of about 52,000 copies, so it was not kept. It misses a WRITE that is still unanswered.
+
+**Independent check.** Two appending or two replacing nodes caused no error or zeros in about 2,500 copies. With two truncating nodes and mappings, 17 of 95 copies had zeros,
+and 17 of 85 on a62285d. The fix caused [203](203-hidden-mapping-gives-sigbus.md) and [205](205-paused-root-holder-fails-sendfile.md).

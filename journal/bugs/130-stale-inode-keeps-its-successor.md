@@ -30,3 +30,6 @@ open file. Each rejoin reads the inode of every open file, so the program need n
 "not open" misses later size broadcasts.
 
 **Limit,** by reading. The node does not see an `O_PATH` descriptor, so that keeps its reference until its next use or its close.
+
+**Independent check.** On a62285d the successor kept its space, and with the fix it did not: after a pause, after a restart, with an unused descriptor,
+and with a used `O_PATH` one. An open, unlinked successor stayed readable on a full volume and followed remote appends, also after the stale descriptor's close.

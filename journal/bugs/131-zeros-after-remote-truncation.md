@@ -15,3 +15,5 @@ On a62285d, `sendfile` then sent 9 zeros after the 4 remaining bytes.
 
 **Wrong guess.** `filemap_splice_read` reads the size after it has taken its pages, so a thread that is preempted in between for a whole remote write could send padding.
 Readers with `SCHED_IDLE` on a busy CPU sent no zeros in about 30,000 copies beside one writer, with or without the fix.
+
+**Independent check.** The test fails on a62285d. With one truncating writer, about 3,000 copies had no zeros and no error, also beside `chmod`, `link` and changes of attributes.

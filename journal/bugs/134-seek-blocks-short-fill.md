@@ -25,3 +25,8 @@ which is older than the [page lock](../page-cache.md) and redundant beside it. T
 **Cost.** None.
 
 **Failed attempt.** Making the kernel ignore the reply with such a descriptor too ended the timeouts. By reading, `lseek` could then return the size in the reply to CREATE.
+
+**Independent check.** After each returned write, truncation or hole, a model compared `sendfile` and private mappings through four kernel inodes. Nothing was stale in about
+600 rounds on Linux 7.3 and 160 on 6.1, with read-only and bind mounts and a node in a PID namespace. With kills and pauses, 1 of about 1,250 rounds had an old length from `sendfile`, probably
+that of a paused node (30). On 7.3 and 6.12, a program that was overwritten during a pause or restart ran with its new bytes. The new test passed its one run on a62285d.
+On 6.12 the model load hung in `ftruncate`, as it did on a62285d (212).

@@ -18,3 +18,6 @@ So did `RemoteTruncationDoesNotWaitForTheRootLock`, which needs no race.
 **Still open.** A node without `CAP_DAC_READ_SEARCH` cannot open a handle, and keeps the path and the stall
 (`ControlDirectoryTest.RootLockDoesNotBlockANodeThatCannotOpenHandles`). A permanent descriptor of the control directory would make `umount` fail.
 The original load stalled such a node in 1 of 40 runs, against 3 of 10 on a62285d.
+
+**Independent check.** `RemoteTruncationDoesNotWaitForTheRootLock` fails on a62285d. Sizes stayed right on read-only mounts, on a bind mount whose original was detached, and without
+`CAP_DAC_READ_SEARCH`. Each update now shows to inotify as an open and a close of the root. A remote truncation also gave `IN_MODIFY` in the file's directory. a62285d reported neither.

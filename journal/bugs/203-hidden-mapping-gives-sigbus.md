@@ -18,3 +18,5 @@ The tester's script had 14 signals in one run without it, and none in four with 
 On 6.1 and 6.12, whose `sendfile` does not use the page cache, the failure had no benefit.
 
 **Failed attempts and wrong guesses.** None.
+
+**Independent check.** The original case passes with the fix.

@@ -18,3 +18,5 @@ The tester's script had 5 stalls in one run without it, and none in four with it
 **Not covered,** by reading: the reply to a caller inside the namespace has no reserved ctime either. That remains part of 111.
 
 **Failed attempts and wrong guesses.** None.
+
+**Independent check.** The original case passes with the fix.

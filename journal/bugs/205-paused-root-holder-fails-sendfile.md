@@ -16,3 +16,5 @@ although it had never seen too large a size. Since the fix of [123](123-zeros-du
 
 **Still open.** The append still waits for 1 s (`PausedRootHolderTest.AppendDoesNotWaitForTheRoot`). By reading, the fill still fails after 13 s if the kernel's size may be larger,
 after a truncation or another append. No fix was attempted: the node's own threads would need the root's attributes without its lock.
+
+**Independent check.** The original case passes with the fix.

@@ -159,3 +159,15 @@ By a tester who wrote none of the changes.
 | `OtherNamesOfThePagesDoNotWait` | As strict: the create takes 2.9 flushes, and 3.9 if it starts after the rename, so 3.5 separates them. Without name visibility the test fails, by its unchanged check of the lookups. |
 | `FailsWithoutWritingIfADurableRecordIsDamaged` | As strict: the same state and message. It fails in both modes if replay ignores what a later record states. |
 | `RestoresTheSuperblockOfAGrownVolume` | Its checks of the repair are unchanged. It no longer requires a start without `take-over`, which is the fix of 191, and a new test requires the refusal. So no test of real processes starts a volume with a restored superblock and an intact owner record. That worked by hand. By reading, it can still fail. |
+
+## Tests of the kernel's pages and sizes
+
+By a reader who wrote none of the changes.
+
+| Test | Verdict |
+| --- | --- |
+| `StaleDescriptorDoesNotKeepTheSuccessor` (130) | As strict about the space, and fails on a62285d. It expects ESTALE from `fstat` instead of `read`. No test leaves the descriptor unused. |
+| `SeekToTheEndDoesNotBlockSendfileDuringRemoteTruncations` | As strict: the same rounds and checks, in a helper. |
+| `SeekInACreatedFileDoesNotBlockSendfileDuringRemoteTruncations` (134) | Stricter checks: no EINTR and no zeros. It runs 100 rounds instead of 5 s, and passed its one run on a62285d, so it does not detect the bug reliably. |
+| `SendfileBesideALinkInTheRootCausesNoTimeout` (183) | Stricter: the same load, without EINTR. The expected failure that remains needs no race, but is skipped without `userfaultfd`. |
+| `PermissionChecksOutsideThePidNamespaceDoNotStallRemoteAppends` (111) | It accepts no timeout and checks the records. Unlike the expected failure, it does not time the appends, so it would miss a stall that the node does not count. |
