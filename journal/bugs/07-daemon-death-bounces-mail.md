@@ -98,3 +98,10 @@ A tester checked 19,304 racing name operations on three nodes during 187 faults:
 alone or with faults of servers and links. All were linearizable, none gave EIO, and fsck passed. Open unlinked files,
 lock waiters and preloaded renames survived a kill. The check found bugs 148 to 150. The changed old tests read as
 strict as before.
+
+Another tester checked the later fixes. Five readers listed 70,000 names (18 MiB), with seeks and rewinds, while another node renamed them.
+Over 22 kills of the node process, on one mount and on two, all 369 passes had one name of each file; 92 of them spanned a kill. The temporary file was
+empty afterwards. With a `/tmp` of 110 MiB, 11 of 137 passes gave EIO and none was wrong. Under systemd, SIGHUP and SIGUSR2 kept both kinds of mount, and a
+purge and a new installation worked with an immutable mount point. Mounts on a tmpfs and on a read-only filesystem worked. Three empty mount points stayed
+mutable without a warning: one whose line of fstab had a symbolic link (bug 210), one below a stopped automount, and the root of a tmpfs.
+A large listing while `/tmp` was frozen got the node fenced, as it did before these fixes (bug 208).

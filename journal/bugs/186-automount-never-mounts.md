@@ -15,3 +15,6 @@ The original case, under systemd, was not rerun.
 **Cost.** None.
 
 **Failed attempts and wrong guesses.** None.
+
+**Independent check.** The original case passes under systemd on Linux 6.1, and so does a second mount after `x-systemd.idle-timeout`. The fix also applied to a
+plain directory of an automounted filesystem, where SIGTERM or SIGINT to the process group of `mount`'s caller then unmounted the volume (bug 209).

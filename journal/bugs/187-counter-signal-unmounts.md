@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Failed attempts and wrong guesses.** None.
+
+**Independent check.** The original case passes under systemd. SIGHUP, SIGUSR1 and SIGUSR2 to all processes of an automounted line's unit and of `tandemfs-mount@0` kept both mounts.

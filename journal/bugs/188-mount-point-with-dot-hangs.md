@@ -14,3 +14,6 @@ that of a second mount point named `FIRST/../SECOND`.
 **Cost.** The log names the canonical paths.
 
 **Failed attempts and wrong guesses.** None.
+
+**Independent check.** Relative paths of the forms `DIRECTORY/.`, `LINK/.`, `DIRECTORY/child/..` and `LINK/../DIRECTORY` mounted, survived a kill of the node process,
+replaced their disconnected mount, and were unmounted by SIGTERM.

@@ -13,3 +13,5 @@
 **Cost.** An inspection of that caller.
 
 **Failed attempts and wrong guesses.** None.
+
+**Independent check.** The original case passes: the holder is killed, and the other process's read succeeds. No other case was tried.

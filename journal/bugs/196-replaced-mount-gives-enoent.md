@@ -15,3 +15,5 @@
 **Cost.** None.
 
 **Failed attempts and wrong guesses.** None.
+
+**Independent check.** The original case still gives ENOENT, in 6 of 6 rounds.

@@ -25,3 +25,7 @@ and a transaction can be cancelled only with its session.
 a timer signal with `SA_RESTART` made `fallocate` fail with EINTR.
 
 **Independent check.** The regression test allowed 20 s where the expected failure had allowed 3 s. With 3 s restored, it passed 30 of 30 runs on a loaded machine. An `fallocate` that fails with ENOSPC now leaves a smaller size (71 instead of 108 MiB on a volume of 128 MiB).
+
+Another tester checked the stalled node with eight kinds of call by path. With a server killed or paused, SIGKILL ended 128 of 128 callers during the outage.
+In these and eight more outages, each of 768 calls took effect wholly or not at all, and none failed for a signal with a handler. When SIGKILL and SIGTERM
+were mixed after such a signal, only about half of the callers left early. None did after the node process had also been killed during the outage.

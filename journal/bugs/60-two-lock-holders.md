@@ -81,3 +81,7 @@ A later tester's holder was killed in each of 7 restarts and 4 pauses, and no by
 
 Another tester saw a former holder write after a kill of the node's process
 ([142](142-restart-forgets-former-holders.md)). With that fix, the same script gets EIO.
+
+Another tester checked the close before the next mount with 69 processes: three kinds of lock, held in 4 ways and given up in 19, among them `exec`, `dup2`,
+another thread's close and a child's unlock. After each of six ways to end the node, the 12 holders were killed and no other process was.
+A process that had reused a holder's ID survived, and so did one that had closed its file after a lazy unmount.
