@@ -26,3 +26,9 @@ thread the node cannot inspect, and the helper's own walk to a subdirectory that
 
 **Failed attempts and wrong guesses.** With only the first part, a concurrent `stat` still lost a mount after 22 exchanges. The barrier first gave a runnable thread 5 ms of
 CPU time to reach its dentry. The second test then failed in an emulated 6.1 guest on a busy host. With 200 ms it passed on 6.1 and 6.12.
+
+**Independent check.** No mount was lost in 1,142 exchanges during `stat` by the owner or another user, nor in 51 on Linux 6.12. On a62285d one was lost
+after 5. Nested exchanges with deliveries, killed renamers, busy threads or pauses kept all four mounts and gave no error. With another node's exchanges
+as well, all four were lost on both builds (59). On a loaded host, two deliverers beside a thread that kept exchanging two directories made a sixth to a
+seventh as many deliveries as on a62285d if it computed for 0.3 s after each exchange, with a mount below. They made a fifth to a sixth as many if its
+namespace had 2,000 unrelated mounts, about half with neither, and three quarters without that thread.

@@ -15,3 +15,6 @@ remote exchanges, in over 8,000 calls each.
 **Cost.** While an ancestor moves at the same time, the paths can differ, and the mount is then not saved.
 
 **Not changed.** `may_have_mount_point` also compares names. There a match is the safe answer, and a caller's `chroot` can hide the device's mount.
+
+**Independent check.** The change was read. With mounts below the exchanged directories, five loads of 10 s gave no ESTALE, against 8 to 49 each on a62285d.
+The case with an equal name was not run again.

@@ -18,3 +18,6 @@ passed 3 runs of 75 kills. A new process that answers a committed RENAME now als
 **Remains,** as part of [59](59-mounts-detached.md): a restart also forgets the former names of directories that another node has moved.
 
 **Failed attempts and wrong guesses.** None.
+
+**Independent check.** Nested exchanges with deliveries kept all four mounts through 10 kills of the node's process, and a62285d kept one through 11.
+Random moves during lookups kept all mounts and paths through 30 kills.

@@ -36,3 +36,8 @@ against 0 of 2,476 without the change. The kernel finds one inode under both nam
 ## Independent check
 
 Sixteen processes each wrote a program by one name, ran it by another, and truncated it. None of 4,417 rounds gave a wrong ETXTBSY.
+
+For sockets and FIFOs, exactly one of four racing renames on two nodes succeeded in each of 1,349 rounds, also with kills of a node's process, from outside
+its PID namespace, and on Linux 6.12. For identified callers, none of over 25,000 opens and connections failed while both names were being renamed. The fix
+caused two errors that a62285d did not give. `link` gave ENOENT in 8% of calls while other names were being unlinked (206). From outside the PID
+namespace, 3% of opens by the reader's own name gave ENXIO while another node changed the FIFO's times (211).

@@ -55,3 +55,6 @@ waiting for that rename.
 
 The change was read, and the load of `16-racing-moves-estale.md` showed no new error for ordinary callers.
 No independent load used io_uring or another PID namespace.
+
+In a later check, a 32-bit program's `write` and `writev` at the end of a file that another node extended gave no EINTR in 1,800 calls. On a62285d, all 148
+runs of that program ended with EINTR. Its appends from two nodes were whole.

@@ -65,3 +65,8 @@ parent needs that. Renames stalled for 12 to 24 s in 3 of 3 runs, with and witho
 lookups of the 0.5 s find the mutex taken, and during an exchange. A shorter timeout would fail more calls with a second ESTALE.
 
 Both cases of `UnidentifiedCallerInMovedDirectoryTest` are therefore expected failures.
+
+## Independent check of the second fix
+
+Three creators in the moving directory and two deliverers ran outside the node's PID namespace. No call took 1.5 s in 3 of 3 runs, and a62285d stalled for
+10 s in 3 of 3. With one more process that called `stat` on the directory's `..`, 2 of 6 runs still stalled for 10 s and gave ESTALE.
