@@ -171,3 +171,15 @@ By a reader who wrote none of the changes.
 | `SeekInACreatedFileDoesNotBlockSendfileDuringRemoteTruncations` (134) | Stricter checks: no EINTR and no zeros. It runs 100 rounds instead of 5 s, and passed its one run on a62285d, so it does not detect the bug reliably. |
 | `SendfileBesideALinkInTheRootCausesNoTimeout` (183) | Stricter: the same load, without EINTR. The expected failure that remains needs no race, but is skipped without `userfaultfd`. |
 | `PermissionChecksOutsideThePidNamespaceDoNotStallRemoteAppends` (111) | It accepts no timeout and checks the records. Unlike the expected failure, it does not time the appends, so it would miss a stall that the node does not count. |
+
+## The fixes of large listings and of the mount point
+
+By a reader who wrote none of the changes. The listing tests were only read; the two scripts were also run, and pass.
+
+| Test | Verdict |
+| --- | --- |
+| `PassBeyondTheRecordedBytesFailsUntilItIsRewound` | As strict: the same checks, with a file size limit that makes the pass overflow again. |
+| `ClosedDirectoriesLeaveSpaceForLaterPasses` | Slightly weaker. The limit of 1 MiB leaves the file space for the later pass, so the test would miss a close that frees the file but not the memory. |
+| `EveryPartlyReadDirectoryContinuesAfterARestart` (7) | As strict. It remains an expected failure without temporary space. `PassesBeyondTheMemoryLimitContinue` has its old case, and compares the names. |
+| `check-units` | As strict: it lost the guide's `chattr +i` and no check. It does not check that the unit sets the attribute. |
+| `check-installation` | Stricter: both unmounted mount points must refuse a file. |
