@@ -183,3 +183,18 @@ By a reader who wrote none of the changes. The listing tests were only read; the
 | `EveryPartlyReadDirectoryContinuesAfterARestart` (7) | As strict. It remains an expected failure without temporary space. `PassesBeyondTheMemoryLimitContinue` has its old case, and compares the names. |
 | `check-units` | As strict: it lost the guide's `chattr +i` and no check. It does not check that the unit sets the attribute. |
 | `check-installation` | Stricter: both unmounted mount points must refuse a file. |
+
+## The fixes for names and directory moves
+
+By a reader who wrote none of the changes.
+
+| Test | Verdict |
+| --- | --- |
+| `ControlFileSupportsNothingElse` | As strict. Unlink and rename now need exactly EPERM, and `ControlDirectorySupportsNothingElse` requires ENAMETOOLONG for the long name. |
+| Other `RenameIoctlTest` cases, and the ioctl in `lost_file_lock_test.cc` | As strict: only the control file's path changed. |
+| 167 | Stricter: all events of both directories, and the ioctl must have been used. |
+| 64 | The same 10 s threshold, with four renamers instead of one and a second case, but 3 s of load instead of 10 s. Both cases are intermittent expected failures, so no test fails without the second fix. |
+| `DescriptorsFollowRandomMovesByManyThreads` | Stricter: a wrong path must now converge. |
+| 20 | Stricter: the three cases are steps of two tests that must pass. The remote rename now follows a hard link. |
+| 116 | Weaker: it waits for `statfs`, where it required an allocation on a full volume to succeed at once. That case passed 10 of 10 times in a separate check. |
+| The tests for the remainders of 158, 164, 176 and 180 | Additions only. The guest filter still selects every former test. |
