@@ -179,7 +179,7 @@ By a reader who wrote none of the changes. The listing tests were only read; the
 | Test | Verdict |
 | --- | --- |
 | `PassBeyondTheRecordedBytesFailsUntilItIsRewound` | As strict: the same checks, with a file size limit that makes the pass overflow again. |
-| `ClosedDirectoriesLeaveSpaceForLaterPasses` | Slightly weaker. The limit of 1 MiB leaves the file space for the later pass, so the test would miss a close that frees the file but not the memory. |
+| `ClosedDirectoriesLeaveSpaceForLaterPasses` | Slightly weaker. The limit of 1 MiB leaves the file space for the later pass, so the test would miss a close that frees the file but not the memory. The limit has since been set to 0. |
 | `EveryPartlyReadDirectoryContinuesAfterARestart` (7) | As strict. It remains an expected failure without temporary space. `PassesBeyondTheMemoryLimitContinue` has its old case, and compares the names. |
 | `check-units` | As strict: it lost the guide's `chattr +i` and no check. It does not check that the unit sets the attribute. |
 | `check-installation` | Stricter: both unmounted mount points must refuse a file. |

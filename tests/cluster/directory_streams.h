@@ -42,9 +42,10 @@ inline std::vector<FileDescriptor> fill_listing_table(const Path& path) {
   return directories;
 }
 
-// Leaves the node process space for its log, but not for the passes of fill_listing_table.
-inline void limit_listing_file(pid_t process_id) {
-  const rlimit limit{kMebibyte, kMebibyte};
+// The default leaves the node process space for its log, but not for the passes of
+// fill_listing_table.
+inline void limit_listing_file(pid_t process_id, rlim_t max_bytes = kMebibyte) {
+  const rlimit limit{max_bytes, max_bytes};
   ASSERT_EQ(prlimit(process_id, RLIMIT_FSIZE, &limit, nullptr), 0);
 }
 

@@ -323,8 +323,8 @@ TEST_F(RestartTest, PassBeyondTheRecordedBytesFailsUntilItIsRewound) {
 
 TEST_F(RestartTest, ClosedDirectoriesLeaveSpaceForLaterPasses) {
   start_cluster({.node_count = 1, .lock_server_count = 1});
-  limit_listing_file(get_process_id("node-0"));
   fill_listing_table(get_mount(0));
+  limit_listing_file(get_process_id("node-0"), 0);
   const size_t name_count = list_names(get_mount(0)).size() + 2;
   const FileDescriptor directory = open_file(get_mount(0), O_RDONLY);
   const size_t read_count = read_names(directory, 1).size();
