@@ -41,3 +41,6 @@ For sockets and FIFOs, exactly one of four racing renames on two nodes succeeded
 its PID namespace, and on Linux 6.12. For identified callers, none of over 25,000 opens and connections failed while both names were being renamed. The fix
 caused two errors that a62285d did not give. `link` gave ENOENT in 8% of calls while other names were being unlinked (206). From outside the PID
 namespace, 3% of opens by the reader's own name gave ENXIO while another node changed the FIFO's times (211).
+
+After the fixes of 206 and 211, neither error appeared in over 6,000 links and 12,000 such opens and connections. Each of 1,135 more races had one winner.
+Through two names of a FIFO, opens and `stat` followed each of over 1,300 remote changes of its mode. The links and modes were also checked on Linux 6.1.
