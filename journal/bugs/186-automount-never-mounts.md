@@ -9,7 +9,7 @@ started the node in a new session, so the node's check of its mount point waited
 
 **Fix.** On an autofs directory, the node stays in the helper's process group.
 
-**Test.** `MountHelperTest.NodeMountsOnAnAutomountPoint`, which needs a kernel with autofs, failed without the fix and passes with it in a guest on Linux 6.1.
+**Test.** `AutomountTest.NodeMountsOnAnAutomountPoint`, which needs a kernel with autofs, failed without the fix and passes with it in a guest on Linux 6.1.
 The original case, under systemd, was not rerun.
 
 **Cost.** None.

@@ -53,6 +53,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 197 | [An inotify watch misses a write through another name](197-watch-misses-other-name.md) |
 | 201 | [A lock query gives the wrong `l_pid`](201-lock-query-process-id.md) |
 | 205 | [`sendfile` failed while a paused node held the root's lock](205-paused-root-holder-fails-sendfile.md) |
+| 208 | [A node is fenced while its `/tmp` blocks writes](208-blocked-temporary-file.md) |
 | 211 | [A hidden caller's `open` of a FIFO finds no reader](211-hidden-fifo-open-gives-enxio.md) |
 
 ## Fixed
@@ -225,6 +226,8 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 204 | [A remote `chmod` beside a hidden permission check stalled appends](204-remote-chmod-stalls-appends.md) |
 | 206 | [`link` of a FIFO or socket gave ENOENT](206-fifo-link-gives-enoent.md) |
 | 207 | [The documented remedy for an older image did not end the wait](207-remedy-for-an-older-image.md) |
+| 209 | [Ctrl-C unmounted a volume below an automounted filesystem](209-automounted-parent.md) |
+| 210 | [Some mount points of fstab stayed mutable](210-mount-point-stays-mutable.md) |
 
 ## Leads
 

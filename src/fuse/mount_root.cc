@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/fs.h>
+#include <linux/magic.h>
 #include <linux/openat2.h>
 #include <spawn.h>
 #include <sys/ioctl.h>
@@ -51,20 +52,13 @@ void run_fusermount(const std::filesystem::path& mount_point) {
   }
 }
 
-}  // namespace
-
-bool is_disconnected_mount(const std::filesystem::path& path) {
-  struct statfs statistics{};
-  return statfs(path.c_str(), &statistics) != 0 && (errno == ENOTCONN || errno == ECONNABORTED);
-}
-
-Status protect_mount_point(const std::filesystem::path& path) {
+// Leaves the root of a mount unchanged. `context` describes an error.
+Status set_immutable_attribute(const std::filesystem::path& path, const std::string& context) {
   if (struct statx status{};
       statx(AT_FDCWD, path.c_str(), AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC, 0, &status) == 0 &&
       (status.stx_attributes & (STATX_ATTR_IMMUTABLE | STATX_ATTR_MOUNT_ROOT)) != 0) {
     return {};
   }
-  const std::string context = fmt::format("cannot make mount point {} immutable", path.string());
   if (std::error_code error; !std::filesystem::is_empty(path, error)) {
     return make_system_error(error ? error.value() : ENOTEMPTY, context);
   }
@@ -76,6 +70,29 @@ Status protect_mount_point(const std::filesystem::path& path) {
   flags |= FS_IMMUTABLE_FL;
   const bool is_protected = ioctl(directory.get(), FS_IOC_SETFLAGS, &flags) == 0 || errno == EROFS;
   return is_protected ? Status() : make_system_error(errno, context);
+}
+
+}  // namespace
+
+bool is_disconnected_mount(const std::filesystem::path& path) {
+  struct statfs statistics{};
+  return statfs(path.c_str(), &statistics) != 0 && (errno == ENOTCONN || errno == ECONNABORTED);
+}
+
+Status protect_mount_point(const std::filesystem::path& path) {
+  const std::string context = fmt::format("cannot make mount point {} immutable", path.string());
+  if (struct statfs statistics{};
+      fstatfs(open_path(path).get(), &statistics) != 0 || statistics.f_type != AUTOFS_SUPER_MAGIC) {
+    return set_immutable_attribute(path, context);
+  }
+  // A clone of the parent's mount lacks the autofs mount, and so exposes the directory under it.
+  const FileDescriptor parent(
+      open_tree(AT_FDCWD, path.parent_path().c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
+  if (!parent) {
+    return make_system_error(errno, context);
+  }
+  return set_immutable_attribute(
+      fmt::format("/proc/self/fd/{}/{}", parent.get(), path.filename().string()), context);
 }
 
 FileDescriptor resolve_path(const FileDescriptor& directory, const std::filesystem::path& path,

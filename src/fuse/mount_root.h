@@ -10,7 +10,8 @@ namespace tandemfs {
 bool is_disconnected_mount(const std::filesystem::path& path);
 
 // Sets the immutable attribute of the directory `path`, so that it takes no file while nothing is
-// mounted on it. Leaves the root of a mount unchanged, and fails if the directory is not empty.
+// mounted on it. Leaves the root of a mount unchanged, but for autofs changes the directory under
+// it. Fails if the directory is not empty. `path` must be canonical.
 Status protect_mount_point(const std::filesystem::path& path);
 
 // Returns an O_PATH descriptor, or an empty one. Follows no symbolic link. `flags` combines further

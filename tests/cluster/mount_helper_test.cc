@@ -54,6 +54,11 @@ class MountHelperTest : public ClusterTest {
     run_checked_command({TANDEMFS_PACKAGING_DIRECTORY "/umount.fuse.tandemfs", mount_point});
   }
 
+  bool can_set_immutable_attribute() {
+    return run_command({"chattr", "+i", bind_mount_point}).exit_code == 0 &&
+           run_command({"chattr", "-i", bind_mount_point}).exit_code == 0;
+  }
+
   static uint64_t get_mount_flags(const Path& path) {
     struct statvfs statistics{};
     EXPECT_EQ(statvfs(path.c_str(), &statistics), 0);
@@ -66,15 +71,25 @@ class MountHelperTest : public ClusterTest {
 };
 
 TEST_F(MountHelperTest, UnmountedDirectoryOfAnFstabEntryAcceptsNoFile) {
-  if (run_command({"chattr", "+i", bind_mount_point}).exit_code != 0) {
+  if (!can_set_immutable_attribute()) {
     GTEST_SKIP() << "cannot set the immutable attribute";
   }
-  run_checked_command({"chattr", "-i", bind_mount_point});
   add_fstab_entry();
   for (int count = 0; count < 2; ++count) {
     mount_and_unmount();
     EXPECT_EQ(try_write_file(mount_point / "local", ""), EPERM);
   }
+}
+
+TEST_F(MountHelperTest, DirectoryOfAnFstabEntryWithASymbolicLinkAcceptsNoFile) {
+  if (!can_set_immutable_attribute()) {
+    GTEST_SKIP() << "cannot set the immutable attribute";
+  }
+  fs::create_symlink(".", get_directory() / "a link");
+  write_file(fstab_path,
+             "tandemfs " + get_directory().string() + "/a\\040link/mount tandemfs id=1 0 0\n");
+  mount_and_unmount();
+  EXPECT_EQ(try_write_file(mount_point / "local", ""), EPERM);
 }
 
 TEST_F(MountHelperTest, NonemptyDirectoryOfAnFstabEntryStaysMutable) {
@@ -111,29 +126,71 @@ TEST_F(MountHelperTest, CounterSignalToAllProcessesKeepsTheMount) {
       0);
 }
 
-// autofs blocks an access by any other process group until the reader of its pipe has answered.
-TEST_F(MountHelperTest, NodeMountsOnAnAutomountPoint) {
-  constexpr const char* kScript = R"py(
+class AutomountTest : public MountHelperTest {
+ protected:
+  // Runs `script` in a mount namespace of its own, as the automounter of `mount_point`. autofs
+  // blocks an access by any other process group until the reader of its pipe has answered.
+  // $0 is `mount_point`.
+  ProcessResult run_as_automounter(const std::string& script) {
+    constexpr const char* kAutomounter = R"py(
 import os, subprocess, sys
 reader, writer = os.pipe()
 options = f"fd={writer},pgrp={os.getpgrp()},minproto=5,maxproto=5,direct"
-if subprocess.call(["mount", "-t", "autofs", "-o", options, "test", sys.argv[3]], pass_fds=[writer]):
+if subprocess.call(["mount", "-t", "autofs", "-o", options, "test", sys.argv[4]], pass_fds=[writer]):
     sys.exit(77)
 sys.exit(subprocess.call(sys.argv[1:]))
 )py";
-  const ProcessResult result = run_command(
-      {"setsid", "--wait", "python3", "-c", kScript, get_directory() / "sbin/mount.tandemfs",
-       "tandemfs", mount_point, "-o", "id=1,timeout=30,config=" + get_config_path().string()});
+    constexpr const char* kFunctions = R"sh(
+helper=$1 config=$2 unmount_helper=$3
+mount_node() { "$helper" tandemfs "$1" -o "id=1,timeout=30,config=$config"; }
+unmount_node() { "$unmount_helper" "$1"; }
+)sh";
+    return run_command({"env", "LIBMOUNT_FSTAB=" + fstab_path.string(), "unshare", "--mount",
+                        "--propagation=slave", "setsid", "--wait", "python3", "-c", kAutomounter,
+                        "sh", "-ec", kFunctions + script, mount_point,
+                        get_directory() / "sbin/mount.tandemfs", get_config_path(),
+                        Path(TANDEMFS_PACKAGING_DIRECTORY) / "umount.fuse.tandemfs"});
+  }
+};
+
+TEST_F(AutomountTest, NodeMountsOnAnAutomountPoint) {
+  const ProcessResult result = run_as_automounter(R"(mount_node "$0"; unmount_node "$0")");
   if (result.exit_code == 77) {
     GTEST_SKIP() << "cannot mount autofs";
   }
   EXPECT_EQ(result.exit_code, 0) << result.error_output;
-  if (result.exit_code == 0) {
-    EXPECT_EQ(
-        run_command({TANDEMFS_PACKAGING_DIRECTORY "/umount.fuse.tandemfs", mount_point}).exit_code,
-        0);
+}
+
+TEST_F(AutomountTest, NodeBelowAnAutomountedParentLeavesTheProcessGroup) {
+  const ProcessResult result = run_as_automounter(R"sh(
+mount -t tmpfs test "$0"
+mkdir "$0/child"
+mount_node "$0/child"
+node=$(grep -lsx tandemfs /proc/[0-9]*/comm | while read -r path; do
+  if grep -qszxF "$0/child" "${path%comm}cmdline"; then echo "${path%comm}stat"; break; fi
+done)
+node_group=$(cut -d ' ' -f 5 "$node") || true
+unmount_node "$0/child"
+[ "$node_group" -ne "$(cut -d ' ' -f 5 /proc/self/stat)" ]
+)sh");
+  if (result.exit_code == 77) {
+    GTEST_SKIP() << "cannot mount autofs";
   }
-  EXPECT_EQ(umount2(mount_point.c_str(), MNT_DETACH), 0);
+  EXPECT_EQ(result.exit_code, 0) << result.error_output;
+}
+
+TEST_F(AutomountTest, DirectoryUnderAnAutomountPointAcceptsNoFile) {
+  if (!can_set_immutable_attribute()) {
+    GTEST_SKIP() << "cannot set the immutable attribute";
+  }
+  add_fstab_entry();
+  const ProcessResult result =
+      run_as_automounter(R"(for count in 1 2; do mount_node "$0"; unmount_node "$0"; done)");
+  if (result.exit_code == 77) {
+    GTEST_SKIP() << "cannot mount autofs";
+  }
+  EXPECT_EQ(result.exit_code, 0) << result.error_output;
+  EXPECT_EQ(try_write_file(mount_point / "local", ""), EPERM);
 }
 
 TEST_F(MountHelperTest, ReadOnlyMountIsNeverWritable) {
