@@ -51,8 +51,12 @@ std::vector<std::string> list_submount_paths(pid_t thread_id, dev_t device) {
   std::istringstream table(read_thread_table(thread_id, "mountinfo"));
   uint64_t id = 0;
   Mount mount;
-  for (std::string rest;
-       table >> id >> mount.parent_id >> mount.device >> mount.root >> mount.mount_point;
+  // operator>> would also end a path at CR, VT or FF, which mountinfo does not escape.
+  const auto read_path = [&](std::string& path) {
+    return !std::getline(table >> std::ws, path, ' ').fail();
+  };
+  for (std::string rest; table >> id >> mount.parent_id >> mount.device && read_path(mount.root) &&
+                         read_path(mount.mount_point);
        std::getline(table, rest)) {
     mounts[id] = mount;
   }
