@@ -22,7 +22,7 @@ The watcher gets `IN_DELETE_SELF`.
 
 `open_by_handle_at` needs `CAP_DAC_READ_SEARCH`, so such a node kept the bug. It now reads a regular file's attributes through the private
 directory of `SizeChannel`, which needs no capability. `UnprivilegedEvictionTest.InotifyWatchKeepsNoSpaceOnANodeThatCannotOpenHandles`
-failed without that.
+failed without that. `SpaceOfAWatchedFileCanBeAllocatedRightAfterItsRemoval` is the former expected failure, which allows no wait.
 
 The helper uses the mount itself for that `statx`, which is part of 141. A watch on another type of file still keeps its inode on such a node.
 

@@ -27,6 +27,9 @@ thread the node cannot inspect, and the helper's own walk to a subdirectory that
 **Failed attempts and wrong guesses.** With only the first part, a concurrent `stat` still lost a mount after 22 exchanges. The barrier first gave a runnable thread 5 ms of
 CPU time to reach its dentry. The second test then failed in an emulated 6.1 guest on a busy host. With 200 ms it passed on 6.1 and 6.12.
 
+**Whitespace.** An independent tester of the fixes of names and moves saw, by reading, that the `mountinfo` parser also ended a path at CR, VT or FF.
+It now splits only at spaces. `MountTableTest` failed for those three characters before.
+
 **Independent check.** No mount was lost in 1,142 exchanges during `stat` by the owner or another user, nor in 51 on Linux 6.12. On a62285d one was lost
 after 5. Nested exchanges with deliveries, killed renamers, busy threads or pauses kept all four mounts and gave no error. With another node's exchanges
 as well, all four were lost on both builds (59). On a loaded host, two deliverers beside a thread that kept exchanging two directories made a sixth to a
