@@ -21,6 +21,7 @@ With such a descriptor, timeouts remained. The kernel invalidated the pages for 
 which is older than the [page lock](../page-cache.md) and redundant beside it. The flag and the first fix's notification are removed.
 
 **Test.** `PageCacheTest.SeekInACreatedFileDoesNotBlockSendfileDuringRemoteTruncations` replaces the expected failure. On a62285d it got EINTR and counted 3 timeouts.
+A reviewer saw its 100 rounds pass there, so it now runs at least 300, and for at least 5 s. That failed 5 of 6 runs on a62285d.
 
 **Cost.** None.
 

@@ -228,6 +228,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 207 | [The documented remedy for an older image did not end the wait](207-remedy-for-an-older-image.md) |
 | 209 | [Ctrl-C unmounted a volume below an automounted filesystem](209-automounted-parent.md) |
 | 210 | [Some mount points of fstab stayed mutable](210-mount-point-stays-mutable.md) |
+| 212 | [Readers of mappings on two nodes starved a truncation](212-mappings-starve-truncation.md) |
 
 ## Leads
 

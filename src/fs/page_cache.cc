@@ -406,7 +406,9 @@ Task<Status> PageCache::prepare_change(Transaction& transaction, const Inode& in
       cache->page_mode_ >= (change.file.is_write_back ? LockMode::kShared : LockMode::kExclusive);
   if (is_known_elsewhere && !has_page_lock) {
     // These two must not queue behind their own kernel inode, whose release would wait for them.
+    // If a restart has already taken the lock, the kernel inode waits behind the transaction.
     if (cache != nullptr && cache->is_acquiring_ &&
+        transaction.find_guard(get_page_resource(inode.id)) == nullptr &&
         (change.file.blocks_write_back || change.file.is_write_back)) {
       co_return transaction.restart_after(wait_before_retry);
     }

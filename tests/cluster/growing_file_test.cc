@@ -188,12 +188,16 @@ TEST_F(PageCacheTest, SeekToTheEndAfterAModeChangeFindsEachRemoteAppend) {
   EXPECT_EQ(query_counter("node-1", "fuse.size_update_timeouts"), 0);
 }
 
+// Runs at least 300 rounds, and for at least `min_duration`.
 void check_sendfile_during_seeks(const FileDescriptor& writer, const FileDescriptor& reader,
-                                 int round_count) {
+                                 std::chrono::seconds min_duration = {}) {
+  const auto end_time = std::chrono::steady_clock::now() + min_duration;
   const std::array threads = {
       repeat_in_background([&] { EXPECT_GE(lseek(reader.get(), 0, SEEK_END), 0); }),
       repeat_in_background([&] { EXPECT_EQ(send_file(reader).find('\0'), std::string::npos); })};
-  for (int round = 0; round < round_count && !testing::Test::HasFailure(); ++round) {
+  for (int round = 0;
+       (round < 300 || std::chrono::steady_clock::now() < end_time) && !testing::Test::HasFailure();
+       ++round) {
     ASSERT_EQ(try_write(writer, std::string(12 * kPageBytes, 'r')), 0);
     ASSERT_EQ(futimens(writer.get(), nullptr), 0);
     ASSERT_EQ(ftruncate(writer.get(), 0), 0);
@@ -203,13 +207,13 @@ void check_sendfile_during_seeks(const FileDescriptor& writer, const FileDescrip
 TEST_F(PageCacheTest, SeekToTheEndDoesNotBlockSendfileDuringRemoteTruncations) {
   create_file("");
   const FileDescriptor writer = open_on(0, O_WRONLY | O_APPEND);
-  check_sendfile_during_seeks(writer, open_on(1, O_RDONLY), 300);
+  check_sendfile_during_seeks(writer, open_on(1, O_RDONLY));
   EXPECT_EQ(query_counter("node-1", "fuse.size_update_timeouts"), 0);
 }
 
 TEST_F(PageCacheTest, SeekInACreatedFileDoesNotBlockSendfileDuringRemoteTruncations) {
   const FileDescriptor reader = open_on(1, O_RDONLY | O_CREAT);
-  check_sendfile_during_seeks(open_on(0, O_WRONLY | O_APPEND), reader, 100);
+  check_sendfile_during_seeks(open_on(0, O_WRONLY | O_APPEND), reader, std::chrono::seconds(5));
   EXPECT_EQ(query_counter("node-1", "fuse.size_update_timeouts"), 0);
 }
 

@@ -179,6 +179,29 @@ TEST_F(PageCacheTest, WriteThatLosesThePageLockFinishesDespiteTheFillsThatItDela
   }
 }
 
+// The local fill asks for the page lock while the restarted truncation is waiting for it.
+TEST_F(PageCacheTest, TruncationFinishesDespiteTheFillsOfTwoNodes) {
+  // It outlives this function, and so captures nothing.
+  const auto read_continuously = [](ModelKernel& user) -> Task<> {
+    while (true) {
+      co_await user.access_page(/*is_store=*/false);
+      co_await sleep_for(Duration(generate_random() % 400'000));
+    }
+  };
+  for (const uint32_t node : {0, 1}) {
+    ModelKernel& kernel = create_kernel(node);
+    kernel.drop_latency = node == 0 ? 100us : 2ms;
+    cluster.spawn_client(node, read_continuously(kernel));
+  }
+  for (uint64_t size = 1; size <= 100; ++size) {
+    simulator.run_for(size * 50us);
+    AttributeChanges changes{.size = size};
+    changes.file = {.kernel_inode_id = 1, .blocks_write_back = true};
+    ASSERT_TRUE(run(0, run_with_timeout(get_node(0).set_attributes(caller, inode, changes), 1s)))
+        << "size " << size;
+  }
+}
+
 TEST_F(PageCacheTest, DirtyPageOfAFencedNodeNeverReplacesAnotherNodesWrite) {
   expect_faults();
   ModelKernel& kernel = create_kernel(0);
