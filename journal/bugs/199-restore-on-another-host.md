@@ -13,3 +13,7 @@
 **Cost.** 3 s.
 
 **Failed attempts and wrong guesses.** None.
+
+**Independent check.** A block server with another host name, machine id and boot id served four writers while its filesystem was frozen and copied. The snapshot had 7 MB of log to replay.
+The old procedure stopped with exit code 8. The new one restored it to a loop device, and did so again when repeated. All 226 renames that had returned before the snapshot had their contents, and `fsck` passed after further use.
+With only another host name, the old procedure succeeded too.

@@ -13,3 +13,7 @@
 **Cost.** None.
 
 **Failed attempts and wrong guesses.** None.
+
+**Independent check.** About 8,000 queries among random locks of four descriptions on two nodes equalled the local filesystem's, through restarts of the lock servers and the block server and a pause of a node.
+A paused node still reported a lock that another node had only queried in this way. After a lock was lost to a pause or a kill of the node, no query reported it: both processes with the description were killed,
+or the one that the lock's user could not signal got EIO. A process with another description of the file was unaffected.

@@ -36,3 +36,9 @@ or of all lock servers. The command ran once in each of the six cases, and for n
 still outlived its coordinator: [bug 138](138-fence-command-escapes-watchdog.md). The two new tests are as strict as the old ones.
 
 With all lock servers paused, a command under `timeout` ended at `power_fence_timeout`. The retry succeeded, and no child process remained.
+
+**Independent check of the copies.** A node was paused or killed after a remount, a restart of its process, a rejoin, an unmount during a block server outage, or a refused second mount of its id.
+The lock servers then kept running, restarted together, or restarted in turn with or without the block server down. In all 40 combinations the command ran for that node alone and was retried,
+and another node's `flock` and append waited until it succeeded. A node that unmounted while the block server was down was spared after a rolling restart.
+It was still powered off in two cases: if one of three lock servers had been paused during the unmount and all then restarted in turn (bug 213),
+and, with no restart of a lock server, if a second mount of its id had been refused earlier (bug 214). The build before the copies did the same in both.
