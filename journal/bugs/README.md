@@ -229,6 +229,8 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 209 | [Ctrl-C unmounted a volume below an automounted filesystem](209-automounted-parent.md) |
 | 210 | [Some mount points of fstab stayed mutable](210-mount-point-stays-mutable.md) |
 | 212 | [Readers of mappings on two nodes starved a truncation](212-mappings-starve-truncation.md) |
+| 213 | [A paused lock server's old heartbeat made the power fence run](213-paused-lock-server-hides-final-heartbeat.md) |
+| 214 | [After a refused mount, the power fence ran for an unmounted node](214-refused-mount-hides-final-heartbeat.md) |
 
 ## Leads
 
@@ -247,7 +249,7 @@ From reading, or seen once. None has a test.
 - **Locks:** on Linux 6.1, an idle `flock` holder still ran 2 s after its restarted node had answered others; its own calls are checked. Dovecot once logged "duplicate transaction log sequence" after a pause.
 - **Mail:** kills of node processes, which kill lock holders, damaged Dovecot's mdbox and mbox files. So did kills of its sessions on a local disk.
   After kills of supervisors, Dovecot once logged "UIDs not ordered" and changed a UID; the harness may have removed a live lock file.
-- **Space:** a node in a crash loop may postpone freeing on a full volume.
+- **Space:** a refused mount of its id may make a node that is cut off count as exited, which shortens the time that its unlinked files are kept (23). A node in a crash loop may postpone freeing on a full volume.
   93 may remain without `FUSE_NOTIFY_PRUNE`.
 - **Names:** the symbolic link that a restarted `open` keeps may outlive its call (57, 151).
 - **Storage:** a delayed read of the view record may log a false "volume lacks writes".

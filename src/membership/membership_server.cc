@@ -160,8 +160,8 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
     }
   }
 
-  void handle_final_heartbeat(uint32_t server_id, const Heartbeat& heartbeat) override {
-    peers_.record_copied_heartbeat(server_id, heartbeat);
+  void handle_final_heartbeat(const Heartbeat& heartbeat) override {
+    peers_.record_final_heartbeat(heartbeat);
   }
 
   Task<> serve_peer(std::unique_ptr<Stream> stream) {

@@ -14,6 +14,7 @@ PeerTable::Connection::Connection(PeerTable& table, std::unique_ptr<Stream> stre
 
 PeerTable::Connection::~Connection() {
   if (const Peer& peer = get_peer(); peer.is_node()) {
+    table_.record_final_heartbeat(peer.heartbeat);
     ClosedConnection& closed = table_.closed_connections_[peer.heartbeat.id];
     if (id_ >= closed.peer_id) {
       closed = {id_, peer.heartbeat, peer.has_timed_out, table_.get_listening_time()};
@@ -161,25 +162,31 @@ bool PeerTable::has_node_exited(uint32_t node_id) const {
 }
 
 std::vector<Heartbeat> PeerTable::list_final_heartbeats(uint32_t node_id) const {
-  std::vector<Heartbeat> heartbeats;
-  if (const auto copies = copied_heartbeats_.find(node_id); copies != copied_heartbeats_.end()) {
-    for (const auto& [server_id, heartbeat] : copies->second) {
-      heartbeats.push_back(heartbeat);
-    }
-  }
-  if (const auto closed = closed_connections_.find(node_id); closed != closed_connections_.end()) {
-    heartbeats.push_back(closed->second.heartbeat);
-  }
-  return heartbeats;
+  const auto position = final_heartbeats_.find(node_id);
+  return position == final_heartbeats_.end() ? std::vector<Heartbeat>() : position->second;
 }
 
 void PeerTable::send_final_heartbeats(Peer& peer) const {
-  for (uint32_t node_id = 0; node_id < kMaxNodeCount; ++node_id) {
-    if (const std::vector<Heartbeat> heartbeats = list_final_heartbeats(node_id);
-        !heartbeats.empty()) {
-      send_membership_message(*peer.stream, MembershipMessage::kFinalHeartbeat, heartbeats.back());
+  for (const auto& [node_id, heartbeats] : final_heartbeats_) {
+    for (const Heartbeat& heartbeat : heartbeats) {
+      send_membership_message(*peer.stream, MembershipMessage::kFinalHeartbeat, heartbeat);
     }
   }
+}
+
+void PeerTable::record_final_heartbeat(const Heartbeat& heartbeat) {
+  constexpr size_t kMaxProcessCount = 8;
+  std::vector<Heartbeat>& heartbeats = final_heartbeats_[heartbeat.id];
+  const auto known = std::ranges::find(heartbeats, heartbeat.instance, &Heartbeat::instance);
+  if (known != heartbeats.end()) {
+    if (known->send_time_ns > heartbeat.send_time_ns) {
+      return;
+    }
+    heartbeats.erase(known);
+  } else if (heartbeats.size() == kMaxProcessCount) {
+    heartbeats.erase(heartbeats.begin());
+  }
+  heartbeats.push_back(heartbeat);
 }
 
 void PeerTable::close_idle_connections() {

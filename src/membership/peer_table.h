@@ -115,14 +115,12 @@ class PeerTable {
   bool is_node_connected(uint32_t node_id) const;
   // Whether the node has no connection, and its own host has closed the latest one.
   bool has_node_exited(uint32_t node_id) const;
-  // Returns the last heartbeats of the node's latest closed connection: those that other lock
-  // servers have sent, and then this server's own. Any of them can be of an earlier process.
+  // Returns, for each of the latest processes with that id, the last heartbeat of a closed
+  // connection to any lock server.
   std::vector<Heartbeat> list_final_heartbeats(uint32_t node_id) const;
-  // Sends one for each node to a lock server, which may have been down when the node exited.
+  // Sends all of them to a lock server, which may have been down when a node exited.
   void send_final_heartbeats(Peer& peer) const;
-  void record_copied_heartbeat(uint32_t server_id, const Heartbeat& heartbeat) {
-    copied_heartbeats_[heartbeat.id][server_id] = heartbeat;
-  }
+  void record_final_heartbeat(const Heartbeat& heartbeat);
   // Keeps that of a paused node, which shows that its process still exists.
   void close_idle_connections();
 
@@ -139,9 +137,8 @@ class PeerTable {
   ViewTracker& views_;
   ListeningClock clock_{timing_.max_listening_gap};
   std::map<PeerId, Peer> peers_;
-  std::map<uint32_t, ClosedConnection> closed_connections_;  // By node id.
-  // By node id, and then by the id of the lock server that has sent the copy.
-  std::map<uint32_t, std::map<uint32_t, Heartbeat>> copied_heartbeats_;
+  std::map<uint32_t, ClosedConnection> closed_connections_;      // By node id.
+  std::map<uint32_t, std::vector<Heartbeat>> final_heartbeats_;  // By node id, oldest first.
   PeerId next_peer_id_ = 0;
   uint32_t refusing_node_ = 0;
   Instant refusal_time_ = Instant::min();

@@ -84,7 +84,7 @@ Task<Error> ServerLink::receive_messages() {
       owner_.handle_ticket(*this, *ticket);
     } else if (const auto heartbeat = decode_membership_message<Heartbeat>(*frame, kFinalHeartbeat);
                heartbeat && heartbeat->id < kMaxNodeCount) {
-      owner_.handle_final_heartbeat(server_id_, *heartbeat);
+      owner_.handle_final_heartbeat(*heartbeat);
     } else if (const auto view = decode_membership_message<View>(*frame, kView);
                view && is_valid_view(*view, config_.lock_servers.size())) {
       views_.offer_view(*view);

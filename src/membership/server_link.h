@@ -22,7 +22,7 @@ class ServerLink {
     // `heartbeat` is the latest that the link has sent.
     virtual void handle_reply(const Heartbeat& heartbeat, const HeartbeatReply& reply) = 0;
     virtual void handle_ticket(ServerLink& /*link*/, const ReplayTicket& /*ticket*/) {}
-    virtual void handle_final_heartbeat(uint32_t /*server_id*/, const Heartbeat& /*heartbeat*/) {}
+    virtual void handle_final_heartbeat(const Heartbeat& /*heartbeat*/) {}
     virtual void handle_connect_error(const Error& /*error*/) {}
   };
 

@@ -46,6 +46,23 @@ TEST_F(PowerFenceTest, SparesANodeThatStoppedWhileOnlyTheBlockServerWasDown) {
   EXPECT_EQ(read_file(record_path), "");
 }
 
+TEST_F(PowerFenceTest, RefusedMountHidesNoStopOfTheNodeWithItsId) {
+  configure_power_fence(R"(echo "$1" >>"$0")", "lease = '4s'");
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  start_node(1);
+  ASSERT_TRUE(wait_for_mount(1));
+  write_file(get_mount(1) / "file", "data");
+  std::filesystem::create_directory(get_mount(2));
+  const ProcessResult refusal = run_command(
+      make_tandemfs_command({"mount", "--config", get_config_path(), "--id", "1", get_mount(2)}));
+  ASSERT_THAT(refusal.error_output, testing::HasSubstr("in use"));
+  terminate_process("block");
+  terminate_process("node-1");
+  restart_processes();
+  ASSERT_EQ(read_file(get_mount(0) / "file"), "data");
+  EXPECT_EQ(read_file(record_path), "");
+}
+
 TEST_F(PowerFenceTest, CommandTimesOutWhileItsCoordinatorIsPaused) {
   ASSERT_NO_FATAL_FAILURE(start_hanging_command("power_fence_timeout = '2s'"));
   pause_process("lock-0");

@@ -207,6 +207,21 @@ TEST_P(PowerFenceTest, FinalHeartbeatSurvivesARollingRestartOfTheLockServers) {
   expect_no_power_fence();
 }
 
+TEST_P(PowerFenceTest, EarlierHeartbeatOfAPausedLockServerHidesNoFinalOne) {
+  auto& paused_server = *cluster.get_server(cluster.config.lock_servers.size() - 1).process;
+  paused_server.pause();
+  cluster.run_for(4s);
+  cluster.get_array().kill();
+  cluster.run_for(1s);
+  cluster.get_node(0).process->kill();
+  cluster.run_for(1s);
+  paused_server.resume();
+  cluster.run_for(1s);
+  restart_servers_in_turn();
+  cluster.start_array();
+  expect_no_power_fence();
+}
+
 TEST_P(PowerFenceTest, CopiedFinalHeartbeatSparesNoSuccessor) {
   cluster.get_array().kill();
   cluster.run_for(1s);
