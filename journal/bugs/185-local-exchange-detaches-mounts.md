@@ -35,3 +35,5 @@ after 5. Nested exchanges with deliveries, killed renamers, busy threads or paus
 as well, all four were lost on both builds (59). On a loaded host, two deliverers beside a thread that kept exchanging two directories made a sixth to a
 seventh as many deliveries as on a62285d if it computed for 0.3 s after each exchange, with a mount below. They made a fifth to a sixth as many if its
 namespace had 2,000 unrelated mounts, about half with neither, and three quarters without that thread.
+
+A second tester lost no mount in about 300 exchanges each of directories whose names had CR, VT, FF, a space, a tab, a newline or a backslash.

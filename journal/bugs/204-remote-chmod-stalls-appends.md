@@ -20,3 +20,5 @@ The tester's script had 5 stalls in one run without it, and none in four with it
 **Failed attempts and wrong guesses.** None.
 
 **Independent check.** The original case passes with the fix.
+
+A second tester verified each of about 200 size changes and writes on three nodes, beside hidden permission checks and remote `chmod`. No result was wrong, and no call took 0.4 s.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Failed attempts and wrong guesses.** None. `--mountpoint` was not used, because the directory of an indirect map is not the root of its autofs mount.
+
+**Independent check,** without autofs: the node left its caller's process group in 11 of 11 mounts.

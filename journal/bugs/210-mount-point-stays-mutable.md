@@ -13,3 +13,6 @@
 **Cost.** That resolution waits if a tandemfs line's path leads through a stalled mount.
 
 **Failed attempts and wrong guesses.** None.
+
+**Independent check,** without autofs: the mount point became immutable for paths with a symbolic link and a space, backslash, `*`, non-ASCII character or extra slashes.
+It stayed mutable for a line of another type or path, and without an fstab.

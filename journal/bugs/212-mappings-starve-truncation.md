@@ -16,3 +16,7 @@ and 153 in 20 s on Linux 6.1, with no stall. A variant with `open(O_TRUNC)` went
 **Cost.** None.
 
 **Failed attempts and wrong guesses.** Holding an exclusive page lock for up to 100 ms, until the restarted truncation had run, changed nothing.
+
+**Independent check.** The original case passes. About 1,300 serialized changes on three nodes, also with pauses and kills, left no stale byte in a mapping, `sendfile` or `read`, and no call hung.
+The fix makes another stall frequent (215). Two nodes that each truncate every 3 ms and read a mapping stalled for 1 to 4 s in 3 of 3 runs, and in none of 3 on a62285d or just before the fix.
+With more callers, stalls took up to 11 s, and 17 s with shared mappings. One truncating node, or 30 ms between truncations, caused none.

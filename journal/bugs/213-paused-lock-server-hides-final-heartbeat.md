@@ -14,3 +14,6 @@
 
 **Failed attempts and wrong guesses.** The first test stopped the block server together with the pause, and passed without the fix.
 The first fix passed on the latest heartbeat of one process. It was enough for this bug, but not for 214.
+
+**Independent check.** The original case passes. In 8 cases, a paused or killed node still got the fence command and kept its locks until that succeeded.
+They followed a remount, a restart, a refused mount, or an unmount while the block server was down, and restarts of lock servers.

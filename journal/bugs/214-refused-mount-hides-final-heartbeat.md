@@ -13,3 +13,5 @@
 **Cost.** None beyond that of 213. By reading, eight further processes of that id, which all end while the block server is down, still displace the heartbeat.
 
 **Failed attempts and wrong guesses.** None.
+
+**Independent check.** The original case passes. After a refused mount of its id, a paused or killed node still got the fence command.
