@@ -55,6 +55,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 205 | [`sendfile` failed while a paused node held the root's lock](205-paused-root-holder-fails-sendfile.md) |
 | 208 | [A node is fenced while its `/tmp` blocks writes](208-blocked-temporary-file.md) |
 | 211 | [A hidden caller's `open` of a FIFO finds no reader](211-hidden-fifo-open-gives-enxio.md) |
+| 215 | [Two nodes that truncate and map one file stall for seconds](215-two-truncating-nodes-stall.md) |
 
 ## Fixed
 
@@ -192,7 +193,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 162 | [A directory had its old path again after a local rename](162-helper-undoes-local-move.md) |
 | 164 | [A refused lookup detached mounts on Linux 6.1 and 6.12](164-refused-lookup-detaches-mounts.md) |
 | 165 | [A repair of a truncated image blamed its intact log](165-truncated-image-blames-log.md) |
-| 166 | [A restart failed overwrites from another PID namespace](161-hidden-write-fails-in-restart.md) |
+| 166 | [A restart failed overwrites from another PID namespace](166-restart-fails-writes-from-another-namespace.md) |
 | 167 | [A preloaded rename reports its control file to inotify](167-control-file-in-inotify.md) |
 | 168 | [After a rejoin, a walk missed the mount below a moved directory](168-walk-misses-mount-after-rejoin.md) |
 | 172 | [A rejoining node kept a byte range that another node had locked](172-partial-proposal-gives-two-holders.md) |

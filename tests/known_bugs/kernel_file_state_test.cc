@@ -3,6 +3,7 @@
 #include <sys/uio.h>
 #include <sys/xattr.h>
 
+#include <atomic>
 #include <csignal>
 #include <thread>
 
@@ -105,6 +106,33 @@ TEST_F(KernelFileStateTest, SendfileIsCorrectWhileTwoNodesRewriteTheFile) {
     return error == 0 && read_contents(copy).find('\0') == std::string::npos;
   });
   EXPECT_INTERMITTENT_BUG(123, are_copies_correct);
+}
+
+TEST_F(KernelFileStateTest, MappingsStallNoTruncationOnTwoNodes) {
+  constexpr size_t kMappingBytes = 16 * kPageBytes;
+  create_file("");
+  const std::array files = {open_on(0), open_on(1)};
+  const auto read_mapping = [&](size_t node) {
+    const Mapping mapping(files.at(node), kMappingBytes, PROT_READ, MAP_PRIVATE);
+    const FileDescriptor copy(memfd_create("copy", MFD_CLOEXEC));
+    // Beyond the end of the file, this gives EFAULT instead of SIGBUS.
+    EXPECT_THAT(get_errno(write(copy.get(), mapping.get_address(), kMappingBytes)),
+                testing::AnyOf(0, EFAULT));
+    std::this_thread::sleep_for(20ms);
+  };
+  std::atomic<size_t> truncation_count = 0;
+  const auto truncate_file = [&](size_t node) {
+    std::this_thread::sleep_for(3ms);
+    const auto start_time = steady_clock::now();
+    const auto size = static_cast<off_t>(++truncation_count * 17389 % 40000);
+    EXPECT_EQ(ftruncate(files.at(node).get(), size), 0);
+    return steady_clock::now() - start_time < 900ms;
+  };
+  const std::array threads = {repeat_in_background([&] { read_mapping(0); }),
+                              repeat_in_background([&] { read_mapping(1); }),
+                              repeat_in_background([&] { truncate_file(1); })};
+  const bool are_truncations_prompt = is_always_correct([&] { return truncate_file(0); });
+  EXPECT_INTERMITTENT_BUG(215, are_truncations_prompt);
 }
 
 // The bug needs a kernel whose sendfile uses the page cache, such as Linux 7.3.
