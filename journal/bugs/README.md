@@ -1,7 +1,7 @@
 # Bugs
 
 One entry for each bug of f7b7a14 and later. A number is only an identifier. [cost.md](cost.md) has the cost of the fixes.
-[dovecot-dbox.md](dovecot-dbox.md) traces a loss of mail on mdbox to Dovecot.
+[dovecot-dbox.md](dovecot-dbox.md) traces a loss of mail on mdbox to Dovecot. [final-check.md](final-check.md) has the check after the last fix.
 
 ## Open, wholly or in part
 
