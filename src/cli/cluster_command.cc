@@ -11,9 +11,9 @@ void add_up_command(CLI::App& cluster, int& exit_code) {
   command.add_option("DIR", options.directory, "Holds the image, mounts, logs and pid files")
       ->required();
   add_setting_options(command, options.sources,
-                      {"nodes", "mounts_per_node", "flush_latency", "lease", "disable", "enable",
-                       "polling", "durability_mode", "log_size", "cache_size", "discard_delay",
-                       "metrics_address", "shared_mappings", "rename_ioctl"});
+                      {"nodes", "mounts_per_node", "flush_latency", "lease", "disable", "polling",
+                       "durability_mode", "log_size", "cache_size", "discard_delay",
+                       "metrics_address", "rename_ioctl"});
   command
       .add_option("--lock-servers", options.lock_server_count,
                   "Number of lock servers (default: 3)")

@@ -21,7 +21,6 @@ Result<int> run_mount_command(const Arguments& arguments) {
   TRY(require_lock_servers(settings));
   FuseOptions fuse_options{.mount_points = settings.mount_points,
                            .polling_duration = settings.polling_duration,
-                           .allows_shared_mappings = settings.allows_shared_mappings,
                            .serves_rename_ioctl = settings.serves_rename_ioctl,
                            .protects_mount_points = arguments.protects_mount_points,
                            .mount_flags = arguments.mount_flags};
@@ -75,9 +74,8 @@ void add_mount_command(CLI::App& app, int& exit_code) {
       "--protect-mount-points", arguments.protects_mount_points,
       "Make each empty mount point immutable, so that it takes no file while unmounted");
   add_cluster_options(command, arguments.sources);
-  add_setting_options(
-      command, arguments.sources,
-      {"enable", "polling", "discard_delay", "metrics_address", "shared_mappings", "rename_ioctl"});
+  add_setting_options(command, arguments.sources,
+                      {"polling", "discard_delay", "metrics_address", "rename_ioctl"});
 }
 
 }  // namespace tandemfs

@@ -56,14 +56,6 @@ Status parse_mount_points(std::string_view text, Settings& settings) {
   return {};
 }
 
-Status parse_shared_mappings(std::string_view text, Settings& settings) {
-  if (text != "off" && text != "unsafe") {
-    return make_error(EINVAL, fmt::format("expected off or unsafe, not {:?}", text));
-  }
-  settings.allows_shared_mappings = text == "unsafe";
-  return {};
-}
-
 Status parse_rename_ioctl(std::string_view text, Settings& settings) {
   if (text != "off" && text != "on") {
     return make_error(EINVAL, fmt::format("expected off or on, not {:?}", text));
@@ -208,13 +200,11 @@ const std::map<std::string_view, bool OptimizationOptions::*> kOptimizations = {
 Status parse_disabled_optimizations(std::string_view text, Settings& settings) {
   settings.optimizations = {};
   for (const std::string& name : split_list(text)) {
-    if (name == "directory_cache" || name == "write_behind") {
-      continue;  // Only earlier releases have these optimizations.
-    }
     const auto found = kOptimizations.find(name);
     if (found == kOptimizations.end()) {
-      return make_error(EINVAL, fmt::format("unknown optimization {:?}; the names are {}", name,
-                                            fmt::join(std::views::keys(kOptimizations), ", ")));
+      return make_error(EINVAL,
+                        fmt::format("unknown optimization {:?}; delete it or use one of {}", name,
+                                    fmt::join(std::views::keys(kOptimizations), ", ")));
     }
     settings.optimizations.*found->second = true;
   }
@@ -229,17 +219,6 @@ toml::array list_disabled_optimizations(const OptimizationOptions& options) {
     }
   }
   return names;
-}
-
-// Accepts the configuration files of earlier versions, whose features are now always on.
-Status parse_enabled_features(std::string_view text, Settings& /*settings*/) {
-  for (const std::string& name : split_list(text)) {
-    if (name != "directory_entries" && name != "one_way_fifos") {
-      return make_error(EINVAL,
-                        fmt::format("this version has no feature {:?}; remove the setting", name));
-    }
-  }
-  return {};
 }
 
 constexpr auto kSettings = std::to_array<SettingDefinition>({
@@ -257,9 +236,6 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
     {"state_directory", "DIRECTORY", "Where the block server records which state it has served",
      parse_path<&Settings::state_directory>},
     {"mount_points", "DIRECTORY,...", "The mount points", parse_mount_points},
-    {"shared_mappings", "MODE",
-     "off, or unsafe to permit mmap with MAP_SHARED, which can lose stores (default: off)",
-     parse_shared_mappings},
     {"rename_ioctl", "MODE", "off, or on to serve the preload library's renames (default: off)",
      parse_rename_ioctl},
     {"flush_latency", "DURATION", "Least duration of a durable write, such as 1ms (default: 0)",
@@ -281,7 +257,6 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
      parse_metrics_address},
     {"disable", "NAME,...", "Optimizations to turn off for a measurement",
      parse_disabled_optimizations},
-    {"enable", "NAME,...", "Obsolete", parse_enabled_features},
     {"nodes", "COUNT", "Number of nodes, each with a mount (default: 3)", parse_node_count},
     {"mounts_per_node", "COUNT", "Number of mounts of each node (default: 1)",
      parse_mounts_per_node},
@@ -313,7 +288,9 @@ Status apply_config_entry(std::string_view name, const toml::node& value, Settin
   if (setting == nullptr) {
     std::array<std::string_view, kSettings.size()> names;
     std::ranges::transform(kSettings, names.begin(), &SettingDefinition::name);
-    return make_error(EINVAL, fmt::format("unknown key; the keys are {}", fmt::join(names, ", ")));
+    return make_error(EINVAL, fmt::format("unknown key; correct it, or delete it if CHANGELOG.md "
+                                          "lists it as removed; the keys are {}",
+                                          fmt::join(names, ", ")));
   }
   const std::string text = TRY(convert_value_to_text(value));
   return setting->parse(text, settings);
@@ -406,9 +383,6 @@ std::string format_config_file(const Settings& settings) {
   }
   if (!settings.state_directory.empty()) {
     table.insert("state_directory", settings.state_directory.string());
-  }
-  if (settings.allows_shared_mappings) {
-    table.insert("shared_mappings", "unsafe");
   }
   if (settings.serves_rename_ioctl) {
     table.insert("rename_ioctl", "on");

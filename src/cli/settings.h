@@ -22,7 +22,6 @@ struct Settings {
   std::filesystem::path image;                      // Of the block server.
   std::filesystem::path state_directory;            // Of the block server.
   std::vector<std::filesystem::path> mount_points;  // Of a node.
-  bool allows_shared_mappings = false;              // See FuseOptions.
   // It lets the preload library run a mount's renames concurrently. It is off because security
   // modules and audit rules cannot see it; turn it on where none applies to the mount. See
   // journal/concurrent-renames.md.

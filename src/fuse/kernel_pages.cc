@@ -64,18 +64,6 @@ Task<Result<Bytes>> KernelPages::read_pages(NodeId node, uint64_t offset, uint64
       file_system_.read(kernel_node.inode, offset, length));
 }
 
-Task<> KernelPages::sync_dirty_pages() {
-  std::vector<InodeId> inodes;
-  for (const auto& [node, inode] : inodes_) {
-    if (!nodes_.get_node(node).read_write_handles.empty()) {
-      inodes.push_back(nodes_.get_node(node).inode);
-    }
-  }
-  for (const InodeId inode : inodes) {
-    std::ignore = co_await file_system_.sync(inode);
-  }
-}
-
 Task<Status> KernelPages::write_pages(Credentials caller, NodeId node, uint64_t offset,
                                       ByteSpan data, OpenFile file) {
   const KernelNode& kernel_node = nodes_.get_node(node);
@@ -164,12 +152,9 @@ void KernelPages::record_marker() {
   }
 }
 
-void KernelPages::record_open(NodeId node, int open_flags, uint64_t handle) {
+void KernelPages::record_open(NodeId node, int /*open_flags*/, uint64_t /*handle*/) {
   const KernelNode& kernel_node = nodes_.get_node(node);
   ++kernel_node.open_count;
-  if (has_shared_mappings_ && (open_flags & O_ACCMODE) == O_RDWR) {
-    kernel_node.read_write_handles.insert(handle);
-  }
 }
 
 void KernelPages::record_release(NodeId node, uint64_t handle) {

@@ -23,9 +23,6 @@ class KernelPages {
   ~KernelPages();
 
   void attach_to_session(fuse_session* session) { session_ = session; }
-  // Without shared mappings, no page is ever dirty.
-  void enable_shared_mappings() { has_shared_mappings_ = true; }
-  bool has_shared_mappings() const { return has_shared_mappings_; }
 
   // The result is valid while the node is open.
   PageCache* find_cache(NodeId node);
@@ -48,9 +45,6 @@ class KernelPages {
   // Handles NOTIFY_REPLY.
   void record_marker();
 
-  // Makes the pages that mappings have dirtied durable.
-  Task<> sync_dirty_pages();
-
   void record_open(NodeId node, int open_flags, uint64_t handle);
   void record_release(NodeId node, uint64_t handle);
 
@@ -66,7 +60,6 @@ class KernelPages {
   NodeTable& nodes_;
   Notifier& notifier_;
   fuse_session* session_ = nullptr;
-  bool has_shared_mappings_ = false;
   uint64_t sent_marker_count_ = 0;
   uint64_t received_marker_count_ = 0;
   // By marker number. A single queue would wake the waiter of every mapped file for each marker.

@@ -22,9 +22,6 @@ struct PruneNotification {
   uint64_t spare = 0;
 };
 
-// FUSE_DIRECT_IO_ALLOW_MMAP in the second word of the flags of INIT. Linux 6.6 has it.
-inline constexpr uint32_t kInitFlag2AllowMmap = 1U << (36 - 32);
-
 // FUSE_SETXATTR_ACL_KILL_SGID, as session.cc passes it through libfuse in the flags of SETXATTR:
 // the caller, who sets an ACL, is not in the file's group.
 inline constexpr int kSetxattrFlagClearSetgid = 1 << 30;

@@ -111,8 +111,7 @@ class NodeProcess {
       std::_Exit(EXIT_FAILURE);
     };
     mount_options.restart_recorder = &link_;
-    if (InheritedState state = link_.recover_state(options_.allows_shared_mappings);
-        link_.is_restart()) {
+    if (InheritedState state = link_.recover_state(); link_.is_restart()) {
       mount_options.inherited_state = std::move(state);
     }
     const uint32_t node_id = mount_options.node_id;
@@ -221,7 +220,6 @@ class NodeProcess {
       scope.spawn(serve_session(session));
     }
     co_await has_ended.wait();
-    co_await run_with_timeout(sync_dirty_pages(), options_.unmount_timeout);
     co_return status;
   }
 
@@ -235,26 +233,14 @@ class NodeProcess {
   Task<> stop_on_signal() {
     const int signal_number = co_await loop_.wait_for_termination_signal();
     spdlog::info("stopping on signal {}", signal_number);
-    co_await stop_serving();
+    stoppable_.close();
   }
 
   // Lock requests to a server that has other shards would wait indefinitely.
   Task<> stop_on_wrong_server_id(ClusterConfig config) {
     server_id_status_ = co_await verify_server_ids(loop_, std::move(config));
     if (!server_id_status_) {
-      co_await stop_serving();
-    }
-  }
-
-  Task<> stop_serving() {
-    co_await run_with_timeout(sync_dirty_pages(), options_.unmount_timeout);
-    stoppable_.close();
-  }
-
-  // The kernel writes them by requests, so this precedes the end of serve_until_unmounted.
-  Task<> sync_dirty_pages() {
-    for (FuseSession& session : sessions_) {
-      co_await session.get_adapter().get_kernel_pages().sync_dirty_pages();
+      stoppable_.close();
     }
   }
 

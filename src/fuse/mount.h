@@ -24,10 +24,7 @@ struct FuseOptions {
   // Limit on leaving the cluster at shutdown. After it the node exits and is recovered as after
   // a crash.
   Duration unmount_timeout = std::chrono::seconds(10);
-  Duration polling_duration{};  // See EventLoop::set_polling_duration.
-  // If false, mmap with MAP_SHARED fails with ENODEV. The kernel drops even a page that a read has
-  // pinned, and writes dirty pages one by one, so shared mappings can lose stores.
-  bool allows_shared_mappings = false;
+  Duration polling_duration{};           // See EventLoop::set_polling_duration.
   bool serves_rename_ioctl = false;      // See RenameChannel.
   bool protects_mount_points = false;    // See protect_mount_point.
   std::vector<std::string> mount_flags;  // "ro" and "noexec".

@@ -36,9 +36,6 @@ ssize_t write_reply(int device, iovec* parts, int part_count, void* user_data) {
   if (is_answering_init && part_count == 2) {
     auto* reply = static_cast<fuse_init_out*>(parts[1].iov_base);
     reply->flags |= kAddedInitFlags;
-    if (static_cast<FuseAdapter*>(user_data)->get_kernel_pages().has_shared_mappings()) {
-      reply->flags2 |= kInitFlag2AllowMmap;
-    }
   }
   return static_cast<FuseAdapter*>(user_data)->get_connection().write_reply(
       device, std::span(parts, part_count));
@@ -62,8 +59,7 @@ std::span<uint8_t> shorten_setxattr_request(std::span<uint8_t> request) {
 
 // Whether the request releases a resource, has no reply, or is sent for no particular caller.
 bool is_exempt_from_caller_check(ByteSpan request) {
-  ByteReader reader(request);
-  switch (reader.read_struct<fuse_in_header>()->opcode) {
+  switch (ByteReader(request).read_struct<fuse_in_header>()->opcode) {
     case FUSE_BATCH_FORGET:
     case FUSE_DESTROY:
     case FUSE_FLUSH:
@@ -74,8 +70,6 @@ bool is_exempt_from_caller_check(ByteSpan request) {
     case FUSE_RELEASE:
     case FUSE_RELEASEDIR:
       return true;
-    case FUSE_WRITE:
-      return (reader.read_struct<fuse_write_in>()->write_flags & FUSE_WRITE_CACHE) != 0;
     default:
       return false;
   }
@@ -284,9 +278,6 @@ void FuseSession::process_request(std::span<uint8_t> request) {
     const ByteSpan body = request.subspan(sizeof(fuse_in_header));
     std::memcpy(&init, body.data(), std::min(body.size(), sizeof(init)));
     has_extended_setxattr_ = (init.flags & FUSE_SETXATTR_EXT) != 0;
-    if (options_.allows_shared_mappings && (init.flags2 & kInitFlag2AllowMmap) != 0) {
-      adapter_->get_kernel_pages().enable_shared_mappings();
-    }
     adapter_->use_kernel_features(init);
   } else if (opcode == FUSE_SETXATTR && has_extended_setxattr_) {
     request = shorten_setxattr_request(request);

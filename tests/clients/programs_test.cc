@@ -5,7 +5,6 @@
 #include <atomic>
 #include <sstream>
 
-#include "clients/shared_mappings.h"
 #include "cluster/local_cluster.h"
 
 namespace tandemfs {
@@ -67,13 +66,13 @@ class ProgramsTest : public ClusterTest {
   }
 
   // Each transaction moves one unit between two rows, and appends a row of 3,000 bytes.
-  void check_sqlite(const std::string& journal_mode) const {
+  void check_sqlite() const {
     const uint64_t count = select_size(60, 5000);
     const std::string command = "sqlite3 -bail -cmd '.timeout 240000' database";
-    run_script(0, fmt::format(R"({} 'PRAGMA journal_mode = {};
+    run_script(0, fmt::format(R"({} 'PRAGMA journal_mode = DELETE;
       CREATE TABLE accounts(id, balance); INSERT INTO accounts VALUES (0, 0), (1, 0);
       CREATE TABLE transfers(balance UNIQUE, padding)')",
-                              command, journal_mode));
+                              command));
     run_in_parallel(2, [&](size_t node) {
       run_script(node, fmt::format(R"(for _ in $(seq {}); do echo 'BEGIN IMMEDIATE;
         UPDATE accounts SET balance = balance + 2 * id - 1;
@@ -91,7 +90,7 @@ TEST_F(ProgramsTest, PythonMaildir) { check_python_mailbox("Maildir"); }
 
 TEST_F(ProgramsTest, PythonMbox) { check_python_mailbox("mbox"); }
 
-TEST_F(ProgramsTest, SqliteFromTwoNodes) { check_sqlite("DELETE"); }
+TEST_F(ProgramsTest, SqliteFromTwoNodes) { check_sqlite(); }
 
 // The upgrade step of CHANGELOG.md, for a database whose last commit is only in its WAL.
 TEST_F(ProgramsTest, SqliteWriteAheadLogIsRefusedUntilTheDatabaseIsConverted) {
@@ -103,15 +102,6 @@ TEST_F(ProgramsTest, SqliteWriteAheadLogIsRefusedUntilTheDatabaseIsConverted) {
   run_script(1, "sqlite3 database 'PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = DELETE'");
   EXPECT_EQ(run_script(2, "sqlite3 database 'PRAGMA integrity_check; SELECT id FROM messages'"),
             "ok\n7\n");
-}
-
-TEST_F(ProgramsTest, SqliteWithAWriteAheadLog) {
-  stop_cluster();
-  start_cluster({.node_count = 3, .allows_shared_mappings = true});
-  if (!supports_shared_mappings(get_mount(0))) {
-    GTEST_SKIP() << "shared mappings need Linux 6.6";
-  }
-  check_sqlite("WAL");
 }
 
 TEST_F(ProgramsTest, RsyncAndTar) {

@@ -6,7 +6,6 @@
 #include <csignal>
 #include <thread>
 
-#include "clients/shared_mappings.h"
 #include "cluster/local_cluster.h"
 
 namespace tandemfs {
@@ -52,7 +51,7 @@ class ChildProcess {
 class FileLockTest : public ClusterTest {
  protected:
   void SetUp() override {
-    start_cluster({.node_count = 2, .lock_server_count = 2, .allows_shared_mappings = true});
+    start_cluster({.node_count = 2, .lock_server_count = 2});
     write_file(get_mount(0) / "file", "00000000");
   }
   FileDescriptor open_on(size_t node) { return open_file(get_mount(node) / "file", O_RDWR); }
@@ -144,21 +143,6 @@ TEST_F(FileLockTest, ShutdownFailsAWaitWithEnotconn) {
   signal_process("node-0", SIGTERM);
   waiter.join();
   wait_for_process_exit("node-0");
-  restart_processes();
-}
-
-TEST_F(FileLockTest, StoresBeforeASharedUnlockSurviveTheNode) {
-  if (!supports_shared_mappings(get_mount(0))) {
-    GTEST_SKIP() << "shared mappings need Linux 6.6";
-  }
-  const FileDescriptor file = open_on(0);
-  ASSERT_EQ(flock(file.get(), LOCK_SH), 0);
-  auto* const page = static_cast<char*>(mmap(nullptr, 1, PROT_WRITE, MAP_SHARED, file.get(), 0));
-  page[0] = '1';
-  ASSERT_EQ(flock(file.get(), LOCK_UN), 0);
-  kill_processes({"node-0"});
-  munmap(page, 1);
-  EXPECT_EQ(read_file(get_mount(1) / "file"), "10000000");
   restart_processes();
 }
 

@@ -234,28 +234,6 @@ TEST_F(PageCacheTest, OpenForReadingAndWritingReturnsWhilePagesAreFilled) {
   }
 }
 
-TEST_F(SharedMappingTest, StoresToTheLastPageKeepRemoteAppends) {
-  for (int round = 0; round < 5; ++round) {
-    const std::string name = std::to_string(round);
-    const FileDescriptor writer = open_on(0, O_RDWR | O_CREAT | O_APPEND, name);
-    std::string expected = "h";
-    ASSERT_EQ(try_write(writer, expected), 0);
-    {
-      const Mapping mapping(open_on(1, O_RDWR, name), 1);
-      const std::jthread storer([&](const std::stop_token& stop) {
-        while (!stop.stop_requested()) {
-          mapping.store(0, "h");
-        }
-      });
-      for (const std::string record(kRecordBytes, 'r'); expected.size() < kPageBytes;
-           expected += record) {
-        ASSERT_EQ(try_write(writer, record), 0);
-      }
-    }
-    ASSERT_TRUE(read_contents(writer) == expected) << "round " << round;
-  }
-}
-
 TEST_F(PageCacheTest, RemoteTruncationLowersTheSizeOnAReadOnlyMount) {
   if (geteuid() != 0) {
     GTEST_SKIP() << "requires root";

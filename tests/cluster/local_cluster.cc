@@ -122,9 +122,6 @@ void ClusterTest::start_cluster(const ClusterShape& shape) {
       {"cluster", "up", directory_, "--nodes", std::to_string(shape.node_count), "--lock-servers",
        std::to_string(shape.lock_server_count), "--size", shape.volume_size, "--mounts-per-node",
        std::to_string(shape.mounts_per_node)});
-  if (shape.allows_shared_mappings) {
-    command.emplace_back("--shared-mappings=unsafe");
-  }
   if (shape.serves_rename_ioctl) {
     command.emplace_back("--rename-ioctl=on");
   }

@@ -34,7 +34,6 @@ struct ClusterShape {
   uint64_t lock_server_count = 3;
   std::string volume_size = "64G";
   uint64_t mounts_per_node = 1;
-  bool allows_shared_mappings = false;
   bool serves_rename_ioctl = false;
 };
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/file.h>
 #include <sys/ioctl.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/sendfile.h>
 #include <sys/syscall.h>
@@ -16,7 +17,6 @@
 #include <future>
 #include <thread>
 
-#include "clients/shared_mappings.h"
 #include "cluster/hidden_callers.h"
 #include "fuse/rename_ioctl_protocol.h"
 
@@ -139,7 +139,6 @@ class LostFileLockTest : public ClusterTest {
     start_cluster({.node_count = 2,
                    .lock_server_count = 2,
                    .mounts_per_node = 2,
-                   .allows_shared_mappings = true,
                    .serves_rename_ioctl = true});
     for (const char* name : {"lock", "journal", "first", "second"}) {
       write_file(get_mount(1) / name, "valid");
@@ -420,49 +419,6 @@ TEST_F(LostFileLockTest, ProcessWhoseUnreadMappingKeptTheLockFailsItsCalls) {
   holder.resume();
   EXPECT_EQ(holder.wait_for_exit(), EIO);
   EXPECT_EQ(read_file(get_mount(0) / "journal"), "valid");
-}
-
-TEST_F(FormerHolderTest, StoresOfAKilledHolderAreDiscarded) {
-  if (!supports_shared_mappings(get_mount(0))) {
-    GTEST_SKIP() << "shared mappings need Linux 6.6";
-  }
-  const SuspendedProcess holder([&](const Suspend& suspend) {
-    const FileDescriptor file = open_on(0);
-    auto* const page = static_cast<char*>(
-        mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED, open_on(0, "journal").get(), 0));
-    if (flock(file.get(), LOCK_EX) == 0 && page[0] == 'v') {
-      suspend();
-    }
-    page[0] = '1';
-    return msync(page, 1, MS_SYNC);
-  });
-  take_lock_from_paused_node();
-  holder.resume();
-  resume_node();
-  EXPECT_EQ(holder.wait_for_exit(), kKilledExitCode);
-  EXPECT_EQ(read_file(get_mount(1) / "journal"), "valid");
-}
-
-TEST_F(FormerHolderTest, PageThatAKilledHolderDirtiedBeforeTheFenceIsDiscarded) {
-  if (!supports_shared_mappings(get_mount(0))) {
-    GTEST_SKIP() << "shared mappings need Linux 6.6";
-  }
-  const SuspendedProcess holder([&](const Suspend& suspend) {
-    const FileDescriptor file = open_on(0);
-    auto* const page = static_cast<char*>(
-        mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED, open_on(0, "journal").get(), 0));
-    if (flock(file.get(), LOCK_EX) == 0) {
-      page[0] = '1';
-      suspend();
-    }
-    return 0;
-  });
-  take_lock_from_paused_node();
-  // The kernel may have written the page before the pause.
-  const std::string content = read_file(get_mount(1) / "journal");
-  resume_node();
-  EXPECT_EQ(holder.wait_for_exit(), kKilledExitCode);
-  EXPECT_EQ(read_file(get_mount(1) / "journal"), content);
 }
 
 TEST_F(LostFileLockTest, ProcessWhoseMappingKeptTheLockFailsItsCallsUntilItExits) {

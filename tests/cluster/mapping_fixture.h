@@ -4,7 +4,6 @@
 
 #include <sys/mman.h>
 #include <sys/sendfile.h>
-#include <sys/utsname.h>
 
 #include <cstring>
 
@@ -16,8 +15,7 @@ inline constexpr size_t kPageBytes = 4096;
 
 class Mapping {
  public:
-  Mapping(const FileDescriptor& file, size_t length, int protection = PROT_READ | PROT_WRITE,
-          int flags = MAP_SHARED)
+  Mapping(const FileDescriptor& file, size_t length, int protection, int flags)
       : length_(length),
         address_(static_cast<char*>(mmap(nullptr, length, protection, flags, file.get(), 0))) {
     if (address_ == MAP_FAILED) {
@@ -45,7 +43,6 @@ class Mapping {
     EXPECT_EQ(mincore(address_ + offset, 1, &flags), 0);
     return (flags & 1) != 0;
   }
-  int sync() const { return get_errno(msync(address_, length_, MS_SYNC)); }
 
  private:
   size_t length_;
@@ -76,19 +73,6 @@ class PageCacheTest : public ClusterTest {
     return std::stoi(read_file("/proc/" + daemon + "/task/" + daemon + "/children"));
   }
   void create_file(std::string_view content) { write_file(get_mount(0) / "file", content); }
-};
-
-class SharedMappingTest : public PageCacheTest {
- protected:
-  void SetUp() override {
-    utsname system{};
-    uname(&system);
-    if (strverscmp(system.release, "6.6") < 0) {
-      GTEST_SKIP() << "shared mappings need Linux 6.6";
-    }
-    start_cluster({.node_count = 2, .lock_server_count = 1, .allows_shared_mappings = true});
-    create_file(std::string(kPageBytes, '\0'));
-  }
 };
 
 }  // namespace tandemfs

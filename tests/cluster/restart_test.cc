@@ -61,12 +61,6 @@ std::vector<SingleCall> list_single_calls() {
            }}};
 }
 
-bool has_shared_mapping_support() {
-  utsname system{};
-  uname(&system);
-  return strverscmp(system.release, "6.6") >= 0;
-}
-
 pid_t get_first_child_id(pid_t process_id) {
   return std::stoi(read_file(fmt::format("/proc/{0}/task/{0}/children", process_id)));
 }
@@ -404,55 +398,6 @@ TEST_F(RestartTest, LockHoldersAreKilled) {
   EXPECT_EQ(unlocker->wait_for_exit(60s).exit_code, 0);
   EXPECT_THAT(list_names(get_mount(1)), ElementsAre("lock", "valid"));
   EXPECT_EQ(run_command({"flock", "--timeout=60", get_mount(0) / "lock", "true"}).exit_code, 0);
-}
-
-TEST_F(RestartTest, LostStoresAreReportedAndOverwriteNothing) {
-  if (!has_shared_mapping_support()) {
-    GTEST_SKIP() << "shared mappings need Linux 6.6";
-  }
-  start_cluster({.node_count = 2, .lock_server_count = 1, .allows_shared_mappings = true});
-  write_file(get_mount(0) / "file", "first");
-  const FileDescriptor file = open_file(get_mount(0) / "file", O_RDWR);
-  const Mapping mapping(file, 5);
-  mapping.store(0, "dirty");
-  pause_process("node-0");
-  write_range(open_file(get_mount(1) / "file", O_WRONLY), 0, "later");
-  crash_node_process("node-0");
-  EXPECT_EQ(mapping.sync(), EIO);
-  EXPECT_EQ(read_file(get_mount(1) / "file"), "later");
-}
-
-// The blocked notifier survives SIGKILL only on some kernels, such as Debian's 6.12.
-TEST_F(RestartTest, NextMountEndsTheCallsOfANodeWhoseProcessesWereAllKilled) {
-  if (!has_shared_mapping_support()) {
-    GTEST_SKIP() << "shared mappings need Linux 6.6";
-  }
-  start_cluster({.node_count = 2, .lock_server_count = 1, .allows_shared_mappings = true});
-  const pid_t notifier_id = get_first_child_id(get_process_id("node-0"));
-  const pid_t watchdog_id = get_first_child_id(notifier_id);
-  write_file(get_mount(0) / "file", "first");
-  const auto writer = start_script(R"(exec python3 -c "import mmap, sys
-file = open('file', 'r+b')
-mapping = mmap.mmap(file.fileno(), 5)
-mapping[:] = b'dirty'
-open('$0', 'w').close()
-sys.stdin.read()
-")");
-  BOOST_SCOPE_EXIT_ALL(&) { umount2(get_mount(0).c_str(), MNT_FORCE | MNT_DETACH); };
-  // At the lease's end the notifier drops the page, and waits in the kernel for its write.
-  pause_process("node-0");
-  ASSERT_TRUE(wait_until_node_is_absent(0));
-  // The kernel may have written the page before the pause.
-  const std::string content = read_file(get_mount(1) / "file");
-  ASSERT_THAT(content, testing::AnyOf("first", "dirty"));
-  ASSERT_EQ(kill(watchdog_id, SIGKILL), 0);
-  ASSERT_EQ(kill(notifier_id, SIGKILL), 0);
-  kill_processes({"node-0"});
-  write_file(get_directory() / "log/node-0.log", "");
-  start_daemon("node-0", {"mount", get_mount(0), "--id", "0"});
-  ASSERT_TRUE(wait_for_mount(0));
-  EXPECT_EQ(writer->wait_for_exit(60s).exit_code, 0);
-  EXPECT_EQ(read_file(get_mount(0) / "file"), content);
 }
 
 TEST_F(RestartTest, StopBeforeTheSuccessorHasJoinedUnmounts) {

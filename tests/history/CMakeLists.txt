@@ -20,19 +20,20 @@ add_test(NAME history.EachFaultType
 add_test(NAME history.FencedSurvivors
          COMMAND tandemfs-history run --faults 10 --nodes 3 --rate 250 --fault-types
                  node-stop,block-kill,block-term)
-add_test(NAME history.DefaultSettings
-         COMMAND ${run_history} --default-settings --seed 2 --faults 6 --nodes 3 --rate 250
+add_test(NAME history.NodeAndBlockFaults
+         COMMAND ${run_history} --seed 2 --faults 6 --nodes 3 --rate 250
                  --fault-types node-kill,node-stop,node-partition,block-kill)
-set_tests_properties(history.EachFaultType history.FencedSurvivors history.DefaultSettings
+set_tests_properties(history.EachFaultType history.FencedSurvivors history.NodeAndBlockFaults
                      PROPERTIES LABELS history TIMEOUT 900 SKIP_RETURN_CODE 77)
 
 # The renames that bypass the kernel's mutex, across a crash and a rejoin.
 set(rename_faults --faults 2 --fault-types node-kill,node-stop --nodes 3 --rate 250)
-add_test(NAME history.IoctlRename COMMAND ${run_history} ${rename_faults})
+add_test(NAME history.IoctlRename
+         COMMAND ${run_history} ${rename_faults} --setting "rename_ioctl = 'on'")
 set_tests_properties(history.IoctlRename PROPERTIES LABELS history TIMEOUT 900 SKIP_RETURN_CODE 77)
 set_tests_properties(history.IoctlRename PROPERTIES ENVIRONMENT
                                                     LD_PRELOAD=$<TARGET_FILE:tandemfs-preload>)
 
 # Rule `stall` discounts the delays of the machine, but not a slowdown by other tests.
-set_tests_properties(history.EachFaultType history.DefaultSettings history.IoctlRename
+set_tests_properties(history.EachFaultType history.NodeAndBlockFaults history.IoctlRename
                      PROPERTIES RUN_SERIAL TRUE)

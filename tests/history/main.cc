@@ -75,8 +75,6 @@ void add_driver_options(CLI::App& command, DriverOptions& options) {
       ->check(CLI::Range(0.1, 600.0));
   command.add_option("--flush-latency", options.flush_latency, "Passed to the block server");
   command.add_option("--setting", options.settings, "A further line of the configuration file");
-  command.add_flag("--default-settings", options.uses_default_settings,
-                   "Mount without --shared-mappings=unsafe and --rename-ioctl=on");
   command.add_option("--size", options.volume_size, "Passed to mkfs");
   command.add_option("--journal-size", options.journal_size, "Passed to mkfs");
   command.add_option("--prefill", options.prefill_count, "Other entries in the delivery directory");

@@ -144,32 +144,6 @@ mkdir "$1/stale"
   EXPECT_KNOWN_BUG(60, !std::filesystem::exists(get_mount(0) / "stale"));
 }
 
-// Shows only on kernels whose page invalidation is not killable, such as Debian's 6.12.
-TEST_F(DaemonFailureTest, KillOfAllProcessesOfANodeLeavesNoCallerBlocked) {
-  utsname system{};
-  uname(&system);
-  if (strverscmp(system.release, "6.6") < 0) {
-    GTEST_SKIP() << "shared mappings need Linux 6.6";
-  }
-  start_cluster({.node_count = 2, .lock_server_count = 1, .allows_shared_mappings = true});
-  const pid_t notifier_id = get_first_child_id(get_process_id("node-0"));
-  const pid_t watchdog_id = get_first_child_id(notifier_id);
-  write_file(get_mount(0) / "file", std::string(kPageBytes, 'x'));
-  const FileDescriptor file = open_file(get_mount(0) / "file", O_RDWR);
-  const Mapping mapping(file, kPageBytes);
-  // Aborts the FUSE connection, which ends the notifier and every blocked call.
-  BOOST_SCOPE_EXIT_ALL(&) { umount2(get_mount(0).c_str(), MNT_FORCE | MNT_DETACH); };
-  mapping.store(0, "dirty");
-  // At the lease's end the notifier drops the page, and waits in the kernel for its write.
-  pause_process("node-0");
-  ASSERT_TRUE(wait_until_node_is_absent(0));
-  ASSERT_EQ(kill(watchdog_id, SIGKILL), 0);
-  ASSERT_EQ(kill(notifier_id, SIGKILL), 0);
-  kill_processes({"node-0"});
-  const int result = wait_for_result(start_write(get_mount(0) / "other"));
-  EXPECT_INTERMITTENT_BUG(67, result != kStillBlocked);
-}
-
 TEST_F(DaemonFailureTest, MappingIsNotStaleIfNotifierAndWatchdogDieDuringAPause) {
   start_cluster({.node_count = 2, .lock_server_count = 1});
   write_file(get_mount(0) / "file", "old");

@@ -142,18 +142,12 @@ void ConnectionState::recover_state(int device) {
   }
 }
 
-void ConnectionState::append_inherited_state(bool has_shared_mappings,
-                                             InheritedState& state) const {
+void ConnectionState::append_inherited_state(InheritedState& state) const {
   for (const NodeRecord* const node : nodes_.list_records()) {
     state.reference_counts.emplace_back(node->inode, node->lookup_count);
   }
   for (const HandleRecord* const handle : handles_.list_records()) {
     state.last_file_handle = std::max(state.last_file_handle, handle->handle);
-    if (const NodeRecord* const node = nodes_.find_record(handle->node);
-        has_shared_mappings && node != nullptr && node->may_have_pages &&
-        (handle->open_flags & O_ACCMODE) == O_RDWR) {
-      state.mapped_handles.emplace_back(node->inode, handle->handle);
-    }
   }
 }
 

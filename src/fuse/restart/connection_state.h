@@ -96,7 +96,7 @@ class ConnectionState {
   bool has_overflowed() const;
   // Called once by each node process. `device` is the inherited connection, or -1.
   void recover_state(int device);
-  void append_inherited_state(bool has_shared_mappings, InheritedState& state) const;
+  void append_inherited_state(InheritedState& state) const;
 
   void record_mount(const MountRoot& root);
   MountRoot get_mount_root() const { return {fields_->mount_point.data(), fields_->device_number}; }

@@ -22,7 +22,7 @@ bool SupervisorLink::has_overflowed() const {
          std::ranges::any_of(connections, &ConnectionState::has_overflowed);
 }
 
-InheritedState SupervisorLink::recover_state(bool has_shared_mappings) {
+InheritedState SupervisorLink::recover_state() {
   lock_holders_.build_index();
   surviving_holders_.build_index();
   InheritedState state;
@@ -35,7 +35,7 @@ InheritedState SupervisorLink::recover_state(bool has_shared_mappings) {
   for (size_t index = 0; index < connections.size(); ++index) {
     ConnectionState& connection = connections[index];
     connection.recover_state(is_restart() ? devices[index].get() : kNoDevice);
-    connection.append_inherited_state(has_shared_mappings, state);
+    connection.append_inherited_state(state);
     for (const HandleRecord* const handle : connection.get_handles().list_records()) {
       if (const NodeRecord* const node = connection.get_nodes().find_record(handle->node);
           node != nullptr && node->is_regular_file) {

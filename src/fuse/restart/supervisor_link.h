@@ -17,7 +17,7 @@ class SupervisorLink final : public RestartRecorder {
   bool is_restart() const { return !devices.empty(); }
   bool has_overflowed() const;
   // Each node process calls this first.
-  InheritedState recover_state(bool has_shared_mappings);
+  InheritedState recover_state();
   // Fails if an earlier process had another `node_name`, which identifies the volume.
   Status check_node_name(std::string_view node_name);
   std::vector<LockHolderRecord> list_lock_holders() const;

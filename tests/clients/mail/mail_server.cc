@@ -86,7 +86,7 @@ service imap-login {{
   }}
 }}
 
-mmap_disable = {mmap_disable}
+mmap_disable = yes
 mail_fsync = always
 )";
 
@@ -119,7 +119,6 @@ MailServer::MailServer(Kind kind, Path directory, const Path& mail_root, uint16_
                fmt::format(fmt::runtime(text), fmt::arg("directory", directory_.string()),
                            fmt::arg("host", get_host_name()), fmt::arg("domain", kMailDomain),
                            fmt::arg("mail_root", mail_root.string()), fmt::arg("port", port),
-                           fmt::arg("mmap_disable", kind == Kind::kDovecot ? "no" : "yes"),
                            fmt::arg("aliases", aliases), fmt::arg("mailboxes", mailboxes),
                            fmt::arg("user", kMailUserId)));
     // Postfix waits while its configuration is less than a second old.

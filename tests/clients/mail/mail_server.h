@@ -23,7 +23,7 @@ void enter_private_network();
 class MailServer {
  public:
   // Postfix has two delivery agents, local(8) and virtual(8).
-  enum class Kind { kPostfixLocal, kPostfixVirtual, kDovecot, kDovecotWithoutMmap };
+  enum class Kind { kPostfixLocal, kPostfixVirtual, kDovecot };
 
   // The mailbox of USER is `mail_root`/USER/Maildir. The name of `directory` is the host name.
   MailServer(Kind kind, Path directory, const Path& mail_root, uint16_t port);

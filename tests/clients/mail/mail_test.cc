@@ -18,7 +18,6 @@
 
 #include "clients/mail/mail_client.h"
 #include "clients/mail/mail_server.h"
-#include "clients/shared_mappings.h"
 #include "cluster/local_cluster.h"
 
 namespace tandemfs {
@@ -108,18 +107,13 @@ struct ClientState {
   std::set<uint64_t> expunged_uids;
 };
 
-class MailTest : public ClusterTest, public testing::WithParamInterface<MailServer::Kind> {
+class MailTest : public ClusterTest {
  protected:
   static void SetUpTestSuite() { enter_private_network(); }
 
   void SetUp() override {
-    start_cluster({.node_count = kNodeCount,
-                   .volume_size = "8G",
-                   .allows_shared_mappings = GetParam() == kDovecot});
-    if (GetParam() == kDovecot && !supports_shared_mappings(get_mount(0))) {
-      GTEST_SKIP() << "shared mappings need Linux 6.6";
-    }
-    const std::array kinds = {kPostfixLocal, kPostfixVirtual, GetParam(), GetParam()};
+    start_cluster({.node_count = kNodeCount, .volume_size = "8G"});
+    const std::array kinds = {kPostfixLocal, kPostfixVirtual, kDovecot, kDovecot};
     std::filesystem::create_directory(get_mount(0) / "mail");
     ASSERT_EQ(chown((get_mount(0) / "mail").c_str(), kMailUserId, kMailUserId), 0);
     for (size_t node = 0; node < kNodeCount; ++node) {
@@ -405,35 +399,30 @@ class MailTest : public ClusterTest, public testing::WithParamInterface<MailServ
   std::atomic<bool> has_delivery_ended_ = false;
 };
 
-TEST_P(MailTest, EachMessageIsFetchedOnce) { exchange_mail(select_size(400, 10'000)); }
+TEST_F(MailTest, EachMessageIsFetchedOnce) { exchange_mail(select_size(400, 10'000)); }
 
-TEST_P(MailTest, EachMessageIsFetchedOnceWhileNodesAreKilled) {
+TEST_F(MailTest, EachMessageIsFetchedOnceWhileNodesAreKilled) {
   exchange_mail(select_size(600, 10'000), Fault::kKill, select_size(3, 30));
 }
 
-TEST_P(MailTest, NoDeliveryFailsWhileNodeProcessesCrash) {
+TEST_F(MailTest, NoDeliveryFailsWhileNodeProcessesCrash) {
   exchange_mail(select_size(600, 10'000), Fault::kProcessCrash, select_size(3, 30));
 }
 
-TEST_P(MailTest, EachMessageIsFetchedOnceWhileNodesArePaused) {
+TEST_F(MailTest, EachMessageIsFetchedOnceWhileNodesArePaused) {
   exchange_mail(select_size(600, 10'000), Fault::kPause, select_size(3, 30));
 }
 
-TEST_P(MailTest, IndexStaysConsistentWhenItsNodeIsFencedDuringASync) {
+TEST_F(MailTest, IndexStaysConsistentWhenItsNodeIsFencedDuringASync) {
   exchange_mail(400);  // Enough for Dovecot to write dovecot.index.
   for (uint64_t round = 0; round < select_size(3, 30) && !HasFailure(); ++round) {
     fence_node_during_index_sync(/*takes_log_lock=*/round % 3 != 0);
   }
 }
 
-TEST_P(MailTest, NoCallFailsWhileTheBlockServerRestarts) {
+TEST_F(MailTest, NoCallFailsWhileTheBlockServerRestarts) {
   exchange_mail(select_size(600, 10'000), Fault::kBlockServerRestart, select_size(4, 30));
 }
-
-INSTANTIATE_TEST_SUITE_P(Dovecot, MailTest, testing::Values(kDovecot, kDovecotWithoutMmap),
-                         [](const auto& info) {
-                           return info.param == kDovecot ? "Default" : "WithoutMmap";
-                         });
 
 }  // namespace
 }  // namespace tandemfs

@@ -100,9 +100,6 @@ void Cluster::start_daemon(Target target) {
       arguments = {"lock-server", "--id", id};
     } else if (host.role == Role::kNode) {
       arguments = {"mount", "--id", id, get_mount_point(host.id)};
-      if (!options_.uses_default_settings) {
-        arguments.insert(arguments.end(), {"--shared-mappings=unsafe", "--rename-ioctl=on"});
-      }
       // Fails harmlessly unless an earlier process has left its mount behind.
       ::umount2(get_mount_point(host.id).c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
     }

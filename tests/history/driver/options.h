@@ -20,8 +20,6 @@ struct DriverOptions {
   double lease_seconds = 2;
   std::string flush_latency = "1ms";
   std::vector<std::string> settings;
-  // Otherwise the nodes allow shared mappings and serve the rename ioctl.
-  bool uses_default_settings = false;
   std::string volume_size = "64G";
   std::string journal_size;
   uint64_t prefill_count = 0;

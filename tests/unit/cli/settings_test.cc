@@ -46,11 +46,6 @@ TEST_F(SettingsTest, FlagsOverrideFile) {
   EXPECT_THAT(settings.cluster.lock_servers, ElementsAre(Endpoint{"b", 1}, Endpoint{"c", 2}));
 }
 
-TEST_F(SettingsTest, AcceptsTheRemovedOptimizationsOfEarlierReleases) {
-  EXPECT_TRUE(load_from("disable = ['directory_cache', 'write_behind']"));
-  EXPECT_FALSE(load_from("disable = ['durability']"));
-}
-
 TEST_F(SettingsTest, ResolvesPathsRelativeToFile) {
   const Settings settings =
       load_from("image = 'a.img'\nstate_directory = '/b'\nmount_points = ['/c d', '/e']").value();
@@ -86,7 +81,9 @@ TEST_F(SettingsTest, ErrorNamesLineAndCause) {
       {"log_size = '1M'", "below 16 MiB"},
       {"cache_size = '1M'", "below 16 MiB"},
       {"log_size = 'large'", "invalid size"},
-      {"shared_mappings = 'on'", "expected off or unsafe"},
+      {"shared_mappings = 'unsafe'", "delete it if CHANGELOG.md lists it as removed"},
+      {"enable = ['one_way_fifos']", "delete it if CHANGELOG.md lists it as removed"},
+      {"disable = ['write_behind']", "delete it or use one of"},
       {"discard_delay = 'no'", "invalid duration"},
       {"metrics_address = '9100'", "expected HOST:PORT"},
       {"nodes = 257", "from 1 to 256"}};

@@ -51,19 +51,5 @@ TEST_F(ConnectionStateTest, ReplayedJournalDecidesEachChange) {
   EXPECT_EQ(requests[2].outcome, RequestRecord::Outcome::kUnknown);
 }
 
-TEST_F(ConnectionStateTest, WritableHandleOfAFileWithPagesMayHaveLostStores) {
-  state_.record_name({.id = kNodeId});
-  for (const uint32_t flags : {O_RDONLY, O_RDWR}) {
-    state_.write_reply(sockets_.child.get(),
-                       receive_request(FUSE_OPEN, get_struct_bytes(fuse_open_in{flags})), 0,
-                       get_struct_bytes(fuse_open_out{.fh = flags + 1}));
-  }
-  receive_request(FUSE_READ, get_struct_bytes(fuse_read_in{}));
-  InheritedState inherited;
-  state_.append_inherited_state(/*has_shared_mappings=*/true, inherited);
-  ASSERT_EQ(inherited.mapped_handles.size(), 1);
-  EXPECT_EQ(inherited.mapped_handles[0].second, O_RDWR + 1);
-}
-
 }  // namespace
 }  // namespace tandemfs
