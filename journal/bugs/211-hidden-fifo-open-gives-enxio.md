@@ -19,3 +19,8 @@ and none of 26,506 before the fix of 20. Sharing the ID there would let two raci
 **Expected failure.** `KernelInodeTest.FifoKeepsItsReaderDuringRemoteRenamesWithoutThreadIds`, which showed it in 1 of 16 runs.
 
 **Failed attempts and wrong guesses.** None.
+
+## Closed by a refusal
+
+What remained needed a caller outside the node's PID namespace. The node now [refuses those](../unidentified-callers.md), and
+`UnidentifiedCallerTest` replaces the expected failures.

@@ -83,3 +83,8 @@ That load cannot tell a wrong ENOTDIR from a right one. See also the end of `151
 
 That fix dropped the check that the node is still at the name, and also applied to renames between two directories with one last name.
 Such renames then gave ESTALE, and `history.EachFaultType` failed 2 of 15 runs. See [16](16-racing-moves-estale.md).
+
+## Closed by a refusal
+
+What remained needed a caller outside the node's PID namespace. The node now [refuses those](../unidentified-callers.md), and
+`UnidentifiedCallerTest` replaces the expected failures.

@@ -70,3 +70,8 @@ Both cases of `UnidentifiedCallerInMovedDirectoryTest` are therefore expected fa
 
 Three creators in the moving directory and two deliverers ran outside the node's PID namespace. No call took 1.5 s in 3 of 3 runs, and a62285d stalled for
 10 s in 3 of 3. With one more process that called `stat` on the directory's `..`, 2 of 6 runs still stalled for 10 s and gave ESTALE.
+
+## Closed by a refusal
+
+What remained needed a caller outside the node's PID namespace. The node now [refuses those](../unidentified-callers.md), and
+`UnidentifiedCallerTest` replaces the expected failures.

@@ -30,13 +30,11 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 44 | [The former holder of a file lock ran on](44-former-lock-holder.md) |
 | 45 | [Data that is read into a shared mapping is lost](45-read-into-mapping.md) |
 | 55 | [A moved directory listed as empty](55-live-directory-dead.md) |
-| 57 | [Spurious errors around symbolic links and repeated lookups](57-miscounted-restart.md) |
 | 58 | [Wrong directory attributes, and replaced ACLs](58-directory-attributes-and-acls.md) |
 | 59 | [Mounts inside the volume were detached](59-mounts-detached.md) |
 | 60 | [Two processes held one exclusive lock](60-two-lock-holders.md) |
 | 61 | [Mappings stayed stale on a paused node, or without the notifier](61-stale-pages.md) |
 | 63 | [Five small wrong answers](63-small-differences.md) |
-| 64 | [A directory move deadlocked a busy mount](64-move-deadlocks-mount.md) |
 | 67 | [Killing all of a node's processes hangs its callers](67-killed-service-hangs.md) |
 | 69 | [A failed flush failed all reads, and a failed discard fenced the node](69-failed-flush-and-discard.md) |
 | 77 | [The power fence turns off healthy machines](77-power-fence-hits-healthy-machine.md) |
@@ -54,7 +52,6 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 201 | [A lock query gives the wrong `l_pid`](201-lock-query-process-id.md) |
 | 205 | [`sendfile` failed while a paused node held the root's lock](205-paused-root-holder-fails-sendfile.md) |
 | 208 | [A node is fenced while its `/tmp` blocks writes](208-blocked-temporary-file.md) |
-| 211 | [A hidden caller's `open` of a FIFO finds no reader](211-hidden-fifo-open-gives-enxio.md) |
 | 215 | [Two nodes that truncate and map one file stall for seconds](215-two-truncating-nodes-stall.md) |
 
 ## Fixed
@@ -99,7 +96,9 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 53 | [User 0 without capabilities opened other users' files](53-root-without-capabilities.md) |
 | 54 | [A mount with `-o ro` accepted writes at first](54-read-only-mount-was-writable.md) |
 | 56 | [A listing across a fence omitted the target of a rename](56-fenced-listing-omits-target.md) |
+| 57 | [Spurious errors around symbolic links and repeated lookups](57-miscounted-restart.md) |
 | 62 | [Open, unlinked files were freed after a block server restart](62-reloaded-orphans-freed-early.md) |
+| 64 | [A directory move deadlocked a busy mount](64-move-deadlocks-mount.md) |
 | 65 | [A transaction waited for its own claims](65-reservation-livelock.md) |
 | 66 | [`fallocate` aborted a node with a 64 KiB journal](66-small-journal-abort.md) |
 | 68 | [Directories with a failed lookup were never evicted](68-directory-nodes-never-evicted.md) |
@@ -229,6 +228,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 207 | [The documented remedy for an older image did not end the wait](207-remedy-for-an-older-image.md) |
 | 209 | [Ctrl-C unmounted a volume below an automounted filesystem](209-automounted-parent.md) |
 | 210 | [Some mount points of fstab stayed mutable](210-mount-point-stays-mutable.md) |
+| 211 | [A hidden caller's `open` of a FIFO finds no reader](211-hidden-fifo-open-gives-enxio.md) |
 | 212 | [Readers of mappings on two nodes starved a truncation](212-mappings-starve-truncation.md) |
 | 213 | [A paused lock server's old heartbeat made the power fence run](213-paused-lock-server-hides-final-heartbeat.md) |
 | 214 | [After a refused mount, the power fence ran for an unmounted node](214-refused-mount-hides-final-heartbeat.md) |

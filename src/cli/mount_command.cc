@@ -1,6 +1,7 @@
 #include "cli/commands.h"
 #include "cli/daemon.h"
 #include "fuse/mount.h"
+#include "fuse/node_privileges.h"
 #include "fuse/restart/supervisor.h"
 
 namespace tandemfs {
@@ -30,6 +31,7 @@ Result<int> run_mount_command(const Arguments& arguments) {
   if (fuse_options.mount_points.empty()) {
     return make_error(EINVAL, "missing DIRECTORY, or mount_points in the configuration file");
   }
+  TRY(check_node_privileges());
   const ClusterKey key = TRY(load_cluster_key(settings));
   const auto run_node = [&](SupervisorLink& link) {
     return report_status(run_as_daemon(settings, MetricsPortOffset::kNode, arguments.node_id, [&] {

@@ -38,9 +38,8 @@ std::optional<Privileges> read_privileges(pid_t thread_id, uid_t uid) {
       uids[kFileSystemUidIndex] != uid) {
     return std::nullopt;
   }
-  return Privileges{
-      parse_ids(find_status_value(status, "Groups")),
-      std::strtoull(std::string(find_status_value(status, "CapEff")).c_str(), nullptr, 16)};
+  return Privileges{parse_ids(find_status_value(status, "Groups")),
+                    parse_effective_capabilities(status)};
 }
 
 // Each line of the map has the first ID inside the namespace, the first outside it, and a count.

@@ -57,24 +57,6 @@ std::span<uint8_t> shorten_setxattr_request(std::span<uint8_t> request) {
   return request;
 }
 
-// Whether the request releases a resource, has no reply, or is sent for no particular caller.
-bool is_exempt_from_caller_check(ByteSpan request) {
-  switch (ByteReader(request).read_struct<fuse_in_header>()->opcode) {
-    case FUSE_BATCH_FORGET:
-    case FUSE_DESTROY:
-    case FUSE_FLUSH:
-    case FUSE_FORGET:
-    case FUSE_INIT:
-    case FUSE_INTERRUPT:
-    case FUSE_NOTIFY_REPLY:
-    case FUSE_RELEASE:
-    case FUSE_RELEASEDIR:
-      return true;
-    default:
-      return false;
-  }
-}
-
 // Another error than EINTR would detach the mounts below the directory.
 bool is_directory_revalidation(const NodeTable& nodes, ByteSpan request) {
   const fuse_in_header header = *ByteReader(request).read_struct<fuse_in_header>();
@@ -135,10 +117,7 @@ void FuseSession::unmount() {
 Status FuseSession::create_session() {
   std::string program = "tandemfs";
   std::string options =
-      "-ofsname=tandemfs,subtype=tandemfs,nosuid,nodev,noatime,default_permissions";
-  if (geteuid() == 0) {
-    options += ",allow_other";
-  }
+      "-ofsname=tandemfs,subtype=tandemfs,nosuid,nodev,noatime,default_permissions,allow_other";
   for (const std::string& flag : options_.mount_flags) {
     options += "," + flag;
   }
@@ -241,6 +220,8 @@ void FuseSession::dispatch_request(std::span<uint8_t> request) {
     // The RENAME of DentryMover and the SETATTR of SizeChannel must not change the volume. Another
     // error for a LOOKUP would unhash the dentry.
     connection_.write_reply(fuse_session_fd(session_), header, EINTR);
+  } else if (caller_filter_.must_refuse(request)) {
+    connection_.write_reply(fuse_session_fd(session_), header, kUnidentifiedCallerError);
   } else if (get_lost_locks(*adapter_).must_check_calls() &&
              !is_exempt_from_caller_check(request)) {
     caller_checks_.spawn(check_and_process_request(Bytes(request.begin(), request.end())));

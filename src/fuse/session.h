@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "fuse/adapter.h"
+#include "fuse/caller_filter.h"
 #include "fuse/mount.h"
 #include "fuse/restart/supervisor_link.h"
 #include "net/event_loop.h"
@@ -47,6 +48,7 @@ class FuseSession : boost::noncopyable {
   fuse_session* session_ = nullptr;
   bool has_extended_setxattr_ = false;
   std::vector<Bytes> inherited_requests_;
+  CallerFilter caller_filter_;
   TaskScope caller_checks_;
 };
 

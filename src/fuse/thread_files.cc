@@ -7,7 +7,6 @@
 #include <unistd.h>
 
 #include <csignal>
-#include <filesystem>
 #include <sstream>
 
 #include "runtime/wait.h"
@@ -16,11 +15,6 @@ namespace tandemfs {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::microseconds(100);
-
-bool is_procfs_of_own_namespace() {
-  std::error_code error;
-  return std::filesystem::read_symlink("/proc/self", error) == std::to_string(getpid());
-}
 
 }  // namespace
 
@@ -35,10 +29,6 @@ std::optional<std::pair<dev_t, uint64_t>> identify_file(int directory, const std
 }
 
 FileDescriptor open_thread_file(pid_t thread_id, std::string_view name, int flags) {
-  static const bool kIsUsable = is_procfs_of_own_namespace();
-  if (!kIsUsable || thread_id == 0) {
-    return FileDescriptor();
-  }
   const std::string path = fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name);
   return FileDescriptor(open(path.c_str(), flags | O_CLOEXEC));
 }
@@ -88,6 +78,10 @@ std::string_view find_status_value(std::string_view status, std::string_view key
   const size_t index = status.find(prefix);
   status.remove_prefix(index == std::string_view::npos ? status.size() : index + prefix.size());
   return status.substr(0, status.find('\n'));
+}
+
+uint64_t parse_effective_capabilities(std::string_view status) {
+  return std::strtoull(std::string(find_status_value(status, "CapEff")).c_str(), nullptr, 16);
 }
 
 // Unlike "stat" and "syscall", these two files take no lock that a thread holds during a request.

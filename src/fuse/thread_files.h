@@ -18,7 +18,7 @@ bool is_own_thread(pid_t thread_id);
 // Returns the device and the inode number from the kernel's cache, whatever the filesystem.
 std::optional<std::pair<dev_t, uint64_t>> identify_file(int directory, const std::string& path);
 
-// Returns an empty descriptor on failure, and if /proc belongs to another PID namespace.
+// Returns an empty descriptor on failure.
 FileDescriptor open_thread_file(pid_t thread_id, std::string_view name, int flags = O_RDONLY);
 
 // These return the current content, which is empty on failure.
@@ -35,6 +35,8 @@ bool is_in_own_user_namespace(pid_t thread_id);
 
 // Returns the value of the line `key` in the content of "status", or an empty string.
 std::string_view find_status_value(std::string_view status, std::string_view key);
+// Returns a mask of the capabilities in the thread's own user namespace.
+uint64_t parse_effective_capabilities(std::string_view status);
 
 // Also returns once the thread has used 5 ms of CPU time. Returns false at once if procfs cannot
 // show the thread.

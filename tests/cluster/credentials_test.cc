@@ -55,25 +55,6 @@ TEST_F(CredentialsTest, IoUringUsesTheGroupsOfEachSubmission) {
   });
 }
 
-TEST_F(CredentialsTest, CallerOutsideTheNodesPidNamespaceHasItsGroups) {
-  if (!can_create_pid_namespace()) {
-    GTEST_SKIP() << "cannot create a PID namespace";
-  }
-  const ContainedNode node(get_config_path(), get_directory() / "contained");
-  const Path owned = node.get_mount() / "owned";
-  for (const bool is_member : {true, false}) {
-    create_group_file("owned", S_ISGID | 0750, kMember.uid);
-    run_as_user(is_member ? kMember : kOutsider, [&] {
-      EXPECT_EQ(try_open(node.get_mount() / "granted", O_RDWR), is_member ? 0 : EACCES);
-      EXPECT_EQ(try_open(node.get_mount() / "denied", O_RDWR), is_member ? EACCES : 0);
-      run_checked_command({"setfacl", "-m", is_member ? "u:1:r" : "u:2:r", owned});
-      EXPECT_EQ(get_status(owned).st_mode & S_ISGID, is_member ? S_ISGID : 0);
-      ASSERT_EQ(chown(owned.c_str(), -1, kMember.gid), 0);
-      EXPECT_EQ(get_errno(chown(owned.c_str(), -1, kGroupId)), is_member ? 0 : EPERM);
-    });
-  }
-}
-
 // Up to Linux 6.12, the kernel invalidates a dentry whose LOOKUP fails with EACCES.
 TEST_F(CredentialsTest, DeniedStatKeepsMountsAndWorkingDirectories) {
   const Path base = get_mount(0) / "private";

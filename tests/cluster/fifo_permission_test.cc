@@ -107,14 +107,5 @@ TEST_F(FifoPermissionTest, IoUringOpensExactlyThePermittedDirections) {
   expect_permitted_directions(get_mount(0), {open_through_io_uring});
 }
 
-TEST_F(FifoPermissionTest, CallerOutsideTheNodesPidNamespaceOpensExactlyThePermittedDirections) {
-  if (!can_create_pid_namespace()) {
-    GTEST_SKIP() << "cannot create a PID namespace";
-  }
-  start_cluster({.node_count = 1});
-  const ContainedNode node(get_config_path(), get_directory() / "contained");
-  expect_permitted_directions(node.get_mount(), {open_directly, open_through_o_path});
-}
-
 }  // namespace
 }  // namespace tandemfs

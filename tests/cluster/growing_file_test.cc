@@ -7,7 +7,6 @@
 #include <future>
 #include <thread>
 
-#include "cluster/hidden_callers.h"
 #include "cluster/mapping_fixture.h"
 #include "cluster/paused_root_holder_fixture.h"
 
@@ -106,47 +105,6 @@ TEST_F(PageCacheTest, PermissionChecksUnderTheInodeLockDoNotStallRemoteAppends) 
   });
   check_records_during_appends(open_on(0, O_WRONLY | O_APPEND), reader);
   EXPECT_EQ(query_counter("node-1", "fuse.size_update_timeouts"), 0);
-}
-
-// Changes the attributes of "file" through `node` while `writer` appends, and then stops `node`.
-void check_appends_during_hidden_changes(const FileDescriptor& writer, ContainedNode& node,
-                                         size_t record_count = kRecordCount) {
-  {
-    const FileDescriptor reader = open_file(node.get_mount() / "file", O_RDONLY);
-    const std::jthread thread = repeat_in_background([&] {
-      EXPECT_EQ(futimens(reader.get(), nullptr), 0);
-      EXPECT_EQ(fsetxattr(reader.get(), "user.key", "v", 1, 0), 0);
-    });
-    check_records_during_appends(writer, reader, record_count);
-  }
-  EXPECT_THAT(node.stop_node(),
-              testing::AllOf(testing::HasSubstr("fuse.size_updates="),
-                             testing::Not(testing::HasSubstr("fuse.size_update_timeouts="))));
-}
-
-TEST_F(PageCacheTest, PermissionChecksOutsideThePidNamespaceDoNotStallRemoteAppends) {
-  if (!can_create_pid_namespace()) {
-    GTEST_SKIP() << "creating a PID namespace requires root";
-  }
-  create_file("");
-  ContainedNode node(get_config_path(), get_directory() / "contained");
-  check_appends_during_hidden_changes(open_on(0, O_WRONLY | O_APPEND), node);
-}
-
-// The node delivers a new mode in the reply to its own SETATTR, which also has a size.
-TEST_F(PageCacheTest, RemoteModeChangesBesideHiddenPermissionChecksDoNotStallAppends) {
-  if (!can_create_pid_namespace()) {
-    GTEST_SKIP() << "creating a PID namespace requires root";
-  }
-  create_file("");
-  ContainedNode node(get_config_path(), get_directory() / "contained");
-  const FileDescriptor file = open_on(1, O_RDONLY);
-  mode_t mode = 0600;
-  const std::jthread thread = repeat_in_background([&] {
-    EXPECT_EQ(fchmod(file.get(), mode ^= S_IRGRP), 0);
-    std::this_thread::sleep_for(std::chrono::milliseconds(20));
-  });
-  check_appends_during_hidden_changes(open_on(0, O_WRONLY | O_APPEND), node, /*record_count=*/200);
 }
 
 TEST_F(PausedRootHolderTest, SendfileOfAGrownFileSucceeds) {

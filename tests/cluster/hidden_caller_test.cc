@@ -1,12 +1,14 @@
-// Races of callers in containers, of callers without a thread ID, and of 32-bit programs.
+// Races of callers in containers, and of 32-bit programs.
 
+#include <sched.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 
 #include <atomic>
+#include <boost/noncopyable.hpp>
 #include <cstring>
 
-#include "cluster/hidden_callers.h"
+#include "cluster/local_cluster.h"
 
 namespace tandemfs {
 namespace {
@@ -32,9 +34,6 @@ class HiddenCallerTest : public ClusterTest {
 };
 
 TEST_F(HiddenCallerTest, LockingByMkdirInContainersGivesNoEstale) {
-  if (!can_create_pid_namespace()) {
-    GTEST_SKIP() << "cannot create a PID namespace";
-  }
   run_in_parallel(6, [&](size_t index) {
     const Path lock = get_mount(index % 2) / "lock";
     ASSERT_EQ(unshare(CLONE_NEWPID), 0);
@@ -47,23 +46,6 @@ TEST_F(HiddenCallerTest, LockingByMkdirInContainersGivesNoEstale) {
       return error;
     };
     EXPECT_THAT(run_in_child(repeat_locking), AnyOf(0, EEXIST));
-  });
-}
-
-TEST_F(HiddenCallerTest, RenamesOntoOneNameAllSucceedWithoutThreadIds) {
-  if (!can_create_pid_namespace()) {
-    GTEST_SKIP() << "cannot create a PID namespace";
-  }
-  const ContainedNode node(get_config_path(), get_directory() / "contained");
-  std::filesystem::create_directory(get_mount(0) / "tmp");
-  std::filesystem::create_directory(get_mount(0) / "new");
-  run_in_parallel(8, [&](size_t index) {
-    const Path mount = index % 2 == 0 ? node.get_mount() : get_mount(0);
-    const Path source = mount / "tmp" / std::to_string(index);
-    for (uint64_t round = 0; round < round_count && !HasFailure(); ++round) {
-      write_file(source, "message");
-      EXPECT_EQ(try_rename(source, mount / "new/message"), 0);
-    }
   });
 }
 

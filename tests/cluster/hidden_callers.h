@@ -63,49 +63,4 @@ inline bool can_read_kernel_stacks() {
   return run_command({"grep", "-q", "proc_pid_stack", "/proc/self/stack"}).exit_code == 0;
 }
 
-inline bool can_create_pid_namespace() {
-  return run_command({"unshare", "--pid", "--fork", "true"}).exit_code == 0;
-}
-
-// A further node in its own PID namespace, to which every caller has the thread ID 0.
-class ContainedNode {
- public:
-  ContainedNode(const Path& config_path, Path mount_point) : mount_point_(std::move(mount_point)) {
-    std::filesystem::create_directory(mount_point_);
-    const dev_t parent_device = get_status(mount_point_).st_dev;
-    CommandLine command =
-        make_tandemfs_command({"mount", mount_point_, "--config", config_path, "--id", "7"});
-    command.insert(command.begin(), {"sh", "-c", kScript, mount_point_});
-    process_.emplace(command);
-    EXPECT_TRUE(wait_until([&] { return get_status(mount_point_).st_dev != parent_device; }));
-  }
-
-  ~ContainedNode() {
-    if (process_) {
-      stop_node();
-    }
-  }
-
-  // Returns the node's log, which ends with its nonzero counters. Requires that no file is open.
-  std::string stop_node() {
-    const ProcessResult result = process_->wait_for_exit(std::chrono::seconds(60));
-    process_.reset();
-    EXPECT_EQ(result.exit_code, 0) << result.error_output;
-    return result.error_output;
-  }
-
-  const Path& get_mount() const { return mount_point_; }
-
- private:
-  // Unmounts when the test closes the script's standard input or dies.
-  static constexpr const char* kScript = R"(
-timeout --signal=KILL 300 unshare --pid --fork --kill-child "$@" &
-cat >/dev/null
-umount --lazy "$0" && wait $!
-)";
-
-  Path mount_point_;
-  std::optional<Subprocess> process_;
-};
-
 }  // namespace tandemfs

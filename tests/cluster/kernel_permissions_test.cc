@@ -142,21 +142,6 @@ TEST_F(KernelPermissionsTest, AttributeChangeUsesTheNewModeDuringAppends) {
   }
 }
 
-TEST_F(KernelPermissionsTest, UnidentifiedCallerGetsTheNewModeDuringLocalWrites) {
-  if (!can_create_pid_namespace()) {
-    GTEST_SKIP() << "cannot create a PID namespace";
-  }
-  write_file(remote / "file", "xx");
-  const ContainedNode node(get_config_path(), get_directory() / "contained");
-  const FileDescriptor file = open_file(node.get_mount() / "file", O_WRONLY);
-  const std::jthread writer = repeat_as_user(0, [&] { write_range(file, 0, "x"); });
-  for (int round = 0; round < 100 && !HasFailure(); ++round) {
-    const bool is_readable = round % 2 == 1;
-    ASSERT_EQ(chmod((remote / "file").c_str(), is_readable ? 0644 : 0600), 0);
-    run_as_user({5001, 6001}, [&] { EXPECT_EQ(try_read_access(file), is_readable ? 0 : EACCES); });
-  }
-}
-
 TEST_F(KernelPermissionsTest, NewOwnerCanChangeTheModeAfterARemoteChown) {
   for (const char* const name : {"file", "directory", "."}) {
     const FileDescriptor file = open_file(local / name, O_RDONLY);

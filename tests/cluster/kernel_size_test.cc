@@ -195,20 +195,6 @@ TEST_F(KernelTruncationTest, OnlyAMappingGetsTheZerosOfTheLastPageWhileTheSizeIs
   EXPECT_EQ(mapping.load(0, 5), std::string("kept\0", 5));
 }
 
-TEST_F(KernelTruncationTest, MappingOutsideThePidNamespaceIsReadableWhileTheSizeIsOutdated) {
-  if (!BlockedWrite::is_permitted() || !can_create_pid_namespace()) {
-    GTEST_SKIP() << "userfaultfd and a PID namespace require root";
-  }
-  const FileDescriptor remote_file = open_on(0);
-  write_range(remote_file, 0, "kept, removed");
-  const ContainedNode node(get_config_path(), get_directory() / "contained");
-  const FileDescriptor file = open_file(node.get_mount() / "file", O_RDWR);
-  const Mapping mapping(file, kPageBytes, PROT_READ, MAP_PRIVATE);
-  const BlockedWrite write(file);
-  ASSERT_EQ(ftruncate(remote_file.get(), 4), 0);
-  EXPECT_EQ(mapping.try_load(0, 4), "kept");
-}
-
 // The write fails before it sends a request, and the kernel then truncates to its own size.
 TEST_F(KernelTruncationTest, AsynchronousWriteThatFailsInTheKernelRemovesNoRemoteAppend) {
   const FileDescriptor file = open_on(1, O_WRONLY | O_APPEND | O_DIRECT);
@@ -358,15 +344,6 @@ TEST_F(KernelSizeTest, FencedNodeAppendsAtTheTrueEndAndLearnsTheSizesThatItMisse
   EXPECT_EQ(append.get(), 0);
   EXPECT_EQ(read_file(get_mount(1) / "file"), "BBBBAAAA");
   EXPECT_TRUE(wait_until([&] { return get_cached_size(idle) == 4; }, std::chrono::seconds(20)));
-}
-
-TEST_F(KernelSizeTest, NodeInAContainerPlacesSequentialWritesWithoutAnError) {
-  if (!can_create_pid_namespace()) {
-    GTEST_SKIP() << "cannot create a PID namespace";
-  }
-  const ContainedNode node(get_config_path(), get_directory() / "contained");
-  const FileDescriptor file = open_file(node.get_mount() / "new", O_RDWR | O_CREAT);
-  expect_sequential_writes(file, open_on(0, O_RDWR, "new"), write_by_pwritev2);
 }
 
 class WriteFlagTest : public KernelSizeTest, public testing::WithParamInterface<std::string> {

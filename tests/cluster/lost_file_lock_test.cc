@@ -11,13 +11,14 @@
 #include <sys/wait.h>
 #include <sys/xattr.h>
 
+#include <boost/noncopyable.hpp>
 #include <csignal>
 #include <deque>
 #include <fstream>
 #include <future>
 #include <thread>
 
-#include "cluster/hidden_callers.h"
+#include "cluster/local_cluster.h"
 #include "fuse/rename_ioctl_protocol.h"
 
 namespace tandemfs {
@@ -70,23 +71,6 @@ std::map<std::string, int> try_all_changes(const Path& mount) {
           {"unlink", get_errno(unlink((mount / "second").c_str()))},
           {"rmdir", get_errno(rmdir((mount / "directory").c_str()))},
           {"rename ioctl", rename_by_ioctl(mount)}};
-}
-
-// Searches the descendants of this thread, nearest first.
-pid_t find_daemon(const ContainedNode& node) {
-  std::string command;
-  for (const std::string& word : make_tandemfs_command({"mount", node.get_mount()})) {
-    command += word + '\0';
-  }
-  for (std::deque<pid_t> ids = {gettid()};; ids.pop_front()) {
-    const std::string id = std::to_string(ids.at(0));
-    if (read_file(Path("/proc") / id / "cmdline").starts_with(command)) {
-      // That is the supervisor.
-      return std::stoi(read_file(Path("/proc") / id / "task" / id / "children"));
-    }
-    std::ifstream children(Path("/proc") / id / "task" / id / "children");
-    ids.insert(ids.end(), std::istream_iterator<pid_t>(children), {});
-  }
 }
 
 constexpr int kKilledExitCode = 128 + SIGKILL;
@@ -455,37 +439,6 @@ TEST_F(LostFileLockTest, HoldersCannotUseTheMountOfARestartedNode) {
     EXPECT_EQ(shell->wait_for_exit().output, "");
     EXPECT_EQ(unrelated->wait_for_exit().output, "valid");
   }
-}
-
-TEST_F(LostFileLockTest, CallersOutsideThePidNamespaceAreToldApartByUser) {
-  if (!can_create_pid_namespace()) {
-    GTEST_SKIP() << "creating a PID namespace requires root";
-  }
-  const User owner{5001, 6001};
-  ASSERT_EQ(chmod(get_mount(1).c_str(), 0777), 0);
-  const ContainedNode node(get_config_path(), get_directory() / "contained");
-  const auto try_create = [&](const User& user) {
-    int error = 0;
-    run_as_user(user,
-                [&] { error = try_write_file(node.get_mount() / std::to_string(user.uid), "x"); });
-    return error;
-  };
-  FileDescriptor holder = open_file(node.get_mount() / "lock", O_RDONLY);
-  run_as_user(owner, [&] { ASSERT_EQ(flock(holder.get(), LOCK_EX), 0); });
-  const pid_t daemon_id = find_daemon(node);
-  ASSERT_EQ(kill(daemon_id, SIGSTOP), 0);
-  wait_for_lock_on_second_node();
-  ASSERT_EQ(kill(daemon_id, SIGCONT), 0);
-  EXPECT_EQ(try_create(owner), EIO);
-  run_as_user(owner, [&] {
-    EXPECT_EQ(get_errno(flock(holder.get(), LOCK_UN)), EIO);
-    EXPECT_EQ(try_open(node.get_mount() / "journal", O_RDONLY), EIO);
-  });
-  EXPECT_EQ(try_create(owner), EIO);
-  EXPECT_EQ(try_create({5002, 6001}), 0);
-  holder = FileDescriptor();
-  EXPECT_EQ(try_create(owner), EIO);
-  EXPECT_EQ(try_create({5002, 6001}), 0);
 }
 
 TEST_F(LostFileLockTest, LockThatNobodyRequestedSurvivesAFence) {

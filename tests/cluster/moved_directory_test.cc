@@ -433,16 +433,6 @@ TEST_F(PrivilegedMoveTest, NoParentIsWrongAfterMovesRaceWithReusesOfTheirNames) 
   EXPECT_GT(checked_count, 0);
 }
 
-// The node cannot tell which of these callers hold a kernel lock, and ends each deadlock by ESTALE.
-TEST_F(MovedDirectoryTest, MoveFinishesWhileUnidentifiedCallersKeepTheMountBusy) {
-  if (!can_create_pid_namespace()) {
-    GTEST_SKIP() << "cannot create a PID namespace";
-  }
-  const ContainedNode node(get_config_path(), get_directory() / "contained");
-  local = node.get_mount();
-  check_moves_during_creates(1, {"a"}, testing::AnyOf(0, ESTALE, EEXIST, ENOENT));
-}
-
 // The kernel treats the directory that it has looked up as removed if the call succeeds.
 TEST_F(MovedDirectoryTest, DirectoryStaysUsableIfItsMoveRacesARemovalOfItsName) {
   for (uint64_t round = 0; round < select_size(60, 1000); ++round) {

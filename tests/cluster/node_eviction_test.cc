@@ -90,39 +90,6 @@ TEST_F(UnlinkedNodeEvictionTest, InotifyWatchDoesNotKeepTheSpaceOfARemovedFile) 
   EXPECT_TRUE(wait_until(is_space_free));
 }
 
-using UnprivilegedEvictionTest = FaultFixture;
-
-TEST_F(UnprivilegedEvictionTest, InotifyWatchKeepsNoSpaceOnANodeThatCannotOpenHandles) {
-  constexpr uint64_t kFileSize = 64 << 20;
-  start_cluster({.node_count = 1, .lock_server_count = 1});
-  start_node(1, {}, {"setpriv", "--bounding-set=-dac_read_search", "--inh-caps=-dac_read_search"});
-  ASSERT_TRUE(wait_for_mount(1));
-  const uint64_t initial_free_bytes = get_free_bytes(get_mount(0));
-  const auto is_space_free = [&] {
-    return get_free_bytes(get_mount(0)) + kFileSize / 2 > initial_free_bytes;
-  };
-  write_file(get_mount(0) / "file", std::string(kFileSize, 'x'));
-  ASSERT_TRUE(wait_until(std::not_fn(is_space_free)));
-  const FileDescriptor watch(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
-  ASSERT_GE(inotify_add_watch(watch.get(), (get_mount(1) / "file").c_str(), IN_DELETE_SELF), 0);
-  std::filesystem::remove(get_mount(0) / "file");
-  EXPECT_TRUE(wait_until(is_space_free));
-}
-
-TEST_F(UnprivilegedEvictionTest, SpaceOfAWatchedFileCanBeAllocatedRightAfterItsRemoval) {
-  start_cluster({.node_count = 1, .lock_server_count = 1, .volume_size = "32M"});
-  start_node(1, {}, {"setpriv", "--bounding-set=-dac_read_search", "--inh-caps=-dac_read_search"});
-  ASSERT_TRUE(wait_for_mount(1));
-  const FileDescriptor target = open_file(get_mount(0) / "target", O_WRONLY | O_CREAT);
-  ASSERT_EQ(
-      posix_fallocate(open_file(get_mount(0) / "file", O_WRONLY | O_CREAT).get(), 0, kGibibyte),
-      ENOSPC);
-  const FileDescriptor watch(inotify_init1(IN_CLOEXEC));
-  ASSERT_GE(inotify_add_watch(watch.get(), (get_mount(1) / "file").c_str(), IN_DELETE_SELF), 0);
-  std::filesystem::remove(get_mount(0) / "file");
-  EXPECT_EQ(posix_fallocate(target.get(), 0, kMebibyte), 0);
-}
-
 // A shortage of space takes an inode that the node's helper thread holds as being in use. That
 // thread opens the root directory first. The closes span the interval of the node's periodic
 // evictions.

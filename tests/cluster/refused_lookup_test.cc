@@ -49,51 +49,43 @@ TEST_F(RefusedLookupTest, MountsSurviveWalksThatRaceAChangeOfTheMode) {
   });
 }
 
-// The test is outside the PID namespace of node 1, which therefore refuses the holder's calls
-// instead of killing it. The pause leaves some of its threads with an unread LOOKUP.
+// The lock's user may not signal the holder, so the node refuses its calls instead of killing it.
+// The pause leaves some of its threads with an unread LOOKUP.
 TEST_F(FormerHolderRefusedLookupTest, MountSurvivesWalksDuringTheLossOfALock) {
-  if (!can_create_pid_namespace()) {
-    GTEST_SKIP() << "cannot create a PID namespace";
-  }
-  constexpr size_t kWalkerCount = 16;
-  const User holder{1000, 1000, {}};
-  start_cluster({.node_count = 1, .lock_server_count = 1});
-  start_node(1, {}, {"unshare", "--pid", "--fork", "--kill-child"});
-  ASSERT_TRUE(wait_for_mount(1));
+  constexpr const char* kScript = R"py(
+import errno, os, subprocess, sys
+from concurrent.futures import ThreadPoolExecutor
+mount, file, marker = sys.argv[1:]
+root = os.open(mount, os.O_PATH)
+subprocess.run(["setpriv", "--reuid=5001", "flock", "0"], stdin=os.open(f"{mount}/lock", 0), check=True)
+def walk_until_error(index):
+    while True:
+        try:
+            os.stat(file, dir_fd=root)
+            if index == 15 and not os.path.exists(marker):
+                os.mkdir(marker)
+        except InterruptedError:
+            pass
+        except OSError as error:
+            return errno.errorcode[error.errno]
+print(*set(ThreadPoolExecutor(16).map(walk_until_error, range(16))))
+)py";
+  start_cluster({.node_count = 2, .lock_server_count = 1});
   const Path file = "a/b/c/mounted/file";
+  const Path marker = get_directory() / "walking";
   create_directories((get_mount(0) / file).parent_path());
   write_file(get_mount(0) / "lock", "");
   run_in_parallel(1, [&](size_t) {
     mount_private_tmpfs((get_mount(1) / file).parent_path());
     write_file(get_mount(1) / file, "");
-    const FileDescriptor root = open_file(get_mount(1), O_PATH);
-    FileDescriptor lock;
-    run_as_user(holder, [&] {
-      lock = FileDescriptor(openat(root.get(), "lock", O_RDONLY | O_CLOEXEC));
-      ASSERT_EQ(get_errno(flock(lock.get(), LOCK_EX)), 0);
-    });
-    std::atomic<size_t> walk_count = 0;
-    run_in_parallel(1 + kWalkerCount, [&](size_t thread) {
-      if (thread < kWalkerCount) {
-        run_as_user(holder, [&] {
-          int error = 0;
-          for (; (error == 0 || error == EINTR) && !HasFailure(); ++walk_count) {
-            error = get_errno(faccessat(root.get(), file.c_str(), F_OK, AT_EACCESS));
-          }
-          EXPECT_EQ(error, EIO);
-        });
-        return;
-      }
-      EXPECT_TRUE(wait_until([&] { return walk_count > 4 * kWalkerCount; }));
-      // The process group contains unshare and the daemon.
-      EXPECT_EQ(kill(-get_process_id("node-1"), SIGSTOP), 0);
-      EXPECT_EQ(get_errno(flock(open_file(get_mount(0) / "lock", O_RDONLY).get(), LOCK_EX)), 0);
-      EXPECT_EQ(kill(-get_process_id("node-1"), SIGCONT), 0);
-    });
+    Subprocess holder({"python3", "-c", kScript, get_mount(1), file, marker});
+    ASSERT_TRUE(wait_until([&] { return exists(marker); }));
+    pause_process("node-1");
+    EXPECT_EQ(get_errno(flock(open_file(get_mount(0) / "lock", O_RDONLY).get(), LOCK_EX)), 0);
+    signal_process("node-1", SIGCONT);
+    EXPECT_EQ(holder.wait_for_exit(60s).output, "EIO\n");
     EXPECT_EQ(try_open(get_mount(1) / file, O_RDONLY), 0);
   });
-  // Killing the daemon kills its whole namespace, with the watchdog that would end blocked calls.
-  umount2(get_mount(1).c_str(), MNT_FORCE | MNT_DETACH);
 }
 
 }  // namespace

@@ -346,9 +346,6 @@ TEST_F(RenameDecisionTest, SourceIsNotMistakenForTheTargetOfAnEarlierLookup) {
 }
 
 TEST_F(RenameDecisionTest, CallerInAChildPidNamespaceGetsNoSpuriousError) {
-  if (!can_create_pid_namespace()) {
-    GTEST_SKIP() << "cannot create a PID namespace";
-  }
   check_moves_with_former_descendant("moved", O_PATH, rename_in_pid_namespace);
   EXPECT_EQ(
       rename_across_remote_changes(
@@ -366,16 +363,6 @@ TEST_F(RenameDecisionTest, IoUringGetsNoSpuriousError) {
           {.flags = RENAME_NOREPLACE, .has_bare_names = true, .rename = rename_with_io_uring}),
       ENOENT);
   check_racing_claims(rename_with_io_uring);
-}
-
-TEST_F(RenameDecisionTest, CallerOutsideTheNodesPidNamespaceGetsNoSpuriousError) {
-  if (!can_create_pid_namespace()) {
-    GTEST_SKIP() << "cannot create a PID namespace";
-  }
-  const ContainedNode node(get_config_path(), get_directory() / "contained");
-  local = node.get_mount();
-  check_moves_with_former_descendant("moved", O_PATH, rename_directly);
-  check_racing_claims(rename_directly);
 }
 
 TEST_F(RenameDecisionTest, ClaimsThroughASymbolicLinkGiveNoSpuriousError) {
@@ -494,44 +481,6 @@ TEST_F(RenameDecisionTest, MountBelowTheTargetSurvivesAChangeOfTheSource) {
       EXPECT_EQ(try_open(local / base / "to/target/mounted/file", O_PATH), 0) << removes_source;
     });
   }
-}
-
-// All callers have thread ID 0. The reply for "directory" comes between the target's and RENAME.
-TEST_F(RenameDecisionTest, UnidentifiedRenameLeavesAnotherCallersDirectoryUsable) {
-  if (!can_create_pid_namespace()) {
-    GTEST_SKIP() << "cannot create a PID namespace";
-  }
-  constexpr std::chrono::milliseconds kStallTime(200);
-  const ContainedNode node(get_config_path(), get_directory() / "contained");
-  for (const char* name : {"from", "to", "directory"}) {
-    create_directories(remote / name);
-  }
-  write_file(node.get_mount() / "from/source", "");
-  write_file(node.get_mount() / "to/target", "");
-  const FileDescriptor from = open_file(node.get_mount() / "from", O_PATH);
-  const FileDescriptor to = open_file(node.get_mount() / "to", O_PATH);
-  ASSERT_EQ(chmod((get_mount(1) / "directory").c_str(), 0700), 0);
-  ASSERT_EQ(chmod((get_mount(2) / "to/target").c_str(), 0600), 0);
-  // The node caches the times of both parents, which its permission checks need.
-  get_status(from);
-  get_status(to);
-  pause_process("node-1");
-  pause_process("node-2");
-  auto lookup = std::async(std::launch::async,
-                           [&] { return open_file(node.get_mount() / "directory", O_PATH); });
-  lookup.wait_for(kStallTime);
-  auto result =
-      std::async(std::launch::async, rename_directly, from.get(), "source", to.get(), "target", 0);
-  result.wait_for(kStallTime);
-  take_directory_lock(local / "from");  // The permission check that precedes RENAME needs it.
-  pause_process("node-0");
-  signal_process("node-2", SIGCONT);
-  result.wait_for(kStallTime);
-  signal_process("node-1", SIGCONT);
-  const FileDescriptor directory = lookup.get();
-  signal_process("node-0", SIGCONT);
-  EXPECT_EQ(result.get(), 0);
-  EXPECT_EQ(try_write_file(node.get_mount() / "directory/file", ""), 0);
 }
 
 TEST_F(RenameDecisionTest, PlainDeliveryInspectsNoSystemCall) {

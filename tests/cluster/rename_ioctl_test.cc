@@ -212,9 +212,6 @@ TEST_F(RenameIoctlTest, ForgedRequestPassesNoPermissionCheck) {
 }
 
 TEST_F(RenameIoctlTest, ReadOnlyMountsAndMountPointsAreRespected) {
-  if (!can_create_pid_namespace()) {
-    GTEST_SKIP() << "cannot create namespaces";
-  }
   for (const char* name : {"open", "protected", "bound"}) {
     create_directory(local / name, 0777);
   }
@@ -242,9 +239,6 @@ TEST_F(RenameIoctlTest, ReadOnlyMountsAndMountPointsAreRespected) {
 }
 
 TEST_F(RenameIoctlTest, MountPointStaysBusyAfterFstatOfTheCoveredFile) {
-  if (!can_create_pid_namespace()) {
-    GTEST_SKIP() << "cannot create namespaces";
-  }
   create_directory(local / "open", 0777);
   const Path covered = local / "open/covered";
   const FileDescriptor file = open_file(covered, O_CREAT | O_RDWR);
@@ -260,9 +254,6 @@ TEST_F(RenameIoctlTest, MountPointStaysBusyAfterFstatOfTheCoveredFile) {
 }
 
 TEST_F(RenameIoctlTest, ForgedRequestCrossesNoBindMount) {
-  if (!can_create_pid_namespace()) {
-    GTEST_SKIP() << "cannot create namespaces";
-  }
   const Path bound = local / "bound";
   create_directory(bound, 0777);
   run_with_private_mounts([&] {
@@ -342,19 +333,6 @@ TEST_F(RenameIoctlTest, WatchersGetNoEventForTheControlFile) {
   ASSERT_EQ(count_ioctl_renames(), 1);
   std::array<char, 4096> buffer{};
   EXPECT_EQ(get_errno(read(events.get(), buffer.data(), buffer.size())), EAGAIN);
-}
-
-TEST_F(RenameIoctlTest, CallerOutsideTheNodesPidNamespaceUsesTheSystemCall) {
-  if (!can_create_pid_namespace()) {
-    GTEST_SKIP() << "cannot create a PID namespace";
-  }
-  create_directory(local / "from", 0755);
-  const ContainedNode node(get_config_path(), get_directory() / "contained");
-  const FileDescriptor source = open_control(node.get_mount() / "from");
-  const FileDescriptor target = open_control(node.get_mount());
-  EXPECT_EQ(forge_ioctl(source, "file", get_status(target).st_ino, "moved"), kNeedsSystemCall);
-  EXPECT_EQ(try_preloaded_rename(node.get_mount() / "from/file", node.get_mount() / "moved"), 0);
-  EXPECT_EQ(read_file(local / "moved"), "from");
 }
 
 using PreloadedProgramTest = ClusterTest;

@@ -84,27 +84,5 @@ TEST_F(RestartedCallTest, RenameOfAContestedNameByIoUringGivesNoEstale) {
   });
 }
 
-TEST_F(RestartedCallTest, DirectoryStaysUsableIfAnUnidentifiedRemovalRacesItsMove) {
-  if (!can_create_pid_namespace()) {
-    GTEST_SKIP() << "cannot create a PID namespace";
-  }
-  const ContainedNode node(get_config_path(), get_directory() / "contained");
-  for (int round = 0; round < 30; ++round) {
-    const Path base = std::to_string(round);
-    create_directories(remote / base / "spool/child");
-    create_directories(remote / base / "rotated");
-    const FileDescriptor directory = open_file(node.get_mount() / base / "spool", O_PATH);
-    const std::jthread mover([&] {
-      EXPECT_EQ(try_rename(remote / base / "spool", remote / base / "rotated", RENAME_EXCHANGE), 0);
-    });
-    int error = ENOTEMPTY;
-    while (error == ENOTEMPTY && !HasFailure()) {
-      error = get_errno(rmdir((node.get_mount() / base / "spool").c_str()));
-    }
-    ASSERT_EQ(error, 0) << "round " << round;
-    ASSERT_EQ(get_errno(mkdirat(directory.get(), "new", 0755)), 0) << "round " << round;
-  }
-}
-
 }  // namespace
 }  // namespace tandemfs

@@ -9,7 +9,6 @@
 #include <barrier>
 
 #include "cluster/fifo_race.h"
-#include "cluster/hidden_callers.h"
 
 namespace tandemfs {
 namespace {
@@ -138,27 +137,6 @@ TEST_F(SpecialFileTest, WatchReportsTheRemovalOfTheLastName) {
 TEST_F(SpecialFileTest, OnlyOneOfTwoRacingRenamesSucceeds) {
   check_racing_renames(local, 0);
   check_racing_renames(local, RENAME_EXCHANGE);
-}
-
-TEST_F(SpecialFileTest, OnlyOneOfTwoRacingRenamesSucceedsWithoutThreadIds) {
-  if (!can_create_pid_namespace()) {
-    GTEST_SKIP() << "cannot create a PID namespace";
-  }
-  const ContainedNode node(get_config_path(), get_directory() / "contained");
-  check_racing_renames(node.get_mount(), 0);
-  check_racing_renames(node.get_mount(), RENAME_EXCHANGE);
-}
-
-TEST_F(SpecialFileTest, FifoKeepsItsReaderDuringRemoteTimeChangesWithoutThreadIds) {
-  if (!can_create_pid_namespace()) {
-    GTEST_SKIP() << "cannot create a PID namespace";
-  }
-  const ContainedNode node(get_config_path(), get_directory() / "contained");
-  const auto set_times = [&] {
-    EXPECT_EQ(utimensat(AT_FDCWD, (remote / "first/fifo").c_str(), nullptr, 0), 0);
-    std::this_thread::sleep_for(std::chrono::milliseconds(2));
-  };
-  EXPECT_EQ(count_opens_without_reader(node.get_mount(), set_times), 0);
 }
 
 }  // namespace

@@ -10,31 +10,6 @@ namespace {
 
 using SurvivingLockHolderTest = ClusterTest;
 
-TEST_F(SurvivingLockHolderTest, CloseDoesNotEndTheLossOutsideThePidNamespace) {
-  if (run_command({"unshare", "--pid", "--fork", "true"}).exit_code != 0) {
-    GTEST_SKIP() << "creating a PID namespace requires root";
-  }
-  start_cluster({.node_count = 1});
-  const Path mount = get_directory() / "contained";
-  std::filesystem::create_directory(mount);
-  constexpr const char* kScript = R"sh(
-other=$1; shift
-timeout --signal=KILL 120 unshare --pid --fork --kill-child "$@" &
-until mountpoint -q "$0"; do sleep 0.05; done
-exec 9>"$0/lock"
-flock 9 && kill -STOP -$! && flock "$other/lock" sh -c "kill -CONT -$!"
-mkdir "$0/refused" || echo refused
-exec 9>&-
-mkdir "$0/stale"
-umount --lazy "$0" && wait $!
-)sh";
-  CommandLine command =
-      make_tandemfs_command({"mount", mount, "--config", get_config_path(), "--id", "7"});
-  command.insert(command.begin(), {"sh", "-c", kScript, mount, get_mount(0)});
-  ASSERT_EQ(Subprocess(command).wait_for_exit(std::chrono::seconds(150)).output, "refused\n");
-  EXPECT_FALSE(std::filesystem::exists(get_mount(0) / "stale"));
-}
-
 // The lock's user may not signal the shell, so the node does not kill it.
 TEST_F(SurvivingLockHolderTest, CloseDoesNotEndTheLossOfAnotherUsersLock) {
   if (geteuid() != 0) {

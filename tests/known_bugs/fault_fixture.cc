@@ -51,8 +51,7 @@ echo $$ >"$0.new" && mv "$0.new" "$0" && exec setpriv --pdeathsig KILL "$@"
   std::filesystem::remove(pid_path);
   CommandLine options = {"--config", get_config_path()};
   Path command_pid_path = pid_path;
-  // In another PID namespace, the node would write a useless id.
-  if (name.starts_with("node-") && std::ranges::count(prefix, "--pid") == 0) {
+  if (name.starts_with("node-")) {
     command_pid_path.replace_filename("supervisor" + name.substr(name.find('-')) + ".pid");
     options.insert(options.end(), {"--pid-file", pid_path});
   }

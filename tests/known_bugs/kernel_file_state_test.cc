@@ -69,26 +69,6 @@ TEST_F(KernelFileStateTest, SmallIoUringWriteOfManySegmentsIsAtomic) {
   EXPECT_INTERMITTENT_BUG(95, are_writes_atomic);
 }
 
-TEST_F(KernelFileStateTest, PermissionCheckAfterAHiddenTruncationStallsNoAppend) {
-  if (!can_create_pid_namespace()) {
-    GTEST_SKIP() << "creating a PID namespace requires root";
-  }
-  create_file("");
-  const ContainedNode node(get_config_path(), get_directory() / "contained");
-  const FileDescriptor writer = open_on(0, O_WRONLY | O_APPEND);
-  const FileDescriptor file = open_file(node.get_mount() / "file", O_WRONLY);
-  const std::jthread thread = repeat_in_background([&] {
-    EXPECT_THAT(get_errno(ftruncate(file.get(), 0)), testing::AnyOf(0, EINTR));
-    EXPECT_EQ(fsetxattr(file.get(), "user.key", "v", 1, 0), 0);
-  });
-  const bool are_appends_prompt = is_always_correct([&] {
-    const auto start_time = steady_clock::now();
-    EXPECT_EQ(try_write(writer, "r"), 0);
-    return steady_clock::now() - start_time < 900ms;
-  });
-  EXPECT_INTERMITTENT_BUG(111, are_appends_prompt);
-}
-
 TEST_F(KernelFileStateTest, SendfileIsCorrectWhileTwoNodesRewriteTheFile) {
   create_file("");
   const std::array files = {open_on(0), open_on(1)};
@@ -146,19 +126,6 @@ TEST_F(KernelFileStateTest, SendfileGetsNoZerosFromThePageOfAMapping) {
   const BlockedWrite write(files[1]);
   ASSERT_EQ(ftruncate(files[0].get(), 4), 0);
   ASSERT_EQ(mapping.load(0, 4), "kept");
-  EXPECT_INTERMITTENT_BUG(123, !is_zero_byte_sent(files[1]));
-}
-
-// The bug needs the same kernels.
-TEST_F(KernelFileStateTest, SendfileOutsideThePidNamespaceGetsNoZerosFromTheLastPage) {
-  if (!BlockedWrite::is_permitted() || !can_create_pid_namespace()) {
-    GTEST_SKIP() << "userfaultfd and a PID namespace require root";
-  }
-  create_file("kept, removed");
-  const ContainedNode node(get_config_path(), get_directory() / "contained");
-  const std::array files = {open_on(0), open_file(node.get_mount() / "file", O_RDWR)};
-  const BlockedWrite write(files[1]);
-  ASSERT_EQ(ftruncate(files[0].get(), 4), 0);
   EXPECT_INTERMITTENT_BUG(123, !is_zero_byte_sent(files[1]));
 }
 

@@ -48,20 +48,6 @@ TEST_F(KernelInodeTest, WatchReportsAWriteThroughAHardLink) {
   EXPECT_KNOWN_BUG(197, error == 0);
 }
 
-TEST_F(KernelInodeTest, FifoKeepsItsReaderDuringRemoteRenamesWithoutThreadIds) {
-  if (!can_create_pid_namespace()) {
-    GTEST_SKIP() << "cannot create a PID namespace";
-  }
-  const ContainedNode node(get_config_path(), get_directory() / "contained");
-  const int failure_count = count_opens_without_reader(node.get_mount(), [&] {
-    EXPECT_EQ(try_rename(get_mount(1) / "second/fifo", get_mount(1) / "moved"), 0);
-    std::this_thread::sleep_for(std::chrono::milliseconds(10));
-    EXPECT_EQ(try_rename(get_mount(1) / "moved", get_mount(1) / "second/fifo"), 0);
-    std::this_thread::sleep_for(std::chrono::milliseconds(10));
-  });
-  EXPECT_INTERMITTENT_BUG(211, failure_count == 0);
-}
-
 // The kernel sends no request for the open of a FIFO.
 TEST_F(KernelInodeTest, NewOwnerCanChangeTheModeOfAFifoAfterARemoteChown) {
   if (geteuid() != 0) {

@@ -1,6 +1,5 @@
 // SIGKILL for a process whose request the node has already read.
 
-#include "cluster/hidden_callers.h"
 #include "known_bugs/fault_fixture.h"
 
 namespace tandemfs {
@@ -34,16 +33,6 @@ class UnkillableCallerTest : public FaultFixture {
 TEST_F(UnkillableCallerTest, ExitsWhileTheBlockServerIsPaused) {
   ASSERT_NO_FATAL_FAILURE(start_allocation({}));
   pause_process("block");
-  const bool has_exited = kill_caller();
-  EXPECT_INTERMITTENT_BUG(35, has_exited);
-}
-
-// INTERRUPT does not say whether the signal is fatal.
-TEST_F(UnkillableCallerTest, LeavesALargeAllocationOutsideThePidNamespace) {
-  if (!can_create_pid_namespace()) {
-    GTEST_SKIP() << "cannot create a PID namespace";
-  }
-  ASSERT_NO_FATAL_FAILURE(start_allocation({"unshare", "--pid", "--fork", "--kill-child"}));
   const bool has_exited = kill_caller();
   EXPECT_INTERMITTENT_BUG(35, has_exited);
 }

@@ -117,34 +117,5 @@ TEST_F(RacingIoUringTest, WriteWithNoAppendLandsAtItsOffset) {
   EXPECT_INTERMITTENT_BUG(29, are_offsets_honored);
 }
 
-// The test is outside the PID namespace of the second racing node.
-class RacingPidNamespaceTest : public RacingCallTest {
- protected:
-  void SetUp() override {
-    if (!can_create_pid_namespace()) {
-      GTEST_SKIP() << "cannot create a PID namespace";
-    }
-    RacingCallTest::SetUp();
-  }
-
-  const std::array<Path, 2> mounts = {get_mount(0), get_directory() / "contained"};
-};
-
-TEST_F(RacingPidNamespaceTest, LockingByLinkOrMkdirGivesNoEstale) {
-  const ContainedNode contained_node(get_config_path(), mounts[1]);
-  const auto lock_and_unlock = [&](size_t index) {
-    const Path& mount = mounts[index % 2];
-    const auto unlock = [](const Path& path, int lock_error) {
-      EXPECT_THAT(lock_error, AnyOf(0, EEXIST, ESTALE));
-      return (lock_error == 0 ? get_errno(std::remove(path.c_str())) : lock_error) != ESTALE;
-    };
-    const Path file = mount / "lock";
-    const Path directory = mount / "lock.d";
-    return unlock(file, get_errno(link((mount / "file").c_str(), file.c_str()))) &&
-           unlock(directory, get_errno(mkdir(directory.c_str(), 0755)));
-  };
-  EXPECT_INTERMITTENT_BUG(29, is_always_correct(lock_and_unlock, 6));
-}
-
 }  // namespace
 }  // namespace tandemfs

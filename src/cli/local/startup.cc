@@ -11,6 +11,7 @@
 #include "cli/local/process.h"
 #include "cli/local/shutdown.h"
 #include "cli/units.h"
+#include "fuse/node_privileges.h"
 #include "lock/status.h"
 
 namespace tandemfs {
@@ -211,6 +212,7 @@ class ClusterStarter {
 
 Status start_local_cluster(const ClusterUpOptions& options) {
   TRY(load_settings(options.sources));  // Rejects an invalid flag before anything is created.
+  TRY(check_node_privileges());
   const ClusterDirectory directory = TRY(ClusterDirectory::open(options.directory));
   const Settings settings = TRY(prepare_cluster(directory, options));
   const ClusterKey key = TRY(load_cluster_key(settings));
