@@ -12,7 +12,7 @@ namespace tandemfs {
 
 // Every structure of an earlier version stays valid, so an upgrade changes only this number.
 inline constexpr uint32_t kMinFormatVersion = 1;
-inline constexpr uint32_t kFormatVersion = 2;
+inline constexpr uint32_t kFormatVersion = 3;
 inline constexpr std::array<char, 8> kSuperblockMagic = {'t', 'a', 'n', 'd', 'e', 'm', 'f', 's'};
 inline constexpr uint64_t kChunksPerRegion = 224;
 // The block count of a chunk must fit in ChunkSummary::free_block_count.

@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
+
 #include "cluster/local_cluster.h"
+#include "format/superblock.h"
 
 namespace tandemfs {
 namespace {
@@ -15,6 +18,12 @@ class CompatibilityTest : public ClusterTest, public testing::WithParamInterface
     run_checked_command({"tar", "--extract", "--no-overwrite-dir", "--file",
                          Path(TANDEMFS_COMPATIBILITY_DIRECTORY) / archive, "--directory",
                          get_directory()});
+  }
+
+  uint32_t read_format_version() {
+    Superblock superblock{.format_version = 0};
+    std::ifstream(get_image_path()).read(reinterpret_cast<char*>(&superblock), sizeof(superblock));
+    return superblock.format_version;
   }
 
   void expect_manifest(size_t node) {
@@ -40,6 +49,7 @@ TEST_P(CompatibilityTest, CrashedVolumeOpensWholeAndStaysWritable) {
   extract_volume(GetParam());
   const ProcessResult fsck = run_fsck();
   ASSERT_EQ(fsck.exit_code, 0) << fsck.output << fsck.error_output;
+  EXPECT_LT(read_format_version(), kFormatVersion);
 
   start_cluster({.node_count = 2, .lock_server_count = 1});
   expect_all_files(0);
@@ -47,6 +57,7 @@ TEST_P(CompatibilityTest, CrashedVolumeOpensWholeAndStaysWritable) {
   const std::string content = generate_data(3 * kMebibyte, 1);
   write_file(get_mount(1) / "added", content);
   stop_cluster();
+  EXPECT_EQ(read_format_version(), kFormatVersion);
 
   restart_processes();
   expect_all_files(1);
@@ -84,7 +95,8 @@ TEST_F(CompatibilityTest, FreeSpaceOfAFragmentedVersion1VolumeBecomesUsable) {
 
 INSTANTIATE_TEST_SUITE_P(Releases, CompatibilityTest,
                          testing::Values("version-1.tar.xz", "version-1-features-0x7.tar.xz",
-                                         "version-1-618acc0.tar.xz", "version-2.tar.xz"));
+                                         "version-1-618acc0.tar.xz", "version-2.tar.xz",
+                                         "version-2-8ce94b6.tar.xz"));
 
 }  // namespace
 }  // namespace tandemfs
