@@ -1,0 +1,95 @@
+// The work for one delivery. Each limit is the count that has been reached: lower it with a gain.
+// bench/counts has the budgets, and the counts that depend on a load.
+
+#include <fmt/format.h>
+
+#include "cluster/local_cluster.h"
+
+namespace tandemfs {
+namespace {
+
+constexpr uint64_t kDeliveryCount = 200;
+// For checkpoints, reservations and bucket splits.
+constexpr double kBackgroundAllowance = 0.5;
+
+struct CountLimit {
+  std::string process;
+  std::string counter;
+  double count_per_delivery = 0;
+};
+
+class CountBudgetTest : public ClusterTest {
+ protected:
+  // Creates tmp/ and new/ below `relative_path`, all owned by the user who delivers.
+  Path create_mailbox(const Path& relative_path, std::filesystem::perms permissions) {
+    Path mailbox = get_mount(0);
+    EXPECT_EQ(chown(mailbox.c_str(), user_.uid, user_.gid), 0);
+    run_as_user(user_, [&] {
+      const auto create = [&](const Path& path) {
+        std::filesystem::create_directory(path);
+        std::filesystem::permissions(path, permissions);
+      };
+      for (const Path& component : relative_path) {
+        create(mailbox /= component);
+      }
+      create(mailbox / "tmp");
+      create(mailbox / "new");
+    });
+    return mailbox;
+  }
+
+  void check_counts(const Path& mailbox, const std::vector<CountLimit>& limits) {
+    deliver_messages(mailbox);
+    std::vector<uint64_t> initial_values;
+    initial_values.reserve(limits.size());
+    for (const CountLimit& limit : limits) {
+      initial_values.push_back(query_counter(limit.process, limit.counter));
+    }
+    deliver_messages(mailbox);
+    for (size_t index = 0; index < limits.size(); ++index) {
+      const CountLimit& limit = limits[index];
+      const uint64_t total = query_counter(limit.process, limit.counter) - initial_values[index];
+      const double count = static_cast<double>(total) / kDeliveryCount;
+      fmt::print("{}: {:.2f}\n", limit.counter, count);
+      EXPECT_LE(count, limit.count_per_delivery + kBackgroundAllowance) << limit.counter;
+      EXPECT_EQ(total == 0, limit.count_per_delivery == 0) << limit.counter << " is " << total;
+    }
+    EXPECT_EQ(list_names(mailbox / "new").size(), message_count_);
+  }
+
+ private:
+  void deliver_messages(const Path& mailbox) {
+    run_as_user(user_, [&] {
+      for (uint64_t index = 0; index < kDeliveryCount; ++index) {
+        const Path source = mailbox / "tmp" / fmt::format("temporary.{}", ++message_count_);
+        {
+          const FileDescriptor file = open_file(source, O_WRONLY | O_CREAT | O_EXCL, 0600);
+          ASSERT_EQ(try_write(file, generate_data(4096, index)), 0);
+          ASSERT_EQ(fsync(file.get()), 0);
+        }
+        ASSERT_EQ(try_rename(source, mailbox / "new" / fmt::format("final.{}", message_count_)), 0);
+      }
+    });
+  }
+
+  const User user_{.uid = 1000, .gid = 1000};
+  uint64_t message_count_ = 0;
+};
+
+TEST_F(CountBudgetTest, DeliveryIntoATopLevelDirectory) {
+  start_cluster({.node_count = 1});
+  check_counts(create_mailbox("", std::filesystem::perms(0755)),
+               {{"node-0", "fuse.requests", 22},
+                {"node-0", "block.client.pings", 17},
+                {"block", "block.server.durable_writes", 6},
+                {"block", "block.storage.commits", 6}});
+}
+
+TEST_F(CountBudgetTest, DeliveryIntoAPrivateMaildir) {
+  start_cluster({.node_count = 1});
+  check_counts(create_mailbox("domain/user/Maildir", std::filesystem::perms::owner_all),
+               {{"node-0", "fuse.requests", 40}, {"node-0", "block.client.pings", 36}});
+}
+
+}  // namespace
+}  // namespace tandemfs
