@@ -39,7 +39,7 @@ Task<> BlockServer::serve_listener(Listener& listener) {
 }
 
 Task<> BlockServer::serve_connection(std::unique_ptr<Stream> stream, BlockDevice& device,
-                                     HandshakeLimiter& limiter) {
+                                     HandshakeLimiter& limiter, OwnershipConfirmer* confirmer) {
   const nbd::Export served_export{.size = device.get_size(), .boot_id = get_boot_id()};
   const Result<bool> is_transmitting = co_await limiter.run_handshake(
       *stream, negotiate_within_timeout(*stream, served_export, settings_.handshake_timeout));
@@ -58,7 +58,8 @@ Task<> BlockServer::serve_connection(std::unique_ptr<Stream> stream, BlockDevice
     co_return;
   }
 
-  ServerSession session(*stream, device, registry_, fence_store_, settings_.flush_latency);
+  ServerSession session(*stream, device, registry_, fence_store_, confirmer,
+                        settings_.flush_latency);
   co_await session.serve_requests();
 }
 

@@ -4,6 +4,7 @@
 // any Stream and BlockDevice. See docs/block-protocol.md.
 
 #include "block/fence_store.h"
+#include "block/ownership_confirmer.h"
 #include "block/write_registry.h"
 #include "net/handshake_limiter.h"
 
@@ -38,12 +39,13 @@ class BlockServer {
   // Returns when the connection has closed and its requests have completed. Cancel it only to
   // stop the whole server, because a fence does not wait for a cancelled write.
   Task<> serve_connection(std::unique_ptr<Stream> stream) {
-    return serve_connection(std::move(stream), device_, handshake_limiter_);
+    return serve_connection(std::move(stream), device_, handshake_limiter_, /*confirmer=*/nullptr);
   }
 
-  // May be called on any thread. `device` and `limiter` belong to that thread.
+  // May be called on any thread. The arguments belong to that thread. `confirmer` is null if no
+  // other host can take the volume over.
   Task<> serve_connection(std::unique_ptr<Stream> stream, BlockDevice& device,
-                          HandshakeLimiter& limiter);
+                          HandshakeLimiter& limiter, OwnershipConfirmer* confirmer);
 
  private:
   BlockServer(BlockDevice& device, const FenceStore& fence_store, uint64_t boot_id,

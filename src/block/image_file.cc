@@ -201,9 +201,9 @@ Result<std::unique_ptr<OfflineImage>> open_image_file(const std::filesystem::pat
   return device;
 }
 
-Status take_over_image(const std::filesystem::path& path) {
+Status take_over_image(const std::filesystem::path& path, const HostFenceFunction& fence_host) {
   const std::unique_ptr<File> image = TRY(open_file(path, FileAccess::kReadWrite));
-  if (!TRY(VolumeOwnership::acquire(*image, ForeignOwnerPolicy::kTakeOver))) {
+  if (!TRY(VolumeOwnership::acquire(*image, ForeignOwnerPolicy::kTakeOver, fence_host))) {
     return make_error(EINVAL, path.string() + " is not a tandemfs volume");
   }
   return {};

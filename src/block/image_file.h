@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "block/block_device.h"
+#include "block/storage/host_fence.h"
 
 namespace tandemfs {
 
@@ -34,8 +35,9 @@ Result<std::unique_ptr<OfflineImage>> open_image_file(const std::filesystem::pat
                                                       ImageAccess access);
 
 // Makes this host the owner of the volume, as if its own block server had been killed. Returns once
-// the previous owner can no longer write or acknowledge anything.
-Status take_over_image(const std::filesystem::path& path);
+// the previous owner can no longer write or acknowledge anything. Fails with EBUSY unless that host
+// can be fenced, by its reservation or else by `fence_host`.
+Status take_over_image(const std::filesystem::path& path, const HostFenceFunction& fence_host = {});
 
 // Creates a sparse image of `size_bytes`. Fails with EEXIST if `path` or its intent log exists.
 Status create_image_file(const std::filesystem::path& path, uint64_t size_bytes);

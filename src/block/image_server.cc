@@ -30,10 +30,13 @@ constexpr std::chrono::milliseconds kOwnershipCheckInterval(100);
 // One event loop with the connections that were assigned to it.
 class ServerThread {
  public:
+  // `shared_ownership` is null if no other host can take the volume over.
   ServerThread(const BlockServerOptions& options, ImageStore& store,
-               boost::asio::thread_pool& workers, boost::asio::thread_pool& stream_workers)
+               const VolumeOwnership* shared_ownership, boost::asio::thread_pool& workers,
+               boost::asio::thread_pool& stream_workers)
       : loop_(options.key),
         device_(loop_, store, workers, stream_workers),
+        confirmer_(create_confirmer(shared_ownership)),
         thread_([this, polling_duration = options.polling_duration] {
           loop_.set_polling_duration(polling_duration);
           prctl(PR_SET_NAME, "block-loop");
@@ -42,7 +45,8 @@ class ServerThread {
 
   void assign_connection(BlockServer& server, int fd) {
     loop_.post([this, &server, fd] {
-      connections_.spawn(server.serve_connection(loop_.adopt_socket(fd), device_, limiter_));
+      connections_.spawn(
+          server.serve_connection(loop_.adopt_socket(fd), device_, limiter_, confirmer_.get()));
     });
   }
 
@@ -57,6 +61,15 @@ class ServerThread {
   BlockDevice& get_device() { return device_; }
 
  private:
+  std::unique_ptr<OwnershipConfirmer> create_confirmer(const VolumeOwnership* ownership) {
+    if (ownership == nullptr) {
+      return nullptr;
+    }
+    return std::make_unique<OwnershipConfirmer>([this, ownership] {
+      return device_.run_on_worker([ownership] { return ownership->check_record(); });
+    });
+  }
+
   Task<> serve_until_stopped() {
     co_await stop_event_.wait();
     connections_.close();
@@ -64,6 +77,7 @@ class ServerThread {
 
   EventLoop loop_;
   LoopDevice device_;
+  std::unique_ptr<OwnershipConfirmer> confirmer_;
   HandshakeLimiter limiter_{kMaxPendingHandshakeCount / 4};  // Connections are spread over threads.
   Event stop_event_;
   TaskScope connections_;
@@ -121,9 +135,11 @@ class ThreadedImageServer final : public ImageServer {
     const uint32_t thread_count = options.thread_count != 0
                                       ? options.thread_count
                                       : std::clamp(std::thread::hardware_concurrency() / 4, 1U, 8U);
+    const VolumeOwnership* shared_ownership =
+        is_shared_storage(*image_) ? ownership_.get() : nullptr;
     for (uint32_t index = 0; index < thread_count; ++index) {
-      threads_.push_back(
-          std::make_unique<ServerThread>(options, *store_, workers_, stream_workers_));
+      threads_.push_back(std::make_unique<ServerThread>(options, *store_, shared_ownership,
+                                                        workers_, stream_workers_));
     }
     const Scheduler::Activation wall_clock_source(threads_.front()->get_loop());
     server_ = TRY(BlockServer::create(threads_.front()->get_device(), *fence_store_,

@@ -109,7 +109,7 @@ Task<Status> ServerSession::receive_requests() {
       co_return Status();
     }
     // Otherwise it waits like any request, so that the client leaves a server that may be replaced.
-    if (request.command == nbd::kPing && fence_store_.is_boot_current()) {
+    if (request.command == nbd::kPing && confirmer_ == nullptr && fence_store_.is_boot_current()) {
       send_reply(request, get_error_code(check_not_fenced(registration_)));
       continue;
     }
@@ -155,8 +155,18 @@ Task<> ServerSession::run_operation(Operation operation) {
     lazy_reply_counter.add();
     co_await lazy_reply_waiters_.wait();
   }
-  while (!is_closed_ && !fence_store_.is_boot_current()) {
-    co_await sleep_for(kOwnershipPollInterval);
+  // The check follows the execution, because a read may return what a successor has written. A
+  // fence would have rejected a durable write.
+  bool is_confirmed =
+      confirmer_ == nullptr ||
+      (result && operation.request.command == nbd::kWrite && needs_durability(operation.request));
+  while (!is_closed_ && !(is_confirmed && fence_store_.is_boot_current())) {
+    if (!is_confirmed) {
+      is_confirmed = co_await confirmer_->confirm_ownership();
+    }
+    if (!is_confirmed || !fence_store_.is_boot_current()) {
+      co_await sleep_for(kOwnershipPollInterval);
+    }
   }
   if (!is_closed_) {
     send_reply(operation.request, get_error_code(result), result ? *result : ByteSpan());

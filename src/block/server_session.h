@@ -3,12 +3,13 @@
 // The transmission phase of one connection at the block server.
 //
 // Writes are admitted in order of arrival. Requests then run concurrently and are answered in any
-// order. Pings and registrations are answered as they are read. A request is never cancelled when
-// its connection closes, so the WriteRegistry holds each write for as long as it can still change
-// the device.
+// order. Registrations are answered as they are read, and so are pings that need no
+// OwnershipConfirmer. A request is never cancelled when its connection closes, so the WriteRegistry
+// holds each write for as long as it can still change the device.
 
 #include "block/fence_store.h"
 #include "block/nbd_protocol.h"
+#include "block/ownership_confirmer.h"
 #include "block/write_registry.h"
 #include "runtime/task_scope.h"
 
@@ -17,11 +18,13 @@ namespace tandemfs {
 class ServerSession {
  public:
   ServerSession(Stream& stream, BlockDevice& device, WriteRegistry& registry,
-                const FenceStore& fence_store, Duration flush_latency)
+                const FenceStore& fence_store, OwnershipConfirmer* confirmer,
+                Duration flush_latency)
       : stream_(stream),
         device_(device),
         registry_(registry),
         fence_store_(fence_store),
+        confirmer_(confirmer),
         flush_latency_(flush_latency) {}
 
   // Returns when the connection has closed and its requests have completed.
@@ -55,6 +58,7 @@ class ServerSession {
   BlockDevice& device_;
   WriteRegistry& registry_;
   const FenceStore& fence_store_;
+  OwnershipConfirmer* const confirmer_;  // Null if no other host can take the volume over.
   const Duration flush_latency_;
   std::optional<Registration> registration_;
   bool is_closed_ = false;

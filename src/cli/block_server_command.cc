@@ -3,9 +3,11 @@
 #include "block/image_file.h"
 #include "block/image_server.h"
 #include "block/storage/log_file.h"
+#include "block/storage/volume_ownership.h"
 #include "cli/commands.h"
 #include "cli/daemon.h"
 #include "cli/image.h"
+#include "cli/power_fence_command.h"
 #include "format/directory_page.h"
 #include "journal/replay.h"
 #include "membership/view_record.h"
@@ -20,6 +22,21 @@ struct Arguments {
   std::string listen_address;
   uint32_t thread_count = 0;
 };
+
+struct TakeOverArguments {
+  std::string image_path;
+  std::vector<std::string> fence_command;
+};
+
+// A management controller can take a minute to confirm that its machine is off.
+constexpr Duration kFenceCommandTimeout = std::chrono::minutes(5);
+
+Result<std::string> get_image_path(const Arguments& arguments, const Settings& settings) {
+  if (arguments.image_path.empty() && settings.image.empty()) {
+    return make_error(EINVAL, "missing IMAGE, or image in the configuration file");
+  }
+  return arguments.image_path.empty() ? settings.image.string() : arguments.image_path;
+}
 
 Result<Endpoint> get_listen_address(const Arguments& arguments, const Settings& settings) {
   if (!arguments.listen_address.empty()) {
@@ -51,18 +68,14 @@ std::filesystem::path get_boot_id_path(const Settings& settings,
 
 Status run_block_server_command(const Arguments& arguments) {
   const Settings settings = TRY(load_settings(arguments.sources));
-  BlockServerOptions options{
-      .image_path = arguments.image_path.empty() ? settings.image.string() : arguments.image_path,
-      .flush_latency = settings.flush_latency,
-      .thread_count = arguments.thread_count,
-      .polling_duration = settings.polling_duration,
-      .durability_mode = settings.durability_mode,
-      .log_bytes = settings.log_bytes,
-      .cache_bytes = settings.cache_bytes,
-      .on_listening = [](const Endpoint&) { notify_readiness(); }};
-  if (options.image_path.empty()) {
-    return make_error(EINVAL, "missing IMAGE, or image in the configuration file");
-  }
+  BlockServerOptions options{.image_path = TRY(get_image_path(arguments, settings)),
+                             .flush_latency = settings.flush_latency,
+                             .thread_count = arguments.thread_count,
+                             .polling_duration = settings.polling_duration,
+                             .durability_mode = settings.durability_mode,
+                             .log_bytes = settings.log_bytes,
+                             .cache_bytes = settings.cache_bytes,
+                             .on_listening = [](const Endpoint&) { notify_readiness(); }};
   TRY(require_whole_volume(options.image_path));
   options.boot_id_path = get_boot_id_path(settings, options.image_path);
   options.endpoint = TRY(get_listen_address(arguments, settings));
@@ -97,9 +110,30 @@ std::optional<Bytes> make_record_with_stale_leases(EventLoop& loop, const std::s
   return encode_view_record(*record, superblock->volume_id);
 }
 
-Status run_take_over(const std::string& image_path) {
-  TRY(take_over_image(image_path));
+Status run_reserve(const Arguments& arguments) {
+  const std::string image_path =
+      TRY(get_image_path(arguments, TRY(load_settings(arguments.sources))));
+  const std::unique_ptr<File> image = TRY(open_file(image_path, FileAccess::kReadWrite));
+  if (const std::optional<uint64_t> key = TRY(VolumeOwnership::reserve(*image))) {
+    fmt::print("{}: this host holds the reservation, with the key {:#x}\n", image_path, *key);
+  } else if (is_shared_storage(*image)) {
+    fmt::print("{}: not reserved, so a takeover by another host needs --fence-command\n",
+               image_path);
+  }
+  return {};
+}
+
+Status run_take_over(const TakeOverArguments& arguments) {
+  const std::string& image_path = arguments.image_path;
   EventLoop loop(generate_cluster_key());
+  HostFenceFunction fence_host;
+  if (!arguments.fence_command.empty()) {
+    fence_host = [&](const std::string& host_name) {
+      return loop.run(
+          run_power_fence_command(loop, arguments.fence_command, host_name, kFenceCommandTimeout));
+    };
+  }
+  TRY(take_over_image(image_path, fence_host));
   if (const std::optional<Bytes> block = make_record_with_stale_leases(loop, image_path)) {
     auto device = TRY(open_image_file(image_path, ImageAccess::kExclusive));
     TRY(loop.run(device->write(kViewRecordOffset, *block, Durability::kDurable)));
@@ -110,13 +144,17 @@ Status run_take_over(const std::string& image_path) {
   return {};
 }
 
+void add_image_option(CLI::App& command, Arguments& arguments) {
+  command.add_option("IMAGE", arguments.image_path,
+                     "Image file or raw device (default: the setting image)");
+}
+
 }  // namespace
 
 void add_block_server_command(CLI::App& app, int& exit_code) {
   CLI::App& command = *app.add_subcommand("block-server", "Serve an image over NBD");
   Arguments& arguments = bind_command(command, exit_code, run_block_server_command);
-  command.add_option("IMAGE", arguments.image_path,
-                     "Image file or raw device (default: the setting image)");
+  add_image_option(command, arguments);
   add_cluster_options(command, arguments.sources);
   add_setting_options(command, arguments.sources,
                       {"flush_latency", "polling", "state_directory", "durability_mode", "log_size",
@@ -134,13 +172,26 @@ void add_block_server_command(CLI::App& app, int& exit_code) {
 void add_take_over_command(CLI::App& app, int& exit_code) {
   CLI::App& command =
       *app.add_subcommand("take-over", "Take a volume from a host that has not released it");
+  TakeOverArguments& arguments = bind_command(command, exit_code, run_take_over);
+  command.add_option("IMAGE", arguments.image_path, "Image file or raw device")->required();
+  // Not a setting: a takeover of a copy must not power off the host that serves the original.
   command
-      .add_option("IMAGE", bind_command(command, exit_code, run_take_over),
-                  "Image file or raw device")
-      ->required();
+      .add_option("--fence-command", arguments.fence_command,
+                  "Powers off the host that is its last argument, or cuts it off from the array")
+      ->type_name("PROGRAM[,ARGUMENT...]")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   command.footer(
-      "A block server that still runs on the other host stops. First power that host off, or cut "
-      "it\noff from the array, if its kernel or its path to the array may hold delayed writes.");
+      "The other host is fenced first: by preempting its persistent reservation, or else by the\n"
+      "fence command. Without either, the volume stays with that host.");
+}
+
+void add_reserve_command(CLI::App& app, int& exit_code) {
+  CLI::App& command = *app.add_subcommand(
+      "reserve", "Take a device's persistent reservation, for an unprivileged block server");
+  Arguments& arguments = bind_command(command, exit_code, run_reserve);
+  add_image_option(command, arguments);
+  add_cluster_options(command, arguments.sources);
 }
 
 }  // namespace tandemfs

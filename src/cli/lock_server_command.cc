@@ -36,7 +36,7 @@ Status run_lock_server_command(const Arguments& arguments) {
     ClusterConfig config = settings.cluster;
     if (!settings.power_fence_command.empty()) {
       config.power_fence.power_off = [&](uint32_t node_id) {
-        return run_power_fence_command(loop, settings.power_fence_command, node_id,
+        return run_power_fence_command(loop, settings.power_fence_command, std::to_string(node_id),
                                        settings.cluster.power_fence.timeout);
       };
     }

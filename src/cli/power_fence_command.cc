@@ -94,8 +94,8 @@ Status validate_power_fence_command(const std::vector<std::string>& command) {
 // posix_spawn waits for the program's disk, and waitpid for a killed process that is in a system
 // call, so both run on another thread. Each side signals the other by closing its socket.
 Task<Status> run_power_fence_command(EventLoop& loop, std::vector<std::string> command,
-                                     uint32_t node_id, Duration timeout) {
-  command.push_back(std::to_string(node_id));
+                                     std::string target, Duration timeout) {
+  command.push_back(std::move(target));
   std::array<int, 2> sockets{};
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
     co_return make_system_error(errno, "cannot create a socket pair");

@@ -70,6 +70,26 @@ TEST_F(DiskErrorTest, NodesLeaveAHungServerAfterATakeover) {
   EXPECT_EQ(result, 0);
 }
 
+// The server's lease stays valid for over 1 s, as it would on a machine with a stopped clock.
+TEST_F(DiskErrorTest, ServerOnSharedStorageConfirmsNoLookupWithoutItsDisk) {
+  start_cluster_on_disk();
+  ASSERT_EQ(wait_for_result(start_read(get_mount(0) / "file"), 60s), 0);
+  disk->set_stalled(true);
+  const BackgroundCall call = start_call(
+      [path = get_mount(0) / "file"] { return access(path.c_str(), F_OK) == 0 ? 0 : errno; });
+  EXPECT_EQ(wait_for_result(call, 500ms), kStillBlocked);
+  disk->set_stalled(false);
+  EXPECT_EQ(wait_for_result(call, 60s), 0);
+  EXPECT_GT(query_counter("block", "block.server.ownership_checks"), 0);
+}
+
+TEST_F(DiskErrorTest, ServerOfALocalImageFileReadsNothingForAPing) {
+  start_cluster({.node_count = 1, .lock_server_count = 1, .volume_size = "256M"});
+  write_file(get_mount(0) / "file", "data");
+  EXPECT_EQ(read_file(get_mount(0) / "file"), "data");
+  EXPECT_EQ(query_counter("block", "block.server.ownership_checks"), 0);
+}
+
 TEST_F(DiskErrorTest, ServerSurvivesOneFailedReadOfTheOwnerRecord) {
   start_cluster_on_disk();
   fail_owner_record_reads(1);

@@ -47,11 +47,15 @@ bool OwnerRecord::is_released() const {
   return is_valid() ? state == OwnerState::kReleased : *this == OwnerRecord();
 }
 
+std::string OwnerRecord::get_host_name() const {
+  return {host_name.data(), is_valid() ? strnlen(host_name.data(), host_name.size()) : 0};
+}
+
 std::string OwnerRecord::describe_owner() const {
   if (!is_valid()) {
     return "an unknown host (the owner record is corrupt)";
   }
-  const std::string_view host(host_name.data(), strnlen(host_name.data(), host_name.size()));
+  const std::string host = get_host_name();
   return device_number == 0 ? fmt::format("host {:?}, as an image file", host)
                             : fmt::format("host {:?}, as device {}:{}", host, major(device_number),
                                           minor(device_number));

@@ -35,6 +35,8 @@ struct OwnerRecord {
   bool is_valid() const;
   // Also true for the zeros of a volume that has never had an owner.
   bool is_released() const;
+  // Empty if the record is corrupt.
+  std::string get_host_name() const;
   std::string describe_owner() const;
 };
 

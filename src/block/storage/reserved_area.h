@@ -12,6 +12,7 @@ inline constexpr uint64_t kReservedAreaEnd = 16 * kKibibyte;
 inline constexpr uint64_t kImageStampOffset = kReservedAreaBegin;
 inline constexpr uint64_t kClaimTokenOffset = kReservedAreaBegin + kSectorBytes;
 inline constexpr uint64_t kRunProgressOffset = kReservedAreaBegin + 2 * kSectorBytes;
+inline constexpr uint64_t kReservationKeyOffset = kReservedAreaBegin + 3 * kSectorBytes;
 // In a block of its own, because a device with 4 KiB sectors rewrites a block whole.
 inline constexpr uint64_t kOwnerRecordOffset = kReservedAreaBegin + kBlockBytes;
 

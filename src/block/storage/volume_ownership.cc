@@ -5,6 +5,8 @@
 
 #include <condition_variable>
 
+#include "block/storage/persistent_reservation.h"
+
 namespace tandemfs {
 namespace {
 
@@ -23,14 +25,49 @@ struct RunProgress {
   uint64_t complement = 0;  // Of boot_id, in a valid sector.
 };
 
+Status refuse_foreign_owner(const File& image, const OwnerRecord& owner, const OwnerRecord& local) {
+  if (classify_owner(owner, local) != OwnerStatus::kForeign) {
+    return {};
+  }
+  return make_error(EBUSY, fmt::format("{0} is in use on {1}, or was not released there; stop "
+                                       "that process, or run `tandemfs take-over {0}`",
+                                       image.get_path().string(), owner.describe_owner()));
+}
+
 }  // namespace
 
-Result<std::unique_ptr<VolumeOwnership>> VolumeOwnership::acquire(File& image,
-                                                                  ForeignOwnerPolicy policy) {
-  const std::optional<OwnerRecord> previous_record = TRY(read_owner_record(image));
+Result<std::optional<uint64_t>> VolumeOwnership::reserve(File& image) {
+  const std::optional<OwnerRecord> owner = TRY(read_owner_record(image));
+  if (!owner) {
+    return std::nullopt;
+  }
+  const OwnerRecord local = OwnerRecord::create_local(image);
+  TRY(refuse_foreign_owner(image, *owner, local));
+  if (!TRY(acquire_reservation(image, local))) {
+    return std::nullopt;
+  }
+  return compute_reservation_key(local);
+}
+
+Result<std::unique_ptr<VolumeOwnership>> VolumeOwnership::acquire(
+    File& image, ForeignOwnerPolicy policy, const HostFenceFunction& fence_host) {
+  std::optional<OwnerRecord> previous_record = TRY(read_owner_record(image));
   if (!previous_record) {
     return nullptr;
   }
+  const OwnerRecord local = OwnerRecord::create_local(image);
+  std::optional<uint64_t> fenced_token;
+  if (policy == ForeignOwnerPolicy::kTakeOver &&
+      classify_owner(*previous_record, local) == OwnerStatus::kForeign) {
+    TRY(fence_previous_owner(image, *previous_record, local, fence_host));
+    fenced_token = previous_record->token;
+    // The fenced owner may have changed its record meanwhile. Any other owner is not fenced.
+    previous_record = TRY(read_sector_struct<OwnerRecord>(image, kOwnerRecordOffset));
+  }
+  if (previous_record->token != fenced_token) {
+    TRY(refuse_foreign_owner(image, *previous_record, local));
+  }
+  TRY(acquire_reservation(image, local));
   std::unique_ptr<VolumeOwnership> ownership(new VolumeOwnership(image, *previous_record));
   TRY(ownership->replace_previous_owner(policy));
   TRY(ownership->renew_lease());
@@ -46,11 +83,6 @@ VolumeOwnership::~VolumeOwnership() { image_.set_write_gate(nullptr); }
 Status VolumeOwnership::replace_previous_owner(ForeignOwnerPolicy policy) {
   const std::string path = image_.get_path().string();
   const OwnerStatus status = classify_owner(previous_record_, record_);
-  if (status == OwnerStatus::kForeign && policy == ForeignOwnerPolicy::kRefuse) {
-    return make_error(EBUSY, fmt::format("{0} is in use on {1}, or was not released there; stop "
-                                         "that process, or run `tandemfs take-over {0}`",
-                                         path, previous_record_.describe_owner()));
-  }
   record_.boot_id = previous_record_.is_valid() ? previous_record_.boot_id : 0;
   if (const auto progress = read_sector_struct<RunProgress>(image_, kRunProgressOffset);
       progress && progress->complement == ~progress->boot_id) {
@@ -62,7 +94,15 @@ Status VolumeOwnership::replace_previous_owner(ForeignOwnerPolicy policy) {
     record_.boot_id = std::max(record_.boot_id, read_wall_time_ns());
   }
   previous_claim_token_ = TRY(read_sector_struct<uint64_t>(image_, kClaimTokenOffset));
-  TRY(write_sector_struct(image_, kClaimTokenOffset, record_.token, Durability::kDurable));
+  if (Status result =
+          write_sector_struct(image_, kClaimTokenOffset, record_.token, Durability::kDurable);
+      !result) {
+    if (read_sector_struct<uint64_t>(image_, kReservationKeyOffset).value_or(0) != 0) {
+      result.error().message += fmt::format(
+          "; if another host holds the reservation, run `tandemfs reserve {}` as root", path);
+    }
+    return result;
+  }
   if (TRY(read_sector_struct<OwnerRecord>(image_, kOwnerRecordOffset)) != previous_record_) {
     return make_error(EBUSY, path + " is in use: another host has just acquired it");
   }

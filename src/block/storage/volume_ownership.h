@@ -10,11 +10,14 @@
 // No wait is needed if the previous owner is absent, unless two processes acquire at once. They
 // detect that as in Lamport's fast mutual exclusion: each writes its token to the claim sector,
 // checks and replaces the record, and reads the claim sector again.
+//
+// The lease binds only a process whose clock runs. A takeover therefore first fences the owner's
+// host (host_fence.h), and every owner holds the device's reservation, if it has one.
 
 #include <thread>
 
 #include "block/fence_store.h"
-#include "block/storage/owner_record.h"
+#include "block/storage/host_fence.h"
 #include "block/storage/write_lease.h"
 
 namespace tandemfs {
@@ -28,8 +31,14 @@ class VolumeOwnership final : public FenceStore {
  public:
   // `image` is open for writing and outlives the result, whose lease then gates its writes.
   // Returns null if it holds no volume. Fails with EBUSY if another process owns or acquires it.
+  // kTakeOver fails with EBUSY, and changes nothing, unless `fence_previous_owner` succeeds.
   static Result<std::unique_ptr<VolumeOwnership>> acquire(
-      File& image, ForeignOwnerPolicy policy = ForeignOwnerPolicy::kRefuse);
+      File& image, ForeignOwnerPolicy policy = ForeignOwnerPolicy::kRefuse,
+      const HostFenceFunction& fence_host = {});
+
+  // Takes only the device's reservation, for a later `acquire` by a process that lacks the
+  // privilege. Returns its key, or nullopt if there is no volume or no reservation.
+  static Result<std::optional<uint64_t>> reserve(File& image);
 
   // Without `release` or `undo_acquisition`, leaves the record as a killed process would.
   ~VolumeOwnership() override;
@@ -40,6 +49,8 @@ class VolumeOwnership final : public FenceStore {
   Status undo_acquisition();
 
   WriteLease& get_lease() { return lease_; }
+  // Reads the volume, and fails unless its record is that of this acquisition. Thread-safe.
+  Status check_record() const;
 
   bool follows_takeover() const { return record_.follows_takeover != 0; }
   // Changes only the result of load_boot_id.
@@ -59,8 +70,6 @@ class VolumeOwnership final : public FenceStore {
   Status replace_previous_owner(ForeignOwnerPolicy policy);
   Status write_record(OwnerState state);
   Status write_final_record(const OwnerRecord& record);
-  // Fails unless the record on the volume is that of this acquisition.
-  Status check_record() const;
   Status renew_lease();
   void run_renewals(const std::stop_token& stop_token);
 

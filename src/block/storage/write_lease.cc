@@ -19,10 +19,10 @@ Instant WriteLease::read_clock() {
 }
 
 void WriteLease::revoke(Error cause) {
-  if (!is_revoked_) {
+  std::call_once(revocation_flag_, [&] {
     cause_ = std::move(cause);
     is_revoked_ = true;
-  }
+  });
 }
 
 bool WriteLease::wait_until_valid() const {
@@ -73,6 +73,9 @@ Status WriteLease::run_write(const std::function<Status()>& write) {
   // A timer that is armed after its expiry fires with a short delay.
   const Status status = wait_until_valid() ? write() : check_not_revoked();
   timer_delete(timer);
+  if (!status && status.error().code == EBADE) {
+    revoke({EBUSY, "another host has preempted the reservation: " + status.error().to_string()});
+  }
   return status;
 }
 

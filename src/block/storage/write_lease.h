@@ -12,7 +12,7 @@ class WriteLease final : public WriteGate {
  public:
   static Instant read_clock();
 
-  // Only one thread at a time may extend or revoke.
+  // Only one thread at a time may extend.
   void extend(Instant expiry_time) { expiry_time_ = expiry_time; }
   // Permanent.
   void revoke(Error cause);
@@ -20,7 +20,8 @@ class WriteLease final : public WriteGate {
   bool is_valid() const { return !is_revoked_ && read_clock() < expiry_time_.load(); }
   Status check_not_revoked() const { return is_revoked_ ? Status(tl::unexpect, cause_) : Status(); }
 
-  // Blocks while the lease is expired, and fails once it is revoked.
+  // Blocks while the lease is expired, and fails once it is revoked. A write that the array rejects
+  // with a reservation conflict revokes it.
   //
   // The process may be paused between that check and the system call. A timer therefore signals
   // the calling thread at the expiry. The handler runs before the thread's next instruction, blocks
@@ -32,6 +33,7 @@ class WriteLease final : public WriteGate {
   bool wait_until_valid() const;
 
   std::atomic<Instant> expiry_time_{};
+  std::once_flag revocation_flag_;
   Error cause_;  // Constant once is_revoked_ is set.
   std::atomic<bool> is_revoked_ = false;
 };

@@ -20,7 +20,7 @@ class PowerFenceCommandTest : public testing::Test {
 
   // In `script`, $0 is path_.
   Task<Status> run_script(const std::string& script) {
-    return run_power_fence_command(loop_, {"/bin/sh", "-c", script, path_, "$HOME; *"}, 7,
+    return run_power_fence_command(loop_, {"/bin/sh", "-c", script, path_, "$HOME; *"}, "7",
                                    std::chrono::hours(1));
   }
 
@@ -43,13 +43,13 @@ TEST_F(PowerFenceCommandTest, ErrorNamesTheCause) {
   EXPECT_EQ(loop_.run(run_script("exit 3")).error().message, R"("/bin/sh" exited with status 3)");
   EXPECT_THAT(loop_.run(run_script("kill -KILL $$")).error().message, HasSubstr("signal 9"));
   EXPECT_EQ(
-      loop_.run(run_power_fence_command(loop_, {path_}, 0, std::chrono::hours(1))).error().code,
+      loop_.run(run_power_fence_command(loop_, {path_}, "0", std::chrono::hours(1))).error().code,
       ENOENT);
 }
 
 TEST_F(PowerFenceCommandTest, EmptyProgramFails) {
   ASSERT_TRUE(write_text_file(path_, "", 0755, IfExists::kReplace));
-  EXPECT_FALSE(loop_.run(run_power_fence_command(loop_, {path_}, 0, std::chrono::hours(1))));
+  EXPECT_FALSE(loop_.run(run_power_fence_command(loop_, {path_}, "0", std::chrono::hours(1))));
 }
 
 TEST_F(PowerFenceCommandTest, LoopRunsMeanwhileAndCancellationKillsTheProcessGroup) {

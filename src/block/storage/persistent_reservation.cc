@@ -1,0 +1,150 @@
+#include "block/storage/persistent_reservation.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/pr.h>
+#include <sys/ioctl.h>
+#include <sys/sysmacros.h>
+
+#include "base/checksum.h"
+#include "base/file_descriptor.h"
+#include "base/text_file.h"
+
+namespace tandemfs {
+namespace {
+
+constexpr uint32_t kReservationType = PR_WRITE_EXCLUSIVE_REG_ONLY;
+// A pending SCSI unit attention fails one command, and a path can have several.
+constexpr int kMaxAttemptCount = 8;
+
+// The kernel passes the reservation of a partition or a logical volume to the whole disk, whose
+// other parts may belong to other hosts.
+bool is_whole_disk(uint64_t device_number) {
+  const std::filesystem::path directory =
+      fmt::format("/sys/dev/block/{}:{}", major(device_number), minor(device_number));
+  std::error_code error;
+  return exists(directory / "device", error) ||
+         read_text_file(directory / "dm/uuid").value_or("").starts_with("mpath-");
+}
+
+// This host's registration with one device.
+class Registrant {
+ public:
+  static Result<Registrant> create(File& image, const OwnerRecord& local) {
+    if (image.get_kind() != FileKind::kRawDevice || !is_whole_disk(image.get_device_number())) {
+      return make_error(EOPNOTSUPP, "it is not a whole SCSI, NVMe or multipath disk");
+    }
+    FileDescriptor descriptor(open(image.get_path().c_str(), O_RDWR | O_CLOEXEC));
+    if (!descriptor) {
+      return make_system_error(errno, "cannot open " + image.get_path().string());
+    }
+    Registrant registrant(image, std::move(descriptor), compute_reservation_key(local));
+    registrant.was_holder_ = registrant.reserve().has_value();
+    TRY(registrant.set_key(registrant.key_));
+    return registrant;
+  }
+
+  bool was_holder() const { return was_holder_; }
+
+  // Fails if another path or host holds the reservation.
+  Status reserve() const {
+    return run_ioctl("IOC_PR_RESERVE", IOC_PR_RESERVE,
+                     pr_reservation{.key = key_, .type = kReservationType, .flags = 0});
+  }
+
+  // Replaces the registrations with `holder_key` on all other paths, and aborts their commands.
+  Status preempt(uint64_t holder_key) const {
+    TRY(run_ioctl(
+        "IOC_PR_PREEMPT_ABORT", IOC_PR_PREEMPT_ABORT,
+        pr_preempt{.old_key = key_, .new_key = holder_key, .type = kReservationType, .flags = 0}));
+    TRY(set_key(key_));  // The other paths of this host are among them if the keys are equal.
+    return reserve();
+  }
+
+  Result<uint64_t> read_holder_key() const {
+    return read_sector_struct<uint64_t>(*image_, kReservationKeyOffset);
+  }
+
+  // Stores the key if `reservation_status` is a success, and otherwise removes the registration.
+  Status store_key_or_unregister(const Status& reservation_status) const {
+    if (!reservation_status) {
+      std::ignore = set_key(0);
+      return reservation_status;
+    }
+    return TRY(read_holder_key()) == key_
+               ? Status()
+               : write_sector_struct(*image_, kReservationKeyOffset, key_, Durability::kDurable);
+  }
+
+ private:
+  Registrant(File& image, FileDescriptor descriptor, uint64_t key)
+      : image_(&image), descriptor_(std::move(descriptor)), key_(key) {}
+
+  Status set_key(uint64_t key) const {
+    pr_registration registration{};
+    registration.new_key = key;
+    registration.flags = PR_FL_IGNORE_KEY;
+    return run_ioctl("IOC_PR_REGISTER", IOC_PR_REGISTER, registration);
+  }
+
+  // A positive result is the device's status, whose encoding depends on the driver and the kernel.
+  template <typename Argument>
+  Status run_ioctl(std::string_view name, uint32_t request, Argument argument) const {
+    int result = 1;
+    for (int attempt = 0; attempt < kMaxAttemptCount && result > 0; ++attempt) {
+      result = ioctl(descriptor_.get(), request, &argument);
+    }
+    if (result < 0) {
+      return make_system_error(errno, std::string(name));
+    }
+    return result == 0 ? Status()
+                       : make_error(EIO, fmt::format("{} gave the status {:#x}", name, result));
+  }
+
+  File* image_;
+  FileDescriptor descriptor_;
+  uint64_t key_;
+  bool was_holder_ = false;
+};
+
+}  // namespace
+
+uint64_t compute_reservation_key(const OwnerRecord& local) {
+  const uint64_t seed = compute_checksum(get_struct_bytes(local.machine_id), 0);
+  return compute_checksum(get_struct_bytes(local.host_name), seed) | 1U;  // 0 means no key.
+}
+
+Result<bool> acquire_reservation(File& image, const OwnerRecord& local) {
+  const Result<Registrant> registrant = Registrant::create(image, local);
+  if (!registrant) {
+    return false;
+  }
+  const Status status = registrant->store_key_or_unregister([&]() -> Status {
+    return registrant->reserve() ? Status()
+                                 : registrant->preempt(TRY(registrant->read_holder_key()));
+  }());
+  if (!status) {
+    return make_error(
+        EBUSY, fmt::format("cannot take the reservation of {} ({}); run `tandemfs reserve` on the "
+                           "host that holds it, or remove it with sg_persist or nvme resv-release",
+                           image.get_path().string(), status.error().to_string()));
+  }
+  return true;
+}
+
+Status preempt_reservation(File& image, const OwnerRecord& local) {
+  const Registrant registrant = TRY(Registrant::create(image, local));
+  return registrant.store_key_or_unregister([&]() -> Status {
+    if (registrant.was_holder()) {  // An interrupted takeover has preempted it.
+      return {};
+    }
+    // Preempting one's own key succeeds even if no reservation exists.
+    const uint64_t holder_key = TRY(registrant.read_holder_key());
+    if (holder_key == 0 || holder_key == compute_reservation_key(local)) {
+      return make_error(ENOENT, "its owner has not reserved it");
+    }
+    return registrant.preempt(holder_key);
+  }());
+}
+
+}  // namespace tandemfs
