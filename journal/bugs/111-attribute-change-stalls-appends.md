@@ -56,3 +56,12 @@ A remote `chmod` [still caused the stall](204-remote-chmod-stalls-appends.md).
 **Not built.** Answering every hidden GETATTR at once would let `stat` show a size that a mapping cannot reach yet.
 
 **Independent check.** Hidden changes of times, mode, owner and extended attributes stalled none of about 760 appends, and `stat` showed no unreadable size, until a remote `chmod` was added (204).
+
+## io_uring
+
+Callers outside the PID namespace, and changes by those that may not be traced, are now [refused](../unidentified-callers.md). That was expected to end the bug, and did not:
+`fsetxattr` by an io_uring worker after a `futimens` stalled a remote append at once. A worker has no system call in procfs, but it has a kernel stack.
+If that contains `fuse_permission`, the GETATTR is answered without waiting for the store, as it is for an ordinary caller. That covers 32-bit programs too.
+`fuse_getattr` would be the more direct frame, but it can end in a tail call.
+
+`IoUringLimitTest.AttributeChangeAfterATruncationStallsNoRemoteAppend` counted timeouts without the change, and none in 1,800 appends with it.

@@ -14,3 +14,7 @@ the type, the range and the process ID from the reply. It passes the last throug
 **Test.** The expected failure `KernelInodeTest.LockQueryReportsNoProcessForADescriptionLock`.
 
 **Failed attempts and wrong guesses.** With -1 in the node's reply, the caller got 0 on Linux 7.3.
+
+## Verdict: a limit
+
+`CallLimitTest.LockQueryHasTheRightRangeButTheProcessIdOfItsOwnKind` replaces the expected failure. It also confirms the -1 of `F_OFD_GETLK`.

@@ -14,3 +14,8 @@ and `security_file_lock`, and without that member calls `locks_lock_file_wait`. 
 to refuse OPENDIR, which ends listings, or to hold a conflicting lock on every open directory, which blocks an uncontended `flock` forever.
 
 **Expected failure.** `DirectoryFlockTest.ExcludesAnotherNode`.
+
+## Verdict: a limit
+
+`CallLimitTest.DirectoryFlockExcludesOnlyItsOwnMount` replaces the expected failure. The deciding code is the `flock` system call in
+`fs/locks.c` of Linux 6.1 and 6.12, cited above.

@@ -58,3 +58,13 @@ No independent load used io_uring or another PID namespace.
 
 In a later check, a 32-bit program's `write` and `writev` at the end of a file that another node extended gave no EINTR in 1,800 calls. On a62285d, all 148
 runs of that program ended with EINTR. Its appends from two nodes were whole.
+
+## Verdicts
+
+- Callers outside the PID namespace are [refused](../unidentified-callers.md).
+- EINTR of a write by io_uring is legal. `IoUringLimitTest.WriteThatGetsEintrHasWrittenNothingAndCanBeRepeated` provokes it, and checks the file after each.
+- `RWF_NOAPPEND` is a limit. `fuse_write_flags` (`fs/fuse/file.c`, Linux 6.1 and 6.12) sends the descriptor's flags and the two of syncing, but not `IOCB_APPEND`.
+  A refusal would fail every racing append by io_uring. `RacingWriteWithNoAppendLandsOnceAtItsOffsetOrAtTheEnd` has what still holds.
+- ESTALE of a rename is legal: `RenameGuard` gives it to a LOOKUP, so no RENAME is sent. **No test has provoked it.** Three loads gave none: exchanges of the source
+  with a directory (900 renames), of the source with the target (3,000), and of both with new inodes of alternating types (3,000). The last is
+  `RenameWhoseSourceKeepsChangingItsTypeChangesNothing`.

@@ -59,3 +59,9 @@ offset from the kernel's size before any request, so two kernels can both have c
 the calls. `fuse_direct_io` then adds the reply's byte count, which may not exceed the request's, and the reply has no other
 field. The second append can therefore only return a wrong offset or fail. No reply restarts a call, so the failure would reach
 programs such as a shell's `>>`, which would lose their records.
+
+## Verdicts for the offset and for EIO
+
+The offset is a limit: `generic_write_checks` (`fs/read_write.c`) and `fuse_direct_io` (`fs/fuse/file.c`) decide it in Linux 6.1 and 6.12, as described above.
+`CallLimitTest.RacingAppendsAreWholeAndAFileLockMakesTheirOffsetsRight` replaces the expected failure. EIO for another user's lost lock needed a caller that is now
+[refused](../unidentified-callers.md). EIO after a killed holder's write-back needed a shared mapping, which no longer exists.

@@ -29,3 +29,9 @@ a timer signal with `SA_RESTART` made `fallocate` fail with EINTR.
 Another tester checked the stalled node with eight kinds of call by path. With a server killed or paused, SIGKILL ended 128 of 128 callers during the outage.
 In these and eight more outages, each of 768 calls took effect wholly or not at all, and none failed for a signal with a handler. When SIGKILL and SIGTERM
 were mixed after such a signal, only about half of the callers left early. None did after the node process had also been killed during the outage.
+
+## Verdict: legal
+
+Callers outside the PID namespace are [refused](../unidentified-callers.md). The rest equals a local disk that stalls.
+`Ext4ComparisonTest.KilledCallerExitsOnlyWhenItsStalledDiskAnswers` puts an ext4 on a loop device in the volume, pauses the block server, and kills a writer on each
+filesystem. Both stay until the pause ends. For FUSE, `request_wait_answer` (`fs/fuse/dev.c`, Linux 6.1 and 6.12) waits without a signal once the request has been read.

@@ -31,3 +31,8 @@ keeping every open file open for writing itself, which would prevent every `exec
 
 Half of the renames in the load of `16-racing-moves-estale.md` used the preload library, and gave only errors that a local disk has.
 The changes of the mount helpers were only read.
+
+## Verdict: a limit
+
+`vfs_setlease` (`fs/locks.c`, Linux 6.1 and 6.12) calls `generic_setlease` for every FUSE file.
+`CallLimitTest.ReadLeaseConsidersOnlyItsOwnMount` replaces the expected failure.

@@ -15,12 +15,9 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 23 | [An absent node loses its open, unlinked files](23-open-file-of-an-absent-node.md) |
 | 24 | [A paused node lost locks that nobody had asked for](24-uncontended-lock-lost.md) |
 | 25 | [The new owner's `fchmod` gives EPERM](25-fchmod-after-remote-chown.md) |
-| 26 | [Two nodes hold one directory's flock](26-directory-flock.md) |
 | 28 | [A machine with a stopped clock answers stale lookups](28-stopped-clock.md) |
-| 29 | [Races fail for callers that the node cannot inspect](29-unidentified-callers.md) |
 | 30 | [Getcwd gave ENOENT after a move](30-getcwd-after-move.md) |
 | 31 | [The filesystem under the image fills (partly fixed)](31-full-backing-store.md) |
-| 35 | [A killed caller stays in a large `fallocate`](35-killed-caller-stays.md) |
 | 36 | [Overlapping faults stall for more than 3 s](36-long-stalls.md) |
 | 40 | [Five faults that hang or block a repair](40-five-hangs.md) |
 | 40 | [One broken link blocks a node, and a lock cycle over two files hangs](40-broken-link-and-lock-cycle.md) |
@@ -34,12 +31,10 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 59 | [Mounts inside the volume were detached](59-mounts-detached.md) |
 | 60 | [Two processes held one exclusive lock](60-two-lock-holders.md) |
 | 61 | [Mappings stayed stale on a paused node, or without the notifier](61-stale-pages.md) |
-| 63 | [Five small wrong answers](63-small-differences.md) |
 | 67 | [Killing all of a node's processes hangs its callers](67-killed-service-hangs.md) |
 | 69 | [A failed flush failed all reads, and a failed discard fenced the node](69-failed-flush-and-discard.md) |
 | 77 | [The power fence turns off healthy machines](77-power-fence-hits-healthy-machine.md) |
 | 95 | [A small write of many segments is torn](95-torn-vectored-write.md) |
-| 111 | [A change of attributes on another node stalls appends for a second](111-attribute-change-stalls-appends.md) |
 | 123 | [`cp` and `sendfile` return zeros while the same mount rewrites the file](123-zeros-during-local-truncation.md) |
 | 141 | [`umount` gives EBUSY while watched files are removed elsewhere](141-eviction-keeps-mount-busy.md) |
 | 163 | [On Linux 6.1, `read` missed its buffer if another thread forked](163-read-during-fork.md) |
@@ -49,7 +44,6 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 183 | [`sendfile` beside a `link` into the root stalls for 12 s](183-sendfile-waits-for-root-lock.md) |
 | 196 | [A path reaches the empty directory while a disconnected mount is replaced](196-replaced-mount-gives-enoent.md) |
 | 197 | [An inotify watch misses a write through another name](197-watch-misses-other-name.md) |
-| 201 | [A lock query gives the wrong `l_pid`](201-lock-query-process-id.md) |
 | 205 | [`sendfile` failed while a paused node held the root's lock](205-paused-root-holder-fails-sendfile.md) |
 | 208 | [A node is fenced while its `/tmp` blocks writes](208-blocked-temporary-file.md) |
 | 215 | [Two nodes that truncate and map one file stall for seconds](215-two-truncating-nodes-stall.md) |
@@ -78,10 +72,13 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 20 | [One file has several kernel inodes](20-several-kernel-inodes.md) |
 | 21 | [Writes of up to 256 KiB were split](21-torn-writes.md) |
 | 22 | [Freeing was not resumed](22-unfinished-freeing.md) |
+| 26 | [Two nodes hold one directory's flock](26-directory-flock.md) |
 | 27 | [`status` succeeded during an outage](27-status-during-outage.md) |
+| 29 | [Races fail for callers that the node cannot inspect](29-unidentified-callers.md) |
 | 32 | [Nodes stayed with a hung block server after a failover](32-failover-from-hung-server.md) |
 | 33 | [A node with many mapped files did not rejoin](33-many-mapped-files.md) |
 | 34 | [Many callers take a node above 256 MiB](34-memory-of-many-callers.md) |
+| 35 | [A killed caller stays in a large `fallocate`](35-killed-caller-stays.md) |
 | 37 | [Local clusters selected the same port](37-local-cluster-port-race.md) |
 | 38 | [Swapped `lock_servers` hung a node, and a FUSE abort gave exit code 0](38-swapped-servers-and-fuse-abort.md) |
 | 39 | [Daemons exited for transient faults, and ran on after permanent ones](39-daemon-exits.md) |
@@ -98,6 +95,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 56 | [A listing across a fence omitted the target of a rename](56-fenced-listing-omits-target.md) |
 | 57 | [Spurious errors around symbolic links and repeated lookups](57-miscounted-restart.md) |
 | 62 | [Open, unlinked files were freed after a block server restart](62-reloaded-orphans-freed-early.md) |
+| 63 | [Five small wrong answers](63-small-differences.md) |
 | 64 | [A directory move deadlocked a busy mount](64-move-deadlocks-mount.md) |
 | 65 | [A transaction waited for its own claims](65-reservation-livelock.md) |
 | 66 | [`fallocate` aborted a node with a 64 KiB journal](66-small-journal-abort.md) |
@@ -141,6 +139,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 108 | [A shortage of space frees open files during a rejoin](108-shortage-frees-open-files.md) |
 | 109 | [A full orphan table failed large truncations](109-truncation-needs-orphan-entry.md) |
 | 110 | [A permission check uses the mode from before a remote `chmod`](110-permission-check-uses-old-mode.md) |
+| 111 | [A change of attributes on another node stalls appends for a second](111-attribute-change-stalls-appends.md) |
 | 112 | [ENOSPC after the last close of an unlinked file, while other writers are short of space](112-enospc-during-concurrent-shortages.md) |
 | 113 | [Racing file renames made a directory unusable](113-unrelated-directory-estale.md) |
 | 114 | [A rejoin detached mounts after a cycle of renames](114-rotation-detaches-mount.md) |
@@ -221,6 +220,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 198 | [With a closed standard descriptor, messages went to the image](198-output-reaches-the-image.md) |
 | 199 | [The restore of a raw device stopped on another host](199-restore-on-another-host.md) |
 | 200 | [`F_OFD_GETLK` with `F_UNLCK` found no lock](200-own-lock-query.md) |
+| 201 | [A lock query gives the wrong `l_pid`](201-lock-query-process-id.md) |
 | 202 | [`grow` on a full filesystem stalled all nodes](202-growth-on-full-filesystem.md) |
 | 203 | [A mapping outside the node's PID namespace gave SIGBUS](203-hidden-mapping-gives-sigbus.md) |
 | 204 | [A remote `chmod` beside a hidden permission check stalled appends](204-remote-chmod-stalls-appends.md) |

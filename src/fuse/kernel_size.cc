@@ -7,6 +7,7 @@
 
 #include "base/counter.h"
 #include "fs/page_cache.h"
+#include "fuse/kernel_stack.h"
 #include "fuse/restart/connection_state.h"
 #include "fuse/system_call.h"
 
@@ -225,6 +226,11 @@ Task<> KernelSize::store_size_for_getattr(pid_t thread_id, uint64_t size) {
   if (store && has_unconfirmed_reply_) {
     const SystemCall call = co_await inspect_system_call(thread_id);
     if (!call.number) {
+      // A permission check can hold i_rwsem, which the store awaits, and does not show the size.
+      if (const auto stack = co_await KernelStack::read_stack(thread_id);
+          stack && stack->is_checking_permission()) {
+        co_return;
+      }
       deadline = get_time() + kKernelLockTimeout;
       co_await confirm_reply_by_change_time(deadline);
     } else if (std::ranges::count(kStatCalls, *call.number) == 0) {

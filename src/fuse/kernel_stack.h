@@ -13,8 +13,8 @@ namespace tandemfs {
 
 class KernelStack {
  public:
-  // Requires a thread with an unanswered LOOKUP, or GETATTR of a directory. Returns nullopt for
-  // thread ID 0, and if the daemon lacks CAP_SYS_ADMIN.
+  // Requires a thread with an unanswered LOOKUP or GETATTR. Returns nullopt if a security module
+  // denies access, or the kernel has no symbol names.
   static Task<std::optional<KernelStack>> read_stack(pid_t thread_id);
 
   // Whether the thread is resolving a component other than the last, or checking search permission
@@ -22,6 +22,8 @@ class KernelStack {
   bool is_walking_path() const { return has_frame("link_path_walk"); }
   // Whether a LOOKUP is for a hashed dentry, which a reply with an error or another node unhashes.
   bool is_revalidating() const { return has_frame("fuse_dentry_revalidate"); }
+  // Whether a GETATTR is that of a permission check.
+  bool is_checking_permission() const { return has_frame("fuse_permission"); }
 
  private:
   explicit KernelStack(std::string text) : text_(std::move(text)) {}

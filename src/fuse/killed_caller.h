@@ -6,7 +6,6 @@
 
 namespace tandemfs {
 
-// False for a caller outside the node's PID namespace.
 bool is_caller_killed(fuse_req_t request);
 
 // Runs `handler`, which must be one that cannot finish while the node is stalled. Fails with EINTR

@@ -12,7 +12,7 @@ inline FuseAdapter& get_adapter(fuse_req_t request) {
   return *static_cast<FuseAdapter*>(fuse_req_userdata(request));
 }
 
-// 0 for a caller outside the daemon's PID namespace.
+// Can be 0 only for the requests that CallerFilter serves for any caller.
 inline pid_t get_thread_id(fuse_req_t request) { return fuse_req_ctx(request)->pid; }
 
 // `handler` is a member of FuseAdapter, or a function with FuseAdapter& as its first parameter.

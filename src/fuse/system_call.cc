@@ -205,9 +205,6 @@ SystemCall read_system_call(pid_t thread_id, int64_t number, const Arguments& ar
 
 // The event loop must not read a caller's memory: a fault in a mapped file would wait for it.
 Task<SystemCall> inspect_system_call(pid_t thread_id) {
-  if (thread_id == 0) {
-    co_return {};
-  }
   inspection_count.add();
   const auto registers = parse_system_call_registers(co_await wait_for_system_call_text(thread_id));
   const auto number = registers ? find_native_number(*registers) : std::nullopt;

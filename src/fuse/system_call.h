@@ -17,8 +17,8 @@ inline constexpr uint64_t kWriteFlagNoAppend = 0x20;  // RWF_NOAPPEND, of Linux 
 
 struct SystemCall {
   enum class Kind : uint8_t {
-    // An io_uring worker, most calls of a 32-bit program, a thread outside the daemon's PID
-    // namespace, or one to which ptrace access is denied.
+    // An io_uring worker, most calls of a 32-bit program, or a thread to which a security module
+    // denies access.
     kUnknown,
     kOther,
     kRename,

@@ -88,7 +88,7 @@ uint64_t parse_effective_capabilities(std::string_view status) {
 Task<bool> wait_until_thread_sleeps(pid_t thread_id) {
   // Far more CPU time than a thread needs to send a request or to apply a reply.
   constexpr uint64_t kMaxRunTimeNs = 5'000'000;
-  if (thread_id == 0 || !open_thread_file(getpid(), "schedstat")) {
+  if (!open_thread_file(getpid(), "schedstat")) {
     co_return false;
   }
   const auto read_cpu_time_ns = [=] {

@@ -38,8 +38,8 @@ std::string_view find_status_value(std::string_view status, std::string_view key
 // Returns a mask of the capabilities in the thread's own user namespace.
 uint64_t parse_effective_capabilities(std::string_view status);
 
-// Also returns once the thread has used 5 ms of CPU time. Returns false at once if procfs cannot
-// show the thread.
+// Also returns once the thread has used 5 ms of CPU time. Returns false at once if the kernel has
+// no scheduler statistics.
 Task<bool> wait_until_thread_sleeps(pid_t thread_id);
 
 // The content of "syscall" until the thread has begun to wait.

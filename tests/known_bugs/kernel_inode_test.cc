@@ -16,26 +16,6 @@ class KernelInodeTest : public ClusterTest {
   void SetUp() override { start_cluster({.node_count = 2, .lock_server_count = 1}); }
 };
 
-TEST_F(KernelInodeTest, ReadLeaseIsRefusedWhileAnotherNodeCanWrite) {
-  const FileDescriptor writer = open_file(get_mount(1) / "file", O_WRONLY | O_CREAT);
-  const FileDescriptor reader = open_file(get_mount(0) / "file", O_RDONLY);
-  const int error = get_errno(fcntl(reader.get(), F_SETLEASE, F_RDLCK));
-  if (error == EINVAL) {
-    GTEST_SKIP() << "file leases are disabled";
-  }
-  ASSERT_THAT(error, AnyOf(0, EAGAIN));
-  EXPECT_KNOWN_BUG(63, error == EAGAIN);
-}
-
-TEST_F(KernelInodeTest, LockQueryReportsNoProcessForADescriptionLock) {
-  const FileDescriptor file = open_file(get_mount(0) / "file", O_RDWR | O_CREAT);
-  struct flock lock{.l_type = F_WRLCK};
-  ASSERT_EQ(fcntl(file.get(), F_OFD_SETLK, &lock), 0);
-  ASSERT_EQ(fcntl(file.get(), F_GETLK, &lock), 0);
-  ASSERT_EQ(lock.l_type, F_WRLCK);
-  EXPECT_KNOWN_BUG(201, lock.l_pid == -1);
-}
-
 TEST_F(KernelInodeTest, WatchReportsAWriteThroughAHardLink) {
   write_file(get_mount(0) / "file", "");
   std::filesystem::create_hard_link(get_mount(0) / "file", get_mount(0) / "link");
