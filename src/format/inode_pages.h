@@ -59,8 +59,7 @@ struct InodeFields {
   uint64_t directory_root_address = 0;
   uint64_t parent_address = 0;  // Of a directory. The root directory is its own parent.
   uint64_t xattr_address = 0;   // The first XattrPage, or 0.
-  // 1 once a shared mapping could dirty the file's pages.
-  uint64_t reads_need_page_lock = 0;
+  uint64_t unused_flag = 0;     // Ignored. It can be 1 in an inode of format 1 or 2.
   // The XOR of compute_data_checksum over the written blocks. Only a repair verifies it.
   uint64_t data_checksum = 0;
   // data_change_count + 1 while data_checksum is valid. Earlier releases do not advance it.

@@ -20,11 +20,9 @@ Task<Status> prepare_data_change(Transaction& transaction, const Inode& inode, B
     co_return make_error(kNotAtEndOfFile);
   }
   change.inode = inode.id;
-  change.coherent_change_count = 0;
   const bool is_append = range.start == inode.size && range.end == new_size && new_size > 0;
   CO_TRY(SizeSubscriber::prepare_change(transaction, inode, new_size, is_append));
   if (!transaction.get_guard(inode.get_resource()).is_sole_holder() ||
-      inode.reads_need_page_lock != 0 ||
       transaction.get_session().node.page_caches.contains(inode.id)) {
     CO_TRY(co_await PageCache::prepare_change(transaction, inode, range));
   }
@@ -38,10 +36,6 @@ void prepare_permission_change(Transaction& transaction, InodeId inode, Permissi
 }
 
 Task<Status> finish_data_change(SessionSupervisor& supervisor, const DataChange& change) {
-  PageCache::confirm_change(supervisor.get_node(), change);
-  if (!change.must_announce_size && !change.permission_change) {
-    co_return {};
-  }
   co_return co_await supervisor.run_in_session([&](Session& session) -> Task<Status> {
     const uint64_t origin_id = change.file.kernel_inode_id;
     if (change.must_announce_size) {

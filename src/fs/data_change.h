@@ -41,14 +41,10 @@ struct DataChange {
   // Set by prepare_data_change.
   InodeId inode;
   bool must_announce_size = false;
-  // The inode's data_change_count after the change, if the kernel inode's pages stay valid; or 0.
-  uint64_t coherent_change_count = 0;
   FillBarrier barrier;
   std::optional<PermissionChange> permission_change;  // Set by prepare_permission_change.
 
-  bool needs_finishing() const {
-    return must_announce_size || coherent_change_count != 0 || permission_change.has_value();
-  }
+  bool needs_finishing() const { return must_announce_size || permission_change.has_value(); }
 };
 
 // Precedes a change of the bytes of `range`, after which `inode` has `new_size`. For a truncation,

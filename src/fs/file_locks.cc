@@ -4,11 +4,9 @@
 
 #include <algorithm>
 #include <boost/scope_exit.hpp>
-#include <ranges>
 
 #include "base/counter.h"
 #include "format/directory_page.h"
-#include "fs/page_cache.h"
 #include "fs/session_supervisor.h"
 #include "lock/node_file_locks.h"
 
@@ -37,28 +35,12 @@ FileLockRequest make_unlock_request(const FileLockOwner& owner) {
   return {.inode = owner.inode, .kind = owner.kind, .lock = {.owner = owner.id}};
 }
 
-bool releases_all_ranges(const RangeSet& held_ranges, const FileLock& lock) {
-  return lock.type == FileLockType::kUnlocked &&
-         !held_ranges.find_segment({0, lock.range.start}, FileLockType::kShared) &&
-         !held_ranges.find_segment({lock.range.end}, FileLockType::kShared);
-}
-
-Task<Status> write_dirty_pages(Session& session, InodeId inode) {
-  return run_transaction(session, [inode](Transaction& transaction) {
-    return PageCache::write_dirty_pages(transaction, inode);
-  });
-}
-
 // An exclusive lock may protect other files, so it waits for the changes to all of them.
 Task<> make_changes_durable(Session& session, const FileLockRequest& request) {
   const InodeId inode = request.inode;
   const bool is_exclusive = get_held_ranges(session, request)
                                 .find_segment(request.lock.range, FileLockType::kExclusive)
                                 .has_value();
-  // This drops the pages, and SQLite's readers release one of two shared ranges for each query.
-  if (is_exclusive || releases_all_ranges(get_held_ranges(session, request), request.lock)) {
-    std::ignore = co_await write_dirty_pages(session, inode);
-  }
   const uint64_t sequence =
       std::max(is_exclusive ? session.last_call_sequence : 0,
                session.journal->get_dirty_sequence(get_inode_resource(inode)));
@@ -182,17 +164,6 @@ Task<> FileLocks::reclaim_lock(Session& session, FileLockOwner owner, Instant pr
   }
   lost_holder_count.add();
   lost_locks_.add_lock(owner, holder);
-}
-
-// Starts their write-back while it is still refused.
-Task<> FileLocks::discard_pages_of_former_holders(Session& session) {
-  const auto cached_inodes = session.node.page_caches | std::views::keys;
-  for (const InodeId inode : std::vector(cached_inodes.begin(), cached_inodes.end())) {
-    if (PageCache::may_have_pages(session, inode) &&
-        co_await lost_locks_.is_mapped_by_former_holder(inode)) {
-      std::ignore = co_await write_dirty_pages(session, inode);
-    }
-  }
 }
 
 Task<Result<FileLockMessage>> FileLocks::send_request(Session& session, FileLockOperation operation,
@@ -336,9 +307,6 @@ Task<Status> FileLocks::set_lock(FileLockRequest request, TaskScope* interruptio
       co_return make_error(ENOLCK);
     }
     co_await lower_lock(session, request);
-    if (is_unlock && session.node.incomplete_inodes.has_lost_write(request.inode, request.handle)) {
-      co_return make_error(EIO);
-    }
     co_return {};
   };
   co_return co_await supervisor_.run_in_session(apply_lowering);
@@ -423,9 +391,6 @@ Task<> FileLocks::lower_lock(Session& session, FileLockRequest request) {
     co_return;
   }
   const FileLockOwner owner = get_owner(request);
-  if (lost_locks_.contains(owner)) {
-    co_await discard_pages_of_former_holders(session);
-  }
   co_await make_changes_durable(session, request);
   // An unlock must not hide that the lock has been lost.
   co_await session.confirm_admission();
@@ -439,11 +404,10 @@ Task<> FileLocks::lower_lock(Session& session, FileLockRequest request) {
   std::ignore = co_await send_request(session, FileLockOperation::kTest, request);
 }
 
-bool FileLocks::may_close_between_sessions(InodeId inode, OpenFile file) const {
+bool FileLocks::may_close_between_sessions(uint64_t handle) const {
   const LocalNode& node = supervisor_.get_node();
   // node.file_locks is empty while a session exists.
-  return node.file_locks.has_locks() && !lost_locks_.contains_handle(file.handle) &&
-         !node.page_caches.contains(inode);
+  return node.file_locks.has_locks() && !lost_locks_.contains_handle(handle);
 }
 
 Task<Status> FileLocks::close_descriptor(InodeId inode, Writer closer,
@@ -468,9 +432,6 @@ Task<Status> FileLocks::close_descriptor(InodeId inode, Writer closer,
   }
   const auto apply_close = [&](Session& session) -> Task<Status> {
     co_await lower_lock(session, make_unlock_request(process));
-    if (lost_locks_.contains_handle(file.handle)) {
-      co_await discard_pages_of_former_holders(session);
-    }
     // If this is the last descriptor, the kernel reports that only after close has returned.
     for (const FileLockOwner& owner : list_owners(file.handle)) {
       const FileLockRequest request = make_unlock_request(owner);
@@ -488,7 +449,7 @@ Task<Status> FileLocks::close_descriptor(InodeId inode, Writer closer,
     }
   }
   // A child that has inherited the descriptor may be the one that starts the block server.
-  if (!holders_.contains(process) && may_close_between_sessions(inode, file)) {
+  if (!holders_.contains(process) && may_close_between_sessions(file.handle)) {
     co_return {};
   }
   co_return co_await supervisor_.run_in_session(apply_close);
@@ -509,7 +470,7 @@ std::vector<FileLockOwner> FileLocks::detach_handle(uint64_t handle) {
 }
 
 Task<Status> FileLocks::release_handle(InodeId inode, uint64_t handle) {
-  if (may_close_between_sessions(inode, {handle})) {
+  if (may_close_between_sessions(handle)) {
     for (const FileLockOwner& owner : detach_handle(handle)) {
       supervisor_.get_node().file_locks.lower_lock(owner.get_key(), {.owner = owner.id});
       erase_holder(owner);

@@ -60,8 +60,7 @@ class FileLocks {
   // Locks, converts or unlocks. If `interruption` is null, a conflict gives EAGAIN. Otherwise the
   // call waits, and fails with EINTR once that scope is closed, or with EDEADLK. Until a conflict
   // is known or a lease has passed, that scope has no effect. Fails with ENOLCK beyond the limits
-  // of file_lock_protocol.h, and with EIO for a former holder. An unlock fails with EIO, and takes
-  // effect, if the owner's stores to the file were lost.
+  // of file_lock_protocol.h, and with EIO for a former holder.
   Task<Status> set_lock(FileLockRequest request, TaskScope* interruption = nullptr);
 
   // close of one descriptor: releases the byte-range locks of the calling process. If it is the
@@ -94,7 +93,6 @@ class FileLocks {
   Task<> reclaim_lock(Session& session, FileLockOwner owner, Instant proposal_deadline);
   // Gives the server a new record of the owner's expired locks. Returns whether it is valid.
   Task<bool> propose_lock(Session& session, FileLockOwner owner);
-  Task<> discard_pages_of_former_holders(Session& session);
 
   Task<Result<FileLockMessage>> send_request(Session& session, FileLockOperation operation,
                                              FileLockRequest request,
@@ -114,7 +112,7 @@ class FileLocks {
   // Removes `handle` from the owners that have another one, and returns the others.
   std::vector<FileLockOwner> detach_handle(uint64_t handle);
   // Whether the node has no session, and the close has no pages to write.
-  bool may_close_between_sessions(InodeId inode, OpenFile file) const;
+  bool may_close_between_sessions(uint64_t handle) const;
 
   SessionSupervisor& supervisor_;
   LostFileLocks& lost_locks_;

@@ -4,7 +4,6 @@
 #include "fs/extent_tree.h"
 #include "fs/features.h"
 #include "fs/file_data.h"
-#include "fs/page_cache.h"
 #include "fs/permissions.h"
 #include "fs/xattr_operations.h"
 
@@ -17,7 +16,7 @@ constexpr size_t kExtentsPerSearch = 256;
 
 Task<Result<Inode>> load_file_for_change(Transaction& transaction, const Credentials& caller,
                                          InodeId id, ByteRange changed_range, uint64_t min_size) {
-  Inode inode = CO_TRY(co_await load_complete_inode(transaction, id));
+  Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kExclusive));
   CO_TRY(require_regular_file(inode));
   CO_TRY(require_finished_truncation(transaction, inode));
   CO_TRY(co_await prepare_data_change(transaction, inode, changed_range,
@@ -88,9 +87,6 @@ Task<Result<uint64_t>> seek_in_inode(Transaction& transaction, InodeId id, uint6
                                      SeekTarget target) {
   const Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
   CO_TRY(require_regular_file(inode));
-  if (inode.reads_need_page_lock != 0) {
-    CO_TRY(co_await PageCache::prepare_read(transaction, id, /*file=*/{}));
-  }
   if (offset >= inode.size) {
     co_return make_error(ENXIO);
   }

@@ -79,7 +79,7 @@ class ClusterFileSystem final : public FileSystem {
   Task<Result<Attributes>> set_attributes(const Credentials& caller, InodeId inode,
                                           AttributeChanges changes) override {
     return set_attributes_latency.measure(
-        change_data(inode, caller, changes.file, [=, &caller](Transaction& transaction) {
+        change_data(caller, changes.file, [=, &caller](Transaction& transaction) {
           return set_inode_attributes(transaction, caller, inode, changes);
         }));
   }
@@ -106,7 +106,7 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Status> set_xattr(const Credentials& caller, InodeId inode, std::string_view name,
                          std::optional<std::string_view> value, int flags) override {
-    return change_data({}, caller, {}, [=, &caller](Transaction& transaction) {
+    return change_data(caller, {}, [=, &caller](Transaction& transaction) {
       return set_inode_xattr(transaction, caller, inode, name, value, flags);
     });
   }
@@ -123,7 +123,7 @@ class ClusterFileSystem final : public FileSystem {
                                           std::string_view name, uint32_t mode,
                                           int open_flags) override {
     return create_latency.measure(change_data(
-        {}, caller, {},
+        caller, {},
         [=, &caller, inode = NewInode{S_IFREG | (mode & 07777)}](Transaction& transaction) {
           return create_inode(transaction, caller, directory, name, inode, open_flags);
         }));
@@ -167,11 +167,9 @@ class ClusterFileSystem final : public FileSystem {
     });
   }
 
-  Task<Result<Bytes>> read(InodeId inode, uint64_t offset, uint64_t length,
-                           OpenFile file) override {
-    return read_latency.measure(supervisor_.run_operation([=](Transaction& transaction) {
-      return read_inode(transaction, inode, offset, length, file);
-    }));
+  Task<Result<Bytes>> read(InodeId inode, uint64_t offset, uint64_t length) override {
+    return read_latency.measure(supervisor_.run_operation(
+        [=](Transaction& transaction) { return read_inode(transaction, inode, offset, length); }));
   }
 
   Task<Result<WriteResult>> write(const Credentials& caller, InodeId inode,
@@ -184,8 +182,8 @@ class ClusterFileSystem final : public FileSystem {
       const ByteSpan part =
           data.subspan(total.byte_count, std::min(data.size() - total.byte_count, max_part_bytes));
       const auto position = offset ? std::optional(total.end_offset) : std::nullopt;
-      const Result<WriteResult> written = co_await write_latency.measure(change_data(
-          inode, caller, file, [&](Transaction& transaction) -> Task<Result<WriteResult>> {
+      const Result<WriteResult> written = co_await write_latency.measure(
+          change_data(caller, file, [&](Transaction& transaction) -> Task<Result<WriteResult>> {
             const WriteResult result =
                 CO_TRY(co_await write_inode(transaction, caller, inode, position, part));
             transaction.written_byte_count = result.byte_count;
@@ -211,13 +209,13 @@ class ClusterFileSystem final : public FileSystem {
     }
     const uint64_t end_offset = offset + length;
     for (uint64_t next = offset; action != FALLOC_FL_PUNCH_HOLE && next < end_offset;) {
-      next = CO_TRY(co_await change_data(inode, caller, file, [&](Transaction& transaction) {
+      next = CO_TRY(co_await change_data(caller, file, [&](Transaction& transaction) {
         return allocate_inode_range(transaction, caller, inode, next, end_offset,
                                     /*keeps_size=*/mode != 0);
       }));
     }
     for (uint64_t next = offset; action != 0 && next < end_offset;) {
-      next = CO_TRY(co_await change_data(inode, caller, file, [&](Transaction& transaction) {
+      next = CO_TRY(co_await change_data(caller, file, [&](Transaction& transaction) {
         return punch_inode_range(transaction, caller, inode, next, end_offset,
                                  /*keeps_blocks=*/action == FALLOC_FL_ZERO_RANGE,
                                  /*keeps_size=*/mode != FALLOC_FL_ZERO_RANGE);
@@ -232,17 +230,9 @@ class ClusterFileSystem final : public FileSystem {
     });
   }
 
-  Task<Status> flush(InodeId inode, OpenFile file) override {
-    co_return node_.incomplete_inodes.has_lost_write(inode, file.handle) ? make_error(EIO)
-                                                                         : Status();
-  }
-
-  Task<Status> sync(InodeId inode, OpenFile file) override {
-    return sync_latency.measure(
-        supervisor_.run_operation([=](Transaction& transaction) -> Task<Status> {
-          CO_TRY(co_await PageCache::write_dirty_pages(transaction, inode, file.kernel_inode_id));
-          co_return co_await sync_inode(transaction, inode, file);
-        }));
+  Task<Status> sync(InodeId inode) override {
+    return sync_latency.measure(supervisor_.run_operation(
+        [=](Transaction& transaction) { return sync_inode(transaction, inode); }));
   }
 
   FileLocks& get_file_locks() override { return file_locks_; }
@@ -293,24 +283,22 @@ class ClusterFileSystem final : public FileSystem {
     return supervisor_.run_operation(
         [this, &caller, body = std::move(body)](Transaction& transaction) {
           transaction.report_change_to(caller);
-          return node_.lost_file_locks.guard_change(make_writer(caller), {}, body(transaction));
+          return node_.lost_file_locks.guard_change(make_writer(caller), body(transaction));
         },
         OperationKind::kChange);
   }
 
-  // Runs an operation that may change what kernels cache of an inode. `inode` is the file whose
-  // data or size may change, if that is known.
+  // Runs an operation that may change what kernels cache of an inode.
   template <typename Body>
-  std::invoke_result_t<Body&, Transaction&> change_data(InodeId inode, const Credentials& caller,
-                                                        OpenFile file, Body body) {
+  std::invoke_result_t<Body&, Transaction&> change_data(const Credentials& caller, OpenFile file,
+                                                        Body body) {
     const Writer writer = make_writer(caller, file);
     DataChange change{writer.file};
     auto result = co_await supervisor_.run_operation(
         [&](Transaction& transaction) {
-          transaction.file_handle = writer.file.handle;
           transaction.data_change = &change;
           transaction.report_change_to(caller);
-          return node_.lost_file_locks.guard_change(writer, inode, body(transaction));
+          return node_.lost_file_locks.guard_change(writer, body(transaction));
         },
         OperationKind::kChange);
     if (result && change.needs_finishing()) {

@@ -134,8 +134,7 @@ class FileSystem {
 
   // Reads a regular file, or the target of a symbolic link. Returns fewer bytes only at the end.
   // A fill of the page cache passes no `file`.
-  virtual Task<Result<Bytes>> read(InodeId inode, uint64_t offset, uint64_t length,
-                                   OpenFile file = {}) = 0;
+  virtual Task<Result<Bytes>> read(InodeId inode, uint64_t offset, uint64_t length) = 0;
   // Appends if `offset` is nullopt. Up to 256 KiB, it takes effect whole or fails. A longer
   // write may be short.
   virtual Task<Result<WriteResult>> write(const Credentials& caller, InodeId inode,
@@ -147,10 +146,8 @@ class FileSystem {
                                       uint64_t offset, uint64_t length, OpenFile file = {}) = 0;
   // lseek(2) with SEEK_DATA or SEEK_HOLE.
   virtual Task<Result<uint64_t>> seek(InodeId inode, uint64_t offset, SeekTarget target) = 0;
-  // close: fails with EIO if stores to a mapping of file.handle have been lost.
-  virtual Task<Status> flush(InodeId inode, OpenFile file = {}) = 0;
-  // fsync of a file or directory. Only stores to mappings need it.
-  virtual Task<Status> sync(InodeId inode, OpenFile file = {}) = 0;
+  // fsync of a file or directory. Each call that has returned is durable without it.
+  virtual Task<Status> sync(InodeId inode) = 0;
 
   virtual FileLocks& get_file_locks() = 0;
   virtual MoveWatcher& get_move_watcher() = 0;

@@ -124,20 +124,6 @@ void remove_link(Transaction& transaction, Inode& inode) {
   inode.store(transaction);
 }
 
-Status check_complete(const Transaction& transaction, InodeId id) {
-  const LocalNode& node = transaction.get_session().node;
-  if (!node.incomplete_inodes.permits_change(id, transaction.file_handle)) {
-    return make_error(EIO);
-  }
-  return {};
-}
-
-Task<Result<Inode>> load_complete_inode(Transaction& transaction, InodeId id) {
-  Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kExclusive));
-  CO_TRY(check_complete(transaction, id));
-  co_return inode;
-}
-
 Status require_regular_file(const Inode& inode) {
   if (!S_ISREG(inode.mode)) {
     return make_error(inode.id.is_directory ? EISDIR : EINVAL);

@@ -39,13 +39,6 @@ Task<Result<Inode>> load_linked_inode(Transaction& transaction, uint64_t address
 // Removes one link and stores the inode. An inode with no link becomes an orphan.
 void remove_link(Transaction& transaction, Inode& inode);
 
-// Fails with EIO if the inode has lost stores to a mapping on this node, and the
-// transaction's file handle may not change it; see IncompleteInodes.
-Status check_complete(const Transaction& transaction, InodeId id);
-
-// Locks an inode exclusively, after check_complete.
-Task<Result<Inode>> load_complete_inode(Transaction& transaction, InodeId id);
-
 // Fails with EISDIR or EINVAL.
 Status require_regular_file(const Inode& inode);
 

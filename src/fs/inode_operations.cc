@@ -5,7 +5,6 @@
 #include "fs/data_change.h"
 #include "fs/directory.h"
 #include "fs/file_data.h"
-#include "fs/page_cache.h"
 #include "fs/permissions.h"
 #include "fs/xattr_operations.h"
 
@@ -119,22 +118,10 @@ Task<Result<Attributes>> get_inode_attributes(Transaction& transaction, InodeId 
 
 Task<Result<Attributes>> set_inode_attributes(Transaction& transaction, const Credentials& caller,
                                               InodeId id, AttributeChanges changes) {
-  if (changes.size && changes.file.handle != 0) {
-    CO_TRY(check_complete(transaction, id));
-  }
   Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kExclusive));
   CO_TRY(check_attribute_permissions(caller, inode, changes));
-  // A later write-back would replace the time. A truncation blocks write-backs, so it cannot wait.
-  if (inode.reads_need_page_lock != 0 && changes.modification_time_ns && !changes.size) {
-    CO_TRY(co_await PageCache::prepare_read(transaction, id, /*file=*/{}));
-  }
   CO_TRY(add_implied_mode(caller, inode, changes));
   CO_TRY(co_await apply_attribute_changes(transaction, inode, changes));
-  if (changes.size == 0) {
-    transaction.run_after_commit([&node = transaction.get_session().node, id = inode.id] {
-      node.incomplete_inodes.permit_changes_by_name(id);
-    });
-  }
   co_return co_await collect_attributes(transaction, std::move(inode));
 }
 
@@ -145,13 +132,10 @@ Task<Status> check_inode_access(Transaction& transaction, const Credentials& cal
 }
 
 Task<Result<Bytes>> read_inode(Transaction& transaction, InodeId id, uint64_t offset,
-                               uint64_t length, OpenFile file) {
+                               uint64_t length) {
   const Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
   if (!S_ISLNK(inode.mode)) {
     CO_TRY(require_regular_file(inode));
-  }
-  if (inode.reads_need_page_lock != 0 && file.kernel_inode_id != 0) {
-    CO_TRY(co_await PageCache::prepare_read(transaction, id, file));
   }
   if (const SharedBytes content =
           transaction.get_session().prefetcher.find_content(inode, offset)) {
@@ -164,7 +148,7 @@ Task<Result<Bytes>> read_inode(Transaction& transaction, InodeId id, uint64_t of
 
 Task<Result<WriteResult>> write_inode(Transaction& transaction, const Credentials& caller,
                                       InodeId id, std::optional<uint64_t> offset, ByteSpan data) {
-  Inode inode = CO_TRY(co_await load_complete_inode(transaction, id));
+  Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kExclusive));
   CO_TRY(require_regular_file(inode));
   const uint64_t start_offset = offset.value_or(inode.size);
   inode.mode &= ~get_bits_cleared_by_write(caller, inode);
@@ -176,12 +160,9 @@ Task<Result<WriteResult>> write_inode(Transaction& transaction, const Credential
   co_return WriteResult{byte_count, start_offset + byte_count};
 }
 
-Task<Status> sync_inode(Transaction& transaction, InodeId id, OpenFile file) {
-  // Like every reader, this waits for the changes in progress, such as write-backs of pages.
+Task<Status> sync_inode(Transaction& transaction, InodeId id) {
+  // Like every reader, this waits for the changes in progress.
   CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
-  if (!transaction.get_session().node.incomplete_inodes.permits_change(id, file.handle)) {
-    co_return make_error(EIO);
-  }
   co_return {};
 }
 

@@ -15,12 +15,12 @@ Task<Status> check_inode_access(Transaction& transaction, const Credentials& cal
                                 int mask);
 
 Task<Result<Bytes>> read_inode(Transaction& transaction, InodeId id, uint64_t offset,
-                               uint64_t length, OpenFile file);
+                               uint64_t length);
 
 // `data` has from 1 to Superblock::get_max_write_bytes bytes.
 Task<Result<WriteResult>> write_inode(Transaction& transaction, const Credentials& caller,
                                       InodeId id, std::optional<uint64_t> offset, ByteSpan data);
 
-Task<Status> sync_inode(Transaction& transaction, InodeId id, OpenFile file);
+Task<Status> sync_inode(Transaction& transaction, InodeId id);
 
 }  // namespace tandemfs

@@ -331,7 +331,6 @@ Task<> LedgerService::collect_orphan(uint64_t collection_id, size_t page_index, 
   }
   collections_.erase(collection_id);
   if (orphan.is_truncation == 0) {
-    session_.node.incomplete_inodes.erase(id);
     freed_orphan_count.add();
   }
 }

@@ -7,7 +7,6 @@
 
 #include "fs/file_lock_history.h"
 #include "fs/file_system.h"
-#include "fs/incomplete_inodes.h"
 #include "fs/listing_pacer.h"
 #include "fs/lost_file_locks.h"
 #include "fs/reference_table.h"
@@ -34,7 +33,6 @@ struct LocalNode {
   FileLockHistory file_lock_history;
   // The step of a rejoin that FileLocks provides.
   std::function<Task<>(Session&)> reclaim_file_locks;
-  IncompleteInodes incomplete_inodes;
   ListingPacer listing_pacer;
   uint64_t last_file_handle = 0;  // See OpenFile::handle.
   std::map<InodeId, std::vector<PageCache*>> page_caches;

@@ -261,14 +261,8 @@ Task<> LostFileLocks::erase_exited_holders() {
   }
 }
 
-void LostFileLocks::record_open(InodeId inode, const Writer& writer, int open_flags) {
-  if ((open_flags & O_ACCMODE) == O_RDWR) {
-    page_users_[{inode, writer.file.handle}].read_write_opener = writer;
-  }
-}
-
 void LostFileLocks::record_page_read(InodeId inode, const Writer& writer) {
-  page_users_[{inode, writer.file.handle}].last_reader = writer;
+  page_readers_[{inode, writer.file.handle}] = writer.thread_id;
 }
 
 // A process of root may have changed its user ID since it set the lock.
@@ -318,10 +312,10 @@ Task<LostFileLocks::Relation> LostFileLocks::classify_mappings(const CallerProce
       if (snapshot.handles.contains(handle)) {
         continue;
       }
-      const auto users = page_users_.find({owner.inode, handle});
-      const bool has_used_handle = is_locker(lock.holder, process.get_id(), thread_ids) ||
-                                   (users != page_users_.end() && users->second.last_reader &&
-                                    thread_ids.contains(users->second.last_reader->thread_id));
+      const auto reader = page_readers_.find({owner.inode, handle});
+      const bool has_used_handle =
+          is_locker(lock.holder, process.get_id(), thread_ids) ||
+          (reader != page_readers_.end() && thread_ids.contains(reader->second));
       has_used_description |= has_used_handle;
       if (has_used_handle || may_have_inherited_mapping) {
         inode_numbers.insert(owner.inode.number);
@@ -442,38 +436,6 @@ Task<Status> LostFileLocks::check_call(Writer caller) {
     co_return make_error(EIO);
   }
   co_return {};
-}
-
-Task<Status> LostFileLocks::check_change(Writer writer, InodeId inode) {
-  if (!writer.file.is_write_back) {
-    co_return co_await check_call(writer);
-  }
-  if ((!empty() || has_surviving_holders()) && co_await is_mapped_by_former_holder(inode)) {
-    refused_call_count.add();
-    co_return make_error(EIO);
-  }
-  co_return {};
-}
-
-Task<bool> LostFileLocks::is_mapped_by_former_holder(InodeId inode) {
-  // The table may change during an inspection.
-  for (uint64_t handle = 0;;) {
-    const auto entry = page_users_.upper_bound({inode, handle});
-    if (entry == page_users_.end() || entry->first.first != inode) {
-      co_return false;
-    }
-    handle = entry->first.second;
-    if (const auto [opener, reader] = entry->second; opener) {
-      std::set<Relation> relations;
-      for (const Writer& user : {*opener, reader.value_or(*opener)}) {
-        relations.insert(co_await classify_writer(user));
-      }
-      if (*relations.rbegin() >= Relation::kPossibleHolder ||
-          (!relations.contains(Relation::kUnrelated) && may_be_former_holder(opener->uid))) {
-        co_return true;
-      }
-    }
-  }
 }
 
 }  // namespace tandemfs

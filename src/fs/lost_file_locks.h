@@ -141,23 +141,17 @@ class LostFileLocks {
   // Fails with EIO if `caller` may be a former holder.
   Task<Status> check_call(Writer caller);
 
-  // Runs `change`, or fails with EIO for a former holder. `inode` matters only for a write-back.
-  // Call it in the session that runs `change`.
+  // Runs `change`, or fails with EIO for a former holder. Call it in the session that runs
+  // `change`.
   template <typename T>
-  Task<Result<T>> guard_change(Writer writer, InodeId inode, Task<Result<T>> change) {
-    return must_check_calls() ? run_guarded_change(writer, inode, std::move(change))
-                              : std::move(change);
+  Task<Result<T>> guard_change(Writer writer, Task<Result<T>> change) {
+    return must_check_calls() ? run_guarded_change(writer, std::move(change)) : std::move(change);
   }
 
-  // Whether a former holder may have a writable mapping of `inode`.
-  Task<bool> is_mapped_by_former_holder(InodeId inode);
-
-  // The kernel reports neither mmap nor which process has dirtied a page. The threads that stand
-  // for a mapping through `writer.file` are its opener and the last one that has read a page
-  // through it.
-  void record_open(InodeId inode, const Writer& writer, int open_flags);
+  // The kernel does not report mmap. The thread that stands for a mapping through `writer.file` is
+  // the last one that has read a page through it.
   void record_page_read(InodeId inode, const Writer& writer);
-  void erase_page_users(InodeId inode, uint64_t handle) { page_users_.erase({inode, handle}); }
+  void erase_page_reader(InodeId inode, uint64_t handle) { page_readers_.erase({inode, handle}); }
 
   // The thread and the handle of each close of a locked file that is in progress.
   std::multiset<std::pair<uint32_t, uint64_t>> closing_descriptors;
@@ -175,10 +169,6 @@ class LostFileLocks {
     SurvivingHolderRecord record;
     std::shared_ptr<CallerProcess> process;  // Can be null.
   };
-  struct PageUsers {
-    std::optional<Writer> read_write_opener;
-    std::optional<Writer> last_reader;
-  };
   struct CachedRelation {
     uint32_t thread_id = 0;
     Relation relation = Relation::kUnknown;
@@ -187,12 +177,11 @@ class LostFileLocks {
   };
 
   template <typename T>
-  Task<Result<T>> run_guarded_change(Writer writer, InodeId inode, Task<Result<T>> change) {
-    CO_TRY(co_await check_change(writer, inode));
+  Task<Result<T>> run_guarded_change(Writer writer, Task<Result<T>> change) {
+    CO_TRY(co_await check_call(writer));
     co_return co_await change;
   }
 
-  Task<Status> check_change(Writer writer, InodeId inode);
   Task<> scan_processes();
   // Returns the IDs of the former holders among `process_ids`.
   Task<std::set<uint32_t>> inspect_processes(std::set<uint32_t> process_ids);
@@ -229,7 +218,7 @@ class LostFileLocks {
   std::multiset<uint64_t> owner_ids_;
   std::multiset<uint32_t> uids_;
   uint64_t loss_count_ = 0;
-  std::map<std::pair<InodeId, uint64_t>, PageUsers> page_users_;  // By inode and open handle.
+  std::map<std::pair<InodeId, uint64_t>, uint32_t> page_readers_;  // By inode and open handle.
   // Direct-mapped by thread ID. It holds only kUnrelated and kUnknown.
   std::array<CachedRelation, 1024> cached_relations_;
   // By thread ID. erase_exited_threads runs unless it and surviving_holders_ are empty.

@@ -8,7 +8,6 @@
 #include "fs/directory_structure.h"
 #include "fs/file_data.h"
 #include "fs/inode_operations.h"
-#include "fs/page_cache.h"
 #include "fs/permissions.h"
 #include "fs/xattr_operations.h"
 
@@ -220,8 +219,6 @@ Task<Result<Attributes>> link_inode(Transaction& transaction, const Credentials&
   if (inode_id.is_directory) {
     co_return make_error(EPERM);
   }
-  CO_TRY(check_complete(transaction, inode_id));
-  CO_TRY(co_await PageCache::write_dirty_pages(transaction, inode_id));
   Inode inode = CO_TRY(co_await load_inode(transaction, inode_id, LockMode::kExclusive));
   if (inode.link_count == 0) {
     co_return make_error(ENOENT);

@@ -6,7 +6,6 @@
 #include "base/planted_bug.h"
 #include "fs/directory_structure.h"
 #include "fs/name_operations.h"
-#include "fs/page_cache.h"
 #include "fs/permissions.h"
 #include "fs/rename_absorption.h"
 
@@ -79,7 +78,6 @@ Status check_target(const Credentials& caller, const Directory& directory, const
 // Updates `inode` for its new name in `destination`.
 Status move_inode(const Credentials& caller, Inode& inode, const Directory& destination) {
   Transaction& transaction = destination.get_transaction();
-  TRY(check_complete(transaction, inode.id));
   if (inode.id.is_directory && inode.parent_address != destination.inode.get_address()) {
     TRY(check_permission(caller, inode, W_OK));
     inode.parent_address = destination.inode.get_address();
@@ -130,7 +128,6 @@ Task<Result<RenameResult>> finish_absorbed_rename(const Credentials& caller, con
   const bool is_one_directory = from.inode.id == to.inode.id;
   CO_TRY(check_removal_permission(caller, from.inode, source));
   CO_TRY(check_permission(caller, to.inode, W_OK | X_OK));
-  CO_TRY(check_complete(transaction, source.id));
   remove_link(transaction, source);
   CO_TRY(co_await from.set_entry(source_name, std::nullopt, Directory::ChangeKind::kOther));
   CO_TRY(co_await from.record_change());
@@ -211,13 +208,11 @@ Task<Result<RenameResult>> rename_entry(Transaction& transaction, const Credenti
   }
   CO_TRY(check_removal_permission(caller, from.inode, source));
   CO_TRY(check_target(caller, to, source, target, request.mode));
-  CO_TRY(co_await PageCache::write_dirty_pages(transaction, source.id));
   CO_TRY(move_inode(caller, source, to));
   if (!is_one_directory) {
     hand_over_to_consumer(transaction, source);
   }
   if (is_exchange) {
-    CO_TRY(co_await PageCache::write_dirty_pages(transaction, target->id));
     CO_TRY(move_inode(caller, *target, from));
   } else if (target) {
     if (target->id.is_directory) {

@@ -36,8 +36,6 @@ class RestartRecorder : public SurvivingHolderRecorder {
 
 struct InheritedState {
   std::vector<std::pair<InodeId, uint64_t>> reference_counts;
-  // The handles through which a shared mapping may have had dirty pages.
-  std::vector<std::pair<InodeId, uint64_t>> mapped_handles;
   uint64_t last_file_handle = 0;
   std::optional<JournalTail> journal_tail;  // Ends with the last record known to be durable.
   DurableView durable_view;

@@ -66,9 +66,6 @@ SessionSupervisor::SessionSupervisor(Network& network, MountOptions options)
     for (const auto& [inode, count] : state->reference_counts) {
       node_.references.add_references(inode, count);
     }
-    for (const auto& [inode, handle] : state->mapped_handles) {
-      node_.incomplete_inodes.record_loss(inode, /*last_handle=*/0, handle);
-    }
   }
 }
 

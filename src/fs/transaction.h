@@ -153,9 +153,8 @@ class Transaction {
   }
 
   LedgerChanges ledger_changes;
-  uint64_t written_byte_count = 0;    // For JournaledChange::byte_count.
-  uint64_t file_handle = 0;           // The OpenFile::handle through which the caller acts, if any.
-  DataChange* data_change = nullptr;  // Set if a caller changes file data.
+  uint64_t written_byte_count = 0;                   // For JournaledChange::byte_count.
+  DataChange* data_change = nullptr;                 // Set if a caller changes file data.
   const OverwrittenName* absorbable_name = nullptr;  // Set while its bucket is being locked.
   ResourceId root_upgrade_resource = 0;              // The last one that Directory has asked for.
   bool counts_subdirectories = false;  // Set by Directory::record_change, and kept by restarts.

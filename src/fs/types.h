@@ -60,11 +60,10 @@ struct Credentials {
 // The route by which a caller changes a file, which decides which file locks and cached pages
 // concern it.
 struct OpenFile {
-  uint64_t handle = 0;             // The open file description; 0 for none.
-  uint64_t lock_owner = 0;         // The calling process; 0 if unknown.
-  uint64_t kernel_inode_id = 0;    // See PageCache; 0 for none.
-  bool is_write_back = false;      // Of pages that a mapping has dirtied.
-  bool blocks_write_back = false;  // The kernel inode writes no page until the change returns.
+  uint64_t handle = 0;           // The open file description; 0 for none.
+  uint64_t lock_owner = 0;       // The calling process; 0 if unknown.
+  uint64_t kernel_inode_id = 0;  // See PageCache; 0 for none.
+  bool drops_own_pages = false;  // The kernel does so after SETATTR, before the call returns.
   // The change fails with kNotAtEndOfFile unless its offset, or a truncation's size, is the file's
   // size.
   bool requires_end_of_file = false;

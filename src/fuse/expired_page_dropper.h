@@ -2,7 +2,7 @@
 
 // Drops the pages of files whose lease has ended, although the daemon may be paused.
 //
-// An invalidation stops at the first page whose fill or write-back waits for the daemon, and leaves
+// An invalidation stops at the first page whose fill waits for the daemon, and leaves
 // all later pages readable. A range that blocks is therefore split, and a new thread continues with
 // its parts. Each locked page ends up blocking one thread and no other page.
 

@@ -29,13 +29,13 @@ fuse_file_info make_direct_io_file(FuseAdapter& adapter) {
 
 KernelSize& record_open(FuseAdapter& adapter, NodeId node, int open_flags, uint64_t handle) {
   record_access(adapter.get_nodes().get_node(node), open_flags, handle);
-  adapter.get_kernel_pages().record_open(node, open_flags, handle);
+  adapter.get_kernel_pages().record_open(node);
   return adapter.get_kernel_sizes().record_open(node);
 }
 
 void record_release(FuseAdapter& adapter, NodeId node, uint64_t handle) {
   adapter.get_nodes().get_node(node).access_masks.erase(handle);
-  adapter.get_kernel_pages().record_release(node, handle);
+  adapter.get_kernel_pages().record_release(node);
   adapter.get_kernel_sizes().record_release(node, handle);
   adapter.get_cache_invalidator().record_release(adapter.get_nodes().get_node(node));
 }
@@ -54,22 +54,15 @@ Task<Status> open_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, in
       record_release(adapter, node, file.fh);
     }
   };
-  if (PageCache* cache = adapter.get_kernel_pages().find_cache(node);
-      cache != nullptr && adapter.get_nodes().get_node(node).read_write_handles.contains(file.fh)) {
-    co_await cache->prepare_for_dirty_pages();
-  }
   co_await kernel_size.verify_size();
   is_open = fuse_reply_open(request, &file) == 0;
-  if (is_open) {
-    get_lost_locks(adapter).record_open(inode, make_writer(caller, {file.fh}), open_flags);
-  }
   co_return {};
 }
 
 Task<Status> read_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, uint64_t offset,
                        size_t length, Writer reader) {
-  const Bytes data = CO_TRY(co_await adapter.get_file_system().read(
-      adapter.get_inode(node), offset, length, make_open_file(request, node, {})));
+  const Bytes data =
+      CO_TRY(co_await adapter.get_file_system().read(adapter.get_inode(node), offset, length));
   const bool has_lost_lock = get_lost_locks(adapter).contains_handle(reader.file.handle);
   if (!data.empty()) {
     co_await adapter.get_kernel_sizes().get_size(node).raise_size(offset + data.size());
@@ -146,16 +139,8 @@ Task<Status> write_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, u
   co_return {};
 }
 
-Task<Status> write_pages(FuseAdapter& adapter, fuse_req_t request, NodeId node, uint64_t offset,
-                         Bytes data, OpenFile file) {
-  CO_TRY(co_await adapter.get_kernel_pages().write_pages(get_credentials(request), node, offset,
-                                                         data, file));
-  fuse_reply_write(request, data.size());
-  co_return {};
-}
-
-Task<Status> sync_inode(FuseAdapter& adapter, fuse_req_t request, InodeId inode, OpenFile file) {
-  CO_TRY(co_await adapter.get_file_system().sync(inode, file));
+Task<Status> sync_inode(FuseAdapter& adapter, fuse_req_t request, InodeId inode) {
+  CO_TRY(co_await adapter.get_file_system().sync(inode));
   co_return reply_with_success(request);
 }
 
@@ -170,8 +155,7 @@ Task<Status> release_locks(FuseAdapter& adapter, fuse_req_t request, InodeId ino
 OpenFile make_open_file(fuse_req_t request, NodeId node, const fuse_file_info& file) {
   return {.handle = file.fh,
           .lock_owner = file.lock_owner,
-          .kernel_inode_id = get_adapter(request).get_nodes().get_node(node).get_kernel_inode_id(),
-          .is_write_back = file.writepage != 0};
+          .kernel_inode_id = get_adapter(request).get_nodes().get_node(node).get_kernel_inode_id()};
 }
 
 void add_file_operations(fuse_lowlevel_ops& operations) {
@@ -182,7 +166,7 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
     FuseAdapter& adapter = get_adapter(request);
     record_release(adapter, node, file->fh);
     const InodeId inode = adapter.get_inode(node);
-    get_lost_locks(adapter).erase_page_users(inode, file->fh);
+    get_lost_locks(adapter).erase_page_reader(inode, file->fh);
     if (adapter.get_file_system().get_file_locks().has_lock_state(inode)) {
       start_handler(release_locks, request, inode, file->fh);
     } else {
@@ -202,17 +186,11 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.write = [](fuse_req_t request, fuse_ino_t node, const char* data, size_t length,
                         off_t offset, fuse_file_info* file) {
     const ByteSpan bytes = as_byte_span({data, length});
-    Bytes copy(bytes.begin(), bytes.end());
-    const OpenFile writer = make_open_file(request, node, *file);
-    if (writer.is_write_back) {
-      start_handler(write_pages, request, node, offset, std::move(copy), writer);
-    } else {
-      start_handler(write_file, request, node, offset, std::move(copy), file->flags, writer);
-    }
-  };
-  operations.fsync = [](fuse_req_t request, fuse_ino_t node, int, fuse_file_info* file) {
-    start_handler(sync_inode, request, get_adapter(request).get_inode(node),
+    start_handler(write_file, request, node, offset, Bytes(bytes.begin(), bytes.end()), file->flags,
                   make_open_file(request, node, *file));
+  };
+  operations.fsync = [](fuse_req_t request, fuse_ino_t node, int, fuse_file_info*) {
+    start_handler(sync_inode, request, get_adapter(request).get_inode(node));
   };
   operations.retrieve_reply = [](fuse_req_t request, void*, fuse_ino_t, off_t, fuse_bufvec*) {
     get_adapter(request).get_kernel_pages().record_marker();
@@ -234,19 +212,15 @@ Task<Status> truncate_by_path(FuseAdapter& adapter, fuse_req_t request, NodeId n
 }
 
 void restore_open_file(FuseAdapter& adapter, const HandleRecord& file) {
-  get_lost_locks(adapter).record_open(adapter.get_inode(file.node),
-                                      {file.thread_id, file.uid, {file.handle}}, file.open_flags);
   record_open(adapter, file.node, file.open_flags, file.handle);
 }
 
 bool reply_with_created_file(FuseAdapter& adapter, fuse_req_t request,
                              const fuse_entry_param& entry, int open_flags) {
   const fuse_file_info file = make_direct_io_file(adapter);
-  const Writer opener = get_writer(request, file);
   if (fuse_reply_create(request, &entry, &file) != 0) {
     return false;
   }
-  get_lost_locks(adapter).record_open(adapter.get_inode(entry.ino), opener, open_flags);
   record_open(adapter, entry.ino, open_flags, file.fh)
       .record_opening_size(file.fh, entry.attr.st_size);
   return true;

@@ -1,9 +1,6 @@
 #include "fuse/kernel_pages.h"
 
-#include <fcntl.h>
 #include <poll.h>
-
-#include <ranges>
 
 #include "base/counter.h"
 
@@ -28,7 +25,9 @@ class KernelPages::CachedInode final : public KernelInode {
 
   PageCache& get_cache() { return *cache_; }
 
-  Task<> drop_pages(ByteRange range) override { return pages_.drop_pages(node_, range); }
+  Task<> drop_pages(ByteRange range) override {
+    return pages_.notifier_.drop_pages(node_, range.start, range.end - range.start);
+  }
   Task<> set_page_expiry(Instant expiry) override {
     return pages_.notifier_.set_page_expiry(node_, expiry);
   }
@@ -60,48 +59,11 @@ PageCache& KernelPages::find_or_create_cache(NodeId node) {
 Task<Result<Bytes>> KernelPages::read_pages(NodeId node, uint64_t offset, uint64_t length) {
   const KernelNode& kernel_node = nodes_.get_node(node);
   co_return co_await find_or_create_cache(node).run_fill(
-      round_to_pages({offset, offset + length}), !kernel_node.read_write_handles.empty(),
+      round_to_pages({offset, offset + length}),
       file_system_.read(kernel_node.inode, offset, length));
 }
 
-Task<Status> KernelPages::write_pages(Credentials caller, NodeId node, uint64_t offset,
-                                      ByteSpan data, OpenFile file) {
-  const KernelNode& kernel_node = nodes_.get_node(node);
-  PageCache& cache = find_or_create_cache(node);
-  const Result<WriteResult> result = co_await cache.run_write_back(
-      write_within_file(std::move(caller), kernel_node.inode, offset, data, file));
-  const std::vector handles(kernel_node.read_write_handles.begin(),
-                            kernel_node.read_write_handles.end());
-  if (!result && !cache.report_lost_stores(file.handle, handles)) {
-    if (result.error().code == ENOSPC) {
-      cache.record_lost_stores(handles);
-    }
-    co_return tl::unexpected(result.error());
-  }
-  co_return {};
-}
-
-// The kernel crops a write-back to its own size, which a truncation may not have reached yet.
-Task<Result<WriteResult>> KernelPages::write_within_file(Credentials caller, InodeId inode,
-                                                         uint64_t offset, ByteSpan data,
-                                                         OpenFile file) {
-  const uint64_t size = CO_TRY(co_await file_system_.get_attributes(inode)).size;
-  const ByteSpan kept = data.first(std::min(data.size(), size - std::min(size, offset)));
-  const WriteResult result = CO_TRY(co_await file_system_.write(caller, inode, offset, kept, file));
-  // The kernel ignores the byte count of a write-back.
-  if (result.byte_count < kept.size()) {
-    co_return make_error(ENOSPC);
-  }
-  co_return result;
-}
-
-// Before Linux 6.16 an invalidation does not wait for a write-back that has already started. The
-// reply to an empty retrieval is queued behind its request.
-Task<> KernelPages::drop_pages(NodeId node, ByteRange range) {
-  co_await notifier_.drop_pages(node, range.start, range.end - range.start);
-  co_await wait_for_queued_requests(node);
-}
-
+// The reply to an empty retrieval is queued behind the other requests.
 Task<> KernelPages::wait_for_queued_requests(NodeId node) {
   if (fuse_lowlevel_notify_retrieve(session_, node, 0, 0, nullptr) == 0) {
     const uint64_t marker_count = ++sent_marker_count_;
@@ -152,15 +114,10 @@ void KernelPages::record_marker() {
   }
 }
 
-void KernelPages::record_open(NodeId node, int /*open_flags*/, uint64_t /*handle*/) {
-  const KernelNode& kernel_node = nodes_.get_node(node);
-  ++kernel_node.open_count;
-}
+void KernelPages::record_open(NodeId node) { ++nodes_.get_node(node).open_count; }
 
-void KernelPages::record_release(NodeId node, uint64_t handle) {
-  const KernelNode& kernel_node = nodes_.get_node(node);
-  kernel_node.read_write_handles.erase(handle);
-  if (--kernel_node.open_count == 0) {
+void KernelPages::record_release(NodeId node) {
+  if (--nodes_.get_node(node).open_count == 0) {
     inodes_.erase(node);
   }
 }

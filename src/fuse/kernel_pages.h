@@ -28,10 +28,6 @@ class KernelPages {
   PageCache* find_cache(NodeId node);
   // Serves a READ that fills the page cache.
   Task<Result<Bytes>> read_pages(NodeId node, uint64_t offset, uint64_t length);
-  // Serves a WRITE of dirty pages. It succeeds if a fence has lost them: the kernel would give the
-  // error to any next caller, even a reader. The writers get it from fsync and close.
-  Task<Status> write_pages(Credentials caller, NodeId node, uint64_t offset, ByteSpan data,
-                           OpenFile file);
   // Returns when the requests that the kernel has queued for `node` have been read.
   Task<> wait_for_queued_requests(NodeId node);
   // The same for all requests, FORGET included. It needs no node of a regular file for a marker.
@@ -45,16 +41,13 @@ class KernelPages {
   // Handles NOTIFY_REPLY.
   void record_marker();
 
-  void record_open(NodeId node, int open_flags, uint64_t handle);
-  void record_release(NodeId node, uint64_t handle);
+  void record_open(NodeId node);
+  void record_release(NodeId node);
 
  private:
   class CachedInode;
 
   PageCache& find_or_create_cache(NodeId node);
-  Task<Result<WriteResult>> write_within_file(Credentials caller, InodeId inode, uint64_t offset,
-                                              ByteSpan data, OpenFile file);
-  Task<> drop_pages(NodeId node, ByteRange range);
 
   FileSystem& file_system_;
   NodeTable& nodes_;

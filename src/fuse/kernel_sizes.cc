@@ -95,7 +95,7 @@ Task<Result<Attributes>> KernelSizes::set_attributes(const Credentials& caller, 
   const uint32_t read_count = permissions.get_read_count();
   kernel_node.is_truncating = changes.size.has_value();
   const bool is_own_request = channel_.is_own_request(changes);
-  changes.file.blocks_write_back = true;
+  changes.file.drops_own_pages = true;
   if (KernelSize* kernel_size = find_size(node); kernel_size != nullptr && is_own_request) {
     kernel_size->begin_own_request();
   } else if (kernel_size != nullptr) {

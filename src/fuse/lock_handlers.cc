@@ -69,14 +69,12 @@ Task<Status> close_descriptor(FuseAdapter& adapter, fuse_req_t request, NodeId n
                               Writer closer) {
   const InodeId inode = adapter.get_inode(node);
   FileLocks& locks = adapter.get_file_system().get_file_locks();
-  // It comes first, so that a rejoin which the flush waits for knows of the close.
   if (locks.has_lock_state(inode)) {
     CO_TRY(co_await locks.close_descriptor(
         inode, closer,
         std::bind_front(&KernelPages::wait_for_release, &adapter.get_kernel_pages(), node,
                         closer.file.handle)));
   }
-  CO_TRY(co_await adapter.get_file_system().flush(inode, closer.file));
   co_return reply_with_success(request);
 }
 

@@ -69,7 +69,6 @@ struct KernelNode {
   // unknown.
   mutable NodeId dentry_parent = 0;
   mutable uint32_t open_count = 0;
-  mutable boost::container::flat_set<uint64_t> read_write_handles;
   // W_OK or X_OK for each handle that has one (execution_conflict.h).
   mutable boost::container::flat_map<uint64_t, int> access_masks;
   mutable uint32_t child_count = 0;

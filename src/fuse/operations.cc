@@ -20,8 +20,7 @@ void configure_connection(void* /*user_data*/, fuse_conn_info* connection) {
       connection->capable & (FUSE_CAP_ASYNC_READ | FUSE_CAP_DONT_MASK | FUSE_CAP_POSIX_ACL |
                              FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS);
   connection->max_write = kMaxFuseWriteBytes;
-  // Readahead that waits for a page lock must not keep RELEASE or a write-back in the kernel's
-  // queue.
+  // Readahead that waits for a page lock must not keep RELEASE in the kernel's queue.
   connection->max_background = 8192;
 }
 

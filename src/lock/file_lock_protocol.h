@@ -11,8 +11,8 @@ namespace tandemfs {
 // Ordered by strength.
 enum class FileLockType : uint8_t { kUnlocked, kShared, kExclusive };
 
-// Different kinds never conflict with each other. kDirtyPages is held by the node itself.
-enum class FileLockKind : uint32_t { kByteRange, kFlock, kDirtyPages };
+// Different kinds never conflict with each other.
+enum class FileLockKind : uint32_t { kByteRange, kFlock };
 
 struct FileLockKey {
   uint64_t inode_number = 0;

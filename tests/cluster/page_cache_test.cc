@@ -128,9 +128,6 @@ TEST_F(PageCacheTest, ManyMappedFilesAreDroppedBeforeABlockServerRestartFreesThe
   timespec end_cpu_time{};
   ASSERT_EQ(clock_gettime(node_clock, &end_cpu_time), 0);
   EXPECT_LT(end_cpu_time.tv_sec - start_cpu_time.tv_sec, 8);
-  // Only a timeout of 1 s repeats a wait, and no other file's marker does.
-  EXPECT_LT(query_counter("node-0", "fuse.marker_waits"),
-            10 * query_counter("node-0", "fuse.page_invalidations"));
 }
 
 TEST_F(PageCacheTest, NodeDropsItsPagesAndRestartsWhenItsNotifierIsKilled) {

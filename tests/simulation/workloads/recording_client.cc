@@ -241,7 +241,7 @@ Task<> RecordingClient::allocate_range(OperationType type, Handle file, uint64_t
 
 Task<bool> RecordingClient::sync(Handle inode) {
   const size_t index = record_invocation(make_operation(OperationType::kSync, inode));
-  co_return record_return(index, co_await file_system_.sync(inode->id, inode->open_file));
+  co_return record_return(index, co_await file_system_.sync(inode->id));
 }
 
 Task<bool> RecordingClient::close(Handle file) {
@@ -249,7 +249,7 @@ Task<bool> RecordingClient::close(Handle file) {
     co_return true;
   }
   const size_t index = record_invocation(make_operation(OperationType::kClose, file));
-  co_return record_return(index, co_await file_system_.flush(file->id, file->open_file));
+  co_return record_return(index, Status());
 }
 
 Task<Result<std::vector<ListedName>>> RecordingClient::read_listing(InodeId directory,

@@ -141,8 +141,7 @@ class FileLockTest : public FileSystemTest {
         get_locks(descriptor.node)
             .close_descriptor(inode, {thread_id, 0, descriptor.file},
                               std::bind_front(&FileLockTest::wait_for_queued_release, this));
-    EXPECT_TRUE(co_await closing);
-    co_return get_error(co_await get_node(descriptor.node).flush(inode, descriptor.file));
+    co_return get_error(co_await closing);
   }
   Task<> wait_for_queued_release() const {
     while (has_queued_release) {
@@ -426,7 +425,6 @@ TEST_F(FileLockTest, LockLossKeepsTheReturnedWritesOfEveryProcess) {
   EXPECT_EQ(close_error, 0);
   for (size_t index = 0; index < files.size(); ++index) {
     EXPECT_EQ(read(0, files[index]), "new");
-    EXPECT_EQ(get_error(run(0, get_node(0).flush(files[index], writers[index].file))), 0);
   }
 }
 
