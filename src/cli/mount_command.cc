@@ -1,3 +1,7 @@
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
 #include "cli/commands.h"
 #include "cli/daemon.h"
 #include "fuse/mount.h"
@@ -6,6 +10,8 @@
 
 namespace tandemfs {
 namespace {
+
+constexpr auto kConfigurationRetryInterval = std::chrono::seconds(1);
 
 struct Arguments {
   SettingSources sources;
@@ -16,23 +22,47 @@ struct Arguments {
   bool protects_mount_points = false;
 };
 
-Result<int> run_mount_command(const Arguments& arguments) {
+struct Configuration {
+  Settings settings;
+  FuseOptions fuse_options;
+  ClusterKey key;
+};
+
+Result<Configuration> load_configuration(const Arguments& arguments) {
   const Settings settings = TRY(load_settings(arguments.sources));
   TRY(require_block_server(settings));
   TRY(require_lock_servers(settings));
   FuseOptions fuse_options{.mount_points = settings.mount_points,
                            .polling_duration = settings.polling_duration,
                            .serves_rename_ioctl = settings.serves_rename_ioctl,
-                           .protects_mount_points = arguments.protects_mount_points,
+                           .protects_mount_points = true,
                            .mount_flags = arguments.mount_flags};
   if (!arguments.mount_points.empty()) {
     fuse_options.mount_points = {arguments.mount_points.begin(), arguments.mount_points.end()};
+    // Such a directory may be temporary, and rmdir fails for an immutable one.
+    fuse_options.protects_mount_points = arguments.protects_mount_points;
   }
   if (fuse_options.mount_points.empty()) {
     return make_error(EINVAL, "missing DIRECTORY, or mount_points in the configuration file");
   }
   TRY(check_node_privileges());
-  const ClusterKey key = TRY(load_cluster_key(settings));
+  return Configuration{settings, fuse_options, TRY(load_cluster_key(settings))};
+}
+
+// After an exit, systemd could close the devices of the mounts that this process is to adopt.
+Result<Configuration> wait_for_configuration(const Arguments& arguments) {
+  while (true) {
+    Result<Configuration> configuration = load_configuration(arguments);
+    if (configuration || !has_stored_files()) {
+      return configuration;
+    }
+    spdlog::error("{}; calls wait until this is corrected", configuration.error().to_string());
+    std::this_thread::sleep_for(kConfigurationRetryInterval);
+  }
+}
+
+Result<int> run_mount_command(const Arguments& arguments) {
+  const auto [settings, fuse_options, key] = TRY(wait_for_configuration(arguments));
   const auto run_node = [&](SupervisorLink& link) {
     return report_status(run_as_daemon(settings, MetricsPortOffset::kNode, arguments.node_id, [&] {
       return run_mount(key,
@@ -74,7 +104,8 @@ void add_mount_command(CLI::App& app, int& exit_code) {
                      "Keep the id of the process that serves the mounts in this file");
   command.add_flag(
       "--protect-mount-points", arguments.protects_mount_points,
-      "Make each empty mount point immutable, so that it takes no file while unmounted");
+      "Make each empty DIRECTORY immutable, like those of mount_points, so that it takes no "
+      "file while unmounted");
   add_cluster_options(command, arguments.sources);
   add_setting_options(command, arguments.sources,
                       {"polling", "discard_delay", "metrics_address", "rename_ioctl"});

@@ -1,8 +1,6 @@
 #include "fuse/mount.h"
 
-#include <poll.h>
 #include <spdlog/spdlog.h>
-#include <sys/mount.h>
 
 #include <list>
 #include <ranges>
@@ -32,11 +30,11 @@ Task<Status> check_unmounted(const MountRoot& root) {
   for (const Instant deadline = get_time() + kForcedUnmountTimeout; root.is_in_mount_table();) {
     if (get_time() < deadline) {
       co_await sleep_for(kForcedUnmountTimeout / 50);
-    } else if (is_disconnected_mount(root.get_mount_point())) {
+    } else if (is_disconnected_mount(root.get_mount_point()) && root.open_mount_point()) {
       co_return make_error(ECONNABORTED, fmt::format("the FUSE connection of {} was aborted",
                                                      root.get_mount_point().string()));
     } else {
-      break;  // The mount is another process's.
+      break;  // The mount is another process's, or was covered by this one.
     }
   }
   co_return Status();
@@ -74,16 +72,10 @@ Task<bool> is_used_by_kernel(FuseAdapter& adapter, InodeId inode) {
   }
 }
 
-// Whether a mount that this process has not resumed has been unmounted.
-bool has_unmounted_connection(const SupervisorLink& link) {
-  for (size_t index = 0; index < link.devices.size(); ++index) {
-    pollfd connection{.fd = link.devices[index].get()};
-    if (poll(&connection, 1, 0) == 1 &&
-        !link.connections[index].get_mount_root().open_mount_point()) {
-      return true;
-    }
-  }
-  return false;
+// Whether a later process can resume the mounts after a refused rejoin: once another process with
+// the node's id has ended, or once the lock servers have the node's settings again.
+bool is_temporary_refusal(const Error& error) {
+  return error.code == EEXIST || error.code == EINVAL;
 }
 
 class NodeProcess {
@@ -106,8 +98,10 @@ class NodeProcess {
       }
     };
     mount_options.is_inode_open = std::bind_front(&NodeProcess::is_inode_open, this);
-    mount_options.on_fatal_error = [this](const Error& /*error*/) {
-      link_.end_supervision();
+    mount_options.on_fatal_error = [this](const Error& error) {
+      if (!is_temporary_refusal(error)) {
+        link_.end_supervision();
+      }
       std::_Exit(EXIT_FAILURE);
     };
     mount_options.restart_recorder = &link_;
@@ -121,7 +115,11 @@ class NodeProcess {
     }
     const std::unique_ptr<FileSystem> file_system = CO_TRY(std::move(*joined));
 
-    CO_TRY(link_.check_node_name(file_system->get_file_locks().get_node_name()));
+    if (Status status = link_.check_node_name(file_system->get_file_locks().get_node_name());
+        !status) {
+      link_.end_supervision();
+      co_return status;
+    }
     LockHolderMonitor lock_holders(file_system->get_file_locks());
     Task<Status> start = link_.is_restart() ? resume_sessions(*file_system, lock_holders)
                                             : mount_sessions(*file_system, lock_holders);
@@ -132,8 +130,12 @@ class NodeProcess {
           fmt::join(options_.mount_points | std::views::transform(&std::filesystem::path::native),
                     ", "));
       status = (co_await stoppable_.run(serve_until_unmounted())).value_or(Status());
-    } else if (has_unmounted_connection(link_)) {
+    } else if (link_.has_unmounted_connection()) {
       status = {};
+    } else if (link_.is_restart() && !link_.has_ended_connection()) {
+      // The destruction of a resumed session would unmount it.
+      spdlog::error("{}", status.error().to_string());
+      std::_Exit(EXIT_FAILURE);
     }
     link_.end_supervision();
     signal_scope.close();
@@ -168,12 +170,6 @@ class NodeProcess {
     CO_TRY(co_await lock_holders.terminate_abandoned_holders());
     for (size_t index = 0; index < notifiers_.size(); ++index) {
       const std::filesystem::path& mount_point = options_.mount_points[index];
-      // Not earlier: while it is detached, programs write to the directory below it.
-      if (is_disconnected_mount(mount_point) && umount2(mount_point.c_str(), MNT_DETACH) != 0) {
-        co_return make_system_error(
-            errno, fmt::format("cannot remove the disconnected mount; run: fusermount3 -u -z {}",
-                               mount_point.string()));
-      }
       if (const Status status =
               options_.protects_mount_points ? protect_mount_point(mount_point) : Status();
           !status) {
@@ -201,7 +197,7 @@ class NodeProcess {
     co_return false;
   }
 
-  // Returns when the first connection has ended and the others have written their dirty pages.
+  // Returns when the first connection has ended.
   Task<Status> serve_until_unmounted() {
     Status status;
     Event has_ended;
@@ -294,7 +290,12 @@ Result<std::vector<std::filesystem::path>> resolve_mount_points(
 
 Status run_mount(const ClusterKey& key, MountOptions mount_options, FuseOptions fuse_options,
                  SupervisorLink& link) {
-  if (!link.is_restart()) {
+  if (link.is_restart()) {
+    fuse_options.mount_points.clear();
+    for (const ConnectionState& connection : link.connections) {
+      fuse_options.mount_points.push_back(connection.get_mount_root().get_mount_point());
+    }
+  } else {
     fuse_options.mount_points = TRY(resolve_mount_points(fuse_options.mount_points));
   }
   Notifiers notifiers;

@@ -32,7 +32,7 @@ struct FuseOptions {
 
 // Joins the cluster, then mounts, and serves until SIGTERM, SIGINT or an external unmount of any
 // mount point. Each appears in the mount table, with type fuse.tandemfs, only once the node has
-// joined. As root, it replaces the mount of a node that was killed. If `link` has the
+// joined. It replaces the mount of a node that was killed. If `link` has the
 // connections of an earlier process, it serves those instead of mounting. Sets
 // `mount_options.on_inode_unlinked`. Forks, so no other thread may hold a lock.
 Status run_mount(const ClusterKey& key, MountOptions mount_options, FuseOptions fuse_options,

@@ -5,14 +5,12 @@
 #include <linux/fs.h>
 #include <linux/magic.h>
 #include <linux/openat2.h>
-#include <spawn.h>
 #include <sys/ioctl.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <sys/vfs.h>
-#include <sys/wait.h>
 
 #include <algorithm>
 #include <array>
@@ -41,15 +39,6 @@ std::vector<std::filesystem::path> list_tandemfs_mount_points() {
     }
   }
   return paths;
-}
-
-// fuse_session_unmount knows only a mount that this process has made.
-void run_fusermount(const std::filesystem::path& mount_point) {
-  const char* const arguments[] = {"fusermount3", "-u", "-z", "--", mount_point.c_str(), nullptr};
-  if (pid_t id = 0; posix_spawnp(&id, arguments[0], nullptr, nullptr,
-                                 const_cast<char* const*>(arguments), environ) == 0) {
-    TEMP_FAILURE_RETRY(waitpid(id, nullptr, 0));
-  }
 }
 
 // Leaves the root of a mount unchanged. `context` describes an error.
@@ -81,11 +70,13 @@ bool is_disconnected_mount(const std::filesystem::path& path) {
 
 Status protect_mount_point(const std::filesystem::path& path) {
   const std::string context = fmt::format("cannot make mount point {} immutable", path.string());
-  if (struct statfs statistics{};
-      fstatfs(open_path(path).get(), &statistics) != 0 || statistics.f_type != AUTOFS_SUPER_MAGIC) {
+  struct statfs statistics{};
+  const bool is_automount_point =
+      fstatfs(open_path(path).get(), &statistics) == 0 && statistics.f_type == AUTOFS_SUPER_MAGIC;
+  if (!is_automount_point && !is_disconnected_mount(path)) {
     return set_immutable_attribute(path, context);
   }
-  // A clone of the parent's mount lacks the autofs mount, and so exposes the directory under it.
+  // A clone of the parent's mount lacks the mount on `path`, and so exposes the directory under it.
   const FileDescriptor parent(
       open_tree(AT_FDCWD, path.parent_path().c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
   if (!parent) {
@@ -113,7 +104,10 @@ FileDescriptor open_node(const FileDescriptor& mount, uint64_t node_id) {
 }
 
 MountRoot::MountRoot(const std::filesystem::path& mount_point)
-    : mount_point_(mount_point), device_(get_device(open_path(mount_point))) {}
+    : MountRoot(mount_point, open_path(mount_point)) {}
+
+MountRoot::MountRoot(std::filesystem::path mount_point, const FileDescriptor& root)
+    : MountRoot(std::move(mount_point), get_device(root)) {}
 
 FileDescriptor MountRoot::open_root() const {
   FileDescriptor root = open_mount_point();
@@ -125,10 +119,8 @@ FileDescriptor MountRoot::open_mount_point() const {
   return root && get_device(root) == device_ ? std::move(root) : FileDescriptor();
 }
 
-void MountRoot::detach_mount(const FileDescriptor& root) const {
-  if (umount2(fmt::format("/proc/self/fd/{}", root.get()).c_str(), MNT_DETACH) != 0) {
-    run_fusermount(mount_point_);  // For a node that is not root.
-  }
+void MountRoot::detach_mount(const FileDescriptor& root) {
+  umount2(fmt::format("/proc/self/fd/{}", root.get()).c_str(), MNT_DETACH);
 }
 
 bool MountRoot::is_in_mount_table() const {

@@ -10,8 +10,8 @@ namespace tandemfs {
 bool is_disconnected_mount(const std::filesystem::path& path);
 
 // Sets the immutable attribute of the directory `path`, so that it takes no file while nothing is
-// mounted on it. Leaves the root of a mount unchanged, but for autofs changes the directory under
-// it. Fails if the directory is not empty. `path` must be canonical.
+// mounted on it. Leaves the root of a mount unchanged, but changes the directory under autofs or a
+// disconnected mount. Fails if the directory is not empty. `path` must be canonical.
 Status protect_mount_point(const std::filesystem::path& path);
 
 // Returns an O_PATH descriptor, or an empty one. Follows no symbolic link. `flags` combines further
@@ -30,6 +30,7 @@ class MountRoot {
   MountRoot() = default;
   // Requires a canonical `mount_point`, whose walk sends no request, and the topmost mount on it.
   explicit MountRoot(const std::filesystem::path& mount_point);
+  MountRoot(std::filesystem::path mount_point, const FileDescriptor& root);
   MountRoot(std::filesystem::path mount_point, dev_t device)
       : mount_point_(std::move(mount_point)), device_(device) {}
 
@@ -43,7 +44,7 @@ class MountRoot {
   // Whether any process has a tandemfs mount on the mount point. Does not make that mount busy.
   bool is_in_mount_table() const;
   // Unmounts lazily. `root` is a result of open_mount_point.
-  void detach_mount(const FileDescriptor& root) const;
+  static void detach_mount(const FileDescriptor& root);
 
  private:
   FileDescriptor open_through_bind_mount() const;

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <linux/fuse.h>
-#include <poll.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -11,6 +10,7 @@
 #include "base/check.h"
 #include "base/counter.h"
 #include "fs/file_locks.h"
+#include "fuse/kernel_mount.h"
 #include "fuse/kernel_protocol.h"
 #include "fuse/operations.h"
 
@@ -57,11 +57,23 @@ std::span<uint8_t> shorten_setxattr_request(std::span<uint8_t> request) {
   return request;
 }
 
+std::optional<EntryName> find_looked_up_name(ByteSpan request) {
+  const fuse_in_header header = *ByteReader(request).read_struct<fuse_in_header>();
+  if (header.opcode != FUSE_LOOKUP) {
+    return std::nullopt;
+  }
+  return EntryName{header.nodeid, reinterpret_cast<const char*>(request.data() + sizeof(header))};
+}
+
+bool is_revalidation(const NodeTable& nodes, ByteSpan request) {
+  const std::optional<EntryName> entry = find_looked_up_name(request);
+  return entry && nodes.has_hashed_dentry(*entry);
+}
+
 // Another error than EINTR would detach the mounts below the directory.
 bool is_directory_revalidation(const NodeTable& nodes, ByteSpan request) {
-  const fuse_in_header header = *ByteReader(request).read_struct<fuse_in_header>();
-  const auto* const name = reinterpret_cast<const char*>(request.data() + sizeof(header));
-  return header.opcode == FUSE_LOOKUP && nodes.find_hashed_directory({header.nodeid, name}) != 0;
+  const std::optional<EntryName> entry = find_looked_up_name(request);
+  return entry && nodes.find_hashed_directory(*entry) != 0;
 }
 
 LostFileLocks& get_lost_locks(FuseAdapter& adapter) {
@@ -104,25 +116,17 @@ FuseSession::~FuseSession() {
 // After a lazy unmount, the mount point may lead to another process's mount.
 void FuseSession::unmount() {
   // The device number identifies the mount only until the kernel has ended the connection.
-  const auto is_connected = [this] {
-    pollfd connection{.fd = fuse_session_fd(session_)};
-    return poll(&connection, 1, 0) == 0;
-  };
+  const auto is_connected = [this] { return !has_connection_ended(fuse_session_fd(session_)); };
   const FileDescriptor root = is_connected() ? mount_root_.open_mount_point() : FileDescriptor();
   if (root && is_connected()) {
-    mount_root_.detach_mount(root);
+    MountRoot::detach_mount(root);
   }
 }
 
 Status FuseSession::create_session() {
   std::string program = "tandemfs";
-  std::string options =
-      "-ofsname=tandemfs,subtype=tandemfs,nosuid,nodev,noatime,default_permissions,allow_other";
-  for (const std::string& flag : options_.mount_flags) {
-    options += "," + flag;
-  }
-  char* values[] = {program.data(), options.data()};
-  fuse_args arguments = FUSE_ARGS_INIT(2, values);
+  char* values[] = {program.data()};
+  fuse_args arguments = FUSE_ARGS_INIT(1, values);
   const fuse_lowlevel_ops operations = make_fuse_operations();
   session_ = fuse_session_new(&arguments, &operations, sizeof(operations), &*adapter_);
   fuse_opt_free_args(&arguments);
@@ -131,15 +135,10 @@ Status FuseSession::create_session() {
 
 Status FuseSession::mount() {
   TRY(create_session());
-  std::error_code error;
-  const std::filesystem::path canonical_path = std::filesystem::canonical(mount_point_, error);
-  // libfuse prints the reason of a failure to stderr.
-  if (error || fuse_session_mount(session_, canonical_path.c_str()) != 0) {
-    return make_error(EIO, fmt::format("cannot mount FUSE on {}", mount_point_.string()));
-  }
-  mount_root_ = MountRoot(canonical_path);
+  KernelMount mount = TRY(create_kernel_mount(mount_point_, options_.mount_flags));
+  mount_root_ = mount.root;
   connection_.record_mount(mount_root_);
-  TRY(attach_to_device(fuse_session_fd(session_)));
+  TRY(attach_to_device(mount.device.release()));
   send_supervisor_message(link_.message_socket.get(), fuse_session_fd(session_));
   return {};
 }
@@ -147,7 +146,7 @@ Status FuseSession::mount() {
 Task<Status> FuseSession::resume_mount() {
   mount_root_ = connection_.get_mount_root();
   // Another mount can have the device number of a connection that has ended.
-  if (pollfd connection{.fd = link_.devices[mount_index_].get()}; poll(&connection, 1, 0) == 1) {
+  if (has_connection_ended(link_.devices[mount_index_].get())) {
     co_return make_error(ENOTCONN, fmt::format("cannot resume {}, whose connection has ended",
                                                mount_root_.get_mount_point().string()));
   }
@@ -184,7 +183,8 @@ Task<Status> FuseSession::serve_requests() {
   link_.record_successful_start();
   for (Bytes& request : std::exchange(inherited_requests_, {})) {
     if (link_.is_crash_loop) {
-      connection_.write_reply(device, *ByteReader(request).read_struct<fuse_in_header>(), EIO);
+      // It has had no effect. Postfix retries after EAGAIN.
+      connection_.write_reply(device, *ByteReader(request).read_struct<fuse_in_header>(), EAGAIN);
     } else {
       dispatch_request(request);
     }
@@ -222,6 +222,9 @@ void FuseSession::dispatch_request(std::span<uint8_t> request) {
     connection_.write_reply(fuse_session_fd(session_), header, EINTR);
   } else if (caller_filter_.must_refuse(request)) {
     connection_.write_reply(fuse_session_fd(session_), header, kUnidentifiedCallerError);
+  } else if (!connection_.has_capacity_for(header.opcode) &&
+             !is_revalidation(adapter_->get_nodes(), request)) {
+    connection_.write_reply(fuse_session_fd(session_), header, ENFILE);
   } else if (get_lost_locks(*adapter_).must_check_calls() &&
              !is_exempt_from_caller_check(request)) {
     caller_checks_.spawn(check_and_process_request(Bytes(request.begin(), request.end())));

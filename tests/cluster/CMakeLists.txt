@@ -32,3 +32,11 @@ set_source_files_properties(
 set_source_files_properties(
   mount_helper_test.cc
   PROPERTIES COMPILE_DEFINITIONS TANDEMFS_PACKAGING_DIRECTORY="${PROJECT_SOURCE_DIR}/packaging")
+set_source_files_properties(
+  supervisor_death_test.cc
+  PROPERTIES COMPILE_DEFINITIONS
+             TANDEMFS_SERVICE_MANAGER="${CMAKE_CURRENT_SOURCE_DIR}/service_manager.py")
+set_source_files_properties(
+  mount_point_test.cc
+  PROPERTIES COMPILE_DEFINITIONS
+             TANDEMFS_DEPLOYMENT_DOCUMENT="${PROJECT_SOURCE_DIR}/docs/deployment.md")

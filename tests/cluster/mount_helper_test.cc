@@ -257,6 +257,48 @@ TEST_F(MountHelperTest, UnmountSucceedsOnlyIfTheNodeLeaves) {
   EXPECT_THAT(result.error_output, testing::HasSubstr("is unmounted, but"));
 }
 
+// A helper thread of the node uses the mount for a moment, as `directory` does here.
+TEST_F(MountHelperTest, UnmountRetriesWhileTheMountIsBusy) {
+  const Path helper = TANDEMFS_PACKAGING_DIRECTORY "/umount.fuse.tandemfs";
+  run_helper("rw");
+  FileDescriptor directory = open_file(mount_point, O_PATH | O_CLOEXEC);
+  const ProcessResult result = run_command({helper, mount_point});
+  EXPECT_EQ(result.exit_code, 32);
+  EXPECT_THAT(result.error_output, testing::HasSubstr("target is busy"));
+  EXPECT_EQ(try_write_file(mount_point / "file", "data"), 0);
+
+  // The helper runs this script between two attempts. It returns once the mount is unused.
+  const Path bin_directory = get_directory() / "bin";
+  write_file(bin_directory / "sleep", R"(#!/bin/sh
+: >"$0.started"
+until [ -e "$0.closed" ]; do /bin/sleep 0.01; done
+exec /bin/sleep "$@"
+)");
+  fs::permissions(bin_directory / "sleep", fs::perms::owner_all);
+  Subprocess unmount(
+      {"env", "PATH=" + bin_directory.string() + ":/usr/bin:/bin", helper, mount_point});
+  EXPECT_TRUE(wait_until([&] { return fs::exists(bin_directory / "sleep.started"); }));
+  directory = FileDescriptor();
+  write_file(bin_directory / "sleep.closed", "");
+  EXPECT_THAT(unmount.wait_for_exit().error_output, testing::Not(testing::HasSubstr("is busy")));
+  EXPECT_FALSE(fs::exists(mount_point / "file"));
+}
+
+// The helper thread that delivers a new owner outlives the descriptor.
+TEST_F(MountHelperTest, RemoteChownDoesNotFailAnUnmountAfterTheLastClose) {
+  run_helper("rw");
+  const std::jthread changer([path = get_mount(0)](const std::stop_token& stop) {
+    for (uid_t uid = 5000; !stop.stop_requested(); ++uid) {
+      ASSERT_EQ(chown(path.c_str(), uid, 0), 0);
+    }
+  });
+  ASSERT_EQ(try_open(mount_point, O_DIRECTORY), 0);
+  const ProcessResult result =
+      run_command({TANDEMFS_PACKAGING_DIRECTORY "/umount.fuse.tandemfs", mount_point});
+  EXPECT_THAT(result.error_output, testing::Not(testing::HasSubstr("is busy")));
+  EXPECT_EQ(get_status(mount_point).st_dev, get_status(get_directory()).st_dev);
+}
+
 using ServiceUnitTest = ClusterTest;
 
 // Without one, it accepts an earlier copy of the image.

@@ -23,6 +23,25 @@ class NodeExitTest : public FaultFixture {
     EXPECT_EQ(node.wait_for_exit(60s).exit_code, 1);
     EXPECT_THAT(read_log("node-1"), testing::HasSubstr(reason));
   }
+
+  // Returns a call on node 1 that has waited while two of its processes were refused for `reason`.
+  BackgroundCall expect_waiting_call(const std::string& reason) {
+    const BackgroundCall call = start_write(get_mount(1) / "other");
+    EXPECT_TRUE(wait_until([&] {
+      const std::string log = read_log("node-1");
+      return log.find(reason) != log.rfind(reason);
+    }));
+    EXPECT_EQ(wait_for_result(call, 0s), kStillBlocked);
+    return call;
+  }
+
+  BackgroundCall restart_lock_server_with_another_lease() {
+    kill_processes({"lock-0"});
+    start_daemon("lock-0", {"lock-server", "--id", "0", "--lease", "3s"});
+    const std::string reason = "it cannot rejoin: this process has a lease of 2000 ms";
+    EXPECT_TRUE(wait_for_log("node-1", reason));
+    return expect_waiting_call(reason);
+  }
 };
 
 TEST_F(NodeExitTest, SwappedLockServersAreAFailure) {
@@ -47,28 +66,43 @@ TEST_F(NodeExitTest, ForcedUnmountIsNoFailure) {
   EXPECT_EQ(node.wait_for_exit(60s).exit_code, 0);
 }
 
-TEST_F(NodeExitTest, ReuseOfItsIdIsAFailure) {
-  Subprocess& node = start_cluster_with_child_node();
+TEST_F(NodeExitTest, CallsWaitWhileAnotherProcessHasItsId) {
+  start_cluster_with_child_node();
   pause_process("node-1");
   ASSERT_TRUE(wait_until_node_is_absent(1));
   std::filesystem::create_directory(get_mount(2));
   start_daemon("node-2", {"mount", get_mount(2), "--id", "1"});
   ASSERT_TRUE(wait_for_mount(2));
   signal_process("node-1", SIGCONT);
-  expect_failure(node, "it cannot rejoin: node id 1 is in use");
+  const BackgroundCall call = expect_waiting_call("it cannot rejoin: node id 1 is in use");
+  write_file(get_mount(2) / "file", "new");
+  terminate_process("node-2");
+  ASSERT_EQ(wait_for_result(call, 60s), 0);
+  EXPECT_EQ(read_file(get_mount(1) / "file"), "new");
 }
 
-TEST_F(NodeExitTest, LockServerWithAnotherLeaseIsAFailureThatARestartCures) {
-  Subprocess& node = start_cluster_with_child_node();
-  kill_processes({"lock-0"});
-  start_daemon("lock-0", {"lock-server", "--id", "0", "--lease", "3s"});
-  expect_failure(node, "it cannot rejoin: this process has a lease of 2000 ms");
+TEST_F(NodeExitTest, CallsWaitWhileTheLockServerHasAnotherLease) {
+  start_cluster_with_child_node();
+  const BackgroundCall call = restart_lock_server_with_another_lease();
   kill_processes({"lock-0"});
   start_daemon("lock-0", {"lock-server", "--id", "0"});
-  write_file(get_directory() / "log/node-1.log", "");
-  start_daemon("node-1", {"mount", get_mount(1), "--id", "1"});
-  ASSERT_TRUE(wait_for_mount(1));
+  ASSERT_EQ(wait_for_result(call, 60s), 0);
   EXPECT_EQ(read_file(get_mount(1) / "file"), "data");
+}
+
+TEST_F(NodeExitTest, StopDuringFailedStartsUnmounts) {
+  Subprocess& node = start_cluster_with_child_node();
+  restart_lock_server_with_another_lease();
+  node.send_signal(SIGTERM);
+  EXPECT_EQ(node.wait_for_exit(60s).exit_code, 0);
+  EXPECT_EQ(try_open(get_mount(1) / "file", O_RDONLY), ENOENT);
+}
+
+TEST_F(NodeExitTest, UnmountEndsFailedStarts) {
+  Subprocess& node = start_cluster_with_child_node();
+  restart_lock_server_with_another_lease();
+  ASSERT_EQ(get_errno(umount2(get_mount(1).c_str(), MNT_FORCE | MNT_DETACH)), 0);
+  EXPECT_EQ(node.wait_for_exit(60s).exit_code, 0);
 }
 
 TEST_F(NodeExitTest, FailedThreadStartIsRetried) {

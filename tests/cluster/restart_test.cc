@@ -458,20 +458,32 @@ TEST_F(RestartTest, SuccessorRefusesAnImageWithoutItsDurableRecords) {
   EXPECT_EQ(wait_for_result(start_read(get_mount(0) / "file"), 1s), kStillBlocked);
 }
 
-TEST_F(RestartTest, RepeatedCrashesEndTheMount) {
+TEST_F(RestartTest, CallsWaitDuringRepeatedCrashesBeforeTheJoin) {
   start_cluster({.node_count = 1, .lock_server_count = 1});
-  Subprocess& node = start_node(1);
-  ASSERT_TRUE(wait_for_mount(1));
-  for (pid_t killed_id = 0; is_process_running("supervisor-1");) {
-    killed_id = get_process_id("node-1");
-    ASSERT_EQ(kill(killed_id, SIGALRM), 0);
-    ASSERT_TRUE(wait_until([&] {
-      return get_process_id("node-1") != killed_id || !is_process_running("supervisor-1");
-    }));
+  pause_process("lock-0");
+  crash_node_process("node-0", SIGALRM);
+  const BackgroundCall call = start_write(get_mount(0) / "file");
+  for (int index = 0; index < 7; ++index) {
+    crash_node_process("node-0", SIGALRM);
   }
-  EXPECT_EQ(node.wait_for_exit(60s).exit_code, 128 + SIGALRM);
-  EXPECT_THAT(wait_for_result(start_write(get_mount(1) / "file"), 60s),
-              testing::AnyOf(ENOTCONN, ECONNABORTED));
+  EXPECT_EQ(wait_for_result(call, 0s), kStillBlocked);
+  signal_process("lock-0", SIGCONT);
+  EXPECT_EQ(wait_for_result(call, 60s), 0);
+}
+
+// The call may be the cause of the crashes. Postfix bounces a message after most other errors.
+TEST_F(RestartTest, CallInProgressGivesEagainAfterRepeatedCrashes) {
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  pause_process("block");
+  const uint64_t request_count = query_counter("node-0", "fuse.requests");
+  const BackgroundCall call = start_write(get_mount(0) / "file");
+  ASSERT_TRUE(wait_until([&] { return query_counter("node-0", "fuse.requests") > request_count; }));
+  for (int index = 0; index < 5; ++index) {
+    crash_node_process("node-0", SIGALRM);
+  }
+  signal_process("block", SIGCONT);
+  EXPECT_EQ(wait_for_result(call, 60s), EAGAIN);
+  EXPECT_THAT(list_names(get_mount(0)), testing::IsEmpty());
 }
 
 TEST_F(RestartTest, MappingIsNotStaleIfTheNotifierDiesDuringAPause) {

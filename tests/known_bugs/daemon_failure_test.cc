@@ -9,7 +9,6 @@
 
 #include <boost/scope_exit.hpp>
 
-#include "cluster/directory_streams.h"
 #include "cluster/mapping_fixture.h"
 #include "known_bugs/fault_fixture.h"
 
@@ -33,53 +32,6 @@ FileDescriptor block_pwrite_calls() {
 }
 
 using DaemonFailureTest = FaultFixture;
-
-// Postfix bounces a message after ENOTCONN.
-TEST_F(DaemonFailureTest, CallWaitsAfterAKillOfTheSupervisor) {
-  start_cluster({.node_count = 1, .lock_server_count = 1});
-  kill_processes({"node-0"});
-  const int result = wait_for_result(start_write(get_mount(0) / "file"));
-  ASSERT_THAT(result, testing::AnyOf(0, kStillBlocked, ENOTCONN, ECONNABORTED));
-  EXPECT_INTERMITTENT_BUG(7, result == 0 || result == kStillBlocked) << "errno: " << result;
-}
-
-TEST_F(DaemonFailureTest, MountPointOfAStoppedNodeAcceptsNoFile) {
-  start_cluster({.node_count = 1, .lock_server_count = 1});
-  terminate_process("node-0");
-  EXPECT_KNOWN_BUG(7, try_write_file(get_mount(0) / "file", "data") != 0);
-}
-
-TEST_F(DaemonFailureTest, ExistingFileIsNotMissingWhileItsMountIsReplaced) {
-  start_cluster({.node_count = 1, .lock_server_count = 1});
-  write_file(get_mount(0) / "file", "data");
-  start_node(1);
-  ASSERT_TRUE(wait_for_mount(1));
-  kill_processes({"node-1"});
-  start_daemon("node-1", {"mount", get_mount(1), "--id", "1"});
-  const BackgroundCall call = start_call([path = get_mount(1) / "file"] {
-    int error = ENOTCONN;
-    for (const auto deadline = std::chrono::steady_clock::now() + 60s;
-         (error == ENOTCONN || error == ECONNABORTED) &&
-         std::chrono::steady_clock::now() < deadline;
-         std::this_thread::sleep_for(200us)) {
-      error = try_open(path, O_RDONLY);
-    }
-    return error;
-  });
-  const int result = wait_for_result(call, 60s);
-  ASSERT_THAT(result, testing::AnyOf(0, ENOENT));
-  ASSERT_TRUE(wait_until([&] { return try_open(get_mount(1) / "file", O_RDONLY) == 0; }));
-  EXPECT_INTERMITTENT_BUG(196, result == 0);
-}
-
-TEST_F(DaemonFailureTest, EveryPartlyReadDirectoryContinuesWithoutTemporarySpace) {
-  start_cluster({.node_count = 1, .lock_server_count = 1});
-  limit_listing_file(get_process_id("node-0"));
-  const std::vector<FileDescriptor> directories = fill_listing_table(get_mount(0));
-  crash_node_process("node-0");
-  dirent64 entry{};
-  EXPECT_KNOWN_BUG(7, getdents64(directories.back().get(), &entry, sizeof(entry)) > 0);
-}
 
 // The filter has the effect of a frozen /tmp, without a mount namespace.
 TEST_F(DaemonFailureTest, BlockedTemporaryFileDoesNotStallOtherCalls) {

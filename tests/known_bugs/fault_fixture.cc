@@ -90,11 +90,13 @@ void FaultFixture::kill_cluster() {
     return;
   }
   for (const std::string& name : list_process_names()) {
+    // A supervisor can be between two node processes.
+    const std::string target = find_supervisor_name(name).value_or(name);
     std::string command_line;
-    std::getline(std::ifstream(fmt::format("/proc/{}/cmdline", get_process_id(name))),
+    std::getline(std::ifstream(fmt::format("/proc/{}/cmdline", get_process_id(target))),
                  command_line);
     if (command_line.find(get_directory()) != std::string::npos) {
-      kill(get_process_id(find_supervisor_name(name).value_or(name)), SIGKILL);
+      kill(get_process_id(target), SIGKILL);
     } else if (!command_line.empty()) {
       // The process has exited by itself, and an unrelated one has its id.
       std::filesystem::remove(get_directory() / "run" / (name + ".pid"));

@@ -14,6 +14,8 @@ constexpr size_t kMaxHandleRecordCount = size_t{1} << 21;
 constexpr size_t kMaxRequestRecordCount = size_t{1} << 18;
 constexpr size_t kMaxChunkRecordCount = 32 * kMebibyte / kBlockBytes;
 constexpr size_t kMaxSplitWriteRecordCount = size_t{1} << 14;
+// For calls on open files, and revalidations that find a new inode.
+constexpr size_t kReservedRecordCount = size_t{1} << 16;
 // FUSE_INT_REQ_BIT: an INTERRUPT has the ID of its request with this bit.
 constexpr uint64_t kInterruptBit = 1;
 
@@ -25,6 +27,10 @@ bool is_request_waiting(int device, uint64_t request_id) {
 }
 
 bool is_control_node(NodeId id) { return (id & RenameChannel::kControlBit) != 0; }
+
+bool has_reply_handle(uint32_t opcode) {
+  return opcode == FUSE_OPEN || opcode == FUSE_OPENDIR || opcode == FUSE_CREATE;
+}
 
 // Returns the bytes of `source` that did not fit.
 ByteSpan copy_prefix(ByteSpan source, std::span<uint8_t> target) {
@@ -85,15 +91,18 @@ std::optional<SplitWriteRecord> find_split_write(const RequestRecord& request) {
   return record;
 }
 
-ConnectionState::ConnectionState()
-    : nodes_(kMaxNodeRecordCount),
-      handles_(kMaxHandleRecordCount),
-      requests_(kMaxRequestRecordCount),
-      chunks_(kMaxChunkRecordCount),
-      split_writes_(kMaxSplitWriteRecordCount) {}
+ConnectionState::ConnectionState(SharedMemory& memory, int listing_file)
+    : fields_(memory.map_array<Fields>(1)),
+      nodes_(memory, kMaxNodeRecordCount),
+      handles_(memory, kMaxHandleRecordCount),
+      requests_(memory, kMaxRequestRecordCount),
+      chunks_(memory, kMaxChunkRecordCount),
+      split_writes_(memory, kMaxSplitWriteRecordCount),
+      listings_(memory, listing_file) {}
 
-ConnectionState::ConnectionState(const ConnectionState* sibling)
-    : nodes_(sibling->nodes_.create_sibling()),
+ConnectionState::ConnectionState(SharedMemory& memory, const ConnectionState* sibling)
+    : fields_(memory.map_array<Fields>(1)),
+      nodes_(sibling->nodes_.create_sibling()),
       handles_(sibling->handles_.create_sibling()),
       requests_(sibling->requests_.create_sibling()),
       chunks_(sibling->chunks_.create_sibling()),
@@ -102,6 +111,17 @@ ConnectionState::ConnectionState(const ConnectionState* sibling)
 
 bool ConnectionState::has_overflowed() const {
   return nodes_.has_overflowed() || handles_.has_overflowed() || requests_.has_overflowed();
+}
+
+bool ConnectionState::has_capacity_for(uint32_t opcode) const {
+  const bool adds_node = find_entry_name_offset(opcode).has_value();
+  const bool adds_handle = has_reply_handle(opcode);
+  // Each request in progress can add one record to each table.
+  const size_t min_free_count = requests_.count_used_slots() + kReservedRecordCount;
+  return (!adds_node && !adds_handle) ||
+         (requests_.count_free_slots() > kReservedRecordCount &&
+          (!adds_node || nodes_.count_free_slots() > min_free_count) &&
+          (!adds_handle || handles_.count_free_slots() > min_free_count));
 }
 
 void ConnectionState::recover_state(int device) {
@@ -270,8 +290,7 @@ void ConnectionState::write_reply(int device, const fuse_in_header& request, int
 void ConnectionState::record_reply(RequestRecord& request, ByteSpan reply_body) {
   const fuse_in_header& header = request.header;
   const std::optional<size_t> name_offset = find_entry_name_offset(header.opcode);
-  const bool has_handle =
-      header.opcode == FUSE_OPEN || header.opcode == FUSE_OPENDIR || header.opcode == FUSE_CREATE;
+  const bool has_handle = has_reply_handle(header.opcode);
   ByteReader reader(reply_body);
   const fuse_entry_out entry =
       name_offset ? *reader.read_struct<fuse_entry_out>() : fuse_entry_out{.nodeid = header.nodeid};

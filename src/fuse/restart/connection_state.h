@@ -88,12 +88,15 @@ std::optional<size_t> find_entry_name_offset(uint32_t opcode);
 
 class ConnectionState {
  public:
-  ConnectionState();
+  // See ListingFile for `listing_file`.
+  ConnectionState(SharedMemory& memory, int listing_file);
   // Shares the capacity of its tables with `sibling`.
-  explicit ConnectionState(const ConnectionState* sibling);
+  ConnectionState(SharedMemory& memory, const ConnectionState* sibling);
 
   // Whether a table has been too small, so that no other process can resume the connection.
   bool has_overflowed() const;
+  // Whether the tables can record the node and the handle of a reply to a request with `opcode`.
+  bool has_capacity_for(uint32_t opcode) const;
   // Called once by each node process. `device` is the inherited connection, or -1.
   void recover_state(int device);
   void append_inherited_state(InheritedState& state) const;
@@ -161,7 +164,7 @@ class ConnectionState {
   // Follows the reply to `request`. Has no further effect if it is repeated.
   void update_split_write(const RequestRecord& request);
 
-  Fields* fields_ = map_shared_array<Fields>(1);
+  Fields* fields_;
   SharedTable<NodeRecord> nodes_;
   SharedTable<HandleRecord> handles_;
   SharedTable<RequestRecord> requests_;

@@ -1,6 +1,6 @@
 #include "fuse/restart/listing_file.h"
 
-#include <fcntl.h>
+#include <unistd.h>
 
 #include "base/detached_thread.h"
 #include "runtime/wait.h"
@@ -11,21 +11,10 @@ namespace {
 constexpr size_t kMaxBatchCount = size_t{1} << 17;
 constexpr Duration kTruncationPollInterval = std::chrono::milliseconds(1);
 
-// Returns an empty descriptor on failure. Unlike open, tmpfile works without O_TMPFILE.
-FileDescriptor create_temporary_file() {
-  std::FILE* const stream = std::tmpfile();
-  if (stream == nullptr) {
-    return FileDescriptor();
-  }
-  FileDescriptor file(fcntl(fileno(stream), F_DUPFD_CLOEXEC, 0));
-  std::ignore = std::fclose(stream);
-  return file;
-}
-
 }  // namespace
 
-ListingFile::ListingFile() : batches_(kMaxBatchCount) {
-  file_->descriptor = create_temporary_file();
+ListingFile::ListingFile(SharedMemory& memory, int descriptor) : batches_(memory, kMaxBatchCount) {
+  file_->descriptor = descriptor;
 }
 
 Task<bool> ListingFile::write_batch(Batch batch, ByteSpan bytes) {
@@ -36,13 +25,13 @@ Task<bool> ListingFile::write_batch(Batch batch, ByteSpan bytes) {
   if (record == nullptr) {
     co_return false;
   }
-  co_return pwrite(file_->descriptor.get(), bytes.data(), bytes.size(), get_offset(*record)) ==
+  co_return pwrite(file_->descriptor, bytes.data(), bytes.size(), get_offset(*record)) ==
       std::ssize(bytes);
 }
 
 Result<Bytes> ListingFile::read_batch(const Batch& batch) const {
   Bytes bytes(batch.byte_count);
-  if (pread(file_->descriptor.get(), bytes.data(), bytes.size(), get_offset(batch)) !=
+  if (pread(file_->descriptor, bytes.data(), bytes.size(), get_offset(batch)) !=
       std::ssize(bytes)) {
     return make_error(EIO);
   }
@@ -52,10 +41,10 @@ Result<Bytes> ListingFile::read_batch(const Batch& batch) const {
 // Freeing the pages of a large file would stop the event loop. The node's next process starts only
 // after the truncating thread has exited.
 void ListingFile::erase_pass(uint64_t handle) {
-  if (erase_pass_records(batches_, handle) && batches_.are_all_slots_free()) {
+  if (erase_pass_records(batches_, handle) && batches_.count_used_slots() == 0) {
     file_->is_truncating = true;
     const auto truncate_file = [file = file_] {
-      std::ignore = ftruncate(file->descriptor.get(), 0);
+      std::ignore = ftruncate(file->descriptor, 0);
       file->is_truncating = false;
     };
     if (!start_detached_thread(truncate_file)) {

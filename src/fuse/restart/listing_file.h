@@ -24,7 +24,8 @@ class ListingFile {
     std::pair<uint64_t, uint64_t> get_key() const { return {handle, index}; }
   };
 
-  ListingFile();
+  // `descriptor` stays open until the process exits. If it is negative, each write fails.
+  ListingFile(SharedMemory& memory, int descriptor);
   // Shares its file and its capacity with `sibling`.
   explicit ListingFile(const ListingFile* sibling)
       : batches_(sibling->batches_.create_sibling()), file_(sibling->file_) {}
@@ -43,7 +44,7 @@ class ListingFile {
 
  private:
   struct File {
-    FileDescriptor descriptor;
+    int descriptor = -1;
     std::atomic<bool> is_truncating = false;
   };
 

@@ -161,7 +161,8 @@ class ListingTable::RecordedListing final : public DirectoryListing {
   std::vector<const ListingFile::Batch*> inherited_batches_;
 };
 
-ListingTable::ListingTable() : chunks_(kMaxTableBytes / sizeof(Chunk)) {}
+ListingTable::ListingTable(SharedMemory& memory, int listing_file)
+    : chunks_(memory, kMaxTableBytes / sizeof(Chunk)), file_(memory, listing_file) {}
 
 void ListingTable::recover_state() {
   recover_passes(chunks_);

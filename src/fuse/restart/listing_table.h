@@ -10,7 +10,7 @@ namespace tandemfs {
 
 class ListingTable {
  public:
-  ListingTable();
+  ListingTable(SharedMemory& memory, int listing_file);
   // Shares its capacity with `sibling`.
   explicit ListingTable(const ListingTable* sibling)
       : chunks_(sibling->chunks_.create_sibling()), file_(&sibling->file_) {}

@@ -1,17 +1,16 @@
 #pragma once
 
-// Memory that the supervisor maps before it forks, and that one node process at a time changes.
-// That process can die at any instruction.
-
-#include <sys/mman.h>
+// A table in SharedMemory, which one node process at a time changes. That process can die at any
+// instruction.
 
 #include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <span>
-#include <system_error>
 #include <utility>
 #include <vector>
+
+#include "fuse/restart/shared_memory.h"
 
 namespace tandemfs {
 
@@ -19,26 +18,15 @@ namespace tandemfs {
 // stores.
 inline void order_stores() { std::atomic_signal_fence(std::memory_order_seq_cst); }
 
-// Returns `count` zeroed objects, which stay mapped until the process exits. Only the pages that
-// are used take memory.
-template <typename T>
-T* map_shared_array(size_t count) {
-  void* const address = mmap(nullptr, count * sizeof(T), PROT_READ | PROT_WRITE,
-                             MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (address == MAP_FAILED) {
-    throw std::system_error(errno, std::generic_category(), "cannot map the restart state");
-  }
-  madvise(address, count * sizeof(T), MADV_DONTDUMP);
-  return static_cast<T*>(address);
-}
-
 // A set of records with distinct values of Record::get_key. Insertion and erasure are atomic.
 template <typename Record>
 class SharedTable {
  public:
   using Key = decltype(std::declval<Record>().get_key());
 
-  explicit SharedTable(size_t capacity) : SharedTable(std::make_shared<Pool>(Pool{capacity})) {}
+  SharedTable(SharedMemory& memory, size_t capacity)
+      : SharedTable(std::make_shared<Pool>(
+            Pool{capacity, memory.map_array<Header>(1), memory.map_array<Slot>(capacity)})) {}
 
   // Returns an empty table that takes its slots from the same `capacity`.
   SharedTable create_sibling() const { return SharedTable(pool_); }
@@ -58,8 +46,9 @@ class SharedTable {
   // Whether an insertion into this table or a sibling has ever failed.
   bool has_overflowed() const { return pool_->header->has_overflowed; }
 
-  // Whether this table and its siblings are empty.
-  bool are_all_slots_free() const { return pool_->free_slots.size() == pool_->header->slot_count; }
+  // These two include the siblings.
+  size_t count_used_slots() const { return pool_->header->slot_count - pool_->free_slots.size(); }
+  size_t count_free_slots() const { return pool_->capacity - count_used_slots(); }
 
   // Is below the capacity, and unique among the records of this table and its siblings.
   size_t get_slot_index(const Record& record) const {
@@ -129,8 +118,8 @@ class SharedTable {
   };
   struct Pool {
     size_t capacity = 0;
-    Header* header = map_shared_array<Header>(1);
-    Slot* slots = map_shared_array<Slot>(capacity);
+    Header* header = nullptr;
+    Slot* slots = nullptr;
     uint8_t table_count = 0;
     bool has_free_list = false;
     std::vector<Slot*> free_slots;

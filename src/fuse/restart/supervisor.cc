@@ -1,5 +1,6 @@
 #include "fuse/restart/supervisor.h"
 
+#include <fcntl.h>
 #include <linux/oom.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
@@ -12,9 +13,9 @@
 #include <list>
 #include <thread>
 
-#include "fuse/procfs_process.h"
+#include "fuse/kernel_mount.h"
 #include "fuse/restart/mount_lock.h"
-#include "fuse/socket_pair.h"
+#include "fuse/restart/supervisor_files.h"
 
 namespace tandemfs {
 namespace {
@@ -23,6 +24,8 @@ using Clock = std::chrono::steady_clock;
 
 // The kernel closes a dead process's descriptors one by one, and this also limits a crash loop.
 constexpr auto kRestartDelay = std::chrono::milliseconds(100);
+// Follows kMaxCrashCount processes in a row that have not begun to serve.
+constexpr auto kFailedStartDelay = std::chrono::seconds(1);
 // A node that crashes this often may be crashed by the requests that it inherits.
 constexpr size_t kMaxCrashCount = 5;
 constexpr auto kCrashPeriod = std::chrono::seconds(30);
@@ -38,7 +41,14 @@ Status write_pid_file(const std::filesystem::path& path, pid_t process_id) {
   return {};
 }
 
-// An idle node process is no larger than its supervisor, whose death would disconnect the mounts.
+// A node process holds this lock until the kernel closes its descriptors. Its children and its
+// threads with their own descriptor table do not share it. `type` is F_WRLCK or F_UNLCK.
+void set_state_lock(const FileDescriptor& state, short type) {
+  const struct flock lock{.l_type = type};
+  TEMP_FAILURE_RETRY(fcntl(state.get(), F_SETLKW, &lock));
+}
+
+// An idle node process is no larger than its supervisor.
 void raise_oom_score() {
   constexpr const char* kPath = "/proc/self/oom_score_adj";
   if (int score = 0; std::ifstream(kPath) >> score && score > OOM_SCORE_ADJ_MIN) {
@@ -48,38 +58,60 @@ void raise_oom_score() {
 
 class Supervisor {
  public:
-  explicit Supervisor(const SupervisorOptions& options)
-      : options_(options), link_(options.mount_points.size()) {}
+  Supervisor(const SupervisorOptions& options, SupervisorFiles files)
+      : options_(options),
+        files_(std::move(files)),
+        link_(files_.devices.empty() ? options.mount_points.size() : files_.devices.size(),
+              files_) {}
 
   Result<int> run_until_stopped() {
-    std::ranges::for_each(options_.mount_points, abort_abandoned_mount);
     TRY(open_signal_descriptor());
-    SocketPair sockets = TRY(create_socket_pair());
-    supervision_socket_ = std::move(sockets.parent);
-    link_.supervision_socket = std::move(sockets.child);
-    TRY(start_node());
-    bool has_restarted = false;
-    while (wait_for_node_end() && may_restart_node()) {
-      has_restarted = true;
-      spdlog::error("node process {} has died; calls wait for its successor", node_id_);
-      std::this_thread::sleep_for(kRestartDelay);
-      reap_children();
-      record_remaining_threads();
+    if (link_.is_restart()) {
+      adopt_mounts();
+    } else {
+      std::ranges::for_each(options_.mount_points, abort_abandoned_mount);
       TRY(start_node());
     }
-    link_.devices.clear();
-    supervision_socket_ = FileDescriptor();
+    while (wait_for_node_end() && may_restart_node()) {
+      restart_node();
+    }
+    // A successor that has not served has not unmounted, and has had no changes to write.
+    const bool is_stopped_during_restart = has_restarted_ && link_.get_failed_start_count() > 0 &&
+                                           (stop_signal_ != 0 || link_.has_unmounted_connection());
+    close_connections();
     while (!node_status_) {
       handle_signal();
     }
-    const int exit_code = get_exit_code();
-    if (exit_code == 0 && has_restarted) {
-      detach_disconnected_mounts();
+    const int exit_code = is_stopped_during_restart ? 0 : get_exit_code();
+    for (size_t index = 0; exit_code == 0 && index < mount_locks_.size(); ++index) {
+      detach_disconnected_mounts(link_.connections[index].get_mount_root());
     }
     return exit_code;
   }
 
  private:
+  bool has_all_mounts() const { return files_.devices.size() == link_.connections.size(); }
+
+  void adopt_mounts() {
+    spdlog::error("the previous supervisor has died; calls wait for a new node process");
+    node_status_ = W_EXITCODE(0, SIGKILL);
+    for (const ConnectionState& connection : link_.connections) {
+      mount_locks_.emplace_back(connection.get_mount_root());
+    }
+    options_.on_mounted();
+    // Waits for the previous supervisor's node process, which has been sent SIGKILL.
+    set_state_lock(files_.state, F_WRLCK);
+    set_state_lock(files_.state, F_UNLCK);
+  }
+
+  void close_connections() {
+    if (has_all_mounts()) {
+      remove_stored_files(files_.devices.size());
+    }
+    files_.devices.clear();
+    files_.supervision.parent = FileDescriptor();
+  }
+
   int get_exit_code() const {
     if (WIFEXITED(*node_status_)) {
       return WEXITSTATUS(*node_status_);
@@ -87,17 +119,6 @@ class Supervisor {
     // It has no handler before it joins, and after it has left.
     const int signal_number = WTERMSIG(*node_status_);
     return signal_number == stop_signal_ ? 0 : kSignalExitCodeBase + signal_number;
-  }
-
-  // A node process that stops before it has resumed a mount does not unmount it.
-  void detach_disconnected_mounts() const {
-    for (const ConnectionState& connection : link_.connections) {
-      const MountRoot mount = connection.get_mount_root();
-      const FileDescriptor root = mount.open_mount_point();
-      if (root && is_disconnected_mount(mount.get_mount_point())) {
-        mount.detach_mount(root);
-      }
-    }
   }
 
   Status open_signal_descriptor() {
@@ -117,10 +138,26 @@ class Supervisor {
     return signals_ ? Status() : make_system_error(errno, "cannot create a signalfd");
   }
 
+  void restart_node() {
+    has_restarted_ = true;
+    while (true) {
+      const bool has_failed_starts = link_.get_failed_start_count() >= kMaxCrashCount;
+      std::this_thread::sleep_for(has_failed_starts ? kFailedStartDelay : kRestartDelay);
+      reap_children();
+      std::erase_if(crash_times_, [](auto time) { return time + kCrashPeriod < Clock::now(); });
+      link_.is_crash_loop = crash_times_.size() >= kMaxCrashCount;
+      const Status status = start_node();
+      if (status) {
+        return;
+      }
+      spdlog::error("{}", status.error().to_string());
+    }
+  }
+
   Status start_node() {
+    link_.record_start();
     SocketPair sockets = TRY(create_socket_pair());
     message_socket_ = std::move(sockets.parent);
-    link_.record_start();
     const pid_t supervisor_id = getpid();
     const pid_t process_id = fork();
     if (process_id < 0) {
@@ -137,13 +174,15 @@ class Supervisor {
 
   int run_node(pid_t supervisor_id) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
+    set_state_lock(files_.state, F_WRLCK);
     if (getppid() != supervisor_id) {
       return EXIT_FAILURE;
     }
+    link_.replace_node_process();
     raise_oom_score();
     signals_ = FileDescriptor();
     message_socket_ = FileDescriptor();
-    supervision_socket_ = FileDescriptor();
+    files_.supervision.parent = FileDescriptor();
     sigprocmask(SIG_SETMASK, &node_signal_mask_, nullptr);
     if (!options_.pid_path.empty()) {
       if (const Status status = write_pid_file(options_.pid_path, getpid()); !status) {
@@ -154,58 +193,53 @@ class Supervisor {
       }
     }
     const int exit_code = options_.run_node(link_);
-    link_.end_supervision();
+    // The supervisor replaces a successor that could not start.
+    if (exit_code == 0 || !link_.is_restart()) {
+      link_.end_supervision();
+    }
     return exit_code;
   }
 
   // Returns false if the node process stops on purpose. waitpid would not report the death of one
   // whose thread waits for the reply to a FUSE request.
   bool wait_for_node_end() {
-    while (true) {
+    while (message_socket_) {
       std::array events = {pollfd{signals_.get(), POLLIN}, pollfd{message_socket_.get(), POLLIN}};
       poll(events.data(), events.size(), -1);
       if (events[0].revents != 0) {
         handle_signal();
       } else if (events[1].revents != 0) {
         std::optional<FileDescriptor> device = receive_supervisor_message(message_socket_.get());
-        if (!device || !*device) {
-          return !device;
+        if (!device) {
+          spdlog::error("node process {} has died", node_id_);
+          break;
         }
-        mount_locks_.emplace_back(link_.connections[link_.devices.size()].get_mount_root());
-        link_.devices.push_back(std::move(*device));
-        if (link_.devices.size() == options_.mount_points.size()) {
+        if (!*device) {
+          return false;
+        }
+        mount_locks_.emplace_back(link_.connections[files_.devices.size()].get_mount_root());
+        files_.devices.push_back(std::move(*device));
+        if (has_all_mounts()) {
+          store_files(files_);
           options_.on_mounted();
         }
       }
     }
-  }
-
-  bool may_restart_node() {
-    if (stop_signal_ != 0 || link_.devices.size() != options_.mount_points.size()) {
-      return false;
-    }
-    std::erase_if(crash_times_, [](auto time) { return time + kCrashPeriod < Clock::now(); });
-    link_.is_crash_loop = crash_times_.size() >= kMaxCrashCount;
-    // Only a new mount helps if the inherited state crashes each process.
-    if ((link_.is_crash_loop && link_.get_failed_start_count() >= kMaxCrashCount) ||
-        link_.has_overflowed()) {
-      spdlog::critical("node process {} has died, and its mounts are disconnected: {}", node_id_,
-                       link_.has_overflowed() ? "it had too many open files to record"
-                                              : "it has crashed repeatedly");
-      return false;
-    }
     return true;
   }
 
-  void record_remaining_threads() {
-    auto& predecessors = link_.predecessors_by_thread_id;
-    std::erase_if(predecessors,
-                  [](const auto& entry) { return !entry.second->has_thread(entry.first); });
-    if (const auto process = node_status_ ? nullptr : open_process(node_id_)) {
-      for (const uint32_t thread_id : process->list_thread_ids()) {
-        predecessors[thread_id] = process;
-      }
+  bool may_restart_node() const {
+    if (stop_signal_ != 0 || !has_all_mounts()) {
+      return false;
     }
+    if (link_.has_overflowed()) {
+      spdlog::critical(
+          "the mounts are disconnected: the node had too many locks or calls in progress to "
+          "record");
+      return false;
+    }
+    // Only a process that has joined the cluster notices the end of a connection.
+    return link_.get_failed_start_count() == 0 || !link_.has_ended_connection();
   }
 
   // Waits for a signal.
@@ -233,29 +267,32 @@ class Supervisor {
       if (WIFSIGNALED(status) && WTERMSIG(status) != stop_signal_) {
         spdlog::error("process {} was killed by signal {}", id, WTERMSIG(status));
       }
-      if (status != 0 && status != W_EXITCODE(0, SIGKILL)) {
+      // A refused start does not depend on the inherited requests.
+      if (WIFSIGNALED(status) ? WTERMSIG(status) != SIGKILL : link_.get_failed_start_count() == 0) {
         crash_times_.push_back(Clock::now());
       }
     }
   }
 
   const SupervisorOptions& options_;
+  SupervisorFiles files_;
   SupervisorLink link_;
   std::list<MountLock> mount_locks_;
   sigset_t node_signal_mask_{};
   FileDescriptor signals_;
   FileDescriptor message_socket_;
-  FileDescriptor supervision_socket_;
   pid_t node_id_ = 0;
   std::optional<int> node_status_;  // The wait status of node_id_, once it has been reaped.
   int stop_signal_ = 0;
+  bool has_restarted_ = false;
   std::vector<Clock::time_point> crash_times_;
 };
 
 }  // namespace
 
 Result<int> run_supervisor(const SupervisorOptions& options) {
-  return Supervisor(options).run_until_stopped();
+  SupervisorFiles files = TRY(adopt_or_create_files());
+  return Supervisor(options, std::move(files)).run_until_stopped();
 }
 
 }  // namespace tandemfs

@@ -2,18 +2,28 @@
 
 #include <algorithm>
 
+#include "fuse/kernel_mount.h"
+#include "fuse/procfs_process.h"
+
 namespace tandemfs {
 namespace {
 
 constexpr size_t kMaxLockHolderCount = size_t{1} << 20;
+// A killed process remains only until a successor serves.
+constexpr size_t kMaxNodeProcessCount = 1024;
 
 }  // namespace
 
-SupervisorLink::SupervisorLink(size_t mount_count)
-    : lock_holders_(kMaxLockHolderCount), surviving_holders_(kMaxLockHolderCount) {
-  connections.emplace_back();
+SupervisorLink::SupervisorLink(size_t mount_count, SupervisorFiles& files)
+    : devices(files.devices),
+      supervision_socket(files.supervision.child),
+      memory_(files.state.get()),
+      node_processes_(memory_, kMaxNodeProcessCount),
+      lock_holders_(memory_, kMaxLockHolderCount),
+      surviving_holders_(memory_, kMaxLockHolderCount) {
+  connections.emplace_back(memory_, files.listings.get());
   while (connections.size() < mount_count) {
-    connections.emplace_back(&connections.front());
+    connections.emplace_back(memory_, &connections.front());
   }
 }
 
@@ -22,12 +32,41 @@ bool SupervisorLink::has_overflowed() const {
          std::ranges::any_of(connections, &ConnectionState::has_overflowed);
 }
 
+bool SupervisorLink::has_ended_connection() const {
+  return std::ranges::any_of(devices, has_connection_ended, &FileDescriptor::get);
+}
+
+bool SupervisorLink::has_unmounted_connection() const {
+  for (size_t index = 0; index < devices.size(); ++index) {
+    if (has_connection_ended(devices[index].get()) &&
+        !connections[index].get_mount_root().open_mount_point()) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void SupervisorLink::replace_node_process() {
+  node_processes_.build_index();
+  for (const ProcessRecord* const record : node_processes_.list_records()) {
+    if (const auto process = reopen_process(record->process_id, record->start_ticks)) {
+      for (const uint32_t thread_id : process->list_thread_ids()) {
+        predecessors_by_thread_id_[thread_id] = process;
+      }
+    } else {
+      node_processes_.erase_record(record->get_key());
+    }
+  }
+  const auto process_id = static_cast<uint32_t>(getpid());
+  node_processes_.insert_record({process_id, read_start_ticks(process_id)});
+}
+
 InheritedState SupervisorLink::recover_state() {
   lock_holders_.build_index();
   surviving_holders_.build_index();
   InheritedState state;
-  state.durable_view = durable_view_->get_value();
-  if (JournalTail tail = journal_tail_->get_value(); tail.journal_id != 0) {
+  state.durable_view = fields_->durable_view.get_value();
+  if (JournalTail tail = fields_->journal_tail.get_value(); tail.journal_id != 0) {
     tail.has_records_in_flight = false;  // record_journal_outcome decides their requests.
     state.journal_tail = tail;
   }
@@ -53,8 +92,8 @@ InheritedState SupervisorLink::recover_state() {
 
 Status SupervisorLink::check_node_name(std::string_view node_name) {
   if (!is_restart()) {
-    node_name.copy(node_name_, kMaxNodeNameBytes);
-  } else if (node_name != node_name_) {
+    node_name.copy(fields_->node_name.data(), kMaxNodeNameBytes);
+  } else if (node_name != fields_->node_name.data()) {
     return make_error(ENXIO, "cannot resume the mounts: the block server serves another volume");
   }
   return {};
@@ -69,8 +108,8 @@ std::vector<LockHolderRecord> SupervisorLink::list_lock_holders() const {
 }
 
 bool SupervisorLink::is_predecessor_thread(uint32_t thread_id) const {
-  const auto found = predecessors_by_thread_id.find(thread_id);
-  return found != predecessors_by_thread_id.end() && found->second->has_thread(thread_id);
+  const auto found = predecessors_by_thread_id_.find(thread_id);
+  return found != predecessors_by_thread_id_.end() && found->second->has_thread(thread_id);
 }
 
 void SupervisorLink::record_journal_outcome(const JournalOutcome& outcome) {

@@ -5,18 +5,23 @@
 #include <deque>
 
 #include "fuse/restart/connection_state.h"
+#include "fuse/restart/supervisor_files.h"
 #include "fuse/restart/supervisor_message.h"
 
 namespace tandemfs {
 
 class SupervisorLink final : public RestartRecorder {
  public:
-  explicit SupervisorLink(size_t mount_count);
+  SupervisorLink(size_t mount_count, SupervisorFiles& files);
 
   // Whether the mounts exist, and an earlier process has served them.
   bool is_restart() const { return !devices.empty(); }
   bool has_overflowed() const;
-  // Each node process calls this first.
+  // These two ignore the mounts that this process has resumed.
+  bool has_ended_connection() const;
+  bool has_unmounted_connection() const;
+  // Each node process calls these two first. The first one finds the earlier processes that remain.
+  void replace_node_process();
   InheritedState recover_state();
   // Fails if an earlier process had another `node_name`, which identifies the volume.
   Status check_node_name(std::string_view node_name);
@@ -26,16 +31,20 @@ class SupervisorLink final : public RestartRecorder {
   bool is_predecessor_thread(uint32_t thread_id) const;
 
   // The number of processes that have started since one last began to serve requests.
-  size_t get_failed_start_count() const { return *failed_start_count_; }
-  void record_start() { ++*failed_start_count_; }
-  void record_successful_start() { *failed_start_count_ = 0; }
+  size_t get_failed_start_count() const { return fields_->failed_start_count; }
+  void record_start() { ++fields_->failed_start_count; }
+  void record_successful_start() { fields_->failed_start_count = 0; }
 
   // Makes the supervisor close its devices, and start no other process.
   void end_supervision() const { send_supervisor_message(message_socket.get(), kNoDevice); }
 
   void record_journal_outcome(const JournalOutcome& outcome) override;
-  void record_journal_tail(const JournalTail& tail) override { journal_tail_->store_value(tail); }
-  void record_durable_view(const DurableView& view) override { durable_view_->store_value(view); }
+  void record_journal_tail(const JournalTail& tail) override {
+    fields_->journal_tail.store_value(tail);
+  }
+  void record_durable_view(const DurableView& view) override {
+    fields_->durable_view.store_value(view);
+  }
   void record_lock_holder(const LockHolderRecord& holder) override;
   void erase_lock_holder(const FileLockOwner& owner, uint64_t handle) override;
   void record_surviving_holder(const SurvivingHolderRecord& holder) override {
@@ -50,11 +59,10 @@ class SupervisorLink final : public RestartRecorder {
 
   // These two are in the order of the mount points.
   std::deque<ConnectionState> connections;
-  std::vector<FileDescriptor> devices;
+  std::vector<FileDescriptor>& devices;
   FileDescriptor message_socket;
   // Reports a hangup once no further process will serve the connections.
-  FileDescriptor supervision_socket;
-  std::map<uint32_t, std::shared_ptr<CallerProcess>> predecessors_by_thread_id;
+  const FileDescriptor& supervision_socket;
   // If true, the inherited requests fail instead of running again, since one may cause the crashes.
   bool is_crash_loop = false;
 
@@ -81,12 +89,26 @@ class SupervisorLink final : public RestartRecorder {
     }
   };
 
+  struct ProcessRecord {
+    uint32_t process_id = 0;
+    uint64_t start_ticks = 0;
+
+    std::pair<uint32_t, uint64_t> get_key() const { return {process_id, start_ticks}; }
+  };
+
   static constexpr size_t kMaxNodeNameBytes = 63;
 
-  DoubleBuffer<JournalTail>* journal_tail_ = map_shared_array<DoubleBuffer<JournalTail>>(1);
-  DoubleBuffer<DurableView>* durable_view_ = map_shared_array<DoubleBuffer<DurableView>>(1);
-  size_t* failed_start_count_ = map_shared_array<size_t>(1);
-  char* node_name_ = map_shared_array<char>(kMaxNodeNameBytes + 1);
+  struct Fields {
+    DoubleBuffer<JournalTail> journal_tail;
+    DoubleBuffer<DurableView> durable_view;
+    size_t failed_start_count;
+    std::array<char, kMaxNodeNameBytes + 1> node_name;
+  };
+
+  SharedMemory memory_;
+  Fields* fields_ = memory_.map_array<Fields>(1);
+  SharedTable<ProcessRecord> node_processes_;
+  std::map<uint32_t, std::shared_ptr<CallerProcess>> predecessors_by_thread_id_;
   SharedTable<KeyedLockHolder> lock_holders_;
   SharedTable<SurvivingHolderRecord> surviving_holders_;
 };

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
 #include <bit>
 
@@ -30,7 +31,9 @@ class ConnectionStateTest : public testing::Test {
     return header;
   }
 
-  ConnectionState state_;
+  FileDescriptor file_{memfd_create("state", MFD_CLOEXEC)};
+  SharedMemory memory_{file_.get()};
+  ConnectionState state_{memory_, /*listing_file=*/-1};
   SocketPair sockets_ = create_socket_pair().value();
   uint64_t last_request_id_ = 0;
 };
@@ -49,6 +52,23 @@ TEST_F(ConnectionStateTest, ReplayedJournalDecidesEachChange) {
   EXPECT_EQ(requests[0].outcome, RequestRecord::Outcome::kCommitted);
   EXPECT_EQ(requests[1].outcome, RequestRecord::Outcome::kNoEffect);
   EXPECT_EQ(requests[2].outcome, RequestRecord::Outcome::kUnknown);
+}
+
+TEST_F(ConnectionStateTest, OpensAreRefusedBeforeTheHandleTableOverflows) {
+  const FileDescriptor sink(open("/dev/null", O_WRONLY | O_CLOEXEC));
+  uint64_t handle_count = 0;
+  for (; state_.has_capacity_for(FUSE_OPEN) && !state_.has_overflowed(); ++handle_count) {
+    state_.write_reply(sink.get(), receive_request(FUSE_OPEN), 0,
+                       get_struct_bytes(fuse_open_out{.fh = handle_count + 1}));
+  }
+  EXPECT_FALSE(state_.has_overflowed());
+  EXPECT_GT(handle_count, 2'000'000);
+  EXPECT_FALSE(state_.has_capacity_for(FUSE_CREATE));
+  EXPECT_TRUE(state_.has_capacity_for(FUSE_LOOKUP));
+  EXPECT_TRUE(state_.has_capacity_for(FUSE_RELEASE));
+  state_.write_reply(sink.get(),
+                     receive_request(FUSE_RELEASE, get_struct_bytes(fuse_release_in{.fh = 1})), 0);
+  EXPECT_TRUE(state_.has_capacity_for(FUSE_OPEN));
 }
 
 }  // namespace

@@ -1,0 +1,30 @@
+#pragma once
+
+// The restart tables' memory: a file in memory that the supervisor maps before it forks. A later
+// supervisor of the same program finds each array again by mapping them in the same order.
+
+#include <boost/noncopyable.hpp>
+#include <cstddef>
+
+namespace tandemfs {
+
+class SharedMemory : boost::noncopyable {
+ public:
+  // `file` is a memfd, which must stay open during each map_array.
+  explicit SharedMemory(int file) : file_(file) {}
+
+  // Returns the next `count` objects, which are zeroed in a new file and stay mapped until the
+  // process exits. Only the pages that are used take memory. Throws std::system_error.
+  template <typename T>
+  T* map_array(size_t count) {
+    return static_cast<T*>(map_bytes(count * sizeof(T)));
+  }
+
+ private:
+  void* map_bytes(size_t byte_count);
+
+  int file_;
+  size_t mapped_bytes_ = 0;
+};
+
+}  // namespace tandemfs
