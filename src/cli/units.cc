@@ -68,7 +68,8 @@ std::string format_size(uint64_t bytes) {
   constexpr std::array kSuffixes = {"B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"};
   auto value = static_cast<double>(bytes);
   size_t suffix_index = 0;
-  for (; value >= 1024; value /= 1024) {
+  while (value >= 1024) {
+    value /= 1024;
     ++suffix_index;
   }
   return fmt::format("{:.4g} {}", value, kSuffixes[suffix_index]);

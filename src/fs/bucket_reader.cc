@@ -16,8 +16,6 @@ constexpr size_t kMaxSparseDirectoryCount = 4096;
 constexpr Duration kSparseStateLifetime = std::chrono::seconds(10);
 constexpr size_t kEmptyBucketBytes = sizeof(PageHeader) + sizeof(DirectoryFields);
 
-// The window grows by one with each bucket, so the first buckets do not queue behind the rest.
-constexpr size_t kInitialWindowSize = 32;
 // 2 MiB of pages. The scan runs at full speed while no bucket takes over 5 ms.
 constexpr size_t kMaxWindowSize = 512;
 constexpr ptrdiff_t kPrefetchedIndexCount = 4;
@@ -86,7 +84,7 @@ Task<Status> collect_buckets(const Directory& directory, const DirectoryNode& no
 }  // namespace
 
 BucketReader::BucketReader(Session& session, const Inode& directory, const DirectoryNode& root)
-    : session_(session), directory_(directory.id), max_window_size_(kInitialWindowSize) {
+    : session_(session), directory_(directory.id) {
   const auto children = decode_children(root);
   uses_snapshots_ =
       !session.node.options.optimizations.disables_snapshot_listing && children &&

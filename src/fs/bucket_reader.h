@@ -51,7 +51,8 @@ class BucketReader {
   std::deque<PendingBucket> unrequested_;  // From the last index page that was read.
   uint64_t next_index_hash_ = 0;           // The first hash after those children.
   std::deque<PendingBucket> window_;
-  size_t max_window_size_;
+  // Grows by one with each bucket, so the first buckets do not queue behind the rest.
+  size_t max_window_size_ = 32;
   WaitQueue front_completed_;
   TaskScope scope_;
 };

@@ -1,12 +1,10 @@
 #include "fuse/caller_mounts.h"
 
-#include <sys/sysmacros.h>
 #include <unistd.h>
 
-#include <cstdio>
 #include <set>
-#include <sstream>
 
+#include "fuse/mount_table.h"
 #include "fuse/thread_files.h"
 
 namespace tandemfs {
@@ -25,18 +23,12 @@ bool has_single_uncovered_mount(pid_t thread_id, dev_t device) {
   if (!is_root_directory_unchanged(thread_id) || !is_in_own_user_namespace(thread_id)) {
     return false;
   }
-  std::set<unsigned> mount_ids;
-  std::set<unsigned> parent_ids;
-  std::istringstream table(read_thread_table(thread_id, "mountinfo"));
-  for (std::string line; std::getline(table, line);) {
-    unsigned id = 0, parent_id = 0, major_number = 0, minor_number = 0;
-    if (std::sscanf(line.c_str(), "%u %u %u:%u", &id, &parent_id, &major_number, &minor_number) !=
-        4) {
-      return false;
-    }
-    parent_ids.insert(parent_id);
-    if (makedev(major_number, minor_number) == device) {
-      mount_ids.insert(id);
+  std::set<int> mount_ids;
+  std::set<int> parent_ids;
+  for (const MountEntry& mount : read_mount_table(thread_id)) {
+    parent_ids.insert(mount.parent_id);
+    if (mount.device == device) {
+      mount_ids.insert(mount.id);
     }
   }
   return mount_ids.size() == 1 && !parent_ids.contains(*mount_ids.begin());

@@ -42,9 +42,9 @@ Task<bool> is_revalidation_before_getattr(pid_t thread_id) {
 
 bool may_have_mount_point(pid_t thread_id, std::span<const std::string> names) {
   const auto mounts = read_mount_table(thread_id);
-  return !mounts || std::ranges::any_of(*mounts, [&](const MountEntry& mount) {
-    return std::ranges::count(names, mount.path.filename().string()) != 0;
-  });
+  return mounts.empty() || std::ranges::any_of(mounts, [&](const MountEntry& mount) {
+           return std::ranges::count(names, mount.path.filename().string()) != 0;
+         });
 }
 
 }  // namespace tandemfs

@@ -33,7 +33,7 @@ dev_t get_device(const FileDescriptor& file) {
 
 std::vector<std::filesystem::path> list_tandemfs_mount_points() {
   std::vector<std::filesystem::path> paths;
-  for (const MountEntry& mount : read_mount_table().value_or(std::vector<MountEntry>())) {
+  for (const MountEntry& mount : read_mount_table(gettid())) {
     if (mount.is_tandemfs) {
       paths.push_back(mount.path);
     }

@@ -1,73 +1,28 @@
 #include "fuse/mount_table.h"
 
 #include <fmt/format.h>
-#include <mntent.h>
-#include <sys/sysmacros.h>
+#include <libmount.h>
 
 #include <algorithm>
-#include <climits>
 #include <map>
 #include <memory>
-#include <sstream>
-
-#include "fuse/thread_files.h"
 
 namespace tandemfs {
 namespace {
 
-std::optional<std::vector<MountEntry>> read_table_file(const std::string& path) {
-  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent(path.c_str(), "re"), endmntent);
-  if (!table) {
-    return std::nullopt;
-  }
-  std::vector<MountEntry> mounts;
-  mntent entry{};
-  char buffer[4 * PATH_MAX];
-  while (getmntent_r(table.get(), &entry, buffer, sizeof(buffer)) != nullptr) {
-    mounts.push_back({entry.mnt_dir, std::string_view(entry.mnt_type) == "fuse.tandemfs"});
-  }
-  return mounts;
-}
-
-// As in mountinfo.
-std::string escape_path(const std::filesystem::path& path) {
-  std::string text;
-  for (const char byte : path.native()) {
-    const bool is_special = byte == ' ' || byte == '\t' || byte == '\n' || byte == '\\';
-    text += is_special ? fmt::format("\\{:03o}", static_cast<int>(byte)) : std::string(1, byte);
-  }
-  return text;
-}
-
-// Returns the escaped paths of the mount points on `device`, from the root of that filesystem.
+// Returns the paths of the mount points on `device`, from the root of that filesystem.
 std::vector<std::string> list_submount_paths(pid_t thread_id, dev_t device) {
-  struct Mount {
-    uint64_t parent_id = 0;
-    std::string device;
-    std::string root;
-    std::string mount_point;
-  };
-  std::map<uint64_t, Mount> mounts;
-  std::istringstream table(read_thread_table(thread_id, "mountinfo"));
-  uint64_t id = 0;
-  Mount mount;
-  // operator>> would also end a path at CR, VT or FF, which mountinfo does not escape.
-  const auto read_path = [&](std::string& path) {
-    return !std::getline(table >> std::ws, path, ' ').fail();
-  };
-  for (std::string rest; table >> id >> mount.parent_id >> mount.device && read_path(mount.root) &&
-                         read_path(mount.mount_point);
-       std::getline(table, rest)) {
-    mounts[id] = mount;
+  const std::vector<MountEntry> mounts = read_mount_table(thread_id);
+  std::map<int, const MountEntry*> parents;
+  for (const MountEntry& mount : mounts) {
+    if (mount.device == device) {
+      parents[mount.id] = &mount;
+    }
   }
-  const std::string expected_device = fmt::format("{}:{}", major(device), minor(device));
   std::vector<std::string> paths;
-  for (const auto& [child_id, child] : mounts) {
-    if (const auto parent = mounts.find(child.parent_id);
-        parent != mounts.end() && parent->second.device == expected_device) {
-      using Path = std::filesystem::path;
-      paths.push_back(Path(parent->second.root) /
-                      Path(child.mount_point).lexically_relative(parent->second.mount_point));
+  for (const MountEntry& child : mounts) {
+    if (const auto parent = parents.find(child.parent_id); parent != parents.end()) {
+      paths.push_back(parent->second->root / child.path.lexically_relative(parent->second->path));
     }
   }
   return paths;
@@ -75,12 +30,22 @@ std::vector<std::string> list_submount_paths(pid_t thread_id, dev_t device) {
 
 }  // namespace
 
-std::optional<std::vector<MountEntry>> read_mount_table() {
-  return read_table_file("/proc/self/mounts");
-}
-
-std::optional<std::vector<MountEntry>> read_mount_table(pid_t thread_id) {
-  return read_table_file(fmt::format("/proc/{0}/task/{0}/mounts", thread_id));
+std::vector<MountEntry> read_mount_table(pid_t thread_id) {
+  const std::string path = fmt::format("/proc/{0}/task/{0}/mountinfo", thread_id);
+  const std::unique_ptr<libmnt_table, decltype(&mnt_unref_table)> table(
+      mnt_new_table_from_file(path.c_str()), mnt_unref_table);
+  const std::unique_ptr<libmnt_iter, decltype(&mnt_free_iter)> iterator(
+      mnt_new_iter(MNT_ITER_FORWARD), mnt_free_iter);
+  std::vector<MountEntry> mounts;
+  for (libmnt_fs* mount = nullptr; mnt_table_next_fs(table.get(), iterator.get(), &mount) == 0;) {
+    mounts.push_back({.id = mnt_fs_get_id(mount),
+                      .parent_id = mnt_fs_get_parent_id(mount),
+                      .device = mnt_fs_get_devno(mount),
+                      .root = mnt_fs_get_root(mount),
+                      .path = mnt_fs_get_target(mount),
+                      .is_tandemfs = mnt_fs_match_fstype(mount, "fuse.tandemfs") == 1});
+  }
+  return mounts;
 }
 
 bool has_submount(pid_t thread_id, dev_t device) {
@@ -88,7 +53,7 @@ bool has_submount(pid_t thread_id, dev_t device) {
 }
 
 bool has_submount_below(pid_t thread_id, dev_t device, const std::filesystem::path& directory) {
-  const std::string prefix = escape_path(directory / "");
+  const std::string prefix = directory / "";
   return std::ranges::any_of(list_submount_paths(thread_id, device),
                              [&](const std::string& path) { return path.starts_with(prefix); });
 }

@@ -3,20 +3,21 @@
 #include <sys/types.h>
 
 #include <filesystem>
-#include <optional>
 #include <vector>
 
 namespace tandemfs {
 
 struct MountEntry {
+  int id = 0;
+  int parent_id = 0;
+  dev_t device = 0;
+  std::filesystem::path root;  // The mounted directory, from the root of its filesystem.
   std::filesystem::path path;
   bool is_tandemfs = false;
 };
 
-// These return the mounts of this process's or the thread's namespace, or nullopt if procfs does
-// not show them.
-std::optional<std::vector<MountEntry>> read_mount_table();
-std::optional<std::vector<MountEntry>> read_mount_table(pid_t thread_id);
+// Returns the mounts of the thread's namespace. The result is empty if procfs does not show them.
+std::vector<MountEntry> read_mount_table(pid_t thread_id);
 
 // Whether procfs shows a mount inside a mount of `device` in the thread's namespace.
 bool has_submount(pid_t thread_id, dev_t device);

@@ -1,22 +1,20 @@
 #include "cli/local/mounts.h"
 
 #include <fmt/format.h>
-#include <mntent.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
 
-#include "base/check.h"
 #include "cli/local/process.h"
+#include "fuse/mount_table.h"
 
 namespace tandemfs {
 
 std::multimap<uint32_t, std::filesystem::path> list_mounts(const ClusterDirectory& directory) {
-  FILE* const table = setmntent("/proc/self/mounts", "re");
-  CHECK(table != nullptr);
   std::multimap<uint32_t, std::filesystem::path> mounts;
-  while (const mntent* entry = getmntent(table)) {
-    const std::filesystem::path path = entry->mnt_dir;
+  for (const MountEntry& mount : read_mount_table(gettid())) {
+    const std::filesystem::path& path = mount.path;
     const std::string name = path.filename();
     uint32_t node_id = 0;
     uint32_t mount_index = 0;
@@ -24,12 +22,10 @@ std::multimap<uint32_t, std::filesystem::path> list_mounts(const ClusterDirector
     if (const char* suffix = std::from_chars(name.data(), end, node_id).ptr; suffix != end) {
       std::from_chars(suffix + 1, end, mount_index);
     }
-    if (std::string_view(entry->mnt_type) == "fuse.tandemfs" &&
-        path == directory.get_mount_point(node_id, mount_index)) {
+    if (mount.is_tandemfs && path == directory.get_mount_point(node_id, mount_index)) {
       mounts.emplace(node_id, path);
     }
   }
-  endmntent(table);
   return mounts;
 }
 

@@ -44,10 +44,6 @@ class ShortageTest : public FaultInjectionTest {
     EXPECT_TRUE(run(1, get_node(1).read(orphan, 0, 7)));
   }
 
-  VolumeStatistics get_statistics(uint32_t node) {
-    return run(node, get_node(node).get_statistics()).value();
-  }
-
   InodeId file;
   InodeId orphan;
   InodeId closed_inode;

@@ -30,6 +30,10 @@ TEST(MountTableTest, FindsAMountBelowANameWithWhitespace) {
       EXPECT_TRUE(has_submount_below(gettid(), status.st_dev, "/" + name))
           << "character " << static_cast<int>(character);
     }
+    const std::filesystem::path suffixed_path = root / "a (deleted)";
+    std::filesystem::create_directory(suffixed_path);
+    ASSERT_EQ(mount("none", suffixed_path.c_str(), "tmpfs", 0, nullptr), 0);
+    EXPECT_EQ(read_mount_table(gettid()).back().path, suffixed_path);
   }).join();
 }
 
