@@ -123,3 +123,14 @@ but a rename of the file gave EIO, which lasts until a truncation. The kernel's 
 Of the change for holders that are not killed: 300 idle processes that had the locked file open, and 16 that kept opening it, got no EIO
 when its holder lost the lock. A restart of the node's process [ended the refusal](142-restart-forgets-former-holders.md). The two tests that now expect EIO
 after the close are as strict as before.
+
+## Verdict: legal, and the tag is deleted
+
+In the remaining case the writer had closed the lock's descriptor, and the process that set the lock had exited. On ext4 that close releases the lock, and the
+same script writes while another process holds it. `Ext4ComparisonTest.OrphanWithoutTheDescriptorOfALockCanWrite` runs it on both filesystems, and replaces
+the expected failure and `OrphanOfALockHolderTest`. With the tag, it failed: the orphan got an EIO that no local disk gives.
+
+The `RLIMIT_LOCKS` tag changed a limit of another program, needed `CAP_SYS_RESOURCE`, and scanned all processes after each holder's exit.
+[experiments/hidden_callers](../../experiments/hidden_callers/) has it. Processes that have the description are killed or refused as before, and so are their later
+descendants while the ancestor runs. Two alternatives were rejected without a trial: killing the cgroup would bring back [100](100-lost-lock-harms-other-processes.md),
+and failing every older process would hit bystanders and miss later children.

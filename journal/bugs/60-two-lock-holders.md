@@ -85,3 +85,9 @@ Another tester saw a former holder write after a kill of the node's process
 Another tester checked the close before the next mount with 69 processes: three kinds of lock, held in 4 ways and given up in 19, among them `exec`, `dup2`,
 another thread's close and a child's unlock. After each of six ways to end the node, the 12 holders were killed and no other process was.
 A process that had reused a holder's ID survived, and so did one that had closed its file after a lazy unmount.
+
+## Verdict: legal
+
+A process that closes an inherited descriptor while its node is down can write afterwards. It has given the lock up, as it would have on ext4.
+`Ext4ComparisonTest.ProcessThatHasClosedAnInheritedLockCanWrite` shows both, and replaces the expected failure. Holders outside the node's PID namespace
+no longer exist, because such callers are [refused](../unidentified-callers.md).

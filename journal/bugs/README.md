@@ -24,12 +24,10 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 40 | [One user's open, unlinked files fail others' unlinks](40-open-files-fill-the-orphan-table.md) |
 | 42 | [A server fault lost stores to a shared mapping](42-server-fault-loses-stores.md) |
 | 43 | [A node's failure leaves only some of its dirty pages](43-partial-write-back.md) |
-| 44 | [The former holder of a file lock ran on](44-former-lock-holder.md) |
 | 45 | [Data that is read into a shared mapping is lost](45-read-into-mapping.md) |
 | 55 | [A moved directory listed as empty](55-live-directory-dead.md) |
 | 58 | [Wrong directory attributes, and replaced ACLs](58-directory-attributes-and-acls.md) |
 | 59 | [Mounts inside the volume were detached](59-mounts-detached.md) |
-| 60 | [Two processes held one exclusive lock](60-two-lock-holders.md) |
 | 61 | [Mappings stayed stale on a paused node, or without the notifier](61-stale-pages.md) |
 | 67 | [Killing all of a node's processes hangs its callers](67-killed-service-hangs.md) |
 | 69 | [A failed flush failed all reads, and a failed discard fenced the node](69-failed-flush-and-discard.md) |
@@ -83,6 +81,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 38 | [Swapped `lock_servers` hung a node, and a FUSE abort gave exit code 0](38-swapped-servers-and-fuse-abort.md) |
 | 39 | [Daemons exited for transient faults, and ran on after permanent ones](39-daemon-exits.md) |
 | 41 | [A path led to another directory after a move](41-cached-entry-wrong-directory.md) |
+| 44 | [The former holder of a file lock ran on](44-former-lock-holder.md) |
 | 46 | [Writes to a fragmented, preallocated file read as zeros](46-preallocated-writes-lost.md) |
 | 47 | [A rejoin discards a returned write for lack of space](47-rejoin-discards-write.md) |
 | 48 | [A repair or a duplicate node id loses returned calls](48-repair-loses-returned-calls.md) |
@@ -94,6 +93,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 54 | [A mount with `-o ro` accepted writes at first](54-read-only-mount-was-writable.md) |
 | 56 | [A listing across a fence omitted the target of a rename](56-fenced-listing-omits-target.md) |
 | 57 | [Spurious errors around symbolic links and repeated lookups](57-miscounted-restart.md) |
+| 60 | [Two processes held one exclusive lock](60-two-lock-holders.md) |
 | 62 | [Open, unlinked files were freed after a block server restart](62-reloaded-orphans-freed-early.md) |
 | 63 | [Five small wrong answers](63-small-differences.md) |
 | 64 | [A directory move deadlocked a busy mount](64-move-deadlocks-mount.md) |

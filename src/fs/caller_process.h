@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <set>
 
 namespace tandemfs {
@@ -20,11 +19,6 @@ class CallerProcess {
   // Whether the thread belongs to a child that was forked after the construction of this object, or
   // to a descendant of such a child.
   virtual bool has_later_descendant(uint32_t thread_id) const = 0;
-  // Gives the process a number that its later descendants inherit, and keep as orphans. Returns
-  // that tag, or 0 if setting it is not permitted.
-  virtual uint64_t set_ancestry_tag() = 0;
-  // Returns nullopt once the process has been reaped.
-  virtual std::optional<uint64_t> read_ancestry_tag() const = 0;
   // Sends SIGKILL. Returns false if that is not permitted, or if the process has been reaped.
   virtual bool send_kill_signal() = 0;
 };

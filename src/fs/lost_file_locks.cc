@@ -38,16 +38,6 @@ void LostFileLocks::add_lock(const FileLockOwner& owner, const FileLockHolder& h
   owner_ids_.insert(owner.id);
   uids_.insert(holder.uid);
   ++loss_count_;
-  if (inspector_ != nullptr && holder.thread_id == 0 &&
-      hidden_holder_uids_.insert(holder.uid).second) {
-    spdlog::warn(
-        "user {} lost a file lock outside the node's PID namespace; such callers get EIO "
-        "until the node is mounted again; stop the lock's holders first",
-        holder.uid);
-    if (restart_recorder_ != nullptr) {
-      restart_recorder_->record_surviving_holder({.uid = holder.uid});
-    }
-  }
 }
 
 void LostFileLocks::remove_lock(const FileLockOwner& owner) {
@@ -142,19 +132,12 @@ void LostFileLocks::add_surviving_holder(const std::shared_ptr<CallerProcess>& p
   refuse_calls(process);
   // Every later service is a descendant of init.
   if (is_refused(process->get_id()) && process->get_id() != kInitProcessId) {
-    add_surviving_holder({.process_id = process->get_id(),
-                          .open_ticks = process->get_open_ticks(),
-                          .ancestry_tag = process->set_ancestry_tag()},
-                         process);
+    add_surviving_holder({process->get_id(), process->get_open_ticks()}, process);
   }
 }
 
 void LostFileLocks::add_surviving_holder(const SurvivingHolderRecord& record,
                                          const std::shared_ptr<CallerProcess>& process) {
-  if (record.process_id == 0) {
-    hidden_holder_uids_.insert(record.uid);
-    return;
-  }
   start_exit_polling();
   surviving_holders_[record.get_key()] = {record, process};
   ++found_holder_count_;
@@ -169,47 +152,10 @@ void LostFileLocks::add_surviving_holder(const SurvivingHolderRecord& record,
 }
 
 bool LostFileLocks::is_descendant_of_surviving_holder(const CallerProcess& process) const {
-  const uint64_t tag = surviving_holders_.empty() ? 0 : process.read_ancestry_tag().value_or(0);
   return std::ranges::any_of(surviving_holders_, [&](const auto& entry) {
     const SurvivingHolder& holder = entry.second;
-    return (tag != 0 && tag == holder.record.ancestry_tag) ||
-           (holder.process && holder.process->has_later_descendant(process.get_id()));
+    return holder.process && holder.process->has_later_descendant(process.get_id());
   });
-}
-
-bool LostFileLocks::has_running_holder(uint32_t process_id, uint64_t ancestry_tag) const {
-  return std::any_of(surviving_holders_.lower_bound({process_id, 0, 0}),
-                     surviving_holders_.lower_bound({process_id + 1, 0, 0}),
-                     [&](const auto& entry) {
-                       const SurvivingHolder& holder = entry.second;
-                       return holder.record.ancestry_tag == ancestry_tag && holder.process &&
-                              holder.process->has_thread(process_id);
-                     });
-}
-
-// Repeats the scan for the new processes after one was unreadable, because that may have forked.
-Task<> LostFileLocks::add_tagged_processes(std::set<uint64_t> ancestry_tags) {
-  std::set<uint32_t> previous_ids;
-  for (bool is_complete = ancestry_tags.empty(); !std::exchange(is_complete, true);) {
-    std::set<uint32_t> process_ids = inspector_->list_process_ids();
-    for (const uint32_t id : process_ids) {
-      if (previous_ids.contains(id)) {
-        continue;
-      }
-      const std::shared_ptr<CallerProcess> process = inspector_->open_process(id);
-      const std::optional<uint64_t> tag = process ? process->read_ancestry_tag() : std::nullopt;
-      if (!tag) {
-        is_complete = false;
-      } else if (ancestry_tags.contains(*tag) && !has_running_holder(id, *tag)) {
-        spdlog::warn("process {} descends from a former lock holder; its calls fail with EIO", id);
-        add_surviving_holder(
-            {.process_id = id, .open_ticks = process->get_open_ticks(), .ancestry_tag = *tag},
-            process);
-      }
-      co_await sleep_for(Duration::zero());
-    }
-    previous_ids = std::move(process_ids);
-  }
 }
 
 // Precedes each insertion into refused_threads_ or surviving_holders_.
@@ -231,33 +177,27 @@ bool LostFileLocks::is_refused(uint32_t thread_id) const {
   return entry != refused_threads_.end() && entry->second->has_thread(thread_id);
 }
 
+void LostFileLocks::erase_exited_holders() {
+  std::erase_if(surviving_holders_, [this](const auto& entry) {
+    const SurvivingHolder& holder = entry.second;
+    if (holder.process && holder.process->has_thread(holder.record.process_id)) {
+      return false;
+    }
+    for (SurvivingHolderRecorder* const recorder : {restart_recorder_, mount_recorder_}) {
+      if (recorder != nullptr) {
+        recorder->erase_surviving_holder(holder.record);
+      }
+    }
+    return true;
+  });
+}
+
 Task<> LostFileLocks::erase_exited_threads() {
   while (!refused_threads_.empty() || !surviving_holders_.empty()) {
     co_await sleep_for(kExitPollInterval);
-    co_await erase_exited_holders();
+    erase_exited_holders();
     std::erase_if(refused_threads_,
                   [](const auto& entry) { return !entry.second->has_thread(entry.first); });
-  }
-}
-
-Task<> LostFileLocks::erase_exited_holders() {
-  std::vector<SurvivingHolderRecord> records;
-  std::set<uint64_t> ancestry_tags;
-  for (const auto& [key, holder] : surviving_holders_) {
-    if (!holder.process || !holder.process->has_thread(holder.record.process_id)) {
-      records.push_back(holder.record);
-      ancestry_tags.insert(holder.record.ancestry_tag);
-    }
-  }
-  ancestry_tags.erase(0);
-  co_await add_tagged_processes(std::move(ancestry_tags));
-  for (const SurvivingHolderRecord& record : records) {
-    surviving_holders_.erase(record.get_key());
-    for (SurvivingHolderRecorder* const recorder : {restart_recorder_, mount_recorder_}) {
-      if (recorder != nullptr) {
-        recorder->erase_surviving_holder(record);
-      }
-    }
   }
 }
 
@@ -403,10 +343,6 @@ Task<LostFileLocks::Relation> LostFileLocks::inspect_caller(Writer caller) {
 Task<LostFileLocks::Relation> LostFileLocks::classify_writer(Writer writer) {
   if (is_refused(writer.thread_id) || owner_ids_.contains(writer.file.lock_owner)) {
     co_return Relation::kFormerHolder;
-  }
-  if (writer.thread_id == 0 &&
-      (hidden_holder_uids_.contains(writer.uid) || hidden_holder_uids_.contains(0))) {
-    co_return Relation::kPossibleHolder;
   }
   if (handles_.contains(writer.file.handle)) {
     const Relation relation = co_await inspect_caller(writer);

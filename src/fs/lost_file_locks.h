@@ -7,7 +7,8 @@
 // process's lock, and each process that has the open file description of any other lock. A caller
 // that may be a former holder, but cannot be identified as one, is not killed and gets EIO. So does
 // one that the lock's user may not signal, since any user can pass a description on. Such a
-// *surviving holder* gets EIO until it exits, and so do the processes that it starts. See
+// *surviving holder* gets EIO until it exits, and so do the processes that it starts, while it is
+// their ancestor. See
 // journal/bugs/44-former-lock-holder.md.
 
 #include <map>
@@ -75,19 +76,16 @@ class ProcessInspector {
 struct FileLockHolder {
   std::set<uint64_t> handles;  // Through which it has set a lock.
   uint32_t uid = 0;
-  uint32_t process_id = 0;  // 0 for flock, and outside the node's PID namespace.
+  uint32_t process_id = 0;  // 0 for flock.
   uint32_t thread_id = 0;
 };
 
 struct SurvivingHolderRecord {
-  uint32_t process_id = 0;  // 0 for all callers of `uid` outside the node's PID namespace.
-  uint32_t uid = 0;
-  // These two are as in CallerProcess.
-  uint64_t open_ticks = 0;
-  uint64_t ancestry_tag = 0;
+  uint32_t process_id = 0;
+  uint64_t open_ticks = 0;  // As in CallerProcess.
 
-  using Key = std::tuple<uint32_t, uint32_t, uint64_t>;
-  Key get_key() const { return {process_id, uid, open_ticks}; }
+  using Key = std::pair<uint32_t, uint64_t>;
+  Key get_key() const { return {process_id, open_ticks}; }
 };
 
 // Keeps the surviving holders for the node's later processes.
@@ -103,7 +101,7 @@ class LostFileLocks {
  public:
   void set_process_inspector(ProcessInspector& inspector) { inspector_ = &inspector; }
   void set_restart_recorder(SurvivingHolderRecorder* recorder) { restart_recorder_ = recorder; }
-  // For the next mount. It gets no holder outside the node's PID namespace.
+  // For the next mount.
   void set_mount_recorder(SurvivingHolderRecorder& recorder) { mount_recorder_ = &recorder; }
   // Whether ProcessSnapshot::has_disconnected_file may be true for some process.
   void set_has_disconnected_files(bool has_files) { has_disconnected_files_ = has_files; }
@@ -136,7 +134,7 @@ class LostFileLocks {
   // If false, check_call succeeds.
   bool must_check_calls() const {
     return !empty() || has_disconnected_files_ || !refused_threads_.empty() ||
-           has_surviving_holders();
+           !surviving_holders_.empty();
   }
   // Fails with EIO if `caller` may be a former holder.
   Task<Status> check_call(Writer caller);
@@ -195,18 +193,12 @@ class LostFileLocks {
                                   const std::optional<ProcessSnapshot>& snapshot,
                                   bool is_scanning) const;
   bool may_be_former_holder(uint32_t uid) const;
-  bool has_surviving_holders() const {
-    return !surviving_holders_.empty() || !hidden_holder_uids_.empty();
-  }
   bool is_descendant_of_surviving_holder(const CallerProcess& process) const;
-  bool has_running_holder(uint32_t process_id, uint64_t ancestry_tag) const;
-  // Adds each process that has one of `ancestry_tags` as a surviving holder, unless it is one.
-  Task<> add_tagged_processes(std::set<uint64_t> ancestry_tags);
   void start_exit_polling();
   void refuse_calls(const std::shared_ptr<CallerProcess>& process);
   bool is_refused(uint32_t thread_id) const;
   Task<> erase_exited_threads();
-  Task<> erase_exited_holders();
+  void erase_exited_holders();
 
   ProcessInspector* inspector_ = nullptr;
   SurvivingHolderRecorder* restart_recorder_ = nullptr;
@@ -224,9 +216,6 @@ class LostFileLocks {
   // By thread ID. erase_exited_threads runs unless it and surviving_holders_ are empty.
   std::map<uint32_t, std::shared_ptr<CallerProcess>> refused_threads_;
   std::map<SurvivingHolderRecord::Key, SurvivingHolder> surviving_holders_;
-  // The users that have lost a lock outside the node's PID namespace. No request reports the exit
-  // of such a holder, so no entry is ever erased.
-  std::set<uint32_t> hidden_holder_uids_;
   uint64_t found_holder_count_ = 0;
   uint64_t scanned_process_count_ = 0;
   uint64_t finished_pass_count_ = 0;

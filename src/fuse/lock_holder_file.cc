@@ -19,11 +19,10 @@ struct LockHolderFileRecord {
     kHolder,
     kProcessLockHolder,
     kSurvivingHolder,
-    kAncestryTag,
-    kLocker
+    kLocker = 6  // 8ce94b6 wrote records of type 5, which are ignored.
   };
 
-  uint64_t number = 0;  // By type: of the device or the inode, the open or start ticks, or the tag.
+  uint64_t number = 0;  // By type: of the device or the inode, or the open or start ticks.
   uint32_t process_id = 0;
   Type type = Type::kFree;
 };
@@ -33,10 +32,8 @@ namespace {
 using Record = LockHolderFileRecord;
 using RecordType = Record::Type;
 
-// Any user can fill /dev/shm, so only a node that cannot write to /run uses it.
 std::filesystem::path get_path_prefix(std::string_view node_name) {
-  return fmt::format("{}/tandemfs-locks.{}.", access("/run", W_OK) == 0 ? "/run" : "/dev/shm",
-                     node_name);
+  return fmt::format("/run/tandemfs-locks.{}.", node_name);
 }
 
 Status write_record(const FileDescriptor& file, const std::string& path, size_t index,
@@ -57,13 +54,12 @@ void parse_records(std::string_view content, bool is_abandoned, AbandonedLocks& 
     } else if (record->type == RecordType::kSurvivingHolder) {
       uint64_t& open_ticks = surviving_holders[record->process_id].open_ticks;
       open_ticks = std::max(open_ticks, record->number);
-    } else if (record->type == RecordType::kAncestryTag) {
-      surviving_holders[record->process_id].ancestry_tag = record->number;
     } else if (record->type == RecordType::kLocker) {
       if (is_abandoned) {
         locks.lockers.emplace(record->process_id, record->number);
       }
-    } else if (record->type != RecordType::kFree) {
+    } else if (record->type == RecordType::kHolder ||
+               record->type == RecordType::kProcessLockHolder) {
       if (record->type == RecordType::kHolder || !is_abandoned) {
         files.inode_numbers.insert(record->number);
       }
@@ -171,14 +167,8 @@ void LockHolderFile::erase_locker(const FileLockOwner& owner, uint32_t thread_id
 }
 
 void LockHolderFile::record_surviving_holder(const SurvivingHolderRecord& holder) {
-  const Status status =
-      insert_record(std::pair(holder.get_key(), false),
-                    {holder.open_ticks, holder.process_id, RecordType::kSurvivingHolder})
-          .and_then([&] {
-            return insert_record(
-                std::pair(holder.get_key(), true),
-                {holder.ancestry_tag, holder.process_id, RecordType::kAncestryTag});
-          });
+  const Status status = insert_record(
+      holder.get_key(), {holder.open_ticks, holder.process_id, RecordType::kSurvivingHolder});
   if (!status) {
     spdlog::error("the next mount will not refuse process {}: {}", holder.process_id,
                   status.error().to_string());
@@ -186,8 +176,7 @@ void LockHolderFile::record_surviving_holder(const SurvivingHolderRecord& holder
 }
 
 void LockHolderFile::erase_surviving_holder(const SurvivingHolderRecord& holder) {
-  erase_record(std::pair(holder.get_key(), false));
-  erase_record(std::pair(holder.get_key(), true));
+  erase_record(holder.get_key());
 }
 
 bool LockHolderFile::is_process_owner(const FileLockOwner& owner, uint32_t thread_id) {

@@ -45,9 +45,7 @@ class LockHolderFile final : public FileLockRecorder, public SurvivingHolderReco
 
  private:
   using LockerKey = std::pair<FileLockOwner, uint32_t>;  // With the process ID.
-  // A surviving holder takes two records, which the flag tells apart.
-  using RecordKey =
-      std::variant<dev_t, FileLockOwner, LockerKey, std::pair<SurvivingHolderRecord::Key, bool>>;
+  using RecordKey = std::variant<dev_t, FileLockOwner, LockerKey, SurvivingHolderRecord::Key>;
 
   Status create_file();
   Status insert_record(const RecordKey& key, const LockHolderFileRecord& record);

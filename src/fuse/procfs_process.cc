@@ -1,7 +1,6 @@
 #include "fuse/procfs_process.h"
 
 #include <fmt/format.h>
-#include <sys/resource.h>
 #include <sys/syscall.h>
 
 #include <charconv>
@@ -84,31 +83,6 @@ class ProcfsProcess final : public CallerProcess {
       origin = read_origin(origin.parent_id);
     }
     return origin.parent_id == id_ && origin.start_ticks >= open_ticks_ && has_thread(id_);
-  }
-
-  // The tag is the soft RLIMIT_LOCKS, which Linux has not enforced since 2.4.25.
-  uint64_t set_ancestry_tag() override {
-    constexpr uint64_t kMinTag = uint64_t{1} << 62;
-    constexpr int kProcessIdBits = 22;
-    const auto id = static_cast<pid_t>(id_);
-    rlimit limit{};
-    if (prlimit(id, RLIMIT_LOCKS, nullptr, &limit) != 0) {
-      return 0;
-    }
-    limit.rlim_cur = kMinTag | (read_origin(id_).start_ticks << kProcessIdBits) | id_;
-    return has_thread(id_) && prlimit(id, RLIMIT_LOCKS, &limit, nullptr) == 0 ? limit.rlim_cur : 0;
-  }
-
-  // Unlike prlimit, this needs no privilege.
-  std::optional<uint64_t> read_ancestry_tag() const override {
-    constexpr std::string_view kLabel = "Max file locks";
-    const std::string text =
-        read_thread_file(FileDescriptor(openat(directory_.get(), "limits", O_RDONLY | O_CLOEXEC)));
-    const size_t index = text.find(kLabel);
-    if (index == std::string::npos) {
-      return std::nullopt;
-    }
-    return is_own_process(id_) ? 0 : std::strtoull(&text[index + kLabel.size()], nullptr, 10);
   }
 
   bool send_kill_signal() override {

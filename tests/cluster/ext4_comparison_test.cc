@@ -65,6 +65,18 @@ TEST_F(Ext4ComparisonTest, ProcessThatHasClosedAnInheritedLockCanWrite) {
       [&] { restart_processes(); });
 }
 
+TEST_F(Ext4ComparisonTest, OrphanWithoutTheDescriptorOfALockCanWrite) {
+  const std::string command =
+      R"((while kill -0 $$ 2>/dev/null; do sleep 0.01; done; write_when_told "$1") &)";
+  expect_write_after_close(reference, reference, command);
+  expect_write_after_close(get_mount(0), get_mount(1), command, [&] {
+    pause_process("node-0");
+    EXPECT_EQ(run_command({"flock", get_mount(1) / "lock", "true"}).exit_code, 0);
+    signal_process("node-0", SIGCONT);
+    EXPECT_TRUE(wait_for_log("node-0", "may have lost a file lock"));
+  });
+}
+
 // The disk of this ext4 is a file of the volume, so one pause stalls both callers.
 TEST_F(Ext4ComparisonTest, KilledCallerExitsOnlyWhenItsStalledDiskAnswers) {
   constexpr const char* kCallerScript = R"py(

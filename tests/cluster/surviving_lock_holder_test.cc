@@ -193,50 +193,6 @@ os.mkdir(sys.argv[2] + "/valid")
   EXPECT_TRUE(std::filesystem::exists(get_mount(0) / "valid"));
 }
 
-// The parameter is the event that follows the holder's exit.
-class OrphanOfALockHolderTest : public ClusterTest,
-                                public testing::WithParamInterface<std::string> {};
-
-// The lock's user may not signal the inner shell, so the node does not kill it.
-TEST_P(OrphanOfALockHolderTest, CannotWrite) {
-  if (geteuid() != 0) {
-    GTEST_SKIP() << "changing the user requires root";
-  }
-  start_cluster({.node_count = 2});
-  constexpr const char* kScript = R"sh(
-exec 8<&0 9>"$1/lock"
-setpriv --reuid=5001 flock 9 && touch "$0/locked"
-until [ -e "$0/lost" ]; do sleep 0.05; done
-mkdir "$1/refused" || echo refused
-exec 9>&-
-(while kill -0 $$; do sleep 0.01; done; touch "$0/orphaned"; cat <&8; mkdir "$1/stale" || echo refused) &
-)sh";
-  Subprocess holder(
-      {"sh", "-c", R"(sh -c "$0" "$@" | cat)", kScript, get_directory(), get_mount(0)});
-  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(get_directory() / "locked"); }));
-  pause_process("node-0");
-  EXPECT_EQ(run_command({"flock", get_mount(1) / "lock", "true"}).exit_code, 0);
-  signal_process("node-0", SIGCONT);
-  write_file(get_directory() / "lost", "");
-  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(get_directory() / "orphaned"); }));
-  if (GetParam() == "restart") {
-    crash_node_process("node-0");
-  } else if (GetParam() == "mount") {
-    kill_processes({"node-0"});
-    restart_processes();
-  } else if (GetParam() == "scan") {
-    EXPECT_TRUE(
-        wait_until([&] { return read_log("node-0").find("descends from") != std::string::npos; }));
-  }
-  EXPECT_EQ(holder.wait_for_exit().output, "refused\nrefused\n");
-  EXPECT_FALSE(std::filesystem::exists(get_mount(1) / "stale"));
-  EXPECT_EQ(run_command({"mkdir", get_mount(0) / "unrelated"}).exit_code, 0);
-}
-
-INSTANTIATE_TEST_SUITE_P(Events, OrphanOfALockHolderTest,
-                         testing::Values("none", "scan", "restart", "mount"),
-                         [](const auto& test) { return test.param; });
-
 class InheritedMappingTest : public ClusterTest, public testing::WithParamInterface<const char*> {};
 
 TEST_P(InheritedMappingTest, ChildThatInheritedOnlyAnUnreadMappingCannotWrite) {

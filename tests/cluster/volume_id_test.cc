@@ -16,8 +16,7 @@ TEST_F(VolumeIdTest, NameOfTheLockHolderFileDoesNotRevealIt) {
   start_cluster({.node_count = 1, .lock_server_count = 1});
   FileDescriptor file = open_file(get_mount(0) / "file", O_WRONLY | O_CREAT);
   ASSERT_EQ(flock(file.get(), LOCK_EX), 0);
-  const std::vector<std::string> names =
-      list_names(access("/run", W_OK) == 0 ? "/run" : "/dev/shm");
+  const std::vector<std::string> names = list_names("/run");
   file = FileDescriptor();
   stop_cluster();
   const std::string volume_id =

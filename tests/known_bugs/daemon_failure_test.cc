@@ -73,29 +73,6 @@ TEST_F(DaemonFailureTest, BlockedTemporaryFileDoesNotStallOtherCalls) {
   EXPECT_KNOWN_BUG(208, result == 0);
 }
 
-// The shell has not set the lock, and while no process of the node runs, nothing can observe that
-// it has the descriptor.
-TEST_F(DaemonFailureTest, CloseBeforeTheNextMountDoesNotEndTheLossOfALock) {
-  start_cluster({.node_count = 1, .lock_server_count = 1});
-  constexpr const char* kScript = R"sh(
-exec 9>"$1/lock"
-flock 9 && : >"$0/locked"
-until [ -e "$0/killed" ]; do sleep 0.05; done
-exec 9>&-
-: >"$0/closed"
-read line
-mkdir "$1/stale"
-)sh";
-  Subprocess holder({"sh", "-c", kScript, get_directory(), get_mount(0)});
-  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(get_directory() / "locked"); }));
-  kill_processes({"node-0"});
-  write_file(get_directory() / "killed", "");
-  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(get_directory() / "closed"); }));
-  restart_processes();
-  holder.wait_for_exit();
-  EXPECT_KNOWN_BUG(60, !std::filesystem::exists(get_mount(0) / "stale"));
-}
-
 TEST_F(DaemonFailureTest, MappingIsNotStaleIfNotifierAndWatchdogDieDuringAPause) {
   start_cluster({.node_count = 2, .lock_server_count = 1});
   write_file(get_mount(0) / "file", "old");

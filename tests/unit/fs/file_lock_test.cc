@@ -32,8 +32,6 @@ struct FakeProcess final : CallerProcess {
   std::set<uint32_t> list_thread_ids() const override { return {id}; }
   bool has_thread(uint32_t thread_id) const override { return thread_id == id; }
   bool has_later_descendant(uint32_t /*thread_id*/) const override { return false; }
-  uint64_t set_ancestry_tag() override { return 0; }
-  std::optional<uint64_t> read_ancestry_tag() const override { return 0; }
   bool send_kill_signal() override { return !std::exchange(is_killed, true); }
 
   uint32_t id = 0;

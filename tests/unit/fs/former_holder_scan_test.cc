@@ -13,7 +13,6 @@ using namespace std::chrono_literals;
 
 constexpr uint32_t kHolderId = 100;  // The last process of the machine.
 constexpr uint64_t kLockHandle = 7;
-constexpr uint64_t kAncestryTag = 9;  // Of every process.
 
 class SingleThreadedProcess final : public CallerProcess {
  public:
@@ -27,8 +26,6 @@ class SingleThreadedProcess final : public CallerProcess {
     return thread_id == id_ && running_ids_.contains(id_);
   }
   bool has_later_descendant(uint32_t /*thread_id*/) const override { return false; }
-  uint64_t set_ancestry_tag() override { return 0; }
-  std::optional<uint64_t> read_ancestry_tag() const override { return kAncestryTag; }
   bool send_kill_signal() override { return running_ids_.erase(id_) != 0; }
 
  private:
@@ -91,8 +88,7 @@ TEST(FormerHolderScanTest, KillsTheHolderFirstAlthoughTheScanOutlastsTheTimeout)
   EXPECT_FALSE(inspector.list_process_ids().contains(kHolderId));
 }
 
-// Each exit starts a scan for the tag, and each record keeps a descriptor open.
-TEST(FormerHolderScanTest, RecordsEachDescendantOnce) {
+TEST(FormerHolderScanTest, ErasesTheRecordOfASurvivingHolderWhenItExits) {
   Simulator simulator(1);
   SlowInspector inspector;
   HolderIdRecorder recorder;
@@ -100,14 +96,14 @@ TEST(FormerHolderScanTest, RecordsEachDescendantOnce) {
   locks.set_process_inspector(inspector);
   locks.set_mount_recorder(recorder);
   const auto run_test = [&]() -> Task<> {
-    locks.add_surviving_holder({.process_id = kHolderId, .ancestry_tag = kAncestryTag},
-                               inspector.open_process(kHolderId));
-    for (uint32_t id = kHolderId; id > kHolderId - 3; --id) {
-      inspector.open_process(id)->send_kill_signal();
-      co_await sleep_for(5s);
-      EXPECT_TRUE(std::ranges::equal(recorder.process_ids, inspector.list_process_ids()))
-          << recorder.process_ids.size() << " records after the exit of process " << id;
-    }
+    const std::shared_ptr<CallerProcess> holder = inspector.open_process(kHolderId);
+    locks.add_surviving_holder(holder);
+    co_await sleep_for(5s);
+    EXPECT_EQ(recorder.process_ids, std::multiset{kHolderId});
+    holder->send_kill_signal();
+    co_await sleep_for(5s);
+    EXPECT_TRUE(recorder.process_ids.empty());
+    EXPECT_FALSE(locks.must_check_calls());
   };
   simulator.run(run_test());
 }
