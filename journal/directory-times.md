@@ -102,3 +102,52 @@ The design has no clock heuristics, but it is not less code: the probes are a ne
   showed an older defect: a writer that had waited for the upgrade lock trusted its hint from before the
   wait, and asked for a root exclusively that had become shared. It now reads the root first. Over 40 seeds the
   longest delivery fell from a median of 239 ms to 223, and from at most 443 to 356. Write windows had 234 and 681.
+
+## Wrong clocks and coarse readers
+
+One create under a clock that was 30 days ahead left the mtime in the future, where each change added 1 ns.
+Python's `mailbox.Maildir` compares doubles, which resolve 238 ns, and counted 1, 1, 1, 1 messages in place
+of 1, 2, 3, 4. A clock that is behind has the same effect, and no checker saw it, because they compared
+nanoseconds. In the same way, the ctime is the later of the inode's and the root's, so a future value in
+either hid all changes of the other.
+
+| Reader | Compares |
+| --- | --- |
+| `mailbox.Maildir._refresh` | Doubles with `>`, from 2.1 s after its last listing |
+| Dovecot, `maildir_sync_quick_check` | Seconds and nanoseconds with `!=`. It also rescans each second while the mtime is not older than its last check |
+
+| Option | Verdict |
+| --- | --- |
+| Return to the clock at the next change, as ext4 does | The mtime goes back, so Python misses that message. With a slow node it would do so all the time |
+| Let a future mtime run at half speed, for readers of whole seconds | On paper: elapsed time comes from the same clocks, and two writers that disagree push the mtime ahead without bound. Such a reader has to distrust an mtime that is not in the past on any filesystem |
+| 1 µs for each change | On paper: in a shared period at 120,000 changes a second, the mtime gains 120 ms a second. Either a stat waits for that, or a new period revokes all writers every 33 ms |
+| 1 µs for each change of a single writer, and for each report of a node in a shared period (chosen) | Below |
+
+A stat probes every holder, so only a node's first change after a probe has to add a step. The count then
+grows with the probes, at most 10,000 a second, and not with the changes. Without a poller it grows by one
+for each writer every 0.4 s. A new period starts at 4,000, which limits the lead to 4 ms.
+
+A probe can arrive between a transaction's decision not to count and its commit, if that waits for the
+journal. The change would then be in no count, so the commit checks again (`Transaction::require_at_commit`).
+
+`simulate-deliveries --request 50 --duration 4 --round-trip 200 --mounts-per-node 8 --pollers N`, second 4:
+
+| Deliveries a second (median and longest stat in ms) | No poller | 1 poller | 64 pollers |
+| --- | --- | --- | --- |
+| 8ce94b6 | 65,746 | 65,695 (5.8, 6.3) | 66,406 (5.8, 6.3) |
+| 1 µs for each report | 65,746 | 64,940 (5.8, 24) | 65,434 (5.8, 35) |
+
+At first the longest stat with 64 pollers was 415 ms. All of them see the limit at once and queue for the
+upgrade lock. The first is granted it before the others ask, so it cannot dismiss them, and each took a
+turn of one query. Now whoever finds the work done dismisses the rest.
+
+A change of the mode, owner or extended attributes reads the directory's ctime and exceeds it, and a change of
+the entries exceeds the inode's ctime. A rename of the directory itself still takes the clock's time, which
+POSIX permits: reading its root would add a lock to every move.
+
+A directory that is years ahead needs a way back, so `touch` resets it. Programs touch directories too, and a
+step back can hide one change, so that needs a lead of a day. An explicit mtime is never built on, and no
+time of a file is derived from an earlier one.
+
+Six of the eight `WrongClockTest` cases and ten of the shared period's fail on 8ce94b6. The simulator's rule now
+demands 1 µs, and its planted bug `kSkipChangeCount` leaves the mtime to the clocks.

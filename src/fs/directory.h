@@ -97,6 +97,7 @@ class Directory {
 
   // Updates the times after set_entry.
   Task<Status> record_change(int subdirectory_count_change = 0) const;
+  // Follows update_change_time.
   Task<Status> set_modification_time(int64_t time_ns) const;
   Task<Result<Attributes>> get_attributes() const;
 
@@ -115,6 +116,11 @@ class Directory {
   mutable std::optional<int64_t> shared_period_id_;
   mutable bool has_subdirectory_count_ = true;
 };
+
+// Sets the ctime of `inode`, which the transaction holds exclusively and then stores. That of a
+// file is the clock's. That of a directory is also later than its earlier times, unless `may_reset`
+// is true and those are over a day ahead. A reset needs Directory::set_modification_time too.
+Task<Status> update_change_time(Transaction& transaction, Inode& inode, bool may_reset = false);
 
 // Counts a change of `node`, which the transaction holds exclusively, and returns the resulting
 // contention level. The level rises by kContentionStep for a wait behind another node's recent

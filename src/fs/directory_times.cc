@@ -19,6 +19,9 @@ constexpr uint32_t kSharingWriterCount = 3;
 // Counting a subdirectory needs the root exclusively, so several nodes together make a few hundred
 // a second. They stop counting above this many, as ext4 does above 65,000.
 constexpr uint64_t kMaxSharedSubdirectoryCount = 256;
+// A time that goes back can hide a change from a poller. Up to this lead, which covers a clock that
+// was set to a local time zone, it is better to let the clocks catch up.
+constexpr int64_t kMinResetLeadNs = 86'400'000'000'000;
 // After this many consecutive changes, a node keeps the directory's locks.
 constexpr uint32_t kSoleWriterChangeCount = 8;
 
@@ -35,9 +38,10 @@ void record_writer(const Session& session, DirectoryNode& root) {
   root.last_writer = session.node.options.node_id + 1;
 }
 
-void advance_times(DirectoryNode& root) {
-  root.change_time_ns = std::max(get_wall_time_ns(), root.change_time_ns + 1);
-  root.modification_time_ns = root.change_time_ns;
+// The directory's ctime is the later of those in `inode` and in its root.
+int64_t compute_next_time_ns(const Inode& inode, int64_t root_time_ns) {
+  return std::max(get_wall_time_ns(),
+                  std::max(inode.change_time_ns, root_time_ns) + kMinTimeStepNs);
 }
 
 // The transaction's exclusive guards of the root and of its upgrade lock.
@@ -142,7 +146,8 @@ Task<Status> Directory::record_change(int subdirectory_count_change) const {
   transaction_->counts_subdirectories |= changes_count;
   DirectoryNode root = CO_TRY(co_await read_root(LockMode::kExclusive));
   if (!root.is_shared()) {
-    advance_times(root);
+    root.modification_time_ns = root.change_time_ns =
+        compute_next_time_ns(inode, root.change_time_ns);
     if (root.has_children != 0 && should_share_root(*this, root)) {
       start_shared_period(*this, root);
       request_retries();
@@ -168,9 +173,29 @@ Task<Status> Directory::set_modification_time(int64_t time_ns) const {
     const CollectedChanges changes = CO_TRY(co_await collect_shared_changes(*this, root));
     end_shared_period(*transaction_, root, changes.summary);
   }
-  advance_times(root);
+  root.change_time_ns = compute_next_time_ns(inode, root.change_time_ns);
   root.modification_time_ns = time_ns;
   root.store(*transaction_);
+  co_return {};
+}
+
+Task<Status> update_change_time(Transaction& transaction, Inode& inode, bool may_reset) {
+  if (!inode.id.is_directory) {
+    inode.change_time_ns = get_wall_time_ns();
+    co_return {};
+  }
+  const Directory directory(transaction, inode);
+  const DirectoryNode root = CO_TRY(co_await directory.read_root(LockMode::kShared));
+  int64_t root_time_ns = root.change_time_ns;
+  if (root.is_shared()) {
+    const CollectedChanges changes = CO_TRY(co_await collect_shared_changes(directory, root));
+    root_time_ns = compute_period_time_ns(changes.summary);
+  }
+  inode.change_time_ns = compute_next_time_ns(inode, root_time_ns);
+  if (const int64_t now_ns = get_wall_time_ns();
+      may_reset && inode.change_time_ns - now_ns > kMinResetLeadNs) {
+    inode.change_time_ns = now_ns;
+  }
   co_return {};
 }
 

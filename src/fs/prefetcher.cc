@@ -28,7 +28,8 @@ Task<Result<std::optional<DirectoryNode>>> read_quiet_bucket(Transaction& transa
     co_return std::nullopt;
   }
   DirectoryNode bucket = CO_TRY(co_await directory.find_bucket(hash, LockMode::kShared));
-  if (bucket.contention_count > 0 && now_ns - bucket.contention_time_ns < kRecentContentionNs) {
+  if (bucket.contention_count > 0 &&
+      std::abs(now_ns - bucket.contention_time_ns) < kRecentContentionNs) {
     co_return std::nullopt;
   }
   co_return bucket;

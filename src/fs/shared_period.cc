@@ -1,6 +1,7 @@
 #include "fs/shared_period.h"
 
 #include "base/counter.h"
+#include "base/planted_bug.h"
 #include "fs/bucket_reader.h"
 
 namespace tandemfs {
@@ -12,16 +13,12 @@ Counter scan_count("fs.shared_period_scans");
 
 // A period without a change for this long ends, so that a stat again needs no message.
 constexpr Duration kIdleTimeout = std::chrono::milliseconds(400);
-// Limits the difference between the mtime and the latest change to 1 ms. Further changes would not
+// Limits the difference between the mtime and the latest change to 4 ms. Further counts would not
 // advance the time, so a stat that finds this many starts a new period before it reports it.
-constexpr uint64_t kMaxChangeCount = 1'000'000;
+constexpr uint64_t kMaxChangeCount = 4'000;
 
 int64_t get_count_offset_ns(const ChangeSummary& summary) {
-  return static_cast<int64_t>(std::min(summary.change_count, kMaxChangeCount));
-}
-
-int64_t compute_time_ns(const ChangeSummary& summary) {
-  return std::max(summary.period_id, summary.latest_time_ns) + get_count_offset_ns(summary);
+  return static_cast<int64_t>(std::min(summary.change_count, kMaxChangeCount)) * kMinTimeStepNs;
 }
 
 // Also waits until the offset for the change count no longer puts the time in the future.
@@ -29,7 +26,7 @@ Task<CollectedChanges> query_changes(const Directory& directory, int64_t period_
   LockClient& locks = *directory.get_transaction().get_session().locks;
   const CollectedChanges changes =
       co_await locks.collect_changes(directory.get_root_resource(), period_id);
-  const int64_t delay_ns = std::min(compute_time_ns(changes.summary) - get_wall_time_ns(),
+  const int64_t delay_ns = std::min(compute_period_time_ns(changes.summary) - get_wall_time_ns(),
                                     get_count_offset_ns(changes.summary));
   if (delay_ns > 0) {
     co_await sleep_for(Duration(delay_ns));
@@ -133,6 +130,10 @@ Task<Status> recover_period(Session& session, InodeId id, ResourceId upgrade_res
 
 }  // namespace
 
+int64_t compute_period_time_ns(const ChangeSummary& summary) {
+  return std::max(summary.period_id, summary.latest_time_ns) + get_count_offset_ns(summary);
+}
+
 void start_shared_period(const Directory& directory, DirectoryNode& root) {
   root.sharing_state = kInSharedPeriod;
   Transaction& transaction = directory.get_transaction();
@@ -147,7 +148,7 @@ void start_shared_period(const Directory& directory, DirectoryNode& root) {
 
 void end_shared_period(Transaction& transaction, DirectoryNode& root,
                        const ChangeSummary& summary) {
-  root.modification_time_ns = root.change_time_ns = compute_time_ns(summary);
+  root.modification_time_ns = root.change_time_ns = compute_period_time_ns(summary);
   root.sharing_state = 0;
   root.contention_count = kContentionStep;  // The writers may only have been delayed.
   // If a crash restored the period, its buckets might not reproduce or advance the reported time.
@@ -156,11 +157,19 @@ void end_shared_period(Transaction& transaction, DirectoryNode& root,
 }
 
 void record_shared_change(const Directory& directory, int64_t period_id, DirectoryNode& bucket) {
-  const ChangeSummary change{period_id, get_wall_time_ns(), 1};
+  Transaction& transaction = directory.get_transaction();
+  const auto is_counted = [&transaction, resource = directory.get_root_resource(), period_id] {
+    return transaction.get_guard(resource).has_unreported_change(period_id);
+  };
+  // The directory's ctime is the later of its inode's and the period's.
+  ChangeSummary change{period_id, std::max(get_wall_time_ns(), directory.inode.change_time_ns), 1};
+  if (is_counted()) {
+    change.change_count = 0;
+    transaction.require_at_commit(is_counted);  // A stat may intervene.
+  }
   ChangeSummary bucket_changes = change;
   bucket_changes.add_changes(bucket.get_changes());
   bucket.set_changes(bucket_changes);
-  Transaction& transaction = directory.get_transaction();
   transaction.run_after_commit([=, &transaction, resource = directory.get_root_resource()] {
     transaction.get_guard(resource).record_change(
         change, transaction.get_session().journal->get_appended_sequence());
@@ -196,9 +205,10 @@ Task<Result<int64_t>> read_shared_time(const Directory& directory, DirectoryNode
       start_shared_period(directory, root);
     }
     root.store(transaction);
-    directory.request_retries();
   }
-  co_return compute_time_ns(changes.summary);
+  // Also if another node has ended the period meanwhile: all of its pollers may be queued.
+  directory.request_retries();
+  co_return compute_period_time_ns(changes.summary);
 }
 
 }  // namespace tandemfs

@@ -364,6 +364,9 @@ bool Transaction::check_ledger_capacity() {
 
 bool Transaction::finish(bool succeeded) {
   if (succeeded) {
+    if (!std::ranges::all_of(commit_conditions_, [](const auto& holds) { return holds(); })) {
+      return false;
+    }
     if (!session_.journal->has_backing() && !(pages_.empty() && ledger_changes.empty())) {
       precondition_ = [this] { return session_.journal->allocate_backing(); };
       return false;
@@ -465,6 +468,7 @@ void Transaction::discard_changes() {
   for (Claim& claim : claims_) {
     claim.used_unit_count = 0;
   }
+  commit_conditions_.clear();
   commit_actions_.clear();
   referenced_inode_.reset();
   changed_names_.clear();

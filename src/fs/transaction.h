@@ -147,6 +147,10 @@ class Transaction {
     find_lock(resource)->returns_after_commit = true;
     find_lock(resource)->may_defer_return = may_defer;
   }
+  // The body runs again unless `condition` holds at the moment of the commit.
+  void require_at_commit(std::function<bool()> condition) {
+    commit_conditions_.push_back(std::move(condition));
+  }
   // Runs `action` after a successful commit, with the locks still held.
   void run_after_commit(std::function<void()> action) {
     commit_actions_.push_back(std::move(action));
@@ -213,6 +217,7 @@ class Transaction {
   std::vector<Claim> claims_;
   PerKind<bool> has_short_claim_;
   std::function<Task<Status>()> precondition_;
+  boost::container::small_vector<std::function<bool()>, 2> commit_conditions_;
   std::vector<std::function<void()>> commit_actions_;
   std::optional<InodeId> referenced_inode_;
   boost::container::small_vector<NameKey, 2> changed_names_;

@@ -112,8 +112,11 @@ class LockGuard {
 
   // Starts an empty change summary. Requires kExclusive.
   void start_period(int64_t period_id) const;
-  // Adds a change that is in the journal record `sequence` to the summary. Sends nothing.
+  // Adds a change that is in the journal record `sequence` to the summary. Sends nothing. Its
+  // change_count may be 0 only if has_unreported_change is true.
   void record_change(ChangeSummary change, uint64_t sequence) const;
+  // Whether the node's next report already counts a change of `period_id`.
+  bool has_unreported_change(int64_t period_id) const;
 
   // Waits until another node requests a conflicting mode, or a local request queues behind
   // this guard.

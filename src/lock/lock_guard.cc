@@ -59,8 +59,14 @@ void LockGuard::start_period(int64_t period_id) const {
 void LockGuard::record_change(ChangeSummary change, uint64_t sequence) const {
   CHECK(covers_value(mode_));
   change.add_changes(entry_->unreported_changes);
+  CHECK(change.change_count > 0);
   entry_->unreported_changes = change;
   entry_->last_change_sequence = sequence;
+}
+
+bool LockGuard::has_unreported_change(int64_t period_id) const {
+  const ChangeSummary& changes = entry_->unreported_changes;
+  return changes.period_id == period_id && changes.change_count > 0;
 }
 
 void LockGuard::return_with_next_request() const { entry_->table.defer_return(*entry_); }

@@ -317,10 +317,10 @@ TEST_F(CheckerTest, ListingShowsExactlyOneNameOfRename) {
 TEST_F(CheckerTest, DirectoryTimeMustShowChange) {
   stat_root(1, 5);
   create(0, "a");
-  stat_root(1, 6);
+  stat_root(1, 1005);
   EXPECT_TRUE(check_directory_times(history, faults));
   create(0, "b");
-  stat_root(1, 6);
+  stat_root(1, 2004);
   EXPECT_FALSE(check_directory_times(history, faults));
 }
 

@@ -9,6 +9,8 @@ namespace {
 
 // Each stat is compared with this many of its successors.
 constexpr size_t kComparedStatCount = 16;
+// What a reader of microseconds or doubles resolves.
+constexpr Duration kMinAdvance = std::chrono::microseconds(1);
 
 struct DirectoryAccesses {
   std::vector<const Operation*> stats;
@@ -49,10 +51,10 @@ class DirectoryTimeCheck {
       return advance != Duration() ? "changes in a quiet directory"
                                    : "is stable, but not its ctime or size";
     }
-    if (advance == Duration()) {
-      return has_change_between(first, second) ? "misses a change" : nullptr;
+    if (advance < Duration()) {
+      return "goes back";
     }
-    return advance < Duration() ? "goes back" : nullptr;
+    return advance < kMinAdvance && has_change_between(first, second) ? "misses a change" : nullptr;
   }
 
  private:

@@ -97,7 +97,7 @@ class SharedPeriodTest : public FaultInjectionTest {
     for (const uint32_t writer : {kSlowNode, 0U, kFastNode, kSlowNode, kSlowNode, 0U}) {
       const int64_t time_ns = read_time_ns(kFastNode);
       run(writer, create_entries(writer));
-      EXPECT_GT(read_time_ns(kSlowNode), time_ns) << "writer " << writer;
+      EXPECT_GE(read_time_ns(kSlowNode), time_ns + 1000) << "writer " << writer;
     }
   }
 
@@ -128,6 +128,41 @@ TEST_F(SharedPeriodTest, TimeIsBetweenTheStartOfTheChangeAndTheEndOfTheStat) {
 TEST_F(SharedPeriodTest, EachChangeAdvancesTheTimeWithAnyClock) {
   expect_each_change_to_advance_the_time();
   EXPECT_EQ(get_counter_increase("fs.shared_periods_ended"), 0);
+}
+
+TEST_F(SharedPeriodTest, ChangesBetweenTwoStatsAddOneStepForEachWriter) {
+  run(kFastNode, create_entries(kFastNode));
+  const int64_t time_ns = read_time_ns(0);
+  run_on_nodes(2, [&](uint32_t node) { return create_entries(node, 3); });
+  EXPECT_EQ(read_time_ns(0), time_ns + 2000);
+}
+
+TEST_F(SharedPeriodTest, ChangesDuringContinuousStatsAdvanceTheTime) {
+  run(kFastNode, create_entries(kFastNode));
+  uint32_t running_count = kWriterCount;
+  run_on_nodes(kNodeCount, [&](uint32_t node) -> Task<> {
+    FileSystem& file_system = get_node(node);
+    const auto get_time_ns = [&]() -> Task<int64_t> {
+      co_return (co_await file_system.get_attributes(directory)).value().modification_time_ns;
+    };
+    if (node >= kWriterCount) {
+      while (running_count > 0) {
+        co_await get_time_ns();
+      }
+      co_return;
+    }
+    for (int round = 0; round < 20; ++round) {
+      const int64_t time_ns = co_await get_time_ns();
+      TaskScope writers;
+      for (int index = 0; index < 4; ++index) {
+        writers.spawn(create_entries(node));
+        co_await sleep_for(500us);
+      }
+      co_await writers.join();
+      EXPECT_GE(co_await get_time_ns(), time_ns + 1000);
+    }
+    --running_count;
+  });
 }
 
 TEST_F(SharedPeriodTest, FailedCallsChangeNoAttribute) {
@@ -315,6 +350,15 @@ TEST_F(EditedSharedPeriodTest, BillionsOfChangesDoNotPutTheTimeInTheFuture) {
   EXPECT_LE(expected.modification_time_ns, get_wall_time_ns());
   EXPECT_EQ(get_counter_increase("fs.shared_periods_started"), 1);
   expect_attributes_on_all_nodes(expected);
+  expect_each_change_to_advance_the_time();
+}
+
+TEST_F(EditedSharedPeriodTest, FutureTimeOfAnEarlierVersionAdvancesVisibly) {
+  simulator.run_for(1s);
+  const int64_t time_ns = read_time_ns(0) + Duration(30 * 24h).count() + 7;
+  edit_root(
+      [&](DirectoryPage& page) { page.modification_time_ns = page.change_time_ns = time_ns; });
+  EXPECT_EQ(read_time_ns(0), time_ns);
   expect_each_change_to_advance_the_time();
 }
 
