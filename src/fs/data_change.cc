@@ -29,10 +29,10 @@ Task<Status> prepare_data_change(Transaction& transaction, const Inode& inode, B
   co_return {};
 }
 
-void prepare_permission_change(Transaction& transaction, InodeId inode, PermissionChange change) {
+void prepare_owner_change(Transaction& transaction, InodeId inode) {
   CHECK(transaction.data_change != nullptr);
   transaction.data_change->inode = inode;
-  transaction.data_change->permission_change = change;
+  transaction.data_change->must_announce_owner = true;
 }
 
 Task<Status> finish_data_change(SessionSupervisor& supervisor, const DataChange& change) {
@@ -41,9 +41,8 @@ Task<Status> finish_data_change(SessionSupervisor& supervisor, const DataChange&
     if (change.must_announce_size) {
       co_await SizeSubscriber::announce_size(session, change.inode, origin_id);
     }
-    if (change.permission_change) {
-      co_await PermissionSubscriber::announce_change(session, change.inode,
-                                                     *change.permission_change, origin_id);
+    if (change.must_announce_owner) {
+      co_await PermissionSubscriber::announce_change(session, change.inode, origin_id);
     }
     co_return {};
   });

@@ -42,9 +42,9 @@ struct DataChange {
   InodeId inode;
   bool must_announce_size = false;
   FillBarrier barrier;
-  std::optional<PermissionChange> permission_change;  // Set by prepare_permission_change.
+  bool must_announce_owner = false;  // Set by prepare_owner_change.
 
-  bool needs_finishing() const { return must_announce_size || permission_change.has_value(); }
+  bool needs_finishing() const { return must_announce_size || must_announce_owner; }
 };
 
 // Precedes a change of the bytes of `range`, after which `inode` has `new_size`. For a truncation,
@@ -52,7 +52,7 @@ struct DataChange {
 Task<Status> prepare_data_change(Transaction& transaction, const Inode& inode, ByteRange range,
                                  uint64_t new_size);
 
-void prepare_permission_change(Transaction& transaction, InodeId inode, PermissionChange change);
+void prepare_owner_change(Transaction& transaction, InodeId inode);
 
 // Precedes the return of a change that has succeeded, if it needs_finishing.
 Task<Status> finish_data_change(SessionSupervisor& supervisor, const DataChange& change);

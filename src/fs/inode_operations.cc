@@ -84,9 +84,7 @@ Task<Status> apply_attribute_changes(Transaction& transaction, Inode& inode,
   }
   if (changes.uid.value_or(inode.uid) != inode.uid ||
       changes.gid.value_or(inode.gid) != inode.gid) {
-    prepare_permission_change(transaction, inode.id, PermissionChange::kOwner);
-  } else if (changes.mode && !inode.access_acl.empty()) {
-    prepare_permission_change(transaction, inode.id, PermissionChange::kAcl);
+    prepare_owner_change(transaction, inode.id);
   }
   inode.change_time_ns = get_wall_time_ns();
   const auto resolve_time = [&](int64_t time_ns) {

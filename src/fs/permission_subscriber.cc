@@ -22,35 +22,27 @@ PermissionSubscriber::~PermissionSubscriber() {
   std::erase(supervisor_.get_node().permission_subscribers, this);
 }
 
-Task<> PermissionSubscriber::announce_change(Session& session, InodeId inode,
-                                             PermissionChange change, uint64_t skipped_id) {
-  co_await session.broadcast_permission_change(get_inode_resource(inode), change);
-  co_await notify_local_subscribers(session, inode, change, skipped_id);
+Task<> PermissionSubscriber::announce_change(Session& session, InodeId inode, uint64_t skipped_id) {
+  co_await session.broadcast_owner_change(get_inode_resource(inode));
+  co_await notify_local_subscribers(session, inode, skipped_id);
 }
 
-Task<bool> PermissionSubscriber::handle_broadcast(Session& session, ResourceId resource,
-                                                  PermissionChange change) {
+Task<bool> PermissionSubscriber::handle_broadcast(Session& session, ResourceId resource) {
   // Two nodes that are rejoining must not wait for each other. follow_views updates the owner.
   if (const auto& subscribers = session.node.permission_subscribers;
-      !subscribers.empty() && subscribers.front()->supervisor_.find_session() == nullptr) {
-    change = PermissionChange::kAcl;
-  }
-  for (const InodeId inode : session.node.references.list_referenced_inodes(resource)) {
-    co_await notify_local_subscribers(session, inode, change, /*skipped_id=*/0);
+      !subscribers.empty() && subscribers.front()->supervisor_.find_session() != nullptr) {
+    for (const InodeId inode : session.node.references.list_referenced_inodes(resource)) {
+      co_await notify_local_subscribers(session, inode, /*skipped_id=*/0);
+    }
   }
   co_return session.node.size_subscribers.contains(resource);
 }
 
 Task<> PermissionSubscriber::notify_local_subscribers(Session& session, InodeId inode,
-                                                      PermissionChange change,
                                                       uint64_t skipped_id) {
   const std::vector<PermissionSubscriber*> subscribers = session.node.permission_subscribers;
   for (PermissionSubscriber* const subscriber : subscribers) {
-    if (std::ranges::count(session.node.permission_subscribers, subscriber) == 0) {
-      continue;
-    }
-    subscriber->kernel_.invalidate_acls(inode, skipped_id);
-    if (change == PermissionChange::kOwner) {
+    if (std::ranges::count(session.node.permission_subscribers, subscriber) != 0) {
       co_await subscriber->tasks_.run(subscriber->kernel_.update_owner(inode, skipped_id));
     }
   }
@@ -68,8 +60,7 @@ Task<> PermissionSubscriber::follow_views(Session& session) {
       while (!pending.empty()) {
         const InodeId inode = pending.back();
         pending.pop_back();
-        co_await notify_local_subscribers(session, inode, PermissionChange::kOwner,
-                                          /*skipped_id=*/0);
+        co_await notify_local_subscribers(session, inode, /*skipped_id=*/0);
         co_await sleep_for(Duration::zero());  // This loop must not delay the heartbeats.
       }
     };

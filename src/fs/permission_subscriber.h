@@ -1,6 +1,6 @@
 #pragma once
 
-// The kernel uses its copies of an inode's owner and ACLs without a request. A change of either is
+// The kernel uses its copy of an inode's user and group without a request. A change of either is
 // therefore announced to every mount that knows the inode, with no lock held, before it returns.
 
 #include "fs/types.h"
@@ -12,19 +12,14 @@ namespace tandemfs {
 class Session;
 class SessionSupervisor;
 
-enum class PermissionChange : uint8_t {
-  kAcl,
-  kOwner,  // The user or the group, and possibly the ACL too.
-};
-
 // The kernel's side of a PermissionSubscriber.
 class KernelPermissionCache {
  public:
   virtual ~KernelPermissionCache() = default;
 
+  // Returns the inodes that may be open.
   virtual std::vector<InodeId> list_inodes() const = 0;
-  // These two omit the kernel inode whose OpenFile::kernel_inode_id is `skipped_id`.
-  virtual void invalidate_acls(InodeId inode, uint64_t skipped_id) = 0;
+  // Omits the kernel inode whose OpenFile::kernel_inode_id is `skipped_id`.
   virtual Task<> update_owner(InodeId inode, uint64_t skipped_id) = 0;
 };
 
@@ -36,18 +31,15 @@ class PermissionSubscriber {
   PermissionSubscriber& operator=(const PermissionSubscriber&) = delete;
   ~PermissionSubscriber();
 
-  static Task<> announce_change(Session& session, InodeId inode, PermissionChange change,
-                                uint64_t skipped_id);
+  static Task<> announce_change(Session& session, InodeId inode, uint64_t skipped_id);
   // Implements LockOwner::handle_broadcast.
-  static Task<bool> handle_broadcast(Session& session, ResourceId resource,
-                                     PermissionChange change);
-  // Refreshes all inodes now and after each change of the view, because a fenced node misses
+  static Task<bool> handle_broadcast(Session& session, ResourceId resource);
+  // Refreshes the open inodes now and after each change of the view, because a fenced node misses
   // announcements and a failed one omits them.
   static Task<> follow_views(Session& session);
 
  private:
-  static Task<> notify_local_subscribers(Session& session, InodeId inode, PermissionChange change,
-                                         uint64_t skipped_id);
+  static Task<> notify_local_subscribers(Session& session, InodeId inode, uint64_t skipped_id);
 
   SessionSupervisor& supervisor_;
   KernelPermissionCache& kernel_;

@@ -15,8 +15,7 @@ Counter handoff_flush_count("fs.handoffs_of_uncommitted_pages");
 // Arguments of a broadcast. All other values belong to FileLockHistory and SizeSubscriber.
 constexpr uint64_t kOpenQuery = UINT64_MAX;
 constexpr uint64_t kShortageNotice = UINT64_MAX - 1;
-constexpr uint64_t kAclNotice = UINT64_MAX - 2;
-constexpr uint64_t kOwnerNotice = UINT64_MAX - 3;
+constexpr uint64_t kOwnerNotice = UINT64_MAX - 2;
 
 }  // namespace
 
@@ -124,9 +123,8 @@ Task<bool> Session::request_space_release(uint32_t slot) const {
   co_return !co_await locks->broadcast(Ledger::get_resource(superblock, slot), kShortageNotice);
 }
 
-Task<> Session::broadcast_permission_change(ResourceId resource, PermissionChange change) const {
-  return locks->broadcast_to_all_holders(
-      resource, change == PermissionChange::kAcl ? kAclNotice : kOwnerNotice);
+Task<> Session::broadcast_owner_change(ResourceId resource) const {
+  return locks->broadcast_to_all_holders(resource, kOwnerNotice);
 }
 
 Task<bool> Session::handle_shortage() const {
@@ -143,10 +141,8 @@ Task<bool> Session::handle_broadcast(ResourceId resource, uint64_t argument) {
   if (get_resource_class(resource) == ResourceClass::kLedger) {
     return FileLockHistory::handle_query(*this, resource, argument);
   }
-  if (argument == kAclNotice || argument == kOwnerNotice) {
-    return PermissionSubscriber::handle_broadcast(
-        *this, resource,
-        argument == kAclNotice ? PermissionChange::kAcl : PermissionChange::kOwner);
+  if (argument == kOwnerNotice) {
+    return PermissionSubscriber::handle_broadcast(*this, resource);
   }
   return argument == kOpenQuery ? is_open_locally(resource)
                                 : SizeSubscriber::handle_broadcast(*this, resource, argument);

@@ -42,7 +42,7 @@ class Session final : LockOwner {
   Task<bool> is_open_on_any_node(ResourceId resource);
   // Runs release_space_for_shortage on the node that holds the ledger of `slot`, if any.
   Task<bool> request_space_release(uint32_t slot) const;
-  Task<> broadcast_permission_change(ResourceId resource, PermissionChange change) const;
+  Task<> broadcast_owner_change(ResourceId resource) const;
 
   LocalNode& node;
   const Superblock& superblock;

@@ -89,9 +89,6 @@ Result<XattrChange> plan_acl_change(const Credentials& caller, const Inode& inod
 
 Task<Status> apply_xattr_change(Transaction& transaction, Inode& inode, const XattrChange& change) {
   Xattrs xattrs = CO_TRY(co_await load_xattrs(transaction, inode));
-  if (is_acl_name(change.name) && (change.value || xattrs.contains(change.name))) {
-    prepare_permission_change(transaction, inode.id, PermissionChange::kAcl);
-  }
   if (change.value) {
     xattrs[change.name] = *change.value;
   } else {

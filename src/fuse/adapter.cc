@@ -48,12 +48,6 @@ NodeTable::Reuse select_node_reuse(const Attributes& file, bool may_share_node =
   return may_share_node ? NodeTable::Reuse::kOldestOfInode : NodeTable::Reuse::kNone;
 }
 
-// Unlike a node of an earlier process, it has no unknown state in the kernel.
-void mark_node_new(const KernelNode& node) {
-  node.permissions.mark_new();
-  node.may_have_cached_acl = false;
-}
-
 Task<> reply_on_failure(PendingRequest pending, Task<Status> handler) {
   const Status status = co_await handler;
   fuse_req_t request = pending.release();
@@ -87,7 +81,7 @@ FuseAdapter::FuseAdapter(FileSystem& file_system, Notifier& notifier, Connection
       move_follower_(file_system, nodes_, dentry_mover_, invalidator_) {
   nodes_.on_node_named = std::bind_front(&ConnectionState::record_name, &connection);
   if (connection.copy_init_request().empty()) {
-    mark_node_new(nodes_.get_node(kRootNodeId));
+    nodes_.get_node(kRootNodeId).permissions.mark_new();
   }
 }
 
@@ -259,7 +253,7 @@ fuse_entry_param FuseAdapter::add_entry(EntryName entry, const Attributes& attri
   parameters.attr.st_nlink =
       nodes_.get_kernel_link_count(parameters.ino, std::max(attributes.link_count, 1U));
   if (const KernelNode& node = nodes_.get_node(parameters.ino); node.lookup_count == 1) {
-    mark_node_new(node);
+    node.permissions.mark_new();
   }
   kernel_sizes_.record_reply(parameters.ino, attributes);
   if (attributes.id.is_directory) {

@@ -112,8 +112,7 @@ Task<Status> FuseAdapter::check_directory_node(pid_t thread_id, NodeId node) {
       co_return make_error(error.code);
     }
   }
-  // The kernel would report the directory as empty.
-  co_return nodes_.get_node(node).is_wrongly_removed ? make_error(ESTALE) : Status();
+  co_return {};
 }
 
 Task<Status> FuseAdapter::look_up_for_mover(fuse_req_t request, EntryName entry) {

@@ -45,28 +45,25 @@ Task<bool> is_linked_directory(FileSystem& file_system, const KernelNode* node) 
 }
 
 // After a successful RMDIR or RENAME, the kernel treats the directory `removed_node` that it looked
-// up as removed, whichever inode had the name. If that directory has moved and `may_restart` is
-// set, this function fails with ESTALE. `change` takes the inode that must have the name.
+// up as removed, whichever inode had the name. If that directory has moved, this function therefore
+// changes nothing, and fails with ESTALE if `may_restart` is set, and otherwise with EBUSY.
+// `change` takes the inode that must have the name.
 template <typename Change>
 std::invoke_result_t<Change&, InodeId> remove_looked_up_name(FileSystem& file_system,
                                                              const NodeTable& nodes,
                                                              NodeId removed_node, bool may_restart,
                                                              Change change) {
   if (const KernelNode* node = nodes.find_node(removed_node);
-      may_restart && node != nullptr && node->inode.is_directory) {
+      node != nullptr && node->inode.is_directory) {
     auto result = co_await change(node->inode);
-    if (result || result.error().code != ESTALE ||
-        co_await is_linked_directory(file_system, nodes.find_node(removed_node))) {
+    if (result || result.error().code != ESTALE) {
       co_return result;
     }
-  }
-  auto result = co_await change(std::nullopt);
-  if (result && co_await is_linked_directory(file_system, nodes.find_node(removed_node))) {
-    if (const KernelNode* node = nodes.find_node(removed_node)) {
-      node->is_wrongly_removed = true;
+    if (co_await is_linked_directory(file_system, nodes.find_node(removed_node))) {
+      co_return make_error(may_restart ? ESTALE : EBUSY);
     }
   }
-  co_return result;
+  co_return co_await change(std::nullopt);
 }
 
 // For `thread_id` 0 an earlier restart is unknown. The call then fails, and changes nothing.

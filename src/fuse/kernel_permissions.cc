@@ -74,30 +74,21 @@ KernelPermissions::KernelPermissions(FileSystem& file_system, const NodeTable& n
   file_system.add_reference(file_system.get_root());
 }
 
+// The kernel sends no request for the open of a FIFO.
 std::vector<InodeId> KernelPermissions::list_inodes() const {
   std::vector<InodeId> inodes;
   for (const KernelNode& node : nodes_.get_all_nodes()) {
-    if (node.may_have_cached_acl || node.open_count != 0) {
+    if (node.open_count != 0 || node.permissions.is_fifo()) {
       inodes.push_back(node.inode);
     }
   }
   return inodes;
 }
 
-void KernelPermissions::invalidate_acls(InodeId inode, uint64_t skipped_id) {
-  for (const NodeId id : nodes_.find_nodes_of_inode(inode)) {
-    const KernelNode& node = nodes_.get_node(id);
-    if (node.get_kernel_inode_id() != skipped_id &&
-        std::exchange(node.may_have_cached_acl, false)) {
-      channel_.invalidate_attributes(id);
-    }
-  }
-}
-
 Task<> KernelPermissions::update_owner(InodeId inode, uint64_t skipped_id) {
   for (const NodeId id : nodes_.find_nodes_of_inode(inode)) {
     const KernelNode* const node = nodes_.find_node(id);
-    if (node == nullptr || node->open_count == 0 || node->get_kernel_inode_id() == skipped_id) {
+    if (node == nullptr || node->get_kernel_inode_id() == skipped_id) {
       continue;
     }
     const Result<Attributes> attributes = co_await file_system_.get_inode_fields(inode);
@@ -109,7 +100,7 @@ Task<> KernelPermissions::update_owner(InodeId inode, uint64_t skipped_id) {
     // A truncation blocks the update and may wait for the announcing node. It holds i_rwsem, as
     // does every check of the owner in setattr_prepare, and its reply has the new owner.
     while (!co_await update->is_finished.wait(get_time() + kRetryInterval) &&
-           (find_size_(id) == nullptr || !node->is_truncating)) {
+           nodes_.find_node(id) != nullptr && !node->is_truncating) {
     }
   }
 }
@@ -131,6 +122,15 @@ Task<bool> KernelPermissions::prepare_reply(pid_t thread_id, NodeId id,
     has_waited |= co_await size->wait_for_seek_helper();
   }
   co_return has_waited;
+}
+
+Task<> KernelPermissions::prepare_acl_reply(pid_t thread_id, NodeId id) {
+  // The invalidation advances attr_version, so a loop of ACL reads would fail every attempt.
+  if (const auto found = updates_.find(id); found != updates_.end() && !is_own_thread(thread_id)) {
+    const std::shared_ptr<Update> update = found->second;
+    co_await update->is_finished.wait();
+  }
+  channel_.invalidate_attributes(id);
 }
 
 std::shared_ptr<KernelPermissions::Update> KernelPermissions::start_update(NodeId id) {

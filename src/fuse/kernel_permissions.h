@@ -27,12 +27,14 @@ class KernelPermissions final : public KernelPermissionCache {
                     std::function<KernelSize*(NodeId)> find_size);
 
   std::vector<InodeId> list_inodes() const override;
-  void invalidate_acls(InodeId inode, uint64_t skipped_id) override;
   Task<> update_owner(InodeId inode, uint64_t skipped_id) override;
 
   // Precedes the reply to a LOOKUP or GETATTR of `thread_id`. Returns when the kernel has the
   // permissions of `attributes`, or later ones. Returns whether it has waited.
   Task<bool> prepare_reply(pid_t thread_id, NodeId id, const Attributes& attributes);
+  // Precedes the reply to a GETXATTR of an ACL, and keeps the kernel from caching it. A cached ACL
+  // has no timeout, and a paused node could not invalidate it.
+  Task<> prepare_acl_reply(pid_t thread_id, NodeId id);
 
   bool is_helper_request(pid_t thread_id, NodeId id) const;
   // Serves a GETATTR for which is_helper_request is true. Replies if and only if it succeeds.

@@ -59,7 +59,6 @@ struct KernelNode {
   mutable SizeBounds kernel_size;
   mutable ReplyPermissions permissions;
   mutable bool has_permission_update_failed = false;
-  mutable bool may_have_cached_acl = true;
   mutable bool is_truncating = false;  // A SETATTR with a size is unanswered.
   // The change time of the latest lookup, and RenameGuard's lookup count when it first had that
   // one.
@@ -76,8 +75,6 @@ struct KernelNode {
   mutable bool is_retired = false;        // No lookup returns it again.
   mutable bool is_unhashed = false;       // The kernel may have dropped its name since.
   mutable bool is_changing_name = false;  // Its RENAME or RMDIR is unanswered.
-  // The kernel treats this directory as removed (S_DEAD), although the volume removed another.
-  mutable bool is_wrongly_removed = false;
   mutable bool has_refreshed_link_count = false;  // By CacheInvalidator, after the last unlink.
 
   EntryName get_entry_name() const { return {parent, name}; }

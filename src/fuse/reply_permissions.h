@@ -1,6 +1,6 @@
 #pragma once
 
-#include <sys/types.h>
+#include <sys/stat.h>
 
 #include <array>
 #include <utility>
@@ -17,6 +17,7 @@ class ReplyPermissions {
 
   bool is_stale() const { return state_ == State::kStale; }
   bool is_current() const { return state_ == State::kCurrent; }
+  bool is_fifo() const { return S_ISFIFO(values_.front()); }
   // Changes with the values, and with each reply to SETATTR.
   uint32_t get_version() const { return version_; }
   uint32_t get_read_count() const { return read_count_; }

@@ -25,9 +25,13 @@ Status reply_with_value(fuse_req_t request, std::string_view value, size_t buffe
 Task<Status> get_xattr(FuseAdapter& adapter, fuse_req_t request, NodeId node, std::string name,
                        size_t buffer_bytes) {
   const Credentials caller = get_credentials(request);
-  const std::string value =
-      CO_TRY(co_await adapter.get_file_system().get_xattr(caller, adapter.get_inode(node), name));
-  co_return reply_with_value(request, value, buffer_bytes);
+  const Result<std::string> value =
+      co_await adapter.get_file_system().get_xattr(caller, adapter.get_inode(node), name);
+  if (name.starts_with("system.posix_acl_")) {
+    co_await adapter.get_kernel_sizes().get_permissions().prepare_acl_reply(get_thread_id(request),
+                                                                            node);
+  }
+  co_return value ? reply_with_value(request, *value, buffer_bytes) : tl::unexpected(value.error());
 }
 
 Task<Status> list_xattrs(FuseAdapter& adapter, fuse_req_t request, NodeId node,
@@ -61,8 +65,6 @@ void add_xattr_operations(fuse_lowlevel_ops& operations) {
                            size_t buffer_bytes) {
     read_count.add();
     FuseAdapter& adapter = get_adapter(request);
-    adapter.get_nodes().get_node(node).may_have_cached_acl |=
-        std::string_view(name).starts_with("system.posix_acl_");
     adapter.start_attribute_request(request, node,
                                     get_xattr(adapter, request, node, name, buffer_bytes));
   };

@@ -153,6 +153,72 @@ TEST_F(KernelPermissionsTest, NewOwnerCanChangeTheModeAfterARemoteChown) {
   }
 }
 
+// The kernel sends no request for the open of a FIFO, nor for O_PATH.
+TEST_F(KernelPermissionsTest, NewOwnerCanChangeTheModeOfAnInodeThatTheNodeHasNotOpened) {
+  ASSERT_EQ(mkfifo((remote / "fifo").c_str(), 0644), 0);
+  for (const auto& [name, flags] :
+       {std::pair{"fifo", O_RDWR}, {"file", O_PATH}, {"directory", O_PATH}, {".", O_PATH}}) {
+    const FileDescriptor file = open_file(local / name, flags);
+    const std::string path = "/proc/self/fd/" + std::to_string(file.get());
+    for (uid_t uid = 5000; uid < 5020; ++uid) {
+      ASSERT_EQ(chown((remote / name).c_str(), uid, uid), 0);
+      int error = 0;
+      run_as_user({uid, uid, {}}, [&] { error = get_errno(chmod(path.c_str(), 0755)); });
+      ASSERT_EQ(error, 0) << name;
+    }
+  }
+}
+
+// Each read of an ACL makes the kernel discard the pending attribute replies.
+TEST_F(KernelPermissionsTest, NewOwnerCanChangeTheModeWhileTheAclIsBeingRead) {
+  const FileDescriptor file = open_file(local / "directory", O_DIRECTORY);
+  std::vector<std::jthread> acl_readers;
+  while (acl_readers.size() < 4) {
+    acl_readers.push_back(repeat_as_user(0, [&] { ASSERT_EQ(read_acl(file, kAccessAcl), ""); }));
+  }
+  for (uid_t uid = 5000; uid < 5020; ++uid) {
+    ASSERT_EQ(chown((remote / "directory").c_str(), uid, uid), 0);
+    ASSERT_EQ(try_fchmod_as_user(uid, file), 0);
+  }
+  EXPECT_EQ(query_counter("node-0", "fuse.failed_permission_updates"), 0);
+}
+
+TEST_F(KernelPermissionsTest, DescriptorHasNoOldAclOnAPausedNode) {
+  run_checked_command({"setfacl", "-m", "u:1000:r", remote / "file"});
+  // One inode has an ACL, and the other has none.
+  const std::array names{"file", "directory"};
+  const std::array files{open_file(local / names[0], O_RDONLY),
+                         open_file(local / names[1], O_RDONLY)};
+  ASSERT_NE(read_acl(files[0], kAccessAcl), "");
+  ASSERT_EQ(read_acl(files[1], kAccessAcl), "");
+  run_checked_command({"setfacl", "-m", "u:1001:r", remote});
+  const std::string new_acl = read_acl(open_file(remote, O_DIRECTORY), kAccessAcl);
+  pause_process("node-0");
+  for (const char* const name : names) {
+    EXPECT_EQ(setxattr((remote / name).c_str(), kAccessAcl, new_acl.data(), new_acl.size(), 0), 0);
+  }
+  const std::jthread resumer([&] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(500));
+    signal_process("node-0", SIGCONT);
+  });
+  run_in_parallel(files.size(), [&](size_t index) {
+    EXPECT_EQ(read_acl(files.at(index), kAccessAcl), new_acl) << names.at(index);
+  });
+}
+
+// setattr_prepare compares the caller with the kernel's copy of the owner, and sends no request.
+TEST_F(KernelPermissionsTest, PausedNodeRefusesTheNewOwnerUntilItHasRejoined) {
+  ASSERT_EQ(mkfifo((remote / "fifo").c_str(), 0644), 0);
+  const FileDescriptor fifo = open_file(local / "fifo", O_RDWR);
+  pause_process("node-0");
+  EXPECT_EQ(chown((remote / "fifo").c_str(), 5000, 5000), 0);
+  const mode_t mode = get_status(remote / "fifo").st_mode;
+  EXPECT_EQ(try_fchmod_as_user(5000, fifo), EPERM);
+  EXPECT_EQ(get_status(remote / "fifo").st_mode, mode);
+  signal_process("node-0", SIGCONT);
+  EXPECT_TRUE(wait_until([&] { return try_fchmod_as_user(5000, fifo) == 0; }));
+}
+
 TEST_F(KernelPermissionsTest, DescriptorSeesEveryRemoteChangeOfAnAcl) {
   for (const auto& [name, acl_name, prefix] : {std::tuple{"file", kAccessAcl, "u:"},
                                                {"directory", kDefaultAcl, "d:u:"},
@@ -184,7 +250,6 @@ TEST_F(KernelPermissionsTest, DescriptorHasNoOldAclFromAPermissionCheck) {
   EXPECT_NE(read_acl(directory, kAccessAcl), "");
 }
 
-// Neither call sends a request while the kernel's copy is stale.
 TEST_F(KernelPermissionsTest, RejoinDeliversAMissedOwnerAndAcl) {
   const FileDescriptor file = open_file(local / "file", O_RDONLY);
   const FileDescriptor directory = open_file(local / "directory", O_DIRECTORY);

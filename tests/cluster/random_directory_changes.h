@@ -29,7 +29,7 @@ inline size_t change_random_directories(const Path& base, uint64_t seed,
         try_rename(generate_path(), generate_path(), round % 2 == 0 ? RENAME_EXCHANGE : 0),
         get_errno(rmdir(generate_path().c_str()))};
     EXPECT_THAT(results,
-                testing::Each(testing::AnyOf(0, ENOENT, EEXIST, ENOTEMPTY, EINVAL, ESTALE)));
+                testing::Each(testing::AnyOf(0, ENOENT, EEXIST, ENOTEMPTY, EINVAL, EBUSY, ESTALE)));
     stale_count += std::ranges::count(results, ESTALE);
   }
   return stale_count;

@@ -28,20 +28,5 @@ TEST_F(KernelInodeTest, WatchReportsAWriteThroughAHardLink) {
   EXPECT_KNOWN_BUG(197, error == 0);
 }
 
-// The kernel sends no request for the open of a FIFO.
-TEST_F(KernelInodeTest, NewOwnerCanChangeTheModeOfAFifoAfterARemoteChown) {
-  if (geteuid() != 0) {
-    GTEST_SKIP() << "chown requires root";
-  }
-  const User owner{.uid = 5000, .gid = 5000};
-  ASSERT_EQ(mkfifo((get_mount(0) / "file").c_str(), 0644), 0);
-  const FileDescriptor file = open_file(get_mount(0) / "file", O_RDWR);
-  ASSERT_EQ(chown((get_mount(1) / "file").c_str(), owner.uid, owner.gid), 0);
-  int error = 0;
-  run_as_user(owner, [&] { error = get_errno(fchmod(file.get(), 0600)); });
-  ASSERT_THAT(error, AnyOf(0, EPERM));
-  EXPECT_INTERMITTENT_BUG(25, error == 0);
-}
-
 }  // namespace
 }  // namespace tandemfs
