@@ -69,13 +69,11 @@ FuseAdapter::FuseAdapter(FileSystem& file_system, Notifier& notifier, Connection
     : file_system_(file_system),
       connection_(connection),
       nodes_(file_system.get_root(), generate_first_node_id()),
-      invalidator_(nodes_, notifier, mount_root_, max_node_count,
-                   std::bind_front(&FuseAdapter::refresh_regular_file, this)),
+      invalidator_(nodes_, notifier, mount_root_, max_node_count),
       kernel_pages_(file_system, nodes_, notifier),
       kernel_sizes_(file_system, nodes_, notifier, connection),
       directory_attributes_(file_system),
       rename_guard_(file_system, nodes_),
-      anonymous_rename_guard_(file_system, nodes_, notifier, requests_),
       rename_channel_(file_system, nodes_),
       dentry_mover_(nodes_, mount_root_),
       move_follower_(file_system, nodes_, dentry_mover_, invalidator_) {
@@ -100,7 +98,6 @@ void FuseAdapter::use_kernel_features(const fuse_init_in& init) {
 
 void FuseAdapter::start_request(fuse_req_t request, Task<Status> handler) {
   connection_.bind_current_request(request);
-  ++request_count_;
   rename_guard_.record_other_request(get_thread_id(request));
   walk_barrier_.leave_directory(get_thread_id(request));
   requests_.spawn(reply_on_failure(PendingRequest(request), std::move(handler)));
@@ -121,11 +118,7 @@ void FuseAdapter::start_link_read(fuse_req_t request, NodeId node) {
 }
 
 void FuseAdapter::start_lookup(fuse_req_t request, NodeId parent, std::string name) {
-  ++request_count_;
   deferred_errors_.erase(get_thread_id(request));
-  if (get_thread_id(request) == 0) {
-    move_follower_.record_unidentified_caller();
-  }
   requests_.spawn(serve_lookup(PendingRequest(request), parent, std::move(name)));
 }
 
@@ -212,10 +205,6 @@ Task<Status> FuseAdapter::reply_to_lookup(fuse_req_t request, EntryName entry,
     }
   }
   CO_TRY(co_await rename_guard_.check_lookup(thread_id, attributes.id));
-  const bool is_anonymous = thread_id == 0;
-  if (is_anonymous && co_await anonymous_rename_guard_.must_restart(entry, attributes)) {
-    co_return make_error(ESTALE);
-  }
   if (attributes.id.is_directory) {
     if (const NodeId id = co_await find_moved_primary_node(thread_id, entry, attributes.id);
         id != 0) {
@@ -226,18 +215,13 @@ Task<Status> FuseAdapter::reply_to_lookup(fuse_req_t request, EntryName entry,
     }
   }
   bool is_moved_source = false;
-  if (needs_shared_node(attributes) && is_anonymous) {
-    is_moved_source = co_await anonymous_rename_guard_.may_be_moved_source(entry, attributes);
-  } else if (needs_shared_node(attributes)) {
+  if (needs_shared_node(attributes)) {
     is_moved_source = co_await rename_guard_.is_moved_source(thread_id, attributes.id);
   }
   record_lookup_result(thread_id, entry, attributes.id, start_time);
   const fuse_entry_param parameters = add_entry(entry, attributes, !is_moved_source);
   reply_with_entry(request, parameters);
   rename_guard_.record_reply(thread_id, parameters.ino, attributes);
-  if (is_anonymous) {
-    anonymous_rename_guard_.record_reply(parameters.ino);
-  }
   co_return {};
 }
 
@@ -272,9 +256,6 @@ void FuseAdapter::reply_with_entry(fuse_req_t request, const fuse_entry_param& p
 void FuseAdapter::forget_lookups(NodeId node, uint64_t count) {
   if (node != kRootNodeId && (node & RenameChannel::kControlBit) == 0) {
     const InodeId inode = get_inode(node);
-    if (nodes_.get_node(node).lookup_count == count) {
-      anonymous_rename_guard_.record_removal(nodes_.get_node(node));
-    }
     nodes_.forget_lookups(node, count);
     move_follower_.record_forget(inode);
     file_system_.drop_references(inode, count);
@@ -347,12 +328,12 @@ Task<Result<Attributes>> FuseAdapter::open_or_create(const Credentials& caller, 
   // or permit to be truncated. ESTALE makes it walk the path again.
   restarted_create_count.add();
   rename_guard_.record_restart(thread_id);
-  if (existing && S_ISLNK(existing->mode) && (open_flags & O_NOFOLLOW) == 0 && thread_id != 0) {
+  if (existing && S_ISLNK(existing->mode) && (open_flags & O_NOFOLLOW) == 0) {
     rename_guard_.record_restarted_create(thread_id, entry, existing->id);
   } else if (existing) {
     file_system_.drop_references(existing->id, 1);
   }
-  if (is_truncation_pending && thread_id != 0 && can_reopen_new_file(caller, mode, open_flags)) {
+  if (is_truncation_pending && can_reopen_new_file(caller, mode, open_flags)) {
     co_await rename_guard_.record_restarted_truncation(caller, entry, mode);
   }
   co_return make_error(ESTALE);

@@ -11,7 +11,6 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "fuse/anonymous_rename_guard.h"
 #include "fuse/cache_invalidator.h"
 #include "fuse/directory_attributes.h"
 #include "fuse/directory_handle.h"
@@ -64,8 +63,6 @@ class FuseAdapter {
   void start_lookup(fuse_req_t request, NodeId parent, std::string name);
   void start_directory_removal(fuse_req_t request, EntryName entry);
   void start_rename(fuse_req_t request, EntryName source, EntryName target, unsigned flags);
-  // Runs a part of a request that may never finish unless another caller proceeds.
-  Task<Status> wait_for_other_caller(Task<Status> wait);
   Task<> wait_for_requests() { return requests_.join(); }
 
   // Each handler replies if and only if it succeeds.
@@ -98,8 +95,6 @@ class FuseAdapter {
                                 NodeId looked_up_node, bool may_restart);
   // `directory` is the node that RMDIR has looked up, or 0.
   Status finish_removal(fuse_req_t request, EntryName entry, NodeId directory, Status status);
-  // A CacheInvalidator::PathRefresher. Ignores other types, for which SizeChannel has no path.
-  Task<> refresh_regular_file(NodeId id);
   void record_missing_entry(EntryName entry);
   Task<Status> rename_entry(fuse_req_t request, NodeId source_parent, std::string source_name,
                             NodeId target_parent, std::string target_name, unsigned flags,
@@ -141,7 +136,6 @@ class FuseAdapter {
   void reply_with_known_node(fuse_req_t request, NodeId node, const Attributes& attributes);
   // Returns the error with which a GETATTR of the directory must fail.
   Task<Status> check_directory_node(pid_t thread_id, NodeId node);
-  Task<> close_on_deadlock(TaskScope& scope, Duration delay);
   // Fails with ESTALE if the thread might otherwise follow an outdated "..".
   Task<Status> wait_for_current_parent(pid_t thread_id, NodeId id);
   // Transfers the filesystem reference that came with `attributes` to a node.
@@ -159,19 +153,14 @@ class FuseAdapter {
   KernelSizes kernel_sizes_;
   DirectoryAttributes directory_attributes_;
   RenameGuard rename_guard_;
-  AnonymousRenameGuard anonymous_rename_guard_;
   RenameChannel rename_channel_;
   DentryMover dentry_mover_;
   MoveFollower move_follower_;
   WalkBarrier walk_barrier_;
   WriteLimiter write_limiter_{file_system_};
-  size_t dependent_request_count_ = 0;  // In wait_for_other_caller.
   bool are_read_buffers_pinned_ = false;
-  uint64_t rename_count_ = 0;
-  uint64_t request_count_ = 0;  // By start_request and start_lookup.
-  boost::unordered_flat_map<pid_t, DeferredError>
-      deferred_errors_;                                // Of each thread's next GETATTR.
-  Instant last_parent_restart_time_ = Instant::min();  // By wait_for_current_parent.
+  // Of each thread's next GETATTR.
+  boost::unordered_flat_map<pid_t, DeferredError> deferred_errors_;
   boost::unordered_flat_map<uint64_t, std::unique_ptr<DirectoryHandle>> directory_handles_;
   uint64_t next_directory_handle_ = 1;
   TaskScope requests_;

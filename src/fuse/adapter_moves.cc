@@ -1,7 +1,5 @@
 // The part of FuseAdapter that serves requests on directories which another mount has moved.
 
-#include <boost/scope_exit.hpp>
-
 #include "base/counter.h"
 #include "fuse/adapter.h"
 #include "fuse/conversions.h"
@@ -14,15 +12,6 @@
 
 namespace tandemfs {
 namespace {
-
-using namespace std::chrono_literals;
-
-// A caller without a readable stack may hold a kernel lock that the helper needs. ESTALE ends that
-// deadlock: the caller releases its locks and starts again. A second ESTALE would fail its call,
-// and so needs more evidence.
-constexpr Duration kRestartDelay = 200ms;
-constexpr Duration kFailureDelay = 10s;
-constexpr Duration kDeadlockPollInterval = 10ms;
 
 Counter deferred_error_count("fuse.deferred_lookup_errors");
 
@@ -42,30 +31,6 @@ std::filesystem::path find_entry_path(const NodeTable& nodes, EntryName entry) {
 
 }  // namespace
 
-Task<Status> FuseAdapter::wait_for_other_caller(Task<Status> wait) {
-  ++dependent_request_count_;
-  BOOST_SCOPE_EXIT_ALL(&) { --dependent_request_count_; };
-  co_return co_await wait;
-}
-
-// Counts only the time for which the helper waits for a kernel lock, no rename gets the mutex, and
-// the mount is not stalled: it has no other request, or it receives new ones.
-Task<> FuseAdapter::close_on_deadlock(TaskScope& scope, Duration delay) {
-  for (Duration blocked_time{}; blocked_time < delay;) {
-    const uint64_t previous_rename_count = rename_count_;
-    const uint64_t previous_request_count = request_count_;
-    co_await sleep_for(kDeadlockPollInterval);
-    if (rename_count_ != previous_rename_count ||
-        !dentry_mover_.is_helper_blocked().value_or(true)) {
-      blocked_time = {};
-    } else if (requests_.get_task_count() == dependent_request_count_ ||
-               request_count_ != previous_request_count) {
-      blocked_time += kDeadlockPollInterval;
-    }
-  }
-  scope.close();
-}
-
 Task<Status> FuseAdapter::wait_for_current_parent(pid_t thread_id, NodeId id) {
   if (is_own_thread(thread_id)) {
     co_return {};  // It is a helper thread.
@@ -74,29 +39,15 @@ Task<Status> FuseAdapter::wait_for_current_parent(pid_t thread_id, NodeId id) {
   if (stack && !stack->is_walking_path()) {
     co_return {};
   }
-  if (!stack) {
-    const SystemCall call = co_await inspect_system_call(thread_id);
-    if (call.kind == SystemCall::Kind::kWithoutPath ||
-        (call.kind == SystemCall::Kind::kRename &&
-         !rename_guard_.may_walk_to_parent(thread_id, call))) {
+  // A thread that a security policy hides may hold a kernel lock that the helper needs.
+  if (stack) {
+    if (co_await move_follower_.wait_for_current_parent(id)) {
       co_return {};
     }
   }
-  const bool is_restarted = thread_id != 0 ? rename_guard_.is_restarted(thread_id)
-                                           : get_time() - kFailureDelay < last_parent_restart_time_;
-  TaskScope wait_scope;
-  TaskScope detector_scope;
-  if (!stack) {
-    detector_scope.spawn(
-        close_on_deadlock(wait_scope, is_restarted ? kFailureDelay : kRestartDelay));
-  }
-  const std::optional<Status> status =
-      co_await wait_scope.run(wait_for_other_caller(move_follower_.wait_for_current_parent(id)));
-  if ((status && *status) ||
-      !rename_guard_.may_walk_to_parent(thread_id, co_await inspect_system_call(thread_id))) {
+  if (!rename_guard_.may_walk_to_parent(thread_id, co_await inspect_system_call(thread_id))) {
     co_return {};
   }
-  last_parent_restart_time_ = get_time();
   rename_guard_.record_restart(thread_id);
   co_return make_error(ESTALE);
 }
@@ -107,7 +58,7 @@ Task<Status> FuseAdapter::check_directory_node(pid_t thread_id, NodeId node) {
     deferred_errors_.erase(found);
     if (error.directory == node) {
       if (error.code == ESTALE) {
-        std::ignore = co_await wait_for_other_caller(move_follower_.wait_for_new_name(node));
+        std::ignore = co_await move_follower_.wait_for_new_name(node);
       }
       co_return make_error(error.code);
     }

@@ -66,11 +66,6 @@ std::invoke_result_t<Change&, InodeId> remove_looked_up_name(FileSystem& file_sy
   co_return co_await change(std::nullopt);
 }
 
-// For `thread_id` 0 an earlier restart is unknown. The call then fails, and changes nothing.
-bool may_restart_call(const RenameGuard& guard, pid_t thread_id) {
-  return thread_id == 0 || !guard.is_restarted(thread_id);
-}
-
 // Sets KernelNode::is_changing_name of the nodes of an entry during its lifetime.
 class NameChange : boost::noncopyable {
  public:
@@ -96,7 +91,7 @@ class NameChange : boost::noncopyable {
 }  // namespace
 
 void FuseAdapter::start_directory_removal(fuse_req_t request, EntryName entry) {
-  const bool may_restart = may_restart_call(rename_guard_, get_thread_id(request));
+  const bool may_restart = !rename_guard_.is_restarted(get_thread_id(request));
   const NodeId node = rename_guard_.find_looked_up_node(get_thread_id(request), entry);
   start_request(request, move_follower_.run_local_change(remove_directory(
                              request, entry.parent, std::string(entry.name), node, may_restart)));
@@ -105,18 +100,15 @@ void FuseAdapter::start_directory_removal(fuse_req_t request, EntryName entry) {
 void FuseAdapter::start_rename(fuse_req_t request, EntryName source, EntryName target,
                                unsigned flags) {
   const pid_t thread_id = get_thread_id(request);
-  ++rename_count_;
   if (dentry_mover_.is_helper(thread_id)) {
     dentry_mover_.record_rename(source, target);
     fuse_reply_err(request, 0);
     return;
   }
-  anonymous_rename_guard_.record_locked_parent(source.parent);
-  anonymous_rename_guard_.record_locked_parent(target.parent);
   const auto lookups = rename_guard_.get_rename_lookups(thread_id, source, target);
   Task<Status> handler = rename_entry(request, source.parent, std::string(source.name),
                                       target.parent, std::string(target.name), flags, lookups,
-                                      may_restart_call(rename_guard_, thread_id));
+                                      !rename_guard_.is_restarted(thread_id));
   if (std::ranges::any_of(std::array{source, target}, [&](EntryName entry) {
         return nodes_.find_hashed_directory(entry) != 0 && has_mount_below(thread_id, entry);
       })) {
@@ -130,7 +122,6 @@ void FuseAdapter::start_rename(fuse_req_t request, EntryName source, EntryName t
 }
 
 Task<Status> FuseAdapter::unlink_file(fuse_req_t request, NodeId parent, std::string name) {
-  anonymous_rename_guard_.record_locked_parent(parent);
   const Credentials caller = get_credentials(request);
   const Status status = co_await file_system_.unlink(caller, get_inode(parent), name);
   co_return finish_removal(request, {parent, name}, 0, status);
@@ -140,7 +131,6 @@ Task<Status> FuseAdapter::remove_directory(fuse_req_t request, NodeId parent, st
                                            NodeId looked_up_node, bool may_restart) {
   const EntryName entry{parent, name};
   const NameChange change(nodes_, entry);
-  anonymous_rename_guard_.record_locked_parent(parent);
   const Credentials caller = get_credentials(request);
   const InodeId directory = nodes_.find_inode(entry);
   const NodeId node = looked_up_node != 0 ? looked_up_node : nodes_.find_hashed_directory(entry);
@@ -169,16 +159,6 @@ Status FuseAdapter::finish_removal(fuse_req_t request, EntryName entry, NodeId d
     record_missing_entry(entry);
   }
   return status;
-}
-
-Task<> FuseAdapter::refresh_regular_file(NodeId id) {
-  if (nodes_.find_node(id) == nullptr) {
-    co_return;
-  }
-  const Result<Attributes> file = co_await file_system_.get_inode_fields(get_inode(id));
-  if (file && S_ISREG(file->mode)) {
-    std::ignore = co_await kernel_sizes_.get_channel().refresh_kernel_size(id);
-  }
 }
 
 // Follows ENOENT for a removal or rename, after which Linux 6.12 unhashes the dentry and 6.1 does

@@ -22,7 +22,7 @@ constexpr int kMaxEvictionIntervalCount = 50;
 std::counting_semaphore<> remount_thread_slots(1);
 std::counting_semaphore<> refresh_thread_slots(kMaxMountPointCount);
 
-// A remount that changes no option drops every unused dentry. It needs CAP_SYS_ADMIN.
+// A remount that changes no option drops every unused dentry.
 int remount_unchanged(const MountRoot& root) {
   const FileDescriptor context(
       fspick(root.open_root().get(), "", FSPICK_EMPTY_PATH | FSPICK_CLOEXEC));
@@ -30,23 +30,22 @@ int remount_unchanged(const MountRoot& root) {
 }
 
 // An inotify watch keeps its inode until the kernel drops a dentry of it while it knows that the
-// link count is 0. The dentry of open_by_handle_at is dropped at its close. Returns the nodes that
-// the process lacks the capabilities to open.
-std::vector<NodeId> refresh_link_counts(const MountRoot& root, const std::vector<NodeId>& ids) {
+// link count is 0. The dentry of open_by_handle_at is dropped at its close. Returns the number of
+// nodes that the kernel still had.
+size_t refresh_link_counts(const MountRoot& root, const std::vector<NodeId>& ids) {
   // A descriptor of the mount itself would make umount fail with EBUSY.
   const FileDescriptor clone(
       open_tree(root.open_root().get(), "", AT_EMPTY_PATH | OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
   const FileDescriptor mount(openat(clone.get(), ".", O_DIRECTORY | O_CLOEXEC));
-  std::vector<NodeId> remaining_ids;
+  size_t node_count = 0;
   for (const NodeId id : ids) {
     if (const FileDescriptor file = open_node(mount, id)) {
       struct stat status{};
       fstat(file.get(), &status);
-    } else if (errno != ESTALE) {
-      remaining_ids.push_back(id);
+      ++node_count;
     }
   }
-  return remaining_ids;
+  return node_count;
 }
 
 bool is_in_use(const KernelNode& node) { return node.open_count != 0 || node.child_count != 0; }
@@ -54,12 +53,8 @@ bool is_in_use(const KernelNode& node) { return node.open_count != 0 || node.chi
 }  // namespace
 
 CacheInvalidator::CacheInvalidator(NodeTable& nodes, Notifier& notifier, const MountRoot& root,
-                                   size_t max_node_count, PathRefresher refresh_by_path)
-    : nodes_(nodes),
-      notifier_(notifier),
-      root_(root),
-      max_node_count_(max_node_count),
-      refresh_by_path_(std::move(refresh_by_path)) {
+                                   size_t max_node_count)
+    : nodes_(nodes), notifier_(notifier), root_(root), max_node_count_(max_node_count) {
   tasks_.spawn(run_evictions());
   tasks_.spawn(retry_unlinked_inodes());
 }
@@ -161,12 +156,8 @@ Task<> CacheInvalidator::evict_unlinked_nodes(std::vector<NodeId> ids) {
   if (ids.empty()) {
     co_return;
   }
-  const auto remaining_ids =
-      co_await run_blocking_call(refresh_thread_slots, Instant::max(),
-                                 std::bind_front(refresh_link_counts, root_, std::move(ids)));
-  for (const NodeId id : remaining_ids.value_or(std::vector<NodeId>())) {
-    co_await refresh_by_path_(id);
-  }
+  co_await run_blocking_call(refresh_thread_slots, Instant::max(),
+                             std::bind_front(refresh_link_counts, root_, std::move(ids)));
 }
 
 // These inodes still have their names. The node cannot tell whether one is a working directory or a

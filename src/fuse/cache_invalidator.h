@@ -17,11 +17,8 @@ namespace tandemfs {
 
 class CacheInvalidator {
  public:
-  // Makes the kernel read a node's attributes through a temporary dentry, without any capability.
-  using PathRefresher = std::function<Task<>(NodeId)>;
-
   CacheInvalidator(NodeTable& nodes, Notifier& notifier, const MountRoot& root,
-                   size_t max_node_count, PathRefresher refresh_by_path);
+                   size_t max_node_count);
 
   void enable_pruning() { can_prune_ = true; }
 
@@ -36,12 +33,8 @@ class CacheInvalidator {
   bool is_pinned(InodeId inode) const;
   // Follows the decrement of KernelNode::open_count.
   void record_release(const KernelNode& node);
-  // Returns when the kernel has held the i_rwsem of `directory` exclusively.
-  Task<> wait_for_directory_lock(NodeId directory) {
-    co_await notifier_.expire_entry(directory, "/");  // No entry has this name.
-  }
-  // Keeps working directories and mounts. Waits until `deadline` at most. Returns false without
-  // CAP_SYS_ADMIN.
+  // Keeps working directories and mounts. Waits until `deadline` at most. Returns false if no path
+  // leads to the mount.
   Task<bool> drop_unused_dentries(Instant deadline);
 
  private:
@@ -58,7 +51,6 @@ class CacheInvalidator {
   Notifier& notifier_;
   const MountRoot& root_;
   size_t max_node_count_;
-  PathRefresher refresh_by_path_;
   bool can_prune_ = false;
   std::vector<InodeId> unlinked_inodes_;
   std::set<InodeId> retried_inodes_;          // The unlinked inodes that may still have a node.

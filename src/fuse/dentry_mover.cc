@@ -17,8 +17,6 @@ namespace tandemfs {
 namespace {
 
 constexpr Duration kHelperPollInterval = std::chrono::milliseconds(1);
-// Without procfs, a helper that has not returned after this time counts as blocked.
-constexpr Duration kResultTimeout = std::chrono::milliseconds(50);
 
 std::counting_semaphore<> helper_thread_slots(kMaxMountPointCount);
 
@@ -51,7 +49,7 @@ Status DentryMover::run_helper(const MountRoot& mount_root, const HelperCalls& c
   const FileDescriptor root = mount_root.open_root();
   Status status = make_system_calls(root, calls);
   if (!status && status.error().code == EXDEV) {
-    // A detached copy of the mount has no mounts below it. It needs CAP_SYS_ADMIN.
+    // A detached copy of the mount has no mounts below it.
     const FileDescriptor copy(
         open_tree(root.get(), "", AT_EMPTY_PATH | OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
     status = make_system_calls(copy, calls);
@@ -124,20 +122,14 @@ Task<Status> DentryMover::run_move(Move move) {
   co_return status;
 }
 
-std::optional<bool> DentryMover::is_helper_blocked() const {
-  if (!active_) {
-    return false;
-  }
+bool DentryMover::is_helper_blocked() const {
   const std::string status = read_thread_file(active_->helper->thread_id, "status");
-  if (status.empty() && active_->helper->phase != Phase::kFinished) {
-    return std::nullopt;
-  }
   return find_status_value(status, "State").starts_with('D') &&
          active_->helper->phase != Phase::kFinished;
 }
 
 bool DentryMover::is_helper(pid_t thread_id) const {
-  return active_ && thread_id != 0 && thread_id == active_->helper->thread_id;
+  return active_ && thread_id == active_->helper->thread_id;
 }
 
 bool DentryMover::is_leaving_parent(NodeId node, uint64_t parent_number) const {
@@ -254,9 +246,8 @@ void DentryMover::record_move(EntryName target) {
 
 // A blocked helper has not moved the dentry yet, and may be waiting for this lookup.
 Task<> DentryMover::wait_for_result(InodeId inode) {
-  const Instant deadline = get_time() + kResultTimeout;
   while (active_ && active_->lookup_parent != 0 && active_->source.inode == inode &&
-         !is_helper_blocked().value_or(get_time() > deadline)) {
+         !is_helper_blocked()) {
     co_await move_finished_.wait_for(kHelperPollInterval);
   }
 }

@@ -52,8 +52,6 @@ class DentryMover {
   // Moves run one at a time. Fails with ENODEV if no path leads the helper to the directories.
   Task<Status> run_move(Move move);
 
-  // Whether the helper is waiting for a kernel lock. Returns nullopt without procfs.
-  std::optional<bool> is_helper_blocked() const;
   bool is_helper(pid_t thread_id) const;
   // Whether the active move gives `node` another parent than the inode `parent_number`.
   bool is_leaving_parent(NodeId node, uint64_t parent_number) const;
@@ -111,6 +109,8 @@ class DentryMover {
   static Status make_system_calls(const FileDescriptor& root, const HelperCalls& calls);
   Result<NodeId> select_old_node(const KernelNode& node) const;
   Result<NodeId> select_last_node(EntryName entry) const;
+  // Whether the helper of the active move is waiting for a kernel lock.
+  bool is_helper_blocked() const;
   void record_move(EntryName target);
 
   NodeTable& nodes_;

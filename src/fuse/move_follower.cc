@@ -23,8 +23,6 @@ constexpr Duration kReplyProcessingTime = 50ms;
 constexpr Duration kSlowReplyProcessingTime = 1s;
 // The moves of several directories can form a cycle.
 constexpr Duration kReplacedMoveTimeout = 100ms;
-// The holder of a directory's lock may also hold the rename mutex, which the helper's lookup needs.
-constexpr Duration kLockedDirectoryTimeout = 500ms;
 // A remount also writes dirty pages.
 constexpr Duration kDropTimeout = 1s;
 constexpr size_t kScanEntryCount = 2048;
@@ -217,13 +215,12 @@ Task<Result<bool>> MoveFollower::advance_correction(NodeId id, Correction& corre
   }
   if (!correction.has_dropped_unused_dentries &&
       nodes_.find_nodes_of_inode(node.inode).size() > 1) {
-    correction.has_dropped_unused_dentries =
-        co_await invalidator_.drop_unused_dentries(get_time() + kDropTimeout);
+    correction.has_dropped_unused_dentries = true;
+    co_await invalidator_.drop_unused_dentries(get_time() + kDropTimeout);
     co_await sleep_for(kRetryInterval);  // FORGET arrives.
   }
   PathComponent& target = move.new_path.back();
-  if (correction.has_dropped_unused_dentries == true &&
-      nodes_.find_primary_node(node.inode) != id) {
+  if (correction.has_dropped_unused_dentries && nodes_.find_primary_node(node.inode) != id) {
     move.is_retired = true;
     target.name = generate_temporary_name();
     if (nodes_.find_node(id) != nullptr && !has_current_parent(nodes_.get_node(id), attributes)) {
@@ -236,7 +233,7 @@ Task<Result<bool>> MoveFollower::advance_correction(NodeId id, Correction& corre
   }
   move.replaced_node =
       nodes_.find_hashed_directory({nodes_.find_primary_node(target.parent), target.name});
-  if (co_await prepare_replacement(move, correction)) {
+  if (co_await prepare_replacement(move)) {
     CO_TRY(co_await move_dentry(move));
   }
   correction.must_rehash = false;
@@ -272,18 +269,11 @@ NodeId MoveFollower::find_misplaced_ancestor(std::span<const PathComponent> path
 }
 
 // Replacing the dentry at the new name detaches the mounts below it.
-Task<bool> MoveFollower::prepare_replacement(DentryMover::Move move, const Correction& correction) {
+Task<bool> MoveFollower::prepare_replacement(DentryMover::Move move) {
   const KernelNode* const node = nodes_.find_node(move.node);
   const KernelNode* const replaced = nodes_.find_node(move.replaced_node);
-  if (node == nullptr || replaced == nullptr || node == replaced) {
+  if (node == nullptr || replaced == nullptr || node->inode == replaced->inode) {
     co_return node != nullptr;
-  }
-  if (node->inode == replaced->inode) {
-    if (correction.has_dropped_unused_dentries == false && node->is_hashed()) {
-      co_await unhash_dentry(move.node);
-      co_await sleep_for(kRetryInterval);  // FORGET arrives unless it is in use.
-    }
-    co_return nodes_.find_node(move.node) != nullptr;
   }
   const KernelNode* const parent = nodes_.find_node(node->parent);
   move.method = Method::kExchange;
@@ -323,9 +313,6 @@ Task<Status> MoveFollower::move_dentry(DentryMover::Move move) {
   }
   const KernelNode before = nodes_.get_node(move.node);
   Status status = co_await mover_.run_move(move);
-  if (!status && status.error().code == ESTALE && has_unidentified_callers_) {
-    status = co_await repeat_move_while_locked(move);
-  }
   if (!status && status.error().code == ESTALE) {
     move.method = Method::kRename;
     status = co_await mover_.run_move(move);
@@ -340,26 +327,6 @@ Task<Status> MoveFollower::move_dentry(DentryMover::Move move) {
     correct_children_of_other_nodes(*node);
   }
   co_return status;
-}
-
-// A rename takes the directory's lock and a lookup does not. The permission check of an
-// unidentified caller waits for the move even under that lock.
-Task<Status> MoveFollower::repeat_move_while_locked(DentryMover::Move move) {
-  Event is_unlocked;
-  const auto probe_lock = [&]() -> Task<> {
-    co_await invalidator_.wait_for_directory_lock(move.node);
-    is_unlocked.set();
-  };
-  TaskScope scope;
-  scope.spawn(probe_lock());
-  const Instant deadline = get_time() + kLockedDirectoryTimeout;
-  while (!co_await is_unlocked.wait(get_time() + kRetryInterval) && get_time() < deadline) {
-    const Status status = co_await mover_.run_move(move);
-    if (status || status.error().code != ESTALE) {
-      co_return status;
-    }
-  }
-  co_return make_error(ESTALE);
 }
 
 void MoveFollower::correct_children_of_other_nodes(const KernelNode& primary) {

@@ -34,9 +34,6 @@ class MoveFollower {
   // Follows a reply after which the caller may unhash the dentry of `id`, wherever that is by then.
   void record_invalidation(NodeId id);
 
-  // Follows each lookup without a thread ID.
-  void record_unidentified_caller() { has_unidentified_callers_ = true; }
-
   // Runs the handler of a RENAME or RMDIR that may concern a directory.
   Task<Status> run_local_change(Task<Status> handler);
   // Precedes the reply to this mount's RENAME or RMDIR of `inode`. Ignores a file.
@@ -57,7 +54,7 @@ class MoveFollower {
     bool must_check_again = true;
     int error_count = 0;       // Without those that only contention has caused.
     bool must_rehash = false;  // The node table may be wrong about the dentry.
-    std::optional<bool> has_dropped_unused_dentries;  // Set after the attempt.
+    bool has_dropped_unused_dentries = false;
     bool is_unreachable = false;  // DentryMover::run_move has failed with ENODEV.
     bool has_failed = false;
     Duration delay{};  // After which it was started. The retry of a failure doubles it.
@@ -75,14 +72,11 @@ class MoveFollower {
                                bool must_rehash);
   NodeId find_misplaced_ancestor(std::span<const PathComponent> path) const;
   // Evaluates to whether the dentry still has to be moved.
-  Task<bool> prepare_replacement(DentryMover::Move move, const Correction& correction);
+  Task<bool> prepare_replacement(DentryMover::Move move);
   // If the last name of `path` has the dentry of another directory that still exists, tries to give
   // that a temporary name, and evaluates to true.
   Task<bool> vacate_name(std::span<const PathComponent> path);
   Task<Status> move_dentry(DentryMover::Move move);
-  // Repeats the lookup of `move` until it has another result than ESTALE, the kernel's lock of the
-  // directory has been free, or a timeout.
-  Task<Status> repeat_move_while_locked(DentryMover::Move move);
   void correct_children_of_other_nodes(const KernelNode& primary);
   Task<> unhash_dentry(NodeId id);
 
@@ -96,7 +90,6 @@ class MoveFollower {
   CacheInvalidator& invalidator_;
   const MoveWatcher::Follower follower_;
   size_t local_change_count_ = 0;
-  bool has_unidentified_callers_ = false;
   std::map<NodeId, std::shared_ptr<Correction>> corrections_;
   std::set<std::pair<NodeId, Duration>> scheduled_rehashes_;
   std::map<InodeId, TaskScope> watches_;

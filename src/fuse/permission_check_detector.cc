@@ -26,7 +26,7 @@ constexpr std::array kCallsWithoutStat = {
 Counter yield_count("fuse.yields_to_running_callers");
 Counter wait_count("fuse.waits_for_running_callers");
 
-// Reading a kernel stack needs CAP_SYS_ADMIN, and takes longer than reading the registers.
+// Reading a kernel stack takes longer than reading the registers.
 bool has_permission_frame(pid_t thread_id) {
   const std::string stack = read_thread_file(thread_id, "stack");
   return stack.find(" fuse_permission+") != std::string::npos;

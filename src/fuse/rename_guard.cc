@@ -76,10 +76,7 @@ void RenameGuard::record_reply(pid_t thread_id, NodeId node, const Attributes& a
       attributes.change_time_ns) {
     replied->unchanged_since_lookup = lookup_count_;
   }
-  // Callers with ID 0 share a history, so its current lookup may be another caller's.
-  if (const auto found = histories_.find(thread_id);
-      found != histories_.end() &&
-      (thread_id != 0 || found->second.current.get_entry_name() == replied->get_entry_name())) {
+  if (const auto found = histories_.find(thread_id); found != histories_.end()) {
     Lookup& current = found->second.current;
     current.node = node;
     current.inode = attributes.id;
@@ -249,8 +246,7 @@ Task<Status> RenameGuard::check_history(pid_t thread_id, History history,
   if (history.has_unknown_start && inode) {
     co_return co_await check_unknown_source(thread_id, history, *inode);
   }
-  // Callers outside the daemon's PID namespace all have ID 0, so none of them may be restarted.
-  if (thread_id == 0 || !history.is_rename_target) {
+  if (!history.is_rename_target) {
     co_return {};
   }
   if (history.previous.inode.is_directory) {
