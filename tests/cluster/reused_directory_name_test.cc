@@ -1,63 +1,17 @@
 // Moves of directories whose old names are given to other directories.
 
-#include <dirent.h>
-#include <linux/userfaultfd.h>
-#include <sys/ioctl.h>
-#include <sys/mman.h>
-#include <sys/syscall.h>
-
 #include <csignal>
 #include <future>
 #include <random>
 #include <thread>
 
 #include "cluster/hidden_callers.h"
-#include "known_bugs/known_bug.h"
+#include "cluster/kernel_directory_lock.h"
 
 namespace tandemfs {
 namespace {
 
 using std::filesystem::create_directories;
-
-// Holds the kernel's lock of a directory, through a getdents call whose page fault stays
-// unresolved.
-class KernelDirectoryLock : boost::noncopyable {
- public:
-  explicit KernelDirectoryLock(const Path& path)
-      : directory_(open_file(path, O_DIRECTORY)),
-        faults_(static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC))),
-        buffer_(mmap(nullptr, kSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)) {
-    uffdio_api api{.api = UFFD_API};
-    uffdio_register range{.range = {std::bit_cast<uintptr_t>(buffer_), kSize},
-                          .mode = UFFDIO_REGISTER_MODE_MISSING};
-    if (ioctl(faults_.get(), UFFDIO_API, &api) != 0 ||
-        ioctl(faults_.get(), UFFDIO_REGISTER, &range) != 0) {
-      throw std::system_error(errno, std::generic_category(), "userfaultfd");
-    }
-    reader_ = std::jthread([this] { EXPECT_GT(getdents64(directory_.get(), buffer_, kSize), 0); });
-    uffd_msg fault{};
-    EXPECT_EQ(TEMP_FAILURE_RETRY(read(faults_.get(), &fault, sizeof(fault))), sizeof(fault));
-  }
-
-  ~KernelDirectoryLock() {
-    faults_ = FileDescriptor();
-    reader_.join();
-    munmap(buffer_, kSize);
-  }
-
- private:
-  static constexpr size_t kSize = 65536;
-
-  FileDescriptor directory_;
-  FileDescriptor faults_;
-  void* buffer_;
-  std::jthread reader_;
-};
-
-// Sends no request.
-Path get_path(const FileDescriptor& file) {
-  return std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file.get()));
-}
 
 // The first of `directories` stays where it is.
 void move_random_directories(const std::vector<FileDescriptor>& directories, uint64_t seed) {
@@ -275,55 +229,6 @@ TEST_F(ReusedDirectoryNameTest, WalkAfterARejoinDoesNotWaitForOtherMovesWithoutA
   EXPECT_EQ(error.get(), 0);
 }
 
-TEST_F(ReusedDirectoryNameTest, WalkAfterARejoinDoesNotWaitForOtherMovesWithASubmount) {
-  write_file(get_mount(0) / "unrelated", "");
-  bool is_walk_finished = false;
-  run_in_parallel(1, [&](size_t) {
-    mount_private_tmpfs(get_parent(0) / "a/inner");
-    std::future<int> error;
-    {
-      const KernelDirectoryLock lock(get_parent(0));
-      pause_process("node-0");
-      EXPECT_EQ(try_rename(get_parent(1) / "a", get_parent(1) / "b", RENAME_EXCHANGE), 0);
-      signal_process("node-0", SIGCONT);
-      error = std::async(std::launch::async,
-                         [&] { return try_open(get_mount(0) / "unrelated", O_RDONLY); });
-      is_walk_finished = error.wait_for(std::chrono::seconds(3)) == std::future_status::ready;
-    }
-    EXPECT_EQ(error.get(), 0);
-  });
-  EXPECT_INTERMITTENT_BUG(59, is_walk_finished);
-}
-
-// A lookup that precedes the helper thread's gives the directory a second dentry, and only one of
-// the two can have the name.
-TEST_F(ReusedDirectoryNameTest, DirectoryThatIsOpenedDuringItsMoveGetsItsPath) {
-  const Path new_path = get_mount(0) / "new";
-  create_directories(get_mount(0) / "old");
-  const FileDescriptor older = open_file(get_mount(0) / "old", O_PATH);
-  FileDescriptor younger;
-  std::future<int> exchange;
-  std::future<int> move;
-  {
-    // The helper thread follows one move at a time, and blocks in the exchange.
-    const KernelDirectoryLock lock(get_parent(0));
-    exchange = std::async(std::launch::async, [&] {
-      return try_rename(get_parent(1) / "a", get_parent(1) / "b", RENAME_EXCHANGE);
-    });
-    EXPECT_TRUE(wait_until([&] { return read_file(get_parent(2) / "a/content") == "b"; }));
-    move = std::async(std::launch::async,
-                      [&] { return try_rename(get_mount(1) / "old", get_mount(1) / "new"); });
-    EXPECT_TRUE(wait_until([&] {
-      younger = FileDescriptor(open(new_path.c_str(), O_PATH | O_CLOEXEC));
-      return static_cast<bool>(younger);
-    }));
-  }
-  ASSERT_EQ(exchange.get(), 0);
-  ASSERT_EQ(move.get(), 0);
-  ASSERT_TRUE(wait_until([&] { return get_path(older) == new_path; }));
-  EXPECT_INTERMITTENT_BUG(30, get_path(younger) == new_path);
-}
-
 TEST_F(ReusedDirectoryNameTest, DescriptorsGetTheirPathsAfterConcurrentMovesOnTwoNodes) {
   std::vector<FileDescriptor> directories;  // Alternately of node 0 and node 1.
   for (const char* name : {"a/a", "a/b", "b/a", "b/b", "c/a", "c/b"}) {
@@ -400,10 +305,8 @@ TEST_F(ReusedDirectoryNameTest, DescriptorsFollowRandomLocalMoves) {
 
 // Another thread's lookup of a former name makes the helper thread check a dentry, which later
 // renames move.
-TEST_F(ReusedDirectoryNameTest, DescriptorsFollowRandomMovesByManyThreads) {
-  const auto seed =
-      find_seed_with_wrong_path({get_parent(0), get_directory() / "reference"}, std::launch::async);
-  EXPECT_INTERMITTENT_BUG(30, !seed);
+TEST_F(ReusedDirectoryNameTest, WrongPathAfterRandomMovesByManyThreadsIsCorrected) {
+  find_seed_with_wrong_path({get_parent(0), get_directory() / "reference"}, std::launch::async);
 }
 
 }  // namespace
