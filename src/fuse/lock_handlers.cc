@@ -57,8 +57,8 @@ Task<Status> set_lock(FuseAdapter& adapter, fuse_req_t request, NodeId node,
         request, [](fuse_req_t, void* scope) { static_cast<TaskScope*>(scope)->close(); },
         &interruption);
   }
-  CO_TRY(co_await adapter.wait_for_other_caller(adapter.get_file_system().get_file_locks().set_lock(
-      lock_request, is_blocking ? &interruption : nullptr)));
+  CO_TRY(co_await adapter.get_file_system().get_file_locks().set_lock(
+      lock_request, is_blocking ? &interruption : nullptr));
   if (lock_request.lock.type != FileLockType::kUnlocked) {
     co_await adapter.get_kernel_sizes().get_size(node).prepare_lock_reply();
   }

@@ -69,7 +69,7 @@ class DirectoryLimitsTest : public ClusterTest {
     {
       const KernelDirectoryLock lock(local / "parent");
       exchange = start_rename(1, "parent/a", "parent/b", RENAME_EXCHANGE);
-      EXPECT_TRUE(wait_for_stack_frame(" rwsem_down_write", std::to_string(get_node_process_id())));
+      EXPECT_TRUE(wait_for_thread('D', "rename", std::to_string(get_node_process_id())));
       move = start_rename(2, "old", "new", 0);
       function();
     }
@@ -217,10 +217,10 @@ TEST_F(DirectoryLimitsTest, KilledRemovalLeavesTheDirectoryButCanDetachTheMounts
       // The kernel takes this lock after the call's lookups, and before it sends RMDIR.
       const KernelDirectoryLock lock(directory);
       kill(child, SIGCONT);
-      EXPECT_TRUE(wait_for_stack_frame(" rwsem_down_write", std::to_string(child)));
+      EXPECT_TRUE(wait_for_thread('D', "rmdir", std::to_string(child)));
       pause_process("node-0");
     }
-    EXPECT_TRUE(wait_for_stack_frame(" fuse_rmdir", std::to_string(child)));
+    EXPECT_TRUE(wait_for_thread('S', "fuse_rmdir", std::to_string(child)));
     kill(child, SIGKILL);
     EXPECT_EQ(waitpid(child, nullptr, 0), child);
     signal_process("node-0", SIGCONT);
@@ -252,7 +252,7 @@ int remove_during_chmod(const Path& victim, const Path& revoked) {
   {
     const KernelDirectoryLock lock(victim);
     removal = std::async(std::launch::async, remove);
-    EXPECT_TRUE(wait_for_stack_frame(" rwsem_down_write"));
+    EXPECT_TRUE(wait_for_thread('D', "rmdir"));
     EXPECT_EQ(chmod(revoked.c_str(), 0700), 0);
   }
   const int error = removal.get();

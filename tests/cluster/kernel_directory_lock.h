@@ -55,16 +55,22 @@ inline Path get_path(const FileDescriptor& file) {
   return std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file.get()));
 }
 
-// Waits until the kernel stack of a thread of `process` contains `text`.
-inline bool wait_for_stack_frame(std::string_view text, const std::string& process = "self") {
-  const auto has_frame = [&](const std::filesystem::directory_entry& thread) {
-    std::string stack;
-    std::getline(std::ifstream(thread.path() / "stack"), stack, '\0');
-    return stack.find(text) != std::string::npos;
+// Waits until a thread of `process` has `state`, and `frame` in its kernel stack. The state is 'D'
+// in a wait for a kernel lock, and 'S' in one for a request.
+inline bool wait_for_thread(char state, std::string_view frame,
+                            const std::string& process = "self") {
+  const auto contains = [](const Path& path, std::string_view text) {
+    std::string content;  // Stays empty if the thread has exited.
+    std::getline(std::ifstream(path), content, '\0');
+    return content.find(text) != std::string::npos;
+  };
+  const auto is_match = [&](const std::filesystem::directory_entry& thread) {
+    return contains(thread.path() / "stat", std::string(") ") + state) &&
+           contains(thread.path() / "stack", frame);
   };
   return wait_until([&] {
     return std::ranges::any_of(std::filesystem::directory_iterator("/proc/" + process + "/task"),
-                               has_frame);
+                               is_match);
   });
 }
 

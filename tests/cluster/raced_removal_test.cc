@@ -34,11 +34,11 @@ class RacedRemovalTest : public ClusterTest {
     auto lock = std::make_unique<KernelDirectoryLock>(local / "a/source");
     auto rename =
         std::async(std::launch::async, try_rename, local / "a/source", local / "b/target", 0);
-    EXPECT_TRUE(wait_for_stack_frame(" rwsem_down_write"));
+    EXPECT_TRUE(wait_for_thread('D', "rename"));
     auto queued_lock = std::async(std::launch::async, [&] {
       return std::make_unique<KernelDirectoryLock>(local / "a/source");
     });
-    EXPECT_TRUE(wait_for_stack_frame(" rwsem_down_read"));
+    EXPECT_TRUE(wait_for_thread('D', "getdents"));
     exchange_target(1);
     lock.reset();
     lock = queued_lock.get();
