@@ -60,7 +60,7 @@ mount time, in `fs/fuse/dev.c`). Take LOOKUP(s), a remote change, and LOOKUP(t):
 - ESTALE is the only reply that suits both, and `retry_estale` honours it once in a call. Without
   thread IDs the node cannot tell whether a call has had it.
 
-`AnonymousRenameGuard` therefore gives ESTALE as rarely as it can.
+`AnonymousRenameGuard` therefore gave ESTALE as rarely as it could. It is deleted, because the node [refuses those callers](unidentified-callers.md).
 
 | Option | Verdict |
 | --- | --- |

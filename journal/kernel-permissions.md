@@ -61,7 +61,9 @@ The filesystem still checks under its locks. The kernel's check precedes the ope
 a whole pause of the node, and it uses older attributes if a concurrent reply has overtaken its own
 (`attr_version` in `fuse_change_attributes`). The second check yields to the first if the caller has
 capabilities or procfs does not show its credentials. For such a caller, a call that races with a
-`chmod` on another node can pass under the old mode.
+`chmod` on another node can pass under the old mode. That is legal: the call is ordered before the `chmod` that it overlaps.
+`DirectoryLimitsTest.CallThatOverlapsAChmodPassesUnderTheOldModeAsOnALocalFilesystem` blocks an `rmdir` after its checks, and revokes search
+permission meanwhile. It succeeds on the local filesystem and on a mount. On ext4 a `chmod` of the direct parent waits for the call instead.
 
 A CREATE can find a file that the kernel has not checked. If the node cannot decide the access, it
 answers ESTALE, and the restarted call looks the file up.

@@ -59,4 +59,12 @@ a dentry that was marked as possibly unhashed.
   another uses the old dentry, `getcwd` gives the former ENOENT. Its `..` is right.
 - The helper needs a path to the mount. If neither the mount point nor a bind mount in its namespace is left,
   calls in a moved directory fail with ESTALE. So do those in a directory that was moved and then removed
-  before the mount could follow, because no lookup can return it.
+  before the mount could follow, because no lookup can return it. That error changes nothing
+  (`DirectoryLimitsTest.ParentOfAMovedAndRemovedDirectoryGivesEstaleAndChangesNothing`).
+
+## Deleted with the unidentified callers
+
+A caller without a readable stack might hold a lock that the helper needs. A deadlock detector restarted it after 200 ms, and the helper repeated its
+lookup for 500 ms before it took that lock. Both went when the node began to [refuse such callers](unidentified-callers.md), together with
+`AnonymousRenameGuard` and the fallbacks of a node without capabilities ([names.patch](../experiments/hidden_callers/names.patch)).
+An io_uring worker has a thread ID and a stack, and used none of them. A caller that a security module hides never waits for a move: it gets ESTALE until the mount has followed.

@@ -16,11 +16,13 @@ invalidate the dentry.
 
 ## Fix
 
-None is possible in the node, which never sees that request.
+None is possible in the node, which never sees that request, so this is a limit. In Linux 6.1 and 6.12, `request_wait_answer` (`fs/fuse/dev.c`)
+withdraws a request that has `FR_PENDING`, and `fuse_invalidate_entry` (`fs/fuse/dir.c`) calls `d_invalidate`.
 
 ## Test
 
-The expected failure `KilledRemovalTest.MountSurvivesKillsOfFailingRemovals`, which needs one of those kernels to show it.
+`DirectoryLimitsTest.KilledRemovalLeavesTheDirectoryButCanDetachTheMountsBelow` kills the caller while its RMDIR is queued for a paused node.
+It expects an unchanged directory, and up to Linux 6.12 a detached mount. It has run only on 7.3.
 
 ## Cost
 

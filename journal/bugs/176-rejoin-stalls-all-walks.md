@@ -17,14 +17,14 @@ Every walk waited until the helper thread had moved all dentries, one at a time.
 
 A walk waits only if the caller's or the node's namespace has a mount inside this mount.
 
-Open: with such a mount, the stall remains. Also, the wait ends after 5 ms while the mount itself renames or removes a
+With such a mount, the stall remains. Also, the wait ends after 5 ms while the mount itself renames or removes a
 directory. Beside three processes that did so, 1 of 8 creates after a pause still went to the covered directory (59).
 
 ## Test
 
 `ReusedDirectoryNameTest.WalkAfterARejoinDoesNotWaitForOtherMovesWithoutASubmount` holds the helper back with a blocked
 `getdents`. Without the fix, the walk had not returned after 60 s. The original cases now take 0.2 and 2.3 s, and those of
-168 still pass. The same test with a submount is an expected failure of 59.
+168 still pass. With a submount the wait is a [limit](59-mounts-detached.md#verdict-a-limit).
 
 ## Cost
 

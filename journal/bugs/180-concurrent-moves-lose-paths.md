@@ -40,5 +40,5 @@ without this fix. In 4 of 4 further runs it still gave ENOENT after 20 s and ano
 `getcwd` in directories that were opened afterwards. The likely cause, from reading: such a descriptor has a younger dentry,
 which stays unhashed. This is part of 30.
 
-The expected failure is `ReusedDirectoryNameTest.DirectoryThatIsOpenedDuringItsMoveGetsItsPath`. No fix was tried. One parent has one hashed dentry
+It is a limit, with a test in `DirectoryLimitsTest`. No fix was tried. One parent has one hashed dentry
 for a name, and `getcwd` fails for an unhashed one, so a fix would have to prevent the second dentry.

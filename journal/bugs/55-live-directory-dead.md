@@ -21,21 +21,23 @@ The transaction checks that the looked-up directory still has the name. If it ha
 ESTALE without a change, and the kernel repeats the call. Only the dentries that the call looked up lose or
 change their names in the node table.
 
-A caller outside the node's PID namespace always gets that ESTALE, because its restarts cannot be counted. If it
-loses two races in one call, the call fails and changes nothing.
+A call that had been restarted already took effect instead, and the moved directory gave ESTALE until it was entered again.
 
-Open: an identified call that has been restarted already takes effect instead. Paths then lead to a new kernel
-inode, and the dead one fails with ESTALE. No reply avoids both: success sets `S_DEAD`, and a second ESTALE reaches the
-caller. This is known from the code. `KernelDirectoryStateTest.DirectoryStaysUsableIfARemovalRacesSeveralMoves` looks
-for it, but did not meet it in eight runs. Nor did 769 calls of `rmdir` on a name that three other nodes were exchanging with empty directories.
-No fix was tried.
+## The second fix
+
+Success sets `S_DEAD`, and the kernel passes a second ESTALE to the caller. So the transaction always checks the inode, and the second lost race
+gives EBUSY and changes nothing. rename(2) and rmdir(2) list that error for a directory that is in use. A local disk would not give it here.
+A thread whose previous call was restarted and then ended in a lookup can get it for one race, because the node does not see where that call ends.
+
+Random loads never met the case: not eight runs of an expected failure, and not 769 calls of `rmdir` on a name that three nodes were exchanging.
+Each move waits for the mount to follow, which needs the locks that the removal has just released. `RacedRemovalTest` instead queues two
+blocked `getdents` calls for the lock of the rename's source, which the kernel takes between its lookups and RENAME, and commits an exchange
+during each. On 8ce94b6 the rename succeeded, and `mkdirat` in the moved directory gave ESTALE in the first round.
 
 ## Test
 
 `MovedDirectoryTest.DirectoryStaysUsableIfItsMoveRacesARemovalOfItsName` saw an empty listing in round 6
 without the fix. The original case passed 289 rounds by rename and 288 by exchange.
-`RestartedCallTest.DirectoryStaysUsableIfAnUnidentifiedRemovalRacesItsMove` saw ESTALE while callers outside the
-namespace were never restarted.
 
 ## Cost
 

@@ -20,8 +20,7 @@ only at a lookup, a permission check or an inode invalidation.
 With timeout 0, `stat` reports only the reply to its own request. After each read of an ACL, `AclInvalidator`
 keeps the inode's lock shared and invalidates the kernel's inode before it releases the lock.
 
-Still open: a paused or fenced node invalidates nothing until it rejoins, so `fgetxattr` there returns the old
-ACL (`KernelDirectoryStateTest.DescriptorHasNoOldAclOnAPausedNode`).
+A paused or fenced node invalidated nothing until it rejoined, so `fgetxattr` there returned the old ACL.
 
 ## Test
 
@@ -62,6 +61,22 @@ That would need a mount without `default_permissions`; see [25](25-fchmod-after-
 
 A change of an ACL, or of the mode of an inode that has one, is broadcast to every node that knows the inode. Each mount whose kernel has read an ACL
 invalidates that inode before the call returns, and after each change of the view. Since the [fix of 110](110-permission-check-uses-old-mode.md#the-second-fix),
-a discarded reply no longer affects a permission check. It costs such a change one round trip. Only the paused node stays open.
+a discarded reply no longer affects a permission check. It costs such a change one round trip. Only the paused node stayed open.
 
 `KernelPermissionsTest.DescriptorSeesEveryRemoteChangeOfAnAcl` and `DescriptorHasNoOldAclFromAPermissionCheck` failed on 55789ad. The original case had no old ACL in 40.
+
+## The third fix
+
+The node sends `FUSE_NOTIFY_INVAL_INODE` with offset -1 before each reply about an ACL. `__get_acl` caches a reply only if the sentinel that it
+stored before the request is still there, and `fuse_reverse_inval_inode` removes it. No ACL is ever cached, so every read reaches the node and waits
+out a pause. The broadcast of ACL changes is deleted ([experiments/acl_broadcast](../../experiments/acl_broadcast/)), which saves `setfacl` a round trip.
+
+- **"No ACL" needs the notification too.** The kernel caches that answer, also from a permission check, and `getxattr` of the mount's root or of
+  `/proc/self/fd/N` sends no other request that would drop it. The node cannot tell which inodes are reachable that way.
+- **Cost.** One `write` to the device for each GETXATTR of an ACL, which waits for no request. It was not timed. There are no further requests, because
+  `fuse_perm_getattr` drops the ACLs before each permission check anyway. **A cache of directory attributes must omit the notification** for its
+  directories, and invalidate their ACLs when it ends.
+- The notification advances `attr_version`, so a loop of `fgetxattr` could make every attempt of 110's helper fail. An ACL reply therefore waits for a
+  running update of its inode. `NewOwnerCanChangeTheModeWhileTheAclIsBeingRead` runs such loops.
+
+`KernelPermissionsTest.DescriptorHasNoOldAclOnAPausedNode` got both an old ACL and an old "no ACL" on 8ce94b6. The tests of 110 pass.

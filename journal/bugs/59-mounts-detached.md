@@ -69,12 +69,12 @@ exchanges during deliveries. Two more ways to lose a mount are in `102-hidden-ta
   runs. The second never moved anything, because the helper refused a name in a parent that the volume no longer had.
   The third passed three runs of 100 pauses; a fourth run found `162-helper-undoes-local-move.md`.
 
-## Open
+## What remains
 
 `fuse_dentry_revalidate` keeps a dentry only if the reply has its node, or is EINTR or ENOMEM, which reach the caller.
 So a lookup of the old name during the move still detaches the mounts in these cases:
 
-- No GETATTR follows, as for `O_PATH` (`KernelDirectoryStateTest.MountSurvivesAnExchangeDuringLookups`), or the stack is unreadable.
+- No GETATTR follows, as for `O_PATH`, or the directory is itself a mount point.
 - The name has another inode, and the mount is only in a third namespace.
 - The name has another inode, and the caller took the dentry just before the helper's exchange but sent its request after
   it. A LOOKUP does not name the dentry that it revalidates.
@@ -85,3 +85,23 @@ An independent tester moved directories by plain renames on three nodes at once,
 
 Known from the code: if a node's process dies between applying an exchange to its node table and the reply, `apply_rename` applies it again.
 The volume still decides each lookup, but the next one can replace the dentry and detach its mounts.
+
+## Verdict: a limit
+
+In Linux 6.1 and 6.12, `lookup_fast`, `lookup_dcache`, `__lookup_slow` and `lookup_open` (`fs/namei.c`) call `d_invalidate` when a revalidation fails,
+and that calls `detach_mounts` for every mount point below (`fs/dcache.c`). It applies to every filesystem with `d_revalidate`.
+The node can keep the dentry only by answering that the old name still exists, which is a wrong answer unless a later request of the call corrects it.
+A walk through the new name gets a new dentry if `d_splice_alias` cannot take its locks, and mounts belong to dentries.
+The same holds for a local move whose mounts the node cannot see, or whose walkers outlast the 2 s of `WalkBarrier`.
+
+The protections above stay, and no further case gets one. Refusing the move with EBUSY was not built: `mount` sends no request, so detection would
+race with it, and a paused node could not answer. A bind mount of a directory of the volume is unaffected.
+
+| Clause | Test of `DirectoryLimitsTest` | What it shows |
+| --- | --- | --- |
+| Detached | `LookupOfTheOldNameDuringAMoveDetachesTheMountsBelow` | The lookup's answer is right, and open files of the detached mount keep working |
+| Missed | `WalkThroughTheNewNameDuringAMoveMissesTheMountsBelow` | The covered directory is visible until the move returns |
+| Two exchanges | `SecondExchangeOnAPathGivesEstaleAndChangesNothing` | Legal: the failed `open` has created nothing, and its repetition succeeds |
+| Stall after a pause | `WalkAfterARejoinWaitsForTheMissedMovesAndThenReachesTheMount` | Legal: the call only waits |
+
+Each holds the helper thread back with a blocked `getdents`, so none depends on a race. No test covers the two cases of a local move.
