@@ -29,7 +29,7 @@ Status EntrySpool::append_entry(std::string_view name, uint64_t inode_number, ui
                                 uint64_t min_cookie) {
   if (open_segment_.size() + sizeof(SpooledEntry) + name.size() > SpooledBytes::kSlotBytes) {
     if (SpooledBytes::get_resident_bytes() > kMaxResidentBytes) {
-      spdlog::error("cannot list a directory: /tmp is not writable, and {} MiB are in memory",
+      spdlog::error("cannot list a directory: /tmp is full or blocked, and {} MiB are in memory",
                     kMaxResidentBytes / kMebibyte);
       return make_error(ENOMEM);
     }

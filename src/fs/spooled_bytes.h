@@ -6,8 +6,8 @@
 namespace tandemfs {
 
 // Bytes that wait for a caller, or for their turn. All instances of a thread share a fixed amount
-// of memory, and beyond it one anonymous temporary file. What that file cannot take stays in
-// memory.
+// of memory, and beyond it one anonymous temporary file. What that file cannot take at once stays
+// in memory.
 class SpooledBytes {
  public:
   // The unit of allocation in the file.
@@ -24,7 +24,7 @@ class SpooledBytes {
   static uint64_t get_resident_bytes();
 
  private:
-  bool write_slots(ByteSpan bytes);
+  bool write_slots(const Bytes& bytes);
   void free_slots();
 
   size_t byte_count_;

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "base/detached_thread.h"
+#include "fs/temporary_file_writer.h"
 #include "runtime/wait.h"
 
 namespace tandemfs {
@@ -17,7 +18,7 @@ ListingFile::ListingFile(SharedMemory& memory, int descriptor) : batches_(memory
   file_->descriptor = descriptor;
 }
 
-Task<bool> ListingFile::write_batch(Batch batch, ByteSpan bytes) {
+Task<bool> ListingFile::write_batch(Batch batch, Bytes bytes) {
   while (file_->is_truncating) {
     co_await sleep_for(kTruncationPollInterval);
   }
@@ -25,8 +26,10 @@ Task<bool> ListingFile::write_batch(Batch batch, ByteSpan bytes) {
   if (record == nullptr) {
     co_return false;
   }
-  co_return pwrite(file_->descriptor, bytes.data(), bytes.size(), get_offset(*record)) ==
-      std::ssize(bytes);
+  co_return co_await run_temporary_file_write(
+      [descriptor = file_->descriptor, offset = get_offset(*record), bytes = std::move(bytes)] {
+        return pwrite(descriptor, bytes.data(), bytes.size(), offset) == std::ssize(bytes);
+      });
 }
 
 Result<Bytes> ListingFile::read_batch(const Batch& batch) const {

@@ -34,7 +34,7 @@ class ListingFile {
   void recover_state() { recover_passes(batches_); }
 
   // Evaluates to false if the table or the file is full. `bytes` has `batch.byte_count` elements.
-  Task<bool> write_batch(Batch batch, ByteSpan bytes);
+  Task<bool> write_batch(Batch batch, Bytes bytes);
   Result<Bytes> read_batch(const Batch& batch) const;
   // In the order of their indexes.
   std::vector<const Batch*> list_batches(uint64_t handle) const {

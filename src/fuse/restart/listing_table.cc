@@ -108,7 +108,7 @@ class ListingTable::RecordedListing final : public DirectoryListing {
       }
       batch.last_cookie = entries->back().cookie;
       batch.byte_count = bytes.size();
-      if (!co_await table_.file_.write_batch(batch, bytes)) {
+      if (!co_await table_.file_.write_batch(batch, std::move(bytes))) {
         co_return false;
       }
       if (entries->size() == kMaxEntriesBetweenPolls) {

@@ -6,11 +6,16 @@
 #include <boost/noncopyable.hpp>
 #include <cstddef>
 
+#include "base/file_descriptor.h"
+
 namespace tandemfs {
 
 class SharedMemory : boost::noncopyable {
  public:
-  // `file` is a memfd, which must stay open during each map_array.
+  // Needs CAP_SYS_ADMIN.
+  static Result<FileDescriptor> create_file();
+
+  // `file` must stay open during each map_array.
   explicit SharedMemory(int file) : file_(file) {}
 
   // Returns the next `count` objects, which are zeroed in a new file and stay mapped until the

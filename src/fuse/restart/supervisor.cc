@@ -43,9 +43,9 @@ Status write_pid_file(const std::filesystem::path& path, pid_t process_id) {
 
 // A node process holds this lock until the kernel closes its descriptors. Its children and its
 // threads with their own descriptor table do not share it. `type` is F_WRLCK or F_UNLCK.
-void set_state_lock(const FileDescriptor& state, short type) {
+void set_node_lock(const SupervisorFiles& files, short type) {
   const struct flock lock{.l_type = type};
-  TEMP_FAILURE_RETRY(fcntl(state.get(), F_SETLKW, &lock));
+  TEMP_FAILURE_RETRY(fcntl(files.supervision.child.get(), F_SETLKW, &lock));
 }
 
 // An idle node process is no larger than its supervisor.
@@ -100,8 +100,8 @@ class Supervisor {
     }
     options_.on_mounted();
     // Waits for the previous supervisor's node process, which has been sent SIGKILL.
-    set_state_lock(files_.state, F_WRLCK);
-    set_state_lock(files_.state, F_UNLCK);
+    set_node_lock(files_, F_WRLCK);
+    set_node_lock(files_, F_UNLCK);
   }
 
   void close_connections() {
@@ -174,7 +174,7 @@ class Supervisor {
 
   int run_node(pid_t supervisor_id) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
-    set_state_lock(files_.state, F_WRLCK);
+    set_node_lock(files_, F_WRLCK);
     if (getppid() != supervisor_id) {
       return EXIT_FAILURE;
     }
@@ -183,6 +183,7 @@ class Supervisor {
     signals_ = FileDescriptor();
     message_socket_ = FileDescriptor();
     files_.supervision.parent = FileDescriptor();
+    files_.state = FileDescriptor();
     sigprocmask(SIG_SETMASK, &node_signal_mask_, nullptr);
     if (!options_.pid_path.empty()) {
       if (const Status status = write_pid_file(options_.pid_path, getpid()); !status) {

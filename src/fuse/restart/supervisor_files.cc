@@ -3,13 +3,14 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <systemd/sd-daemon.h>
 
 #include <algorithm>
 #include <array>
 #include <map>
+
+#include "fuse/restart/shared_memory.h"
 
 namespace tandemfs {
 namespace {
@@ -68,10 +69,7 @@ FileDescriptor create_temporary_file() {
 }
 
 Result<SupervisorFiles> create_files() {
-  FileDescriptor state(memfd_create("tandemfs-restart-state", MFD_CLOEXEC));
-  if (!state) {
-    return make_system_error(errno, "cannot create the restart state");
-  }
+  FileDescriptor state = TRY(SharedMemory::create_file());
   SocketPair supervision = TRY(create_socket_pair());
   return SupervisorFiles{std::move(state), create_temporary_file(), std::move(supervision)};
 }

@@ -14,6 +14,13 @@ namespace {
 
 constexpr NodeId kNodeId = 5;
 
+// SharedMemory::create_file would need root.
+FileDescriptor create_state_file() {
+  FileDescriptor file(memfd_create("state", MFD_CLOEXEC));
+  EXPECT_EQ(ftruncate(file.get(), off_t{2} << 30), 0);
+  return file;
+}
+
 // A socket stands for the FUSE device.
 class ConnectionStateTest : public testing::Test {
  protected:
@@ -31,7 +38,7 @@ class ConnectionStateTest : public testing::Test {
     return header;
   }
 
-  FileDescriptor file_{memfd_create("state", MFD_CLOEXEC)};
+  FileDescriptor file_ = create_state_file();
   SharedMemory memory_{file_.get()};
   ConnectionState state_{memory_, /*listing_file=*/-1};
   SocketPair sockets_ = create_socket_pair().value();
