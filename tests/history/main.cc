@@ -54,8 +54,6 @@ void add_recorder_options(CLI::App& command, RecorderOptions& options) {
 }
 
 void add_check_options(CLI::App& command, CheckOptions& options) {
-  add_time_option(command, "--commit-window", options.commit_window,
-                  "A store to a mapping must survive a crash if no fault starts within this time");
   add_time_option(command, "--max-stall", options.max_stall,
                   "Limit on a survivor's stall in an isolated fault; 0 only reports stalls");
 }

@@ -76,10 +76,8 @@ enum RegisterAccess : uint8_t {
   kAllocate,    // fallocate: raises the size to at least the value.
   kPunchHole,   // fallocate: sets 0.
   kDescriptor,  // pwrite or pread.
-  kMapping,     // A store to, or a load from, a shared mapping, and munmap.
+  kMapping,     // A load from a private mapping.
 };
-// Whether the change is a write or a store, after which the close of its descriptor is recorded.
-constexpr bool is_buffered_access(uint8_t access) { return access >= kDescriptor; }
 
 enum class Kind : uint8_t {
   kNone,             // A gap that a killed recorder left in its log.

@@ -34,25 +34,23 @@ class RegisterChecker : public Checker {
   Rules violation;
 };
 
-TEST_F(RegisterChecker, CrashHidesOnlyAStoreThatNoOtherNodeSaw) {
+TEST_F(RegisterChecker, CrashHidesNoChange) {
   for (const auto& [type, access] : {std::pair{RegisterType::kMode, kByPath},
                                      {RegisterType::kXattr, kByPath},
                                      {RegisterType::kSize, kByPath},
                                      {RegisterType::kSize, kAllocate},
                                      {RegisterType::kLockFile, kExclusive},
                                      {RegisterType::kLockDirectory, kExclusive},
-                                     {RegisterType::kByte, kDescriptor},
-                                     {RegisterType::kMappedByte, kMapping}}) {
+                                     {RegisterType::kByte, kDescriptor}}) {
     select_register(type);
     add_set({0, 10, 11}, access, 1);
-    if (is_buffered_access(access)) {
+    if (access == kDescriptor) {
       add_close({0, 12, 13});
     }
     add_get({1, 40, 2500}, 0);
     EXPECT_EQ(find_violated_rules(), violation);
     add_session(0, 4000);
-    EXPECT_EQ(find_violated_rules(), access == kMapping ? Rules{} : violation)
-        << get_register_type_name(key);
+    EXPECT_EQ(find_violated_rules(), violation) << get_register_type_name(key);
     add_get({2, 20, 21}, 1);
     EXPECT_EQ(find_violated_rules(), violation);
   }
@@ -106,39 +104,13 @@ TEST_F(RegisterChecker, FenceNeitherHidesAnOpenWriteNorFailsItsClose) {
   EXPECT_EQ(find_violated_rules(), violation);
 }
 
-TEST_F(RegisterChecker, OpenStoreIsHiddenOnlyByAFenceAndLostOnlyWithEio) {
-  select_register(RegisterType::kMappedByte);
-  add_set({0, 10, 11}, kMapping, 7);
-  add_close({0, 29, 3100});
-  add_get({1, 40, 2500}, 0);
-  add_get({1, 3200, 3201}, 7);
-  EXPECT_EQ(find_violated_rules(), Rules{});
-  records[1].back().value = 0;
-  EXPECT_EQ(find_violated_rules(), violation);
-  records[0].back().error = EIO;
-  EXPECT_EQ(find_violated_rules(), Rules{});
-  faults = "0.03 3 stop node-2";
-  violation.insert("errno (EIO from close-register)");
-  EXPECT_EQ(find_violated_rules(), violation);
-}
-
 TEST_F(RegisterChecker, OpenWriteNeverReplacesTheWriteOfAnotherNode) {
   select_register(RegisterType::kMappedByte);
-  add_set({0, 10, 11}, kMapping, 7);
+  add_set({0, 10, 11}, kDescriptor, 7);
   add_close({0, 29, 3100});
   add_set({1, 40, 2500}, kPunchHole, 0);
   EXPECT_EQ(find_violated_rules(), Rules{});
   add_get({1, 3200, 3201}, 7);
-  EXPECT_EQ(find_violated_rules(), violation);
-}
-
-TEST_F(RegisterChecker, StoreIsVisibleToOtherNodesOnceItIsUnmapped) {
-  select_register(RegisterType::kMappedByte);
-  add_set({1, 10, 20}, kMapping, 7);
-  add_get({1, 11, 12}, 7);
-  add_get({2, 13, 14}, 0);
-  EXPECT_EQ(find_violated_rules(), Rules{});
-  add_get({2, 21, 22}, 0);
   EXPECT_EQ(find_violated_rules(), violation);
 }
 

@@ -154,7 +154,7 @@ class FaultChecker {
     // The fence itself disturbs the node from just after this time.
     const Time time = fence.start - 2 * options_.clock_error - 1;
     return fence.target.id < history_.get_node_count() &&
-           history_.find_disturbance(fence.target.id, time, time);
+           history_.is_disturbed(fence.target.id, time);
   }
 
   bool is_node_faulty(uint32_t node, Time start, Time end) const {

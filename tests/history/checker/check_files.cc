@@ -14,21 +14,6 @@ bool has_file_id(Kind kind) {
          kind == Kind::kDeliver || kind == Kind::kLink || kind == Kind::kSeeTemporary;
 }
 
-// A fence may lose stores to a mapping. The descriptors of that file which were open then fail with
-// EIO, and no later ones.
-bool is_open_file_lost_to_fence(const History& history, const Operation& operation) {
-  const bool changes_mapped_file =
-      (operation.kind == Kind::kSetRegister || operation.kind == Kind::kCloseRegister) &&
-      get_register_type(operation.key) >= RegisterType::kMappedByte;
-  if (operation.error != EIO || !changes_mapped_file) {
-    return false;
-  }
-  // The kernel also reports a write-back to a node that has ended as EIO.
-  return history.may_be_fenced(operation.node, operation.start, operation.end) ||
-         (operation.kind == Kind::kCloseRegister && operation.source == kMapping &&
-          history.find_undoing_crash(operation));
-}
-
 std::string describe_file(const FileLife& file) {
   std::string text;
   for (const Operation* operation :
@@ -124,20 +109,11 @@ bool is_expected_result(const Operation& operation) {
 }
 
 void check_errors(const History& history, const FileIndex& index, Verdict& verdict) {
-  const bool has_shared_mappings =
-      std::ranges::any_of(history.get_operations(), [](const Operation& operation) {
-        return operation.kind == Kind::kSetRegister && operation.source == kMapping &&
-               !operation.is_interrupted();
-      });
   for (const Operation& operation : history.get_operations()) {
     if (operation.is_interrupted() || is_expected_result(operation)) {
       continue;
     }
-    if (has_shared_mappings && is_open_file_lost_to_fence(history, operation)) {
-      ++verdict
-            .counts[fmt::format("allowed {} from {} on a fenced node",
-                                ::strerrorname_np(operation.error), get_kind_name(operation.kind))];
-    } else if (operation.kind == Kind::kRead && operation.error == EBADMSG) {
+    if (operation.kind == Kind::kRead && operation.error == EBADMSG) {
       verdict.add_violation("whole-file", describe_operation(operation));
     } else {
       const char* name = ::strerrorname_np(operation.error);

@@ -100,7 +100,6 @@ Result<History> History::merge_logs(const std::vector<Log>& logs,
   history.options_ = options;
   history.faults_ = std::move(faults);
   history.disturbances_.resize(logs.size());
-  history.ended_sessions_.resize(logs.size());
   for (const Log& log : logs) {
     if (log.node_count != logs.size() || log.node >= logs.size() ||
         std::ranges::count(logs, log.node, &Log::node) != 1) {
@@ -111,11 +110,6 @@ Result<History> History::merge_logs(const std::vector<Log>& logs,
   }
   std::ranges::sort(history.operations_, {}, &Operation::start);
   if (!history.faults_) {
-    for (const Operation& operation : history.operations_) {
-      if (!operation.is_interrupted() && operation.end - operation.start > options.commit_window) {
-        history.add_fault(operation.node, operation.start - options.fence_delay, operation.end);
-      }
-    }
     return history;
   }
   for (const Fault& fault : *history.faults_) {
@@ -148,7 +142,6 @@ void History::add_session(uint32_t node, std::vector<Operation> session, Time ne
   }
   // The node may have crashed at any time after it last answered, even if no call failed.
   Time last_answered_start = session.front().start;
-  Time last_delivery_start = 0;
   Time next_holder_kill = next_session_start;
   for (Operation& operation : session | std::views::reverse) {
     if (operation.kind == Kind::kSeeHolderKill) {
@@ -160,16 +153,9 @@ void History::add_session(uint32_t node, std::vector<Operation> session, Time ne
     } else if (operation.kind != Kind::kClose) {
       last_answered_start = std::max(last_answered_start, operation.start);
     }
-    if (operation.kind == Kind::kDeliver && operation.is_successful()) {
-      last_delivery_start = std::max(last_delivery_start, operation.start);
-    }
   }
   operations_.insert(operations_.end(), session.begin(), session.end());
-  disturbances_[node].push_back({last_answered_start, next_session_start, false});
-  if (next_session_start != kEndOfTime ||
-      std::ranges::any_of(session, &Operation::is_interrupted)) {
-    ended_sessions_[node].push_back({last_delivery_start, next_session_start});
-  }
+  disturbances_[node].push_back({last_answered_start, next_session_start});
 }
 
 void History::add_fault(uint32_t node, Time start, Time end) {
@@ -179,44 +165,18 @@ void History::add_fault(uint32_t node, Time start, Time end) {
   const auto durable = std::find_if(first, operations_.end(), [&](const Operation& operation) {
     return operation.node == node && operation.kind == Kind::kDeliver && operation.is_successful();
   });
-  disturbances_[node].push_back({start - 2 * options_.clock_error,
-                                 durable == operations_.end() ? kEndOfTime : durable->end, true});
+  disturbances_[node].push_back(
+      {start - 2 * options_.clock_error, durable == operations_.end() ? kEndOfTime : durable->end});
 }
 
 bool History::is_before(const Operation& first, const Operation& second) const {
   return first.end + (first.node == second.node ? 0 : 2 * options_.clock_error) < second.start;
 }
 
-std::optional<Disturbance> History::find_disturbance(uint32_t node, Time start, Time end) const {
-  std::optional<Disturbance> result;
-  for (const Disturbance& disturbance : disturbances_[node]) {
-    if (disturbance.start <= end && disturbance.end > start) {
-      const Disturbance other = result.value_or(disturbance);
-      result = {std::min(other.start, disturbance.start), std::max(other.end, disturbance.end),
-                other.may_rejoin || disturbance.may_rejoin};
-    }
-  }
-  return result;
-}
-
-bool History::may_be_fenced(uint32_t node, Time start, Time end) const {
-  return find_disturbance(node, start, end).value_or(Disturbance()).may_rejoin;
-}
-
-std::optional<Disturbance> History::find_undoing_crash(const Operation& change) const {
-  const std::vector<EndedSession>& sessions = ended_sessions_[change.node];
-  const auto session =
-      std::ranges::upper_bound(sessions, change.start, {}, &EndedSession::next_session_start);
-  const Time commit_deadline = change.end + (change.is_interrupted() ? 0 : options_.commit_window);
-  // Another fault may delay the commit until the crash, but not beyond a later delivery.
-  if (session == sessions.end() || session->last_delivery_start > commit_deadline) {
-    return std::nullopt;
-  }
-  const auto disturbance = find_disturbance(change.node, change.start, commit_deadline);
-  if (!disturbance) {
-    return std::nullopt;
-  }
-  return Disturbance{disturbance->start, session->next_session_start};
+bool History::is_disturbed(uint32_t node, Time time) const {
+  return std::ranges::any_of(disturbances_[node], [&](const Disturbance& disturbance) {
+    return disturbance.start <= time && disturbance.end > time;
+  });
 }
 
 }  // namespace tandemfs::history

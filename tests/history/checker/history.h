@@ -13,8 +13,6 @@ namespace tandemfs::history {
 struct CheckOptions {
   // No recorder's clock, nor the clock of the fault file, is further than this from true time.
   Time clock_error = 0;
-  // A store that was unmapped this long before any fault of its node must survive a crash.
-  Time commit_window = kSecond;
   // A fault may still get its node fenced this long after its end.
   Time fence_delay = 2 * kSecond;
   // If not 0, the limit on a survivor's stall in an isolated fault of a node or lock server.
@@ -40,15 +38,12 @@ std::string describe_operation(const Operation& operation);
 struct Disturbance {
   Time start = 0;
   Time end = 0;
-  // False for a crash.
-  bool may_rejoin = false;
 };
 
 // The merged logs of all recorders.
 class History {
  public:
-  // Without `faults`, any call that lasts longer than the commit window counts as a fault of its
-  // node. Fails unless there is exactly one log for each recorder.
+  // Fails unless there is exactly one log for each recorder.
   static Result<History> merge_logs(const std::vector<Log>& logs,
                                     std::optional<std::vector<Fault>> faults,
                                     const CheckOptions& options);
@@ -61,20 +56,10 @@ class History {
 
   // Whether `first` certainly ended before `second` started.
   bool is_before(const Operation& first, const Operation& second) const;
-  // Returns the union of the node's disturbances that overlap [start, end].
-  std::optional<Disturbance> find_disturbance(uint32_t node, Time start, Time end) const;
-  // Whether the node may have been fenced, and have survived, within [start, end].
-  bool may_be_fenced(uint32_t node, Time start, Time end) const;
-  // Returns the interval in which a crash of its node may undo a store to a mapping.
-  std::optional<Disturbance> find_undoing_crash(const Operation& change) const;
+  // Whether the node may have crashed or been fenced at `time`.
+  bool is_disturbed(uint32_t node, Time time) const;
 
  private:
-  // A session that a crash may have ended.
-  struct EndedSession {
-    Time last_delivery_start = 0;
-    Time next_session_start = 0;
-  };
-
   void add_log(const Log& log);
   void add_session(uint32_t node, std::vector<Operation> session, Time next_session_start);
   void add_fault(uint32_t node, Time start, Time end);
@@ -83,7 +68,6 @@ class History {
   std::vector<Operation> operations_;
   std::optional<std::vector<Fault>> faults_;
   std::vector<std::vector<Disturbance>> disturbances_;
-  std::vector<std::vector<EndedSession>> ended_sessions_;
 };
 
 // Whether a node may be fenced for the injected `fault`.

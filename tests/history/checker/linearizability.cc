@@ -38,7 +38,6 @@ struct ConfigurationHash {
   size_t operator()(const Configuration& configuration) const {
     size_t hash = std::hash<SlotSet>()(configuration.applied);
     boost::hash_combine(hash, configuration.state.slots);
-    boost::hash_combine(hash, configuration.state.volatile_changes.size());
     return hash;
   }
 };
@@ -46,7 +45,7 @@ struct ConfigurationHash {
 using ConfigurationSet = boost::unordered_flat_set<Configuration, ConfigurationHash>;
 
 struct Event {
-  enum class Type { kInvocation, kResponse, kEndOfRecovery };
+  enum class Type { kInvocation, kResponse };
 
   auto operator<=>(const Event&) const = default;
 
@@ -68,8 +67,7 @@ class Search {
         add_pending_step(step);
         continue;
       }
-      ConfigurationSet next =
-          event.type == Event::Type::kResponse ? complete_step(step) : expire_change(step);
+      ConfigurationSet next = complete_step(step);
       if (is_bound_exceeded_) {
         violations.push_back(
             {"undecided", "too many overlapping operations at " + describe_steps(step)});
@@ -103,10 +101,6 @@ class Search {
       const Operation& operation = *steps_[index].operation;
       events.push_back({operation.start - clock_error, Event::Type::kInvocation, index});
       events.push_back({operation.end + clock_error, Event::Type::kResponse, index});
-      if (const auto& disturbance = steps_[index].disturbance) {
-        events.push_back({std::max(disturbance->end, operation.end) + clock_error,
-                          Event::Type::kEndOfRecovery, index});
-      }
     }
     std::ranges::sort(events);
     return events;
@@ -167,10 +161,6 @@ class Search {
           visit(std::move(next));
         }
       }
-      const Time latest_time = now_ + history_.get_options().clock_error;
-      for (State& state : list_recovery_transitions(current.state, latest_time)) {
-        visit({std::move(state), current.applied});
-      }
       is_bound_exceeded_ = visited.size() > kMaxConfigurationCount;
     }
     return visited;
@@ -202,24 +192,6 @@ class Search {
     return result;
   }
 
-  ConfigurationSet expire_change(const Step& step) {
-    const auto is_expired = [&](const VolatileChange& change) { return change.step == &step; };
-    const auto is_settled = [&](const Configuration& configuration) {
-      return std::ranges::none_of(configuration.state.volatile_changes, is_expired);
-    };
-    const auto is_loss_unreported = [&](const VolatileChange& change) {
-      return is_expired(change) && change.is_undone && step.is_confirmed;
-    };
-    ConfigurationSet result;
-    for (Configuration configuration : explore_configurations(is_settled)) {
-      if (std::ranges::none_of(configuration.state.volatile_changes, is_loss_unreported)) {
-        std::erase_if(configuration.state.volatile_changes, is_expired);
-        result.insert(std::move(configuration));
-      }
-    }
-    return result;
-  }
-
   // Describes the step, the possible states, and the steps that started shortly before its end.
   std::string describe_steps(const Step& failed) const {
     std::string text = describe_operation(*failed.operation) + "\n  possible states:";
@@ -236,9 +208,8 @@ class Search {
           lines.size() < kEvidenceStepCount || operation.end >= failed.operation->start;
       if (operation.start <= now_ && (is_recent || (!is_observation(step) && mutation_count < 8))) {
         mutation_count += is_observation(step) ? 0 : 1;
-        lines.push_back(fmt::format("\n  {} {}{}", &step == &failed ? '>' : ' ',
-                                    describe_operation(operation),
-                                    step.disturbance ? " (may be undone)" : ""));
+        lines.push_back(
+            fmt::format("\n  {} {}", &step == &failed ? '>' : ' ', describe_operation(operation)));
       }
     }
     return fmt::format("{}{}", text, fmt::join(lines.rbegin(), lines.rend(), ""));

@@ -14,21 +14,6 @@ int get_error(const Step& step) {
   return step.outcome == Step::Outcome::kAsLogged ? step.operation->error : 0;
 }
 
-// A change is durable once another node has seen it.
-void commit_changes(State& state, uint8_t slot, uint32_t except_node) {
-  std::erase_if(state.volatile_changes, [&](const VolatileChange& change) {
-    return !change.is_undone && change.slot == slot && change.step->operation->node != except_node;
-  });
-}
-
-void change_slot(const Step& step, State& state, uint8_t slot, uint64_t value) {
-  const uint64_t old_value = std::exchange(state.slots[slot], value);
-  if (step.disturbance) {
-    state.volatile_changes.push_back({&step, slot, old_value, value});
-    std::ranges::sort(state.volatile_changes);
-  }
-}
-
 bool apply_name_step(const Step& step, State& state) {
   const Operation& operation = *step.operation;
   const uint64_t file_id = state.slots[operation.target];
@@ -66,7 +51,6 @@ bool apply_name_step(const Step& step, State& state) {
 bool apply_register_step(const Step& step, State& state) {
   const Operation& operation = *step.operation;
   const uint64_t value = state.slots[0];
-  commit_changes(state, 0, operation.node);
   if (operation.kind == Kind::kGetRegister) {
     return value == operation.value;
   }
@@ -74,16 +58,8 @@ bool apply_register_step(const Step& step, State& state) {
   if (get_error(step) != 0) {
     return must_fail;
   }
-  // The undone writes of other nodes are lost, because they must not replace this one.
-  bool is_loss_unreported = false;
-  std::erase_if(state.volatile_changes, [&](const VolatileChange& change) {
-    const bool is_lost = change.step->operation->node != operation.node;
-    is_loss_unreported |= is_lost && change.step->is_confirmed;
-    return is_lost;
-  });
-  change_slot(step, state, 0,
-              std::max<uint64_t>(operation.target, operation.source == kAllocate ? value : 0));
-  return !must_fail && !is_loss_unreported;
+  state.slots[0] = std::max<uint64_t>(operation.target, operation.source == kAllocate ? value : 0);
+  return !must_fail;
 }
 
 // Directory names are unique, so a path's last two components identify one entry, however the
@@ -138,21 +114,6 @@ bool apply_step(const Step& step, State& state) {
   return kind == Kind::kListTree || kind == Kind::kSeeDirectory || kind == Kind::kMoveDirectory
              ? apply_tree_step(step, state)
              : apply_name_step(step, state);
-}
-
-std::vector<State> list_recovery_transitions(const State& state, Time now) {
-  std::vector<State> successors;
-  for (size_t index = 0; index < state.volatile_changes.size(); ++index) {
-    const auto [step, slot, old_value, new_value, is_undone] = state.volatile_changes[index];
-    const bool is_permitted =
-        is_undone ? step->disturbance->may_rejoin : now >= step->disturbance->start;
-    if (is_permitted && state.slots[slot] == (is_undone ? old_value : new_value)) {
-      State& successor = successors.emplace_back(state);
-      successor.slots[slot] = is_undone ? new_value : old_value;
-      successor.volatile_changes[index].is_undone = !is_undone;
-    }
-  }
-  return successors;
 }
 
 std::string describe_state(const State& state) {

@@ -29,7 +29,7 @@ bool is_running_rename(const Record& record) {
 bool is_just_returned_change(const Record& record) {
   const bool is_unsynced =
       record.kind == Kind::kCloseRegister ||
-      (record.kind == Kind::kSetRegister && !is_buffered_access(record.source)) ||
+      (record.kind == Kind::kSetRegister && record.source != kDescriptor) ||
       ((record.kind == Kind::kUnlink || record.kind == Kind::kAppend) && record.source != kSynced);
   return is_unsynced && record.error == 0 && record.duration_us != kNoResponse &&
          get_wall_time() < record.start + Time{record.duration_us} * 1000 + kMillisecond / 4;

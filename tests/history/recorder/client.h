@@ -71,7 +71,6 @@ class Client {
   void append_entry(uint64_t append_log, bool use_fsync);
   void stat_append_log(uint64_t append_log);
 
-  // Where the kernel refuses shared mappings, kMapping is replaced by kDescriptor.
   void set_register(uint64_t key, RegisterAccess access, uint8_t value);
   void get_register(uint64_t key, bool use_mapping = false);
 

@@ -16,7 +16,7 @@ using bench::File;
 
 constexpr const char* kXattrName = "user.value";
 
-// The kernel makes both accesses, so a failed page fault gives EFAULT instead of SIGBUS.
+// The kernel makes the access, so a failed page fault gives EFAULT instead of SIGBUS.
 Status copy_byte(const uint8_t* source, uint8_t* target) {
   std::array<int, 2> pipe{};
   TRY(check_call(::pipe(pipe.data()), "pipe", ""));
@@ -26,28 +26,24 @@ Status copy_byte(const uint8_t* source, uint8_t* target) {
   return is_copied ? Status{} : make_error(EFAULT);
 }
 
-Status transfer_mapped_byte(const File& file, uint64_t key, bool is_store, uint8_t& value) {
+Status load_mapped_byte(const File& file, uint64_t key, uint8_t& value) {
   const std::string path = get_register_path(key);
-  void* mapping = ::mmap(nullptr, kRegisterFileBytes, PROT_READ | (is_store ? PROT_WRITE : 0),
-                         MAP_SHARED, file.get_descriptor(), 0);
+  void* mapping =
+      ::mmap(nullptr, kRegisterFileBytes, PROT_READ, MAP_PRIVATE, file.get_descriptor(), 0);
   TRY(check_call(mapping == MAP_FAILED ? -1 : 0, "mmap", path));
-  uint8_t* byte = static_cast<uint8_t*>(mapping) + get_register_offset(key);
-  const Status status = is_store ? copy_byte(&value, byte) : copy_byte(byte, &value);
+  const uint8_t* byte = static_cast<uint8_t*>(mapping) + get_register_offset(key);
+  const Status status = copy_byte(byte, &value);
   ::munmap(mapping, kRegisterFileBytes);
-  // Neither a page fault nor munmap reports that the mount has failed.
+  // A page fault does not report that the mount has failed.
   TRY(get_attributes(path));
   return status ? status : make_error(EIO);
 }
 
 // Writes `value` for kSetRegister, and otherwise reads it.
-Status transfer_byte(const File& file, Record& record, uint8_t& value) {
+Status transfer_byte(const File& file, const Record& record, uint8_t& value) {
   const bool is_write = record.kind == Kind::kSetRegister;
   if (record.source == kMapping) {
-    Status status = transfer_mapped_byte(file, record.key, is_write, value);
-    if (status || status.error().code != ENODEV) {
-      return status;
-    }
-    record.source = kDescriptor;
+    return load_mapped_byte(file, record.key, value);
   }
   const int64_t offset = get_register_offset(record.key);
   const ssize_t byte_count = is_write ? ::pwrite(file.get_descriptor(), &value, 1, offset)
@@ -57,7 +53,7 @@ Status transfer_byte(const File& file, Record& record, uint8_t& value) {
 }
 
 Status set_through_descriptor(const File& file, Record& record) {
-  if (is_buffered_access(record.source)) {
+  if (record.source == kDescriptor) {
     return transfer_byte(file, record, record.target);
   }
   const int descriptor = file.get_descriptor();
@@ -95,7 +91,7 @@ Status set_by_path(const Record& record) {
   }
 }
 
-Result<uint64_t> read_register(Record& record) {
+Result<uint64_t> read_register(const Record& record) {
   const std::string path = get_register_path(record.key);
   uint8_t byte = 0;
   switch (get_register_type(record.key)) {
@@ -135,10 +131,10 @@ void Client::set_register(uint64_t key, RegisterAccess access, uint8_t value) {
     if (access < kAllocate) {
       return set_by_path(record);
     }
-    file.emplace(TRY(File::open(get_register_path(key), access == kMapping ? O_RDWR : O_WRONLY)));
+    file.emplace(TRY(File::open(get_register_path(key), O_WRONLY)));
     return set_through_descriptor(*file, record);
   });
-  if (file && is_buffered_access(access)) {
+  if (file && access == kDescriptor) {
     request.kind = Kind::kCloseRegister;
     record_call(request, [&](Record&) { return file->close(); });
   }

@@ -34,8 +34,8 @@ void set_random_value(Client& client, std::mt19937_64& random, uint64_t key) {
           {kExclusive, kExclusive, kByPath, kRemove, kRemove},
           {kExclusive, kExclusive, kExclusive, kRemove, kRemove},
           {kDescriptor, kDescriptor, kDescriptor, kDescriptor, kPunchHole},
-          {kMapping, kMapping, kMapping, kDescriptor, kPunchHole},
-          {kMapping, kDescriptor, kDescriptor, kDescriptor, kPunchHole},
+          {kDescriptor, kDescriptor, kDescriptor, kDescriptor, kPunchHole},
+          {kDescriptor, kDescriptor, kDescriptor, kDescriptor, kPunchHole},
       }};
   const RegisterType type = get_register_type(key);
   const auto& accesses = kAccessesByType[static_cast<size_t>(type)];
