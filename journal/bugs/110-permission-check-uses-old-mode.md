@@ -51,3 +51,7 @@ When only a bind mount remained, the helper waited for its own update while it o
 
 **Limits,** by reading and without a test. The helper needs a path to the mount, and `CAP_DAC_READ_SEARCH` unless the inode is the root or an open file.
 Otherwise the old race remains. A delayed reply to a hidden caller's SETATTR can restore an old mode until the next reply that the kernel accepts.
+
+**If the helper cannot reach the mount,** as after `umount --lazy` or below another mount, the node used to record the new mode as delivered and reply. The request now fails with EIO, and the next one tries again.
+Inodes whose mode and owner are unchanged stay usable, except after a restart of the node's process, which no longer knows what the kernel has.
+`UnreachableMountTest.ChangedModeGivesEioUntilTheMountIsReachable` fails on 8ce94b6.

@@ -54,3 +54,11 @@ neither in over 15 million copies. By reading, a store or a reply to WRITE from 
 
 **Independent check.** Two appending or two replacing nodes caused no error or zeros in about 2,500 copies. With two truncating nodes and mappings, 17 of 95 copies had zeros,
 and 17 of 85 on a62285d. The fix caused [203](203-hidden-mapping-gives-sigbus.md) and [205](205-paused-root-holder-fails-sendfile.md).
+
+**The remainder.** The zeros are legal. ext4 sends them too, because a pipe refers to the cached page whose tail a truncation clears
+(`KernelPageLimitTest.SpliceThatOverlapsATruncationSendsZerosOnExt4`, without a race). The EINTR is a limit: `fuse_short_read` leaves the size alone while `FUSE_I_SIZE_UNSTABLE` is set or
+`attr_version` has advanced (`fuse_read_update_size`, fs/fuse/file.c, 6.12), so a successful fill would send whole pages of zeros. The failed call sends nothing.
+Two further tests of that suite replace the expected failures. The stalls fell with the fix of [215](215-two-truncating-nodes-stall.md).
+
+Always serving the last page would have removed a read of procfs. It was rejected: while a blocked write holds `i_rwsem`, a `sendfile` that starts after the truncation has returned
+would get zeros in place of EINTR, and ext4 does not do that.

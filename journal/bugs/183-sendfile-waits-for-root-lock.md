@@ -21,3 +21,5 @@ The original load stalled such a node in 1 of 40 runs, against 3 of 10 on a62285
 
 **Independent check.** `RemoteTruncationDoesNotWaitForTheRootLock` fails on a62285d. Sizes stayed right on read-only mounts, on a bind mount whose original was detached, and without
 `CAP_DAC_READ_SEARCH`. Each update now shows to inotify as an open and a close of the root. A remote truncation also gave `IN_MODIFY` in the file's directory. a62285d reported neither.
+
+**Closed.** A node now has `CAP_DAC_READ_SEARCH` or refuses to mount, so the control directory [is deleted](../../experiments/unprivileged_size_channel/README.md).

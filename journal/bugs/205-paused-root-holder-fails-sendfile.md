@@ -18,3 +18,17 @@ although it had never seen too large a size. Since the fix of [123](123-zeros-du
 after a truncation or another append. No fix was attempted: the node's own threads would need the root's attributes without its lock.
 
 **Independent check.** The original case passes with the fix.
+
+**Second fix.** `open_by_handle_at` refuses an `O_PATH` descriptor, so each helper thread opens the root, which sends GETATTR, OPENDIR and, unless the node's user owns it, GETXATTR for the ACL.
+The node's capabilities pass that check under any mode, so the three are now answered without the lock (`fuse/node_opener.h`):
+
+| Request | Answer |
+| --- | --- |
+| GETATTR | An invalidation, which makes the kernel discard the reply, and then empty attributes |
+| GETXATTR | EACCES, after which `generic_permission` checks the capabilities. The kernel caches no error |
+| OPENDIR | Success |
+
+Replying with the last attributes was rejected, because they could race with a newer mode. A descriptor that stays open would make `umount` fail. While an update of the root's own mode is pending,
+GETATTR takes the lock as before, since each invalidation would defeat that update's compare-and-swap.
+
+`PausedRootHolderTest.ChangesOfTheSizeDoNotWaitForTheRoot` replaces both tests, adds a truncation and another owner, and fails on 8ce94b6.

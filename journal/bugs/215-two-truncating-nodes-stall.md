@@ -16,3 +16,16 @@ The fix of 212 stays, because without it one truncating node can wait without a 
 **Cost.** None.
 
 **Failed attempts and wrong guesses.** None.
+
+**Fix.** `fuse_do_setattr` (fs/fuse/dir.c, 6.12) invalidates the pages after the reply and still under `i_rwsem`, and a direct write does so around its request. The node sees neither.
+A short fill now stops waiting once it has read the kernel's size 200 times while the node was serving no request under `i_rwsem`. The update is a system call of the same cost as one such read, so it
+is then blocked, however slow the machine is. A fault gets the last page, and later pages fail, as they did after the timeout.
+
+| Option | Result |
+| --- | --- |
+| Give up at once during a local change | Not built. The node cannot see when a change ends, and a `sendfile` beside a plain remote truncation would get EINTR, which tests exclude |
+| Count reads only after a SETATTR reply | No timeout with mappings. But 200 truncations and rewrites on two nodes beside a `sendfile` took 80 s, because writes close the same cycle |
+| Count reads whenever no such request is being served | No timeout in either load. The second took 12 s on a busy machine. Chosen |
+
+Each cycle still costs those 200 reads, and `fuse.fills_blocked_by_inode_lock` counts them.
+`TruncatedMappingTest.MappingsStallNoTruncationOnTwoNodes` replaces the expected failure, counts timeouts instead of seconds, and fails on 8ce94b6.

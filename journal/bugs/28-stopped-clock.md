@@ -41,3 +41,7 @@ The fix was read, and no defect was seen. In a later run of a guest with a froze
 - Stopped clocks and stalled disks had replaced half of the simulator's plain pauses and power losses, also for `failed_seeds.txt`. Each seed now
   runs with the old mix, and then with the new one. `SeedsThatOnceFailedKeepTheirScenarios` pins their settings, workloads and plans of faults.
   An interleaving cannot be pinned, and was not in f7b7a14: it changes with any message that the product adds.
+
+**The remainder is a limit.** A machine that resumes with its clock frozen serves cached pages before its node can run: a mapped page needs no fault, and `filemap_splice_read` sends no request for a
+cached one. For a private mapping that is [legal](../no-shared-mappings.md#private-mappings-and-sendfile). For `sendfile` it needs a kernel that splices from the page cache, such as 7.3.
+The power fence still prevents both.

@@ -65,3 +65,8 @@ programs such as a shell's `>>`, which would lose their records.
 The offset is a limit: `generic_write_checks` (`fs/read_write.c`) and `fuse_direct_io` (`fs/fuse/file.c`) decide it in Linux 6.1 and 6.12, as described above.
 `CallLimitTest.RacingAppendsAreWholeAndAFileLockMakesTheirOffsetsRight` replaces the expected failure. EIO for another user's lost lock needed a caller that is now
 [refused](../unidentified-callers.md). EIO after a killed holder's write-back needed a shared mapping, which no longer exists.
+
+**`sendfile` on a paused node is a limit.** The kernel ends it at its own size: `filemap_splice_read` (mm/filemap.c, 6.12) compares the offset with `i_size_read` before it reads a page, and
+`FIONREAD` in `do_vfs_ioctl` (fs/ioctl.c, 6.1 and 6.12) does likewise on every kernel. Only a running node can change that size.
+`KernelPageLimitTest.KernelKeepsTheOldSizeUntilItsPausedNodeHasRejoined` replaces the expected failure.
+The EIO after a killed holder's shared mapping ended with [those mappings](../no-shared-mappings.md).

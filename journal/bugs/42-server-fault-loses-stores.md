@@ -61,3 +61,5 @@ flags. No order of the accesses gives that, so the merge replaces a reported los
 Keeping the stores is impossible while others go on: they exist only in the paused machine's memory, so the others
 must either wait without a bound or read the file without them. Killing the processes that map the file, as for a lost
 lock, would make the loss look like a crash. That has not been built.
+
+**Closed** by the [removal of shared mappings](../no-shared-mappings.md). `PageCacheTest.SharedMappingsAreRefused` replaces the tests above.

@@ -50,3 +50,5 @@ It was not kept, because it only narrows the window:
 
 Holding back every write-back until an invalidation has completed it, in blocks that one transaction then publishes,
 has not been tried.
+
+**Closed** by the [removal of shared mappings](../no-shared-mappings.md). `PageCacheTest.SharedMappingsAreRefused` replaces the tests above.

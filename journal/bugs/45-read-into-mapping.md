@@ -53,3 +53,5 @@ With its defaults, Dovecot failed SELECT and APPEND on Maildir, sdbox and mdbox,
 75. UIDs and flags were intact afterwards with `mmap_disable = yes`. SQLite accepted `PRAGMA journal_mode =
 WAL`, and then failed each statement until the documented conversion. Its `mmap_size` did no harm. The refusal
 [made `open` hang](98-open-hangs.md).
+
+**Closed** by the [removal of shared mappings](../no-shared-mappings.md). `PageCacheTest.SharedMappingsAreRefused` replaces the tests above.

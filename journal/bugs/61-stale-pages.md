@@ -49,3 +49,6 @@ None.
 A private mapping kept its copied page and showed each remote write after pauses of its node, and after kills,
 a pause and a stop of servers. A program that ran from the mount gave right answers after each. The tester did
 not kill the notifier, or read during the pause.
+
+**The remainder is legal:** [a private mapping need not see later writes](../no-shared-mappings.md#private-mappings-and-sendfile).
+`KernelPageLimitTest.OnlyANewPrivateMappingIsSureToSeeAWriteAsOnExt4` shows that on ext4, and `MappingIsStaleOnlyUntilANodeWithoutNotifierAndWatchdogResumes` replaces the expected failure.

@@ -37,3 +37,5 @@ Callers hang until that next mount or `umount --force`, because no process is le
 ## Failed attempts and wrong guesses
 
 None.
+
+**Closed** by the [removal of shared mappings](../no-shared-mappings.md). `PageCacheTest.SharedMappingsAreRefused` replaces the tests above.

@@ -10,6 +10,7 @@
 #include "fuse/conversions.h"
 #include "fuse/file_handlers.h"
 #include "fuse/kernel_protocol.h"
+#include "fuse/node_opener.h"
 #include "fuse/request.h"
 
 namespace tandemfs {
@@ -192,7 +193,7 @@ Task<Status> FuseAdapter::reply_to_lookup(fuse_req_t request, EntryName entry,
   const pid_t thread_id = get_thread_id(request);
   if (const KernelNode* node =
           nodes_.find_node(entry, attributes.id, select_node_reuse(attributes))) {
-    co_await kernel_sizes_.get_permissions().prepare_reply(thread_id, node->id, attributes);
+    CO_TRY(co_await kernel_sizes_.get_permissions().prepare_reply(thread_id, node->id, attributes));
   }
   if (const NodeId id = co_await rename_guard_.find_repeated_node(thread_id, attributes.id);
       nodes_.find_node(id) != nullptr) {
@@ -268,8 +269,8 @@ Task<Status> FuseAdapter::get_attributes(fuse_req_t request, NodeId node, bool h
     CO_TRY(co_await check_directory_node(get_thread_id(request), node));
     const Attributes attributes = CO_TRY(co_await directory_attributes_.get_attributes(
         get_thread_id(request), get_inode(node), get_device_number()));
-    co_await kernel_sizes_.get_permissions().prepare_reply(get_thread_id(request), node,
-                                                           attributes);
+    CO_TRY(co_await kernel_sizes_.get_permissions().prepare_reply(get_thread_id(request), node,
+                                                                  attributes));
     if (!move_follower_.has_current_parent(nodes_.get_node(node), attributes)) {
       CO_TRY(co_await wait_for_current_parent(get_thread_id(request), node));
     }
@@ -278,10 +279,8 @@ Task<Status> FuseAdapter::get_attributes(fuse_req_t request, NodeId node, bool h
   }
   const Attributes attributes =
       CO_TRY(co_await kernel_sizes_.get_attributes(get_thread_id(request), node, has_handle));
-  // stat needs the true link count, which the kernel must not cache (get_kernel_link_count). If the
-  // permissions cannot be updated separately, the kernel needs those of this reply.
-  if (nodes_.is_shared(node) && attributes.link_count != 0 &&
-      !nodes_.get_node(node).has_permission_update_failed) {
+  // stat needs the true link count, which the kernel must not cache (get_kernel_link_count).
+  if (nodes_.is_shared(node) && attributes.link_count != 0) {
     kernel_sizes_.get_channel().invalidate_attributes(node);
   }
   co_return reply_with_attributes(request, attributes);
@@ -373,7 +372,9 @@ Task<Status> FuseAdapter::read_link(fuse_req_t request, NodeId node) {
 Task<Status> FuseAdapter::open_directory(fuse_req_t request, NodeId node, int flags) {
   const Credentials caller = get_credentials(request);
   const InodeId inode = get_inode(node);
-  CO_TRY(co_await file_system_.check_access(caller, inode, R_OK));
+  if (!is_opening_root(get_thread_id(request), node)) {
+    CO_TRY(co_await file_system_.check_access(caller, inode, R_OK));
+  }
   // opendir(3) sets O_NONBLOCK, and an open for fsync or openat normally does not.
   if (const Instant start_time = file_system_.get_next_listing_time(inode);
       (flags & O_NONBLOCK) != 0 && start_time > get_time()) {

@@ -79,11 +79,7 @@ Credentials get_credentials(fuse_req_t request) {
     }
     return std::nullopt;
   };
-  caller.is_kernel_check_final = [=,
-                                  &sizes = get_adapter(request).get_kernel_sizes()](InodeId inode) {
-    if (sizes.has_permission_update_failed(inode)) {
-      return false;
-    }
+  caller.is_kernel_check_final = [=](InodeId /*inode*/) {
     const auto privileges = read_privileges(thread_id, uid);
     return !privileges || privileges->capability_mask != 0;
   };

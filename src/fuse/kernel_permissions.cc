@@ -8,6 +8,7 @@
 #include "base/counter.h"
 #include "fuse/blocking_call.h"
 #include "fuse/conversions.h"
+#include "fuse/node_opener.h"
 #include "fuse/thread_files.h"
 
 namespace tandemfs {
@@ -105,10 +106,10 @@ Task<> KernelPermissions::update_owner(InodeId inode, uint64_t skipped_id) {
   }
 }
 
-Task<bool> KernelPermissions::prepare_reply(pid_t thread_id, NodeId id,
-                                            const Attributes& attributes) {
+Task<Result<bool>> KernelPermissions::prepare_reply(pid_t thread_id, NodeId id,
+                                                    const Attributes& attributes) {
   ReplyPermissions& permissions = nodes_.get_node(id).permissions;
-  if (thread_id != 0 && permissions.get_setattr_thread_id() == thread_id) {
+  if (permissions.get_setattr_thread_id() == thread_id) {
     permissions.confirm_setattr_reply();
   }
   permissions.record_read(attributes);
@@ -117,6 +118,9 @@ Task<bool> KernelPermissions::prepare_reply(pid_t thread_id, NodeId id,
   if (has_waited) {
     const std::shared_ptr<Update> update = start_update(id);
     co_await update->is_finished.wait();
+    if (update->has_failed) {
+      co_return make_error(EIO);
+    }
   }
   if (KernelSize* const size = find_size_(id)) {
     has_waited |= co_await size->wait_for_seek_helper();
@@ -155,15 +159,9 @@ Task<> KernelPermissions::run_update(NodeId id, std::shared_ptr<Update> update) 
     const KernelNode& node = nodes_.get_node(id);
     KernelSize* const size = find_size_(id);
     if (status.error().code != EAGAIN || count == kMaxAttemptCount) {
-      // After ESTALE the kernel has no inode yet, or no longer. After ETIMEDOUT, the next
-      // request starts another update. Other errors would recur.
-      if (status.error().code != ESTALE) {
-        failure_count.add();
-        node.has_permission_update_failed = size != nullptr || nodes_.is_shared(id);
-        if (status.error().code != ETIMEDOUT) {
-          node.permissions.mark_current();
-        }
-      }
+      // After ESTALE the kernel has no inode yet, or no longer.
+      update->has_failed = status.error().code != ESTALE;
+      failure_count.add(update->has_failed ? 1 : 0);
       break;
     }
     // Continuous writes make every attempt fail, but release i_rwsem for a SETATTR.
@@ -213,7 +211,6 @@ Task<Status> KernelPermissions::run_attempt(NodeId id, Update& update) {
     }
     node.permissions.mark_current();
   }
-  node.has_permission_update_failed = false;
   co_return {};
 }
 
@@ -256,8 +253,6 @@ Task<Status> KernelPermissions::serve_helper_request(fuse_req_t request, NodeId 
   struct stat reply = convert_to_stat(attempt->attributes);
   // Another size would make the kernel wait for the file's pages.
   reply.st_size = static_cast<off_t>(cached.stx_size);
-  // See KernelSize::reserve_change_time.
-  reply.st_ctim = {cached.stx_ctime.tv_sec, cached.stx_ctime.tv_nsec};
   reply.st_nlink = nodes_.get_kernel_link_count(id, attempt->attributes.link_count);
   if (S_ISDIR(reply.st_mode) || cached.stx_nlink == 0) {
     reply.st_nlink = cached.stx_nlink;

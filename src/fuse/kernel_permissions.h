@@ -30,8 +30,9 @@ class KernelPermissions final : public KernelPermissionCache {
   Task<> update_owner(InodeId inode, uint64_t skipped_id) override;
 
   // Precedes the reply to a LOOKUP or GETATTR of `thread_id`. Returns when the kernel has the
-  // permissions of `attributes`, or later ones. Returns whether it has waited.
-  Task<bool> prepare_reply(pid_t thread_id, NodeId id, const Attributes& attributes);
+  // permissions of `attributes`, or later ones. Returns whether it has waited. Fails with EIO if
+  // the kernel may keep other permissions.
+  Task<Result<bool>> prepare_reply(pid_t thread_id, NodeId id, const Attributes& attributes);
   // Precedes the reply to a GETXATTR of an ACL, and keeps the kernel from caching it. A cached ACL
   // has no timeout, and a paused node could not invalidate it.
   Task<> prepare_acl_reply(pid_t thread_id, NodeId id);
@@ -45,6 +46,7 @@ class KernelPermissions final : public KernelPermissionCache {
   struct Update {
     std::shared_ptr<Attempt> attempt;
     Event is_finished;
+    bool has_failed = false;
   };
 
   std::shared_ptr<Update> start_update(NodeId id);

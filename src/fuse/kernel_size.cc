@@ -36,10 +36,7 @@ constexpr std::array kStatCalls = {
     SYS_fstat, SYS_newfstatat, SYS_statx};
 
 Counter update_timeout_count("fuse.size_update_timeouts");
-
-Result<uint64_t> read_file_size(int sync_flag, const FileDescriptor& file) {
-  return read_size(sync_flag, file.get(), "");
-}
+Counter blocked_fill_count("fuse.fills_blocked_by_inode_lock");
 
 }  // namespace
 
@@ -107,14 +104,15 @@ Task<> KernelSize::prepare_lock_reply() {
 }
 
 Task<Result<Attributes>> KernelSize::prepare_seek_reply() {
+  is_reading_inode_ = true;
+  BOOST_SCOPE_EXIT_ALL(&) { is_reading_inode_ = false; };
   for (int count = 0; count < kMaxSeekHelperCount; ++count) {
     confirm_last_reply();
     const Attributes attributes = CO_TRY(co_await store_current_size());
     if (attributes.size < node_.kernel_size.max) {
-      // This fails only if the path to the inode is absent or blocked. No update then makes the
+      // This fails only if the path to the inode is absent. No update then makes the
       // kernel ignore a reply.
-      const SizeChannel::FileFunction read_cache =
-          std::bind_front(read_file_size, AT_STATX_DONT_SYNC);
+      const SizeChannel::FileFunction read_cache = std::bind_front(read_size, AT_STATX_DONT_SYNC);
       const Result<uint64_t> kernel_size =
           co_await run_exclusive_read(channel_.call_with_file(node_.id, read_cache));
       if (kernel_size.value_or(0) > attributes.size) {
@@ -132,7 +130,7 @@ Task<> KernelSize::run_seek_helper() {
   const auto thread_id = seek_helper_id_ = std::make_shared<std::atomic<pid_t>>(-1);
   const SizeChannel::FileFunction request_size = [thread_id](const FileDescriptor& file) {
     *thread_id = gettid();
-    return read_file_size(AT_STATX_FORCE_SYNC, file);
+    return read_size(AT_STATX_FORCE_SYNC, file);
   };
   Event is_finished;
   const auto call_helper = [&]() -> Task<> {
@@ -232,26 +230,11 @@ Task<> KernelSize::store_size_for_getattr(pid_t thread_id, uint64_t size) {
         co_return;
       }
       deadline = get_time() + kKernelLockTimeout;
-      co_await confirm_reply_by_change_time(deadline);
     } else if (std::ranges::count(kStatCalls, *call.number) == 0) {
       co_return;
     }
   }
   co_await wait_for_store(store, deadline);
-}
-
-// fuse_do_setattr sets the times and the size under one lock, which a store takes too.
-Task<> KernelSize::confirm_reply_by_change_time(Instant deadline) {
-  while (reply_change_time_ns_) {
-    const Result<uint64_t> time_ns =
-        co_await run_exclusive_read(channel_.read_kernel_change_time(node_.id, deadline));
-    if (!time_ns) {
-      co_return;
-    }
-    if (reply_change_time_ns_ == *time_ns) {
-      confirm_last_reply();
-    }
-  }
 }
 
 std::shared_ptr<KernelSize::PendingStore> KernelSize::start_store(uint64_t size,
@@ -325,16 +308,18 @@ Task<> KernelSize::run_store(uint64_t size, std::shared_ptr<PendingStore> store)
   mark_applied();
 }
 
-// The update sets the size and then waits for the fill's pages, so its end cannot be awaited.
+// The update sets the size and then waits for the fill's pages, so its end cannot be awaited. Any
+// other change waits for them under i_rwsem too, which keeps the update from starting.
 Task<bool> KernelSize::prepare_short_fill(uint64_t end_offset, const PageCache& cache) {
   const uint64_t update_count = node_.kernel_size.max > end_offset || has_unconfirmed_reply_
                                     ? request_update()
                                     : requested_update_count_;
   Instant deadline = get_time() + kKernelLockTimeout;
   bool is_blocked = false;
+  size_t idle_poll_count = 0;
   for (size_t poll_count = 1; finished_update_count_ < update_count; ++poll_count) {
     const Result<uint64_t> size = co_await read_kernel_size(get_time() + kKernelLockTimeout);
-    // The read and the update also time out while another node holds the root's lock.
+    // The read and the update can also time out.
     const bool may_be_larger =
         node_.kernel_size.max > end_offset || has_unconfirmed_reply_ || is_changing_;
     if (finished_update_count_ >= update_count ||
@@ -346,7 +331,12 @@ Task<bool> KernelSize::prepare_short_fill(uint64_t end_offset, const PageCache& 
       record_reply(std::min(end_offset, node_.kernel_size.max));
       co_return false;
     }
-    if (is_changing_) {
+    // Without a request, the holder of i_rwsem is within the kernel, and may wait for this fill.
+    idle_poll_count = is_changing_ || is_reading_inode_ ? 0 : idle_poll_count + 1;
+    if (idle_poll_count == kMinFillPollCount) {
+      blocked_fill_count.add();
+      is_blocked = true;
+    } else if (is_changing_) {
       // The change may need the invalidation, which waits for the fill.
       is_blocked = !co_await wait_for_change_end(get_time() + kSizePollInterval) &&
                    cache.is_dropping_pages();
@@ -482,9 +472,8 @@ void KernelSize::limit_stored_size(uint64_t size) {
 
 void KernelSize::record_unlocked_reply(uint64_t size) {
   if (!can_update()) {
-    release_change_time();
     record_reply(size);
-  } else if (node_.kernel_size != SizeBounds{size, size} || is_change_time_reserved_) {
+  } else if (node_.kernel_size != SizeBounds{size, size}) {
     channel_.invalidate_attributes(node_.id);
     add_possible_size(size);
     request_update();
@@ -500,7 +489,6 @@ void KernelSize::record_reply(uint64_t size) {
 }
 
 void KernelSize::record_opening_size(uint64_t handle, uint64_t size) {
-  release_change_time();
   opening_sizes_[handle] = size;
   if (node_.open_count == 1 && requested_update_count_ == 0) {
     node_.kernel_size = {size, size};
@@ -510,20 +498,7 @@ void KernelSize::record_opening_size(uint64_t handle, uint64_t size) {
   }
 }
 
-// After a reply that lowers the size, the kernel also zeroes cached bytes, which no time shows.
-void KernelSize::record_change_time(const Attributes& attributes) {
-  if (is_change_time_reserved_ && attributes.size >= node_.kernel_size.max) {
-    reply_change_time_ns_ = attributes.change_time_ns;
-  }
-}
-
-void KernelSize::release_change_time() {
-  is_change_time_reserved_ = false;
-  reply_change_time_ns_.reset();
-}
-
 void KernelSize::confirm_last_reply() {
-  release_change_time();
   has_unconfirmed_reply_ = is_last_request_own_ = false;
   node_.permissions.confirm_setattr_reply();
   state_changed_.notify_all();
@@ -532,18 +507,18 @@ void KernelSize::confirm_last_reply() {
 void KernelSize::begin_change(bool may_announce) {
   may_be_announcing_ = may_announce;
   is_changing_ = true;
-  has_local_change_ = true;
   confirm_last_reply();
 }
 
 void KernelSize::begin_own_request() {
   ++own_request_count_;
+  is_reading_inode_ = true;
   confirm_last_reply();
   is_last_request_own_ = true;
 }
 
 void KernelSize::end_change() {
-  is_changing_ = may_be_announcing_ = false;
+  is_changing_ = may_be_announcing_ = is_reading_inode_ = false;
   state_changed_.notify_all();
 }
 

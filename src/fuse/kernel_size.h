@@ -16,6 +16,7 @@
 #include <boost/container/flat_set.hpp>
 #include <boost/container/small_vector.hpp>
 
+#include "fs/file_system.h"
 #include "fs/size_subscriber.h"
 #include "fuse/notifier.h"
 #include "fuse/size_channel.h"
@@ -84,7 +85,6 @@ class KernelSize final : public KernelFile {
     return is_storing_ || kernel_size < std::max(node_.kernel_size.min, stored_size_);
   }
   bool is_changing() const { return is_changing_; }
-  bool has_local_change() const { return has_local_change_; }
 
   // The kernel takes `size`, under no lock, at some time before the first use of `handle`.
   void record_opening_size(uint64_t handle, uint64_t size);
@@ -94,12 +94,6 @@ class KernelSize final : public KernelFile {
   void confirm_last_reply();
   // Starts WRITE, SETATTR or FALLOCATE, which hold i_rwsem and may wait for other nodes.
   void begin_change(bool may_announce = true);
-  // Follows begin_change for a SETATTR that sets a new change time and no size. The kernel takes
-  // that time from no other reply, so its cached time shows without i_rwsem that it has applied
-  // this one.
-  void reserve_change_time() { is_change_time_reserved_ = true; }
-  // Precedes end_attribute_change for a reply with `attributes`.
-  void record_change_time(const Attributes& attributes);
   // Starts the SETATTR of SizeChannel.
   void begin_own_request();
   // One of these precedes the reply. The size is nullopt if the request has failed.
@@ -133,7 +127,6 @@ class KernelSize final : public KernelFile {
   Task<> store_size(uint64_t size, bool needs_update,
                     Instant confirmation_deadline = Instant::max());
   Task<> store_size_for_getattr(pid_t thread_id, uint64_t size);
-  Task<> confirm_reply_by_change_time(Instant deadline);
   // Returns null if the kernel has at least `size`.
   std::shared_ptr<PendingStore> start_store(uint64_t size, bool needs_update);
   // `confirmation_deadline` ends only a wait for has_unconfirmed_reply_.
@@ -145,7 +138,6 @@ class KernelSize final : public KernelFile {
   Task<Result<uint64_t>> read_kernel_size(Instant deadline);
   Task<Result<uint64_t>> run_exclusive_read(Task<Result<uint64_t>> read);
   void limit_stored_size(uint64_t size);
-  void release_change_time();
   void end_change();
   void end_seek(uint64_t size);
   Task<> run_seek_helper();
@@ -171,16 +163,14 @@ class KernelSize final : public KernelFile {
 
   bool is_changing_ = false;
   bool may_be_announcing_ = false;  // That change may wait for the kernels of other nodes.
-  bool has_local_change_ = false;
+  bool is_reading_inode_ = false;   // For a request under i_rwsem that changes nothing.
   bool is_reading_size_ = false;
   bool is_storing_ = false;
   Instant last_fill_wait_time_ = Instant::min();
   // No request under i_rwsem has arrived since the last reply that could lower the size.
   bool has_unconfirmed_reply_ = false;
   bool is_last_request_own_ = false;  // The last one under i_rwsem is the SETATTR of SizeChannel.
-  bool is_change_time_reserved_ = false;
-  std::optional<uint64_t> reply_change_time_ns_;  // Of that reply, if it is reserved.
-  uint64_t max_added_size_ = 0;  // Since store_current_size began to read the inode.
+  uint64_t max_added_size_ = 0;       // Since store_current_size began to read the inode.
   boost::container::flat_map<uint64_t, std::shared_ptr<PendingStore>>
       unapplied_stores_;  // By size.
   // The largest size that a store has set since the last reply that could lower it.

@@ -24,14 +24,6 @@ void KernelSizes::record_release(NodeId node, uint64_t handle) {
   }
 }
 
-bool KernelSizes::has_permission_update_failed(InodeId inode) {
-  return std::ranges::any_of(nodes_.find_nodes_of_inode(inode), [this](NodeId node) {
-    const KernelSize* kernel_size = find_size(node);
-    return kernel_size != nullptr && kernel_size->has_local_change() &&
-           nodes_.get_node(node).has_permission_update_failed;
-  });
-}
-
 void KernelSizes::record_reply(NodeId node, const Attributes& attributes) {
   nodes_.get_node(node).permissions.record_read(attributes);
   const uint64_t size = attributes.size;
@@ -54,7 +46,7 @@ Task<Result<Attributes>> KernelSizes::get_attributes(pid_t thread_id, NodeId nod
   }
   const InodeId inode = nodes_.get_node(node).inode;
   Attributes attributes = CO_TRY(co_await file_system_.get_attributes(inode));
-  if (co_await permissions_.prepare_reply(thread_id, node, attributes)) {
+  if (CO_TRY(co_await permissions_.prepare_reply(thread_id, node, attributes))) {
     // An outdated size would count as a possible offset of an append.
     attributes = CO_TRY(co_await file_system_.get_attributes(inode));
   }
@@ -100,11 +92,6 @@ Task<Result<Attributes>> KernelSizes::set_attributes(const Credentials& caller, 
     kernel_size->begin_own_request();
   } else if (kernel_size != nullptr) {
     kernel_size->begin_change(/*may_announce=*/changes.size || changes.uid || changes.gid);
-    // Each SETATTR sets the change time. procfs makes this unnecessary for the callers that it
-    // shows.
-    if (caller.thread_id == 0 && !changes.size) {
-      kernel_size->reserve_change_time();
-    }
     // A rollback to the kernel's size must not remove what another node has appended.
     changes.file.requires_end_of_file = kernel_size->may_be_rollback(changes);
   }
@@ -133,9 +120,6 @@ Task<Result<Attributes>> KernelSizes::set_attributes(const Credentials& caller, 
     const bool omits_size = is_own_request && attributes &&
                             attributes->size >= nodes_.get_node(node).kernel_size.max &&
                             !permissions.is_stale();
-    if (attributes) {
-      kernel_size->record_change_time(*attributes);
-    }
     kernel_size->end_attribute_change(attributes ? std::optional(attributes->size) : std::nullopt,
                                       /*is_size_in_reply=*/attributes && !omits_size);
     if (omits_size) {
@@ -148,7 +132,6 @@ Task<Result<Attributes>> KernelSizes::set_attributes(const Credentials& caller, 
   }
   if (attributes) {
     permissions.record_setattr_reply(static_cast<pid_t>(caller.thread_id), *attributes);
-    kernel_node.has_permission_update_failed = false;
   }
   co_return attributes;
 }

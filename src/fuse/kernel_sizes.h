@@ -17,7 +17,6 @@ class KernelSizes {
         nodes_(nodes),
         notifier_(notifier),
         connection_(connection),
-        channel_(file_system, nodes),
         permissions_(file_system, nodes, channel_, std::bind_front(&KernelSizes::find_size, this)) {
   }
 
@@ -32,8 +31,6 @@ class KernelSizes {
 
   // The kernel may take `attributes` from a reply.
   void record_reply(NodeId node, const Attributes& attributes);
-  // Whether local writes may have left the kernel with an earlier mode or owner of `inode`.
-  bool has_permission_update_failed(InodeId inode);
   // Serves GETATTR. Only that of lseek has a handle, and its caller holds i_rwsem.
   Task<Result<Attributes>> get_attributes(pid_t thread_id, NodeId node, bool has_handle);
   // Serves SETATTR. The reply must follow without a suspension.

@@ -58,7 +58,6 @@ struct KernelNode {
   mutable uint64_t lookup_count = 0;  // Equals the filesystem references held for this node.
   mutable SizeBounds kernel_size;
   mutable ReplyPermissions permissions;
-  mutable bool has_permission_update_failed = false;
   mutable bool is_truncating = false;  // A SETATTR with a size is unanswered.
   // The change time of the latest lookup, and RenameGuard's lookup count when it first had that
   // one.

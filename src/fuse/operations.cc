@@ -5,6 +5,7 @@
 #include "fuse/file_handlers.h"
 #include "fuse/kernel_protocol.h"
 #include "fuse/killed_caller.h"
+#include "fuse/node_opener.h"
 #include "fuse/space_handlers.h"
 #include "fuse/xattr_handlers.h"
 
@@ -26,10 +27,7 @@ void configure_connection(void* /*user_data*/, fuse_conn_info* connection) {
 
 void add_name_operations(fuse_lowlevel_ops& operations) {
   operations.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
-    FuseAdapter& adapter = get_adapter(request);
-    if (!adapter.get_kernel_sizes().get_channel().answer_lookup(request, parent, name)) {
-      adapter.start_lookup(request, parent, name);
-    }
+    get_adapter(request).start_lookup(request, parent, name);
   };
   operations.forget = [](fuse_req_t request, fuse_ino_t node, uint64_t count) {
     get_adapter(request).forget_lookups(node, count);
@@ -77,10 +75,13 @@ void add_name_operations(fuse_lowlevel_ops& operations) {
 
 void add_attribute_operations(fuse_lowlevel_ops& operations) {
   operations.getattr = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
-    if (SizeChannel::answer_attribute_request(request, node)) {
+    FuseAdapter& adapter = get_adapter(request);
+    // Discarded replies would also defeat a running update of the root's permissions.
+    if (is_opening_root(get_thread_id(request), node) &&
+        adapter.get_nodes().get_node(node).permissions.is_current()) {
+      adapter.get_kernel_sizes().get_channel().discard_root_attributes(request);
       return;
     }
-    FuseAdapter& adapter = get_adapter(request);
     if (KernelPermissions& permissions = adapter.get_kernel_sizes().get_permissions();
         permissions.is_helper_request(get_thread_id(request), node)) {
       adapter.start_attribute_request(request, node,

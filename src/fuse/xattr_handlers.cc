@@ -3,6 +3,7 @@
 #include "base/counter.h"
 #include "fuse/conversions.h"
 #include "fuse/kernel_protocol.h"
+#include "fuse/node_opener.h"
 #include "fuse/request.h"
 
 namespace tandemfs {
@@ -24,6 +25,9 @@ Status reply_with_value(fuse_req_t request, std::string_view value, size_t buffe
 
 Task<Status> get_xattr(FuseAdapter& adapter, fuse_req_t request, NodeId node, std::string name,
                        size_t buffer_bytes) {
+  if (is_opening_root(get_thread_id(request), node)) {
+    co_return make_error(EACCES);  // For an ACL, the kernel then checks the caller's capabilities.
+  }
   const Credentials caller = get_credentials(request);
   const Result<std::string> value =
       co_await adapter.get_file_system().get_xattr(caller, adapter.get_inode(node), name);

@@ -42,7 +42,7 @@ class BlockedWrite {
 };
 
 // Truncates a file that the mount `local` has open through the mount `remote`. Meanwhile a link
-// holds the i_rwsem of the root of `local`. A remount drops the dentry of the control directory, as
+// holds the i_rwsem of the root of `local`. A remount drops the unused dentries, as
 // memory pressure does.
 inline void truncate_while_root_is_locked(const Path& local, const Path& remote) {
   write_file(remote / "file", "data");

@@ -8,7 +8,6 @@
 #include <thread>
 
 #include "cluster/mapping_fixture.h"
-#include "cluster/paused_root_holder_fixture.h"
 
 namespace tandemfs {
 namespace {
@@ -105,10 +104,6 @@ TEST_F(PageCacheTest, PermissionChecksUnderTheInodeLockDoNotStallRemoteAppends) 
   });
   check_records_during_appends(open_on(0, O_WRONLY | O_APPEND), reader);
   EXPECT_EQ(query_counter("node-1", "fuse.size_update_timeouts"), 0);
-}
-
-TEST_F(PausedRootHolderTest, SendfileOfAGrownFileSucceeds) {
-  EXPECT_EQ(send_file_after_append(), "abcd");
 }
 
 TEST_F(PageCacheTest, ChangeOfTimesByAnotherUserDoesNotStallAppends) {

@@ -23,7 +23,7 @@ class KernelLockCycleTest : public ClusterTest {
   const Path remote = get_mount(1);
 };
 
-// The lookup of unlink holds the root's i_rwsem, and the control directory has no dentry yet.
+// The lookup of unlink holds the root's i_rwsem.
 TEST_F(KernelLockCycleTest, UnlinkOfAnOpenFileInTheRootFollowsARemoteChmod) {
   const FileDescriptor file = open_file(local / "file", O_RDONLY);
   ASSERT_EQ(chmod((remote / "file").c_str(), 0600), 0);
@@ -32,7 +32,7 @@ TEST_F(KernelLockCycleTest, UnlinkOfAnOpenFileInTheRootFollowsARemoteChmod) {
 }
 
 // link holds the root's i_rwsem and waits for the file's, which lseek holds. A remount drops the
-// dentry of the control directory, as memory pressure does.
+// unused dentries, as memory pressure does.
 TEST_F(KernelLockCycleTest, SeekBesideALinkInTheRootFollowsRemoteTruncations) {
   const FileDescriptor file = open_file(local / "file", O_RDONLY);
   std::atomic<int> round = 0;

@@ -15,6 +15,8 @@ TEST_F(PageCacheTest, SharedMappingsAreRefused) {
   const FileDescriptor file = open_on(0);
   EXPECT_EQ(mmap(nullptr, 4, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0), MAP_FAILED);
   EXPECT_EQ(errno, ENODEV);
+  EXPECT_EQ(mmap(nullptr, 4, PROT_READ, MAP_SHARED, file.get(), 0), MAP_FAILED);
+  EXPECT_EQ(errno, ENODEV);
   EXPECT_EQ(Mapping(file, 4, PROT_READ | PROT_WRITE, MAP_PRIVATE).load(0, 4), "data");
 }
 

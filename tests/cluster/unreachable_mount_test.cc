@@ -1,0 +1,34 @@
+// A mount that no path of the node leads to, so that its helper threads cannot reach the kernel's
+// inodes.
+
+#include <sys/mount.h>
+
+#include <boost/scope_exit.hpp>
+
+#include "cluster/local_cluster.h"
+
+namespace tandemfs {
+namespace {
+
+using UnreachableMountTest = ClusterTest;
+
+TEST_F(UnreachableMountTest, ChangedModeGivesEioUntilTheMountIsReachable) {
+  start_cluster({.node_count = 2, .lock_server_count = 1});
+  write_file(get_mount(0) / "changed", "data");
+  write_file(get_mount(0) / "unchanged", "data");
+  const FileDescriptor root = open_file(get_mount(1), O_PATH);
+  const FileDescriptor changed = open_file(get_mount(1) / "changed", O_RDONLY);
+  {
+    ASSERT_EQ(mount("cover", get_mount(1).c_str(), "tmpfs", 0, nullptr), 0);
+    BOOST_SCOPE_EXIT_ALL(&) { EXPECT_EQ(umount2(get_mount(1).c_str(), MNT_DETACH), 0); };
+    ASSERT_EQ(chmod((get_mount(0) / "changed").c_str(), 0400), 0);
+    struct stat status{};
+    EXPECT_EQ(get_errno(fstat(changed.get(), &status)), EIO);
+    EXPECT_EQ(get_errno(faccessat(root.get(), "changed", R_OK, 0)), EIO);
+    EXPECT_EQ(get_errno(faccessat(root.get(), "unchanged", R_OK, 0)), 0);
+  }
+  EXPECT_EQ(get_status(changed).st_mode, S_IFREG | 0400);
+}
+
+}  // namespace
+}  // namespace tandemfs
