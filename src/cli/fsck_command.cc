@@ -22,6 +22,7 @@ struct Arguments {
   std::string image_path;
   bool should_repair = false;
   bool should_salvage_log = false;
+  bool should_verify_data = false;
   RepairOptions options;
 };
 
@@ -49,11 +50,35 @@ Result<RepairReport> check_or_repair_image(Arguments arguments) {
   arguments.options.device_damage = device->get_log_damage();
   arguments.options.has_lost_writes = device->has_lost_writes();
   EventLoop loop(generate_cluster_key());
-  if (arguments.should_repair) {
-    return add_image_context(path, loop.run(repair_volume(*device, arguments.options)));
+  const auto run_check = [&] {
+    const ProgressCallback& on_progress = arguments.options.on_progress;
+    return add_image_context(
+        path, loop.run(arguments.should_verify_data ? check_volume_and_data(*device, on_progress)
+                                                    : check_volume(*device, on_progress)));
+  };
+  if (!arguments.should_repair) {
+    return RepairReport{.check = TRY(run_check())};
   }
-  return RepairReport{.check = TRY(add_image_context(
-                          path, loop.run(check_volume(*device, arguments.options.on_progress))))};
+  RepairReport report =
+      TRY(add_image_context(path, loop.run(repair_volume(*device, arguments.options))));
+  if (arguments.should_verify_data) {
+    report.check.data = TRY(run_check()).data;
+  }
+  return report;
+}
+
+void print_damaged_files(const DataReport& report) {
+  for (const auto& [address, damage] : report.damaged_files) {
+    const std::string description =
+        fmt::format("inode {}, {} blocks, the first at offset {}", address / kSectorBytes,
+                    damage.block_count, damage.first_offset);
+    for (const std::string& path : damage.paths) {
+      fmt::print("damaged: {:?}: {}\n", path, description);
+    }
+    if (damage.paths.empty()) {
+      fmt::print("damaged: no path: {}\n", description);
+    }
+  }
 }
 
 int run_fsck(const Arguments& arguments) {
@@ -66,18 +91,26 @@ int run_fsck(const Arguments& arguments) {
   for (const std::string& error : report.errors) {
     fmt::print("error: {}\n", error);
   }
+  print_damaged_files(report.data);
+  const size_t damaged_file_count = report.data.damaged_files.size();
   std::string outcome = result->is_repaired ? "repaired" : "clean";
   if (report.error_count > 0) {
     outcome =
         fmt::format("{} errors{}", report.error_count,
                     arguments.should_repair ? " would remain; the repair was not written" : "");
+  } else if (damaged_file_count > 0) {
+    outcome = fmt::format("{} damaged files; restore them from a backup", damaged_file_count);
   }
   fmt::print("{}: {}\n", arguments.image_path, outcome);
   fmt::print("{} files, {} directories, {} orphans, {} unreplayed journals\n", report.file_count,
              report.directory_count, report.orphan_count, report.unreplayed_journal_count);
   fmt::print("{} used, {} reserved, {} free\n", format_size(report.used_bytes),
              format_size(report.reserved_bytes), format_size(report.free_bytes));
-  if (report.error_count > 0) {
+  if (report.data.unverified_file_count > 0) {
+    fmt::print("{} files of an earlier release have no checksum; a copy of each gets one\n",
+               report.data.unverified_file_count);
+  }
+  if (report.error_count > 0 || damaged_file_count > 0) {
     return kUncorrectedErrorsExitCode;
   }
   return result->is_repaired ? kCorrectedErrorsExitCode : 0;
@@ -91,6 +124,8 @@ void add_fsck_command(CLI::App& app, int& exit_code) {
   command.add_option("IMAGE", arguments->image_path, "Image file or raw device")->required();
   CLI::Option* repair = command.add_flag("--repair", arguments->should_repair,
                                          "Replay the journals and correct every error");
+  command.add_flag("--verify-data", arguments->should_verify_data,
+                   "Also compare all file data with its checksums, and list the damaged files");
   command
       .add_flag(
           "--restore-superblock", arguments->options.restores_missing_superblock,
@@ -101,7 +136,8 @@ void add_fsck_command(CLI::App& app, int& exit_code) {
                 "Apply what is intact of a corrupt or missing intent log, and give up the rest")
       ->needs(repair);
   command.footer(
-      "Exit codes: 0 clean, 1 repaired, 4 inconsistent, 8 could not check or repair, 16 usage "
+      "Exit codes: 0 clean, 1 repaired, 4 inconsistent or damaged, 8 could not check or repair, 16 "
+      "usage "
       "error.");
   command.callback([arguments, &exit_code] { exit_code = run_fsck(*arguments); });
 }

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "base/checksum.h"
-#include "format/page.h"
+#include "format/extent.h"
 
 namespace tandemfs {
 
@@ -9,22 +8,6 @@ inline constexpr uint64_t kMaxFileBytes = uint64_t{1} << 62;
 inline constexpr uint64_t kMaxFileBlockCount = kMaxFileBytes / kBlockBytes;
 inline constexpr uint32_t kMaxLinkCount = 65000;
 inline constexpr uint16_t kMaxExtentDepth = 8;
-
-// The blocks are preallocated, and read as zeros. They may lie beyond the file's size.
-inline constexpr uint32_t kExtentFlagUnwritten = 1;
-
-// An entry of an extent tree; entries are sorted by file_block. At depth 0 it maps block_count
-// file blocks to consecutive blocks of one chunk. At a greater depth `address` is an extent node
-// of the next lower depth, block_count is 0, and file_block is that of the subtree's first extent.
-struct Extent {
-  uint64_t file_block = 0;
-  uint64_t address = 0;
-  uint32_t block_count = 0;
-  uint32_t flags = 0;
-
-  uint64_t get_end_block() const { return file_block + block_count; }
-  bool is_unwritten() const { return (flags & kExtentFlagUnwritten) != 0; }
-};
 
 // Blocks beyond `size` are still mapped, and must be freed before the file grows.
 inline constexpr uint16_t kInodeFlagTruncating = 1;
@@ -60,27 +43,22 @@ struct InodeFields {
   uint64_t parent_address = 0;  // Of a directory. The root directory is its own parent.
   uint64_t xattr_address = 0;   // The first XattrPage, or 0.
   uint64_t unused_flag = 0;     // Ignored. It can be 1 in an inode of format 1 or 2.
-  // The XOR of compute_data_checksum over the written blocks. Only a repair verifies it.
-  uint64_t data_checksum = 0;
-  // data_change_count + 1 while data_checksum is valid. Earlier releases do not advance it.
-  uint64_t data_checksum_version = 0;
+  // Only in an inode of format 1 or 2: the XOR of hash_block over the written blocks that have no
+  // checksum of their own.
+  uint64_t legacy_checksum = 0;
+  // data_change_count + 1 while legacy_checksum is valid. The first releases do not advance it.
+  uint64_t legacy_checksum_version = 0;
   uint64_t reserved = 0;
 
-  bool has_data_checksum() const { return data_checksum_version == data_change_count + 1; }
-  void invalidate_data_checksum() { data_checksum_version = 0; }
+  std::optional<uint64_t> get_legacy_checksum() const {
+    return legacy_checksum_version == data_change_count + 1 ? std::optional(legacy_checksum)
+                                                            : std::nullopt;
+  }
+  void invalidate_legacy_checksum() { legacy_checksum_version = 0; }
 };
 
-// `blocks` holds whole blocks, the first of which is block `file_block` of its file.
-inline uint64_t compute_data_checksum(uint64_t file_block, ByteSpan blocks) {
-  uint64_t checksum = 0;
-  for (; !blocks.empty(); blocks = blocks.subspan(kBlockBytes)) {
-    checksum ^= compute_checksum(blocks.first(kBlockBytes), file_block++);
-  }
-  return checksum;
-}
-
 // The items are the root of the extent tree.
-using InodePage = Page<PageType::kInode, InodeFields, Extent>;
+using InodePage = ExtentPage<PageType::kInode, InodeFields>;
 
 struct ExtentNodeFields {
   uint64_t inode_address = 0;
@@ -88,6 +66,6 @@ struct ExtentNodeFields {
 };
 
 // Never empty.
-using ExtentNodePage = Page<PageType::kExtentNode, ExtentNodeFields, Extent>;
+using ExtentNodePage = ExtentPage<PageType::kExtentNode, ExtentNodeFields>;
 
 }  // namespace tandemfs

@@ -69,6 +69,17 @@ Task<> write_run(BlockDevice& device, uint64_t address, ByteSpan data, Durabilit
 
 }  // namespace
 
+BlockAddresses list_block_addresses(std::span<const Extent> extents, uint64_t first_block,
+                                    uint64_t end_block) {
+  BlockAddresses addresses(end_block - first_block);
+  for (const Extent& extent : extents) {
+    for (uint64_t index = 0; index < extent.block_count; ++index) {
+      addresses[extent.file_block - first_block + index] = extent.address + index * kBlockBytes;
+    }
+  }
+  return addresses;
+}
+
 Task<Result<Bytes>> read_blocks(Session& session, uint64_t address, uint64_t length) {
   return read_from_device(*session.device, address, length);
 }

@@ -15,6 +15,10 @@ Counter root_growth_count("fs.extent_root_growths");
 constexpr size_t kMaxFreedExtentCount =
     Ledger::kMaxFreedRunCount - kMaxExtentDepth - kMaxXattrPageCount - 2;
 
+// An insertion leaves this room in a node, and in an inode with preallocated blocks. A full volume
+// then still permits a hole there, and sequential writes to those blocks.
+constexpr size_t kSpareBytes = 2 * Extent::kHeaderBytes;
+
 using Entries = std::vector<Extent>;
 
 // The index of the entry whose subtree covers `file_block`.
@@ -70,14 +74,8 @@ Task<Status> collect_extents(Transaction& transaction, const Inode& inode, const
 
 // Joins the entry at `index` to its predecessor if it continues that.
 void merge_with_previous(Entries& entries, size_t index) {
-  if (index == 0 || index >= entries.size()) {
-    return;
-  }
-  Extent& previous = entries[index - 1];
-  const Extent& extent = entries[index];
-  if (previous.get_end_block() == extent.file_block && previous.flags == extent.flags &&
-      previous.address + previous.block_count * kBlockBytes == extent.address) {
-    previous.block_count += extent.block_count;
+  if (index > 0 && index < entries.size() &&
+      try_merge_extents(entries[index - 1], entries[index])) {
     entries.erase(entries.begin() + static_cast<ptrdiff_t>(index));
   }
 }
@@ -93,7 +91,7 @@ void insert_into_leaf(Entries& entries, const Extent& extent) {
 // `part` lies within one entry.
 void remove_from_leaf(Entries& entries, const Extent& part) {
   auto position = entries.begin() + static_cast<ptrdiff_t>(find_child(entries, part.file_block));
-  const Extent extent = *position;
+  const Extent extent = std::move(*position);
   position = entries.erase(position);
   for (const Extent& rest : {clip_extent(extent, part.get_end_block(), UINT64_MAX),
                              clip_extent(extent, 0, part.file_block)}) {
@@ -103,10 +101,12 @@ void remove_from_leaf(Entries& entries, const Extent& part) {
   }
 }
 
-// A change of the leaf that covers `file_block`. It adds at most two entries.
+// A change of the leaf that covers `file_block`. It adds at most two entries and the checksums of
+// one group.
 struct LeafEdit {
   uint64_t file_block = 0;
   std::function<void(Entries&)> apply;
+  size_t spare_bytes = 0;
 };
 
 // May leave `entries` empty or above its capacity. Returns whether `entries` changed.
@@ -133,13 +133,15 @@ Task<Result<bool>> edit_subtree(Transaction& transaction, Inode& inode, Entries&
   // With a lower key, an extent inserted into the previous subtree could extend past that key.
   bool has_changed =
       std::exchange(entry->file_block, children.front().file_block) != children.front().file_block;
-  if (children.size() > ExtentNodePage::kCapacity) {
+  if (const size_t byte_count = sum_entry_bytes(children);
+      byte_count + (depth == 1 ? edit.spare_bytes : 0) > ExtentNodePage::kCapacityBytes) {
     node_split_count.add();
     // A file that grows at its end keeps full nodes.
     const bool is_append =
-        entry + 1 == entries.end() && children.back().file_block == edit.file_block;
-    const auto middle =
-        is_append ? children.end() - 1 : children.begin() + std::ssize(children) / 2;
+        entry + 1 == entries.end() && children.back().file_block <= edit.file_block;
+    const size_t kept_count =
+        is_append ? children.size() - 1 : count_fitting_entries(children, byte_count / 2);
+    const auto middle = children.begin() + static_cast<ptrdiff_t>(kept_count);
     const Extent pointer =
         CO_TRY(create_node(transaction, inode, depth - 1, {middle, children.end()}));
     children.erase(middle, children.end());
@@ -152,9 +154,11 @@ Task<Result<bool>> edit_subtree(Transaction& transaction, Inode& inode, Entries&
 
 Task<Status> edit_tree(Transaction& transaction, Inode& inode, LeafEdit edit) {
   CO_TRY(co_await edit_subtree(transaction, inode, inode.items, inode.extent_depth, edit));
+  const size_t spare_bytes =
+      std::ranges::any_of(inode.items, &Extent::is_unwritten) ? edit.spare_bytes : 0;
   if (inode.items.empty()) {
     inode.extent_depth = 0;
-  } else if (inode.items.size() > InodePage::kCapacity) {
+  } else if (sum_entry_bytes(inode.items) + spare_bytes > InodePage::kCapacityBytes) {
     root_growth_count.add();
     const Extent pointer = CO_TRY(create_node(transaction, inode, inode.extent_depth, inode.items));
     inode.items = {pointer};
@@ -163,13 +167,15 @@ Task<Status> edit_tree(Transaction& transaction, Inode& inode, LeafEdit edit) {
   co_return {};
 }
 
-// Gives `part`, which lies within one entry, its own flags.
-Task<Status> replace_extent_part(Transaction& transaction, Inode& inode, Extent part) {
-  const auto replace = [&](Entries& leaf) {
-    remove_from_leaf(leaf, part);
-    insert_into_leaf(leaf, part);
-  };
-  co_return co_await edit_tree(transaction, inode, {part.file_block, replace});
+// Returns the longest start of `extent` that one entry can hold, and leaves the rest.
+Extent take_first_entry(Extent& extent) {
+  const uint64_t end_block = get_max_end_block(extent);
+  if (extent.get_end_block() <= end_block) {
+    return std::exchange(extent, {});
+  }
+  Extent entry = clip_extent(extent, 0, end_block);
+  extent = clip_extent(extent, end_block, UINT64_MAX);
+  return entry;
 }
 
 // Makes `file_block` the start of an entry, if it is written.
@@ -187,15 +193,19 @@ Task<Status> divide_written_extent(Transaction& transaction, Inode& inode, uint6
   co_return co_await edit_tree(transaction, inode, {file_block, divide});
 }
 
-// An extent that a transaction frees in ascending parts takes one run of the free queue.
+// Adjacent blocks that a transaction frees in ascending or descending parts take one run of the
+// free queue.
 void free_blocks(Transaction& transaction, const Extent& part) {
-  std::vector<Run>& runs = transaction.ledger_changes.freed;
-  if (const auto previous = std::ranges::find(runs, part.address, &Run::get_end);
-      previous != runs.end() && previous->kind == ChunkKind::kData) {
-    previous->unit_count += part.block_count;
-  } else {
-    transaction.free_run({part.address, part.block_count, ChunkKind::kData});
+  const Run freed{part.address, part.block_count, ChunkKind::kData};
+  for (Run& run : transaction.ledger_changes.freed) {
+    if (run.kind == freed.kind &&
+        (run.get_end() == freed.address || freed.get_end() == run.address)) {
+      run.address = std::min(run.address, freed.address);
+      run.unit_count += freed.unit_count;
+      return;
+    }
   }
+  transaction.free_run(freed);
 }
 
 Task<Result<bool>> free_subtree(Transaction& transaction, Inode& inode, Entries& entries,
@@ -209,14 +219,11 @@ Task<Result<bool>> free_subtree(Transaction& transaction, Inode& inode, Entries&
       co_return false;
     }
     if (depth == 0) {
-      const auto kept_count =
-          static_cast<uint32_t>(first_block - std::min(first_block, last.file_block));
-      const uint32_t freed_count = last.block_count - kept_count;
-      transaction.free_run(
-          {last.address + kept_count * kBlockBytes, freed_count, ChunkKind::kData});
-      inode.block_count -= freed_count;
-      last.block_count = kept_count;
-      if (kept_count > 0) {
+      const Extent freed = clip_extent(last, first_block, UINT64_MAX);
+      free_blocks(transaction, freed);
+      inode.block_count -= freed.block_count;
+      last = clip_extent(last, 0, first_block);
+      if (last.block_count > 0) {
         break;
       }
     } else {
@@ -245,26 +252,26 @@ Task<Result<Entries>> find_extents(Transaction& transaction, const Inode& inode,
   co_return extents;
 }
 
-Extent clip_extent(Extent extent, uint64_t first_block, uint64_t end_block) {
-  first_block = std::clamp(first_block, extent.file_block, extent.get_end_block());
-  end_block = std::clamp(end_block, first_block, extent.get_end_block());
-  return {first_block, extent.address + (first_block - extent.file_block) * kBlockBytes,
-          static_cast<uint32_t>(end_block - first_block), extent.flags};
-}
-
 Task<Status> insert_extent(Transaction& transaction, Inode& inode, Extent extent) {
   inode.block_count += extent.block_count;
-  const auto insert = [&](Entries& leaf) { insert_into_leaf(leaf, extent); };
-  co_return co_await edit_tree(transaction, inode, {extent.file_block, insert});
+  while (extent.block_count > 0) {
+    const Extent entry = take_first_entry(extent);
+    const auto insert = [&](Entries& leaf) { insert_into_leaf(leaf, entry); };
+    CO_TRY(co_await edit_tree(transaction, inode, {entry.file_block, insert, kSpareBytes}));
+  }
+  co_return {};
 }
 
-Task<Status> mark_extent_written(Transaction& transaction, Inode& inode, Extent part) {
-  // The caller may write the blocks in place. They are live data until the record that made them
-  // unwritten is durable.
-  co_await transaction.get_session().journal->wait_until_durable(
-      transaction.get_guard(inode.get_resource()).get_cache().visible_sequence);
-  part.flags &= ~kExtentFlagUnwritten;
-  co_return co_await replace_extent_part(transaction, inode, part);
+Task<Status> update_extent(Transaction& transaction, Inode& inode, Extent extent) {
+  while (extent.block_count > 0) {
+    const Extent entry = take_first_entry(extent);
+    const auto replace = [&](Entries& leaf) {
+      remove_from_leaf(leaf, entry);
+      insert_into_leaf(leaf, entry);
+    };
+    CO_TRY(co_await edit_tree(transaction, inode, {entry.file_block, replace}));
+  }
+  co_return {};
 }
 
 Task<Result<uint64_t>> mark_range_unwritten(Transaction& transaction, Inode& inode,
@@ -279,7 +286,8 @@ Task<Result<uint64_t>> mark_range_unwritten(Transaction& transaction, Inode& ino
     if (!extent.is_unwritten()) {
       Extent part = clip_extent(extent, first_block, end_block);
       part.flags |= kExtentFlagUnwritten;
-      CO_TRY(co_await replace_extent_part(transaction, inode, part));
+      part.checksums.clear();
+      CO_TRY(co_await update_extent(transaction, inode, std::move(part)));
     }
   }
   co_return extents.size() < kMaxFreedExtentCount

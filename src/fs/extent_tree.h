@@ -14,14 +14,13 @@ Task<Result<std::vector<Extent>>> find_extents(Transaction& transaction, const I
                                                uint64_t first_block, uint64_t end_block,
                                                size_t max_count = SIZE_MAX);
 
-// Returns the part of `extent` within [first_block, end_block), which may have no block.
-Extent clip_extent(Extent extent, uint64_t first_block, uint64_t end_block);
+// These two divide `extent` into entries that lie within the checksum groups.
 
 // Maps blocks that are not mapped yet.
 Task<Status> insert_extent(Transaction& transaction, Inode& inode, Extent extent);
-
-// `part` is an unwritten extent of the file, or a clipped one.
-Task<Status> mark_extent_written(Transaction& transaction, Inode& inode, Extent part);
+// Sets the flags and checksums of blocks that one entry maps. New checksums for a written,
+// checksummed extent allocate no node.
+Task<Status> update_extent(Transaction& transaction, Inode& inode, Extent extent);
 
 // Makes the mapped blocks from `first_block` towards `end_block` unwritten, as many as one
 // transaction may. Returns the block that it has reached. Only the first transaction for a range

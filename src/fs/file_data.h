@@ -1,20 +1,15 @@
 #pragma once
 
-// File contents. Small writes and overwrites go through the journal. A large write to a hole goes
-// directly to new blocks, durably, before the transaction that maps them. The bytes of the last
-// block beyond the file's size are always zero. journal/format.md explains the data epoch.
+// Changes of file contents. Small writes and overwrites go through the journal. A large write to a
+// hole goes directly to new blocks, durably, before the transaction that maps them. The bytes of
+// the last block beyond the file's size are always zero. journal/format.md explains the data epoch.
+//
+// A block's checksum is in the record that maps or journals the block. A change of part of a block
+// verifies the block first, and fails with EIO if it is damaged.
 
-#include "fs/block_io.h"
-#include "fs/inode.h"
+#include "fs/verified_read.h"
 
 namespace tandemfs {
-
-// Holes and unwritten blocks have address 0.
-Task<Result<BlockAddresses>> map_file_blocks(Transaction& transaction, const Inode& inode,
-                                             uint64_t first_block, uint64_t end_block);
-
-Task<Result<Bytes>> read_file_data(Transaction& transaction, const Inode& inode, uint64_t offset,
-                                   uint64_t length);
 
 // Writes at most Superblock::get_max_write_bytes or kMaxAtomicWriteBytes, updates and stores the
 // inode, and returns the byte count. That is short only if space is, and only above
@@ -42,7 +37,8 @@ void store_changed_data(Transaction& transaction, Inode& inode);
 // transaction that frees blocks of a file calls it before it writes data.
 Task<> end_data_epoch(Session& session, Inode& inode);
 
-// Zeroes the range [offset, end_offset), which lies within one block.
+// Zeroes the range [offset, end_offset), which lies within one block. Requires an inode without a
+// legacy checksum.
 Task<Status> zero_block_part(Transaction& transaction, Inode& inode, uint64_t offset,
                              uint64_t end_offset);
 

@@ -21,6 +21,9 @@ Task<Result<Inode>> load_file_for_change(Transaction& transaction, const Credent
   CO_TRY(require_finished_truncation(transaction, inode));
   CO_TRY(co_await prepare_data_change(transaction, inode, changed_range,
                                       std::max(inode.size, min_size)));
+  if (is_verified_as_whole(inode)) {
+    CO_TRY(co_await convert_legacy_checksum(transaction, inode));
+  }
   inode.mode &= ~get_bits_cleared_by_write(caller, inode);
   CO_TRY(co_await remove_capabilities(transaction, inode));
   co_return inode;
@@ -43,9 +46,9 @@ Task<Result<uint64_t>> allocate_inode_range(Transaction& transaction, const Cred
   }
   if (block < end_block) {
     // Each block can add an extent, and the changed nodes must fit in one journal record.
-    const uint64_t max_block_count =
-        std::min(kMaxAllocatedBlockCount,
-                 transaction.get_session().superblock.get_max_write_bytes() / (2 * sizeof(Extent)));
+    const uint64_t max_block_count = std::min(
+        kMaxAllocatedBlockCount,
+        transaction.get_session().superblock.get_max_write_bytes() / (2 * Extent::kHeaderBytes));
     const uint64_t allocated_count = CO_TRY(co_await preallocate_blocks(
         transaction, inode, block, std::min(end_block, block + max_block_count)));
     block += allocated_count;
@@ -64,6 +67,7 @@ Task<Result<uint64_t>> punch_inode_range(Transaction& transaction, const Credent
   const uint64_t min_size = keeps_size ? 0 : end_offset;
   Inode inode = CO_TRY(
       co_await load_file_for_change(transaction, caller, id, {offset, end_offset}, min_size));
+  inode.invalidate_legacy_checksum();
   const uint64_t head_end = std::min(round_up(offset, kBlockBytes), end_offset);
   const uint64_t tail_start = std::max(round_down(end_offset, kBlockBytes), head_end);
   const auto clear_range = keeps_blocks ? mark_range_unwritten : free_extent_range;
@@ -78,7 +82,6 @@ Task<Result<uint64_t>> punch_inode_range(Transaction& transaction, const Credent
     CO_TRY(co_await zero_block_part(transaction, inode, tail_start, end_offset));
   }
   inode.size = std::max(inode.size, min_size);
-  inode.invalidate_data_checksum();
   store_changed_data(transaction, inode);
   co_return is_done ? end_offset : reached_block* kBlockBytes;
 }

@@ -1,7 +1,7 @@
 #include "fs/read_ahead.h"
 
 #include "base/counter.h"
-#include "fs/file_data.h"
+#include "fs/verified_read.h"
 
 namespace tandemfs {
 namespace {
@@ -33,7 +33,12 @@ Task<Result<Bytes>> ReadAhead::read_data(Transaction& transaction, const Inode& 
   } else {
     current.splice(current.end(), streams_, found);
     CO_TRY(co_await request_ranges(transaction, inode, current.front(), length));
-    content = CO_TRY(co_await consume_ranges(current.front(), length));
+    Result<Bytes> prefetched = co_await consume_ranges(current.front(), length);
+    if (!prefetched) {
+      // The damage may lie outside this read.
+      co_return co_await read_file_data(transaction, inode, offset, length);
+    }
+    content = std::move(*prefetched);
   }
   if (offset + length < inode.size) {
     streams_.splice(streams_.begin(), current);
@@ -60,14 +65,13 @@ Task<Status> ReadAhead::request_ranges(Transaction& transaction, const Inode& in
                                           : stream.ranges.back()->end_offset;
   while (offset < std::min(stream.next_offset + length + window_bytes, inode.size)) {
     const uint64_t end_offset = std::min(offset + range_bytes, round_up(inode.size, kBlockBytes));
-    BlockAddresses addresses = CO_TRY(co_await map_file_blocks(
-        transaction, inode, offset / kBlockBytes, end_offset / kBlockBytes));
+    BlockRange blocks = CO_TRY(co_await map_block_range(transaction, inode, offset / kBlockBytes,
+                                                        end_offset / kBlockBytes));
     const auto& range = stream.ranges.emplace_back(std::make_shared<Range>());
-    range->offset = std::exchange(offset, end_offset);
-    range->end_offset = end_offset;
-    prefetched_byte_count.add(end_offset - range->offset);
-    session.scope.spawn(
-        load_range(read_file_blocks(session, inode.get_resource(), std::move(addresses)), range));
+    range->offset = blocks.first_block * kBlockBytes;
+    range->end_offset = offset = blocks.end_block * kBlockBytes;
+    prefetched_byte_count.add(range->end_offset - range->offset);
+    session.scope.spawn(load_range(prefetch_block_range(session, std::move(blocks)), range));
   }
   co_return {};
 }

@@ -2,9 +2,9 @@
 
 // Reads ahead of sequential readers, so that a read does not wait for a round trip to the array.
 //
-// Prefetched data needs no lock and no invalidation. Its addresses are taken under the inode's
-// lock, and it is used under that lock only if InodeFields::data_change_count is still the same: no
-// block can then have been overwritten or freed in between.
+// Prefetched data needs no lock and no invalidation. Its addresses and checksums are taken under
+// the inode's lock, and it is used under that lock only if InodeFields::data_change_count is still
+// the same: no block can then have been overwritten or freed in between.
 
 #include <deque>
 #include <list>

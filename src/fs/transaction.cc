@@ -308,6 +308,17 @@ Task<Status> Transaction::wait_for_claim(ChunkKind kind, uint64_t unit_count) {
   ledger_->claim_requests.push_back(request);
   ledger_->reservation_changed.notify_all();
   co_await request.completed.wait();
+  // A write may have claimed all free blocks as data before it needs an extent node. Its next run
+  // is shorter.
+  if (kind == ChunkKind::kPages && !request.status && request.status.error().code == ENOSPC &&
+      count_unused_units(ChunkKind::kData) > 1) {
+    const auto is_data = [](const Claim& claim) { return claim.run.kind == ChunkKind::kData; };
+    std::vector<Claim> data_claims;
+    std::ranges::copy_if(claims_, std::back_inserter(data_claims), is_data);
+    std::erase_if(claims_, is_data);
+    ledger_->release_claims(data_claims);
+    co_return co_await wait_for_claim(kind, unit_count);
+  }
   has_short_claim_[kind] = count_unused_units(kind) < expected_count;
   co_return request.status;
 }

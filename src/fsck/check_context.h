@@ -16,6 +16,7 @@ struct CheckContext {
   Superblock superblock;
   ProgressCallback on_progress;
   std::span<const uint64_t> unnamed_addresses;  // See check_volume.
+  bool verifies_data = false;
   FsckReport report;
 
   // The superblock is the root directory's link.

@@ -31,7 +31,8 @@ class DirectoryChecker {
         space_(space),
         inodes_(inodes),
         directories_(inodes.get_directories()),
-        tallies_(directories_.size()) {}
+        tallies_(directories_.size()),
+        directory_names_(context.report.data.damaged_files.empty() ? 0 : directories_.size()) {}
 
   Task<Status> check_trees() {
     size_t next_index = 0;
@@ -86,7 +87,30 @@ class DirectoryChecker {
     }
   }
 
+  // Call it after check_reachability, which has excluded the cycles.
+  void add_paths_of_damaged_files() {
+    const size_t root_index = find_directory(context_.superblock.root_inode_address);
+    for (const DamagedName& name : damaged_names_) {
+      std::string path = "/" + name.name;
+      size_t index = name.directory_index;
+      for (; index != root_index && index != kNoDirectory &&
+             tallies_[index].reachability == Reachability::kReachable;
+           index = tallies_[index].naming_directory_index) {
+        path.insert(0, "/" + directory_names_[index]);
+      }
+      if (index == root_index && index != kNoDirectory) {
+        context_.report.data.damaged_files.at(name.inode_address).paths.push_back(std::move(path));
+      }
+    }
+  }
+
  private:
+  struct DamagedName {
+    uint64_t inode_address = 0;
+    size_t directory_index = 0;
+    std::string name;
+  };
+
   enum class Reachability : uint8_t { kUnknown, kReachable, kUnreachable };
 
   struct Tally {
@@ -236,11 +260,18 @@ class DirectoryChecker {
       add_entry_error(reference, entry, "has another type than its inode");
     }
     if (inode->type != DT_DIR) {
+      if (context_.report.data.damaged_files.contains(entry.inode_address)) {
+        damaged_names_.push_back(
+            {entry.inode_address, reference.directory_index, std::string(entry.name)});
+      }
       return;
     }
     const size_t child_index = find_directory(entry.inode_address);
     ++tallies_[reference.directory_index].subdirectory_count;
     tallies_[child_index].naming_directory_index = reference.directory_index;
+    if (!directory_names_.empty()) {
+      directory_names_[child_index] = entry.name;
+    }
     if (directories_[child_index].parent_address !=
         directories_[reference.directory_index].address) {
       add_entry_error(reference, entry, "refers to a directory with another parent_address");
@@ -274,7 +305,9 @@ class DirectoryChecker {
   SpaceMap& space_;
   InodeTable& inodes_;
   const std::vector<DirectoryState>& directories_;
-  std::vector<Tally> tallies_;  // Parallel to directories_.
+  std::vector<Tally> tallies_;                // Parallel to directories_.
+  std::vector<std::string> directory_names_;  // Likewise, but empty unless a file is damaged.
+  std::vector<DamagedName> damaged_names_;
   std::vector<PageReference> pending_;
   uint64_t entry_count_ = 0;
 };
@@ -291,6 +324,7 @@ Task<Status> check_directories(CheckContext& context, SpaceMap& space, InodeTabl
   CO_TRY(co_await checker.check_trees());
   checker.check_subdirectory_counts();
   checker.check_reachability();
+  checker.add_paths_of_damaged_files();
   co_return Status();
 }
 

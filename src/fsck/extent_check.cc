@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "fsck/data_reader.h"
 #include "fsck/xattr_check.h"
 
 namespace tandemfs {
@@ -17,10 +18,33 @@ struct KeyRange {
 struct ExtentWalk {
   CheckContext& context;
   SpaceMap& space;
+  const InodeFields& inode;
   uint64_t inode_address = 0;
   uint64_t block_count = 0;
   uint64_t end_block = 0;  // Of the extents so far.
   uint64_t written_end_block = 0;
+  DataCheck data_check;
+
+  uint32_t get_supported_flags() const {
+    const Superblock& superblock = context.superblock;
+    return ((superblock.required_features & kFeatureUnwrittenExtents) != 0 ? kExtentFlagUnwritten
+                                                                           : 0) |
+           (superblock.format_version >= kBlockChecksumFormatVersion ? kExtentFlagChecksummed : 0);
+  }
+
+  Task<> verify_leaf(std::span<const Extent> extents) {
+    return verify_extents(context.device, context.superblock, inode, extents, data_check);
+  }
+
+  void report_data_check() {
+    data_check.compare_legacy_checksum(inode.get_legacy_checksum());
+    DataReport& report = context.report.data;
+    report.unverified_file_count += data_check.has_unverified_blocks() ? 1 : 0;
+    if (data_check.is_damaged()) {
+      report.damaged_files[inode_address] = {data_check.get_first_damaged_offset(),
+                                             data_check.get_damaged_block_count()};
+    }
+  }
 
   void visit_leaf(std::span<const Extent> extents, KeyRange range) {
     for (const Extent& extent : extents) {
@@ -31,9 +55,7 @@ struct ExtentWalk {
       }
       end_block = std::max(end_block, extent.get_end_block());
       written_end_block = extent.is_unwritten() ? written_end_block : end_block;
-      const bool has_feature =
-          (context.superblock.required_features & kFeatureUnwrittenExtents) != 0;
-      if (extent.flags > (has_feature ? kExtentFlagUnwritten : 0)) {
+      if ((extent.flags & ~get_supported_flags()) != 0) {
         context.add_error("inode {:#x} has an extent with unsupported flags {:#x}", inode_address,
                           extent.flags);
       }
@@ -81,6 +103,9 @@ struct ExtentWalk {
           address, node->inode_address, node->depth, node->items.size(), inode_address, depth);
     } else if (depth == 0) {
       visit_leaf(node->items, range);
+      if (context.verifies_data) {
+        co_await verify_leaf(node->items);
+      }
     } else {
       CO_TRY(co_await visit_index(node->items, depth, range));
     }
@@ -92,18 +117,22 @@ struct ExtentWalk {
 
 Task<Status> check_extent_tree(CheckContext& context, SpaceMap& space, uint64_t address,
                                const InodePage& inode) {
-  ExtentWalk walk{context, space, address};
+  ExtentWalk walk{context, space, inode, address};
   if (inode.xattr_address != 0 || (inode.flags & kInodeFlagHasAcl) != 0) {
     walk.block_count = CO_TRY(co_await check_xattrs(context, space, address, inode));
   }
   if (inode.extent_depth == 0) {
     walk.visit_leaf(inode.items, {});
+    if (context.verifies_data) {
+      co_await walk.verify_leaf(inode.items);
+    }
   } else if (inode.extent_depth > kMaxExtentDepth || inode.items.empty()) {
     context.add_error("inode {:#x} has an invalid extent root: extent_depth {} with {} entries",
                       address, inode.extent_depth, inode.items.size());
   } else {
     CO_TRY(co_await walk.visit_index(inode.items, inode.extent_depth, {}));
   }
+  walk.report_data_check();
   if (walk.block_count != inode.block_count) {
     context.add_error("inode {:#x} has block_count {}, but owns {} blocks", address,
                       inode.block_count, walk.block_count);

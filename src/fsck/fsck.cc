@@ -29,13 +29,13 @@ Task<> check_journals(CheckContext& context) {
   }
 }
 
-}  // namespace
-
-Task<Result<FsckReport>> check_volume(BlockDevice& device, ProgressCallback on_progress,
-                                      std::span<const uint64_t> unnamed_addresses) {
+Task<Result<FsckReport>> run_checks(BlockDevice& device, ProgressCallback on_progress,
+                                    std::span<const uint64_t> unnamed_addresses,
+                                    bool verifies_data) {
   OverlayDevice overlay(device);
   const Superblock superblock = CO_TRY(co_await read_superblock(overlay));
-  CheckContext context{overlay, superblock, std::move(on_progress), unnamed_addresses};
+  CheckContext context{overlay, superblock, std::move(on_progress), unnamed_addresses,
+                       verifies_data};
   co_await check_journals(context);
 
   SpaceMap space(context);
@@ -48,6 +48,17 @@ Task<Result<FsckReport>> check_volume(BlockDevice& device, ProgressCallback on_p
   inodes.check_link_counts();
   space.report_leaks();
   co_return std::move(context.report);
+}
+
+}  // namespace
+
+Task<Result<FsckReport>> check_volume(BlockDevice& device, ProgressCallback on_progress,
+                                      std::span<const uint64_t> unnamed_addresses) {
+  return run_checks(device, std::move(on_progress), unnamed_addresses, /*verifies_data=*/false);
+}
+
+Task<Result<FsckReport>> check_volume_and_data(BlockDevice& device, ProgressCallback on_progress) {
+  return run_checks(device, std::move(on_progress), {}, /*verifies_data=*/true);
 }
 
 }  // namespace tandemfs

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -8,6 +9,19 @@
 #include "fsck/progress.h"
 
 namespace tandemfs {
+
+// Blocks of one file that are unreadable or differ from their checksums.
+struct DataDamage {
+  uint64_t first_offset = 0;
+  uint64_t block_count = 0;
+  std::vector<std::string> paths;  // Empty if the file is not reachable from the root.
+};
+
+struct DataReport {
+  std::map<uint64_t, DataDamage> damaged_files;  // By inode address.
+  // Files of format 1 or 2 with blocks that no checksum covers.
+  uint64_t unverified_file_count = 0;
+};
 
 struct FsckReport {
   static constexpr size_t kMaxMessageCount = 1000;
@@ -26,6 +40,8 @@ struct FsckReport {
   uint64_t reserved_bytes = 0;  // In reservations and free queues.
   uint64_t free_bytes = 0;
   uint32_t unreplayed_journal_count = 0;
+
+  DataReport data;  // Only from check_volume_and_data. Damaged data is no inconsistency.
 };
 
 // Checks an offline volume as it will be after replay of all journals, and never writes to it.
@@ -34,5 +50,8 @@ struct FsckReport {
 Task<Result<FsckReport>> check_volume(BlockDevice& device,
                                       ProgressCallback on_progress = ignore_progress,
                                       std::span<const uint64_t> unnamed_addresses = {});
+// Also reads the data of every file.
+Task<Result<FsckReport>> check_volume_and_data(BlockDevice& device,
+                                               ProgressCallback on_progress = ignore_progress);
 
 }  // namespace tandemfs

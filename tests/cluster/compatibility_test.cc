@@ -26,6 +26,10 @@ class CompatibilityTest : public ClusterTest, public testing::WithParamInterface
     return superblock.format_version;
   }
 
+  ProcessResult verify_data() {
+    return run_command(make_tandemfs_command({"fsck", "--verify-data", get_image_path()}));
+  }
+
   void expect_manifest(size_t node) {
     const ProcessResult description = run_checked_command(
         {Path(TANDEMFS_COMPATIBILITY_DIRECTORY) / "describe-tree", get_mount(node) / "tree"});
@@ -47,7 +51,7 @@ TEST_P(CompatibilityTest, CrashedVolumeOpensWholeAndStaysWritable) {
     GTEST_SKIP() << "the volume's files belong to root";
   }
   extract_volume(GetParam());
-  const ProcessResult fsck = run_fsck();
+  const ProcessResult fsck = verify_data();
   ASSERT_EQ(fsck.exit_code, 0) << fsck.output << fsck.error_output;
   EXPECT_LT(read_format_version(), kFormatVersion);
 
@@ -58,11 +62,41 @@ TEST_P(CompatibilityTest, CrashedVolumeOpensWholeAndStaysWritable) {
   write_file(get_mount(1) / "added", content);
   stop_cluster();
   EXPECT_EQ(read_format_version(), kFormatVersion);
+  EXPECT_EQ(verify_data().exit_code, 0);
 
   restart_processes();
   expect_all_files(1);
   EXPECT_TRUE(read_file(get_mount(0) / "added") == content);
   EXPECT_GT(std::filesystem::remove_all(get_mount(0) / "tree"), 500U);
+}
+
+TEST_F(CompatibilityTest, ChecksumsOfVersion2AreUsedAndMaintained) {
+  if (geteuid() != 0) {
+    GTEST_SKIP() << "the volume's files belong to root";
+  }
+  extract_volume("version-2-8ce94b6.tar.xz");
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  const Path tree = get_mount(0) / "tree";
+  for (const char* name : {"hard-link", "large", "many-extents", "preallocated", "streamed"}) {
+    std::string content = read_file(tree / name);
+    const FileDescriptor file = open_file(tree / name, O_WRONLY);
+    for (const uint64_t offset : {uint64_t{3}, content.size()}) {
+      write_range(file, offset, generate_data(3000, offset));
+      content.replace(offset, 3000, generate_data(3000, offset));
+    }
+    EXPECT_TRUE(read_file(tree / name) == content) << name;
+  }
+  stop_cluster();
+  const ProcessResult fsck = verify_data();
+  EXPECT_EQ(fsck.exit_code, 0) << fsck.output;
+
+  const std::string image = read_file(get_image_path());
+  for (size_t offset = 0; (offset = image.find("message 7\n", offset)) != std::string::npos;) {
+    write_range(open_file(get_image_path(), O_WRONLY), offset++, "M");
+  }
+  EXPECT_THAT(verify_data().output, testing::HasSubstr("damaged: \"/new/7\""));
+  restart_processes();
+  EXPECT_THROW(read_file(get_mount(0) / "new" / "7"), std::system_error);
 }
 
 // Version 1 could create no file on this volume. See tests/compatibility/make-fragmented-volume.

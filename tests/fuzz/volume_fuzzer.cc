@@ -1,6 +1,6 @@
 // Corrupts the superblock, pages and a journal record of a populated volume, with valid checksums.
 // fsck must terminate and write nothing, and a volume that it accepts must replay and stay clean.
-// A repair must fail with a message or leave no error.
+// A repair must fail with a message or leave no error, and gives no damaged block a checksum.
 
 #include "format/journal_format.h"
 #include "fsck/repair/repair.h"
@@ -52,9 +52,24 @@ void write_journal(SampleVolume& volume, FuzzInput& input) {
 // Fails with fsck's first error.
 Status check_without_writes(SampleVolume& volume) {
   const uint64_t write_count = volume.disk.get_statistics().write_count;
-  const Result<FsckReport> report = volume.simulator.run(check_volume(volume.disk));
+  const Result<FsckReport> report = volume.simulator.run(check_volume_and_data(volume.disk));
   CHECK(volume.disk.get_statistics().write_count == write_count);
   return TRY(report).errors.empty() ? Status() : make_error(EIO, report->errors.front());
+}
+
+Bytes read_inode_sector(const SampleVolume& volume) {
+  return volume.disk.read_immediately(volume.file, kSectorBytes);
+}
+
+// Whether the inode of /file still maps its first block, and fsck finds no damage in it.
+bool accepts_first_block(SampleVolume& volume) {
+  const Bytes sector = read_inode_sector(volume);
+  const auto inode = InodePage::decode(
+      ByteSpan(sector).first(std::min<size_t>(get_page_header(sector).image_bytes, sector.size())));
+  return inode && !inode->items.empty() && inode->items[0].address == volume.file_blocks &&
+         !volume.simulator.run(check_volume_and_data(volume.disk))
+              .value()
+              .data.damaged_files.contains(volume.file);
 }
 
 }  // namespace
@@ -62,6 +77,11 @@ Status check_without_writes(SampleVolume& volume) {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   FuzzInput input(data, size);
   SampleVolume volume;
+  const uint64_t inode_version = get_page_header(read_inode_sector(volume)).version;
+  const bool has_damaged_data = input.ConsumeBool();
+  if (has_damaged_data) {
+    volume.disk.write_immediately(volume.file_blocks, Bytes(kBlockBytes, 1));
+  }
   if (input.ConsumeBool()) {
     write_journal(volume, input);
   }
@@ -83,9 +103,16 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     spdlog::critical("fsck accepted the volume before replay: {}", status.error().to_string());
     std::abort();
   }
+  const bool is_damage_detectable =
+      has_damaged_data && get_page_header(read_inode_sector(volume)).version == inode_version &&
+      volume.disk.read_immediately(volume.file_blocks, 1)[0] == 1;
   const auto repair = volume.simulator.run(repair_volume(volume.disk, {}));
   if (const Status repaired = check_without_writes(volume); repair && !repaired) {
     spdlog::critical("the repair left an error: {}", repaired.error().to_string());
+    std::abort();
+  }
+  if (repair && is_damage_detectable && accepts_first_block(volume)) {
+    spdlog::critical("the repair has hidden damaged data");
     std::abort();
   }
   return 0;

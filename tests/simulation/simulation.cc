@@ -10,6 +10,7 @@
 #include "simulation/checker/directory_times.h"
 #include "simulation/checker/linearizability.h"
 #include "simulation/simulation_log.h"
+#include "simulation/workloads/damaged_read.h"
 #include "simulation/workloads/workload.h"
 
 namespace tandemfs {
@@ -39,6 +40,11 @@ Result<FsckReport> check_consistency(const Result<FsckReport>& report, std::stri
             "fsck of {}: {} errors: {}", title, report->error_count,
             fmt::join(std::span(report->errors).first(std::min<size_t>(report->errors.size(), 5)),
                       "; ")));
+  }
+  if (const auto& files = report->data.damaged_files; !files.empty()) {
+    return make_error(EIO,
+                      fmt::format("fsck of {}: inode {:#x} has damaged data at offset {}", title,
+                                  files.begin()->first, files.begin()->second.first_offset));
   }
   return report;
 }
@@ -96,6 +102,8 @@ class Simulation {
     TRY(run_workloads());
     TRY(audit_workloads());
     TRY(remove_all_files());
+    const uint32_t writer = draw_mounted_node();
+    TRY(check_damaged_read(cluster_, writer, draw_mounted_node()));
     return check_space_is_returned(empty_volume);
   }
 
@@ -322,7 +330,7 @@ class Simulation {
 
   Result<FsckReport> check_image(SimulatedDisk& image, std::string_view title) {
     image.set_latency({{}, {}, 0});
-    FsckReport report = TRY(check_consistency(simulator_.run(check_volume(image)), title));
+    FsckReport report = TRY(check_consistency(simulator_.run(check_volume_and_data(image)), title));
     unreplayed_crash_images.add(report.unreplayed_journal_count > 0 ? 1 : 0);
     return report;
   }

@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include "fsck/data_reader.h"
+
 namespace tandemfs {
 namespace {
 
@@ -10,22 +12,15 @@ constexpr uint64_t kMaxListedFileCount = 1'000'000;
 
 }  // namespace
 
-Task<Result<bool>> DataVerifier::verify_file(uint64_t address, InodePage& inode,
-                                             std::vector<Extent> extents) {
-  std::erase_if(extents, std::mem_fn(&Extent::is_unwritten));
-  if (!inode.has_data_checksum()) {
-    if (!extents.empty() && ++unverified_file_count_ <= kMaxListedFileCount) {
+Task<bool> DataVerifier::verify_file(uint64_t address, InodePage& inode,
+                                     std::span<const Extent> extents) {
+  DataCheck check;
+  co_await verify_extents(context_.device, context_.superblock, inode, extents, check);
+  check.compare_legacy_checksum(inode.get_legacy_checksum());
+  if (!check.is_damaged()) {
+    if (check.has_unverified_blocks() && ++unverified_file_count_ <= kMaxListedFileCount) {
       context_.inode_notes[address] = "unverified; it has no checksum";
     }
-    co_return true;
-  }
-  uint64_t checksum = 0;
-  for (const Extent& extent : extents) {
-    const Bytes blocks =
-        CO_TRY(co_await context_.device.read(extent.address, extent.block_count * kBlockBytes));
-    checksum ^= compute_data_checksum(extent.file_block, blocks);
-  }
-  if (checksum == inode.data_checksum) {
     co_return true;
   }
   context_.inode_notes[address] =

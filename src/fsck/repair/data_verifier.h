@@ -12,9 +12,9 @@ class DataVerifier {
  public:
   explicit DataVerifier(RepairContext& context) : context_(context) {}
 
-  // Compares the content of `extents` with the checksum in `inode`. If they differ, it makes
-  // `inode` a private regular file, which the caller must write, and returns false.
-  Task<Result<bool>> verify_file(uint64_t address, InodePage& inode, std::vector<Extent> extents);
+  // Compares the content of `extents` with its checksums, and changes none. If they differ, it
+  // makes `inode` a private regular file, which the caller must write, and returns false.
+  Task<bool> verify_file(uint64_t address, InodePage& inode, std::span<const Extent> extents);
 
   // Makes the root directory private if verify_file has found a file without a checksum.
   Task<Status> restrict_root_if_unverified();

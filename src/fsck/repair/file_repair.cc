@@ -15,27 +15,15 @@ uint64_t count_blocks(std::span<const Extent> extents) {
   return block_count;
 }
 
-// Extents of different chunks are never adjacent, because a chunk starts with its header.
 std::vector<Extent> merge_extents(std::vector<Extent> extents) {
   std::ranges::sort(extents, {}, &Extent::file_block);
   std::vector<Extent> merged;
   for (const Extent& extent : extents) {
-    if (!merged.empty() && merged.back().get_end_block() == extent.file_block &&
-        merged.back().address + merged.back().block_count * kBlockBytes == extent.address &&
-        merged.back().flags == extent.flags) {
-      merged.back().block_count += extent.block_count;
-    } else {
+    if (merged.empty() || !try_merge_extents(merged.back(), extent)) {
       merged.push_back(extent);
     }
   }
   return merged;
-}
-
-void remove_blocks_from(std::vector<Extent>& extents, uint64_t first_block) {
-  std::erase_if(extents, [=](const Extent& extent) { return extent.file_block >= first_block; });
-  for (Extent& extent : extents) {
-    extent.block_count = std::min<uint64_t>(extent.block_count, first_block - extent.file_block);
-  }
 }
 
 }  // namespace
@@ -56,6 +44,7 @@ Task<Result<std::optional<DamagedFile>>> FileRepairer::claim_blocks(uint64_t add
     is_intact &= are_xattrs_intact;
   }
   ExtentTree tree;
+  bool has_lost_extents = false;
   if (!S_ISREG(file.inode.mode) && !S_ISLNK(file.inode.mode)) {
     is_intact &= file.inode.items.empty() && file.inode.extent_depth == 0;
   } else {
@@ -68,22 +57,26 @@ Task<Result<std::optional<DamagedFile>>> FileRepairer::claim_blocks(uint64_t add
     }
     if (!is_tree_intact || find_newer_detached_page(address, version, PageType::kExtentNode) != 0) {
       is_intact = false;
-      file.has_lost_data = true;
+      file.has_lost_data = has_lost_extents = true;
       tree.extents = CO_TRY(co_await read_surviving_extents(address));
     }
   }
   // The rebuilt orphan tables have no truncation entries.
   if ((file.inode.flags & kInodeFlagTruncating) != 0) {
-    remove_blocks_from(tree.extents, divide_rounding_up(file.inode.size, kBlockBytes));
+    clip_extents(tree.extents, 0, divide_rounding_up(file.inode.size, kBlockBytes));
     file.inode.flags &= ~kInodeFlagTruncating;
     is_intact = false;
   }
-  is_intact &= claim_extents(file, tree.extents);
+  if (!claim_extents(file, tree.extents) || has_lost_extents) {
+    is_intact = false;
+    const uint64_t kept_count =
+        file.inode.block_count + count_blocks(file.extents) + file.shared_extents.size();
+    file.lost_block_count = stated_block_count - std::min(stated_block_count, kept_count);
+  }
   if (context_.should_verify_data) {
     std::vector<Extent> extents = file.extents;
     extents.insert(extents.end(), file.shared_extents.begin(), file.shared_extents.end());
-    const bool is_data_intact =
-        CO_TRY(co_await verifier_.verify_file(address, file.inode, std::move(extents)));
+    const bool is_data_intact = co_await verifier_.verify_file(address, file.inode, extents);
     is_intact &= is_data_intact;
   }
   if (!is_intact || stated_block_count != file.inode.block_count + count_blocks(file.extents) +
@@ -190,7 +183,7 @@ bool FileRepairer::claim_extents(DamagedFile& file, std::span<const Extent> exte
   for (const Extent& extent : extents) {
     const bool is_well_formed = extent.file_block >= end_block &&
                                 extent.file_block <= kMaxFileBlockCount - extent.block_count &&
-                                extent.flags <= kExtentFlagUnwritten;
+                                extent.flags <= (kExtentFlagUnwritten | kExtentFlagChecksummed);
     const ClaimResult result =
         is_well_formed ? space_.claim_run({extent.address, extent.block_count, ChunkKind::kData})
                        : ClaimResult::kInvalid;
@@ -208,9 +201,8 @@ bool FileRepairer::claim_extents(DamagedFile& file, std::span<const Extent> exte
       file.extents.push_back(extent);
       continue;
     }
-    for (uint64_t index = 0; index < extent.block_count; ++index) {
-      const Extent block{extent.file_block + index, extent.address + index * kBlockBytes, 1,
-                         extent.flags};
+    for (uint64_t file_block = extent.file_block; file_block < end_block; ++file_block) {
+      const Extent block = clip_extent(extent, file_block, file_block + 1);
       if (space_.claim_run({block.address, 1, ChunkKind::kData}) == ClaimResult::kClaimed) {
         file.extents.push_back(block);
       } else {
@@ -223,6 +215,33 @@ bool FileRepairer::claim_extents(DamagedFile& file, std::span<const Extent> exte
   return is_complete;
 }
 
+// A hole would read as zeros, so each lost block is replaced by one that fails its checksum. The
+// lost blocks of a sparse file cannot be told from its holes.
+void FileRepairer::replace_lost_blocks(DamagedFile& file) {
+  const uint64_t end_block = divide_rounding_up(file.inode.size, kBlockBytes);
+  std::vector<Extent> kept = merge_extents(file.extents);
+  clip_extents(kept, 0, end_block);
+  if (end_block - count_blocks(kept) > file.lost_block_count) {
+    return;
+  }
+  kept.push_back({.file_block = end_block});
+  uint64_t file_block = 0;
+  for (const Extent& next : kept) {
+    for (; file_block < next.file_block; ++file_block) {
+      const Result<uint64_t> address = space_.allocate_unit(ChunkKind::kData);
+      if (!address) {
+        return;
+      }
+      // Whatever the block holds, it matches no more often than any other damage.
+      const Extent block{file_block, *address, 1, kExtentFlagChecksummed, {BlockChecksum{0}}};
+      if (file.extents.empty() || !try_merge_extents(file.extents.back(), block)) {
+        file.extents.push_back(block);
+      }
+    }
+    file_block = next.get_end_block();
+  }
+}
+
 Task<Status> FileRepairer::rewrite_file(DamagedFile& file) {
   for (Extent block : file.shared_extents) {
     // On a full volume the block becomes a hole.
@@ -233,13 +252,15 @@ Task<Status> FileRepairer::rewrite_file(DamagedFile& file) {
       file.extents.push_back(block);
     }
   }
+  replace_lost_blocks(file);
   InodePage& inode = file.inode;
   inode.items = merge_extents(std::move(file.extents));
   inode.block_count += count_blocks(inode.items);
-  for (inode.extent_depth = 0; inode.items.size() > InodePage::kCapacity; ++inode.extent_depth) {
+  for (inode.extent_depth = 0; sum_entry_bytes(inode.items) > InodePage::kCapacityBytes;
+       ++inode.extent_depth) {
     const std::vector<Extent> level = std::exchange(inode.items, {});
     for (std::span rest = level; !rest.empty();) {
-      const auto items = rest.first(std::min(rest.size(), ExtentNodePage::kCapacity));
+      const auto items = rest.first(count_fitting_entries(rest, ExtentNodePage::kCapacityBytes));
       const uint64_t address = CO_TRY(space_.allocate_unit(ChunkKind::kPages));
       const ExtentNodePage node{{file.address, inode.extent_depth}, {items.begin(), items.end()}};
       context_.write_image(address, node.encode());

@@ -14,6 +14,8 @@ struct DamagedFile {
   std::vector<Extent> extents;         // Claimed.
   std::vector<Extent> shared_extents;  // Single blocks that another file has claimed.
   bool has_lost_data = false;
+  // At least the number of data blocks whose extents are lost.
+  uint64_t lost_block_count = 0;
 };
 
 class FileRepairer {
@@ -42,6 +44,7 @@ class FileRepairer {
   Task<Result<bool>> read_subtree(uint64_t owner_address, std::span<const Extent> entries,
                                   uint64_t depth, ExtentTree& tree);
   bool claim_extents(DamagedFile& file, std::span<const Extent> extents);
+  void replace_lost_blocks(DamagedFile& file);
 
   // Returns the address of the newest one above `version`, or 0.
   uint64_t find_newer_detached_page(uint64_t owner_address, uint64_t version, PageType type) const;

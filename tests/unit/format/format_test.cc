@@ -34,8 +34,8 @@ TEST(FormatTest, LayoutMatchesTheDocumentation) {
   EXPECT_EQ(sizeof(PageHeader), 32);
   EXPECT_EQ(sizeof(JournalHeader), 72);
   EXPECT_EQ(sizeof(RecordHeader), 56);
-  EXPECT_EQ(InodePage::kCapacity, 13);
-  EXPECT_EQ(ExtentNodePage::kCapacity, 168);
+  EXPECT_EQ(InodePage::kCapacityBytes / Extent::kHeaderBytes, 13);
+  EXPECT_EQ(ExtentNodePage::kCapacityBytes / Extent::kHeaderBytes, 168);
   EXPECT_EQ(DirectoryPage::kCapacity, 3976);
   EXPECT_EQ(kMaxDirectoryChildCount, 248);
   EXPECT_EQ(ReservationPage::kCapacity, 253);

@@ -78,8 +78,8 @@ TEST_F(CorruptionTest, ExtentOutsideTheChunksIsNotWritten) {
 }
 
 TEST_F(CorruptionTest, ExtentLongerThanItsChunkIsNotFreed) {
-  const InodeId file =
-      create_corrupt_file([](InodePage& inode) { inode.items[0].block_count = UINT32_MAX; });
+  const InodeId file = create_corrupt_file(
+      [](InodePage& inode) { inode.items[0] = {0, inode.items[0].address, UINT32_MAX}; });
   EXPECT_EQ(get_error(set_attributes(0, file, {.size = 0})), EIO);
 }
 

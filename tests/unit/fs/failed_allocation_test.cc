@@ -27,7 +27,7 @@ TEST_F(FailedAllocationTest, ZeroRangeWithoutSpaceKeepsContentAndSize) {
 
 // Each call divides an extent, until the inode needs an extent node.
 TEST_F(FailedAllocationTest, ZeroRangeWithoutAnExtentNodeKeepsContent) {
-  constexpr uint64_t kBlockCount = 4 * InodePage::kCapacity;
+  constexpr uint64_t kBlockCount = 4 * (InodePage::kCapacityBytes / Extent::kHeaderBytes);
   std::string content(kBlockCount * kBlockBytes, 'x');
   const InodeId file = create_file(0, root, "file", content);
   ASSERT_EQ(try_allocate(create_file(0, root, "filler"), 0, 0, kGibibyte), ENOSPC);

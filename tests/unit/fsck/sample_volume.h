@@ -3,6 +3,7 @@
 #include <dirent.h>
 #include <sys/stat.h>
 
+#include "format/data_checksum.h"
 #include "format/region_page.h"
 #include "unit/journal/test_volume.h"
 
@@ -12,7 +13,7 @@ namespace tandemfs {
 //
 //   /              root page -> index page -> two buckets
 //   /file, /link   one inode with one extent
-//   /sparse        a file with an extent node
+//   /sparse        a file with an extent node, whose first block has no checksum
 //   /outer/inner   two small directories
 //
 // Slot 1 has an orphaned file, an orphaned directory, a reservation and a free queue.
@@ -21,7 +22,7 @@ struct SampleVolume : TestVolume {
   static constexpr uint64_t kMiddleHash = kMaxNameHash / 2;
 
   SampleVolume() {
-    write_file(file, 2, {{0, file_blocks, 2}});
+    write_file(file, 2, {add_checksums({0, file_blocks, 2}, Bytes(2 * kBlockBytes))});
     write_file(orphan, 0, {});
     write_sparse_file();
     write_directory(outer, outer_page, root, {make_entry("inner", inner, DT_DIR)});
@@ -95,8 +96,9 @@ struct SampleVolume : TestVolume {
   }
 
   void write_sparse_file() {
-    const std::vector<Extent> extents = {{0, allocate(ChunkKind::kData), 1},
-                                         {10, allocate(ChunkKind::kData), 1}};
+    const std::vector<Extent> extents = {
+        {0, allocate(ChunkKind::kData), 1},
+        add_checksums({10, allocate(ChunkKind::kData), 1}, Bytes(kBlockBytes))};
     write_file(sparse, 1, extents);
     write_page(extent_node, ExtentNodePage{{.inode_address = sparse}, extents});
     edit_page<InodePage>(sparse, [&](InodePage& inode) {

@@ -1,5 +1,6 @@
 // After a loss of durable writes, no user can read another's data.
 
+#include "simulation/cluster/stored_file.h"
 #include "unit/repair/repair_fixture.h"
 
 namespace tandemfs {
@@ -31,6 +32,7 @@ TEST_F(LostWriteTest, FileWithForeignDataIsListedAndPrivate) {
                     path)));
     EXPECT_EQ(repaired.at(path).uid, 0);
     EXPECT_EQ(repaired.at(path).mode, S_IFREG | 0600);
+    EXPECT_EQ(repaired.at(path).content_hash, 0);
     tree.erase(path);
   }
   tree.erase("/symlink");
@@ -54,16 +56,55 @@ TEST_F(LostWriteTest, IntactFilesMatchTheirChecksums) {
   EXPECT_EQ(repair_after_lost_writes(), tree) << changes;
 }
 
-TEST_F(LostWriteTest, FilesWithoutAChecksumAreListedAndMakeTheRootPrivate) {
-  const auto find_file = [&](const char* name) { return lookup(0, root, name).value().id; };
-  ASSERT_TRUE(write(0, find_file("small-0"), 0, std::string(kBlockBytes, 'x')));
-  ASSERT_TRUE(set_attributes(0, find_file("small-1"), {.size = 100}));
-  ASSERT_TRUE(
-      run(0, get_node(0).allocate_range(caller, find_file("small-2"),
-                                        FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 10, 10)));
+TEST_F(LostWriteTest, FileOfFormat2IsVerifiedByItsLegacyChecksum) {
   stop_cleanly();
-  // As after a write by an earlier release.
-  edit_page<InodePage>(get_address("/link"), [](InodePage& inode) { ++inode.data_change_count; });
+  for (const char* path : {"/small-0", "/fragmented"}) {
+    StoredFile(disk, superblock, get_address(path))
+        .remove_block_checksums(/*has_legacy_checksum=*/true);
+  }
+  ASSERT_TRUE(StoredFile(disk, superblock, get_address("/small-0")).damage_block(0));
+  FileState& damaged = tree.at("/small-0");
+  damaged = {.address = damaged.address, .mode = S_IFREG | 0600, .size = damaged.size};
+  EXPECT_EQ(repair_after_lost_writes(), tree);
+}
+
+TEST_F(LostWriteTest, RebuiltExtentTreeKeepsTheChecksumsOfDamagedData) {
+  const InodeId file = create_file(0, root, "file", std::string(3 * kMebibyte, 'x'));
+  stop_cleanly();
+  ASSERT_TRUE(StoredFile(disk, superblock, get_address("/file")).damage_block(300));
+  edit_page<InodePage>(get_address("/file"), [](InodePage& inode) { ++inode.block_count; });
+  repair_and_read_tree();
+  EXPECT_THAT(changes, HasSubstr(fmt::format("inode {}: rewritten", file.number)));
+  EXPECT_EQ(get_error(run(0, get_node(0).read(file, 300 * kBlockBytes, 1))), EIO);
+  EXPECT_TRUE(read(0, file, 0, 300 * kBlockBytes) == std::string(300 * kBlockBytes, 'x'));
+}
+
+TEST_F(LostWriteTest, BlocksOfALostExtentNodeDoNotReadAsZeros) {
+  const std::string content(8 * kMebibyte, 'x');
+  const InodeId file = create_file(0, root, "file", content);
+  stop_cleanly();
+  const std::vector<Extent> leaves = edit_page<InodePage>(get_address("/file")).items;
+  zero_page({.address = leaves.at(1).address, .type = PageType::kExtentNode});
+  repair_and_read_tree();
+  EXPECT_THAT(changes, HasSubstr("\"/file\": damaged"));
+  for (uint64_t block = 0; block < content.size() / kBlockBytes; ++block) {
+    const Result<Bytes> data = run(0, get_node(0).read(file, block * kBlockBytes, kBlockBytes));
+    if (block >= leaves.at(1).file_block && block < leaves.at(2).file_block) {
+      ASSERT_EQ(get_error(data), EIO) << block;
+    } else {
+      ASSERT_TRUE(data.value() == Bytes(kBlockBytes, 'x')) << block;
+    }
+  }
+}
+
+TEST_F(LostWriteTest, FilesWithoutAChecksumAreListedAndMakeTheRootPrivate) {
+  stop_cleanly();
+  for (const char* path : {"/small-0", "/small-1", "/small-2", "/link"}) {
+    StoredFile(disk, superblock, get_address(path))
+        .remove_block_checksums(/*has_legacy_checksum=*/true);
+    // As after a write by the first release.
+    edit_page<InodePage>(get_address(path), [](InodePage& inode) { ++inode.data_change_count; });
+  }
   tree.at("").mode = S_IFDIR | 0700;
   EXPECT_EQ(repair_after_lost_writes(), tree);
   for (const std::string_view path : {"/small-0", "/small-1", "/small-2", "/link"}) {

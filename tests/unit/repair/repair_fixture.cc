@@ -174,7 +174,11 @@ void RepairTest::read_subtree(InodeId inode, const std::string& path, Tree& outp
   }
   if (S_ISREG(attributes.mode) || S_ISLNK(attributes.mode)) {
     state.size = attributes.size;
-    state.content_hash = std::hash<std::string>()(read(0, inode));
+    const Result<Bytes> content = run(0, get_node(0).read(inode, 0, 4 * kMebibyte));
+    EXPECT_THAT(get_error(content), testing::AnyOf(0, EIO));
+    if (content) {
+      state.content_hash = std::hash<std::string_view>()(as_string_view(*content));
+    }
   }
   for (const ListedEntry& entry :
        inode.is_directory ? list(0, inode) : std::vector<ListedEntry>()) {
@@ -197,7 +201,8 @@ void RepairTest::remove_entries(InodeId directory) {
       remove_entries(child);
       EXPECT_TRUE(remove_directory(1, directory, entry.name));
     } else {
-      EXPECT_TRUE(entry.type != DT_REG || write(1, child, kBlockBytes, "overwrite"));
+      EXPECT_TRUE(entry.type != DT_REG ||
+                  write(1, child, kBlockBytes, std::string(kBlockBytes, 'o')));
       EXPECT_TRUE(unlink(1, directory, entry.name));
     }
     drop_reference(1, child);

@@ -18,8 +18,8 @@ struct FileState {
   uint64_t address = 0;
   uint32_t mode = 0;
   uint32_t uid = 0;
-  uint64_t size = 0;  // 0 for a directory.
-  size_t content_hash = 0;
+  uint64_t size = 0;        // 0 for a directory.
+  size_t content_hash = 0;  // 0 if a read fails.
   std::map<std::string, std::string> xattrs;
 
   bool operator==(const FileState&) const = default;

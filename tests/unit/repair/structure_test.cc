@@ -236,7 +236,7 @@ TEST_F(StructureTest, ExtentsIntoMetadataAreUnmapped) {
   edit_inode("/small-0", [&](InodePage& inode) {
     inode.items = {{0, bucket_address, 1}, {1, kVolumeBytes, 1}, {2, 0, 1}};
   });
-  tree["/small-0"].content_hash = std::hash<std::string>()(std::string(9000, 0));
+  tree["/small-0"].content_hash = 0;
   EXPECT_EQ(repair_and_read_tree(), tree);
 }
 

@@ -1,0 +1,106 @@
+#pragma once
+
+// The entries of an extent tree, and the pages that hold them. The checksums of a file's blocks
+// follow their extent in the same page, so they need no I/O of their own and commit with it.
+
+#include <boost/container/small_vector.hpp>
+
+#include "format/page.h"
+
+namespace tandemfs {
+
+// The blocks are preallocated, and read as zeros. They may lie beyond the file's size.
+inline constexpr uint32_t kExtentFlagUnwritten = 1;
+// Each block has a checksum, or room for one if it is unwritten. Formats 1 and 2 lack this flag.
+inline constexpr uint32_t kExtentFlagChecksummed = 2;
+inline constexpr uint32_t kBlockChecksumFormatVersion = 3;
+// A checksummed extent lies within one aligned group of this many file blocks. Seven such extents
+// fill a node to 93%.
+inline constexpr uint64_t kChecksumGroupBlockCount = 128;
+
+using BlockChecksum = uint32_t;
+
+// Entries are sorted by file_block. At depth 0 an entry maps block_count file blocks to consecutive
+// blocks of one chunk. At a greater depth `address` is an extent node of the next lower depth,
+// block_count is 0, and file_block is that of the subtree's first extent.
+struct Extent {
+  // Of the fields before `checksums`.
+  static constexpr size_t kHeaderBytes = 24;
+
+  uint64_t file_block = 0;
+  uint64_t address = 0;
+  uint32_t block_count = 0;
+  uint32_t flags = 0;
+  // One for each block if has_checksums, and otherwise empty. A body of 64 KiB allocates nothing.
+  boost::container::small_vector<BlockChecksum, 16> checksums;
+
+  uint64_t get_end_block() const { return file_block + block_count; }
+  bool is_unwritten() const { return (flags & kExtentFlagUnwritten) != 0; }
+  bool is_checksummed() const { return (flags & kExtentFlagChecksummed) != 0; }
+  bool has_checksums() const { return is_checksummed() && !is_unwritten(); }
+  // Whether it holds data that format 1 or 2 has written.
+  bool lacks_checksums() const { return !is_checksummed() && !is_unwritten(); }
+  // What it takes of a page's capacity. Writing an unwritten extent does not increase that.
+  size_t get_entry_bytes() const {
+    return kHeaderBytes + (is_checksummed() ? block_count * sizeof(BlockChecksum) : 0);
+  }
+};
+
+size_t sum_entry_bytes(std::span<const Extent> entries);
+// How many of the first `entries` fit in `capacity_bytes`.
+size_t count_fitting_entries(std::span<const Extent> entries, size_t capacity_bytes);
+
+// Returns the part of `extent` within [first_block, end_block), which may have no block.
+Extent clip_extent(const Extent& extent, uint64_t first_block, uint64_t end_block);
+// Clips each of `extents`, and removes the empty ones.
+void clip_extents(std::vector<Extent>& extents, uint64_t first_block, uint64_t end_block);
+
+// The first file block that an entry with the start and the flags of `extent` cannot include.
+uint64_t get_max_end_block(const Extent& extent);
+
+// Appends `next` to `extent` if one entry can hold both.
+bool try_merge_extents(Extent& extent, const Extent& next);
+
+void append_extents(Bytes& image, std::span<const Extent> entries);
+// Returns nullopt if `bytes` is malformed, or if the entries exceed `capacity_bytes`.
+std::optional<std::vector<Extent>> decode_extents(ByteSpan bytes, size_t capacity_bytes);
+
+// Like Page, for items of variable length.
+template <PageType kPageType, PackedStruct FieldsType>
+struct ExtentPage : FieldsType {
+  using Fields = FieldsType;
+  static constexpr PageType kType = kPageType;
+  static constexpr size_t kCapacityBytes =
+      get_page_bytes(kType) - sizeof(PageHeader) - sizeof(Fields);
+
+  std::vector<Extent> items;
+
+  // Returns an unsealed image.
+  Bytes encode() const {
+    const size_t item_bytes = sum_entry_bytes(items);
+    CHECK(item_bytes <= kCapacityBytes);
+    Bytes image;
+    image.reserve(sizeof(PageHeader) + sizeof(Fields) + item_bytes);
+    append_struct(image, PageHeader{.type = kType});
+    append_struct<Fields>(image, *this);
+    append_extents(image, items);
+    return image;
+  }
+
+  // Returns nullopt if `image` has another type or malformed items.
+  static std::optional<ExtentPage> decode(ByteSpan image) {
+    ByteReader reader(image);
+    const auto header = reader.read_struct<PageHeader>();
+    const auto fields = reader.read_struct<Fields>();
+    if (!header || !fields || header->type != kType) {
+      return std::nullopt;
+    }
+    auto entries = decode_extents(reader.get_remaining(), kCapacityBytes);
+    if (!entries) {
+      return std::nullopt;
+    }
+    return ExtentPage{*fields, std::move(*entries)};
+  }
+};
+
+}  // namespace tandemfs
