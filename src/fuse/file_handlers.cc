@@ -72,9 +72,9 @@ Task<Status> read_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, ui
     CO_TRY(co_await get_lost_locks(adapter).check_call(reader));
   }
   if (!adapter.are_read_buffers_pinned()) {
-    co_await fill_read_buffer({get_thread_id(request), adapter.get_device_number(),
-                               adapter.get_inode(node).number, offset},
-                              data);
+    CO_TRY(co_await fill_read_buffer({get_thread_id(request), adapter.get_device_number(),
+                                      adapter.get_inode(node).number, offset},
+                                     data));
   }
   fuse_reply_buf(request, reinterpret_cast<const char*>(data.data()), data.size());
   co_return {};

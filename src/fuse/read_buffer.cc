@@ -1,6 +1,7 @@
 #include "fuse/read_buffer.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
@@ -8,9 +9,12 @@
 #include <bit>
 #include <climits>
 #include <iterator>
+#include <mutex>
 #include <sstream>
 
+#include "base/counter.h"
 #include "fuse/blocking_call.h"
+#include "fuse/system_call.h"
 #include "fuse/thread_files.h"
 
 namespace tandemfs {
@@ -20,6 +24,8 @@ namespace {
 constexpr ptrdiff_t kMaxThreadCount = 1024;
 
 std::counting_semaphore<> memory_write_slots(kMaxThreadCount);
+
+Counter refused_read_count("fuse.refused_reads_into_unknown_buffers");
 
 // Returns the fields of a stat file that follow the command name.
 std::vector<std::string> read_stat_fields(pid_t thread_id, std::string_view name) {
@@ -45,6 +51,30 @@ bool may_have_faults_of_other_threads(pid_t thread_id) {
 
 bool is_vectored_read(const SystemCallRegisters& call) {
   return call.number == SYS_readv || call.number == SYS_preadv || call.number == SYS_preadv2;
+}
+
+bool is_plain_read(const SystemCallRegisters& call) {
+  return !call.is_32_bit &&
+         (call.number == SYS_read || call.number == SYS_pread64 || is_vectored_read(call));
+}
+
+// Every other call that reads a file, such as execve, sendfile or finit_module, has a buffer that
+// a fork does not copy.
+bool may_have_user_buffer(const SystemCallRegisters& call) {
+  const std::optional<int64_t> number = find_native_number(call);
+  return !number || is_plain_read(call) || number == SYS_io_submit || number == SYS_io_uring_enter;
+}
+
+tl::unexpected<Error> refuse_read(pid_t thread_id) {
+  refused_read_count.add();
+  static std::once_flag warning_flag;
+  std::call_once(warning_flag, [=] {
+    spdlog::warn(
+        "a read by thread {} gets EOPNOTSUPP, because a fork could make it miss its buffer; reads "
+        "by io_uring, and threaded ones by AIO, 32-bit programs or overlayfs, need Linux 6.12",
+        thread_id);
+  });
+  return make_error(EOPNOTSUPP);
 }
 
 std::optional<uint64_t> find_start_offset(pid_t thread_id, const SystemCallRegisters& call) {
@@ -98,21 +128,24 @@ bool store_data(const DirectRead& read, const SystemCallRegisters& call, const B
 
 }  // namespace
 
-Task<> fill_read_buffer(DirectRead read, ByteSpan data) {
+Task<Status> fill_read_buffer(DirectRead read, ByteSpan data) {
   if (data.empty() || !may_have_faults_of_other_threads(read.thread_id)) {
-    co_return;
+    co_return {};
   }
   const auto call = parse_system_call_registers(co_await wait_for_system_call_text(read.thread_id));
-  if (!call || call->is_32_bit ||
-      (call->number != SYS_read && call->number != SYS_pread64 && !is_vectored_read(*call))) {
-    co_return;
+  if (call && !may_have_user_buffer(*call)) {
+    co_return {};
+  }
+  if (!call || !is_plain_read(*call)) {
+    co_return refuse_read(read.thread_id);
   }
   const auto request = std::make_shared<char>();
   // After a timeout, the thread could overwrite a buffer that has been reused.
-  co_await run_blocking_call(
+  const std::optional<bool> is_stored = co_await run_blocking_call(
       memory_write_slots, Instant::max(),
       std::bind_front(store_data, read, *call, Bytes(data.begin(), data.end()),
                       std::weak_ptr<void>(request)));
+  co_return is_stored.value_or(false) ? Status() : refuse_read(read.thread_id);
 }
 
 }  // namespace tandemfs

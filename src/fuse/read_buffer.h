@@ -7,6 +7,7 @@
 #include <sys/types.h>
 
 #include "base/bytes.h"
+#include "base/result.h"
 #include "runtime/task.h"
 
 namespace tandemfs {
@@ -19,7 +20,9 @@ struct DirectRead {
 };
 
 // Precedes the reply to `read`, and stores `data` where the kernel will. Does nothing for a process
-// that has had only one thread, or if procfs does not show the buffer.
-Task<> fill_read_buffer(DirectRead read, ByteSpan data);
+// that has had only one thread, or if the buffer is the kernel's own, as in execve and splice.
+// Fails with EOPNOTSUPP if the buffer is unknown: for io_uring, AIO, a 32-bit program, a stacked
+// filesystem, and a caller that the node may not trace.
+Task<Status> fill_read_buffer(DirectRead read, ByteSpan data);
 
 }  // namespace tandemfs

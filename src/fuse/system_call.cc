@@ -168,7 +168,14 @@ bool may_have_parent_component(pid_t thread_id, int64_t number, const Arguments&
          });
 }
 
-// Of the calls of a 32-bit program, translates only the renames and writes on x86.
+SystemCall read_system_call(pid_t thread_id, int64_t number, const Arguments& arguments) {
+  SystemCall result = decode_system_call(thread_id, number, arguments);
+  result.may_have_parent_component = may_have_parent_component(thread_id, number, arguments);
+  return result;
+}
+
+}  // namespace
+
 std::optional<int64_t> find_native_number(const SystemCallRegisters& call) {
   if (!call.is_32_bit) {
     return call.number;
@@ -178,6 +185,8 @@ std::optional<int64_t> find_native_number(const SystemCallRegisters& call) {
   for (const auto& [number, native_number] : {std::pair{38, SYS_rename},
                                               {302, SYS_renameat},
                                               {353, SYS_renameat2},
+                                              {11, SYS_execve},
+                                              {358, SYS_execveat},
                                               {4, SYS_write},
                                               {146, SYS_writev},
                                               {181, SYS_pwrite64},
@@ -194,14 +203,6 @@ std::optional<int64_t> find_native_number(const SystemCallRegisters& call) {
 #endif
   return std::nullopt;
 }
-
-SystemCall read_system_call(pid_t thread_id, int64_t number, const Arguments& arguments) {
-  SystemCall result = decode_system_call(thread_id, number, arguments);
-  result.may_have_parent_component = may_have_parent_component(thread_id, number, arguments);
-  return result;
-}
-
-}  // namespace
 
 // The event loop must not read a caller's memory: a fault in a mapped file would wait for it.
 Task<SystemCall> inspect_system_call(pid_t thread_id) {

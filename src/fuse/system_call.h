@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <optional>
 
+#include "fuse/thread_files.h"
 #include "runtime/task.h"
 
 namespace tandemfs {
@@ -39,6 +40,9 @@ struct SystemCall {
   bool may_have_parent_component = true;
   std::optional<int64_t> number;  // It can be known even if `kind` is kUnknown.
 };
+
+// Of the calls of a 32-bit program, translates only renames, writes, splices and execve, on x86.
+std::optional<int64_t> find_native_number(const SystemCallRegisters& call);
 
 // Requires that the thread is waiting, or about to wait, for an unanswered request.
 Task<SystemCall> inspect_system_call(pid_t thread_id);
