@@ -11,16 +11,12 @@
 #include "fuse/adapter.h"
 #include "fuse/conversions.h"
 #include "fuse/file_handlers.h"
-#include "fuse/vectored_write.h"
 
 namespace tandemfs {
 namespace {
 
 Counter repeated_request_count("fuse.requests_repeated_after_restart");
 Counter committed_request_count("fuse.requests_found_committed_after_restart");
-
-// The thread may have left its call after a fault in its buffer, and may then never block.
-constexpr Duration kSplitWriteReadTimeout = std::chrono::seconds(20);
 
 template <PackedStruct T>
 Bytes encode_struct(const T& value) {
@@ -64,23 +60,6 @@ void apply_rename(NodeTable& nodes, const RequestRecord& request) {
   }
 }
 
-// Returns what the call has written in advance. Fails if its later requests could not be
-// recognized, because they would write that data again.
-Task<Result<WrittenSuffix>> read_written_suffix(SplitWriteRecord write) {
-  const auto thread_id = static_cast<pid_t>(write.thread_id);
-  Bytes data =
-      (co_await run_with_timeout(read_split_write(thread_id, write.start_offset, write.data_prefix),
-                                 kSplitWriteReadTimeout))
-          .value_or(Bytes());
-  if (data.size() < write.end_offset - write.start_offset) {
-    co_return make_error(EIO);
-  }
-  data.resize(write.end_offset - write.start_offset);
-  data.erase(data.begin(),
-             data.begin() + static_cast<ptrdiff_t>(write.next_offset - write.start_offset));
-  co_return WrittenSuffix{thread_id, write.next_offset, std::move(data)};
-}
-
 }  // namespace
 
 Task<std::vector<Bytes>> FuseAdapter::resume_connection(int device) {
@@ -101,14 +80,6 @@ Task<std::vector<Bytes>> FuseAdapter::resume_connection(int device) {
   }
 
   std::vector<Bytes> repeated_requests;
-  std::map<NodeId, WrittenSuffix> written_suffixes;
-  for (const SplitWriteRecord* const write : connection_.get_split_writes().list_records()) {
-    if (Result<WrittenSuffix> suffix = co_await read_written_suffix(*write)) {
-      written_suffixes[write->node] = std::move(*suffix);
-    } else {
-      connection_.get_split_writes().erase_record(write->get_key());
-    }
-  }
   for (const RequestRecord& request : connection_.list_requests()) {
     const uint32_t opcode = request.header.opcode;
     Result<Bytes> reply = make_error(EIO);
@@ -117,13 +88,6 @@ Task<std::vector<Bytes>> FuseAdapter::resume_connection(int device) {
     } else if (request.outcome == RequestRecord::Outcome::kCommitted) {
       committed_request_count.add();
       reply = co_await finish_committed_request(request);
-      if (const std::optional<SplitWriteRecord> write = find_split_write(request)) {
-        if (Result<WrittenSuffix> suffix = co_await read_written_suffix(*write); !suffix) {
-          reply = tl::unexpected(suffix.error());
-        } else {
-          written_suffixes[request.header.nodeid] = std::move(*suffix);
-        }
-      }
     } else if (Bytes message = connection_.copy_request(request);
                request.outcome == RequestRecord::Outcome::kNoEffect && !message.empty()) {
       repeated_request_count.add();
@@ -160,11 +124,6 @@ Task<std::vector<Bytes>> FuseAdapter::resume_connection(int device) {
   for (const auto& [node, offsets] : append_offsets) {
     kernel_sizes_.get_size(node).restore_append_offsets(offsets);
   }
-  for (auto& [node, suffix] : written_suffixes) {
-    if (nodes_.find_node(node) != nullptr) {
-      kernel_sizes_.get_size(node).written_suffix = std::move(suffix);
-    }
-  }
   co_return repeated_requests;
 }
 
@@ -200,8 +159,7 @@ Task<Result<Bytes>> FuseAdapter::finish_committed_request(const RequestRecord& r
   switch (request.header.opcode) {
     case FUSE_WRITE: {
       const auto write = *ByteReader(request.body_prefix).read_struct<fuse_write_in>();
-      const auto byte_count =
-          std::min(write.size, static_cast<uint32_t>(request.written_byte_count));
+      const auto byte_count = static_cast<uint32_t>(request.written_byte_count);
       SizeBounds offsets = connection_.get_append_offsets(node);
       offsets.max = std::max<uint64_t>(offsets.max, write.offset + byte_count);
       connection_.record_append_offsets(node, offsets);

@@ -2,7 +2,6 @@
 
 #include "base/counter.h"
 #include "fuse/system_call.h"
-#include "fuse/vectored_write.h"
 
 namespace tandemfs {
 namespace {
@@ -38,40 +37,10 @@ Task<Result<WriteResult>> write_remainder(FileSystem& file_system, KernelSize& k
   co_return WriteResult{written_count + result.byte_count, result.end_offset};
 }
 
-// Returns the data from write.offset on that is in the file because the call has been written
-// whole. That is empty unless `write` is part of a split call.
-Task<Result<Bytes>> write_split_call(FileSystem& file_system, KernelSize& kernel_size,
-                                     const DirectWrite& write) {
-  WrittenSuffix suffix = std::exchange(kernel_size.written_suffix, {});
-  if (write.has_append_flag) {
-    co_return Bytes();
-  }
-  if (suffix.thread_id == write.thread_id && suffix.offset == write.offset &&
-      as_string_view(suffix.data).starts_with(as_string_view(write.data))) {
-    co_return std::move(suffix.data);
-  }
-  Bytes data = co_await read_split_write(write.thread_id, write.offset, write.data);
-  if (!data.empty()) {
-    const WriteResult result = CO_TRY(
-        co_await file_system.write(write.caller, write.inode, write.offset, data, write.file));
-    data.resize(result.byte_count);
-    // The caller may be killed before its next request.
-    co_await kernel_size.raise_size(result.end_offset);
-  }
-  co_return data;
-}
-
 }  // namespace
 
 Task<Result<WriteResult>> run_direct_write(FileSystem& file_system, KernelSize& kernel_size,
                                            const DirectWrite& write) {
-  if (Bytes data = CO_TRY(co_await write_split_call(file_system, kernel_size, write));
-      !data.empty()) {
-    const size_t byte_count = std::min(data.size(), write.data.size());
-    data.erase(data.begin(), data.begin() + static_cast<ptrdiff_t>(byte_count));
-    kernel_size.written_suffix = {write.thread_id, write.offset + byte_count, data};
-    co_return WriteResult{byte_count, write.offset + byte_count};
-  }
   // At the end of the file, an append and a write at an offset are the same.
   OpenFile file = write.file;
   file.requires_end_of_file =

@@ -77,6 +77,29 @@ TEST_F(Ext4ComparisonTest, OrphanWithoutTheDescriptorOfALockCanWrite) {
   });
 }
 
+TEST_F(Ext4ComparisonTest, ReaderCanSeePartOfAWriteOfManySegments) {
+  constexpr int kSegmentCount = 300;
+  for (const auto& [written_path, read_path] : {std::pair(reference / "file", reference / "file"),
+                                                {get_mount(0) / "file", get_mount(1) / "file"}}) {
+    std::string segment(16, 'a');
+    const size_t length = kSegmentCount * segment.size();
+    const std::vector<iovec> segments(kSegmentCount, {segment.data(), segment.size()});
+    write_file(written_path, std::string(length, 'a'));
+    const FileDescriptor written_file = open_file(written_path, O_WRONLY);
+    const std::jthread writer([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        std::ranges::fill(segment, segment[0] == 'a' ? 'b' : 'a');
+        ASSERT_EQ(pwritev(written_file.get(), segments.data(), kSegmentCount, 0), length);
+      }
+    });
+    const FileDescriptor reader = open_file(read_path, O_RDONLY);
+    EXPECT_TRUE(wait_until([&] {
+      const std::string data = read_range(reader, 0, length);
+      return data.front() != data.back();
+    })) << read_path;
+  }
+}
+
 // The disk of this ext4 is a file of the volume, so one pause stalls both callers.
 TEST_F(Ext4ComparisonTest, KilledCallerExitsOnlyWhenItsStalledDiskAnswers) {
   constexpr const char* kCallerScript = R"py(

@@ -1,8 +1,9 @@
-// Small writes that the kernel splits, because they have more than 256 segments.
+// Writes of many segments. The kernel splits a call after 256 pages, and each segment takes its
+// own.
 
-#include <sys/mman.h>
 #include <sys/uio.h>
 
+#include <bit>
 #include <thread>
 
 #include "cluster/mapping_fixture.h"
@@ -25,25 +26,24 @@ std::vector<iovec> split_into_segments(std::string& data) {
   return segments;
 }
 
-TEST_F(VectoredWriteTest, SmallWriteOfManySegmentsIsAtomic) {
-  if (geteuid() != 0) {
-    GTEST_SKIP() << "reading another process's memory requires root";
-  }
-  create_file(std::string(kCallBytes, 'a'));
+// Each segment begins and ends in a partial page, which takes the most pages that 256 KiB can.
+TEST_F(VectoredWriteTest, WriteOf96SegmentsAnd256KibibytesIsAtomic) {
+  constexpr size_t kLength = 256 * kKibibyte;
+  create_file(std::string(kLength, 'a'));
   const std::array files = {open_on(0), open_on(1)};
+  std::string memory(kLength + 2 * kPageBytes, 'a');
+  char* const last_byte_of_page = &memory[~std::bit_cast<uintptr_t>(memory.data()) % kPageBytes];
+  std::vector<iovec> segments(95, {last_byte_of_page, 2});
+  segments.push_back({last_byte_of_page, kLength - 2 * segments.size()});
   const std::jthread reader([&](const std::stop_token& stop) {
     while (!stop.stop_requested()) {
-      const std::string data = read_range(files[1], 0, kCallBytes);
-      ASSERT_EQ(std::ranges::count(data, data.at(0)), kCallBytes);
+      const std::string data = read_range(files[1], 0, kLength);
+      ASSERT_EQ(std::ranges::count(data, data.at(0)), kLength);
     }
   });
   for (int round = 0; round < 100; ++round) {
-    std::string data(kCallBytes, static_cast<char>('a' + (round % 26)));
-    const std::vector<iovec> segments = split_into_segments(data);
-    ASSERT_EQ(lseek(files[0].get(), 0, SEEK_SET), 0);
-    ASSERT_EQ(round % 2 == 0 ? pwritev(files[0].get(), segments.data(), kSegmentCount, 0)
-                             : writev(files[0].get(), segments.data(), kSegmentCount),
-              kCallBytes);
+    std::ranges::fill(memory, static_cast<char>('a' + (round % 26)));
+    ASSERT_EQ(pwritev(files[0].get(), segments.data(), 96, 0), kLength);
   }
 }
 
@@ -75,9 +75,6 @@ using VectoredWriteRestartTest = FaultFixture;
 
 // The results must be the same whether or not the first request's record has become durable.
 TEST_F(VectoredWriteRestartTest, CallInProgressReturnsItsLength) {
-  if (geteuid() != 0) {
-    GTEST_SKIP() << "reading another process's memory requires root";
-  }
   start_cluster({.node_count = 2, .lock_server_count = 1});
   terminate_process("block");
   start_daemon("block", {"block-server", get_image_path(), "--flush-latency=300ms"});
@@ -95,37 +92,6 @@ TEST_F(VectoredWriteRestartTest, CallInProgressReturnsItsLength) {
   crash_node_process("node-0");
   ASSERT_EQ(wait_for_result(call, 60s), 0);
   EXPECT_EQ(std::ranges::count(read_file(get_mount(1) / "file"), 'b'), kCallBytes);
-}
-
-// The last segment is in a mapping of node 2, whose pause holds the call between two requests.
-TEST_F(VectoredWriteRestartTest, LaterSegmentsAreNotWrittenAgain) {
-  start_cluster({.node_count = 3, .lock_server_count = 1});
-  write_file(get_mount(2) / "source", std::string(kCallBytes, 'b'));
-  terminate_process("block");
-  start_daemon("block", {"block-server", get_image_path(), "--flush-latency=300ms"});
-  write_file(get_mount(0) / "file", std::string(kCallBytes, 'a'));
-  const FileDescriptor source = open_file(get_mount(2) / "source", O_RDONLY);
-  void* const mapping = mmap(nullptr, kCallBytes, PROT_READ, MAP_PRIVATE, source.get(), 0);
-  ASSERT_NE(mapping, MAP_FAILED);
-  const uint64_t commit_count = query_counter("node-0", "fs.transaction_commits");
-  const BackgroundCall call = start_call([mapping, path = get_mount(0) / "file"] {
-    std::string data(kCallBytes, 'b');
-    auto segments = split_into_segments(data);
-    segments.back().iov_base = mapping;
-    return get_errno(pwritev(open_file(path, O_WRONLY).get(), segments.data(), kSegmentCount, 0));
-  });
-  ASSERT_TRUE(
-      wait_until([&] { return query_counter("node-0", "fs.transaction_commits") > commit_count; }));
-  pause_process("node-2");
-  EXPECT_EQ(madvise(mapping, kCallBytes, MADV_DONTNEED), 0);
-  EXPECT_EQ(posix_fadvise(source.get(), 0, 0, POSIX_FADV_DONTNEED), 0);
-  EXPECT_TRUE(wait_until([&] { return read_file(get_mount(1) / "file").ends_with('b'); }));
-  write_range(open_file(get_mount(1) / "file", O_WRONLY), 0, std::string(kCallBytes, 'c'));
-  crash_node_process("node-0");
-  signal_process("node-2", SIGCONT);
-  ASSERT_EQ(wait_for_result(call, 60s), 0);
-  EXPECT_EQ(std::ranges::count(read_file(get_mount(1) / "file"), 'c'), kCallBytes);
-  munmap(mapping, kCallBytes);
 }
 
 }  // namespace

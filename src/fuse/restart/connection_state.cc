@@ -13,7 +13,6 @@ constexpr size_t kMaxNodeRecordCount = size_t{1} << 21;
 constexpr size_t kMaxHandleRecordCount = size_t{1} << 21;
 constexpr size_t kMaxRequestRecordCount = size_t{1} << 18;
 constexpr size_t kMaxChunkRecordCount = 32 * kMebibyte / kBlockBytes;
-constexpr size_t kMaxSplitWriteRecordCount = size_t{1} << 14;
 // For calls on open files, and revalidations that find a new inode.
 constexpr size_t kReservedRecordCount = size_t{1} << 16;
 // FUSE_INT_REQ_BIT: an INTERRUPT has the ID of its request with this bit.
@@ -77,27 +76,12 @@ std::optional<size_t> find_entry_name_offset(uint32_t opcode) {
   }
 }
 
-std::optional<SplitWriteRecord> find_split_write(const RequestRecord& request) {
-  ByteReader reader(request.body_prefix);
-  const auto write = *reader.read_struct<fuse_write_in>();
-  const uint64_t byte_count =
-      request.change.journal_id != 0 ? request.change.byte_count : request.written_byte_count;
-  if (request.header.opcode != FUSE_WRITE || byte_count <= write.size) {
-    return std::nullopt;
-  }
-  SplitWriteRecord record{request.header.nodeid, request.header.pid, write.offset,
-                          write.offset + write.size, write.offset + byte_count};
-  copy_prefix(reader.get_remaining(), record.data_prefix);
-  return record;
-}
-
 ConnectionState::ConnectionState(SharedMemory& memory, int listing_file)
     : fields_(memory.map_array<Fields>(1)),
       nodes_(memory, kMaxNodeRecordCount),
       handles_(memory, kMaxHandleRecordCount),
       requests_(memory, kMaxRequestRecordCount),
       chunks_(memory, kMaxChunkRecordCount),
-      split_writes_(memory, kMaxSplitWriteRecordCount),
       listings_(memory, listing_file) {}
 
 ConnectionState::ConnectionState(SharedMemory& memory, const ConnectionState* sibling)
@@ -106,7 +90,6 @@ ConnectionState::ConnectionState(SharedMemory& memory, const ConnectionState* si
       handles_(sibling->handles_.create_sibling()),
       requests_(sibling->requests_.create_sibling()),
       chunks_(sibling->chunks_.create_sibling()),
-      split_writes_(sibling->split_writes_.create_sibling()),
       listings_(&sibling->listings_) {}
 
 bool ConnectionState::has_overflowed() const {
@@ -129,7 +112,6 @@ void ConnectionState::recover_state(int device) {
   handles_.build_index();
   requests_.build_index();
   chunks_.build_index();
-  split_writes_.build_index();
   listings_.recover_state();
   const uint32_t byte_count = ByteReader(fields_->buffer).read_struct<fuse_in_header>()->len;
   if (fields_->is_reading && byte_count != 0) {
@@ -146,7 +128,6 @@ void ConnectionState::recover_state(int device) {
     if (is_request_waiting(device, request->header.unique)) {
       undo_reply(*request);
     } else {
-      update_split_write(*request);
       requests_.erase_record(request->header.unique);
     }
   }
@@ -328,28 +309,9 @@ void ConnectionState::undo_reply(RequestRecord& request) {
   request.reply_node = 0;
 }
 
-void ConnectionState::update_split_write(const RequestRecord& request) {
-  const auto write = *ByteReader(request.body_prefix).read_struct<fuse_write_in>();
-  if (request.header.opcode != FUSE_WRITE || (write.write_flags & FUSE_WRITE_CACHE) != 0) {
-    return;
-  }
-  const std::optional<SplitWriteRecord> new_record = find_split_write(request);
-  if (SplitWriteRecord* const record = split_writes_.find_record(request.header.nodeid);
-      !new_record && record != nullptr && record->thread_id == request.header.pid &&
-      write.offset > record->start_offset && write.offset + write.size < record->end_offset) {
-    record->next_offset = write.offset + write.size;
-    return;
-  }
-  split_writes_.erase_record(request.header.nodeid);
-  if (new_record) {
-    split_writes_.insert_record(*new_record);
-  }
-}
-
 void ConnectionState::erase_request(uint64_t request_id) {
   if (const RequestRecord* const request = requests_.find_record(request_id)) {
     bound_requests_.erase(request->bound_request);
-    update_split_write(*request);
   }
   requests_.erase_record(request_id);
   for (uint64_t index = 0; chunks_.erase_record({request_id, index}); ++index) {

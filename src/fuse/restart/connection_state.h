@@ -67,21 +67,6 @@ struct RequestRecord {
   uint64_t get_key() const { return header.unique; }
 };
 
-// A call that has been written whole, and has had only some of its replies; see vectored_write.h.
-struct SplitWriteRecord {
-  NodeId node = 0;
-  uint32_t thread_id = 0;
-  uint64_t start_offset = 0;
-  uint64_t next_offset = 0;  // Of the first request without a reply.
-  uint64_t end_offset = 0;
-  std::array<uint8_t, 256> data_prefix{};  // No first request is shorter.
-
-  NodeId get_key() const { return node; }
-};
-
-// Returns the state after the reply to `request`, if that is the first WRITE of such a call.
-std::optional<SplitWriteRecord> find_split_write(const RequestRecord& request);
-
 // Returns the offset, in the body of a request with `opcode`, of the name for which its reply has a
 // fuse_entry_out. Returns nullopt if the reply has none.
 std::optional<size_t> find_entry_name_offset(uint32_t opcode);
@@ -134,7 +119,6 @@ class ConnectionState {
   NodeId get_max_node_id() const { return fields_->max_node_id; }
   const SharedTable<NodeRecord>& get_nodes() const { return nodes_; }
   const SharedTable<HandleRecord>& get_handles() const { return handles_; }
-  SharedTable<SplitWriteRecord>& get_split_writes() { return split_writes_; }
   ListingTable& get_listings() { return listings_; }
 
  private:
@@ -161,15 +145,12 @@ class ConnectionState {
   void record_forget(uint64_t request_id, const fuse_forget_one& item);
   void record_reply(RequestRecord& request, ByteSpan reply_body);
   void undo_reply(RequestRecord& request);
-  // Follows the reply to `request`. Has no further effect if it is repeated.
-  void update_split_write(const RequestRecord& request);
 
   Fields* fields_;
   SharedTable<NodeRecord> nodes_;
   SharedTable<HandleRecord> handles_;
   SharedTable<RequestRecord> requests_;
   SharedTable<ChunkRecord> chunks_;
-  SharedTable<SplitWriteRecord> split_writes_;
   ListingTable listings_;
   bool has_recovered_ = false;
   uint64_t current_request_id_ = 0;
