@@ -49,3 +49,12 @@ ends within the node's own write of the reply, so no check by the node covers it
 In `fs/fuse/file.c` of Linux 6.1.197, `fuse_direct_io` calls `fuse_get_user_pages`, which uses `iov_iter_get_pages2`, and only then `fuse_send_read`. That sends the handle, offset, size,
 flags and lock owner, but no address. After the reply it releases the pages and returns the count, without checking that they are still mapped. So a fork before the request is queued, or after the
 node's last check, leaves no trace in the protocol, and only failing every such caller's reads would be sure. In 6.12.124 and upstream commit 637315cb400e the function uses `iov_iter_extract_pages`, which pins the pages.
+
+## Closed by a refusal
+
+A wrong byte is worse than an error, so before FUSE 7.41 a read now fails with EOPNOTSUPP if its process has had a second thread and the node cannot store into its buffer.
+That is every read by io_uring, and threaded reads by AIO, 32-bit programs, overlayfs and callers that may not be traced. Any other system call that reads a file,
+such as `execve`, `sendfile` or a copy-up, has a kernel buffer and is served. Requiring 6.12 would delete `read_buffer`, but exclude Debian 12's own kernel.
+
+`ReadIntoAnUnknownBufferIsRefusedUnlessTheKernelPinsIt` and `ThreadedCallerCanExecuteAndSendAFile` replace the expected failure, and pass on Linux 6.1 and 7.3.
+No test covers the 32-bit and overlayfs cases. A read whose descriptor another thread closes meanwhile is refused too.

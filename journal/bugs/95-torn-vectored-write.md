@@ -44,3 +44,12 @@ This was checked in `fs/fuse/file.c` of Linux 6.1.197, 6.12.124 and upstream com
 - Only an asynchronous call through `fuse_direct_IO` can send a request before the previous reply, and a reply cannot wait for a request that may not exist.
 - An error for a later request makes the call return the bytes so far (`res > 0 ? res : err`), so the prefix stays.
 - In 6.1 and 6.12, the limit of 256 pages is the constant `FUSE_MAX_MAX_PAGES`. Reading the request with `splice` does not show the segments either, because `fuse_copy_page` (`fs/fuse/dev.c`) copies user pages.
+
+## Verdict: legal, and the fix is deleted
+
+ext4 does not exclude readers during a write, and shows them parts of one. `Ext4ComparisonTest.ReaderCanSeePartOfAWriteOfManySegments` finds a torn read on both filesystems.
+The promise is now 256 KiB in up to 96 segments: 64 whole pages and two partial ones for each segment fit the 256 pages of one request.
+`VectoredWriteTest.WriteOf96SegmentsAnd256KibibytesIsAtomic` tests that bound.
+
+The [deleted code](../../experiments/vectored_write/changes.patch) read procfs for each write from 256 bytes to 256 KiB, which is nearly every delivery, and had its own
+restart table. Its gain in speed was not measured.

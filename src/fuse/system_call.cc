@@ -106,20 +106,6 @@ SystemCall decode_system_call(pid_t thread_id, int64_t number, const Arguments& 
       return decode_io_submit(thread_id, arguments[1], arguments[2]);
     case SYS_bind:
       return {Kind::kBind};
-    case SYS_fstat:
-    case SYS_fchdir:
-    case SYS_fchmod:
-    case SYS_fchown:
-    case SYS_fgetxattr:
-    case SYS_flistxattr:
-    case SYS_fsetxattr:
-    case SYS_fremovexattr:
-    case SYS_lseek:
-      return {Kind::kWithoutPath};
-    case SYS_newfstatat:
-    case SYS_statx:
-    case SYS_utimensat:
-      return {read_path(thread_id, arguments[1]).empty() ? Kind::kWithoutPath : Kind::kOther};
     default:
       return {Kind::kOther};
   }

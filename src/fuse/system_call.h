@@ -26,9 +26,7 @@ struct SystemCall {
     // mkdir, mknod, symlink and link, which pass on ESTALE from the lookup of the new name.
     kCreation,
     kWrite,
-    // These two pass on ESTALE from their last request.
-    kBind,
-    kWithoutPath,  // It names an inode by its descriptor.
+    kBind,  // It passes on ESTALE from its last request.
   };
 
   Kind kind = Kind::kUnknown;
