@@ -26,13 +26,6 @@ namespace tandemfs {
 class ConnectionState;
 class PageCache;
 
-// The part of a call that its first WRITE has written in advance; see vectored_write.h.
-struct WrittenSuffix {
-  pid_t thread_id = 0;
-  uint64_t offset = 0;
-  Bytes data;
-};
-
 class KernelSize final : public KernelFile {
  public:
   KernelSize(FileSystem& file_system, Notifier& notifier, SizeChannel& channel,
@@ -112,8 +105,6 @@ class KernelSize final : public KernelFile {
   bool may_be_rollback(const AttributeChanges& changes) const;
   // Decides that by procfs. Fails if it cannot be decided.
   Task<Result<bool>> is_rollback(pid_t thread_id, uint64_t size);
-
-  WrittenSuffix written_suffix;  // Of the last WRITE.
 
  private:
   struct PendingStore {

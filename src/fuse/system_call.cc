@@ -78,16 +78,7 @@ SystemCall decode_system_call(pid_t thread_id, int64_t number, const Arguments& 
     case SYS_rename:
       return decode_rename(thread_id, {static_cast<uint64_t>(AT_FDCWD), arguments[0],
                                        static_cast<uint64_t>(AT_FDCWD), arguments[1]});
-    case SYS_mkdir:
-    case SYS_mknod:
-    case SYS_symlink:
-    case SYS_link:
 #endif
-    case SYS_mkdirat:
-    case SYS_mknodat:
-    case SYS_symlinkat:
-    case SYS_linkat:
-      return {Kind::kCreation};
     case SYS_renameat:
       return decode_rename(thread_id, {arguments[0], arguments[1], arguments[2], arguments[3]});
     case SYS_renameat2:
@@ -104,8 +95,6 @@ SystemCall decode_system_call(pid_t thread_id, int64_t number, const Arguments& 
       return {Kind::kWrite, arguments[5] & kWriteFlagMask};
     case SYS_io_submit:
       return decode_io_submit(thread_id, arguments[1], arguments[2]);
-    case SYS_bind:
-      return {Kind::kBind};
     default:
       return {Kind::kOther};
   }

@@ -23,10 +23,7 @@ struct SystemCall {
     kUnknown,
     kOther,
     kRename,
-    // mkdir, mknod, symlink and link, which pass on ESTALE from the lookup of the new name.
-    kCreation,
     kWrite,
-    kBind,  // It passes on ESTALE from its last request.
   };
 
   Kind kind = Kind::kUnknown;
