@@ -20,34 +20,58 @@ std::string get_address_in_guest(const Endpoint& endpoint) {
   return fmt::format("10.0.2.2:{}", endpoint.port);
 }
 
-CommandLine make_guest_command(const Path& directory, const Path& config_path, uint32_t node_id) {
-  const Settings settings = load_settings({.config_file = config_path}).value();
-  std::vector<std::string> lock_servers;
-  std::ranges::transform(settings.cluster.lock_servers, std::back_inserter(lock_servers),
-                         get_address_in_guest);
+// `mount_command` receives the mount point as its last argument.
+CommandLine make_guest_command(const Path& directory, const CommandLine& qemu_arguments,
+                               const std::vector<CommandLine>& mount_command) {
   const auto make_socket_option = [&](const char* name) {
     return fmt::format("unix:{},server=on,wait=off", (directory / name).string());
   };
   const Path scripts = TANDEMFS_GUEST_DIRECTORY;
-  const std::vector<CommandLine> parts = {
+  std::vector<CommandLine> parts = {
       // The script's exit trap then kills QEMU if the test dies.
       {"setpriv", "--pdeathsig", "TERM", scripts / "run-command", "6.1"},
       {"-pidfile", directory / "qemu.pid"},
       {"-qmp", make_socket_option("monitor"), "-serial", make_socket_option("serial")},
       {"-netdev", "user,id=host,ipv6=off", "-device", "virtio-net,netdev=host,id=nic,romfile="},
-      {"-virtfs", "local,mount_tag=cluster,readonly=on,security_model=none,multidevs=remap,path=" +
-                      config_path.parent_path().string()},
-      {"--", "sh", "-c", R"(mount --mkdir -t 9p -o trans=virtio cluster /run/cluster && "$@")"},
-      {"sh", "python3", scripts / "read_on_request.py"},
-      make_tandemfs_command({"mount", "--id", std::to_string(node_id)}),
-      {"--config", "/run/cluster" / config_path.filename()},
-      {"--block-server", get_address_in_guest(settings.cluster.block_server)},
-      {"--lock-servers", fmt::to_string(fmt::join(lock_servers, ","))}};
+      qemu_arguments,
+      {"--", "python3", scripts / "read_on_request.py"}};
+  parts.insert(parts.end(), mount_command.begin(), mount_command.end());
   CommandLine command;
   for (const CommandLine& part : parts) {
     command.insert(command.end(), part.begin(), part.end());
   }
   return command;
+}
+
+CommandLine make_node_command(const Path& directory, const Path& config_path, uint32_t node_id) {
+  const Settings settings = load_settings({.config_file = config_path}).value();
+  std::vector<std::string> lock_servers;
+  std::ranges::transform(settings.cluster.lock_servers, std::back_inserter(lock_servers),
+                         get_address_in_guest);
+  return make_guest_command(
+      directory,
+      {"-virtfs", "local,mount_tag=cluster,readonly=on,security_model=none,multidevs=remap,path=" +
+                      config_path.parent_path().string()},
+      {{"sh", "-c", R"(mount --mkdir -t 9p -o trans=virtio cluster /run/cluster && exec "$@")",
+        "sh"},
+       make_tandemfs_command({"mount", "--id", std::to_string(node_id)}),
+       {"--config", "/run/cluster" / config_path.filename()},
+       {"--block-server", get_address_in_guest(settings.cluster.block_server)},
+       {"--lock-servers", fmt::to_string(fmt::join(lock_servers, ","))}});
+}
+
+CommandLine make_cluster_command(const Path& directory, const Path& disk_path) {
+  // The lease is long enough for emulated servers on a busy host.
+  constexpr const char* kScript = R"(
+mkdir /var/tmp/cluster
+cd /var/tmp/cluster
+ln -s /dev/vdb disk.img
+"$0" cluster up . --nodes 1 --lock-servers 1 --lease 10s
+mount --bind mnt/0 "$1"
+exec sleep infinity)";
+  return make_guest_command(
+      directory, {"-drive", "format=raw,if=virtio,file.locking=off,file=" + disk_path.string()},
+      {{"sh", "-e", "-c", kScript}, make_tandemfs_command({})});
 }
 
 void connect_when_listening(auto& connection, const Path& path) {
@@ -75,7 +99,10 @@ std::string receive_line(auto& connection) {
 }  // namespace
 
 GuestNode::GuestNode(const Path& directory, const Path& config_path, uint32_t node_id)
-    : directory_(directory), script_(make_guest_command(directory, config_path, node_id)) {}
+    : directory_(directory), script_(make_node_command(directory, config_path, node_id)) {}
+
+GuestNode::GuestNode(const Path& directory, const Path& disk_path)
+    : directory_(directory), script_(make_cluster_command(directory, disk_path)) {}
 
 GuestNode::~GuestNode() {
   script_.send_signal(SIGTERM);

@@ -14,6 +14,9 @@ class GuestNode {
 
   // Starts the guest. Writes QEMU's process ID to `directory`/qemu.pid.
   GuestNode(const Path& directory, const Path& config_path, uint32_t node_id);
+  // Starts a guest that also runs the node's block server and lock server, on the volume in
+  // `disk_path`.
+  GuestNode(const Path& directory, const Path& disk_path);
   GuestNode(const GuestNode&) = delete;
   GuestNode& operator=(const GuestNode&) = delete;
   ~GuestNode();

@@ -8,6 +8,7 @@
 #include <future>
 
 #include "guest/guest_node.h"
+#include "known_bugs/faulty_disk.h"
 #include "known_bugs/known_bug.h"
 
 namespace tandemfs {
@@ -52,6 +53,13 @@ class StoppedMachineTest : public ClusterTest {
     return fmt::format("127.0.0.1:{}", socket.local_endpoint().port());
   }
 
+  void create_files() const {
+    for (const char* name : {"overwritten", "replaced", "removed"}) {
+      write_file(get_mount(0) / name, "old");
+    }
+    ASSERT_EQ(mkdir((get_mount(0) / "directory").c_str(), 0700), 0);
+  }
+
   // On return the guest's node caches all files.
   void start_cluster_and_guest(const std::string& settings = "", bool maps_file = false) {
     // The lease is long enough for an emulated node on a busy host.
@@ -59,10 +67,7 @@ class StoppedMachineTest : public ClusterTest {
                fmt::format("lease = '5s'\nblock_server = '{}'\nlock_servers = ['{}']\n{}",
                            reserve_address(), reserve_address(), settings));
     start_cluster({.node_count = 1, .lock_server_count = 1, .volume_size = "8G"});
-    for (const char* name : {"overwritten", "replaced", "removed"}) {
-      write_file(get_mount(0) / name, "old");
-    }
-    ASSERT_EQ(mkdir((get_mount(0) / "directory").c_str(), 0700), 0);
+    create_files();
     nlohmann::json expected_results = nlohmann::json::parse(kResultsBeforeChange);
     if (maps_file) {
       ASSERT_EQ(setxattr((get_mount(0) / "overwritten").c_str(), "user.is_mapped", "", 0, 0), 0);
@@ -123,6 +128,40 @@ TEST_F(StoppedMachineTest, MappingIsFreshIfTheClockIsFrozen) {
   const nlohmann::json results = read_after_stop_and_change(kFrozen);
   guest_->receive_read_results();
   EXPECT_INTERMITTENT_BUG(28, results.value("mapping", "") != "old");
+}
+
+// The guest holds the old block server, its lock server and a node, whose leases all seem valid
+// when it resumes. The fence cuts it off from the disk, and leaves it running.
+TEST_F(StoppedMachineTest, BlockServerWithAFrozenClockConfirmsNothingAfterATakeover) {
+  write_file(get_config_path(), "durability_mode = 'group_sync'\n");
+  start_cluster({.node_count = 1, .lock_server_count = 1, .volume_size = "256M"});
+  create_files();
+  stop_cluster();
+  const Path backing_path = get_directory() / "backing.img";
+  std::filesystem::rename(get_image_path(), backing_path);
+  FaultyDisk disk(backing_path, get_directory() / "disk");
+  std::filesystem::create_symlink(disk.get_path(1), get_image_path());
+  guest_ = std::make_unique<GuestNode>(get_directory(), disk.get_path(0));
+  guest_->wait_for_mount();
+  EXPECT_EQ(read_in_guest(), nlohmann::json::parse(kResultsBeforeChange));
+
+  guest_->stop_machine(kFrozen);
+  disk.set_stalled(true);
+  run_checked_command(
+      make_tandemfs_command({"take-over", get_image_path(), "--fence-command", "/bin/true"}));
+  restart_processes();
+  change_files();
+  guest_->request_reads();
+  guest_->resume_machine();
+  EXPECT_EQ(guest_->receive_read_results(), nlohmann::json::object());
+
+  stop_cluster();
+  disk.inject_fault({.operation = DiskOperation::kWrite});  // For the guest's blocked writes.
+  disk.set_stalled(false);
+  guest_.reset();
+  std::filesystem::rename(backing_path, get_image_path());
+  restart_processes();
+  EXPECT_EQ(read_file(get_mount(0) / "replaced"), "newer");
 }
 
 class PowerFencedMachineTest : public StoppedMachineTest {

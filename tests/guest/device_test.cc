@@ -1,0 +1,32 @@
+// The volume on devices that the host's kernel may lack.
+
+#include <gtest/gtest.h>
+
+#include "cluster/local_cluster.h"
+
+namespace tandemfs {
+namespace {
+
+constexpr int kEmulatorCrashExitCode = 75;
+
+void expect_script_succeeds_in_guest(const std::string& script_name) {
+  const Path directory = TANDEMFS_GUEST_DIRECTORY;
+  const CommandLine command = {directory / "run-command", "6.1", "--", directory / script_name,
+                               make_tandemfs_command({}).front()};
+  ProcessResult result = run_command(command);
+  if (result.exit_code == kEmulatorCrashExitCode) {
+    result = run_command(command);
+  }
+  EXPECT_EQ(result.exit_code, 0) << result.output << result.error_output;
+}
+
+TEST(ThinDeviceTest, RemovalOfAFileReturnsItsBlocksToThePool) {
+  expect_script_succeeds_in_guest("check-thin-discard");
+}
+
+TEST(ReservationTest, ArrayAcceptsOnlyTheWritesOfTheOwner) {
+  expect_script_succeeds_in_guest("check-reservations");
+}
+
+}  // namespace
+}  // namespace tandemfs
