@@ -24,8 +24,8 @@ The removing node's peak memory was 89 MiB instead of 70.
 **Cost.** While a node is paused, and for an hour after a machine has vanished, kept files are not discarded from a sparse image, and `tandemfs status` counts them as used.
 `statfs` counts their inodes as free, but not those 512 bytes each. Each new view costs a lock query and a read for each kept file. Protocol version 7.
 
-**Open.** The file is freed after 5 leases if a call needs its space, and after 1,800 leases without a connection. No complete fix exists: a node that is cut off
-and one that has lost power send the same messages, none, and the space of the second must return. `AbsentNodeTest` has the expected failure.
+**Remainder.** The file is freed after 5 leases if a call needs its space, and after 1,800 leases without a connection. No complete fix exists: a node that is cut off
+and one that has lost power send the same messages, none, and the space of the second must return.
 From the code, a firewall that resets the connection, or a partition that still passes the node's close, looks like an exit and leaves 5 leases.
 
 **Failed attempts and wrong guesses.** Keeping all orphans until any failed node returns was rejected: one dead machine would make `statfs`
@@ -39,3 +39,16 @@ A third check covered the count in `statfs`. With one node paused, about 180 MiB
 Ten seconds later, `write` or `fallocate` got the reported free space to within 1 MiB each time. Files that a member had open counted as used, and stayed intact.
 For up to about 5 s after a further fault, `statfs` showed up to 207 MiB too little free space. One sample, just after a rejoin, showed at least 22 MiB too much.
 The emptied volume showed 4 MiB less than the new one after each round, which was not explained. `fsck` found the image of the last two rounds clean.
+
+## Verdict
+
+The remainder is a limit. Take two runs in which a node has an unlinked file open and then sends nothing: in one it is cut off, in the other it has lost power.
+The other processes receive the same messages in both, so they act alike. In the second run the file's space must return at some time, or every dead machine would shrink the volume for good.
+At that time the first run loses the file. Only the delay is a choice.
+
+That proof does not cover a paused process, whose kernel still acknowledges, and which loses the file earlier if the volume is full. Its references end with its fence,
+so the alternative is to keep every file that anybody unlinks, and to fail all writers for as long as one process is stopped. ext4 keeps the one file, so this is a choice and no equivalence.
+References that outlive a fence could narrow it, but not across a crash of their lock server, and were not built. What the holder gets is an error that changes nothing.
+
+`AbsentNodeTest.UnlinkedFileWhoseSpaceWasNeededGivesEstaleAndChangesNothing` replaces the expected failure. Another file fills the volume, so it takes the freed blocks.
+`read`, `write` and `ftruncate` then give ESTALE, and the other file is intact.

@@ -33,9 +33,9 @@ An independent tester of the locks.
    and ended in the skipped views, the server did not send the new view before its next grant. A node could then date that grant too early, and confirm
    a lock that it had taken. The server now sends the view whenever a node's entry has changed. This was found by reading, and not seen on real processes.
 
-## Open
+## Remainder
 
-The holder is still killed if the record is lost and another node's process has also ended during the absence (`AbsentNodeTest`). If the server and a node
+The holder is still killed if the record is lost and another node's process has also ended during the absence. If the server and a node
 both die, no survivor can tell whether that node took the lock. Only a durable write before each grant could, and that was not tried.
 The same holds for a lock on another range of the file, a collision of the 18-bit hash, or a node that does not answer within 2 leases.
 
@@ -75,3 +75,14 @@ A fourth tester checked 5 and 6. In 122 rounds, a node with 12 holders was pause
 started, stopped, were killed or paused, and took its locks. None of the 291 holders whose lock was taken wrote again, and 817 kept theirs. The other 356 were killed although
 nobody had taken their locks, all in rounds in which another node's process had ended. The holder was also killed in 4 of 4 runs in which a second process used a paused node's id, took the lock and exited.
 After another node's unmount, two rejoins took 5.3 and 5.5 s, and no call on the other nodes took more than 0.1 s. The order of views in 7 was not tested.
+
+## Verdict
+
+The remainder is a limit of locks that are not durable. It was first proposed as legal, but a kill is no error that changes nothing, and ext4 has no such case.
+
+Take two runs in which node 0 holds a lock and is fenced, and the lock server and node 1 then crash. In one, node 1 has taken and released the lock before. A grant writes nothing to a disk,
+so every surviving process and the volume are the same in both runs. The holder must not continue in that one, so it does not in either.
+The premise could be removed by a durable record of each file that is locked while any node is absent. That would put a flush into `flock` for as long as one machine is down, and was not built.
+NFS gives up more: `nfs4_lock_expired` in `fs/nfs/nfs4proc.c` of Linux 6.12 marks every lock of an expired lease as lost, since `recover_lost_locks` is off by default.
+
+`UnprovableLockTest` replaces the expected failure with both runs. The holder is killed in each, and the lock is free afterwards.

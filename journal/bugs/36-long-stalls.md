@@ -35,3 +35,8 @@ The only timeout of 1 s in a move, that of the remount in `MoveFollower`, was su
 On real processes, a node was paused and the coordinator was killed 0.4, 0.7, 1.2, 1.7 or 1.9 s later. A reader stalled for
 2.08 to 2.31 s. In the [lock load](24-uncontended-lock-lost.md#independent-check), 116 faults of lock servers never fenced the node without a fault.
 `SilentNodeTest` is as strict as the tests that it replaced, but runs in simulated time.
+
+## Verdict
+
+It stays open, with its expected failure. Limiting the bound of 3 s to failed nodes was proposed and rejected: the argument above shows only that a lease cannot enforce the bound.
+The test's stall is the sum of one revocation for each lock on the path, and work on the speed of handoffs may shorten it.

@@ -26,7 +26,7 @@ failed sync leaves them clean but unwritten. No test covers the second.
 With an intent log, an unwritable block failed every checkpoint, so the log filled. A checkpoint now logs up to 127 such
 blocks again, and advances. `ImageStoreTest.UnwritableBlockStaysInTheLogAndFailsNoWrite` failed without that.
 
-**Open:** a block that stays unwritable fails every commit in `group_sync` mode, and so stalls all nodes. A flush covers
+**Remainder:** a block that stays unwritable fails every commit in `group_sync` mode, and so stalls all nodes. A flush covers
 the writes of all connections, and that mode has no second place for the block. See the attempt below.
 Letting the flush succeed would lose data: a checkpoint would release the journal's only durable copy of the block. Failing it only for the block's writer would too,
 because a page can move to another node before it is flushed, and a replay relies on one flush for all nodes' writes.
@@ -62,3 +62,9 @@ The unwritable block is a real stall.
 A [prototype](../../experiments/cached_unwritable_blocks/changes.patch) keeps the unwritable block in the cache, and lets the flush succeed. The other node's deliveries then
 completed. But after both nodes had unmounted and the server was killed, a `chmod` that had returned was lost. That is worse than the stall.
 A fix needs a durable second place for the block, which the format of a raw device lacks.
+
+## Verdict
+
+The remainder is a stall that changes nothing, whereas the only alternative that was built lost a returned call. It is wider than on ext4, where one bad block need not stop unrelated calls.
+An image file with an intent log avoids it. A raw device has no log, so there the array must remap the block.
+`DiskErrorTest.CallsWaitWhileABlockIsUnwritableAndLoseNothing` replaces the expected failure. No call fails during the fault, all complete after it, and their results survive a kill of every process.

@@ -12,16 +12,10 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | --- | --- |
 | 7 | [A dead node process makes Postfix bounce mail](07-daemon-death-bounces-mail.md) |
 | 11 | [An older image or a second owner was accepted](11-older-image-and-ownership.md) |
-| 23 | [An absent node loses its open, unlinked files](23-open-file-of-an-absent-node.md) |
-| 24 | [A paused node lost locks that nobody had asked for](24-uncontended-lock-lost.md) |
 | 25 | [The new owner's `fchmod` gives EPERM](25-fchmod-after-remote-chown.md) |
 | 28 | [A machine with a stopped clock answers stale lookups](28-stopped-clock.md) |
 | 30 | [Getcwd gave ENOENT after a move](30-getcwd-after-move.md) |
-| 31 | [The filesystem under the image fills (partly fixed)](31-full-backing-store.md) |
 | 36 | [Overlapping faults stall for more than 3 s](36-long-stalls.md) |
-| 40 | [Five faults that hang or block a repair](40-five-hangs.md) |
-| 40 | [One broken link blocks a node, and a lock cycle over two files hangs](40-broken-link-and-lock-cycle.md) |
-| 40 | [One user's open, unlinked files fail others' unlinks](40-open-files-fill-the-orphan-table.md) |
 | 42 | [A server fault lost stores to a shared mapping](42-server-fault-loses-stores.md) |
 | 43 | [A node's failure leaves only some of its dirty pages](43-partial-write-back.md) |
 | 45 | [Data that is read into a shared mapping is lost](45-read-into-mapping.md) |
@@ -30,8 +24,6 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 59 | [Mounts inside the volume were detached](59-mounts-detached.md) |
 | 61 | [Mappings stayed stale on a paused node, or without the notifier](61-stale-pages.md) |
 | 67 | [Killing all of a node's processes hangs its callers](67-killed-service-hangs.md) |
-| 69 | [A failed flush failed all reads, and a failed discard fenced the node](69-failed-flush-and-discard.md) |
-| 77 | [The power fence turns off healthy machines](77-power-fence-hits-healthy-machine.md) |
 | 95 | [A small write of many segments is torn](95-torn-vectored-write.md) |
 | 123 | [`cp` and `sendfile` return zeros while the same mount rewrites the file](123-zeros-during-local-truncation.md) |
 | 141 | [`umount` gives EBUSY while watched files are removed elsewhere](141-eviction-keeps-mount-busy.md) |
@@ -70,9 +62,12 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 20 | [One file has several kernel inodes](20-several-kernel-inodes.md) |
 | 21 | [Writes of up to 256 KiB were split](21-torn-writes.md) |
 | 22 | [Freeing was not resumed](22-unfinished-freeing.md) |
+| 23 | [An absent node loses its open, unlinked files](23-open-file-of-an-absent-node.md) |
+| 24 | [A paused node lost locks that nobody had asked for](24-uncontended-lock-lost.md) |
 | 26 | [Two nodes hold one directory's flock](26-directory-flock.md) |
 | 27 | [`status` succeeded during an outage](27-status-during-outage.md) |
 | 29 | [Races fail for callers that the node cannot inspect](29-unidentified-callers.md) |
+| 31 | [The filesystem under the image fills](31-full-backing-store.md) |
 | 32 | [Nodes stayed with a hung block server after a failover](32-failover-from-hung-server.md) |
 | 33 | [A node with many mapped files did not rejoin](33-many-mapped-files.md) |
 | 34 | [Many callers take a node above 256 MiB](34-memory-of-many-callers.md) |
@@ -80,6 +75,9 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 37 | [Local clusters selected the same port](37-local-cluster-port-race.md) |
 | 38 | [Swapped `lock_servers` hung a node, and a FUSE abort gave exit code 0](38-swapped-servers-and-fuse-abort.md) |
 | 39 | [Daemons exited for transient faults, and ran on after permanent ones](39-daemon-exits.md) |
+| 40 | [Five faults that hang or block a repair](40-five-hangs.md) |
+| 40 | [One broken link blocks a node, and a lock cycle over two files hangs](40-broken-link-and-lock-cycle.md) |
+| 40 | [One user's open, unlinked files fail others' unlinks](40-open-files-fill-the-orphan-table.md) |
 | 41 | [A path led to another directory after a move](41-cached-entry-wrong-directory.md) |
 | 44 | [The former holder of a file lock ran on](44-former-lock-holder.md) |
 | 46 | [Writes to a fragmented, preallocated file read as zeros](46-preallocated-writes-lost.md) |
@@ -100,6 +98,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 65 | [A transaction waited for its own claims](65-reservation-livelock.md) |
 | 66 | [`fallocate` aborted a node with a 64 KiB journal](66-small-journal-abort.md) |
 | 68 | [Directories with a failed lookup were never evicted](68-directory-nodes-never-evicted.md) |
+| 69 | [A failed flush failed all reads, and a failed discard fenced the node](69-failed-flush-and-discard.md) |
 | 70 | [No node rejoined after the repair of an idle journal's header](70-idle-journal-header.md) |
 | 71 | [A blocked flock could not be interrupted while the block server was down](71-uninterruptible-flock.md) |
 | 72 | [Fsync confirms an append that a read error has lost](72-fsync-confirms-lost-append.md) |
@@ -107,6 +106,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 74 | [Mappings and sendfile returned zeros while another node grew the file](74-zeros-in-growing-file.md) |
 | 75 | [`ro` and `noexec` never reached sandboxed services](75-mount-flags-miss-other-namespaces.md) |
 | 76 | [Zero-padded numbers were octal](76-octal-numbers.md) |
+| 77 | [The power fence turns off healthy machines](77-power-fence-hits-healthy-machine.md) |
 | 78 | [Growth and shrinking made a directory unreadable](78-directory-too-deep.md) |
 | 79 | [A remote `chmod` was ignored while the file was being written](79-stale-mode-during-writes.md) |
 | 80 | [A moved directory gave ESTALE below a covering mount](80-move-below-covering-mount.md) |

@@ -133,14 +133,52 @@ TEST_F(DiskErrorTest, RestartsFailUntilAFlushHasSpaceAndCallsThenResume) {
 }
 
 // Full copy-on-write storage fails the flush of an overwrite.
-TEST_F(DiskErrorTest, ReadersContinueWhileAFlushHasNoSpace) {
-  start_cluster_with_child_server();
+TEST_F(DiskErrorTest, ReadersWaitWhileAFlushHasNoSpaceAndLoseNothing) {
+  Subprocess& server = start_cluster_with_child_server();
   disk->inject_fault({.operation = kFlush, .error = ENOSPC});
-  start_write(get_mount(0) / "new");
+  const BackgroundCall writer = start_write(get_mount(0) / "new");
+  expect_server_failure(server, "No space left on device");
+  const BackgroundCall reader = start_call([this] {
+    EXPECT_EQ(read_file(get_mount(1) / "file"), "data");
+    return 0;
+  });
+  EXPECT_EQ(wait_for_result(reader, 3s), kStillBlocked);  // Longer than a lease.
+  disk->clear_fault();
+  start_block_server();
+  EXPECT_EQ(wait_for_result(reader, 60s), 0);
+  ASSERT_EQ(wait_for_result(writer, 60s), 0);
+  for (const char* name : {"file", "other", "new"}) {
+    EXPECT_EQ(read_file(get_mount(1) / name), "data");
+  }
+}
+
+TEST_F(DiskErrorTest, CallsWaitWhileABlockIsUnwritableAndLoseNothing) {
+  constexpr size_t kFileCount = 100;
+  start_cluster_on_disk();
+  const Path directory = get_mount(1) / "unrelated";
+  std::filesystem::create_directory(directory);
+  const uint64_t address = get_status(get_mount(0) / "file").st_ino * kSectorBytes;
+  disk->inject_fault({.operation = kWrite, .begin = address, .end = address + kSectorBytes});
+  const BackgroundCall mode_change =
+      start_call([this] { return get_errno(chmod((get_mount(0) / "file").c_str(), 0600)); });
   ASSERT_TRUE(wait_for_failed_operation());
-  const int result = wait_for_result(start_read(get_mount(1) / "file"));
-  ASSERT_THAT(result, testing::AnyOf(0, kStillBlocked));
-  EXPECT_INTERMITTENT_BUG(31, result == 0);
+  const BackgroundCall writer = start_call([directory] {
+    for (size_t index = 0; index < kFileCount; ++index) {
+      write_file(directory / std::to_string(index), "data");
+    }
+    return 0;
+  });
+  EXPECT_THAT(wait_for_result(writer, 3s), testing::AnyOf(0, kStillBlocked));
+  disk->clear_fault();
+  ASSERT_EQ(wait_for_result(mode_change, 60s), 0);
+  ASSERT_EQ(wait_for_result(writer, 60s), 0);
+
+  kill_processes(list_process_names());
+  restart_processes();
+  EXPECT_EQ(get_status(get_mount(1) / "file").st_mode & ALLPERMS, 0600);
+  for (size_t index = 0; index < kFileCount; ++index) {
+    EXPECT_EQ(read_file(directory / std::to_string(index)), "data");
+  }
 }
 
 TEST_F(DiskErrorTest, FailedDiscardFencesNoNode) {

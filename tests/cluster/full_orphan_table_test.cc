@@ -15,5 +15,22 @@ TEST_F(FullOrphanTableTest, OpenUnlinkedFilesPreventNoUnlinkOfAClosedFile) {
       0);
 }
 
+// The unlink first waits 10 leases for an entry of the table.
+TEST_F(FullOrphanTableTest, EnospcForTheUnlinkOfAFurtherOpenFileChangesNothing) {
+  std::optional<std::promise<void>> release_signal = fill_orphan_table();
+  const Path path = get_mount(0) / "filler";
+  const FileDescriptor file = open_file(path, O_RDONLY);
+  const struct stat old_status = get_status(file);
+  ASSERT_EQ(get_errno(unlink(path.c_str())), ENOSPC);
+  const struct stat new_status = get_status(path);
+  EXPECT_EQ(new_status.st_ino, old_status.st_ino);
+  EXPECT_EQ(new_status.st_nlink, 1);
+  EXPECT_EQ(new_status.st_ctim.tv_nsec, old_status.st_ctim.tv_nsec);
+  EXPECT_TRUE(read_contents(file) == std::string(old_status.st_size, 'x'));
+
+  release_signal.reset();
+  EXPECT_EQ(get_errno(unlink(path.c_str())), 0);
+}
+
 }  // namespace
 }  // namespace tandemfs

@@ -1,4 +1,4 @@
-// Lock requests that must not wait for ever.
+// Lock requests that must not wait for ever, and the documented limits of that.
 
 #include "known_bugs/fault_fixture.h"
 #include "known_bugs/tcp_proxy.h"
@@ -56,6 +56,71 @@ TEST_F(LockProgressTest, CycleOverThreeFilesAndTwoNodesGivesEdeadlk) {
   std::ranges::transform(calls, results.begin(),
                          [](const BackgroundCall& call) { return wait_for_result(call, 3s); });
   EXPECT_THAT(results, testing::UnorderedElementsAre(0, 0, EDEADLK));
+}
+
+TEST_F(LockProgressTest, CallsWaitWhileNoLockServerReachesAllNodesAndLoseNothing) {
+  constexpr size_t kDirectoryCount = 100;  // Enough inodes to need a shard of each server.
+  start_cluster({.node_count = 1, .lock_server_count = 2});
+  const std::vector<Endpoint> servers = read_cluster_config().lock_servers;
+  std::list<TcpProxy> proxies;
+  std::vector<Endpoint> proxy_endpoints;
+  for (const size_t index : {0, 1}) {
+    std::vector<Endpoint> endpoints = servers;
+    endpoints[index] =
+        proxies.emplace_back(Endpoint{servers[index].host, 0}, servers[index]).get_endpoint();
+    proxy_endpoints.push_back(endpoints[index]);
+    start_node(1 + index, {format_lock_servers_flag(endpoints)});
+    ASSERT_TRUE(wait_for_mount(1 + index));
+  }
+  proxies.clear();
+  const BackgroundCall call = start_call([this] {
+    for (size_t index = 0; index < kDirectoryCount; ++index) {
+      if (mkdir((get_mount(1 + index % 2) / std::to_string(index)).c_str(), 0700) != 0) {
+        return errno;
+      }
+    }
+    return 0;
+  });
+  EXPECT_THAT(wait_for_result(call), testing::AnyOf(0, kStillBlocked));
+  for (const size_t index : {0, 1}) {
+    proxies.emplace_back(proxy_endpoints[index], servers[index]);
+  }
+  ASSERT_EQ(wait_for_result(call, 60s), 0);
+  EXPECT_THAT(list_names(get_mount(0)), testing::SizeIs(kDirectoryCount));
+}
+
+// The kernel gives a process another owner id on each mount, so the cycle is invisible.
+TEST_F(LockProgressTest, CycleThroughTwoMountsOfEachProcessWaitsUntilASignal) {
+  constexpr const char* kScript = R"(
+import fcntl, os, signal, sys, time
+first_path, second_path, own_marker, other_marker = sys.argv[1:]
+first, second = open(first_path, "a"), open(second_path, "a")
+fcntl.lockf(first, fcntl.LOCK_EX)
+signal.signal(signal.SIGUSR1, lambda *_: sys.exit(3))
+os.mkdir(own_marker)
+while not os.path.exists(other_marker):
+    time.sleep(0.01)
+fcntl.lockf(second, fcntl.LOCK_EX)
+os.mkdir(own_marker + "-has-both"))";
+  start_cluster({.node_count = 2, .lock_server_count = 1});
+  const auto make_command = [&](const char* first_name, const char* second_name) {
+    return CommandLine{"python3",
+                       "-c",
+                       kScript,
+                       get_mount(0) / first_name,
+                       get_mount(1) / second_name,
+                       get_directory() / first_name,
+                       get_directory() / second_name};
+  };
+  Subprocess first(make_command("a", "b"));
+  Subprocess second(make_command("b", "a"));
+  const auto has_marker = [&](const char* name) { return fs::exists(get_directory() / name); };
+  ASSERT_TRUE(wait_until([&] { return has_marker("a") && has_marker("b"); }));
+  EXPECT_FALSE(
+      wait_until([&] { return has_marker("a-has-both") || has_marker("b-has-both"); }, 2s));
+  first.send_signal(SIGUSR1);
+  EXPECT_EQ(first.wait_for_exit(60s).exit_code, 3);
+  EXPECT_EQ(second.wait_for_exit(60s).exit_code, 0);
 }
 
 }  // namespace

@@ -33,6 +33,27 @@ TEST_P(LateUnmountTest, PowerFenceSparesANodeThatStoppedAfterTheLockServers) {
 
 INSTANTIATE_TEST_SUITE_P(Abandonment, LateUnmountTest, testing::Bool());
 
+// Node 1 has exited and node 2 is only paused, but neither has changed anything outside its
+// machine.
+TEST_F(PowerFenceTest, NodeThatStoppedWhileAllServersWereDownIsTreatedAsAFrozenOne) {
+  configure_power_fence(R"(echo "$1" >>"$0")", "");
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  for (const size_t node : {1, 2}) {
+    start_node(node);
+    ASSERT_TRUE(wait_for_mount(node));
+    write_file(get_mount(node) / std::to_string(node), "data");
+  }
+  terminate_process("lock-0");
+  terminate_process("block");
+  terminate_process("node-1");
+  pause_process("node-2");
+  restart_processes();
+  for (const char* node : {"1", "2"}) {
+    EXPECT_EQ(read_file(get_mount(0) / node), "data");
+    EXPECT_THAT(read_file(record_path), testing::HasSubstr(node));
+  }
+}
+
 TEST_F(PowerFenceTest, SparesANodeThatStoppedWhileOnlyTheBlockServerWasDown) {
   configure_power_fence(R"(echo "$1" >>"$0")", "lease = '4s'");
   start_cluster({.node_count = 1, .lock_server_count = 1});

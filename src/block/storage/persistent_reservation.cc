@@ -40,7 +40,10 @@ class Registrant {
     }
     Registrant registrant(image, std::move(descriptor), compute_reservation_key(local));
     registrant.was_holder_ = registrant.reserve().has_value();
-    TRY(registrant.set_key(registrant.key_));
+    // If one path is down, device-mapper unregisters all, which would end the reservation.
+    if (!registrant.was_holder_) {
+      TRY(registrant.set_key(registrant.key_));
+    }
     return registrant;
   }
 
@@ -57,7 +60,9 @@ class Registrant {
     TRY(run_ioctl(
         "IOC_PR_PREEMPT_ABORT", IOC_PR_PREEMPT_ABORT,
         pr_preempt{.old_key = key_, .new_key = holder_key, .type = kReservationType, .flags = 0}));
-    TRY(set_key(key_));  // The other paths of this host are among them if the keys are equal.
+    if (holder_key == key_) {  // The other paths of this host were among them.
+      TRY(set_key(key_));
+    }
     return reserve();
   }
 

@@ -1,0 +1,57 @@
+// What a node loses while it is fenced. See "Limits" in docs/posix.md.
+
+#include "cluster/local_cluster.h"
+
+namespace tandemfs {
+namespace {
+
+using AbsentNodeTest = ClusterTest;
+
+TEST_F(AbsentNodeTest, UnlinkedFileWhoseSpaceWasNeededGivesEstaleAndChangesNothing) {
+  start_cluster({.node_count = 2, .lock_server_count = 1, .volume_size = "32M"});
+  write_file(get_mount(0) / "file", std::string(4 * kMebibyte, 'o'));
+  const FileDescriptor file = open_file(get_mount(1) / "file", O_RDWR);
+  std::filesystem::remove(get_mount(0) / "file");
+  const FileDescriptor filler = open_file(get_mount(0) / "filler", O_WRONLY | O_CREAT);
+  pause_process("node-1");
+  const std::string block(256 * kKibibyte, 'n');
+  size_t filler_bytes = 0;
+  while (try_write(filler, block) == 0) {
+    filler_bytes += block.size();
+  }
+  signal_process("node-1", SIGCONT);
+  char byte = 0;
+  EXPECT_EQ(get_errno(read(file.get(), &byte, 1)), ESTALE);
+  EXPECT_EQ(try_write(file, "late"), ESTALE);
+  EXPECT_EQ(get_errno(ftruncate(file.get(), 0)), ESTALE);
+  EXPECT_TRUE(read_file(get_mount(1) / "filler") == std::string(filler_bytes, 'n'));
+}
+
+// The parameter is whether the other node has taken the lock. No survivor can tell.
+class UnprovableLockTest : public ClusterTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(UnprovableLockTest, HolderIsKilledAfterACrashOfTheLockServerAndAnotherNode) {
+  start_cluster({.node_count = 2, .lock_server_count = 1});
+  const Path marker = get_directory() / "locked";
+  Subprocess holder({"flock", get_mount(0) / "lock", "sh", "-c", R"(touch "$0"; cat)", marker});
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(marker); }));
+  pause_process("node-0");
+  ASSERT_TRUE(wait_until_node_is_absent(0));
+  if (GetParam()) {
+    run_checked_command({"flock", get_mount(1) / "lock", "true"});
+  }
+  kill_processes({"lock-0", "node-1"});
+  std::optional<Subprocess> server(make_tandemfs_command(
+      {"lock-server", "--id", "0", "--config", get_config_path(), "--metrics-address", "off"}));
+  signal_process("node-0", SIGCONT);
+  write_file(get_mount(0) / "file", "served");
+  EXPECT_EQ(holder.wait_for_exit().exit_code, 128 + SIGKILL);
+  run_checked_command({"flock", get_mount(0) / "lock", "true"});
+  server.reset();
+  restart_processes();
+}
+
+INSTANTIATE_TEST_SUITE_P(Contention, UnprovableLockTest, testing::Bool());
+
+}  // namespace
+}  // namespace tandemfs
