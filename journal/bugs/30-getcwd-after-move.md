@@ -20,8 +20,8 @@ The revalidation no longer fails; see `59-mounts-detached.md`. Where it still do
 dentry after 50 ms and after 1 s. Of two dentries, the unused one is dropped. If both are in use the older
 gets the name, the other gets only the right parent, and its subdirectories move to the older one.
 
-Still open: `getcwd` sends no request, so it gives the old path on a paused node
-(`KernelDirectoryStateTest.WorkingDirectoryHasNoOldPathOnAPausedNode`) and while two mounts move directories
+`getcwd` sends no request, so it still gives the old path on a paused node
+and while two mounts move directories
 at once. A process that is in the younger of two used dentries gets ENOENT.
 
 ## Test
@@ -43,6 +43,20 @@ See `59-mounts-detached.md`.
 ## Failed attempts and wrong guesses
 
 None.
+
+## Verdict on `getcwd`: a limit
+
+In Linux 6.1 and 6.12 the system call (`fs/d_path.c`) gives ENOENT if `d_unlinked` is true, and otherwise the names of `prepend_path`. It calls no filesystem.
+
+| Case | Test |
+| --- | --- |
+| The old path on a paused node | `DirectoryLimitsTest.WorkingDirectoryHasItsOldPathWhileTheNodeIsPaused` |
+| ENOENT in a directory that was entered during its move | `DirectoryLimitsTest.DirectoryThatIsEnteredDuringItsMoveHasNoPathUntilItIsEnteredAgain` |
+| A wrong path for a while after concurrent moves | `ReusedDirectoryNameTest.DescriptorsGetTheirPathsAfterConcurrentMovesOnTwoNodes` |
+| The same after quick local moves by several threads | `ReusedDirectoryNameTest.WrongPathAfterRandomMovesByManyThreadsIsCorrected` |
+
+The kernel does not force the last case directly. A LOOKUP does not name the dentry that it revalidates, so the helper thread checks dentries that
+may have been unhashed, and that check can race with the next local move ([162](162-helper-undoes-local-move.md)).
 
 ## Independent check
 
