@@ -12,16 +12,11 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | --- | --- |
 | 7 | [A dead node process makes Postfix bounce mail](07-daemon-death-bounces-mail.md) |
 | 11 | [An older image or a second owner was accepted](11-older-image-and-ownership.md) |
-| 25 | [The new owner's `fchmod` gives EPERM](25-fchmod-after-remote-chown.md) |
 | 28 | [A machine with a stopped clock answers stale lookups](28-stopped-clock.md) |
-| 30 | [Getcwd gave ENOENT after a move](30-getcwd-after-move.md) |
 | 36 | [Overlapping faults stall for more than 3 s](36-long-stalls.md) |
 | 42 | [A server fault lost stores to a shared mapping](42-server-fault-loses-stores.md) |
 | 43 | [A node's failure leaves only some of its dirty pages](43-partial-write-back.md) |
 | 45 | [Data that is read into a shared mapping is lost](45-read-into-mapping.md) |
-| 55 | [A moved directory listed as empty](55-live-directory-dead.md) |
-| 58 | [Wrong directory attributes, and replaced ACLs](58-directory-attributes-and-acls.md) |
-| 59 | [Mounts inside the volume were detached](59-mounts-detached.md) |
 | 61 | [Mappings stayed stale on a paused node, or without the notifier](61-stale-pages.md) |
 | 67 | [Killing all of a node's processes hangs its callers](67-killed-service-hangs.md) |
 | 95 | [A small write of many segments is torn](95-torn-vectored-write.md) |
@@ -30,7 +25,6 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 163 | [On Linux 6.1, `read` missed its buffer if another thread forked](163-read-during-fork.md) |
 | 169 | [A backup does not mount beside a waiting node](169-copy-refused-beside-waiting-node.md) |
 | 170 | [A waiting node was admitted to an older image](170-waiting-node-admitted-to-older-image.md) |
-| 171 | [A killed `rmdir` or `rename` detaches mounts on Linux 6.1 and 6.12](171-killed-removal-detaches-mounts.md) |
 | 183 | [`sendfile` beside a `link` into the root stalls for 12 s](183-sendfile-waits-for-root-lock.md) |
 | 196 | [A path reaches the empty directory while a disconnected mount is replaced](196-replaced-mount-gives-enoent.md) |
 | 197 | [An inotify watch misses a write through another name](197-watch-misses-other-name.md) |
@@ -64,9 +58,11 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 22 | [Freeing was not resumed](22-unfinished-freeing.md) |
 | 23 | [An absent node loses its open, unlinked files](23-open-file-of-an-absent-node.md) |
 | 24 | [A paused node lost locks that nobody had asked for](24-uncontended-lock-lost.md) |
+| 25 | [The new owner's `fchmod` gives EPERM](25-fchmod-after-remote-chown.md) |
 | 26 | [Two nodes hold one directory's flock](26-directory-flock.md) |
 | 27 | [`status` succeeded during an outage](27-status-during-outage.md) |
 | 29 | [Races fail for callers that the node cannot inspect](29-unidentified-callers.md) |
+| 30 | [Getcwd gave ENOENT after a move](30-getcwd-after-move.md) |
 | 31 | [The filesystem under the image fills](31-full-backing-store.md) |
 | 32 | [Nodes stayed with a hung block server after a failover](32-failover-from-hung-server.md) |
 | 33 | [A node with many mapped files did not rejoin](33-many-mapped-files.md) |
@@ -89,8 +85,11 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 52 | [A failed `open(O_TRUNC)` emptied the file](52-failed-open-truncates.md) |
 | 53 | [User 0 without capabilities opened other users' files](53-root-without-capabilities.md) |
 | 54 | [A mount with `-o ro` accepted writes at first](54-read-only-mount-was-writable.md) |
+| 55 | [A moved directory listed as empty](55-live-directory-dead.md) |
 | 56 | [A listing across a fence omitted the target of a rename](56-fenced-listing-omits-target.md) |
 | 57 | [Spurious errors around symbolic links and repeated lookups](57-miscounted-restart.md) |
+| 58 | [Wrong directory attributes, and replaced ACLs](58-directory-attributes-and-acls.md) |
+| 59 | [Mounts inside the volume were detached](59-mounts-detached.md) |
 | 60 | [Two processes held one exclusive lock](60-two-lock-holders.md) |
 | 62 | [Open, unlinked files were freed after a block server restart](62-reloaded-orphans-freed-early.md) |
 | 63 | [Five small wrong answers](63-small-differences.md) |
@@ -194,6 +193,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 166 | [A restart failed overwrites from another PID namespace](166-restart-fails-writes-from-another-namespace.md) |
 | 167 | [A preloaded rename reports its control file to inotify](167-control-file-in-inotify.md) |
 | 168 | [After a rejoin, a walk missed the mount below a moved directory](168-walk-misses-mount-after-rejoin.md) |
+| 171 | [A killed `rmdir` or `rename` detaches mounts on Linux 6.1 and 6.12](171-killed-removal-detaches-mounts.md) |
 | 172 | [A rejoining node kept a byte range that another node had locked](172-partial-proposal-gives-two-holders.md) |
 | 173 | [On Linux 6.1, `read` missed its buffer if the forking thread had exited](173-read-beside-exited-thread.md) |
 | 174 | [A mount hung if its original path no longer led to it](174-moved-mount-hangs.md) |
