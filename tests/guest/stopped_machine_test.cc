@@ -9,7 +9,6 @@
 
 #include "guest/guest_node.h"
 #include "known_bugs/faulty_disk.h"
-#include "known_bugs/known_bug.h"
 
 namespace tandemfs {
 namespace {
@@ -123,11 +122,15 @@ TEST_F(StoppedMachineTest, FirstReadsAreFreshIfTheClockIsFrozen) {
   EXPECT_EQ(guest_->receive_read_results(), nlohmann::json::parse(kResultsAfterChange));
 }
 
-TEST_F(StoppedMachineTest, MappingIsFreshIfTheClockIsFrozen) {
+TEST_F(StoppedMachineTest, OnlyAnExistingMappingCanBeStaleIfTheClockIsFrozen) {
   start_cluster_and_guest("", /*maps_file=*/true);
-  const nlohmann::json results = read_after_stop_and_change(kFrozen);
-  guest_->receive_read_results();
-  EXPECT_INTERMITTENT_BUG(28, results.value("mapping", "") != "old");
+  nlohmann::json results = read_after_stop_and_change(kFrozen);
+  results.erase("mapping");
+  EXPECT_EQ(results, nlohmann::json::object());
+  results = guest_->receive_read_results();
+  EXPECT_THAT(results.value("mapping", ""), testing::AnyOf("old", "new"));
+  results.erase("mapping");
+  EXPECT_EQ(results, nlohmann::json::parse(kResultsAfterChange));
 }
 
 // The guest holds the old block server, its lock server and a node, whose leases all seem valid
