@@ -26,6 +26,7 @@ enum class PlantedBug {
   kReplayIgnoresConversion,
   kConvertWithoutTombstones,
   kSkipAdmissionConfirmation,
+  kSkipChangeCount,
 };
 
 #ifdef TANDEMFS_PLANTED_BUGS

@@ -173,7 +173,7 @@ Task<Status> Directory::set_modification_time(int64_t time_ns) const {
     const CollectedChanges changes = CO_TRY(co_await collect_shared_changes(*this, root));
     end_shared_period(*transaction_, root, changes.summary);
   }
-  root.change_time_ns = compute_next_time_ns(inode, root.change_time_ns);
+  root.change_time_ns = inode.change_time_ns;
   root.modification_time_ns = time_ns;
   root.store(*transaction_);
   co_return {};

@@ -86,7 +86,8 @@ Task<Status> apply_attribute_changes(Transaction& transaction, Inode& inode,
       changes.gid.value_or(inode.gid) != inode.gid) {
     prepare_owner_change(transaction, inode.id);
   }
-  inode.change_time_ns = get_wall_time_ns();
+  const bool is_touch = changes.modification_time_ns == AttributeChanges::kCurrentTime;
+  CO_TRY(co_await update_change_time(transaction, inode, /*may_reset=*/is_touch));
   const auto resolve_time = [&](int64_t time_ns) {
     return time_ns == AttributeChanges::kCurrentTime ? inode.change_time_ns : time_ns;
   };

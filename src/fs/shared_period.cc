@@ -18,6 +18,9 @@ constexpr Duration kIdleTimeout = std::chrono::milliseconds(400);
 constexpr uint64_t kMaxChangeCount = 4'000;
 
 int64_t get_count_offset_ns(const ChangeSummary& summary) {
+  if (is_bug_planted(PlantedBug::kSkipChangeCount)) {
+    return 0;
+  }
   return static_cast<int64_t>(std::min(summary.change_count, kMaxChangeCount)) * kMinTimeStepNs;
 }
 

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "fs/data_change.h"
+#include "fs/directory.h"
 #include "fs/permissions.h"
 
 namespace tandemfs {
@@ -96,7 +97,7 @@ Task<Status> apply_xattr_change(Transaction& transaction, Inode& inode, const Xa
   }
   CO_TRY(co_await store_xattrs(transaction, inode, std::move(xattrs)));
   inode.mode = change.mode.value_or(inode.mode);
-  inode.change_time_ns = get_wall_time_ns();
+  CO_TRY(co_await update_change_time(transaction, inode));
   inode.store(transaction);
   co_return {};
 }

@@ -165,6 +165,20 @@ TEST_F(SharedPeriodTest, ChangesDuringContinuousStatsAdvanceTheTime) {
   });
 }
 
+TEST_F(SharedPeriodTest, ChangesOfModeAndOfEntriesAdvanceTheChangeTimeWithAnyClock) {
+  int64_t time_ns = get_attributes(0, directory).change_time_ns;
+  const auto expect_later_time = [&] {
+    const int64_t previous_ns = std::exchange(time_ns, get_attributes(0, directory).change_time_ns);
+    EXPECT_GE(time_ns, previous_ns + 1000);
+  };
+  for (const uint32_t node : {kSlowNode, kFastNode, kSlowNode}) {
+    ASSERT_TRUE(set_attributes(node, directory, {.mode = 0700 + node}));
+    expect_later_time();
+    run(0, create_entries(0));
+    expect_later_time();
+  }
+}
+
 TEST_F(SharedPeriodTest, FailedCallsChangeNoAttribute) {
   const Attributes expected = get_attributes(0, directory);
   EXPECT_EQ(get_error(create(1, directory, make_name(0))), EEXIST);
