@@ -11,8 +11,6 @@
 namespace tandemfs {
 namespace {
 
-// A thread's history outlives the thread if its last request was a lookup.
-constexpr size_t kMaxHistoryCount = 65536;
 constexpr Duration kRestartedCreateLifetime = std::chrono::seconds(10);
 // One without the parent's i_rwsem, and one with it.
 constexpr int kMaxCreateLookupCount = 2;
@@ -29,16 +27,9 @@ bool may_be_same_call(const std::string& first, const std::string& second) {
 
 }  // namespace
 
-RenameGuard::History& RenameGuard::find_or_create_history(pid_t thread_id) {
-  if (histories_.size() >= kMaxHistoryCount && !histories_.contains(thread_id)) {
-    histories_.clear();
-  }
-  return histories_[thread_id];
-}
-
 Status RenameGuard::begin_lookup(pid_t thread_id, EntryName entry) {
   const bool is_known = histories_.contains(thread_id);
-  History& history = find_or_create_history(thread_id);
+  History& history = histories_[thread_id];
   history.has_unknown_start = !is_known;
   // The kernel repeats a failed revalidation as a fresh lookup within the same call.
   const bool is_adjacent = !std::exchange(history.has_permission_check, false);
@@ -177,7 +168,7 @@ tl::unexpected<Error> RenameGuard::restart_lookup(pid_t thread_id) {
 }
 
 void RenameGuard::record_permission_check(pid_t thread_id) {
-  find_or_create_history(thread_id).has_permission_check = true;
+  histories_[thread_id].has_permission_check = true;
 }
 
 bool RenameGuard::is_restarted(pid_t thread_id) const {

@@ -19,11 +19,10 @@
 // The kernel restarts a call after one ESTALE and passes a second to the caller, so this class
 // restarts a call only if no other reply is correct. See journal/fuse-adapter.md.
 
-#include <boost/unordered/unordered_flat_map.hpp>
-
 #include "fs/file_system.h"
 #include "fuse/node_table.h"
 #include "fuse/system_call.h"
+#include "fuse/thread_map.h"
 
 namespace tandemfs {
 
@@ -134,7 +133,6 @@ class RenameGuard {
     RestartedCreate restarted_create;
   };
 
-  History& find_or_create_history(pid_t thread_id);
   Task<Status> check_history(pid_t thread_id, History history, std::optional<InodeId> inode);
   // Returns the error that restarts the call of the thread's current lookup.
   tl::unexpected<Error> restart_lookup(pid_t thread_id);
@@ -151,7 +149,7 @@ class RenameGuard {
 
   FileSystem& file_system_;
   NodeTable& nodes_;
-  boost::unordered_flat_map<pid_t, History> histories_;
+  ThreadMap<History> histories_;
   uint64_t lookup_count_ = 0;
   bool is_move_in_progress_ = false;
 };

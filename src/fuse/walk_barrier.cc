@@ -13,8 +13,6 @@ constexpr Duration kThreadTimeout = std::chrono::seconds(2);
 // Far more CPU time than a thread needs from a reply to its next use of a dentry. A virtual machine
 // can count the time for which its processor is descheduled.
 constexpr uint64_t kMaxStepTimeNs = 200'000'000;
-// An entry outlives its thread if the last request was a GETATTR.
-constexpr size_t kMaxThreadCount = 4096;
 
 uint64_t read_cpu_time_ns(pid_t thread_id) {
   return std::strtoull(read_thread_file(thread_id, "schedstat").c_str(), nullptr, 10);
@@ -31,9 +29,6 @@ Task<> WalkBarrier::enter_directory(pid_t thread_id, NodeId directory) {
   // The rename can wait for a helper thread.
   while (closed_directories_.contains(directory) && !is_own_thread(thread_id)) {
     co_await directories_opened_.wait();
-  }
-  if (directories_.size() >= kMaxThreadCount) {
-    directories_.clear();
   }
   directories_[thread_id] = directory;
 }

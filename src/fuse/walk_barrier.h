@@ -9,11 +9,11 @@
 // all of its kernel locks by then, so it never waits for a delayed caller.
 
 #include <array>
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
 
 #include "base/result.h"
 #include "fuse/node_table.h"
+#include "fuse/thread_map.h"
 #include "runtime/task_scope.h"
 #include "runtime/wait.h"
 
@@ -40,7 +40,7 @@ class WalkBarrier {
   Task<> open_directories(Parents parents);
 
   // The directory in which each thread may be about to use a dentry.
-  boost::unordered_flat_map<pid_t, NodeId> directories_;
+  ThreadMap<NodeId> directories_;
   std::multiset<NodeId> closed_directories_;
   WaitQueue directories_opened_;
   TaskScope tasks_;
