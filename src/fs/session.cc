@@ -3,6 +3,7 @@
 #include "base/counter.h"
 #include "base/planted_bug.h"
 #include "fs/block_io.h"
+#include "fs/move_watcher.h"
 #include "fs/permission_subscriber.h"
 #include "fs/size_subscriber.h"
 
@@ -134,7 +135,17 @@ Task<bool> Session::handle_shortage() const {
   co_return !co_await release_space_for_shortage();
 }
 
+void Session::handle_contention(ResourceId resource) {
+  if (move_watcher != nullptr) {
+    move_watcher->handle_contention(resource);
+  }
+}
+
 Task<bool> Session::handle_broadcast(ResourceId resource, uint64_t argument) {
+  if (get_resource_class(resource) == ResourceClass::kMove) {
+    return move_watcher != nullptr ? move_watcher->handle_announcement(argument)
+                                   : LockOwner::handle_broadcast(resource, argument);
+  }
   if (argument == kShortageNotice) {
     return handle_shortage();
   }

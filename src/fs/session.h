@@ -16,6 +16,8 @@
 
 namespace tandemfs {
 
+class MoveWatcher;
+
 // A directory's inode number and the hash of a name in it.
 using NameKey = std::pair<uint64_t, uint64_t>;
 
@@ -54,6 +56,7 @@ class Session final : LockOwner {
   std::unique_ptr<Ledger> ledger;
   // That of the LedgerService of `ledger`, while it exists.
   std::function<Task<bool>()> release_space_for_shortage;
+  MoveWatcher* move_watcher = nullptr;  // Set while that has guards of this session.
   // The changes of names that no caller may see before they are durable.
   ChangeSequences<NameKey> hidden_name_changes;
   DirectoryHints hints;
@@ -82,6 +85,7 @@ class Session final : LockOwner {
   bool is_dirty(ResourceId resource) override;
   Task<> write_back(ResourceId resource) override;
   bool is_referenced(ResourceId resource) override;
+  void handle_contention(ResourceId resource) override;
   Task<bool> handle_broadcast(ResourceId resource, uint64_t argument) override;
   bool is_evicted_value_useful(ResourceId resource, const LockCache& cache) override;
   std::optional<uint64_t> validate_value(ResourceId resource, ByteSpan value) override;

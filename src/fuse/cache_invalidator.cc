@@ -4,6 +4,7 @@
 #include <sys/mount.h>
 #include <sys/stat.h>
 
+#include "base/counter.h"
 #include "fuse/blocking_call.h"
 #include "fuse/mount.h"
 
@@ -18,6 +19,8 @@ constexpr uint64_t kPinnedRetryCount = 3;
 // An entry invalidation can wait for the directory lock of the very caller that is short of space.
 // The timeout counts intervals of kBatchDelay, so that a pause of this process does not use it up.
 constexpr int kMaxEvictionIntervalCount = 50;
+
+Counter excess_eviction_count("fuse.excess_node_evictions");
 
 std::counting_semaphore<> remount_thread_slots(1);
 std::counting_semaphore<> refresh_thread_slots(kMaxMountPointCount);
@@ -60,9 +63,17 @@ CacheInvalidator::CacheInvalidator(NodeTable& nodes, Notifier& notifier, const M
 }
 
 void CacheInvalidator::enforce_node_limit() {
-  if (nodes_.get_node_count() > max_node_count_) {
+  retained_node_count_ = std::min(retained_node_count_, nodes_.get_node_count());
+  if (has_excess_nodes()) {
     has_evictions_.set();
   }
+}
+
+// An eviction takes time in proportion to all nodes, including those that an inotify watch or a
+// descriptor keeps. It is therefore repeated only after growth in proportion to those.
+bool CacheInvalidator::has_excess_nodes() const {
+  const size_t pinned_count = std::max(retained_node_count_, max_node_count_) - max_node_count_;
+  return nodes_.get_node_count() > max_node_count_ + pinned_count + pinned_count / 8;
 }
 
 void CacheInvalidator::evict_unlinked_inode(InodeId inode) {
@@ -114,7 +125,11 @@ Task<> CacheInvalidator::run_evictions() {
     const std::vector<InodeId> inodes = std::exchange(unlinked_inodes_, {});
     retried_inodes_.insert(inodes.begin(), inodes.end());
     co_await evict_unlinked_nodes(find_nodes(inodes));
-    co_await evict_excess_nodes();
+    if (has_excess_nodes()) {
+      excess_eviction_count.add();
+      co_await evict_excess_nodes();
+      retained_node_count_ = nodes_.get_node_count();
+    }
   }
 }
 
@@ -214,9 +229,6 @@ std::vector<NodeId> CacheInvalidator::find_nodes(const std::vector<InodeId>& ino
 std::vector<NodeId> CacheInvalidator::select_excess_nodes() {
   const size_t node_count = nodes_.get_node_count();
   std::vector<NodeId> ids;
-  if (node_count <= max_node_count_) {
-    return ids;
-  }
   // Going below the limit makes batches large and rare.
   const size_t excess_count = node_count - max_node_count_ + max_node_count_ / 64;
   for (size_t index = 0; index < excess_count * 2 && index < node_count; ++index) {

@@ -45,12 +45,17 @@ MoveFollower::MoveFollower(FileSystem& file_system, NodeTable& nodes, DentryMove
   file_system_.get_move_watcher().add_follower(follower_);
 }
 
-MoveFollower::~MoveFollower() { file_system_.get_move_watcher().remove_follower(follower_); }
+MoveFollower::~MoveFollower() {
+  MoveWatcher& watcher = file_system_.get_move_watcher();
+  watcher.remove_follower(follower_);
+  for (const InodeId directory : watches_) {
+    watcher.remove_watch(directory);
+  }
+}
 
 void MoveFollower::watch_node(const KernelNode& node, bool is_restored) {
-  if (const auto [watch, is_new] = watches_.try_emplace(node.inode); is_new) {
-    watch->second.spawn(
-        file_system_.get_move_watcher().watch_directory(node.inode, follower_, is_restored));
+  if (watches_.insert(node.inode).second) {
+    file_system_.get_move_watcher().add_watch(node.inode, is_restored);
   }
 }
 
@@ -59,7 +64,9 @@ void MoveFollower::record_forget(InodeId inode) {
     return;
   }
   if (nodes_.find_nodes_of_inode(inode).empty()) {
-    watches_.erase(inode);
+    if (watches_.erase(inode) != 0) {
+      file_system_.get_move_watcher().remove_watch(inode);
+    }
   } else if (const NodeId id = nodes_.find_primary_node(inode);
              id != 0 && nodes_.get_node(id).is_retired) {
     schedule_rehash(id, kReplyProcessingTime);
@@ -333,7 +340,7 @@ void MoveFollower::correct_children_of_other_nodes(const KernelNode& primary) {
   std::vector<NodeId> others = nodes_.find_nodes_of_inode(primary.inode);
   std::erase(others, primary.id);
   for (const NodeId other : others) {
-    for (const auto& [inode, watch] : watches_) {
+    for (const InodeId inode : watches_) {
       const NodeId id = nodes_.find_primary_node(inode);
       if (id != 0 && nodes_.get_node(id).parent == other) {
         start_correction(id);

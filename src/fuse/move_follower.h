@@ -92,7 +92,7 @@ class MoveFollower {
   size_t local_change_count_ = 0;
   std::map<NodeId, std::shared_ptr<Correction>> corrections_;
   std::set<std::pair<NodeId, Duration>> scheduled_rehashes_;
-  std::map<InodeId, TaskScope> watches_;
+  std::set<InodeId> watches_;
   TaskScope tasks_;
 };
 

@@ -40,6 +40,8 @@ class LockOwner {
   virtual bool is_referenced(ResourceId resource) = 0;
   // Another node waits in wait_until_sole_holder, and is_referenced is true.
   virtual void request_dereference(ResourceId resource) = 0;
+  // Answers LockGuard::request_contention_notice. It must neither acquire nor release a lock.
+  virtual void handle_contention(ResourceId /*resource*/) {}
   // Handles another node's LockClient::broadcast. Returns whether this node is a subscriber. If it
   // is none, it may miss all broadcasts until it next acquires the lock.
   virtual Task<bool> handle_broadcast(ResourceId /*resource*/, uint64_t /*argument*/) {
@@ -121,6 +123,8 @@ class LockGuard {
   // Waits until another node requests a conflicting mode, or a local request queues behind
   // this guard.
   Task<> wait_until_contended() const;
+  // Calls LockOwner::handle_contention once at that moment instead, possibly before it returns.
+  void request_contention_notice() const;
 
  private:
   LockEntry* entry_ = nullptr;

@@ -63,6 +63,7 @@ class LockEntry : public boost::intrusive::list_base_hook<> {
   bool has_no_subscriber : 1 = false;  // Implies kExclusive too.
   bool accepts_exclusive : 1 = false;  // Of the outstanding request.
   bool was_contended : 1 = false;
+  bool needs_contention_notice : 1 = false;
   bool server_has_value : 1 = false;
 
   ChangeSummary unreported_changes;

@@ -71,6 +71,11 @@ bool LockGuard::has_unreported_change(int64_t period_id) const {
 
 void LockGuard::return_with_next_request() const { entry_->table.defer_return(*entry_); }
 
+void LockGuard::request_contention_notice() const {
+  entry_->needs_contention_notice = true;
+  entry_->table.advance_entry(*entry_);
+}
+
 Task<> LockGuard::wait_until_contended() const { return wait_for_contention(*entry_); }
 
 }  // namespace tandemfs

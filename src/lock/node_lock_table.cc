@@ -180,6 +180,10 @@ void NodeLockTable::advance_entry(LockEntry& entry) {
   }
   if (entry.is_contended()) {
     entry.contention_waiters.notify_all();
+    if (entry.needs_contention_notice) {
+      entry.needs_contention_notice = false;
+      owner_.handle_contention(entry.resource);
+    }
   }
   erase_entry_if_idle(entry);
 }
