@@ -14,8 +14,8 @@ wrong for one possible sender.
 | --- | --- |
 | Keep narrowing the guesses | Each patch left a smaller wrong case, and that of 20 caused 211 |
 | Warn at the start, and serve them | The answers stay wrong by default |
-| Refuse with EPERM | Postfix bounces mail that it has accepted. Its `mbox_dsn` defers only after EAGAIN, ESTALE and ENOSPC. |
-| Refuse with ESTALE | Postfix defers, but the kernel repeats each walk with `LOOKUP_REVAL`, and the error suggests a lost file |
+| Refuse with EPERM | Tried: Postfix's `local` bounced mail that it had accepted, and only `virtual` deferred it |
+| Refuse with ESTALE | Not tried. The kernel repeats each walk with `LOOKUP_REVAL`, and the error suggests a lost file |
 | **Refuse with EAGAIN** | `local` and `virtual` both defer, and deliver once a node serves them |
 
 Programs in containers lose nothing under a node on the host. A node in a container needs four capabilities, and the host's PID
@@ -40,6 +40,7 @@ initial one.
 ## Tests
 
 `UnidentifiedCallerTest` has each refusal. It denies inspection by starting the node in a Landlock domain.
-`RefusedPostfixTest` runs Postfix without the status filter of the manual.
+`RefusedPostfixTest` runs Postfix without the status filter of the manual. All of them fail with the program of 8ce94b6.
+A first version expected EAGAIN from `setxattr` too, but `__vfs_setxattr_noperm` turns that error into EOPNOTSUPP.
 
 [experiments/hidden_callers](../experiments/hidden_callers/) has the deleted code and tests.

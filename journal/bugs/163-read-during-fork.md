@@ -57,4 +57,4 @@ That is every read by io_uring, and threaded reads by AIO, 32-bit programs, over
 such as `execve`, `sendfile` or a copy-up, has a kernel buffer and is served. Requiring 6.12 would delete `read_buffer`, but exclude Debian 12's own kernel.
 
 `ReadIntoAnUnknownBufferIsRefusedUnlessTheKernelPinsIt` and `ThreadedCallerCanExecuteAndSendAFile` replace the expected failure, and pass on Linux 6.1 and 7.3.
-No test covers the 32-bit and overlayfs cases. A read whose descriptor another thread closes meanwhile is refused too.
+The first fails on 6.1 with the program of 8ce94b6. No test covers the 32-bit and overlayfs cases. A read whose descriptor another thread closes meanwhile is refused too.

@@ -19,10 +19,8 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 45 | [Data that is read into a shared mapping is lost](45-read-into-mapping.md) |
 | 61 | [Mappings stayed stale on a paused node, or without the notifier](61-stale-pages.md) |
 | 67 | [Killing all of a node's processes hangs its callers](67-killed-service-hangs.md) |
-| 95 | [A small write of many segments is torn](95-torn-vectored-write.md) |
 | 123 | [`cp` and `sendfile` return zeros while the same mount rewrites the file](123-zeros-during-local-truncation.md) |
 | 141 | [`umount` gives EBUSY while watched files are removed elsewhere](141-eviction-keeps-mount-busy.md) |
-| 163 | [On Linux 6.1, `read` missed its buffer if another thread forked](163-read-during-fork.md) |
 | 169 | [A backup does not mount beside a waiting node](169-copy-refused-beside-waiting-node.md) |
 | 170 | [A waiting node was admitted to an older image](170-waiting-node-admitted-to-older-image.md) |
 | 183 | [`sendfile` beside a `link` into the root stalls for 12 s](183-sendfile-waits-for-root-lock.md) |
@@ -123,6 +121,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 92 | [An unreadable, unused journal block blocks recovery](92-unreadable-journal-block.md) |
 | 93 | [ENOSPC just after the last close of an unlinked file](93-enospc-after-last-close.md) |
 | 94 | [A repair linked one user's files into another's directory](94-repair-links-reused-inodes.md) |
+| 95 | [A small write of many segments is torn](95-torn-vectored-write.md) |
 | 96 | [Dovecot marked its index log corrupt, without a fault](96-dovecot-index-log-corrupt.md) |
 | 97 | [`..` was wrong after a move raced with a reuse of the old name](97-wrong-parent-after-name-reuse.md) |
 | 98 | [An open with `O_RDWR` hung during `sendfile` or a page fault](98-open-hangs.md) |
@@ -188,6 +187,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 160 | [`cluster down` killed a paused node](160-cluster-down-kills-paused-node.md) |
 | 161 | [A restart failed overwrites by io_uring](161-hidden-write-fails-in-restart.md) |
 | 162 | [A directory had its old path again after a local rename](162-helper-undoes-local-move.md) |
+| 163 | [On Linux 6.1, `read` missed its buffer if another thread forked](163-read-during-fork.md) |
 | 164 | [A refused lookup detached mounts on Linux 6.1 and 6.12](164-refused-lookup-detaches-mounts.md) |
 | 165 | [A repair of a truncated image blamed its intact log](165-truncated-image-blames-log.md) |
 | 166 | [A restart failed overwrites from another PID namespace](166-restart-fails-writes-from-another-namespace.md) |
