@@ -12,23 +12,13 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | --- | --- |
 | 7 | [A dead node process makes Postfix bounce mail](07-daemon-death-bounces-mail.md) |
 | 11 | [An older image or a second owner was accepted](11-older-image-and-ownership.md) |
-| 28 | [A machine with a stopped clock answers stale lookups](28-stopped-clock.md) |
 | 36 | [Overlapping faults stall for more than 3 s](36-long-stalls.md) |
-| 42 | [A server fault lost stores to a shared mapping](42-server-fault-loses-stores.md) |
-| 43 | [A node's failure leaves only some of its dirty pages](43-partial-write-back.md) |
-| 45 | [Data that is read into a shared mapping is lost](45-read-into-mapping.md) |
-| 61 | [Mappings stayed stale on a paused node, or without the notifier](61-stale-pages.md) |
-| 67 | [Killing all of a node's processes hangs its callers](67-killed-service-hangs.md) |
-| 123 | [`cp` and `sendfile` return zeros while the same mount rewrites the file](123-zeros-during-local-truncation.md) |
 | 141 | [`umount` gives EBUSY while watched files are removed elsewhere](141-eviction-keeps-mount-busy.md) |
 | 169 | [A backup does not mount beside a waiting node](169-copy-refused-beside-waiting-node.md) |
 | 170 | [A waiting node was admitted to an older image](170-waiting-node-admitted-to-older-image.md) |
-| 183 | [`sendfile` beside a `link` into the root stalls for 12 s](183-sendfile-waits-for-root-lock.md) |
 | 196 | [A path reaches the empty directory while a disconnected mount is replaced](196-replaced-mount-gives-enoent.md) |
 | 197 | [An inotify watch misses a write through another name](197-watch-misses-other-name.md) |
-| 205 | [`sendfile` failed while a paused node held the root's lock](205-paused-root-holder-fails-sendfile.md) |
 | 208 | [A node is fenced while its `/tmp` blocks writes](208-blocked-temporary-file.md) |
-| 215 | [Two nodes that truncate and map one file stall for seconds](215-two-truncating-nodes-stall.md) |
 
 ## Fixed
 
@@ -59,6 +49,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 25 | [The new owner's `fchmod` gives EPERM](25-fchmod-after-remote-chown.md) |
 | 26 | [Two nodes hold one directory's flock](26-directory-flock.md) |
 | 27 | [`status` succeeded during an outage](27-status-during-outage.md) |
+| 28 | [A machine with a stopped clock answers stale lookups](28-stopped-clock.md) |
 | 29 | [Races fail for callers that the node cannot inspect](29-unidentified-callers.md) |
 | 30 | [Getcwd gave ENOENT after a move](30-getcwd-after-move.md) |
 | 31 | [The filesystem under the image fills](31-full-backing-store.md) |
@@ -73,7 +64,10 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 40 | [One broken link blocks a node, and a lock cycle over two files hangs](40-broken-link-and-lock-cycle.md) |
 | 40 | [One user's open, unlinked files fail others' unlinks](40-open-files-fill-the-orphan-table.md) |
 | 41 | [A path led to another directory after a move](41-cached-entry-wrong-directory.md) |
+| 42 | [A server fault lost stores to a shared mapping](42-server-fault-loses-stores.md) |
+| 43 | [A node's failure leaves only some of its dirty pages](43-partial-write-back.md) |
 | 44 | [The former holder of a file lock ran on](44-former-lock-holder.md) |
+| 45 | [Data that is read into a shared mapping is lost](45-read-into-mapping.md) |
 | 46 | [Writes to a fragmented, preallocated file read as zeros](46-preallocated-writes-lost.md) |
 | 47 | [A rejoin discards a returned write for lack of space](47-rejoin-discards-write.md) |
 | 48 | [A repair or a duplicate node id loses returned calls](48-repair-loses-returned-calls.md) |
@@ -89,11 +83,13 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 58 | [Wrong directory attributes, and replaced ACLs](58-directory-attributes-and-acls.md) |
 | 59 | [Mounts inside the volume were detached](59-mounts-detached.md) |
 | 60 | [Two processes held one exclusive lock](60-two-lock-holders.md) |
+| 61 | [Mappings stayed stale on a paused node, or without the notifier](61-stale-pages.md) |
 | 62 | [Open, unlinked files were freed after a block server restart](62-reloaded-orphans-freed-early.md) |
 | 63 | [Five small wrong answers](63-small-differences.md) |
 | 64 | [A directory move deadlocked a busy mount](64-move-deadlocks-mount.md) |
 | 65 | [A transaction waited for its own claims](65-reservation-livelock.md) |
 | 66 | [`fallocate` aborted a node with a 64 KiB journal](66-small-journal-abort.md) |
+| 67 | [Killing all of a node's processes hangs its callers](67-killed-service-hangs.md) |
 | 68 | [Directories with a failed lookup were never evicted](68-directory-nodes-never-evicted.md) |
 | 69 | [A failed flush failed all reads, and a failed discard fenced the node](69-failed-flush-and-discard.md) |
 | 70 | [No node rejoined after the repair of an idle journal's header](70-idle-journal-header.md) |
@@ -149,6 +145,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 120 | [A repair linked another user's deleted files into a directory](120-repair-links-orphans.md) |
 | 121 | [A copied cluster directory took the original's deliveries](121-copied-cluster-takes-address.md) |
 | 122 | [A repair deleted a file over a bit that it had corrected](122-fsck-reads-uncorrected-log.md) |
+| 123 | [`cp` and `sendfile` return zeros while the same mount rewrites the file](123-zeros-during-local-truncation.md) |
 | 124 | [A lock outlives `close` after a partial `sendfile`](124-readahead-keeps-lock.md) |
 | 125 | [ENOSPC after the removal of a closed file, while its node unlinks others](125-enospc-beside-other-unlinks.md) |
 | 126 | [Discards never reached a dm-thin device](126-thin-device-discard.md) |
@@ -205,6 +202,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 180 | [After concurrent moves, `getcwd` stayed wrong](180-concurrent-moves-lose-paths.md) |
 | 181 | [A full filesystem under a large volume still stalled readers](181-default-journal-disables-enospc.md) |
 | 182 | [A node's first mount on a full filesystem stalled the others](182-first-mount-on-full-filesystem.md) |
+| 183 | [`sendfile` beside a `link` into the root stalls for 12 s](183-sendfile-waits-for-root-lock.md) |
 | 184 | [An empty fence program counted as a success](184-empty-fence-program.md) |
 | 185 | [A local exchange detached the mounts below its directories](185-local-exchange-detaches-mounts.md) |
 | 186 | [A line of fstab with `x-systemd.automount` never mounted](186-automount-never-mounts.md) |
@@ -224,6 +222,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 202 | [`grow` on a full filesystem stalled all nodes](202-growth-on-full-filesystem.md) |
 | 203 | [A mapping outside the node's PID namespace gave SIGBUS](203-hidden-mapping-gives-sigbus.md) |
 | 204 | [A remote `chmod` beside a hidden permission check stalled appends](204-remote-chmod-stalls-appends.md) |
+| 205 | [`sendfile` failed while a paused node held the root's lock](205-paused-root-holder-fails-sendfile.md) |
 | 206 | [`link` of a FIFO or socket gave ENOENT](206-fifo-link-gives-enoent.md) |
 | 207 | [The documented remedy for an older image did not end the wait](207-remedy-for-an-older-image.md) |
 | 209 | [Ctrl-C unmounted a volume below an automounted filesystem](209-automounted-parent.md) |
@@ -232,6 +231,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 212 | [Readers of mappings on two nodes starved a truncation](212-mappings-starve-truncation.md) |
 | 213 | [A paused lock server's old heartbeat made the power fence run](213-paused-lock-server-hides-final-heartbeat.md) |
 | 214 | [After a refused mount, the power fence ran for an unmounted node](214-refused-mount-hides-final-heartbeat.md) |
+| 215 | [Two nodes that truncate and map one file stall for seconds](215-two-truncating-nodes-stall.md) |
 
 ## Leads
 
