@@ -12,6 +12,7 @@
 namespace tandemfs {
 namespace {
 
+Counter failed_condition_count("fs.failed_commit_conditions");
 Counter restart_count("fs.transaction_restarts");
 Counter retry_count("fs.retries_from_lock_queue");
 Counter commit_count("fs.transaction_commits");
@@ -376,6 +377,7 @@ bool Transaction::check_ledger_capacity() {
 bool Transaction::finish(bool succeeded) {
   if (succeeded) {
     if (!std::ranges::all_of(commit_conditions_, [](const auto& holds) { return holds(); })) {
+      failed_condition_count.add();
       return false;
     }
     if (!session_.journal->has_backing() && !(pages_.empty() && ledger_changes.empty())) {

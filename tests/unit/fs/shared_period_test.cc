@@ -165,6 +165,36 @@ TEST_F(SharedPeriodTest, ChangesDuringContinuousStatsAdvanceTheTime) {
   });
 }
 
+// A commit that waits for the journal's capacity lets a probe follow its decision not to count.
+TEST_F(SharedPeriodTest, ChangeIsCountedIfAStatPrecedesItsCommit) {
+  const Bytes data(64 * kKibibyte, 1);
+  const auto fill_journal = [&](size_t index) -> Task<> {
+    const Result<Attributes> file =
+        co_await get_node(0).create(caller, root, make_name(index), {.mode = S_IFREG});
+    while (true) {
+      EXPECT_TRUE(co_await get_node(0).write(caller, file.value().id, 0, data));
+    }
+  };
+  bool is_finished = false;
+  run_on_nodes(2, [&](uint32_t node) -> Task<> {
+    while (node == 1 && !is_finished) {
+      co_await create_entries(node);
+      EXPECT_TRUE(co_await get_node(node).get_attributes(directory));
+    }
+    TaskScope tasks;
+    for (size_t index = 0; node == 0 && index < 300; ++index) {
+      tasks.spawn(fill_journal(index));
+    }
+    for (int index = 0; node == 0 && index < 300; ++index) {
+      tasks.spawn(create_entries(node));
+      co_await sleep_for(1ms);
+    }
+    is_finished = true;
+  });
+  EXPECT_GT(get_counter_increase("fs.failed_commit_conditions"), 0);
+  expect_stable_attributes(get_attributes(1, directory));
+}
+
 TEST_F(SharedPeriodTest, ChangesOfModeAndOfEntriesAdvanceTheChangeTimeWithAnyClock) {
   int64_t time_ns = get_attributes(0, directory).change_time_ns;
   const auto expect_later_time = [&] {
