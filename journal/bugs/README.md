@@ -10,15 +10,11 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 
 | Bug | Entry |
 | --- | --- |
-| 7 | [A dead node process makes Postfix bounce mail](07-daemon-death-bounces-mail.md) |
 | 11 | [An older image or a second owner was accepted](11-older-image-and-ownership.md) |
 | 36 | [Overlapping faults stall for more than 3 s](36-long-stalls.md) |
-| 141 | [`umount` gives EBUSY while watched files are removed elsewhere](141-eviction-keeps-mount-busy.md) |
 | 169 | [A backup does not mount beside a waiting node](169-copy-refused-beside-waiting-node.md) |
 | 170 | [A waiting node was admitted to an older image](170-waiting-node-admitted-to-older-image.md) |
-| 196 | [A path reaches the empty directory while a disconnected mount is replaced](196-replaced-mount-gives-enoent.md) |
 | 197 | [An inotify watch misses a write through another name](197-watch-misses-other-name.md) |
-| 208 | [A node is fenced while its `/tmp` blocks writes](208-blocked-temporary-file.md) |
 
 ## Fixed
 
@@ -30,6 +26,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 4 | [A write is lost although syncfs succeeded](04-syncfs-loses-write.md) |
 | 5 | [Replay preferred pages from before a restore](05-pages-from-before-a-restore.md) |
 | 6 | [A refused mkfs detached the intent log](06-refused-mkfs-detaches-log.md) |
+| 7 | [A dead node process makes Postfix bounce mail](07-daemon-death-bounces-mail.md) |
 | 8 | [A failed `ZERO_RANGE` had zeroed the data](08-failed-zero-range.md) |
 | 9 | [The documented backups and restores lost data](09-backup-procedures.md) |
 | 10 | [Damage was read as the end of a journal or log](10-damaged-tail.md) |
@@ -163,6 +160,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 138 | [A fence command under `timeout` outlived its coordinator](138-fence-command-escapes-watchdog.md) |
 | 139 | [The write queue stalled appends for over a minute](139-write-queue-stalls-appends.md) |
 | 140 | [Each ENOSPC took 15 s beside `O_PATH` descriptors of unlinked files](140-pinned-inodes-delay-enospc.md) |
+| 141 | [`umount` gives EBUSY while watched files are removed elsewhere](141-eviction-keeps-mount-busy.md) |
 | 142 | [A restart forgot the former lock holders that get EIO](142-restart-forgets-former-holders.md) |
 | 143 | [On a busy machine, a former lock holder got an answer before it was killed](143-slow-scan-spares-holder.md) |
 | 144 | [A repair took an earlier volume's records for lost ones](144-earlier-volume-counts-as-lost.md) |
@@ -215,6 +213,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 193 | [ENOSPC persisted after a crash had lost the pending discards](193-lost-discards-keep-enospc.md) |
 | 194 | [A repeated salvage reported a loss that had not happened](194-interrupted-salvage-reports-loss.md) |
 | 195 | [A restart during a local rename detached a mount](195-restart-during-rename-detaches-mount.md) |
+| 196 | [A path reaches the empty directory while a disconnected mount is replaced](196-replaced-mount-gives-enoent.md) |
 | 198 | [With a closed standard descriptor, messages went to the image](198-output-reaches-the-image.md) |
 | 199 | [The restore of a raw device stopped on another host](199-restore-on-another-host.md) |
 | 200 | [`F_OFD_GETLK` with `F_UNLCK` found no lock](200-own-lock-query.md) |
@@ -225,6 +224,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 205 | [`sendfile` failed while a paused node held the root's lock](205-paused-root-holder-fails-sendfile.md) |
 | 206 | [`link` of a FIFO or socket gave ENOENT](206-fifo-link-gives-enoent.md) |
 | 207 | [The documented remedy for an older image did not end the wait](207-remedy-for-an-older-image.md) |
+| 208 | [A node is fenced while its `/tmp` blocks writes](208-blocked-temporary-file.md) |
 | 209 | [Ctrl-C unmounted a volume below an automounted filesystem](209-automounted-parent.md) |
 | 210 | [Some mount points of fstab stayed mutable](210-mount-point-stays-mutable.md) |
 | 211 | [A hidden caller's `open` of a FIFO finds no reader](211-hidden-fifo-open-gives-enxio.md) |
