@@ -49,13 +49,15 @@ bool attach_mount(const FileDescriptor& mount, const std::filesystem::path& moun
 
 Result<KernelMount> create_kernel_mount(const std::filesystem::path& mount_point,
                                         const std::vector<std::string>& flags) {
+  const std::filesystem::path canonical_path =
+      read_descriptor_path(FileDescriptor(open(mount_point.c_str(), O_PATH | O_CLOEXEC)));
   FileDescriptor device(open("/dev/fuse", O_RDWR | O_CLOEXEC));
   const FileDescriptor mount =
       device ? create_detached_mount(device.get(), flags) : FileDescriptor();
   if (!mount || !attach_mount(mount, mount_point)) {
     return make_system_error(errno, "cannot mount FUSE on " + mount_point.string());
   }
-  return KernelMount{std::move(device), MountRoot(mount_point, mount)};
+  return KernelMount{std::move(device), MountRoot(canonical_path, mount)};
 }
 
 void detach_disconnected_mounts(const MountRoot& root) {

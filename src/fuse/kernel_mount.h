@@ -13,7 +13,7 @@ struct KernelMount {
   MountRoot root;
 };
 
-// Mounts a new connection on the canonical `mount_point`. `flags` can hold "ro" and "noexec".
+// Mounts a new connection on `mount_point`. `flags` can hold "ro" and "noexec".
 //
 // It replaces a disconnected mount atomically. Before Linux 6.5 it covers that one instead, which
 // stays until detach_disconnected_mounts.

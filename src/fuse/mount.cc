@@ -1,5 +1,6 @@
 #include "fuse/mount.h"
 
+#include <fnmatch.h>
 #include <spdlog/spdlog.h>
 
 #include <list>
@@ -125,10 +126,11 @@ class NodeProcess {
                                             : mount_sessions(*file_system, lock_holders);
     Status status = (co_await stoppable_.run(std::move(start))).value_or(Status());
     if (status) {
-      spdlog::info(
-          "node {} is mounted on {}", node_id,
-          fmt::join(options_.mount_points | std::views::transform(&std::filesystem::path::native),
-                    ", "));
+      const auto get_path = [](const FuseSession& session) {
+        return session.get_mount_root().get_mount_point().native();
+      };
+      spdlog::info("node {} is mounted on {}", node_id,
+                   fmt::join(sessions_ | std::views::transform(get_path), ", "));
       status = (co_await stoppable_.run(serve_until_unmounted())).value_or(Status());
     } else if (link_.has_unmounted_connection()) {
       status = {};
@@ -262,6 +264,11 @@ class NodeProcess {
 // would make the daemon wait for itself.
 Result<std::vector<std::filesystem::path>> resolve_mount_points(
     const std::vector<std::filesystem::path>& mount_points) {
+  // autofs blocks each walk of its directory until the mount exists, but not a descriptor's link.
+  if (mount_points.size() == 1 &&
+      fnmatch("/proc/[0-9]*/fd/[0-9]*", mount_points[0].c_str(), FNM_PATHNAME) == 0) {
+    return mount_points;
+  }
   std::vector<std::filesystem::path> paths;
   for (const std::filesystem::path& mount_point : mount_points) {
     std::error_code error;

@@ -68,22 +68,31 @@ bool is_disconnected_mount(const std::filesystem::path& path) {
   return statfs(path.c_str(), &statistics) != 0 && (errno == ENOTCONN || errno == ECONNABORTED);
 }
 
+std::filesystem::path read_descriptor_path(const FileDescriptor& file) {
+  std::error_code ignored;
+  return std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", file.get()), ignored);
+}
+
 Status protect_mount_point(const std::filesystem::path& path) {
-  const std::string context = fmt::format("cannot make mount point {} immutable", path.string());
+  const FileDescriptor directory = open_path(path);
+  const std::filesystem::path canonical_path = read_descriptor_path(directory);
+  const std::string context =
+      fmt::format("cannot make mount point {} immutable", canonical_path.string());
   struct statfs statistics{};
   const bool is_automount_point =
-      fstatfs(open_path(path).get(), &statistics) == 0 && statistics.f_type == AUTOFS_SUPER_MAGIC;
+      fstatfs(directory.get(), &statistics) == 0 && statistics.f_type == AUTOFS_SUPER_MAGIC;
   if (!is_automount_point && !is_disconnected_mount(path)) {
     return set_immutable_attribute(path, context);
   }
   // A clone of the parent's mount lacks the mount on `path`, and so exposes the directory under it.
-  const FileDescriptor parent(
-      open_tree(AT_FDCWD, path.parent_path().c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
+  const FileDescriptor parent(open_tree(AT_FDCWD, canonical_path.parent_path().c_str(),
+                                        OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
   if (!parent) {
     return make_system_error(errno, context);
   }
   return set_immutable_attribute(
-      fmt::format("/proc/self/fd/{}/{}", parent.get(), path.filename().string()), context);
+      fmt::format("/proc/self/fd/{}/{}", parent.get(), canonical_path.filename().string()),
+      context);
 }
 
 FileDescriptor resolve_path(const FileDescriptor& directory, const std::filesystem::path& path,
@@ -102,9 +111,6 @@ FileDescriptor open_node(const FileDescriptor& mount, uint64_t node_id) {
   return FileDescriptor(open_by_handle_at(
       mount.get(), reinterpret_cast<file_handle*>(handle.data()), O_PATH | O_CLOEXEC));
 }
-
-MountRoot::MountRoot(const std::filesystem::path& mount_point)
-    : MountRoot(mount_point, open_path(mount_point)) {}
 
 MountRoot::MountRoot(std::filesystem::path mount_point, const FileDescriptor& root)
     : MountRoot(std::move(mount_point), get_device(root)) {}

@@ -9,9 +9,12 @@ namespace tandemfs {
 // Whether `path` is a FUSE mount whose daemon has exited, or exits during this call.
 bool is_disconnected_mount(const std::filesystem::path& path);
 
+// Returns the canonical path of `file` without a path walk, or an empty one.
+std::filesystem::path read_descriptor_path(const FileDescriptor& file);
+
 // Sets the immutable attribute of the directory `path`, so that it takes no file while nothing is
 // mounted on it. Leaves the root of a mount unchanged, but changes the directory under autofs or a
-// disconnected mount. Fails if the directory is not empty. `path` must be canonical.
+// disconnected mount. Fails if the directory is not empty.
 Status protect_mount_point(const std::filesystem::path& path);
 
 // Returns an O_PATH descriptor, or an empty one. Follows no symbolic link. `flags` combines further
@@ -28,8 +31,7 @@ FileDescriptor open_node(const FileDescriptor& mount, uint64_t node_id);
 class MountRoot {
  public:
   MountRoot() = default;
-  // Requires a canonical `mount_point`, whose walk sends no request, and the topmost mount on it.
-  explicit MountRoot(const std::filesystem::path& mount_point);
+  // Requires a canonical `mount_point`, whose walk sends no request.
   MountRoot(std::filesystem::path mount_point, const FileDescriptor& root);
   MountRoot(std::filesystem::path mount_point, dev_t device)
       : mount_point_(std::move(mount_point)), device_(device) {}

@@ -58,6 +58,20 @@ TEST_F(MountPointTest, UnmountOfAReplacedMountLeavesNoMount) {
   EXPECT_EQ(try_open(get_mount(1) / "file", O_RDONLY), ENOENT);
 }
 
+// mount.tandemfs passes an automount point in this way.
+TEST_F(MountPointTest, NodeMountsThroughTheLinkOfADescriptor) {
+  fs::create_directory(get_mount(1));
+  FileDescriptor directory = open_file(get_mount(1), O_PATH | O_CLOEXEC);
+  start_daemon("node-1",
+               {"mount", fmt::format("/proc/{}/fd/{}", getpid(), directory.get()), "--id", "1"});
+  ASSERT_TRUE(wait_for_log("node-1", "is mounted on " + get_mount(1).string()));
+  directory = FileDescriptor();
+  crash_node_process("node-1");
+  EXPECT_EQ(wait_for_result(start_read(get_mount(1) / "file"), 60s), 0);
+  terminate_process("node-1");
+  EXPECT_EQ(try_open(get_mount(1) / "file", O_RDONLY), ENOENT);
+}
+
 TEST_F(MountPointTest, UnprotectedDirectoryAcceptsFilesAfterAnyUnmount) {
   terminate_process("node-0");
   EXPECT_EQ(try_write_file(get_mount(0) / "after_tandemfs", "data"), 0);

@@ -35,8 +35,8 @@ void abort_abandoned_mount(const std::filesystem::path& mount_point) {
   // covered.
   const FileDescriptor directory(open(mount_point.c_str(), O_PATH | O_CLOEXEC));
   const std::string link_path = fmt::format("/proc/self/fd/{}", directory.get());
-  std::error_code ignored;  // The node reports an unusable mount point.
-  const MountRoot root(std::filesystem::read_symlink(link_path, ignored));
+  // The node reports an unusable mount point.
+  const MountRoot root(read_descriptor_path(directory), directory);
   const FileDescriptor file(open(get_lock_path(root).c_str(), O_RDONLY | O_CLOEXEC));
   if (file && flock(file.get(), LOCK_EX | LOCK_NB) == 0 &&
       read_thread_file(file) == root.get_mount_point().native() && root.is_in_mount_table()) {
