@@ -75,17 +75,15 @@ Each mechanism was disabled in a scratch build.
 | Comparing a record with the journal's end; listing handles with lost stores | None. `ConnectionStateTest` was added, but not run in that build. |
 | Recovering a request that was read but not recorded; failing a dead process's own requests | None. Both need a death within microseconds, and still have no test. |
 
-## Still open
+## The remainders
 
-The first three are in `DaemonFailureTest`.
-
-- A killed supervisor disconnects the mount. In an [attempt](../../experiments/daemon_remainders/README.md) the child served on, and a write succeeded.
-  But the documented `kill -9`, `fusermount3 -u -z` and `mount` then failed with "node id 0 is in use", because a process had a file open.
-  Whichever processes hold the device can also be killed together.
-- A mount point takes writes while it is unmounted if it is not empty, if its filesystem has no immutable attribute, or if it was mounted by hand.
-  Scripts remove such a directory after the unmount, which the attribute prevents.
-- A pass that fits neither into the 16 MiB nor into `/tmp` gives EIO until it is rewound.
-- A table that has overflowed stays so, because the lost record cannot be rebuilt. That takes two million open files or 262,144 waiting calls.
+| Case | Verdict | Test |
+| --- | --- | --- |
+| A killed supervisor, failed starts, too many open files | [Fixed](../mounts-across-a-killed-supervisor.md). In an [earlier attempt](../../experiments/daemon_remainders/README.md) the child served on, and the next mount failed with "node id 0 is in use". | `SupervisorDeathTest` |
+| A killed supervisor without systemd | A limit: `fuse_dev_release` (Linux 6.1 and 6.12) aborts the connection with its last descriptor. A later call changes nothing. | `MountPointTest.CallAfterAKillOfTheSupervisorWithoutSystemdChangesNothing` |
+| The guide's command for use without systemd left its mount point writable | Fixed: the directories of `mount_points` are immutable without an option. The test runs the guide's line, and failed with 8ce94b6. | `MountPointTest.CommandOfTheDeploymentGuideProtectsItsMountPoint` |
+| Another unmounted mount point takes writes | Legal, as after any unmount. Postfix also bounces on the EPERM of an immutable one, so the guide makes it require the unit. | `MountPointTest.UnprotectedDirectoryAcceptsFilesAfterAnyUnmount` |
+| A pass that fits neither into 16 MiB nor into `/tmp` gives EIO | Legal: the error changes nothing, and a rewind lists all names | `RestartTest.PassBeyondTheRecordedBytesFailsUntilItIsRewound` |
 
 ## Failed attempts and wrong guesses
 

@@ -14,7 +14,7 @@ Four ordinary unmounts early in such a run succeeded.
 
 **Cost.** The clone needs `CAP_SYS_ADMIN` and a mount that is not unbindable. Otherwise the thread uses the mount itself.
 
-**Open.** The thread uses the mount itself for the few system calls that make the clone. `BusyMountTest.RemoteUnlinksOfWatchedFilesDoNotFailAnUnmount` is the expected failure.
+**Remainder.** The thread uses the mount itself for the few system calls that make the clone. `BusyMountTest.RemoteUnlinksOfWatchedFilesDoNotFailAnUnmount` was the expected failure.
 
 **Failed attempts and wrong guesses.** A mount namespace for the thread was rejected, because it would keep every other filesystem in use.
 
@@ -34,3 +34,9 @@ through it 3 s later, in 2 of 2 runs. The clone keeps the superblock, so `umount
 `experiments/detached_permission_helper` lets that thread use a detached clone too, for directories and closed files. While another node repeated `chown`
 of a directory, a process then opened it 11 to 43 times in 15 s, against about 1,330 without the patch, in three runs each. The likely cause is that a
 slower attempt more often meets the next change. Neither build gave EBUSY in those runs, and the window of making the clone would remain. It was undone.
+
+## Verdict
+
+Legal. EBUSY leaves the mount as it was, and any filesystem gives it while some process uses the mount for a moment. `umount.fuse.tandemfs` now retries for 1 s, so only a direct
+`umount2` can still see it. `MountHelperTest.UnmountRetriesWhileTheMountIsBusy` checks that the mount works after the error, and that a retry succeeds; it failed with 8ce94b6.
+`RemoteChownDoesNotFailAnUnmountAfterTheLastClose` runs the second cause through the helper. They replace the two expected failures of `BusyMountTest`.

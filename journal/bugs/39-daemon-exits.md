@@ -30,6 +30,7 @@ ends that process, and so its node, with a failure.
 
 These fail without the fix: `DiskErrorTest.ServerSurvivesOneFailedReadOfTheOwnerRecord`, and in `NodeExitTest`
 `FailedThreadStartIsRetried`, `ReuseOfItsIdIsAFailure` and `LockServerWithAnotherLeaseIsAFailureThatARestartCures`.
+The last two became the `CallsWaitWhile` tests when such a node began to [keep its mounts](../mounts-across-a-killed-supervisor.md).
 `ServerExitsIfTheOwnerRecordStaysUnreadable` is a control. The four original cases pass.
 
 ## Cost
