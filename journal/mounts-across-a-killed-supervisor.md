@@ -69,4 +69,4 @@ other tests were not run there. So did the two `NodeExitTest.CallsWaitWhile` tes
 `CallInProgressGivesEagainAfterRepeatedCrashes`. ENFILE has only a unit test of the admission rule, because a real mount would need two million descriptors.
 
 `tests/packaging/run-in-vm` uses systemd 252, Linux 6.1 and Postfix 3.7 without the status filter. The block server started 100 s late, and Postfix then started. Four kills of each of two nodes,
-of the main process or of all, kept open files working and did not restart Postfix. It delivered all 16 messages, with no bounce and no deferral. The emulator allows no more.
+of the main process or of all, kept open files working and did not restart Postfix. An automount survived a kill too. It delivered all 16 messages, with no bounce and no deferral. The emulator allows no more.

@@ -11,7 +11,7 @@
 **Fix.** The node mounts with `fsopen`, `fsmount` and `move_mount` instead of libfuse. It puts the new mount beneath the disconnected one (`MOVE_MOUNT_BENEATH`), and then detaches that.
 Linux 6.1 lacks the flag, so there the new mount covers the old one, and the supervisor detaches all disconnected mounts of its mount point after a clean stop.
 
-**Test.** `MountPointTest.ExistingFileIsNotMissingWhileItsMountIsReplaced` gave ENOENT with 8ce94b6. `UnmountOfAReplacedMountLeavesNoMount` covers the second way.
+**Test.** `MountPointTest.ExistingFileIsNotMissingWhileItsMountIsReplaced` gave ENOENT with 8ce94b6. `UnmountOfAReplacedMountLeavesNoMount` covers the second way. Both pass on Linux 6.1 too.
 
 **Cost.** On Linux 6.1, each replacement adds an entry to the mount table until the next clean stop.
 
