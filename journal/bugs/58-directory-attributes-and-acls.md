@@ -78,5 +78,7 @@ out a pause. The broadcast of ACL changes is deleted ([experiments/acl_broadcast
   directories, and invalidate their ACLs when it ends.
 - The notification advances `attr_version`, so a loop of `fgetxattr` could make every attempt of 110's helper fail. An ACL reply therefore waits for a
   running update of its inode. `NewOwnerCanChangeTheModeWhileTheAclIsBeingRead` runs such loops.
+- The first version overlooked the helper that lowers the kernel's size for `lseek`, which has the same need. Beside such loops and remote truncations,
+  `lseek` failed within a second (`SeekFollowsRemoteTruncationsWhileTheAclIsBeingRead`). The reply now waits for that helper too.
 
 `KernelPermissionsTest.DescriptorHasNoOldAclOnAPausedNode` got both an old ACL and an old "no ACL" on 8ce94b6. The tests of 110 pass.

@@ -129,10 +129,13 @@ Task<Result<bool>> KernelPermissions::prepare_reply(pid_t thread_id, NodeId id,
 }
 
 Task<> KernelPermissions::prepare_acl_reply(pid_t thread_id, NodeId id) {
-  // The invalidation advances attr_version, so a loop of ACL reads would fail every attempt.
+  // The invalidation advances attr_version, so a loop of ACL reads would defeat both helpers.
   if (const auto found = updates_.find(id); found != updates_.end() && !is_own_thread(thread_id)) {
     const std::shared_ptr<Update> update = found->second;
     co_await update->is_finished.wait();
+  }
+  if (KernelSize* const size = find_size_(id)) {
+    co_await size->wait_for_seek_helper();
   }
   channel_.invalidate_attributes(id);
 }

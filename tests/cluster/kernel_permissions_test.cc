@@ -183,6 +183,20 @@ TEST_F(KernelPermissionsTest, NewOwnerCanChangeTheModeWhileTheAclIsBeingRead) {
   EXPECT_EQ(query_counter("node-0", "fuse.failed_permission_updates"), 0);
 }
 
+// lseek holds i_rwsem, so only an attribute reply can lower the kernel's size.
+TEST_F(KernelPermissionsTest, SeekFollowsRemoteTruncationsWhileTheAclIsBeingRead) {
+  const FileDescriptor file = open_file(local / "file", O_RDONLY);
+  std::vector<std::jthread> loops;
+  while (loops.size() < 4) {
+    loops.push_back(repeat_as_user(0, [&] { ASSERT_EQ(read_acl(file, kAccessAcl), ""); }));
+  }
+  loops.push_back(repeat_as_user(
+      0, [&] { ASSERT_THAT(lseek(file.get(), 0, SEEK_END), testing::AnyOf(0, 1)); }));
+  for (int round = 0; round < 100 && !HasFailure(); ++round) {
+    ASSERT_EQ(truncate((remote / "file").c_str(), round % 2), 0);
+  }
+}
+
 TEST_F(KernelPermissionsTest, DescriptorHasNoOldAclOnAPausedNode) {
   run_checked_command({"setfacl", "-m", "u:1000:r", remote / "file"});
   // One inode has an ACL, and the other has none.
