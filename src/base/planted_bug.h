@@ -27,6 +27,8 @@ enum class PlantedBug {
   kConvertWithoutTombstones,
   kSkipAdmissionConfirmation,
   kSkipChangeCount,
+  kCountLostMark,
+  kAdmitBeforeMarksAreSaved,
 };
 
 #ifdef TANDEMFS_PLANTED_BUGS

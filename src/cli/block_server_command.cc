@@ -2,15 +2,12 @@
 
 #include "block/image_file.h"
 #include "block/image_server.h"
-#include "block/storage/log_file.h"
 #include "block/storage/volume_ownership.h"
 #include "cli/commands.h"
 #include "cli/daemon.h"
 #include "cli/image.h"
 #include "cli/power_fence_command.h"
-#include "format/directory_page.h"
-#include "journal/replay.h"
-#include "membership/view_record.h"
+#include "format/incarnation.h"
 #include "net/endpoint.h"
 
 namespace tandemfs {
@@ -58,12 +55,12 @@ std::filesystem::path get_boot_id_path(const Settings& settings,
   if (directory.empty() || !superblock) {
     return {};
   }
-  // Any user may list the directory, and could forge pages with the volume id. No entry has the
-  // name "/".
-  auto path = directory / fmt::format("boot-id-{:016x}", hash_name(*superblock, "/"));
+  const auto get_path = [&](uint64_t incarnation) {
+    return directory / ("boot-id-" + make_public_volume_name(*superblock, incarnation));
+  };
   std::error_code ignored;
-  rename(directory / fmt::format("boot-id-{:016x}", superblock->volume_id), path, ignored);
-  return path;
+  rename(directory / fmt::format("boot-id-{:016x}", superblock->volume_id), get_path(0), ignored);
+  return get_path(read_image_incarnation(image_path, *superblock).value_or(0));
 }
 
 Status run_block_server_command(const Arguments& arguments) {
@@ -84,30 +81,6 @@ Status run_block_server_command(const Arguments& arguments) {
     raise_server_priority(settings);
     return run_block_server(options);
   });
-}
-
-// A copy from an orderly shutdown lists no lease, although nodes that have used a later state may
-// be about to reconnect. Returns its view record with has_stale_leases set, so that the coordinator
-// waits for them. Returns nullopt for any other image; the block server reports an unreadable one.
-std::optional<Bytes> make_record_with_stale_leases(EventLoop& loop, const std::string& image_path) {
-  if (std::error_code error; exists(get_log_path(image_path), error)) {
-    return std::nullopt;
-  }
-  const auto device = open_image_file(image_path, ImageAccess::kReadOnly);
-  if (!device) {
-    return std::nullopt;
-  }
-  const Result<Superblock> superblock = loop.run(read_superblock(**device));
-  const Result<Bytes> block = loop.run((*device)->read(kViewRecordOffset, kBlockBytes));
-  std::optional<ViewRecord> record =
-      superblock && block ? decode_view_record(*block, superblock->volume_id) : std::nullopt;
-  if (!record || record->view.boot_id == 0 ||
-      std::ranges::any_of(record->view.nodes,
-                          [](NodeEntry node) { return node.state != NodeState::kAbsent; })) {
-    return std::nullopt;
-  }
-  record->has_stale_leases = 1;
-  return encode_view_record(*record, superblock->volume_id);
 }
 
 Status run_reserve(const Arguments& arguments) {
@@ -134,12 +107,6 @@ Status run_take_over(const TakeOverArguments& arguments) {
     };
   }
   TRY(take_over_image(image_path, fence_host));
-  if (const std::optional<Bytes> block = make_record_with_stale_leases(loop, image_path)) {
-    auto device = TRY(open_image_file(image_path, ImageAccess::kExclusive));
-    TRY(loop.run(device->write(kViewRecordOffset, *block, Durability::kDurable)));
-    device.reset();  // Releases the volume.
-    TRY(take_over_image(image_path));
-  }
   fmt::print("{}: this host now owns the volume\n", image_path);
   return {};
 }

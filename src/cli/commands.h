@@ -18,6 +18,7 @@ void add_mkfs_command(CLI::App& app, int& exit_code);
 void add_block_server_command(CLI::App& app, int& exit_code);
 void add_take_over_command(CLI::App& app, int& exit_code);
 void add_reserve_command(CLI::App& app, int& exit_code);
+void add_restore_command(CLI::App& app, int& exit_code);
 void add_lock_server_command(CLI::App& app, int& exit_code);
 void add_mount_command(CLI::App& app, int& exit_code);
 void add_status_command(CLI::App& app, int& exit_code);

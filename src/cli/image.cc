@@ -8,6 +8,7 @@
 #include "block/image_file.h"
 #include "block/storage/file.h"
 #include "cli/units.h"
+#include "format/incarnation.h"
 #include "net/event_loop.h"
 
 namespace tandemfs {
@@ -74,6 +75,13 @@ Result<Superblock> format_image(MkfsOptions options) {
 Result<Superblock> read_image_superblock(const std::filesystem::path& path) {
   const auto [sector, size] = TRY(read_first_sector_and_size(path));
   return add_image_context(path, decode_superblock(sector, size));
+}
+
+Result<uint64_t> read_image_incarnation(const std::filesystem::path& path,
+                                        const Superblock& superblock) {
+  Bytes sector(kSectorBytes);
+  TRY(TRY(open_file(path, FileAccess::kReadOnly))->read(kIncarnationOffset, sector));
+  return decode_incarnation(superblock, sector);
 }
 
 Status require_whole_volume(const std::filesystem::path& path) {

@@ -22,6 +22,9 @@ Result<Superblock> format_image(MkfsOptions options);
 // Ignores the intent log, so the size and the features may be outdated.
 Result<Superblock> read_image_superblock(const std::filesystem::path& path);
 
+Result<uint64_t> read_image_incarnation(const std::filesystem::path& path,
+                                        const Superblock& superblock);
+
 // Fails only if the image can be read and is shorter than its valid superblock states.
 Status require_whole_volume(const std::filesystem::path& path);
 

@@ -2,6 +2,7 @@
 
 #include "cli/commands.h"
 #include "cli/daemon.h"
+#include "cli/file_mark_store.h"
 #include "cli/power_fence_command.h"
 #include "lock/lock_server.h"
 
@@ -27,11 +28,15 @@ Status run_lock_server_command(const Arguments& arguments) {
     TRY(validate_power_fence_command(settings.power_fence_command));
   }
   const ClusterKey key = TRY(load_cluster_key(settings));
+  const std::unique_ptr<MarkStore> mark_store = TRY(open_file_mark_store(
+      settings.state_directory.empty() ? get_default_mark_directory() : settings.state_directory,
+      arguments.server_id));
   return run_as_daemon(settings, MetricsPortOffset::kLockServer, arguments.server_id, [&] {
     raise_server_priority(settings);
     EventLoop loop(key);
     loop.set_polling_duration(settings.polling_duration);
     LockServerOptions options = arguments.options;
+    options.mark_store = mark_store.get();
     options.wait_for_stop_request = [&loop] { return wait_for_stop_signal(loop); };
     ClusterConfig config = settings.cluster;
     if (!settings.power_fence_command.empty()) {
@@ -55,7 +60,8 @@ void add_lock_server_command(CLI::App& app, int& exit_code) {
   arguments.options.on_listening = notify_readiness;
   add_cluster_options(command, arguments.sources);
   add_setting_options(command, arguments.sources,
-                      {"power_fence_command", "power_fence_timeout", "polling", "metrics_address"});
+                      {"state_directory", "retired_lock_servers", "power_fence_command",
+                       "power_fence_timeout", "polling", "metrics_address"});
   add_size_option(command, "--cache-size", arguments.options.max_value_bytes,
                   "Memory for cached page images (default: 512M)");
 }

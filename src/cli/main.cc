@@ -49,6 +49,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_block_server_command(app, exit_code);
   add_take_over_command(app, exit_code);
   add_reserve_command(app, exit_code);
+  add_restore_command(app, exit_code);
   add_lock_server_command(app, exit_code);
   add_mount_command(app, exit_code);
   add_status_command(app, exit_code);

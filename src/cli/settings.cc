@@ -86,6 +86,21 @@ Status parse_lock_servers(std::string_view text, Settings& settings) {
   return {};
 }
 
+Status parse_retired_lock_servers(std::string_view text, Settings& settings) {
+  settings.cluster.retired_server_mask = 0;
+  for (const std::string& element : split_list(text)) {
+    uint32_t server_id = 0;
+    const char* const end = element.data() + element.size();
+    const auto [position, error] = std::from_chars(element.data(), end, server_id);
+    if (error != std::errc() || position != end || server_id >= kMaxLockServerCount) {
+      return make_error(EINVAL,
+                        fmt::format("expected an index into lock_servers, not {:?}", element));
+    }
+    settings.cluster.retired_server_mask |= get_server_bit(server_id);
+  }
+  return {};
+}
+
 Status parse_lease(std::string_view text, Settings& settings) {
   settings.cluster.lease = TRY(parse_duration(text));
   if (settings.cluster.lease < kMinLease || settings.cluster.lease > kMaxLease) {
@@ -233,7 +248,10 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
     {"power_fence_timeout", "DURATION", "Timeout of one run of that command (default: 60s)",
      parse_power_fence_timeout},
     {"image", "FILE", "Image file or raw device", parse_path<&Settings::image>},
-    {"state_directory", "DIRECTORY", "Where the block server records which state it has served",
+    {"retired_lock_servers", "ID,...",
+     "Lock servers that are gone for good, and do not count towards a majority",
+     parse_retired_lock_servers},
+    {"state_directory", "DIRECTORY", "Where a server records the latest state of the volume",
      parse_path<&Settings::state_directory>},
     {"mount_points", "DIRECTORY,...", "The mount points", parse_mount_points},
     {"rename_ioctl", "MODE", "off, or on to serve the preload library's renames (default: off)",
@@ -270,12 +288,14 @@ Result<std::string> convert_value_to_text(const toml::node& value) {
     return std::to_string(integer->get());
   }
   const toml::array* const array = value.as_array();
-  if (array == nullptr || (!array->empty() && !array->is_homogeneous<std::string>())) {
-    return make_error(EINVAL, "expected a quoted string, an integer or an array of strings");
+  if (array == nullptr || (!array->empty() && !array->is_homogeneous<std::string>() &&
+                           !array->is_homogeneous<int64_t>())) {
+    return make_error(EINVAL, "expected a quoted string, an integer or an array of either");
   }
   std::vector<std::string> elements;
   for (const toml::node& element : *array) {
-    elements.push_back(element.as_string()->get());
+    elements.push_back(element.is_string() ? element.as_string()->get()
+                                           : std::to_string(element.as_integer()->get()));
     if (elements.back().find(',') != std::string::npos) {
       return make_error(EINVAL, fmt::format("the element {:?} contains a comma", elements.back()));
     }
@@ -380,6 +400,13 @@ std::string format_config_file(const Settings& settings) {
     if (settings.durability_mode == mode) {
       table.insert("durability_mode", name);
     }
+  }
+  if (settings.cluster.retired_server_mask != 0) {
+    toml::array server_ids;
+    for (const uint32_t server_id : list_server_ids(settings.cluster.retired_server_mask)) {
+      server_ids.push_back(server_id);
+    }
+    table.insert("retired_lock_servers", server_ids);
   }
   if (!settings.state_directory.empty()) {
     table.insert("state_directory", settings.state_directory.string());

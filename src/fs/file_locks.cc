@@ -6,7 +6,7 @@
 #include <boost/scope_exit.hpp>
 
 #include "base/counter.h"
-#include "format/directory_page.h"
+#include "format/incarnation.h"
 #include "fs/session_supervisor.h"
 #include "lock/node_file_locks.h"
 
@@ -85,8 +85,8 @@ FileLocks::FileLocks(SessionSupervisor& supervisor)
 
 std::string FileLocks::get_node_name() const {
   const LocalNode& node = supervisor_.get_node();
-  // Any user can read this name, and could forge metadata pages with the volume id.
-  return fmt::format("{:016x}.{}", hash_name(node.superblock, "/"), node.options.node_id);
+  return fmt::format("{}.{}", make_public_volume_name(node.superblock, node.incarnation),
+                     node.options.node_id);
 }
 
 uint64_t FileLocks::create_handle() { return ++supervisor_.get_node().last_file_handle; }

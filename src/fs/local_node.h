@@ -25,6 +25,7 @@ struct LocalNode {
   MountOptions options;
   // Its chunk_count is the addressable one; see volume_growth.h.
   Superblock superblock;
+  uint64_t incarnation = 0;  // Of the volume. It is constant once `membership` exists.
   uint64_t allocatable_chunk_count = 0;
   std::unique_ptr<MembershipClient> membership;
   ReferenceTable references;

@@ -20,6 +20,7 @@ struct LockHolderRecord {
 // The latest view record that a coordinator has reported as durable.
 struct DurableView {
   uint64_t volume_id = 0;
+  uint64_t incarnation = 0;
   RecordVersion version;
 };
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/counter.h"
+#include "format/incarnation.h"
 #include "fs/join_progress.h"
 #include "fs/page_cache.h"
 #include "fs/size_subscriber.h"
@@ -200,15 +201,31 @@ Task<Status> SessionSupervisor::restore_journal(BlockDevice& device) {
 
 void SessionSupervisor::start_membership_client() {
   const MountOptions& options = node_.options;
-  node_.membership =
-      MembershipClient::create(network_, options.cluster, options.node_id, replay_journals,
-                               std::bind_front(&SessionSupervisor::restore_journal, this));
+  node_.membership = MembershipClient::create(
+      network_, options.cluster, options.node_id, replay_journals,
+      std::bind_front(&SessionSupervisor::restore_journal, this), node_.incarnation);
   if (RestartRecorder* const recorder = options.restart_recorder) {
     const uint64_t volume_id = node_.superblock.volume_id;
+    const uint64_t incarnation = node_.incarnation;
     node_.membership->track_durable_record(
         volume_id == inherited_view_.volume_id ? inherited_view_.version : RecordVersion{},
-        [=](RecordVersion version) { recorder->record_durable_view({volume_id, version}); });
+        [=](RecordVersion version) {
+          recorder->record_durable_view({volume_id, incarnation, version});
+        });
   }
+}
+
+Task<Status> SessionSupervisor::verify_incarnation(BlockDevice& device,
+                                                   const Superblock& superblock) {
+  const uint64_t incarnation = decode_incarnation(
+      superblock, CO_TRY(co_await device.read(kIncarnationOffset, kSectorBytes)));
+  if (!node_.membership) {
+    node_.incarnation = superblock.volume_id == inherited_view_.volume_id
+                            ? inherited_view_.incarnation
+                            : incarnation;
+  }
+  // The lock servers refuse an earlier incarnation, and the current one may return.
+  co_return incarnation > node_.incarnation ? tl::unexpected(make_incarnation_error()) : Status();
 }
 
 Task<Result<Superblock>> SessionSupervisor::read_verified_superblock(BlockDevice& device) {
@@ -216,6 +233,7 @@ Task<Result<Superblock>> SessionSupervisor::read_verified_superblock(BlockDevice
   if (node_.membership && superblock.volume_id != node_.superblock.volume_id) {
     co_return make_error(ENXIO, "it serves another volume");
   }
+  CO_TRY(co_await verify_incarnation(device, superblock));
   if (previous_tail_) {
     const JournalArea area(device, superblock, node_.options.node_id);
     const Status status = co_await verify_journal_tail(area, *previous_tail_);
@@ -245,7 +263,7 @@ Task<Result<std::unique_ptr<BlockClient>>> SessionSupervisor::connect_to_array()
     const Error& error = superblock.error();
     const bool is_refusal =
         device ? error.code != ENOTCONN : error.code == EACCES || error.code == EPROTO;
-    if (is_first_contact && is_refusal) {
+    if ((is_first_contact && is_refusal) || error.code == ESTALE) {
       co_return tl::unexpected(error);
     }
     if (get_time() >= log_time) {

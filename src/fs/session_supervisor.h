@@ -105,6 +105,8 @@ class SessionSupervisor {
   Task<> supervise();
   // Requires node_.superblock.
   void start_membership_client();
+  // Fails with ESTALE if the volume has been restored since the earlier sessions.
+  Task<Status> verify_incarnation(BlockDevice& device, const Superblock& superblock);
   // Fails unless `device` holds the volume of the earlier sessions, with their durable records.
   Task<Result<Superblock>> read_verified_superblock(BlockDevice& device);
   Task<Result<std::unique_ptr<BlockClient>>> connect_to_array();

@@ -32,6 +32,7 @@ class ConnectionDispatcher {
     status.responsive_node_count = membership_.count_responsive_nodes();
     status.has_coordinator_lease = membership_.has_coordinator_lease();
     status.refusing_node = membership_.find_refusing_node();
+    status.mark_problem = membership_.get_mark_problem();
     return status;
   }
 
@@ -107,7 +108,10 @@ Task<Status> run_lock_server(Network& network, ClusterConfig config, uint32_t se
                             config.lock_servers.size()));
   }
   const auto listener = CO_TRY(network.listen(config.lock_servers[server_id]));
-  const auto membership = MembershipServer::create(network, config, server_id);
+  MemoryMarkStore volatile_marks;
+  const auto membership = MembershipServer::create(
+      network, config, server_id,
+      options.mark_store != nullptr ? *options.mark_store : volatile_marks);
   ExpiredHoldSender hold_sender(network, config);
   LockService locks(membership->get_view_tracker(), server_id, membership->get_instance(),
                     config.lease, options, &hold_sender);

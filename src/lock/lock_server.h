@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "membership/view.h"
+#include "membership/mark_store.h"
 #include "net/network.h"
 
 namespace tandemfs {
@@ -10,6 +10,8 @@ namespace tandemfs {
 struct LockServerOptions {
   // If set, the server hands over its work and returns success once this task has finished.
   std::function<Task<>()> wait_for_stop_request;
+  // If null, the server starts with no high-water mark, and saves none beyond its exit.
+  MarkStore* mark_store = nullptr;
   // Limit on the memory of cached value blocks; the least recently used are dropped.
   uint64_t max_value_bytes = 512 * kMebibyte;
   // Further connections are closed at once. A node has one lock and one membership connection.
@@ -20,7 +22,7 @@ struct LockServerOptions {
 
 // Runs one lock-server process on `config.lock_servers[server_id]`: the membership server, the
 // lock tables and the status service. Fails only for a permanent error, such as an address in
-// use or a wrong cluster key. The task may be cancelled; the server has no persistent state.
+// use or a wrong cluster key. The task may be cancelled at any time.
 Task<Status> run_lock_server(Network& network, ClusterConfig config, uint32_t server_id,
                              LockServerOptions options);
 

@@ -25,6 +25,8 @@ struct StatusHeader {
   uint32_t responsive_node_count = 0;
   uint32_t has_coordinator_lease = 0;
   uint64_t refusing_node = 0;  // kMaxNodeCount for none.
+  uint64_t is_image_refused = 0;
+  FixedText<512> mark_problem;  // Empty for none.
 };
 
 Gauge shard_gauge("lock.server.shards");
@@ -48,6 +50,9 @@ Result<LockServerStatus> decode_status(const Frame& frame) {
                           .has_coordinator_lease = header->has_coordinator_lease != 0};
   if (header->refusing_node < kMaxNodeCount) {
     status.refusing_node = header->refusing_node;
+  }
+  if (std::string message = header->mark_problem.to_string(); !message.empty()) {
+    status.mark_problem = {header->is_image_refused != 0, std::move(message)};
   }
   while (status.members.size() < header->member_count) {
     const auto member = reader.read_struct<MemberReport>();
@@ -85,11 +90,13 @@ void set_lock_gauges(const LockCounts& counts) {
 }
 
 void send_lock_server_status(Stream& stream, const LockServerStatus& status) {
+  const MarkProblem problem = status.mark_problem.value_or(MarkProblem{});
   Bytes body;
   append_struct(
       body, StatusHeader{status.server_id, status.instance, status.counts, status.members.size(),
                          status.responsive_node_count, status.has_coordinator_lease ? 1U : 0U,
-                         status.refusing_node.value_or(kMaxNodeCount)});
+                         status.refusing_node.value_or(kMaxNodeCount),
+                         problem.is_image_refused ? 1U : 0U, FixedText<512>(problem.message)});
   append_struct(body, status.view);
   for (const MemberReport& member : status.members) {
     append_struct(body, member);

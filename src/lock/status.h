@@ -3,6 +3,7 @@
 #include <array>
 
 #include "lock/lock_types.h"
+#include "membership/mark_keeper.h"
 #include "membership/member_report.h"
 #include "membership/view.h"
 #include "net/network.h"
@@ -42,6 +43,7 @@ struct LockServerStatus {
   uint32_t responsive_node_count = 0;  // Includes the nodes that wait for admission.
   bool has_coordinator_lease = false;
   std::optional<uint32_t> refusing_node;  // See MembershipServer::find_refusing_node.
+  std::optional<MarkProblem> mark_problem;
 };
 
 // Fails if `status`, the reply from config.lock_servers[index], has another id than `index`.

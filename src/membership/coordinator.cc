@@ -6,6 +6,8 @@
 #include <bitset>
 #include <ranges>
 
+#include "membership/mark_quorum.h"
+
 namespace tandemfs {
 namespace {
 
@@ -19,9 +21,14 @@ ViewRecord make_first_draft(const ServerContext& context, const Predecessor& pre
   ViewRecord draft = predecessor.record.value_or(ViewRecord{});
   draft.settings = context.settings;
   draft.has_resigned = 0;
+  const ViewRecord& salvaged = predecessor.salvaged_record;
+  draft.write_count = std::max(salvaged.write_count, get_max_marked_write_count(context));
+  draft.view.voter_mask = salvaged.view.voter_mask;
+  draft.view.marked_server_mask =
+      salvaged.view.boot_id == context.array.get_boot_id() ? salvaged.view.marked_server_mask : 0;
   if (draft.view.boot_id != context.array.get_boot_id()) {
     std::ranges::rotate(draft.earlier_versions, draft.earlier_versions.end() - 1);
-    draft.earlier_versions.front() = draft.get_version();
+    draft.earlier_versions.front() = predecessor.record.value_or(ViewRecord{}).get_version();
   }
   draft.view.boot_id = context.array.get_boot_id();
   draft.view.coordinator = context.server_id;
@@ -74,8 +81,13 @@ Task<Status> Coordinator::run_term() {
 // A failed flush fails the connection, which ends the term at the next write.
 Task<> Coordinator::flush_views() {
   while (co_await publisher_.flush_next_view()) {
+    context_.marks.advance_mark(get_next_mark());
     for (auto& [peer_id, peer] : context_.peers.get_peers()) {
       const PeerState state = peer.heartbeat.state;
+      if (peer.is_lock_server() &&
+          context_.peers.has_heartbeat_within(peer, context_.timing.recent_heartbeat_age)) {
+        context_.peers.send_reply(peer, {.durable_record = get_next_mark()});
+      }
       // A reply renews the lease, so a node that has fallen silent must get none.
       if (is_node_of_volume(peer) &&
           context_.peers.has_heartbeat_within(peer, context_.timing.recent_heartbeat_age) &&
@@ -89,10 +101,16 @@ Task<> Coordinator::flush_views() {
   }
 }
 
+RecordVersion Coordinator::get_next_mark() {
+  const std::optional<ViewRecord>& durable = publisher_.get_durable_record();
+  return durable && nodes_.may_advance_marks() ? durable->get_version() : RecordVersion{};
+}
+
 void Coordinator::handle_tick() {
   if (publisher_.has_lease()) {
     lock_servers_.update_live_servers();
   }
+  nodes_.check_marks();
   nodes_.check_deadlines();
   dispatcher_.notify_peers_changed();
 }
@@ -109,8 +127,12 @@ HeartbeatReply Coordinator::handle_heartbeat(Peer& peer) {
     peer.conflict_count = 0;
     return {.outcome = refusal, .settings = context_.settings, .slot_count = context_.slot_count};
   }
-  if (peer.is_compatible) {
+  if (peer.is_node() || peer.is_lock_server()) {
     count_id_conflicts(peer);
+  }
+  if (peer.is_lock_server()) {
+    nodes_.check_marks();
+    return {.durable_record = get_next_mark()};
   }
   if (!is_node_of_volume(peer)) {
     return {};
@@ -153,6 +175,9 @@ HeartbeatOutcome Coordinator::find_refusal(const Peer& peer) const {
   }
   if (peer.heartbeat.settings != context_.settings) {
     return HeartbeatOutcome::kSettingsMismatch;
+  }
+  if (peer.has_other_incarnation) {
+    return HeartbeatOutcome::kOtherIncarnation;
   }
   if (peer.heartbeat.is_from_node() && !is_node_of_volume(peer)) {
     return HeartbeatOutcome::kNodeIdOutOfRange;

@@ -24,6 +24,9 @@ class Coordinator {
   // Invites the other lock servers to take over, and continues the term until one does. Returns
   // whether the record has the invitation yet.
   bool resign();
+  bool is_resignation_durable() const {
+    return publisher_.get_durable_record() && publisher_.get_durable_record()->has_resigned != 0;
+  }
   bool has_lease() const { return publisher_.has_lease(); }
 
   std::optional<Duration> get_remaining_lease(const Peer& peer) {
@@ -32,6 +35,8 @@ class Coordinator {
 
  private:
   Task<> flush_views();
+  // The version that the lock servers should save, or zeros.
+  RecordVersion get_next_mark();
   void count_id_conflicts(const Peer& peer);
   HeartbeatOutcome find_refusal(const Peer& peer) const;
   bool is_node_of_volume(const Peer& peer) const {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "membership/mark_quorum.h"
+
 namespace tandemfs {
 namespace {
 
@@ -31,8 +33,14 @@ Task<Result<Predecessor>> Election::wait_for_takeover() {
     CO_TRY(co_await poll_record(observation));
     CO_TRY(check_compatibility(observation));
     const char* reason = context_.is_handing_over ? nullptr : find_takeover_reason(observation);
+    const bool do_marks_permit = check_marks(observation);
     if (reason == nullptr || has_lost_durable_record(observation)) {
       co_await context_.peers.wait_for_resignation(context_.timing.record_interval);
+    } else if (!do_marks_permit) {
+      const Instant poll_time = get_time() + context_.timing.record_interval;
+      while (get_time() < poll_time && !check_marks(observation)) {
+        co_await sleep_for(context_.timing.min_view_interval);
+      }
     } else if (is_registered_) {
       spdlog::info("lock server {} stands for coordinator: {}", context_.server_id, reason);
       co_return static_cast<Predecessor&&>(observation);
@@ -54,6 +62,9 @@ Task<Status> Election::poll_record(Observation& observation) {
   } else {
     observation.unchanged_poll_count = 0;
     observation.record = decode_view_record(block, context_.volume_id);
+    observation.salvaged_record = observation.record.value_or(
+        salvage_view_record(block, context_.settings, context_.array.get_boot_id()));
+    context_.marks.check_record(observation.salvaged_record);
     observation.block = std::move(block);
     // The write started before this read completed.
     const Duration recorded_lease(observation.record ? observation.record->settings.lease_ns : 0);
@@ -101,6 +112,21 @@ bool Election::has_lost_durable_record(const Observation& observation) {
   }
   return context_.peers.report_lost_record(
       [&](RecordVersion version) { return version > record->get_version(); });
+}
+
+bool Election::check_marks(const Observation& observation) {
+  const ViewRecord& record = observation.salvaged_record;
+  std::optional<MarkProblem> problem = find_lost_mark(context_, record);
+  if (!problem && record.view.boot_id != context_.array.get_boot_id() &&
+      !have_all_voters_reported(context_, record)) {
+    if (get_time() < report_deadline_) {
+      return false;
+    }
+    problem = find_missing_reports(context_, record);
+  }
+  context_.marks.set_problem(problem);
+  // In a boot that has begun, the coordinator fences the nodes for a refusal.
+  return !problem || record.view.boot_id == context_.array.get_boot_id();
 }
 
 const char* Election::find_takeover_reason(const Observation& observation) {

@@ -1,31 +1,15 @@
 #pragma once
 
-#include "format/superblock.h"
-#include "membership/peer_table.h"
-#include "membership/view_record.h"
+#include "membership/server_context.h"
 
 namespace tandemfs {
-
-// What one lock server's election and coordinator work with during one block-server connection.
-struct ServerContext {
-  const SharedSettings settings;
-  const MembershipTiming timing;
-  const uint32_t server_id;
-  const uint64_t instance;
-  const uint64_t volume_id;
-  const uint32_t slot_count;
-  const Superblock& superblock;
-  BlockClient& array;
-  ViewTracker& views;
-  PeerTable& peers;
-  const bool& is_handing_over;
-  const PowerFence& power_fence;
-};
 
 // The view record that a new coordinator replaces with its first compare-and-write.
 struct Predecessor {
   Bytes block;
   std::optional<ViewRecord> record;  // nullopt if the block is torn or corrupt.
+  // `record`, or else the result of salvage_view_record.
+  ViewRecord salvaged_record;
   // No lease that an earlier coordinator has granted, or can still grant after `block` has been
   // replaced, lasts beyond this time.
   Instant lease_horizon;
@@ -51,10 +35,15 @@ class Election {
   Status check_compatibility(Observation& observation);
   // Whether the restarted block server serves an older view record than a node knows as durable.
   bool has_lost_durable_record(const Observation& observation);
+  // Whether the lock servers' marks permit a write of the view record. Reports it if they do not.
+  bool check_marks(const Observation& observation);
   // Returns why the coordinator should be replaced, or null.
   const char* find_takeover_reason(const Observation& observation);
 
   ServerContext& context_;
+  // Until then the first write of a boot waits for all voters, because only a minority of them may
+  // have run to the end of the previous boot.
+  const Instant report_deadline_ = get_time() + context_.timing.peer_timeout;
   bool is_registered_ = false;
   bool is_refused_ = false;
 };

@@ -26,11 +26,12 @@ Gauge admission_gauge("node.is_admitted");
 class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
  public:
   MembershipClientImpl(Network& network, ClusterConfig config, uint32_t node_id,
-                       ReplayFunction replay, RestoreFunction restore)
+                       uint64_t incarnation, ReplayFunction replay, RestoreFunction restore)
       : network_(network),
         config_(std::move(config)),
         timing_{config_.lease},
         node_id_(node_id),
+        incarnation_(incarnation),
         replay_(std::move(replay)),
         restore_(std::move(restore)) {
     if (validate_cluster_config(config_)) {
@@ -189,6 +190,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
             .silent_server_mask = find_silent_servers(),
             .geometry = geometry_,
             .durable_record = durable_record_,
+            .incarnation = incarnation_,
             .retained_space = local_retained_space_,
             .abandonment_reason = abandonment_reason_};
   }
@@ -278,6 +280,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   const ClusterConfig config_;
   const MembershipTiming timing_;
   const uint32_t node_id_;
+  const uint64_t incarnation_;
   const ReplayFunction replay_;
   const RestoreFunction restore_;
   const uint64_t instance_ = generate_random();
@@ -312,8 +315,9 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
 
 std::unique_ptr<MembershipClient> MembershipClient::create(Network& network, ClusterConfig config,
                                                            uint32_t node_id, ReplayFunction replay,
-                                                           RestoreFunction restore) {
-  return std::make_unique<MembershipClientImpl>(network, std::move(config), node_id,
+                                                           RestoreFunction restore,
+                                                           uint64_t incarnation) {
+  return std::make_unique<MembershipClientImpl>(network, std::move(config), node_id, incarnation,
                                                 std::move(replay), std::move(restore));
 }
 

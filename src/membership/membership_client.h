@@ -22,14 +22,15 @@ class MembershipClient {
  public:
   static std::unique_ptr<MembershipClient> create(Network& network, ClusterConfig config,
                                                   uint32_t node_id, ReplayFunction replay,
-                                                  RestoreFunction restore);
+                                                  RestoreFunction restore,
+                                                  uint64_t incarnation = 0);
   virtual ~MembershipClient() = default;
 
   // Abandons the previous admission, under which the caller must already have stopped answering,
   // and waits for a new one. On return the node's journal has been replayed and the tracked view
   // contains the admission. Retries while servers are unreachable. Fails only for a permanent
   // refusal: EACCES for a wrong key, EEXIST if a live process has this node id, EINVAL for a
-  // configuration that differs from the coordinator's.
+  // configuration that differs from the coordinator's, ESTALE if the volume has been restored.
   virtual Task<Result<Registration>> join() = 0;
   // After an abandonment with file locks and a join: whether no view since the previous admission
   // has shown the node absent, so that none of its file locks can have been reassigned.

@@ -5,7 +5,7 @@
 #include <list>
 
 #include "base/gauge.h"
-#include "format/superblock.h"
+#include "format/incarnation.h"
 #include "membership/coordinator.h"
 #include "membership/server_link.h"
 
@@ -39,12 +39,14 @@ bool needs_replay(const View& view) {
 
 class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
  public:
-  MembershipServerImpl(Network& network, ClusterConfig config, uint32_t server_id)
+  MembershipServerImpl(Network& network, ClusterConfig config, uint32_t server_id,
+                       MarkStore& mark_store)
       : network_(network),
         config_(std::move(config)),
         timing_{config_.lease},
         server_id_(server_id),
-        peers_(config_, views_) {
+        peers_(config_, views_),
+        marks_(mark_store, timing_, [this] { request_heartbeats(); }) {
     if (const Status status = validate_arguments(); !status) {
       fail(status.error());
       return;
@@ -74,6 +76,10 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
     return peers_.find_refusing_node();
   }
 
+  const std::optional<MarkProblem>& get_mark_problem() const override {
+    return marks_.get_problem();
+  }
+
   std::vector<MemberReport> report_members() override {
     std::vector<MemberReport> reports;
     for (const auto& [peer_id, peer] : peers_.get_peers()) {
@@ -95,10 +101,28 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
   Task<> hand_over() override {
     is_handing_over_ = true;
     const Instant deadline = get_time() + timing_.handover_timeout;
+    co_await leave_view(deadline);
+    while (get_time() < deadline &&
+           (marks_.has_unsaved_mark() ||
+            (has_coordinator_lease() && !coordinator_->is_resignation_durable()))) {
+      co_await sleep_for(timing_.min_view_interval);
+    }
+  }
+
+  Task<Error> wait_for_failure() override {
+    co_await has_failed_.wait();
+    co_return failure_;
+  }
+
+ private:
+  Task<> leave_view(Instant deadline) {
     while (get_time() < deadline) {
       const bool is_replaceable = coordinator_ == nullptr || coordinator_->resign();
       const bool is_in_view = views_.get_view().lock_server_instances[server_id_] == instance_;
-      if (is_replaceable && (!is_in_view || !peers_.has_responsive_successor())) {
+      // The other servers need up to retry_interval to connect to one that has just started.
+      const bool is_alone = !peers_.has_responsive_successor() &&
+                            get_time() >= start_time_ + 2 * timing_.retry_interval;
+      if (is_replaceable && (!is_in_view || is_alone)) {
         spdlog::info("lock server {} has {}", server_id_,
                      is_in_view ? "no successor" : "handed over");
         co_return;
@@ -112,17 +136,18 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
                  to_milliseconds(timing_.handover_timeout));
   }
 
-  Task<Error> wait_for_failure() override {
-    co_await has_failed_.wait();
-    co_return failure_;
-  }
-
- private:
   Status validate_arguments() const {
     TRY(validate_cluster_config(config_));
     if (server_id_ >= config_.lock_servers.size()) {
       return make_error(EINVAL, fmt::format("lock server id {} is out of range: {} are configured",
                                             server_id_, config_.lock_servers.size()));
+    }
+    if ((config_.retired_server_mask & get_server_bit(server_id_)) != 0) {
+      return make_error(
+          EINVAL,
+          fmt::format(
+              "lock server {} is listed in retired_lock_servers; remove it there to start it",
+              server_id_));
     }
     return {};
   }
@@ -145,7 +170,8 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
             .instance = instance_,
             .id = server_id_,
             .heard_node_count = peers_.count_responsive_nodes(),
-            .is_handing_over = is_handing_over_ ? 1U : 0U};
+            .is_handing_over = is_handing_over_ ? 1U : 0U,
+            .mark_report = marks_.get_report()};
   }
 
   void request_heartbeats() {
@@ -158,6 +184,7 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
     if (const auto refusal = get_refusal(heartbeat, reply)) {
       fail(*refusal);
     }
+    marks_.advance_mark(reply.durable_record);
   }
 
   void handle_final_heartbeat(const Heartbeat& heartbeat) override {
@@ -217,9 +244,9 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
       if (coordinator_) {
         coordinator_->handle_tick();
       }
-      availability_gauge.set(
-          has_coordinator_lease() && !needs_replay(views_.get_view()) && !find_refusing_node() ? 1
-                                                                                               : 0);
+      const bool is_available = has_coordinator_lease() && !needs_replay(views_.get_view()) &&
+                                !find_refusing_node() && !marks_.get_problem();
+      availability_gauge.set(is_available ? 1 : 0);
     }
   }
 
@@ -229,6 +256,7 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
       if (has_failed_.is_set()) {
         co_return;
       }
+      marks_.set_problem(std::nullopt);
       if (std::string message = status->error().to_string(); message != previous_message) {
         spdlog::warn("lock server {} will reconnect to the block server at {}: {}", server_id_,
                      config_.block_server.to_string(), message);
@@ -259,16 +287,33 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
       fail(superblock.error());
       co_return tl::unexpected(superblock.error());
     }
+    const uint64_t incarnation = decode_incarnation(
+        *superblock, CO_TRY(co_await (*array)->read(kIncarnationOffset, kSectorBytes)));
+    if (incarnation > marks_.get_report().mark.incarnation &&
+        (*array)->get_boot_id() < views_.get_view().boot_id) {
+      // No view of this boot would replace the one that this process has.
+      fail({ESTALE,
+            "the volume has been restored on a host whose clock is behind; start all lock servers "
+            "again"});
+      co_return tl::unexpected(failure_);
+    }
+    peers_.set_incarnation(incarnation);
+    // One mark covers all incarnations, so that it exposes an earlier one.
+    co_await marks_.attach_volume(make_public_volume_name(*superblock, /*incarnation=*/0),
+                                  incarnation, (*array)->get_boot_id());
     ServerContext context{.settings = get_shared_settings(config_),
                           .timing = timing_,
                           .server_id = server_id_,
                           .instance = instance_,
                           .volume_id = superblock->volume_id,
+                          .incarnation = incarnation,
                           .slot_count = std::min(superblock->slot_count, kMaxNodeCount),
+                          .retired_server_mask = config_.retired_server_mask,
                           .superblock = *superblock,
                           .array = **array,
                           .views = views_,
                           .peers = peers_,
+                          .marks = marks_,
                           .is_handing_over = is_handing_over_,
                           .power_fence = config_.power_fence};
     co_return co_await run_terms(context);
@@ -300,9 +345,11 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
   const MembershipTiming timing_;
   const uint32_t server_id_;
   const uint64_t instance_ = generate_random() | 1;
+  const Instant start_time_ = get_time();
 
   ViewTracker views_;
   PeerTable peers_;
+  MarkKeeper marks_;
   Coordinator* coordinator_ = nullptr;
   bool has_connected_ = false;
   bool is_handing_over_ = false;
@@ -317,8 +364,9 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
 }  // namespace
 
 std::unique_ptr<MembershipServer> MembershipServer::create(Network& network, ClusterConfig config,
-                                                           uint32_t server_id) {
-  return std::make_unique<MembershipServerImpl>(network, std::move(config), server_id);
+                                                           uint32_t server_id,
+                                                           MarkStore& mark_store) {
+  return std::make_unique<MembershipServerImpl>(network, std::move(config), server_id, mark_store);
 }
 
 }  // namespace tandemfs

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "membership/mark_keeper.h"
 #include "membership/member_report.h"
 #include "membership/view_tracker.h"
 
@@ -10,9 +11,10 @@ namespace tandemfs {
 // destroyed, and reconnects to the block server indefinitely.
 class MembershipServer {
  public:
-  // `server_id` is an index into config.lock_servers. Bind that endpoint first.
+  // `server_id` is an index into config.lock_servers. Bind that endpoint first. `mark_store`
+  // must outlive the server.
   static std::unique_ptr<MembershipServer> create(Network& network, ClusterConfig config,
-                                                  uint32_t server_id);
+                                                  uint32_t server_id, MarkStore& mark_store);
   virtual ~MembershipServer() = default;
 
   // Serves a connection for which accept_service returned Service::kMembership, until it closes.
@@ -32,9 +34,11 @@ class MembershipServer {
   virtual bool has_coordinator_lease() const = 0;
   // A node that prevents all admissions, because it knows a later state of the volume.
   virtual std::optional<uint32_t> find_refusing_node() const = 0;
+  virtual const std::optional<MarkProblem>& get_mark_problem() const = 0;
 
   // Passes this server's shards, and the coordinator's role, to the other lock servers without a
-  // timeout on their side. The server must keep serving until this returns, and should then exit.
+  // timeout on their side. Then saves its final mark. The server must keep serving until this
+  // returns, and should then exit.
   virtual Task<> hand_over() = 0;
 
   // Waits for a permanent error, after which the process should exit: EACCES for a wrong key,

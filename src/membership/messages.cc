@@ -32,6 +32,11 @@ Error make_duplicate_id_error(bool is_node, uint32_t id) {
                               is_node ? "node" : "lock server", id)};
 }
 
+Error make_incarnation_error() {
+  return {ESTALE,
+          "the volume has been replaced by a restored backup since this node started; mount again"};
+}
+
 std::optional<Error> get_refusal(const Heartbeat& heartbeat, const HeartbeatReply& reply) {
   switch (reply.outcome) {
     case HeartbeatOutcome::kDuplicateId:
@@ -41,6 +46,8 @@ std::optional<Error> get_refusal(const Heartbeat& heartbeat, const HeartbeatRepl
     case HeartbeatOutcome::kNodeIdOutOfRange:
       return Error{EINVAL, fmt::format("node id {} is out of range: the volume has {} slots",
                                        heartbeat.id, reply.slot_count)};
+    case HeartbeatOutcome::kOtherIncarnation:
+      return make_incarnation_error();
     default:
       return std::nullopt;
   }

@@ -40,6 +40,22 @@ struct RecordVersion {
   auto operator<=>(const RecordVersion&) const = default;
 };
 
+// The latest state of a volume that a process knows as durable. Zeros if it knows none.
+struct HighWaterMark {
+  uint64_t incarnation = 0;
+  RecordVersion version;
+
+  auto operator<=>(const HighWaterMark&) const = default;
+};
+
+struct MarkReport {
+  // Of the block server that the lock server has reached. `mark` is of that server's volume, and
+  // rises only within this boot.
+  uint64_t attached_boot_id = 0;
+  HighWaterMark mark;
+  uint64_t saved_boot_id = 0;  // Of the mark in its state directory.
+};
+
 // Of removed inodes that are kept only for an overdue node. A shortage frees them.
 struct RetainedSpace {
   uint64_t block_count = 0;
@@ -67,6 +83,8 @@ struct Heartbeat {
   uint32_t silent_server_mask = 0;
   KnownGeometry geometry;        // Of a node.
   RecordVersion durable_record;  // Of a node: the latest that a coordinator has reported to it.
+  uint64_t incarnation = 0;      // Of a node: that of the volume when it first read it.
+  MarkReport mark_report;        // Of a lock server.
   RetainedSpace retained_space;  // Of a node: in the ledgers that it holds.
   FixedText<160> abandonment_reason;
 
@@ -87,6 +105,7 @@ enum class HeartbeatOutcome : uint32_t {
   kDuplicateId,
   kSettingsMismatch,
   kNodeIdOutOfRange,
+  kOtherIncarnation,
 };
 
 // Answers the latest heartbeat of a connection, and is repeated if the outcome changes.
@@ -97,9 +116,10 @@ struct HeartbeatReply {
   uint32_t join_count = 0;
 
   HeartbeatOutcome outcome = HeartbeatOutcome::kNone;
-  Registration admission;        // For kLeaseGranted.
-  int64_t lease_ns = 0;          // For kLeaseGranted: the usable time, from send_time_ns.
-  RecordVersion durable_record;  // For kLeaseGranted: a view record that is durable, or zeros.
+  Registration admission;  // For kLeaseGranted.
+  int64_t lease_ns = 0;    // For kLeaseGranted: the usable time, from send_time_ns.
+  RecordVersion
+      durable_record;  // For kLeaseGranted or a lock server: a durable view record, or zeros.
   RetainedSpace retained_space;  // For kLeaseGranted: of all members. Zeros in a repeated reply.
   SharedSettings settings;       // For kSettingsMismatch: the coordinator's.
   uint64_t slot_count = 0;       // For kNodeIdOutOfRange.
@@ -139,6 +159,7 @@ Status validate_cluster_config(const ClusterConfig& config);
 
 Error make_settings_error(const SharedSettings& local, const SharedSettings& coordinator);
 Error make_duplicate_id_error(bool is_node, uint32_t id);
+Error make_incarnation_error();
 
 // Returns the permanent error that `reply` reports to the sender of `heartbeat`, if any.
 std::optional<Error> get_refusal(const Heartbeat& heartbeat, const HeartbeatReply& reply);

@@ -18,6 +18,7 @@
 // 7. No lease is granted to a node that the record on the disk may list in silent_nodes.
 // 8. No lease is granted while a connected node knows a later state of the volume, or for
 //    refusal_retention afterwards. Members are then fenced at once, so that they confirm nothing.
+//    The same holds while a connected lock server has such a mark. See mark_quorum.h.
 //
 // All progress is in the view record. A successor repeats an unfinished recovery from the fence.
 
@@ -27,6 +28,7 @@
 
 #include "base/counter.h"
 #include "base/planted_bug.h"
+#include "membership/mark_quorum.h"
 #include "runtime/latency_histogram.h"
 
 namespace tandemfs {
@@ -105,6 +107,7 @@ NodeManager::NodeManager(ServerContext& context, ViewPublisher& publisher,
     void_admissions(predecessor);
   }
   update_silent_nodes();
+  check_marks();
   if (draft_.view.needs_full_replay != 0) {
     scope_.spawn(recover_volume(find_full_replay_reason(predecessor.record)));
   }
@@ -244,8 +247,30 @@ bool NodeManager::has_missed_rejoin_deadline(const Slot& slot, Duration now) con
 }
 
 bool NodeManager::has_lost_durable_record() {
-  return context_.peers.report_lost_record(
-      [this](RecordVersion version) { return draft_.has_diverged_before(version); });
+  return has_lost_mark_ || context_.peers.report_lost_record([this](RecordVersion version) {
+    return draft_.has_diverged_before(version);
+  });
+}
+
+void NodeManager::check_marks() {
+  View& view = draft_.view;
+  const std::pair previous_masks(view.voter_mask, view.marked_server_mask);
+  update_voters(context_, view);
+  if (previous_masks != std::pair(view.voter_mask, view.marked_server_mask)) {
+    publisher_.request_write();
+  }
+  std::optional<MarkProblem> problem = find_lost_mark(context_, draft_);
+  has_lost_mark_ = problem.has_value();
+  if (!problem && view.needs_full_replay != 0 && may_advance_marks() &&
+      get_time() >= *full_replay_end_time_ + context_.timing.peer_timeout) {
+    problem = find_missing_saves(view);
+  }
+  context_.marks.set_problem(std::move(problem));
+}
+
+bool NodeManager::may_advance_marks() {
+  return (draft_.view.needs_full_replay == 0 || full_replay_end_time_) &&
+         !has_lost_durable_record();
 }
 
 bool NodeManager::may_admit(const Heartbeat& heartbeat) const {
@@ -325,7 +350,7 @@ std::optional<Duration> NodeManager::get_remaining_lease(const Heartbeat& heartb
 
 std::string NodeManager::describe_lease_expiry(uint32_t node_id) {
   if (has_lost_durable_record()) {
-    return "its lease was not renewed, because a node knows a later state of the volume";
+    return "its lease was not renewed, because a process knows a later state of the volume";
   }
   std::string cause = "it has no connection, so it has exited or is cut off";
   for (const auto& [peer_id, peer] : context_.peers.get_peers()) {
@@ -509,6 +534,11 @@ Task<> NodeManager::recover_volume(const char* reason) {
   draft_.has_stale_leases = 0;
   const uint32_t replayer = co_await replay_until_complete(std::nullopt);
   co_await power_fence_former_members();
+  full_replay_end_time_ = get_time();
+  publisher_.request_flush();
+  for (check_marks(); find_missing_saves(draft_.view); check_marks()) {
+    co_await sleep_for(context_.timing.min_view_interval);
+  }
   if (report) {
     report->finish(replayer);
   }

@@ -22,6 +22,11 @@ class NodeManager {
   // Returns nullopt unless the sender of `heartbeat` is admitted.
   std::optional<Duration> get_remaining_lease(const Heartbeat& heartbeat);
 
+  // Applies the lock servers' latest reports of their marks.
+  void check_marks();
+  // False until only the marks delay the first admission of this boot. A node may refuse the image
+  // until then, and a mark of this image would make the lock servers refuse the current one.
+  bool may_advance_marks();
   // Starts whatever is due by now.
   void check_deadlines();
 
@@ -60,7 +65,7 @@ class NodeManager {
   bool are_servers_available();
   bool has_missed_rejoin_deadline(const Slot& slot, Duration now) const;
   bool may_admit(const Heartbeat& heartbeat) const;
-  // Whether a node that the election had not heard from knows a later state of the volume.
+  // Whether a process that the election had not heard from knows a later state of the volume.
   bool has_lost_durable_record();
   void start_transition(uint32_t node_id, Task<> transition);
   Task<> run_transition(uint32_t node_id, Task<> transition);
@@ -89,6 +94,8 @@ class NodeManager {
   ReplayDispatcher& dispatcher_;
   ViewRecord& draft_;
   std::array<Slot, kMaxNodeCount> slots_;
+  bool has_lost_mark_ = false;
+  std::optional<Instant> full_replay_end_time_;
   Duration last_server_fault_time_ = get_listening_time();
   PowerFencer power_fencer_{context_, publisher_};
   RecoveryHistory history_;

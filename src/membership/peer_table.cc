@@ -28,10 +28,30 @@ Peer* PeerTable::find_peer(PeerId id) {
   return position == peers_.end() ? nullptr : &position->second;
 }
 
+bool PeerTable::knows_later_incarnation(const Heartbeat& heartbeat) const {
+  return heartbeat.incarnation > incarnation_ && heartbeat.durable_record != RecordVersion{};
+}
+
+bool PeerTable::has_other_incarnation(const Heartbeat& heartbeat) const {
+  return heartbeat.is_from_node() && incarnation_ && heartbeat.incarnation != *incarnation_ &&
+         !knows_later_incarnation(heartbeat);
+}
+
+void PeerTable::set_incarnation(uint64_t incarnation) {
+  incarnation_ = incarnation;
+  for (auto& [peer_id, peer] : peers_) {
+    peer.has_other_incarnation = has_other_incarnation(peer.heartbeat);
+  }
+  std::erase_if(closed_connections_, [this](const auto& entry) {
+    return has_other_incarnation(entry.second.heartbeat);
+  });
+}
+
 void PeerTable::record_heartbeat(Peer& peer, const Heartbeat& heartbeat) {
   const uint64_t id_limit = heartbeat.is_from_node() ? kMaxNodeCount : settings_.lock_server_count;
   peer.heartbeat = heartbeat;
   peer.is_compatible = heartbeat.settings == settings_ && heartbeat.id < id_limit;
+  peer.has_other_incarnation = has_other_incarnation(heartbeat);
   const Duration interval =
       std::min(get_listening_time() - peer.heartbeat_time, timing_.heartbeat_interval);
   for (uint32_t server_id = 0; server_id < kMaxLockServerCount; ++server_id) {
@@ -111,7 +131,8 @@ void PeerTable::send_reply(Peer& peer, HeartbeatReply reply) {
 std::string describe_lost_writes(uint32_t node_id) {
   return fmt::format(
       "no node is admitted, because the volume lacks writes that node {} knows as durable; serve "
-      "the current image, or stop all nodes to accept this one",
+      "the current image, or stop the block server and run `tandemfs restore IMAGE` to accept this "
+      "one",
       node_id);
 }
 
@@ -124,15 +145,18 @@ void PeerTable::report_lost_writes(uint32_t node_id) {
 }
 
 bool PeerTable::report_lost_record(const std::function<bool(RecordVersion)>& is_lost) {
+  const auto knows_later_state = [&](const Heartbeat& heartbeat) {
+    return knows_later_incarnation(heartbeat) || is_lost(heartbeat.durable_record);
+  };
   for (const auto& [peer_id, peer] : peers_) {
-    if (peer.is_node() && is_lost(peer.heartbeat.durable_record)) {
+    if (peer.is_node() && knows_later_state(peer.heartbeat)) {
       report_lost_writes(peer.heartbeat.id);
       return true;
     }
   }
   const Duration oldest_time = get_listening_time() - timing_.refusal_retention;
   for (const auto& [node_id, closed] : closed_connections_) {
-    if (closed.close_time > oldest_time && is_lost(closed.heartbeat.durable_record) &&
+    if (closed.close_time > oldest_time && knows_later_state(closed.heartbeat) &&
         !is_node_connected(node_id)) {
       report_lost_writes(node_id);
       return true;

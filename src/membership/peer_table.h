@@ -34,6 +34,8 @@ struct Peer {
   Heartbeat heartbeat;  // The latest.
   // The settings are equal to this server's and the id is within the limits of a view.
   bool is_compatible = false;
+  // Of a node: it has used another incarnation of the volume, and has to exit.
+  bool has_other_incarnation = false;
   Duration heartbeat_time{};
   // Of a lock server: its latest heartbeat at which it heard enough nodes to serve locks.
   std::optional<Duration> reachable_time;
@@ -44,7 +46,9 @@ struct Peer {
   uint32_t conflict_count = 0;
   bool has_timed_out = false;
 
-  bool is_node() const { return is_compatible && heartbeat.is_from_node(); }
+  bool is_node() const {
+    return is_compatible && heartbeat.is_from_node() && !has_other_incarnation;
+  }
   bool is_lock_server() const { return is_compatible && !heartbeat.is_from_node(); }
 };
 
@@ -85,6 +89,8 @@ class PeerTable {
   Peer* find_peer(PeerId id);
   std::map<PeerId, Peer>& get_peers() { return peers_; }
 
+  // Call this for each connection to the block server.
+  void set_incarnation(uint64_t incarnation);
   void record_heartbeat(Peer& peer, const Heartbeat& heartbeat);
   bool has_heartbeat_within(const Peer& peer, Duration max_age) {
     return get_listening_time() - peer.heartbeat_time < max_age;
@@ -132,6 +138,10 @@ class PeerTable {
     Duration close_time{};
   };
 
+  // Whether the sender was admitted to a later incarnation, so that the image is the older one.
+  bool knows_later_incarnation(const Heartbeat& heartbeat) const;
+  bool has_other_incarnation(const Heartbeat& heartbeat) const;
+
   const SharedSettings settings_;
   const MembershipTiming timing_;
   ViewTracker& views_;
@@ -139,6 +149,7 @@ class PeerTable {
   std::map<PeerId, Peer> peers_;
   std::map<uint32_t, ClosedConnection> closed_connections_;      // By node id.
   std::map<uint32_t, std::vector<Heartbeat>> final_heartbeats_;  // By node id, oldest first.
+  std::optional<uint64_t> incarnation_;
   PeerId next_peer_id_ = 0;
   uint32_t refusing_node_ = 0;
   Instant refusal_time_ = Instant::min();

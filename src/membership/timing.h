@@ -16,6 +16,9 @@ struct MembershipTiming {
   // Liveness only.
   Duration heartbeat_interval = lease / 10;
   Duration record_interval = lease / 20;  // Between writes, and between polls, of the view record.
+  // Between flushes of an unchanged view. Nodes and lock servers recognize an older copy of the
+  // volume by a later durable version of the record, so this bounds an unnoticed rollback.
+  Duration flush_interval = std::min<Duration>(lease / 2, std::chrono::milliseconds(500));
   // A planned join or departure waits for these, so they do not grow with a longer lease.
   Duration planned_change_scale = std::min<Duration>(lease, std::chrono::seconds(2));
   Duration min_view_interval = planned_change_scale / 200;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <chrono>
 #include <cstdint>
 #include <tuple>
@@ -16,6 +17,19 @@ inline constexpr uint32_t kMaxNodeCount = 256;
 inline constexpr uint32_t kMaxLockServerCount = 16;
 inline constexpr uint32_t kShardCount = 64;
 
+// A set of lock servers, with a bit for each id.
+using ServerMask = uint16_t;
+static_assert(kMaxLockServerCount <= 8 * sizeof(ServerMask));
+constexpr ServerMask get_server_bit(uint32_t server_id) { return 1U << server_id; }
+
+inline std::vector<uint32_t> list_server_ids(ServerMask mask) {
+  std::vector<uint32_t> server_ids;
+  for (; mask != 0; mask &= mask - 1) {
+    server_ids.push_back(std::countr_zero(mask));
+  }
+  return server_ids;
+}
+
 // The 4 KiB block of the volume that holds the published view.
 inline constexpr uint64_t kViewRecordOffset = kBlockBytes;
 
@@ -24,7 +38,8 @@ struct ClusterConfig {
   Endpoint block_server;
   std::vector<Endpoint> lock_servers;  // The index is the lock server's id.
   Duration lease = std::chrono::seconds(2);
-  PowerFence power_fence;  // Of a lock server.
+  PowerFence power_fence;              // Of a lock server.
+  ServerMask retired_server_mask = 0;  // Of a lock server: those that are no longer voters.
 };
 
 enum class NodeState : uint32_t {
@@ -67,10 +82,12 @@ struct View {
   uint32_t epoch = 0;
   uint32_t coordinator = 0;
   // Nonzero from a block-server restart until all journals have been replayed.
-  uint32_t needs_full_replay = 0;
+  uint16_t needs_full_replay = 0;
+  ServerMask voter_mask = 0;  // See mark_quorum.h.
   // Nonzero after a node's failure, so that it can rejoin and still find its open, unlinked files.
   // kGracePeriod takes precedence over another node's kOverdueNode.
-  uint32_t is_reclaim_paused = 0;
+  uint16_t is_reclaim_paused = 0;
+  ServerMask marked_server_mask = 0;  // Those that have saved a high-water mark of `boot_id`.
   // A random value for each live lock-server process; 0 for a dead one.
   std::array<uint64_t, kMaxLockServerCount> lock_server_instances{};
   std::array<ShardEntry, kShardCount> shards{};

@@ -9,9 +9,6 @@
 namespace tandemfs {
 namespace {
 
-// Nodes recognize an older copy of the volume by its view record, if they know a later durable one.
-constexpr uint64_t kWritesPerFlush = 10;
-
 Counter view_counter("membership.views");
 Counter takeover_counter("membership.takeovers");
 Counter drop_counter("membership.lock_server_drops");
@@ -83,6 +80,7 @@ Task<Status> ViewPublisher::write_records() {
                    record.view.epoch);
     }
     log_lock_server_changes(record.view, written_.view, context_.peers);
+    const bool has_just_resigned = record.has_resigned > written_.has_resigned;
     written_block_ = std::move(block);
     written_ = record;
     write_start_time_ = start_time;
@@ -91,13 +89,15 @@ Task<Status> ViewPublisher::write_records() {
       view_counter.add();
       context_.views.offer_view(record.view);
     }
-    if (has_new_view || record.write_count % kWritesPerFlush == 0) {
+    if (has_new_view || has_just_resigned || start_time >= next_flush_time_) {
+      next_flush_time_ = start_time + context_.timing.flush_interval;
       is_flush_needed_.set();
     }
     write_completions_.notify_all();
 
     co_await sleep_until(start_time + context_.timing.min_view_interval);
-    co_await is_write_requested_.wait(start_time + context_.timing.record_interval);
+    co_await is_write_requested_.wait(
+        std::min(start_time + context_.timing.record_interval, next_flush_time_));
   }
 }
 

@@ -25,6 +25,7 @@ class ViewPublisher {
   // The publisher maintains the epoch and the shards.
   ViewRecord& get_draft() { return draft_; }
   void request_write() { is_write_requested_.set(); }
+  void request_flush() { is_flush_needed_.set(); }
   // Waits for a successful write that starts after the call. That write contains the draft's
   // current changes, and proves that no other coordinator had taken over before the call.
   Task<> commit_draft();
@@ -52,6 +53,7 @@ class ViewPublisher {
   std::optional<ViewRecord> durable_;
   Instant write_start_time_;
   Instant lease_end_ = Instant::min();
+  Instant next_flush_time_ = Instant::min();
   Event is_write_requested_;
   Event is_flush_needed_;
   WaitQueue write_completions_;

@@ -31,6 +31,12 @@ bool has_checksum(const ViewRecord& record, uint64_t checksum, uint64_t volume_i
           checksum == compute_checksum(bytes.first(kEarlierRecordBytes), volume_id));
 }
 
+ViewRecord read_unverified_record(ByteSpan block) {
+  return ByteReader(block.subspan(sizeof(uint64_t)))
+      .read_struct<ViewRecord>()
+      .value_or(ViewRecord{});
+}
+
 }  // namespace
 
 bool ViewRecord::has_diverged_before(RecordVersion version) const {
@@ -38,6 +44,19 @@ bool ViewRecord::has_diverged_before(RecordVersion version) const {
     return other.boot_id != 0 && other.boot_id <= version.boot_id;
   });
   return version.boot_id != view.boot_id && earlier != earlier_versions.end() && *earlier < version;
+}
+
+bool ViewRecord::lacks_mark(const HighWaterMark& mark, uint64_t incarnation,
+                            uint64_t boot_id) const {
+  if (mark.incarnation != incarnation) {
+    return mark.incarnation > incarnation;
+  }
+  // A mark of the current boot can be later than a record that was read a moment before.
+  if (mark.version.boot_id == boot_id) {
+    return false;
+  }
+  return (view.boot_id != boot_id && mark.version > get_version()) ||
+         has_diverged_before(mark.version);
 }
 
 uint32_t ViewRecord::count_active_nodes() const {
@@ -69,10 +88,20 @@ std::optional<ViewRecord> decode_view_record(ByteSpan block, uint64_t volume_id)
 }
 
 std::array<uint32_t, kMaxNodeCount> read_join_tokens(ByteSpan block) {
-  return ByteReader(block.subspan(sizeof(uint64_t)))
-      .read_struct<ViewRecord>()
-      .value_or(ViewRecord{})
-      .join_tokens;
+  return read_unverified_record(block).join_tokens;
+}
+
+ViewRecord salvage_view_record(ByteSpan block, const SharedSettings& settings, uint64_t boot_id) {
+  static_assert(sizeof(uint64_t) + offsetof(ViewRecord, view.lock_server_instances) <=
+                kSectorBytes);
+  const ViewRecord record = read_unverified_record(block);
+  if (record.settings != settings) {
+    return {.view = {.boot_id = boot_id}};
+  }
+  return {.write_count = record.write_count,
+          .view = {.boot_id = record.view.boot_id,
+                   .voter_mask = record.view.voter_mask,
+                   .marked_server_mask = record.view.marked_server_mask}};
 }
 
 bool is_valid_view(const View& view, uint64_t lock_server_count) {

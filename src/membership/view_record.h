@@ -49,6 +49,9 @@ struct ViewRecord {
   RecordVersion get_version() const { return {view.boot_id, write_count}; }
   // Whether the volume went on from an earlier state than `version`, as a restored copy does.
   bool has_diverged_before(RecordVersion version) const;
+  // Whether `mark` is not in the history of this record, which has been read from a volume of
+  // `incarnation` in the block server's boot `boot_id`.
+  bool lacks_mark(const HighWaterMark& mark, uint64_t incarnation, uint64_t boot_id) const;
   bool is_active(uint32_t node_id) const { return view.nodes[node_id].state == NodeState::kActive; }
   uint32_t count_active_nodes() const;
   // Whether the sender of `heartbeat` is active with the admission of its latest call of join.
@@ -64,6 +67,10 @@ std::optional<ViewRecord> decode_view_record(ByteSpan block, uint64_t volume_id)
 
 // Ignores the checksum: each sector of a torn block is at least as new as the last flush.
 std::array<uint32_t, kMaxNodeCount> read_join_tokens(ByteSpan block);
+
+// Returns the version and the masks of a torn or corrupt block, which its first sector holds. If
+// that sector lacks `settings`, returns a record of `boot_id` that has no voters.
+ViewRecord salvage_view_record(ByteSpan block, const SharedSettings& settings, uint64_t boot_id);
 
 // Whether every state in `view` is known and every lock-server id is below `lock_server_count`.
 bool is_valid_view(const View& view, uint64_t lock_server_count);

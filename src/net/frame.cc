@@ -9,7 +9,7 @@ namespace tandemfs {
 namespace {
 
 constexpr uint32_t kHelloMagic = 0x53464454;  // "TDFS"
-constexpr uint16_t kProtocolVersion = 8;
+constexpr uint16_t kProtocolVersion = 9;
 constexpr std::chrono::seconds kHandshakeTimeout(10);
 
 struct FrameHeader {

@@ -205,7 +205,7 @@ TEST_F(BackupTest, OlderImageBesideANewerLogIsRefused) {
   }
   run_checked_command({"cmp", backup_image, get_image_path()});
   std::filesystem::remove(log_path);
-  run_checked_command(make_tandemfs_command({"take-over", get_image_path()}));
+  run_checked_command(make_tandemfs_command({"restore", get_image_path()}));
   expect_image_has_original_tree();
 }
 
@@ -364,7 +364,7 @@ TEST_F(RawDeviceBackupTest, ReplayIgnoresPagesThatASparseRestoreLeaves) {
   stop_cluster();
   run_checked_command({"dd", "if=" + backup_image.string(), "of=" + device_path.string(), "bs=64K",
                        "conv=sparse,fsync"});
-  run_checked_command(make_tandemfs_command({"take-over", get_image_path()}));
+  run_checked_command(make_tandemfs_command({"restore", get_image_path()}));
   restart_processes();
   expect_new_messages_survive_a_node_kill();
 }

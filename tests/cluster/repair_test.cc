@@ -84,12 +84,12 @@ TEST_F(RepairCommandTest, RestoresTheSuperblockOfAGrownVolume) {
   EXPECT_EQ(run_repair().exit_code, 8);
   EXPECT_EQ(run_repair({"--restore-superblock"}).exit_code, 1);
   EXPECT_EQ(run_fsck().output, summary);
-  run_checked_command(make_tandemfs_command({"take-over", get_image_path()}));
+  run_checked_command(make_tandemfs_command({"restore", get_image_path()}));
   expect_message_after_restart();
 }
 
 // A copy through NBD has zeros in the reserved area, so its age is unknown.
-TEST_F(RepairCommandTest, ImageWithoutAnOwnerRecordStillNeedsATakeover) {
+TEST_F(RepairCommandTest, ImageWithoutAnOwnerRecordNeedsARestore) {
   stop_cluster();
   zero_range(kReservedAreaBegin, kReservedAreaEnd - kReservedAreaBegin);
   EXPECT_EQ(run_repair().exit_code, 0);
@@ -97,7 +97,7 @@ TEST_F(RepairCommandTest, ImageWithoutAnOwnerRecordStillNeedsATakeover) {
       run_command(make_tandemfs_command({"cluster", "up", get_directory()}));
   ASSERT_NE(start.exit_code, 0);
   EXPECT_THAT(start.output + start.error_output, HasSubstr("earlier copy"));
-  run_checked_command(make_tandemfs_command({"take-over", get_image_path()}));
+  run_checked_command(make_tandemfs_command({"restore", get_image_path()}));
   expect_message_after_restart();
 }
 

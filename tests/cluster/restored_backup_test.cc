@@ -1,4 +1,5 @@
-// A backup is served while node 0, which has used a later state, stays mounted.
+// A backup is served while node 0, which has used a later state, stays mounted. The servers have
+// lost their state directories, so only that node can tell.
 
 #include "known_bugs/fault_fixture.h"
 
@@ -13,13 +14,18 @@ class RestoredBackupTest : public FaultFixture {
         {"sh", "-c", R"(cp --sparse=always "$0"* "$1")", image_path, output_directory});
   }
 
+  void serve_copy(const Path& directory) {
+    copy_image(directory / get_image_path().filename(), get_directory());
+    run_checked_command(
+        {"sh", "-c", R"(rm "$0"/boot-id-* && rm --force "$0"/mark-*)", get_directory()});
+    start_daemon("block", {"block-server", get_image_path()});
+  }
+
   void expect_refusal_after_node_restart() {
     terminate_process("lock-0");
     terminate_process("block");
     crash_node_process("node-0");
-    copy_image(backup_directory / get_image_path().filename(), get_directory());
-    run_checked_command(make_tandemfs_command({"take-over", get_image_path()}));
-    start_daemon("block", {"block-server", get_image_path()});
+    serve_copy(backup_directory);
     ASSERT_TRUE(wait_for_log("node-0", "has lost acknowledged writes"));
     start_daemon("lock-0", {"lock-server", "--id", "0"});
     ASSERT_TRUE(wait_for_log("lock-0", "writes that node 0 knows as durable"));
@@ -50,11 +56,6 @@ TEST_F(RestoredBackupTest, RestartedNodeMakesTheClusterRefuseASnapshotOfTheSameR
 
 TEST_F(RestoredBackupTest, CurrentImageIsServedOnceTheNodeOfTheOlderOneHasStopped) {
   const Path current_directory = get_directory() / "current";
-  const auto serve_copy = [this](const Path& directory) {
-    copy_image(directory / get_image_path().filename(), get_directory());
-    run_checked_command(make_tandemfs_command({"take-over", get_image_path()}));
-    start_daemon("block", {"block-server", get_image_path()});
-  };
   start_cluster({.node_count = 1, .lock_server_count = 1, .volume_size = "256M"});
   stop_cluster();
   copy_image(get_image_path(), backup_directory);
@@ -71,21 +72,12 @@ TEST_F(RestoredBackupTest, CurrentImageIsServedOnceTheNodeOfTheOlderOneHasStoppe
   signal_process("node-0", SIGCONT);
   ASSERT_TRUE(wait_for_log("lock-0", "writes that node 0 knows as durable"));
   kill_processes({"node-1"});
+  terminate_process("lock-0");  // Its mark is now that of the older image.
   terminate_process("block");
   serve_copy(current_directory);
+  start_daemon("lock-0", {"lock-server", "--id", "0"});
   ASSERT_EQ(wait_for_result(start_read(get_mount(0) / "message"), 60s), 0);
   EXPECT_EQ(read_file(get_mount(0) / "message"), "durable");
-}
-
-TEST_F(RestoredBackupTest, CoordinatorWaitsForALeaseAfterATakeover) {
-  start_cluster({.node_count = 1, .lock_server_count = 1, .volume_size = "256M"});
-  stop_cluster();
-  run_checked_command(make_tandemfs_command({"take-over", get_image_path()}));
-  restart_processes();
-  EXPECT_GE(query_counter("lock-0", "membership.stale_lease_waits"), 1);
-  stop_cluster();
-  restart_processes();
-  EXPECT_EQ(query_counter("lock-0", "membership.stale_lease_waits"), 0);
 }
 
 }  // namespace

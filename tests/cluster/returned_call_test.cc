@@ -158,10 +158,10 @@ class OlderImageTest : public ClusterTest {
     wait_for_process_exit("block");
   }
 
-  // As on another host, the block server then cannot recognize an older image itself.
-  void remove_boot_id_file() const {
+  // As on other hosts, servers that start afterwards cannot recognize an older image themselves.
+  void remove_state_files() const {
     for (const std::string& name : list_names(get_directory())) {
-      if (name.starts_with("boot-id-")) {
+      if (name.starts_with("boot-id-") || name.starts_with("mark-")) {
         std::filesystem::remove(get_directory() / name);
       }
     }
@@ -169,7 +169,7 @@ class OlderImageTest : public ClusterTest {
 
   void exchange_images() {
     stop_block_server();
-    remove_boot_id_file();
+    remove_state_files();
     ASSERT_EQ(try_rename(get_image_path(), other_image_path, RENAME_EXCHANGE), 0);
   }
 
@@ -217,7 +217,7 @@ TEST_F(OlderImageTest, ReaderThatConnectsAfterTheElectionIsNotAdmitted) {
   pause_process("node-1");
   kill_processes({"block", "lock-0", "node-0"});
   copy_image(other_image_path, get_image_path());
-  remove_boot_id_file();
+  remove_state_files();
   const size_t log_bytes = read_log("lock-0").size();
   std::optional<Subprocess> restart(make_tandemfs_command({"cluster", "up", get_directory()}));
   EXPECT_TRUE(wait_until([&] {
@@ -242,6 +242,7 @@ TEST_F(OlderImageTest, ReaderThatConnectsAfterTheElectionIsNotAdmitted) {
 TEST_F(OlderImageTest, OneRemainingNodeMakesRestartedProcessesRefuseIt) {
   exchange_images();
   kill_processes({"node-0", "lock-0"});
+  remove_state_files();
   expect_refusal_until_the_current_image_returns();
 }
 

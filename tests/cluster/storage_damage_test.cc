@@ -63,6 +63,7 @@ TEST_F(StorageDamageTest, RepairWithoutTheLogRestrictsAFileWhoseBlocksWereReused
   const ProcessResult repair =
       run_command(make_tandemfs_command({"fsck", "--repair", "--salvage-log", get_image_path()}));
   ASSERT_EQ(repair.exit_code, 1) << repair.output << repair.error_output;
+  run_checked_command(make_tandemfs_command({"restore", get_image_path()}));
   restart_processes();
   if (read_file(path).find('b') != std::string::npos) {
     EXPECT_THAT(repair.output, HasSubstr("\"/alice\": damaged"));
@@ -100,7 +101,7 @@ TEST_F(StorageDamageTest, DamageToTheLastGroupBeforeACrashIsReported) {
   EXPECT_TRUE(exit_code != 0 || read_file(get_image_path()).find(name) != std::string::npos);
 }
 
-TEST_F(StorageDamageTest, EarlierCopyOfTheImageNeedsATakeover) {
+TEST_F(StorageDamageTest, EarlierCopyOfTheImageNeedsARestore) {
   start_cluster_with_log();
   stop_cluster();
   const std::string older_image = read_file(get_image_path());
@@ -114,6 +115,9 @@ TEST_F(StorageDamageTest, EarlierCopyOfTheImageNeedsATakeover) {
   EXPECT_THAT(start.error_output, HasSubstr("is an earlier copy"));
   EXPECT_TRUE(read_file(get_image_path()) == older_image);
   run_checked_command(make_tandemfs_command({"take-over", get_image_path()}));
+  EXPECT_THAT(run_command(make_tandemfs_command({"cluster", "up", get_directory()})).error_output,
+              HasSubstr("tandemfs restore"));
+  run_checked_command(make_tandemfs_command({"restore", get_image_path()}));
   restart_processes();
   EXPECT_FALSE(fs::exists(get_mount(0) / "message"));
 }

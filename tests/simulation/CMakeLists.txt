@@ -22,7 +22,8 @@ if(TANDEMFS_PLANTED_BUGS)
   math(EXPR job_count "(${core_count} + 3) / 4")
   foreach(bug ${bugs})
     list(FIND bugs ${bug} bug_index)
-    if(bug_index GREATER 0)
+    # The bugs of the high-water marks need a rollback, which tests/unit/membership simulates.
+    if(bug_index GREATER 0 AND NOT bug MATCHES "Mark")
       add_test(NAME planted.${bug} COMMAND simulate --planted-bug ${bug_index} --seeds 6000
                                            --max-failures 1 --timeout 60 --jobs ${job_count})
       set_tests_properties(planted.${bug} PROPERTIES LABELS planted TIMEOUT 900

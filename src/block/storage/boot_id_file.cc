@@ -30,7 +30,8 @@ Status check_boot_id_file(const std::filesystem::path& path, const File& image,
   if (recorded_id <= TRY(ownership.load_boot_id())) {
     return {};
   }
-  // A takeover raises the id to the wall time, which is too low if the clock is behind.
+  // The takeover of a corrupt record raises the id to the wall time, which is too low if the clock
+  // is behind.
   const auto wall_time = std::chrono::system_clock::now().time_since_epoch();
   if (ownership.follows_takeover() &&
       std::cmp_greater(recorded_id, wall_time / std::chrono::nanoseconds(1))) {
@@ -40,7 +41,7 @@ Status check_boot_id_file(const std::filesystem::path& path, const File& image,
   return make_error(
       ESTALE,
       fmt::format("{0} is an earlier copy of a volume that this host has served, according to {1}; "
-                  "serve the current image, or run `tandemfs take-over {0}` to accept this one",
+                  "serve the current image, or run `tandemfs restore {0}` to accept this one",
                   image.get_path().string(), path.string()));
 }
 

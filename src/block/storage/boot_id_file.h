@@ -1,13 +1,15 @@
 #pragma once
 
 // A file outside the volume with the last boot id that this host has written to the volume's owner
-// record. A volume with a lower one is an earlier copy. An empty `path` disables both functions.
+// record. A volume with a lower one is an earlier copy. Each incarnation has its own file.
+// An empty `path` disables both functions.
 
 #include "block/storage/volume_ownership.h"
 
 namespace tandemfs {
 
-// Fails with ESTALE if the file holds a higher id than `image`, and no takeover has accepted that.
+// Fails with ESTALE if the file holds a higher id than `image`, unless a takeover has just replaced
+// a corrupt owner record, whose id is unknown.
 Status check_boot_id_file(const std::filesystem::path& path, const File& image,
                           VolumeOwnership& ownership);
 

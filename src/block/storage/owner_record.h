@@ -23,7 +23,8 @@ struct OwnerRecord {
   std::array<char, 36> kernel_boot_id{};
   std::array<char, 64> host_name{};
   OwnerState state = OwnerState::kReleased;
-  uint8_t follows_takeover = 0;  // 1 from a takeover until the next start of a block server.
+  // 1 from the takeover of an invalid record until the next start of a block server.
+  uint8_t follows_takeover = 0;
   std::array<uint8_t, 2> padding{};
 
   bool operator==(const OwnerRecord&) const = default;

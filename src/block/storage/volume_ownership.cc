@@ -89,7 +89,8 @@ Status VolumeOwnership::replace_previous_owner(ForeignOwnerPolicy policy) {
     record_.boot_id = std::max(record_.boot_id, progress->boot_id);
   }
   record_.follows_takeover = previous_record_.is_valid() ? previous_record_.follows_takeover : 0;
-  if (policy == ForeignOwnerPolicy::kTakeOver) {  // Makes a restored copy the latest state.
+  // The boot id is lost with the record, so only the lock servers can tell the image's age.
+  if (policy == ForeignOwnerPolicy::kTakeOver && !previous_record_.is_valid()) {
     record_.follows_takeover = 1;
     record_.boot_id = std::max(record_.boot_id, read_wall_time_ns());
   }

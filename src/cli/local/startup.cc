@@ -20,6 +20,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kProbeTimeout = 1s;
+// Short, because a lock server may be paused on purpose.
+constexpr Duration kRefusalQueryTimeout = 200ms;
 // For each role. Nodes may also have to wait for leases to expire.
 constexpr Duration kStartTimeout = 60s;
 constexpr Duration kAdmissionTimeout = 3s;
@@ -67,18 +69,32 @@ class ClusterStarter {
   Task<Status> start_role(Role role, uint32_t count) {
     const Duration timeout = kStartTimeout + 3 * settings_.cluster.lease;
     const Instant deadline = get_time() + timeout;
-    while (true) {
+    for (Instant query_time = get_time() + kProbeTimeout;;) {
       CO_TRY(require_live_children());
       CO_TRY(spawn_dead_processes(role, count));
       const std::optional<ProcessId> pending = co_await find_unready_process(role, count);
       if (!pending) {
         co_return Status();
       }
+      if (role == Role::kNode && get_time() >= query_time) {
+        CO_TRY(co_await require_accepted_image());
+        query_time = get_time() + kProbeTimeout;
+      }
       if (get_time() > deadline) {
         co_return make_process_error(*pending, "was not ready after " + format_duration(timeout));
       }
       co_await sleep_for(kProcessPollInterval);
     }
+  }
+
+  Task<Status> require_accepted_image() {
+    for (const auto& status :
+         co_await query_all_lock_servers(network_, settings_.cluster, kRefusalQueryTimeout)) {
+      if (status && status->mark_problem && status->mark_problem->is_image_refused) {
+        co_return make_error(ESTALE, status->mark_problem->message);
+      }
+    }
+    co_return Status();
   }
 
   // A lock server that joins later rebuilds its shards, and so waits for a node that is paused
@@ -88,7 +104,8 @@ class ClusterStarter {
     for (uint32_t id = 0; id < endpoints.size(); ++id) {
       while (children_.contains({Role::kLockServer, id})) {
         const auto status = co_await query_lock_server(network_, endpoints[id]);
-        if (!status || status->view.lock_server_instances[id] == status->instance) {
+        if (!status || status->mark_problem ||
+            status->view.lock_server_instances[id] == status->instance) {
           break;
         }
         co_await sleep_for(kProcessPollInterval);

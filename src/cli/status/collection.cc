@@ -37,7 +37,9 @@ Result<View> find_newest_view(const std::vector<Reply>& replies) {
 
 Json describe_lock_server(size_t id, const Endpoint& endpoint, const Reply& reply,
                           const View& view) {
-  Json server = {{"id", id}, {"address", endpoint.to_string()}};
+  Json server = {{"id", id},
+                 {"address", endpoint.to_string()},
+                 {"is_voter", (view.voter_mask & get_server_bit(id)) != 0}};
   if (!reply) {
     server.update({{"state", "unreachable"}, {"error", reply.error().to_string()}});
     return server;
@@ -128,6 +130,12 @@ Json list_problems(const ClusterConfig& config, const std::vector<Reply>& replie
     }
     if (replies[id] && replies[id]->refusing_node) {
       problems.push_back(describe_lost_writes(*replies[id]->refusing_node));
+    }
+    if (replies[id] && replies[id]->mark_problem) {
+      const Json message = replies[id]->mark_problem->message;
+      if (std::count(problems.begin(), problems.end(), message) == 0) {
+        problems.push_back(message);
+      }
     }
   }
   // Only a node replays, so the flag is normal until the first one mounts.

@@ -97,7 +97,7 @@ void Cluster::start_daemon(Target target) {
     const std::string id = std::to_string(host.id);
     std::vector<std::string> arguments = {"block-server", get_image_path()};
     if (host.role == Role::kLockServer) {
-      arguments = {"lock-server", "--id", id};
+      arguments = {"lock-server", "--id", id, "--state-directory", options_.directory};
     } else if (host.role == Role::kNode) {
       arguments = {"mount", "--id", id, get_mount_point(host.id)};
       // Fails harmlessly unless an earlier process has left its mount behind.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "block/block_server.h"
+#include "format/incarnation.h"
 #include "membership/view_record.h"
 
 namespace tandemfs {
@@ -152,6 +153,10 @@ void SimulatedCluster::kill_stopping_lock_servers() {
   }
 }
 
+void SimulatedCluster::restore_volume() {
+  disk_.write_immediately(kIncarnationOffset, encode_incarnation(superblock_, ++incarnation_));
+}
+
 Task<> SimulatedCluster::run_block_server(SimulatedProcess& process) {
   const auto server =
       BlockServer::create(disk_, fence_store_, {.flush_latency = settings_.flush_latency});
@@ -172,6 +177,7 @@ Task<> SimulatedCluster::run_block_server(SimulatedProcess& process) {
 Task<> SimulatedCluster::run_lock_server_process(SimulatedProcess& process, uint32_t index) {
   Event& stop_request = stop_requests_[index];
   LockServerOptions options = settings_.lock_server;
+  options.mark_store = &mark_stores_[index];
   options.wait_for_stop_request = [&stop_request] { return wait_for_event(stop_request); };
   const Status status = co_await run_lock_server(process, config_, index, options);
   if (status && stop_request.is_set()) {

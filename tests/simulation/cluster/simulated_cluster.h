@@ -74,6 +74,8 @@ class SimulatedCluster {
   // The server hands over its work, and then its process ends.
   void request_lock_server_stop(uint32_t index);
   void kill_stopping_lock_servers();
+  // Accepts the disk's content as a new incarnation, as `tandemfs restore` does.
+  void restore_volume();
 
   Simulator& get_simulator() const { return simulator_; }
   SimulatedDisk& get_disk() { return disk_; }
@@ -120,6 +122,7 @@ class SimulatedCluster {
   SimulatedDisk disk_;
   Superblock superblock_;
   MemoryFenceStore fence_store_;
+  std::map<uint32_t, MemoryMarkStore> mark_stores_;  // By lock server.
   std::map<HostId, SimulatedProcess*> processes_;
   std::vector<Node> nodes_;
   // One for each running lock server.
@@ -128,6 +131,7 @@ class SimulatedCluster {
   std::optional<uint32_t> last_connected_node_;
   FaultLog fault_log_;
   uint64_t timestamp_count_ = 0;
+  uint64_t incarnation_ = 0;
   std::vector<std::string> errors_;
 };
 

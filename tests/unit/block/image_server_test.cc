@@ -341,10 +341,16 @@ TEST_F(ImageServerTest, CopyWithoutAnOwnerRecordIsRefused) {
   EXPECT_EQ(get_error_code(ImageServer::start(options)), ESTALE);
 }
 
-TEST_F(ImageServerTest, TakeoverEndsARefusalWhileTheClockIsBehind) {
+TEST_F(ImageServerTest, OnlyTheTakeoverOfALostRecordEndsARefusal) {
+  start_server();
+  require_value(server->stop());
+  server.reset();
   options.boot_id_path = directory.get_path("boot-id");
   constexpr uint64_t kFutureBootId = uint64_t{1} << 62;
   update_boot_id_file(options.boot_id_path, kFutureBootId);
+  require_value(take_over_image(image_path));
+  EXPECT_EQ(get_error_code(ImageServer::start(options)), ESTALE);
+  overwrite_image(kReservedAreaBegin, Bytes(kReservedAreaEnd - kReservedAreaBegin));
   EXPECT_EQ(get_error_code(ImageServer::start(options)), ESTALE);
   require_value(take_over_image(image_path));
   start_server();

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "format/superblock.h"
+#include "format/incarnation.h"
 #include "membership/view_record.h"
 #include "simulator/simulated_disk.h"
 
@@ -37,6 +37,10 @@ class CheckedDisk final : public BlockDevice {
 
   SimulatedDisk& get_simulated_disk() { return disk_; }
   const Superblock& get_superblock() const { return superblock_; }
+  uint64_t get_incarnation() const {
+    return decode_incarnation(superblock_,
+                              disk_.read_immediately(kIncarnationOffset, kSectorBytes));
+  }
   void set_flush_delay(Duration delay) { flush_delay_ = delay; }
 
   // The latest view whose write has completed.

@@ -1,4 +1,5 @@
-// The view record of an orderly shutdown is restored, while node 1 has used a later state.
+// The view record of an orderly shutdown is restored, while node 1 has used a later state. The
+// lock server has lost its mark, so only that node can tell.
 
 #include <gtest/gtest.h>
 
@@ -27,6 +28,7 @@ class RestoredViewRecordTest : public testing::Test {
     cluster.get_node(1).process->pause();
     cluster.get_server(0).process->kill();
     run_without_array(restore_record());
+    cluster.mark_stores.clear();
     cluster.start_node(0);
     cluster.start_array();
     cluster.start_server(0);
@@ -49,7 +51,7 @@ class RestoredViewRecordTest : public testing::Test {
   Task<> restore_record() {
     const uint64_t volume_id = cluster.disk.get_superblock().volume_id;
     ViewRecord record = decode_view_record(record_block_, volume_id).value();
-    record.has_stale_leases = 1;  // As `tandemfs take-over` does.
+    record.has_stale_leases = 1;  // As in a copy from a recovery.
     record_block_ = encode_view_record(record, volume_id);
     const Status status = co_await cluster.disk.get_simulated_disk().write(
         kViewRecordOffset, record_block_, Durability::kDurable);

@@ -24,9 +24,9 @@ Task<> accept_connections(MembershipServer& membership, Listener& listener) {
   }
 }
 
-Task<> run_server(TestServer& server, ClusterConfig config) {
+Task<> run_server(TestServer& server, ClusterConfig config, MarkStore& mark_store) {
   const auto listener = server.process->listen({server.process->get_host(), kPort}).value();
-  const auto membership = MembershipServer::create(*server.process, config, server.id);
+  const auto membership = MembershipServer::create(*server.process, config, server.id, mark_store);
   server.membership = membership.get();
   TaskScope scope;
   scope.spawn(accept_connections(*membership, *listener));
@@ -73,7 +73,7 @@ TestServer& TestCluster::start_server(uint32_t server_id, const std::string& hos
   TestServer& server = servers_.emplace_back(
       TestServer{.id = server_id,
                  .process = &create_process(host.empty() ? get_server_host(server_id) : host)});
-  server.process->spawn(run_server(server, config));
+  server.process->spawn(run_server(server, config, mark_stores[server.process->get_host()]));
   if (host.empty()) {
     latest_servers_[server_id] = &server;
   }
@@ -122,7 +122,8 @@ Task<> TestCluster::run_node(TestNode& node, ClusterConfig node_config) {
           co_return make_error(code);
         }
         co_return Status();
-      });
+      },
+      disk.get_incarnation());
   node.client = client.get();
   while (!node.has_left) {
     node.admission.reset();

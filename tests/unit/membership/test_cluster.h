@@ -78,6 +78,7 @@ class TestCluster {
   Simulator simulator;
   SimulatedNetwork& network = simulator.get_network();
   CheckedDisk disk{simulator};
+  std::map<std::string, MemoryMarkStore> mark_stores;  // By host.
   // These apply to processes that start later.
   ClusterConfig config;
   uint64_t cluster_key = 0;

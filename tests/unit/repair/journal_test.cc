@@ -116,6 +116,7 @@ TEST_F(JournalRepairTest, SparseRestoreOfALiveSnapshotRevivesNoRecord) {
     }
   }
   EXPECT_FALSE(run_repair().is_repaired) << changes;
+  cluster.restore_volume();
   mount_all_nodes();
   EXPECT_EQ(read_tree(), expected);
 }
@@ -239,6 +240,7 @@ TEST_F(JournalRepairTest, PowerLossAtAnyWriteOfARepairChangesNoResult) {
               std::tie(expected.file_count, expected.directory_count, expected.used_bytes));
     if (index % 8 == 0) {
       disk.write_immediately(0, image.read_immediately(0, kVolumeBytes));
+      cluster.restore_volume();
       mount_all_nodes();
       stop_cleanly();
       EXPECT_EQ(tree, expected_tree.value_or(tree)) << "after write " << index;

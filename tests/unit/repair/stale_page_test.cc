@@ -52,6 +52,7 @@ class StalePageTest : public RepairTest, public testing::WithParamInterface<bool
       disk.write_immediately(0, current_volume);
       disk.write_immediately(page.address, earlier);
       run_repair();
+      cluster.restore_volume();
       mount_all_nodes();
       stop_cleanly();
       EXPECT_TRUE(tree == expected_tree)

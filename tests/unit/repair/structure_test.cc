@@ -271,6 +271,7 @@ TEST_F(StructureTest, MissingSuperblockIsRestoredOnlyOnRequest) {
               HasSubstr("--restore-superblock"));
   EXPECT_EQ(disk.get_statistics().write_count, write_count);
   EXPECT_TRUE(run_repair({.restores_missing_superblock = true}).is_repaired);
+  cluster.restore_volume();  // The view record was erased too.
   mount_all_nodes();
   EXPECT_EQ(read_tree(), tree);
 }

@@ -1,0 +1,113 @@
+#include "cli/file_mark_store.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <future>
+
+#include "base/checksum.h"
+#include "base/detached_thread.h"
+#include "base/file_descriptor.h"
+#include "base/text_file.h"
+
+namespace tandemfs {
+namespace {
+
+using Path = std::filesystem::path;
+
+constexpr Duration kMinPollInterval = std::chrono::milliseconds(1);
+constexpr Duration kMaxPollInterval = std::chrono::milliseconds(20);
+
+// The whole file. It lies within one sector, so overwriting it is atomic.
+struct MarkFile {
+  HighWaterMark mark;
+  uint64_t checksum = compute_checksum(get_struct_bytes(mark), 0);
+};
+
+Result<HighWaterMark> read_mark_file(const Path& path) {
+  const Result<std::string> content = read_text_file(path);
+  if (!content) {
+    return content.error().code == ENOENT ? Result<HighWaterMark>()
+                                          : tl::unexpected(content.error());
+  }
+  const auto file = ByteReader(as_byte_span(*content)).read_struct<MarkFile>();
+  if (!file || file->checksum != MarkFile{file->mark}.checksum) {
+    return make_error(EIO, fmt::format("{:?} is corrupt", path.string()));
+  }
+  return file->mark;
+}
+
+// Overwrites an existing file, because the filesystem may be full.
+Status write_mark_file(const Path& path, const HighWaterMark& mark) {
+  const MarkFile content{mark};
+  const std::string_view bytes = as_string_view(get_struct_bytes(content));
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_DSYNC | O_CLOEXEC));
+  if (!file && errno == ENOENT) {
+    return write_text_file(path, bytes, 0644, IfExists::kReplace);
+  }
+  if (!file || pwrite(file.get(), bytes.data(), bytes.size(), 0) != std::ssize(bytes)) {
+    return make_system_error(errno, fmt::format("cannot write {:?}", path.string()));
+  }
+  return {};
+}
+
+// The thread outlives a cancelled task, so a hung disk cannot prevent the exit of the process.
+template <typename Function>
+Task<std::invoke_result_t<Function>> run_on_thread(Function function) {
+  std::packaged_task<std::invoke_result_t<Function>()> task(std::move(function));
+  auto result = task.get_future();
+  CO_TRY(start_detached_thread(std::move(task)));
+  for (Duration interval = kMinPollInterval;
+       result.wait_for(Duration::zero()) != std::future_status::ready;
+       interval = std::min(2 * interval, kMaxPollInterval)) {
+    co_await sleep_for(interval);
+  }
+  co_return result.get();
+}
+
+class FileMarkStore final : public MarkStore {
+ public:
+  FileMarkStore(Path directory, uint32_t server_id)
+      : directory_(std::move(directory)), server_id_(server_id) {}
+
+  Task<Result<HighWaterMark>> load_mark(std::string volume_name) override {
+    return run_on_thread([path = get_path(volume_name)] { return read_mark_file(path); });
+  }
+
+  Task<Status> save_mark(std::string volume_name, HighWaterMark mark) override {
+    return run_on_thread(
+        [path = get_path(volume_name), mark] { return write_mark_file(path, mark); });
+  }
+
+ private:
+  Path get_path(const std::string& volume_name) const {
+    return directory_ / fmt::format("mark-{}-{}", volume_name, server_id_);
+  }
+
+  const Path directory_;
+  const uint32_t server_id_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<MarkStore>> open_file_mark_store(const Path& directory, uint32_t server_id) {
+  std::error_code error;
+  std::filesystem::create_directories(directory, error);
+  if (error || faccessat(AT_FDCWD, directory.c_str(), W_OK | X_OK, AT_EACCESS) != 0) {
+    return make_system_error(
+        error ? error.value() : errno,
+        fmt::format("a lock server needs a writable state directory; set --state-directory, "
+                    "because {:?} is not one",
+                    directory.string()));
+  }
+  return std::make_unique<FileMarkStore>(directory, server_id);
+}
+
+Path get_default_mark_directory() {
+  const char* const home = std::getenv("HOME");
+  const Path parent = geteuid() == 0 || home == nullptr ? "/var/lib" : Path(home) / ".local/state";
+  return parent / "tandemfs-lock-server";
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "membership/messages.h"
+#include "runtime/wait.h"
+
+namespace tandemfs {
+
+// One lock server's durable storage: a high-water mark for each volume that it has served. Calls
+// may take any time, and must not block the scheduler.
+class MarkStore {
+ public:
+  virtual ~MarkStore() = default;
+
+  // Returns an empty mark if none has been saved for `volume_name`.
+  virtual Task<Result<HighWaterMark>> load_mark(std::string volume_name) = 0;
+  // The mark is durable on success. A crash leaves it or the previous one. One call at a time.
+  virtual Task<Status> save_mark(std::string volume_name, HighWaterMark mark) = 0;
+};
+
+// For tests and the simulator, where it may outlive the lock server as its disk would.
+class MemoryMarkStore final : public MarkStore {
+ public:
+  Task<Result<HighWaterMark>> load_mark(std::string volume_name) override {
+    co_return marks[volume_name];
+  }
+  Task<Status> save_mark(std::string volume_name, HighWaterMark mark) override {
+    co_await sleep_for(save_latency);
+    marks[volume_name] = mark;
+    co_return Status();
+  }
+
+  std::map<std::string, HighWaterMark> marks;
+  Duration save_latency = std::chrono::milliseconds(1);
+};
+
+}  // namespace tandemfs

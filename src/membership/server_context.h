@@ -1,0 +1,28 @@
+#pragma once
+
+#include "format/superblock.h"
+#include "membership/mark_keeper.h"
+#include "membership/peer_table.h"
+
+namespace tandemfs {
+
+// What one lock server's election and coordinator work with during one block-server connection.
+struct ServerContext {
+  const SharedSettings settings;
+  const MembershipTiming timing;
+  const uint32_t server_id;
+  const uint64_t instance;
+  const uint64_t volume_id;
+  const uint64_t incarnation;
+  const uint32_t slot_count;
+  const ServerMask retired_server_mask;
+  const Superblock& superblock;
+  BlockClient& array;
+  ViewTracker& views;
+  PeerTable& peers;
+  MarkKeeper& marks;
+  const bool& is_handing_over;
+  const PowerFence& power_fence;
+};
+
+}  // namespace tandemfs
