@@ -38,7 +38,7 @@ proceeds and the node has no request to work on.
 | --- | --- |
 | One lock that every node holds | A paused node would delay every move |
 | A lock for each directory that a kernel knows | A further lock request for each component of a cold path |
-| Take that lock only when the directory's inode lock is revoked (chosen) | No message unless the inode changes. Costs a coroutine for each known directory |
+| Take that lock only when the directory's inode lock is revoked (chosen) | No message unless the inode changes. At first it cost a coroutine for each known directory; see `rejoin-cost.md` |
 
 At first a watch kept the revoked inode lock until the move lock was granted. An earlier announcement could
 be waiting for a rename that needed that inode, and racing moves stalled in steps of the 1 s timeout. The

@@ -23,7 +23,6 @@ constexpr Duration kReplyProcessingTime = 50ms;
 constexpr Duration kSlowReplyProcessingTime = 1s;
 // The moves of several directories can form a cycle.
 constexpr Duration kReplacedMoveTimeout = 100ms;
-// A remount also writes dirty pages.
 constexpr Duration kDropTimeout = 1s;
 constexpr size_t kScanEntryCount = 2048;
 
@@ -145,11 +144,27 @@ Task<bool> MoveFollower::is_move_outdated(NodeId id) {
 
 Task<> MoveFollower::follow_directory(InodeId directory) {
   for (const NodeId id : nodes_.find_nodes_of_inode(directory)) {
+    if (co_await is_unrenamed_without_dentry(id)) {
+      continue;
+    }
     const std::shared_ptr<Correction> correction = start_correction(id);
     while (!co_await correction->is_finished.wait(get_time() + kCrossedMoveTimeout) &&
            local_change_count_ == 0) {
     }
   }
+}
+
+// A correction would only make the helper create a dentry, which takes milliseconds.
+Task<bool> MoveFollower::is_unrenamed_without_dentry(NodeId id) {
+  if (!nodes_.is_reattachable(id)) {
+    co_return false;
+  }
+  const KernelNode node = nodes_.get_node(id);
+  const Result<InodeId> parent = co_await file_system_.get_move_watcher().find_parent(node.inode);
+  if (!parent || !co_await has_name(*parent, node.name, node.inode)) {
+    co_return false;
+  }
+  co_return nodes_.is_reattachable(id);
 }
 
 std::shared_ptr<MoveFollower::Correction> MoveFollower::start_correction(NodeId id) {

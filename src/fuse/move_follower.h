@@ -62,6 +62,7 @@ class MoveFollower {
   };
 
   Task<> follow_directory(InodeId directory);
+  Task<bool> is_unrenamed_without_dentry(NodeId id);
   std::shared_ptr<Correction> start_correction(NodeId id);
   Task<> run_correction(NodeId id, std::shared_ptr<Correction> correction);
   void schedule_rehash(NodeId id, Duration delay);

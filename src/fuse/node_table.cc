@@ -102,13 +102,16 @@ void NodeTable::retire_node(NodeId id) {
   }
 }
 
-// An inotify watch keeps an inode without its dentry, so the kernel can forget the parent, which
-// then gets a new ID. Moves such a node of `inode` to `entry` and returns it, or returns null.
+bool NodeTable::is_reattachable(NodeId id) const {
+  const KernelNode* const node = find_node(id);
+  return node != nullptr && !node->is_retired && !node->is_superseded &&
+         find_node(node->parent) == nullptr && find_node(node->dentry_parent) == nullptr;
+}
+
+// Moves such a node of `inode` to `entry` and returns it, or returns null.
 const KernelNode* NodeTable::reattach_node(EntryName entry, InodeId inode) {
   for (const NodeId id : find_nodes_of_inode(inode)) {
-    if (const KernelNode& node = get_node(id);
-        node.name == entry.name && !node.is_retired && !node.is_superseded &&
-        find_node(node.parent) == nullptr && find_node(node.dentry_parent) == nullptr) {
+    if (const KernelNode& node = get_node(id); node.name == entry.name && is_reattachable(id)) {
       set_entry_names({id}, entry);
       return &node;
     }

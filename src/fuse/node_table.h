@@ -109,6 +109,9 @@ class NodeTable {
   const KernelNode* find_node(EntryName entry, InodeId inode, Reuse reuse) const;
   // Returns the entries at which a shared node may have dentries, besides its own.
   EntrySet list_other_entries(NodeId id) const;
+  // An inotify watch keeps an inode without its dentry, so the kernel can forget the parent, which
+  // then gets a new ID. A lookup of the node's name in any parent returns such a node.
+  bool is_reattachable(NodeId id) const;
   // Whether lookups of more than one entry have returned the node.
   bool is_shared(NodeId id) const { return other_entries_.contains(id); }
   // Returns the link count for a reply that no caller sees. The kernel decrements its count after

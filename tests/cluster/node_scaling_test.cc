@@ -16,7 +16,7 @@ class NodeScalingTest : public ClusterTest {
 
   // Each watch keeps an inode in the kernel, as that of an idle IMAP session does.
   FileDescriptor create_watched_directories(uint64_t count) {
-    FileDescriptor watcher(inotify_init1(IN_CLOEXEC));
+    FileDescriptor watcher(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
     run_in_parallel(kThreadCount, [&](size_t thread) {
       for (uint64_t index = 0; index < count / kThreadCount; ++index) {
         const Path path = get_mount(0) / fmt::format("{}/{}", thread, index);
@@ -51,6 +51,22 @@ TEST_F(NodeScalingTest, RejoinFollowsOnlyTheDirectoryThatHasMoved) {
   ASSERT_TRUE(wait_until(
       [&] { return query_counter("node-0", "fs.restored_directory_watches") >= kCount; }));
   EXPECT_LT(query_counter("node-0", "fs.followed_directory_changes") - followed_count, 10);
+}
+
+// An eviction has made the kernel forget the parents.
+TEST_F(NodeScalingTest, RestartMovesNoDentryOfAWatchedDirectory) {
+  constexpr uint64_t kCount = 4400;
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  const FileDescriptor watcher = create_watched_directories(kCount);
+  ASSERT_TRUE(wait_until([&] { return query_counter("node-0", "fuse.removed_nodes") > 0; }));
+  crash_node_process("node-0");
+  get_status(get_mount(0));
+  ASSERT_TRUE(wait_until(
+      [&] { return query_counter("node-0", "fs.restored_directory_watches") >= kCount; }));
+  EXPECT_EQ(query_counter("node-0", "fuse.dentries_moved_by_lookup"), 0);
+  write_file(get_mount(0) / "0/0/message", "");
+  std::array<char, 4096> events{};
+  EXPECT_GT(read(watcher.get(), events.data(), events.size()), 0);
 }
 
 TEST_F(NodeScalingTest, WatchedDirectoriesDoNotMakeEachNewInodeStartAnEviction) {
