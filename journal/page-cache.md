@@ -91,3 +91,5 @@ load did not reproduce that (30 ms at most). Killing a notifier that is blocked 
 cannot exit, its device keeps the connection alive, and nobody reads the request that it waits for. Callers
 were still blocked after 30 s. A watchdog process, which never enters a notification, now fails the requests.
 If all three processes are killed at such a moment, `umount -f` is still needed.
+
+Shared mappings, and with them dirty pages, [have since been removed](no-shared-mappings.md).

@@ -147,18 +147,18 @@ class Search {
     const auto visit = [&](Configuration configuration) {
       apply_observations(configuration);
       if (visited.insert(configuration).second && !is_final(configuration)) {
-        stack.push_back(std::move(configuration));
+        stack.push_back(configuration);
       }
     };
     std::ranges::for_each(configurations_, visit);
     while (!stack.empty() && !is_bound_exceeded_) {
-      const Configuration current = std::move(stack.back());
+      const Configuration current = stack.back();
       stack.pop_back();
       for (const PendingStep& pending : pending_) {
         Configuration next = current;
         if (is_enabled(pending, current) && apply_step(*pending.step, next.state)) {
           next.applied.set(pending.slot);
-          visit(std::move(next));
+          visit(next);
         }
       }
       is_bound_exceeded_ = visited.size() > kMaxConfigurationCount;
@@ -177,7 +177,7 @@ class Search {
     for (Configuration configuration : explore_configurations(is_applied)) {
       if (is_applied(configuration)) {
         configuration.applied.reset(slot);
-        result.insert(std::move(configuration));
+        result.insert(configuration);
       }
     }
     if (step.outcome == Step::Outcome::kUnknown) {

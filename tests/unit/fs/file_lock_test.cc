@@ -421,8 +421,8 @@ TEST_F(FileLockTest, LockLossKeepsTheReturnedWritesOfEveryProcess) {
   const auto& close_error = start_call(close_as_owner(holders[1]));
   heal_network();
   EXPECT_EQ(close_error, 0);
-  for (size_t index = 0; index < files.size(); ++index) {
-    EXPECT_EQ(read(0, files[index]), "new");
+  for (const InodeId file : files) {
+    EXPECT_EQ(read(0, file), "new");
   }
 }
 
