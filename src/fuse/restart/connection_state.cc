@@ -292,8 +292,7 @@ void ConnectionState::record_reply(RequestRecord& request, ByteSpan reply_body) 
   if (has_handle) {
     // fuse_create_in also starts with the flags.
     const uint32_t flags = ByteReader(request.body_prefix).read_struct<fuse_open_in>()->flags;
-    handles_.insert_record(
-        {entry.nodeid, request.reply_handle, static_cast<int>(flags), header.pid, header.uid});
+    handles_.insert_record({entry.nodeid, request.reply_handle, static_cast<int>(flags)});
   }
 }
 

@@ -43,8 +43,6 @@ struct HandleRecord {
   NodeId node = 0;
   uint64_t handle = 0;
   int open_flags = 0;
-  uint32_t thread_id = 0;
-  uint32_t uid = 0;
 
   std::pair<NodeId, uint64_t> get_key() const { return {node, handle}; }
 };
