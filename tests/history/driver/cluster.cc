@@ -29,9 +29,9 @@ bool is_unexpected_log_line(std::string_view line) {
     return std::ranges::any_of(
         texts, [&](std::string_view text) { return line.find(text) != std::string_view::npos; });
   };
-  // The coordinator may lose the block server, and a fenced node its stores.
+  // The coordinator may lose the block server.
   return contains_any({"Sanitizer", ": runtime error: ", "Z [error] ", "Z [critical] "}) &&
-         !contains_any({"cannot fence slot", "lost stores to a mapping"});
+         !contains_any({"cannot fence slot"});
 }
 
 }  // namespace
