@@ -62,3 +62,6 @@ Two further tests of that suite replace the expected failures. The stalls fell w
 
 Always serving the last page would have removed a read of procfs. It was rejected: while a blocked write holds `i_rwsem`, a `sendfile` that starts after the truncation has returned
 would get zeros in place of EINTR, and ext4 does not do that.
+
+A review changed the verdict on the zeros to a limit. `SendfileGetsZerosOnlyInTheRestOfAMappedLastPage` starts its call after the truncation has returned, where ext4 sends none.
+The blocked write keeps the kernel's size, as above, and `filemap_splice_read` (`mm/filemap.c`, 6.12) sends a cached page up to that size without a request.

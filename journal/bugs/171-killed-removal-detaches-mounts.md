@@ -22,7 +22,7 @@ withdraws a request that has `FR_PENDING`, and `fuse_invalidate_entry` (`fs/fuse
 ## Test
 
 `DirectoryLimitsTest.KilledRemovalLeavesTheDirectoryButCanDetachTheMountsBelow` kills the caller while its RMDIR is queued for a paused node.
-It expects an unchanged directory, and up to Linux 6.12 a detached mount. It has run only on 7.3.
+It expects an unchanged directory, and up to Linux 6.12 a detached mount. It passes on 6.1 and 7.3.
 
 ## Cost
 

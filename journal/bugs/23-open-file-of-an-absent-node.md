@@ -52,3 +52,8 @@ References that outlive a fence could narrow it, but not across a crash of their
 
 `AbsentNodeTest.UnlinkedFileWhoseSpaceWasNeededGivesEstaleAndChangesNothing` replaces the expected failure. Another file fills the volume, so it takes the freed blocks.
 `read`, `write` and `ftruncate` then give ESTALE, and the other file is intact.
+
+## Review
+
+The proof holds for a node that is cut off, which stays a limit. The paused node is **open** again: the lock server can tell it from a dead one, ext4 keeps the file,
+and the kernel decides nothing. The ESTALE itself changes nothing, but it reports data that is already gone. The expected failure is `AbsentNodeTest.UnlinkedFileSurvivesALongPauseOnAFullVolume`.

@@ -86,3 +86,8 @@ The premise could be removed by a durable record of each file that is locked whi
 NFS gives up more: `nfs4_lock_expired` in `fs/nfs/nfs4proc.c` of Linux 6.12 marks every lock of an expired lease as lost, since `recover_lost_locks` is off by default.
 
 `UnprovableLockTest` replaces the expected failure with both runs. The holder is killed in each, and the lock is free afterwards.
+
+## Review
+
+**Open** again. The argument proves only that locks which leave no durable record cannot survive, and that is this project's choice. No fix was tried.
+The uncontended case of `UnprovableLockTest` is the expected failure. The other case still requires the kill.

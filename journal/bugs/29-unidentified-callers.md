@@ -65,6 +65,6 @@ runs of that program ended with EINTR. Its appends from two nodes were whole.
 - EINTR of a write by io_uring is legal. `IoUringLimitTest.WriteThatGetsEintrHasWrittenNothingAndCanBeRepeated` provokes it, and checks the file after each.
 - `RWF_NOAPPEND` is a limit. `fuse_write_flags` (`fs/fuse/file.c`, Linux 6.1 and 6.12) sends the descriptor's flags and the two of syncing, but not `IOCB_APPEND`.
   A refusal would fail every racing append by io_uring. `RacingWriteWithNoAppendLandsOnceAtItsOffsetOrAtTheEnd` has what still holds.
-- ESTALE of a rename is legal: `RenameGuard` gives it to a LOOKUP, so no RENAME is sent. **No test has provoked it.** Three loads gave none: exchanges of the source
+- ESTALE of a rename is legal: `RenameGuard` gives it to a LOOKUP, so no RENAME is sent. `ChangingSourceTest` provokes it, by blocking the target's lookup in both attempts. Three loads gave none: exchanges of the source
   with a directory (900 renames), of the source with the target (3,000), and of both with new inodes of alternating types (3,000). The last is
   `RenameWhoseSourceKeepsChangingItsTypeChangesNothing`.

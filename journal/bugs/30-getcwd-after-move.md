@@ -53,9 +53,9 @@ In Linux 6.1 and 6.12 the system call (`fs/d_path.c`) gives ENOENT if `d_unlinke
 | The old path on a paused node | `DirectoryLimitsTest.WorkingDirectoryHasItsOldPathWhileTheNodeIsPaused` |
 | ENOENT in a directory that was entered during its move | `DirectoryLimitsTest.DirectoryThatIsEnteredDuringItsMoveHasNoPathUntilItIsEnteredAgain` |
 | A wrong path for a while after concurrent moves | `ReusedDirectoryNameTest.DescriptorsGetTheirPathsAfterConcurrentMovesOnTwoNodes` |
-| The same after quick local moves by several threads | `ReusedDirectoryNameTest.WrongPathAfterRandomMovesByManyThreadsIsCorrected` |
 
-The kernel does not force the last case directly. A LOOKUP does not name the dentry that it revalidates, so the helper thread checks dentries that
+**Open:** a wrong path for a while after quick local moves by several threads. `ReusedDirectoryNameTest.DescriptorsFollowRandomMovesByManyThreads` is the expected failure.
+The kernel does not force that case. A LOOKUP does not name the dentry that it revalidates, so the helper thread checks dentries that
 may have been unhashed, and that check can race with the next local move ([162](162-helper-undoes-local-move.md)).
 
 ## Independent check

@@ -52,3 +52,6 @@ not kill the notifier, or read during the pause.
 
 **The remainder is legal:** [a private mapping need not see later writes](../no-shared-mappings.md#private-mappings-and-sendfile).
 `KernelPageLimitTest.OnlyANewPrivateMappingIsSureToSeeAWriteAsOnExt4` shows that on ext4, and `MappingIsStaleOnlyUntilANodeWithoutNotifierAndWatchdogResumes` replaces the expected failure.
+
+A review changed that verdict to a limit. On ext4 only a page that the process has written misses later writes, and here an unwritten one does.
+A mapped page causes no fault, and only `fuse_reverse_inval_inode` (`fs/fuse/inode.c`, Linux 6.1 and 6.12) drops it, which needs a running process of the node.

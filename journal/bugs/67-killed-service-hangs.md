@@ -39,3 +39,8 @@ Callers hang until that next mount or `umount --force`, because no process is le
 None.
 
 **Closed** by the [removal of shared mappings](../no-shared-mappings.md). `PageCacheTest.SharedMappingsAreRefused` replaces the tests above.
+
+## Review
+
+The case with a dirty page is closed, but the hang needs only a locked page. A private mapping has one while its READ waits for a paused node, and `invalidate_inode_pages2_range`
+(`mm/truncate.c`, Linux 6.1 and 6.12) waits for it in `folio_lock`, which no signal ends. That is a limit. `BlockedNotifierTest` covers the watchdog and the next mount with such a page. On 6.1 the call hung until that mount; on 7.3 it failed at once.

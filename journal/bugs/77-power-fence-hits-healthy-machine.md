@@ -52,3 +52,8 @@ of it speaks afterwards, so the restarted servers see the same in both. They mus
 If lock servers heard the node's last heartbeat and were all down together later, the same holds only because they keep it in memory. Storing it would spare that machine, and was not built.
 
 `PowerFenceTest.NodeThatStoppedWhileAllServersWereDownIsTreatedAsAFrozenOne` replaces the expected failure. It has one node of each kind. The command runs for both, and their files are intact.
+
+## Review
+
+A stop while all servers are down stays a limit. A stop that a lock server has heard is **open** again, because that server now has a state directory for the final heartbeat.
+The expected failure is `SpuriousPowerFenceTest.NodeThatStoppedBeforeTheLastLockServerIsNotPoweredOff`.

@@ -1,6 +1,7 @@
-// What a node loses while it is fenced. See "Limits" in docs/posix.md.
+// What a node loses while it is fenced.
 
 #include "cluster/local_cluster.h"
+#include "known_bugs/known_bug.h"
 
 namespace tandemfs {
 namespace {
@@ -27,10 +28,11 @@ TEST_F(AbsentNodeTest, UnlinkedFileWhoseSpaceWasNeededGivesEstaleAndChangesNothi
   EXPECT_TRUE(read_file(get_mount(1) / "filler") == std::string(filler_bytes, 'n'));
 }
 
-// The parameter is whether the other node has taken the lock. No survivor can tell.
+// The parameter is whether the other node has taken the lock before it crashes with the lock
+// server.
 class UnprovableLockTest : public ClusterTest, public testing::WithParamInterface<bool> {};
 
-TEST_P(UnprovableLockTest, HolderIsKilledAfterACrashOfTheLockServerAndAnotherNode) {
+TEST_P(UnprovableLockTest, HolderIsKilledOnlyIfItsLockWasTaken) {
   start_cluster({.node_count = 2, .lock_server_count = 1});
   const Path marker = get_directory() / "locked";
   Subprocess holder({"flock", get_mount(0) / "lock", "sh", "-c", R"(touch "$0"; cat)", marker});
@@ -45,10 +47,16 @@ TEST_P(UnprovableLockTest, HolderIsKilledAfterACrashOfTheLockServerAndAnotherNod
       {"lock-server", "--id", "0", "--config", get_config_path(), "--metrics-address", "off"}));
   signal_process("node-0", SIGCONT);
   write_file(get_mount(0) / "file", "served");
-  EXPECT_EQ(holder.wait_for_exit().exit_code, 128 + SIGKILL);
+  const int exit_code = holder.wait_for_exit().exit_code;
   run_checked_command({"flock", get_mount(0) / "lock", "true"});
   server.reset();
   restart_processes();
+  ASSERT_THAT(exit_code, testing::AnyOf(0, 128 + SIGKILL));
+  if (GetParam()) {
+    EXPECT_EQ(exit_code, 128 + SIGKILL);
+  } else {
+    EXPECT_INTERMITTENT_BUG(24, exit_code == 0);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Contention, UnprovableLockTest, testing::Bool());

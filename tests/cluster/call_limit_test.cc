@@ -3,9 +3,12 @@
 #include <sys/file.h>
 
 #include <atomic>
+#include <csignal>
+#include <future>
 #include <thread>
 
 #include "cluster/hidden_callers.h"
+#include "cluster/kernel_directory_lock.h"
 
 namespace tandemfs {
 namespace {
@@ -218,6 +221,85 @@ TEST_F(IoUringLimitTest, RenameWhoseSourceKeepsChangingItsTypeChangesNothing) {
     ASSERT_THAT(error, AnyOf(EEXIST, ESTALE));
     ASSERT_THAT(list_names(get_mount(0)), testing::IsSupersetOf({"file", "target"}));
   }
+}
+
+class ChangingSourceTest : public ClusterTest {
+ protected:
+  void replace_entry(const Path& name, bool is_directory) const {
+    const Path path = get_mount(1) / name;
+    std::filesystem::remove(path);
+    ASSERT_EQ(is_directory ? mkdir(path.c_str(), 0755) : mknod(path.c_str(), S_IFREG, 0), 0);
+  }
+
+  // Returns once the exchange has taken effect. Its caller waits until node 0 has followed.
+  std::future<int> exchange_source(const Path& spare) const {
+    const ino_t inode_number = get_status(get_mount(3) / spare).st_ino;
+    auto result = std::async(std::launch::async, try_rename, get_mount(1) / spare,
+                             get_mount(1) / "from/source", RENAME_EXCHANGE);
+    EXPECT_TRUE(wait_until(
+        [&] { return get_status(get_mount(3) / "from/source").st_ino == inode_number; }));
+    return result;
+  }
+
+  // Gives the target a new inode, whose lookup waits until node 2 resumes.
+  void block_target(bool is_directory) {
+    replace_entry("to/target", is_directory);
+    EXPECT_EQ(chmod((get_mount(2) / "to/target").c_str(), 0700), 0);
+    pause_process("node-2");
+  }
+
+  // In each of the call's two attempts, the source changes its type between the two lookups.
+  // Returns the call's errno.
+  int rename_changing_source() {
+    constexpr std::chrono::milliseconds kLookupTime(300);
+    const Path source = get_mount(0) / "from/source";
+    const Path target = get_mount(0) / "to/target";
+    replace_entry("from/source", /*is_directory=*/false);
+    replace_entry("from/directory", /*is_directory=*/true);
+    replace_entry("from/file", /*is_directory=*/false);
+    block_target(/*is_directory=*/true);
+    auto result = std::async(std::launch::async, [&] {
+      return run_with_io_uring([&](io_uring_sqe* entry) {
+        io_uring_prep_renameat(entry, AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str(),
+                               RENAME_NOREPLACE);
+      });
+    });
+    result.wait_for(kLookupTime);
+    // Queued behind the first attempt, this lock delays the second.
+    auto queued_lock = std::async(std::launch::async, [&] {
+      return std::make_unique<KernelDirectoryLock>(source.parent_path());
+    });
+    result.wait_for(kLookupTime);
+    EXPECT_EQ(exchange_source("from/directory").get(), 0);
+    signal_process("node-2", SIGCONT);
+    auto lock = queued_lock.get();
+    result.wait_for(kLookupTime);
+    block_target(/*is_directory=*/false);
+    lock.reset();
+    result.wait_for(kLookupTime);
+    std::future<int> exchange = exchange_source("from/file");
+    signal_process("node-2", SIGCONT);
+    EXPECT_EQ(exchange.get(), 0);
+    return -result.get();
+  }
+};
+
+TEST_F(ChangingSourceTest, SecondChangeOfTheSourcesTypeGivesIoUringEstaleAndChangesNothing) {
+  if (!is_io_uring_permitted()) {
+    GTEST_SKIP() << "io_uring is not permitted";
+  }
+  write_file(get_config_path(), "lease = '20s'\n");
+  start_cluster({.node_count = 4, .lock_server_count = 1});
+  std::filesystem::create_directory(get_mount(1) / "from");
+  std::filesystem::create_directory(get_mount(1) / "to");
+  // In a round in which a lookup is late, the call meets only one change.
+  int error = EEXIST;
+  for (int round = 0; round < 10 && error == EEXIST; ++round) {
+    error = rename_changing_source();
+  }
+  EXPECT_EQ(error, ESTALE);
+  EXPECT_EQ(get_status(get_mount(0) / "from/source").st_mode, S_IFREG);
+  EXPECT_EQ(get_status(get_mount(0) / "to/target").st_mode, S_IFREG | 0700);
 }
 
 }  // namespace

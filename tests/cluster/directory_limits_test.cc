@@ -1,6 +1,5 @@
 // The limits of docs/posix.md that concern the kernel's tree of directories.
 
-#include <sys/utsname.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -8,6 +7,7 @@
 
 #include "cluster/hidden_callers.h"
 #include "cluster/kernel_directory_lock.h"
+#include "cluster/kernel_version.h"
 
 namespace tandemfs {
 namespace {
@@ -24,12 +24,6 @@ bool has_tmpfs_below(const Path& directory) {
     }
   }
   return false;
-}
-
-bool is_kernel_at_most_6_12() {
-  utsname system{};
-  EXPECT_EQ(uname(&system), 0);
-  return strverscmp(system.release, "6.13") < 0;
 }
 
 ino_t get_parent_inode_number(const FileDescriptor& directory) {
@@ -224,7 +218,7 @@ TEST_F(DirectoryLimitsTest, KilledRemovalLeavesTheDirectoryButCanDetachTheMounts
     kill(child, SIGKILL);
     EXPECT_EQ(waitpid(child, nullptr, 0), child);
     signal_process("node-0", SIGCONT);
-    if (is_kernel_at_most_6_12()) {
+    if (is_kernel_older_than("6.13")) {
       EXPECT_FALSE(has_tmpfs_below(local));
     }
     EXPECT_THAT(list_names(directory), ElementsAre("inner"));

@@ -3,7 +3,6 @@
 #include <sys/sendfile.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
-#include <sys/utsname.h>
 #include <sys/wait.h>
 
 #include <atomic>
@@ -12,6 +11,7 @@
 #include <thread>
 
 #include "cluster/hidden_callers.h"
+#include "cluster/kernel_version.h"
 
 namespace tandemfs {
 namespace {
@@ -56,11 +56,7 @@ size_t count_wrong_reads_during_forks(const Path& path) {
   return wrong_count;
 }
 
-bool does_kernel_pin_buffers() {
-  utsname system{};
-  uname(&system);
-  return strverscmp(system.release, "6.12") >= 0;
-}
+bool does_kernel_pin_buffers() { return !is_kernel_older_than("6.12"); }
 
 // Returns the byte count, or the negated errno.
 int64_t read_by_io_submit(const FileDescriptor& file, std::string& buffer) {

@@ -7,6 +7,7 @@
 #include <future>
 #include <thread>
 
+#include "cluster/hidden_callers.h"
 #include "cluster/mapping_fixture.h"
 
 namespace tandemfs {
@@ -103,6 +104,30 @@ TEST_F(PageCacheTest, PermissionChecksUnderTheInodeLockDoNotStallRemoteAppends) 
     EXPECT_EQ(fsetxattr(reader.get(), "user.key", "v", 1, 0), 0);
   });
   check_records_during_appends(open_on(0, O_WRONLY | O_APPEND), reader);
+  EXPECT_EQ(query_counter("node-1", "fuse.size_update_timeouts"), 0);
+}
+
+// The node delivers a new mode in the reply to its own SETATTR, which also has a size.
+TEST_F(PageCacheTest, RemoteModeChangesBesidePermissionChecksOfIoUringDoNotStallAppends) {
+  if (!is_io_uring_permitted()) {
+    GTEST_SKIP() << "io_uring is not permitted";
+  }
+  create_file("");
+  const FileDescriptor writer = open_on(0, O_WRONLY | O_APPEND);
+  const FileDescriptor reader = open_on(1, O_RDONLY);
+  mode_t mode = 0600;
+  const std::jthread mode_changer = repeat_in_background([&] {
+    EXPECT_EQ(fchmod(writer.get(), mode ^= S_IRGRP), 0);
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  });
+  const std::jthread attribute_changer = repeat_in_background([&] {
+    EXPECT_EQ(futimens(reader.get(), nullptr), 0);
+    EXPECT_EQ(run_with_io_uring([&](io_uring_sqe* entry) {
+                io_uring_prep_fsetxattr(entry, reader.get(), "user.key", "v", 0, 1);
+              }),
+              0);
+  });
+  check_records_during_appends(writer, reader, /*record_count=*/200);
   EXPECT_EQ(query_counter("node-1", "fuse.size_update_timeouts"), 0);
 }
 

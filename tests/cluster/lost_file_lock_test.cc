@@ -7,7 +7,6 @@
 #include <sys/prctl.h>
 #include <sys/sendfile.h>
 #include <sys/syscall.h>
-#include <sys/utsname.h>
 #include <sys/wait.h>
 #include <sys/xattr.h>
 
@@ -18,6 +17,7 @@
 #include <future>
 #include <thread>
 
+#include "cluster/kernel_version.h"
 #include "cluster/local_cluster.h"
 #include "fuse/rename_ioctl_protocol.h"
 
@@ -326,7 +326,7 @@ TEST_F(FormerHolderTest, RootProcessThatLockedWithAnotherEffectiveUserIsKilled) 
 }
 
 TEST_F(FormerHolderTest, HolderWhoseMainThreadHasExitedIsKilled) {
-  if (utsname system{}; uname(&system) == 0 && strverscmp(system.release, "6.9") < 0) {
+  if (is_kernel_older_than("6.9")) {
     GTEST_SKIP() << "PIDFD_THREAD needs Linux 6.9";
   }
   const SuspendedProcess holder([&](const Suspend& suspend) {

@@ -421,10 +421,9 @@ TEST_F(PrivilegedMoveTest, NoParentIsWrongAfterMovesRaceWithReusesOfTheirNames) 
     }
     for (const std::vector<FileDescriptor>& of_thread : descriptors) {
       for (const FileDescriptor& directory : of_thread) {
-        // fstat fails if the open has failed, or if one removal has raced two moves (bug 55).
-        if (struct stat status{};
-            fstat(directory.get(), &status) == 0 && parents.contains(status.st_ino)) {
-          ASSERT_EQ(get_inode_number(directory, ".."), parents[status.st_ino]);
+        if (const ino_t inode_number = directory ? get_status(directory).st_ino : 0;
+            parents.contains(inode_number)) {
+          ASSERT_EQ(get_inode_number(directory, ".."), parents[inode_number]);
           ++checked_count;
         }
       }

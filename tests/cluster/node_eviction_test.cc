@@ -90,6 +90,18 @@ TEST_F(UnlinkedNodeEvictionTest, InotifyWatchDoesNotKeepTheSpaceOfARemovedFile) 
   EXPECT_TRUE(wait_until(is_space_free));
 }
 
+TEST_F(UnlinkedNodeEvictionTest, SpaceOfAWatchedFileCanBeAllocatedRightAfterItsRemoval) {
+  start_cluster({.node_count = 2, .lock_server_count = 1, .volume_size = "32M"});
+  const FileDescriptor target = open_file(get_mount(0) / "target", O_WRONLY | O_CREAT);
+  ASSERT_EQ(
+      posix_fallocate(open_file(get_mount(0) / "file", O_WRONLY | O_CREAT).get(), 0, kGibibyte),
+      ENOSPC);
+  const FileDescriptor watch(inotify_init1(IN_CLOEXEC));
+  ASSERT_GE(inotify_add_watch(watch.get(), (get_mount(1) / "file").c_str(), IN_DELETE_SELF), 0);
+  std::filesystem::remove(get_mount(0) / "file");
+  EXPECT_EQ(posix_fallocate(target.get(), 0, kMebibyte), 0);
+}
+
 // A shortage of space takes an inode that the node's helper thread holds as being in use. That
 // thread opens the root directory first. The closes span the interval of the node's periodic
 // evictions.

@@ -84,5 +84,30 @@ TEST_F(RestartedCallTest, RenameOfAContestedNameByIoUringGivesNoEstale) {
   });
 }
 
+TEST_F(RestartedCallTest, DirectoryStaysUsableIfARemovalByIoUringRacesItsMove) {
+  if (!is_io_uring_permitted()) {
+    GTEST_SKIP() << "io_uring is not permitted";
+  }
+  IoUring ring;
+  for (int round = 0; round < 30; ++round) {
+    const Path base = std::to_string(round);
+    const Path spool = local / base / "spool";
+    create_directories(remote / base / "spool/child");
+    create_directories(remote / base / "rotated");
+    const FileDescriptor directory = open_file(spool, O_PATH);
+    const std::jthread mover([&] {
+      EXPECT_EQ(try_rename(remote / base / "spool", remote / base / "rotated", RENAME_EXCHANGE), 0);
+    });
+    int error = ENOTEMPTY;
+    while (error == ENOTEMPTY && !HasFailure()) {
+      error = -ring.run_operation([&](io_uring_sqe* entry) {
+        io_uring_prep_unlinkat(entry, AT_FDCWD, spool.c_str(), AT_REMOVEDIR);
+      });
+    }
+    ASSERT_EQ(error, 0) << "round " << round;
+    ASSERT_EQ(get_errno(mkdirat(directory.get(), "new", 0755)), 0) << "round " << round;
+  }
+}
+
 }  // namespace
 }  // namespace tandemfs

@@ -10,15 +10,16 @@ add_dependencies(tandemfs-history tandemfs)
 add_test_program(history_checker tandemfs_history)
 
 set(run_history tandemfs-history run --max-stall 3)
+set(serve_ioctl --setting "rename_ioctl = 'on'")
 
 # Twelve faults are one of each type.
 add_test(NAME history.EachFaultType
-         COMMAND ${run_history} --faults 12 --nodes 4 --rate 250 --require-counters
+         COMMAND ${run_history} ${serve_ioctl} --faults 12 --nodes 4 --rate 250 --require-counters
                  fs.absorbed_renames,fs.rename_target_fetches)
 # Faults that fence a node which survives, so that nothing that has returned may be undone.
 # Without rule `stall`: on a loaded machine, a directory move can exceed 3 s (bug 36).
 add_test(NAME history.FencedSurvivors
-         COMMAND tandemfs-history run --faults 10 --nodes 3 --rate 250 --fault-types
+         COMMAND tandemfs-history run ${serve_ioctl} --faults 10 --nodes 3 --rate 250 --fault-types
                  node-stop,block-kill,block-term)
 add_test(NAME history.NodeAndBlockFaults
          COMMAND ${run_history} --seed 2 --faults 6 --nodes 3 --rate 250
@@ -28,8 +29,7 @@ set_tests_properties(history.EachFaultType history.FencedSurvivors history.NodeA
 
 # The renames that bypass the kernel's mutex, across a crash and a rejoin.
 set(rename_faults --faults 2 --fault-types node-kill,node-stop --nodes 3 --rate 250)
-add_test(NAME history.IoctlRename
-         COMMAND ${run_history} ${rename_faults} --setting "rename_ioctl = 'on'")
+add_test(NAME history.IoctlRename COMMAND ${run_history} ${serve_ioctl} ${rename_faults})
 set_tests_properties(history.IoctlRename PROPERTIES LABELS history TIMEOUT 900 SKIP_RETURN_CODE 77)
 set_tests_properties(history.IoctlRename PROPERTIES ENVIRONMENT
                                                     LD_PRELOAD=$<TARGET_FILE:tandemfs-preload>)
