@@ -62,6 +62,7 @@ read_counters() {
   local -A line_counts
   # All daemons are signalled before any is awaited, so that their counters are of one moment.
   for pid_file in "$cluster/run/${COUNTER_ROLE-node}"*.pid; do
+    [[ ${pid_file##*/} != supervisor-* ]] || continue # A supervisor has no counters.
     line_counts[$pid_file]=$(grep -c counters: "$cluster/log/$(basename "$pid_file" .pid).log" || true)
   done
   cat "${!line_counts[@]}" | xargs kill -USR1

@@ -61,15 +61,18 @@ Bytes read_inode_sector(const SampleVolume& volume) {
   return volume.disk.read_immediately(volume.file, kSectorBytes);
 }
 
-// Whether the inode of /file still maps its first block, and fsck finds no damage in it.
-bool accepts_first_block(SampleVolume& volume) {
+// Whether the inode of /file still maps its first block, and a read would return that.
+bool accepts_first_block(const SampleVolume& volume) {
   const Bytes sector = read_inode_sector(volume);
   const auto inode = InodePage::decode(
       ByteSpan(sector).first(std::min<size_t>(get_page_header(sector).image_bytes, sector.size())));
-  return inode && !inode->items.empty() && inode->items[0].address == volume.file_blocks &&
-         !volume.simulator.run(check_volume_and_data(volume.disk))
-              .value()
-              .data.damaged_files.contains(volume.file);
+  if (!inode || inode->items.empty() || inode->items[0].address != volume.file_blocks) {
+    return false;
+  }
+  DataCheck check;
+  check.add_extent(clip_extent(inode->items[0], 0, 1),
+                   volume.disk.read_immediately(volume.file_blocks, kBlockBytes));
+  return !check.is_damaged();
 }
 
 }  // namespace
