@@ -42,7 +42,10 @@ struct InodeFields {
   uint64_t directory_root_address = 0;
   uint64_t parent_address = 0;  // Of a directory. The root directory is its own parent.
   uint64_t xattr_address = 0;   // The first XattrPage, or 0.
-  uint64_t unused_flag = 0;     // Ignored. It can be 1 in an inode of format 1 or 2.
+  uint32_t unused_flag = 0;     // Ignored. It can be 1 in an inode of format 1 or 2.
+  // The extent nodes that stat omits from block_count: all but those of formats 1 and 2. Programs
+  // such as cp look for holes only in a file that has fewer blocks than its size implies.
+  uint32_t unreported_node_count = 0;
   // Only in an inode of format 1 or 2: the XOR of hash_block over the written blocks that have no
   // checksum of their own.
   uint64_t legacy_checksum = 0;

@@ -49,8 +49,15 @@ Result<Extent> create_node(Transaction& transaction, Inode& inode, uint64_t dept
   const uint64_t address = TRY(transaction.allocate_unit(ChunkKind::kPages));
   const Extent pointer{.file_block = entries.front().file_block, .address = address};
   ++inode.block_count;
+  ++inode.unreported_node_count;
   write_node(transaction, inode, address, depth, std::move(entries));
   return pointer;
+}
+
+void free_node(Transaction& transaction, Inode& inode, uint64_t address) {
+  transaction.free_page(inode.get_resource(), address, ChunkKind::kPages);
+  --inode.block_count;
+  inode.unreported_node_count -= inode.unreported_node_count > 0 ? 1 : 0;
 }
 
 Task<Status> collect_extents(Transaction& transaction, const Inode& inode, const Entries& entries,
@@ -125,8 +132,7 @@ Task<Result<bool>> edit_subtree(Transaction& transaction, Inode& inode, Entries&
     co_return false;
   }
   if (children.empty()) {
-    transaction.free_page(inode.get_resource(), address, ChunkKind::kPages);
-    --inode.block_count;
+    free_node(transaction, inode, address);
     entries.erase(entry);
     co_return true;
   }
@@ -234,8 +240,7 @@ Task<Result<bool>> free_subtree(Transaction& transaction, Inode& inode, Entries&
         write_node(transaction, inode, last.address, depth - 1, std::move(children));
         co_return is_done;
       }
-      transaction.free_page(inode.get_resource(), last.address, ChunkKind::kPages);
-      --inode.block_count;
+      free_node(transaction, inode, last.address);
     }
     entries.pop_back();
   }

@@ -65,7 +65,7 @@ Attributes Inode::get_attributes() const {
           .uid = uid,
           .gid = gid,
           .size = size,
-          .allocated_bytes = block_count * kBlockBytes,
+          .allocated_bytes = (block_count - unreported_node_count) * kBlockBytes,
           .device_number = device_number,
           .access_time_ns = access_time_ns,
           .modification_time_ns = modification_time_ns,

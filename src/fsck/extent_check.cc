@@ -21,6 +21,7 @@ struct ExtentWalk {
   const InodeFields& inode;
   uint64_t inode_address = 0;
   uint64_t block_count = 0;
+  uint64_t node_count = 0;
   uint64_t end_block = 0;  // Of the extents so far.
   uint64_t written_end_block = 0;
   DataCheck data_check;
@@ -87,6 +88,7 @@ struct ExtentWalk {
 
   Task<Status> visit_node(uint64_t address, uint64_t depth, KeyRange range) {
     ++block_count;
+    ++node_count;
     // A node is claimed at most once, so a cycle ends here.
     if (!space.claim_run({address, 1, ChunkKind::kPages}, {"inode", inode_address})) {
       co_return Status();
@@ -136,6 +138,10 @@ Task<Status> check_extent_tree(CheckContext& context, SpaceMap& space, uint64_t 
   if (walk.block_count != inode.block_count) {
     context.add_error("inode {:#x} has block_count {}, but owns {} blocks", address,
                       inode.block_count, walk.block_count);
+  }
+  if (inode.unreported_node_count > walk.node_count) {
+    context.add_error("inode {:#x} has unreported_node_count {}, but {} extent nodes", address,
+                      inode.unreported_node_count, walk.node_count);
   }
   if (walk.written_end_block > divide_rounding_up(inode.size, kBlockBytes) &&
       (inode.flags & kInodeFlagTruncating) == 0) {

@@ -65,7 +65,17 @@ TEST_F(StorageDamageTest, RepairWithoutTheLogRestrictsAFileWhoseBlocksWereReused
   ASSERT_EQ(repair.exit_code, 1) << repair.output << repair.error_output;
   run_checked_command(make_tandemfs_command({"restore", get_image_path()}));
   restart_processes();
-  if (read_file(path).find('b') != std::string::npos) {
+  const FileDescriptor file = open_file(path, O_RDONLY);
+  bool is_damaged = false;
+  for (std::string block(kBlockBytes, 0); !is_damaged;) {
+    const ssize_t byte_count = read(file.get(), block.data(), block.size());
+    if (byte_count == 0) {
+      break;
+    }
+    is_damaged = get_errno(byte_count) == EIO;
+    ASSERT_TRUE(is_damaged || (byte_count > 0 && block.find('b') == std::string::npos));
+  }
+  if (is_damaged) {
     EXPECT_THAT(repair.output, HasSubstr("\"/alice\": damaged"));
     EXPECT_EQ(get_status(path).st_uid, geteuid());
     EXPECT_EQ(get_status(path).st_mode, S_IFREG | 0600);

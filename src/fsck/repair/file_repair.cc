@@ -79,6 +79,7 @@ Task<Result<std::optional<DamagedFile>>> FileRepairer::claim_blocks(uint64_t add
     const bool is_data_intact = co_await verifier_.verify_file(address, file.inode, extents);
     is_intact &= is_data_intact;
   }
+  is_intact &= file.inode.unreported_node_count <= tree.node_addresses.size();
   if (!is_intact || stated_block_count != file.inode.block_count + count_blocks(file.extents) +
                                               tree.node_addresses.size()) {
     co_return std::move(file);
@@ -256,6 +257,7 @@ Task<Status> FileRepairer::rewrite_file(DamagedFile& file) {
   InodePage& inode = file.inode;
   inode.items = merge_extents(std::move(file.extents));
   inode.block_count += count_blocks(inode.items);
+  inode.unreported_node_count = 0;
   for (inode.extent_depth = 0; sum_entry_bytes(inode.items) > InodePage::kCapacityBytes;
        ++inode.extent_depth) {
     const std::vector<Extent> level = std::exchange(inode.items, {});
@@ -266,6 +268,7 @@ Task<Status> FileRepairer::rewrite_file(DamagedFile& file) {
       context_.write_image(address, node.encode());
       inode.items.push_back({items.front().file_block, address});
       ++inode.block_count;
+      ++inode.unreported_node_count;
       rest = rest.subspan(items.size());
     }
   }

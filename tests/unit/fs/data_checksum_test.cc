@@ -88,15 +88,16 @@ TEST_F(ChecksumTest, FsckListsEachPathOfADamagedFile) {
               ElementsAre("/link"));
 }
 
-TEST_F(ChecksumTest, ChecksumsOfAMessageTakeNoBlock) {
-  const InodeId file = create_file(0, root, "file", std::string(256 * kKibibyte, 'x'));
-  EXPECT_EQ(get_attributes(0, file).allocated_bytes, 256 * kKibibyte);
-}
-
-TEST_F(ChecksumTest, ChecksumsOfALargeFileFillTheirNodes) {
-  constexpr uint64_t kFileBytes = 100 * kMebibyte;
-  const InodeId file = create_file(0, root, "file", std::string(kFileBytes, 'x'));
-  EXPECT_LT(get_attributes(0, file).allocated_bytes, kFileBytes + kFileBytes / 700);
+TEST_F(ChecksumTest, ChecksumsTakeNoNodeForAMessageAndFewForALargeFile) {
+  const auto count_nodes = [] {
+    return get_counter("fs.extent_root_growths") + get_counter("fs.extent_node_splits");
+  };
+  const uint64_t node_count = count_nodes();
+  create_file(0, root, "message", std::string(256 * kKibibyte, 'x'));
+  EXPECT_EQ(count_nodes(), node_count);
+  const InodeId file = create_file(0, root, "large", std::string(100 * kMebibyte, 'x'));
+  EXPECT_LE(count_nodes() - node_count, 100 / 3);
+  EXPECT_EQ(get_attributes(0, file).allocated_bytes, 100 * kMebibyte);
 }
 
 class FullVolumeChecksumTest : public ChecksumTest {
