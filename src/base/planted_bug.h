@@ -29,6 +29,8 @@ enum class PlantedBug {
   kSkipChangeCount,
   kCountLostMark,
   kAdmitBeforeMarksAreSaved,
+  kSkipDataVerification,
+  kKeepChecksumOfZeroedBlock,
 };
 
 #ifdef TANDEMFS_PLANTED_BUGS

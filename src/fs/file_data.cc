@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/counter.h"
+#include "base/planted_bug.h"
 #include "format/data_checksum.h"
 #include "fs/backing_space.h"
 #include "fs/data_change.h"
@@ -350,7 +351,7 @@ Task<Status> zero_block_part(Transaction& transaction, Inode& inode, uint64_t of
   const Extent& extent = range.extents.front();
   Bytes content = CO_TRY(co_await read_block_range(transaction.get_session(), range));
   std::fill_n(&content[offset % kBlockBytes], end_offset - offset, 0);
-  if (extent.has_checksums()) {
+  if (extent.has_checksums() && !is_bug_planted(PlantedBug::kKeepChecksumOfZeroedBlock)) {
     CO_TRY(co_await update_extent(transaction, inode, add_checksums(extent, content)));
   }
   co_await journal_block(transaction, inode, extent.address, content);

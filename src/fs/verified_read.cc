@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/counter.h"
+#include "base/planted_bug.h"
 #include "format/data_checksum.h"
 #include "fs/block_io.h"
 #include "fs/extent_tree.h"
@@ -41,7 +42,7 @@ void report_damage(const BlockRange& range, const DataCheck& check) {
 Task<Result<Bytes>> read_and_verify(Session& session, BlockRange range, bool reports_damage) {
   Bytes content = CO_TRY(co_await read_unverified(session, range));
   const DataCheck check = check_content(range, content);
-  if (!check.is_damaged()) {
+  if (!check.is_damaged() || is_bug_planted(PlantedBug::kSkipDataVerification)) {
     co_return content;
   }
   if (reports_damage) {
