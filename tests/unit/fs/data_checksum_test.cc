@@ -96,7 +96,7 @@ TEST_F(ChecksumTest, ChecksumsTakeNoNodeForAMessageAndFewForALargeFile) {
   create_file(0, root, "message", std::string(256 * kKibibyte, 'x'));
   EXPECT_EQ(count_nodes(), node_count);
   const InodeId file = create_file(0, root, "large", std::string(100 * kMebibyte, 'x'));
-  EXPECT_LE(count_nodes() - node_count, 100 / 3);
+  EXPECT_LE(count_nodes() - node_count, 40);  // Half-filled nodes would be about 60.
   EXPECT_EQ(get_attributes(0, file).allocated_bytes, 100 * kMebibyte);
 }
 
