@@ -17,8 +17,8 @@ A CREATE that finds an existing file in a race is not checked.
 
 **Fix, for sockets and FIFOs.** `connect` and the `open` of a FIFO send no request of their own, so all names of such a file get its oldest
 node ID. The exception is the lookup of a rename's target that finds the source's inode, after that has changed: it gets a new ID, so the kernel
-sends RENAME. Without a thread ID, that is any lookup by another name while `AnonymousRenameGuard` suspects the inode, unless both names exist.
-A possible rename whose earlier lookups a restart has erased gets one too. Watches and leases on regular files are [197](197-watch-misses-other-name.md).
+sends RENAME.
+A possible rename whose earlier lookups a restart has erased gets one too. Regular files followed in [197](197-watch-misses-other-name.md).
 Device nodes are unaffected, because every mount is `nodev`.
 
 **Tests.** `SpecialFileTest`. Without the fix, the first two cases gave ECONNREFUSED and ENXIO. Without the exception, `OnlyOneOfTwoRacingRenamesSucceeds` failed 2 of 2 runs, and without the further names below, `RemovedFifoIsEvictedByEachName` failed on 6.1.

@@ -12,6 +12,7 @@
 #include "fuse/kernel_protocol.h"
 #include "fuse/node_opener.h"
 #include "fuse/request.h"
+#include "fuse/thread_files.h"
 
 namespace tandemfs {
 namespace {
@@ -37,16 +38,13 @@ bool can_reopen_new_file(const Credentials& caller, uint32_t mode, int open_flag
          find_root_capability(caller, CAP_DAC_OVERRIDE).value_or(false);
 }
 
-// The kernel keeps the state of these types in its inode, and sends no request for their use.
-bool needs_shared_node(const Attributes& file) {
-  return S_ISFIFO(file.mode) || S_ISSOCK(file.mode);
-}
-
-NodeTable::Reuse select_node_reuse(const Attributes& file, bool may_share_node = true) {
-  if (!needs_shared_node(file)) {
-    return NodeTable::Reuse::kSameEntry;
-  }
-  return may_share_node ? NodeTable::Reuse::kOldestOfInode : NodeTable::Reuse::kNone;
+// The kernel keeps pipes, sockets, watches and leases in its inode, and sends no request for their
+// use. A regular file gets its shared node from the next lookup, and not from LINK, so that a
+// delivery by link and unlink never has one.
+NodeTable::Reuse select_node_reuse(const Attributes& file, bool is_lookup) {
+  return S_ISFIFO(file.mode) || S_ISSOCK(file.mode) || (is_lookup && S_ISREG(file.mode))
+             ? NodeTable::Reuse::kOldestOfInode
+             : NodeTable::Reuse::kSameEntry;
 }
 
 Task<> reply_on_failure(PendingRequest pending, Task<Status> handler) {
@@ -191,8 +189,8 @@ Task<Status> FuseAdapter::reply_to_lookup(fuse_req_t request, EntryName entry,
                                           const Attributes& attributes,
                                           NodeTable::Clock::time_point start_time) {
   const pid_t thread_id = get_thread_id(request);
-  if (const KernelNode* node =
-          nodes_.find_node(entry, attributes.id, select_node_reuse(attributes))) {
+  NodeTable::Reuse reuse = select_node_reuse(attributes, /*is_lookup=*/true);
+  if (const KernelNode* node = nodes_.find_node(entry, attributes.id, reuse)) {
     CO_TRY(co_await kernel_sizes_.get_permissions().prepare_reply(thread_id, node->id, attributes));
   }
   if (const NodeId id = co_await rename_guard_.find_repeated_node(thread_id, attributes.id);
@@ -215,20 +213,24 @@ Task<Status> FuseAdapter::reply_to_lookup(fuse_req_t request, EntryName entry,
       co_return {};
     }
   }
-  bool is_moved_source = false;
-  if (needs_shared_node(attributes)) {
-    is_moved_source = co_await rename_guard_.is_moved_source(thread_id, attributes.id);
+  if (reuse == NodeTable::Reuse::kOldestOfInode) {
+    if (co_await rename_guard_.may_be_moved_source(thread_id, entry, attributes.id)) {
+      reuse = NodeTable::Reuse::kNone;
+    }
   }
   record_lookup_result(thread_id, entry, attributes.id, start_time);
-  const fuse_entry_param parameters = add_entry(entry, attributes, !is_moved_source);
+  const fuse_entry_param parameters = add_entry(entry, attributes, reuse);
   reply_with_entry(request, parameters);
   rename_guard_.record_reply(thread_id, parameters.ino, attributes);
   co_return {};
 }
 
+fuse_entry_param FuseAdapter::add_entry(EntryName entry, const Attributes& attributes) {
+  return add_entry(entry, attributes, select_node_reuse(attributes, /*is_lookup=*/false));
+}
+
 fuse_entry_param FuseAdapter::add_entry(EntryName entry, const Attributes& attributes,
-                                        bool may_share_node) {
-  const NodeTable::Reuse reuse = select_node_reuse(attributes, may_share_node);
+                                        NodeTable::Reuse reuse) {
   fuse_entry_param parameters{.ino = nodes_.add_lookup(entry, attributes.id, reuse).id,
                               .attr = convert_to_stat(attributes),
                               .attr_timeout = kNoCaching,
@@ -277,11 +279,16 @@ Task<Status> FuseAdapter::get_attributes(fuse_req_t request, NodeId node, bool h
     co_await walk_barrier_.enter_directory(get_thread_id(request), node);
     co_return reply_with_attributes(request, attributes);
   }
-  const Attributes attributes =
+  Attributes attributes =
       CO_TRY(co_await kernel_sizes_.get_attributes(get_thread_id(request), node, has_handle));
-  // stat needs the true link count, which the kernel must not cache (get_kernel_link_count).
+  // stat needs the true link count, which the kernel must not cache (get_kernel_link_count). lseek
+  // and the helper threads need the kernel to take the size.
   if (nodes_.is_shared(node) && attributes.link_count != 0) {
-    kernel_sizes_.get_channel().invalidate_attributes(node);
+    if (has_handle || is_own_thread(get_thread_id(request))) {
+      attributes.link_count = nodes_.get_kernel_link_count(node, attributes.link_count);
+    } else {
+      kernel_sizes_.get_channel().invalidate_attributes(node);
+    }
   }
   co_return reply_with_attributes(request, attributes);
 }

@@ -20,6 +20,7 @@
 #include "fuse/rename_channel.h"
 #include "fuse/rename_guard.h"
 #include "fuse/restart/connection_state.h"
+#include "fuse/thread_map.h"
 #include "fuse/walk_barrier.h"
 #include "fuse/write_limiter.h"
 
@@ -139,9 +140,8 @@ class FuseAdapter {
   // Fails with ESTALE if the thread might otherwise follow an outdated "..".
   Task<Status> wait_for_current_parent(pid_t thread_id, NodeId id);
   // Transfers the filesystem reference that came with `attributes` to a node.
-  // Unless `may_share_node`, a FIFO or socket gets a new node.
-  fuse_entry_param add_entry(EntryName entry, const Attributes& attributes,
-                             bool may_share_node = true);
+  fuse_entry_param add_entry(EntryName entry, const Attributes& attributes);
+  fuse_entry_param add_entry(EntryName entry, const Attributes& attributes, NodeTable::Reuse reuse);
   void reply_with_entry(fuse_req_t request, const fuse_entry_param& parameters);
 
   FileSystem& file_system_;
@@ -159,8 +159,7 @@ class FuseAdapter {
   WalkBarrier walk_barrier_;
   WriteLimiter write_limiter_{file_system_};
   bool are_read_buffers_pinned_ = false;
-  // Of each thread's next GETATTR.
-  boost::unordered_flat_map<pid_t, DeferredError> deferred_errors_;
+  ThreadMap<DeferredError> deferred_errors_;  // Of each thread's next GETATTR.
   boost::unordered_flat_map<uint64_t, std::unique_ptr<DirectoryHandle>> directory_handles_;
   uint64_t next_directory_handle_ = 1;
   TaskScope requests_;

@@ -171,6 +171,10 @@ Task<> CacheInvalidator::evict_unlinked_nodes(std::vector<NodeId> ids) {
   if (ids.empty()) {
     co_return;
   }
+  if (!can_prune_) {
+    // The table does not know every name of a shared node.
+    co_await drop_unused_dentries(Instant::max());
+  }
   co_await run_blocking_call(refresh_thread_slots, Instant::max(),
                              std::bind_front(refresh_link_counts, root_, std::move(ids)));
 }

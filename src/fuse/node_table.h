@@ -1,12 +1,12 @@
 #pragma once
 
-// The node IDs that the kernel holds. There is one for each (parent node, name, inode), so the
-// kernel never sees one of its inodes under two names. With one ID for each inode, the loser of
-// two renames of one file onto one name would find source and target identical, and return
-// success without sending RENAME. IDs are never reused.
+// The node IDs that the kernel holds. IDs are never reused. A directory, symbolic link or device
+// has one for each (parent node, name, inode).
 //
-// A FIFO or socket is the exception, because its state is in the kernel's inode. All of its names
-// share its oldest node, whose own name is that of the latest lookup.
+// All names of a regular file, FIFO or socket share its oldest node, whose own name is that of the
+// latest lookup. The loser of two renames of one file onto one name would then find source and
+// target identical, and return success without sending RENAME, so its target gets a new node
+// (RenameGuard::may_be_moved_source).
 //
 // Names mirror the kernel's dentries, not the volume: they change as the dentries do after a
 // local rename or unlink, whichever inodes that operation found on the volume, and when

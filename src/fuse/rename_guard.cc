@@ -5,6 +5,7 @@
 
 #include "base/counter.h"
 #include "fuse/deferred_lookup_error.h"
+#include "fuse/kernel_stack.h"
 #include "fuse/thread_files.h"
 #include "fuse/unreferenced_lookup.h"
 
@@ -18,6 +19,7 @@ constexpr int kMaxSnapshotAttemptCount = 1000;
 
 Counter renewed_directory_count("fuse.renewed_directories");
 Counter hidden_target_count("fuse.hidden_rename_targets");
+Counter inspected_lookup_count("fuse.inspected_file_lookups");
 Counter restarted_lookup_count("fuse.restarted_lookups");
 
 // The arguments are contents of /proc/TID/syscall.
@@ -38,6 +40,7 @@ Status RenameGuard::begin_lookup(pid_t thread_id, EntryName entry) {
     history.repeated_node = history.current.node;
   }
   if (!history.is_repeated) {
+    history.has_unknown_previous = !is_known;
     history.repeated_node = 0;
     history.is_rename_target = is_adjacent && history.current.node != 0;
     history.restarted_source = 0;
@@ -426,17 +429,25 @@ Task<Result<bool>> RenameGuard::are_lookups_consistent(const History& history, I
   co_return false;
 }
 
-Task<bool> RenameGuard::is_moved_source(pid_t thread_id, InodeId inode) {
-  const auto found = histories_.find(thread_id);
-  if (found == histories_.end() || found->second.has_unknown_start) {
-    const SystemCall::Kind kind = (co_await inspect_system_call(thread_id)).kind;
-    co_return kind == SystemCall::Kind::kRename || kind == SystemCall::Kind::kUnknown;
+// The history only rules the case out, so its loss cannot make two racing renames both succeed.
+Task<bool> RenameGuard::may_be_moved_source(pid_t thread_id, EntryName entry, InodeId inode) {
+  if (const auto found = histories_.find(thread_id);
+      found != histories_.end() && !found->second.has_unknown_previous) {
+    if (found->second.previous.node == 0 || found->second.previous.inode != inode ||
+        found->second.previous.get_entry_name() == entry) {
+      co_return false;
+    }
+    const Lookup source = found->second.previous;
+    if (!co_await has_changed(source)) {
+      co_return false;
+    }
+  } else if (const std::string name(entry.name); nodes_.find_node(entry, inode) != nullptr &&
+                                                 may_have_mount_point(thread_id, {&name, 1})) {
+    co_return false;  // Another node would detach that mount.
   }
-  if (!found->second.is_rename_target || found->second.previous.inode != inode) {
-    co_return false;
-  }
-  const Lookup source = found->second.previous;
-  co_return co_await has_changed(source);
+  inspected_lookup_count.add();
+  const std::optional<KernelStack> stack = co_await KernelStack::read_stack(thread_id);
+  co_return !stack || stack->is_renaming();
 }
 
 Task<NodeId> RenameGuard::find_repeated_node(pid_t thread_id, InodeId inode) {

@@ -47,9 +47,10 @@ class RenameGuard {
   // succeeds without a change. Otherwise returns 0. Precedes check_lookup, which that node has
   // passed.
   Task<NodeId> find_repeated_node(pid_t thread_id, InodeId inode);
-  // Whether the lookup is of a rename's target, and has found the source's `inode`, which may have
-  // lost the source's name. With one node for both, the call would succeed without RENAME.
-  Task<bool> is_moved_source(pid_t thread_id, InodeId inode);
+  // Whether the lookup of `entry` may be of a rename's target, and have found the source's `inode`,
+  // which has lost the source's name. With one node for both, the call would succeed without
+  // RENAME.
+  Task<bool> may_be_moved_source(pid_t thread_id, EntryName entry, InodeId inode);
   void record_reply(pid_t thread_id, NodeId node, const Attributes& attributes);
 
   // Call these two before record_other_request. The first returns 0 if the node is unknown.
@@ -122,6 +123,7 @@ class RenameGuard {
     // No permission check has preceded `current`, so the node's previous process may have answered
     // the lookup of a rename's source.
     bool has_unknown_start = false;
+    bool has_unknown_previous = false;  // The same, but a repetition of `current` keeps it.
     bool is_restarted = false;
     bool may_restart = true;
     bool has_symbolic_link = false;
