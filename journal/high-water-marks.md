@@ -55,7 +55,12 @@ mark, and admitting before a majority has saved. `tests/cluster/high_water_mark_
 
 - The extra views at a server's start made `Handover.EachLockServerRestartsWithoutATimeout` fail. The test was right: a server that was
   stopped within 50 ms of its start had not yet been contacted by the others, and exited without a handover. It now waits 100 ms.
-- Marks first advanced from the election on. After the only lock server had lost its state, it then marked an older image in the moment
-  before a mounted node refused it, and afterwards refused the current image. They now wait for the end of the full replay.
+- Marks first advanced from the election on. A lock server that had lost its state could then mark an older image in the moment
+  before a mounted node refused it, and afterwards refuse the current image. They now wait for the end of the full replay.
 - `take-over` set `has_stale_leases` so that a node with a later state had one lease to connect. The marks make that wait useless, and it
   is gone.
+
+## Checked on 8ce94b6
+
+With its binary, `HighWaterMarkTest.OlderImageIsRefusedUntilTheCurrentOneReturns` and `OlderImageIsRefusedAfterACrashOfAllProcesses` fail: `cluster up`
+serves the older image. A local cluster of that release, stopped or killed, starts with this one, and all three lock servers become voters.

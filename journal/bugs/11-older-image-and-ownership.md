@@ -40,3 +40,7 @@ No wait helps, because nothing bounds the delay of a path. Only the array can re
 **Latest rerun.** The scripts for (1) and (2) pass. The cases for (3) and (4) still show the bug.
 
 **Third independent check.** After runs of over a minute, no start was refused following a kill, a clean stop, or a repair by this build or f7b7a14, with sectors of 512 and 4,096 bytes.
+
+**Closed.** "No fix is possible" for (3) assumed that lock servers store nothing. They now keep [high-water marks](../high-water-marks.md), and only
+`tandemfs restore` accepts an older image. (4) is closed by [fencing the old host](../host-fencing.md). `HighWaterMarkTest.OlderImageIsRefused*` in
+`tests/cluster` replace the expected failure of (3), and `tests/guest/check-reservations` that of (4).

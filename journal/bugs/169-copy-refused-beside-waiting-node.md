@@ -16,3 +16,7 @@ the safe answer, and lasts only while the block server is down. The error now me
 **Failed attempts and wrong guesses.** An [attempt](../../experiments/daemon_remainders/README.md) mounted anyway, and made a surviving holder of each process that had
 a locked file open. The copy mounted, and refused that process. But the list of such holders is named after the volume's id, so the original node inherited it at its
 next restart, and gave EIO to a process that had lost no lock. The refusal does less harm.
+
+**Closed.** The list of holders is now named after the volume's [incarnation](../high-water-marks.md), and the procedure runs `tandemfs restore` on a copy.
+`HighWaterMarkTest.RestoredCopyMountsBesideAWaitingNodeWithALockHolder` replaces the expected failure. A copy that has not been restored still looks like a volume
+that has moved, and is refused beside such a node with an error that names the command.

@@ -45,3 +45,7 @@ With 55789ad it stayed admitted. The second fix covers it.
 **Independent check** of the second fix. In three runs, a node on the older image confirmed its last delivery within 20 ms of the later node's return. In one, it confirmed none across four kills of that node's process,
 and resumed 4.2 s after its stop, with every delivery. A deliberate restore under running lock servers mounted in 4.9 s.
 Once a node had mounted the older image, serving the current one did not end the wait, in 3 of 3 runs and with a62285d: that node then refuses it, and has to be stopped.
+
+**Closed** by the lock servers' [high-water marks](../high-water-marks.md), which refuse the image whether or not a node is connected. `tandemfs restore` is the
+command for the operator's intent: a forgotten node has an earlier incarnation, stalls nobody, and exits. `HighWaterMarkTest.OlderImageIsRefusedWhileTheLaterNodeIsPaused`
+replaces the expected failure. `take-over` no longer sets `has_stale_leases`.

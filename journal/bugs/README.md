@@ -10,10 +10,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 
 | Bug | Entry |
 | --- | --- |
-| 11 | [An older image or a second owner was accepted](11-older-image-and-ownership.md) |
 | 36 | [Overlapping faults stall for more than 3 s](36-long-stalls.md) |
-| 169 | [A backup does not mount beside a waiting node](169-copy-refused-beside-waiting-node.md) |
-| 170 | [A waiting node was admitted to an older image](170-waiting-node-admitted-to-older-image.md) |
 | 197 | [An inotify watch misses a write through another name](197-watch-misses-other-name.md) |
 
 ## Fixed
@@ -30,6 +27,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 8 | [A failed `ZERO_RANGE` had zeroed the data](08-failed-zero-range.md) |
 | 9 | [The documented backups and restores lost data](09-backup-procedures.md) |
 | 10 | [Damage was read as the end of a journal or log](10-damaged-tail.md) |
+| 11 | [An older image or a second owner was accepted](11-older-image-and-ownership.md) |
 | 12 | [A preloaded rename moved a mount point](12-ioctl-moves-mount-point.md) |
 | 13 | [The rename ioctl allowed more than `rename`](13-ioctl-exceeds-permissions.md) |
 | 14 | [A chain of lock waiters stopped the cluster](14-deadlock-search.md) |
@@ -188,6 +186,8 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 166 | [A restart failed overwrites from another PID namespace](166-restart-fails-writes-from-another-namespace.md) |
 | 167 | [A preloaded rename reports its control file to inotify](167-control-file-in-inotify.md) |
 | 168 | [After a rejoin, a walk missed the mount below a moved directory](168-walk-misses-mount-after-rejoin.md) |
+| 169 | [A backup does not mount beside a waiting node](169-copy-refused-beside-waiting-node.md) |
+| 170 | [A waiting node was admitted to an older image](170-waiting-node-admitted-to-older-image.md) |
 | 171 | [A killed `rmdir` or `rename` detaches mounts on Linux 6.1 and 6.12](171-killed-removal-detaches-mounts.md) |
 | 172 | [A rejoining node kept a byte range that another node had locked](172-partial-proposal-gives-two-holders.md) |
 | 173 | [On Linux 6.1, `read` missed its buffer if the forking thread had exited](173-read-beside-exited-thread.md) |

@@ -20,10 +20,11 @@ Task<Status> check_running_writers(FileSet files) {
   for (const uint32_t process_id : list_process_ids()) {
     if (co_await has_disconnected_file(process_id, files, get_time() + kUnresponsiveMountTimeout)) {
       co_return make_error(
-          EBUSY, fmt::format("process {} has a locked file open through an earlier "
-                             "daemon of this node, which does not answer; kill that daemon, "
-                             "unless it serves another copy of the volume",
-                             process_id));
+          EBUSY,
+          fmt::format("process {} has a locked file open through an earlier "
+                      "daemon of this node, which does not answer; kill that daemon, "
+                      "or run `tandemfs restore` on this image if it is another copy of the volume",
+                      process_id));
     }
   }
   co_return {};
