@@ -11,7 +11,6 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | Bug | Entry |
 | --- | --- |
 | 36 | [Overlapping faults stall for more than 3 s](36-long-stalls.md) |
-| 197 | [An inotify watch misses a write through another name](197-watch-misses-other-name.md) |
 
 ## Fixed
 
@@ -214,6 +213,7 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 194 | [A repeated salvage reported a loss that had not happened](194-interrupted-salvage-reports-loss.md) |
 | 195 | [A restart during a local rename detached a mount](195-restart-during-rename-detaches-mount.md) |
 | 196 | [A path reaches the empty directory while a disconnected mount is replaced](196-replaced-mount-gives-enoent.md) |
+| 197 | [An inotify watch misses a write through another name](197-watch-misses-other-name.md) |
 | 198 | [With a closed standard descriptor, messages went to the image](198-output-reaches-the-image.md) |
 | 199 | [The restore of a raw device stopped on another host](199-restore-on-another-host.md) |
 | 200 | [`F_OFD_GETLK` with `F_UNLCK` found no lock](200-own-lock-query.md) |
