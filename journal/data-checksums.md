@@ -52,6 +52,8 @@ wrong then, the damaged block is unknown, so every block gets an inverted checks
   no holes. The lost blocks of a sparse file still become holes. Salvaging the entries of a corrupt leaf by their checksums is possible, and not built.
 - **`cp` stopped seeing holes.** It looks for them only if `st_blocks` is below the size, and the nodes of a preallocated file outweighed
   a small hole. `stat` now omits the nodes that format 3 creates, about 0.1% of a large file; `statfs` counts them.
+- Merging all adjacent freed blocks into one run left the simulator without a deferred truncation in 400 seeds. A truncation now merges
+  only what the group boundaries have divided.
 - The fuzzer's first check asked fsck whether it still saw the damage, and failed on an inode that the repair had rightly left in free space.
 
 ## Cost

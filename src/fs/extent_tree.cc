@@ -47,7 +47,7 @@ void write_node(Transaction& transaction, const Inode& inode, uint64_t address, 
 Result<Extent> create_node(Transaction& transaction, Inode& inode, uint64_t depth,
                            Entries entries) {
   const uint64_t address = TRY(transaction.allocate_unit(ChunkKind::kPages));
-  const Extent pointer{.file_block = entries.front().file_block, .address = address};
+  Extent pointer{.file_block = entries.front().file_block, .address = address};
   ++inode.block_count;
   ++inode.unreported_node_count;
   write_node(transaction, inode, address, depth, std::move(entries));
@@ -199,13 +199,14 @@ Task<Status> divide_written_extent(Transaction& transaction, Inode& inode, uint6
   co_return co_await edit_tree(transaction, inode, {file_block, divide});
 }
 
-// Adjacent blocks that a transaction frees in ascending or descending parts take one run of the
-// free queue.
+// An extent that a transaction frees in ascending parts, or in descending checksum groups, takes
+// one run of the free queue.
 void free_blocks(Transaction& transaction, const Extent& part) {
   const Run freed{part.address, part.block_count, ChunkKind::kData};
+  const bool ends_group = part.get_end_block() == get_max_end_block(part);
   for (Run& run : transaction.ledger_changes.freed) {
     if (run.kind == freed.kind &&
-        (run.get_end() == freed.address || freed.get_end() == run.address)) {
+        (run.get_end() == freed.address || (ends_group && freed.get_end() == run.address))) {
       run.address = std::min(run.address, freed.address);
       run.unit_count += freed.unit_count;
       return;

@@ -105,7 +105,9 @@ TEST_F(LargeFileTest, StreamedFileSurvivesTheReplayOfOlderWritesToItsBlocks) {
     size = get_status(file).st_size;
   }
   EXPECT_GT(size, 48 * kMebibyte);
-  EXPECT_GT(query_counter("node-0", "fs.direct_writes"), size / 2 / (256 * kKibibyte));
+  EXPECT_LE(get_free_bytes(get_mount(0)), kBlockBytes);
+  // One for each whole transaction. A short rest is journaled.
+  EXPECT_GE(query_counter("node-0", "fs.direct_writes"), size / (512 * kKibibyte));
   kill_processes(list_process_names());
   restart_processes();
   EXPECT_TRUE(read_file(get_mount(0) / "large") == content.substr(0, size));

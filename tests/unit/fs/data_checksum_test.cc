@@ -32,9 +32,9 @@ TEST_F(ChecksumTest, SequentialReaderFailsOnlyAtTheDamagedBlock) {
 
 TEST_F(ChecksumTest, PrefetchedFilesAreVerified) {
   const InodeId directory = create_directory(0, root, "directory");
-  std::vector<InodeId> files;
+  std::vector<InodeId> files(20);
   for (int index = 0; index < 20; ++index) {
-    files.push_back(create_file(0, directory, std::to_string(index), "content"));
+    files[index] = create_file(0, directory, std::to_string(index), "content");
   }
   ASSERT_TRUE(damage_block(files[15], 0));
   const uint64_t hit_count = get_counter("fs.reads_of_prefetched_files");
