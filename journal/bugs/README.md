@@ -1,18 +1,23 @@
 # Bugs
 
 One entry for each bug of f7b7a14 and later. A number is only an identifier. [cost.md](cost.md) has the cost of the fixes.
-[dovecot-dbox.md](dovecot-dbox.md) traces a loss of mail on mdbox to Dovecot. [final-check.md](final-check.md) has the check after the last fix.
+[dovecot-dbox.md](dovecot-dbox.md) traces a loss of mail on mdbox to Dovecot. [final-check.md](final-check.md) has the check after the last fix,
+and [verdict-review.md](verdict-review.md) that of the cases that became [limits](../../docs/posix.md#limits).
 
 ## Open, wholly or in part
 
 The [README](../../README.md#known-issues) says what remains of each, worst first. Each has an expected failure:
-search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as skipped when the bug shows.
+search `tests/` for `_BUG(` and its number. `ctest` reports one as skipped when the bug shows.
 
 | Bug | Entry |
 | --- | --- |
+| 23 | [An absent node loses its open, unlinked files](23-open-file-of-an-absent-node.md) |
+| 24 | [A paused node lost locks that nobody had asked for](24-uncontended-lock-lost.md) |
+| 30 | [Getcwd gave ENOENT after a move](30-getcwd-after-move.md) |
 | 36 | [Overlapping faults stall for more than 3 s](36-long-stalls.md) |
+| 77 | [The power fence turns off healthy machines](77-power-fence-hits-healthy-machine.md) |
 
-## Fixed
+## Fixed, refused or settled as a limit
 
 | Bug | Entry |
 | --- | --- |
@@ -38,14 +43,11 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 20 | [One file has several kernel inodes](20-several-kernel-inodes.md) |
 | 21 | [Writes of up to 256 KiB were split](21-torn-writes.md) |
 | 22 | [Freeing was not resumed](22-unfinished-freeing.md) |
-| 23 | [An absent node loses its open, unlinked files](23-open-file-of-an-absent-node.md) |
-| 24 | [A paused node lost locks that nobody had asked for](24-uncontended-lock-lost.md) |
 | 25 | [The new owner's `fchmod` gives EPERM](25-fchmod-after-remote-chown.md) |
 | 26 | [Two nodes hold one directory's flock](26-directory-flock.md) |
 | 27 | [`status` succeeded during an outage](27-status-during-outage.md) |
 | 28 | [A machine with a stopped clock answers stale lookups](28-stopped-clock.md) |
 | 29 | [Races fail for callers that the node cannot inspect](29-unidentified-callers.md) |
-| 30 | [Getcwd gave ENOENT after a move](30-getcwd-after-move.md) |
 | 31 | [The filesystem under the image fills](31-full-backing-store.md) |
 | 32 | [Nodes stayed with a hung block server after a failover](32-failover-from-hung-server.md) |
 | 33 | [A node with many mapped files did not rejoin](33-many-mapped-files.md) |
@@ -93,7 +95,6 @@ search `tests/` for `_BUG(` and its number. `ctest -L known_bugs` reports one as
 | 74 | [Mappings and sendfile returned zeros while another node grew the file](74-zeros-in-growing-file.md) |
 | 75 | [`ro` and `noexec` never reached sandboxed services](75-mount-flags-miss-other-namespaces.md) |
 | 76 | [Zero-padded numbers were octal](76-octal-numbers.md) |
-| 77 | [The power fence turns off healthy machines](77-power-fence-hits-healthy-machine.md) |
 | 78 | [Growth and shrinking made a directory unreadable](78-directory-too-deep.md) |
 | 79 | [A remote `chmod` was ignored while the file was being written](79-stale-mode-during-writes.md) |
 | 80 | [A moved directory gave ESTALE below a covering mount](80-move-below-covering-mount.md) |

@@ -9,7 +9,8 @@ Two further kinds were accepted, and are named here because the rule does not li
 
 - **A wait that changes nothing**, while storage or links are broken (31, 69, 40). The tests of 69 and 40 also pass if the call does not wait, so the manual says "can wait".
 - **Two runs that no process can tell apart**, of which one requires the behavior (a node that is cut off in 23, a stop while all servers are down in 77, a short rollback in 11).
-  This was not accepted where storing more would tell them apart at a bounded cost.
+  This was not accepted where storing more would tell them apart at a bounded cost. A second case of 11 was accepted with doubt: an older image, while no node is mounted
+  and none of the lock servers that last ran is up. Storing more cannot end it, but waiting for every lock server would, at the cost of a start without one.
 
 ## Verdicts that changed
 
@@ -57,6 +58,7 @@ No other fault test had a limit, timing or seed changed, except these, which wer
 - The history's registers write through descriptors in place of shared mappings, and read through private ones.
 - `OrphanOfALockHolderTest` and `LaterSegmentsAreNotWrittenAgain` went with the mechanisms that the verdicts on 44 and 95 delete.
 - Three tests of a node's exit now expect calls to wait, which is the fix of 7.
+- `CoordinatorWaitsForALeaseAfterATakeover` went with that wait, which the high-water marks replace.
 - `run-in-vm` has 1,500 s in place of 900 for its added steps.
 
 ## Clauses without a test of their own
