@@ -34,7 +34,7 @@ late for a move from before the rejoin, and path walks wait on a mount that has 
 
 ## Measurements
 
-Two nodes on a machine with a load average of 50 to 70, one run each. Each node delivers 100 messages a second.
+Two nodes on a machine with a load average of 50 to 70, one run each. Times count from the start of the fault. Each node delivers 100 messages a second.
 
 | Node 0 knows | Fault | Longest delivery on node 0; on node 1 | Guards back after | Peak memory |
 | --- | --- | --- | --- | --- |
@@ -42,7 +42,7 @@ Two nodes on a machine with a load average of 50 to 70, one run each. Each node 
 | 20,000 by `stat` on 8 mounts | Paused for 3 s | 3.1 s; 1.9 s | | 78 MiB |
 | 100,000 watched | Block server restarts | 0.7 s; 0.6 s | 2.8 s | 164 MiB |
 | | Paused for 3 s | 3.4 s; 0.1 s | 4.7 s | 165 MiB |
-| | Process killed | 2.3 s; 1.9 s | not measured | 125 MiB |
+| | Process killed | 2.6 s; 1.8 s | 11 s | 171 MiB |
 
 The exited threads now leave 30 MiB in all. Many such nodes on the same lock servers were not measured.
 
