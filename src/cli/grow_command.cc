@@ -2,7 +2,7 @@
 
 #include "cli/commands.h"
 #include "cli/units.h"
-#include "fs/volume_growth.h"
+#include "fs/allocation/volume_growth.h"
 #include "net/event_loop.h"
 
 namespace tandemfs {

@@ -4,8 +4,8 @@
 
 #include "cli/commands.h"
 #include "cli/daemon.h"
-#include "fuse/mount.h"
-#include "fuse/node_privileges.h"
+#include "fuse/mount/mount.h"
+#include "fuse/process/node_privileges.h"
 #include "fuse/restart/supervisor.h"
 
 namespace tandemfs {

@@ -11,7 +11,7 @@
 #include "base/text_file.h"
 #include "block/storage/block_cache.h"
 #include "cli/units.h"
-#include "fuse/mount.h"
+#include "fuse/mount/mount.h"
 #include "net/endpoint.h"
 
 namespace tandemfs {

@@ -7,7 +7,7 @@
 #include <map>
 
 #include "block/storage/durability_mode.h"
-#include "fs/file_system.h"
+#include "fs/node/file_system.h"
 #include "fs/optimization_options.h"
 #include "membership/view.h"
 #include "net/cluster_key.h"

@@ -6,7 +6,7 @@
 
 namespace tandemfs {
 
-// What a node knows of the volume's size. See fs/volume_growth.h.
+// What a node knows of the volume's size. See fs/allocation/volume_growth.h.
 struct KnownGeometry {
   uint64_t addressable_chunk_count = 0;
   uint64_t allocatable_chunk_count = 0;

@@ -1,7 +1,7 @@
-// Replaces rename, renameat and renameat2 with the ioctl of fuse/rename_channel.h. Whenever the
-// ioctl is unavailable, or another errno than the system call's is conceivable, the system call
-// runs instead. The functions allocate nothing, keep no state and are no cancellation points, so
-// they are as safe in signal handlers and after fork as the originals.
+// Replaces rename, renameat and renameat2 with the ioctl of fuse/handlers/rename_channel.h.
+// Whenever the ioctl is unavailable, or another errno than the system call's is conceivable, the
+// system call runs instead. The functions allocate nothing, keep no state and are no cancellation
+// points, so they are as safe in signal handlers and after fork as the originals.
 
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -14,7 +14,7 @@
 #include <cstring>
 #include <optional>
 
-#include "fuse/rename_ioctl_protocol.h"
+#include "fuse/protocol/rename_ioctl_protocol.h"
 
 namespace tandemfs {
 namespace {

@@ -19,7 +19,7 @@
 
 #include "cluster/kernel_version.h"
 #include "cluster/local_cluster.h"
-#include "fuse/rename_ioctl_protocol.h"
+#include "fuse/protocol/rename_ioctl_protocol.h"
 
 namespace tandemfs {
 namespace {

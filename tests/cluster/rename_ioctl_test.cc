@@ -11,7 +11,7 @@
 #include "cluster/capabilities.h"
 #include "cluster/hidden_callers.h"
 #include "cluster/preload_library.h"
-#include "fuse/rename_ioctl_protocol.h"
+#include "fuse/protocol/rename_ioctl_protocol.h"
 
 namespace tandemfs {
 namespace {

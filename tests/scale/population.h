@@ -5,7 +5,7 @@
 
 #include <array>
 
-#include "fs/file_system.h"
+#include "fs/node/file_system.h"
 
 namespace tandemfs::scale {
 

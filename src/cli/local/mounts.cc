@@ -7,7 +7,7 @@
 #include <charconv>
 
 #include "cli/local/process.h"
-#include "fuse/mount_table.h"
+#include "fuse/process/mount_table.h"
 
 namespace tandemfs {
 

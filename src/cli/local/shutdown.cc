@@ -9,7 +9,7 @@
 #include "cli/local/cluster.h"
 #include "cli/local/mounts.h"
 #include "cli/local/process.h"
-#include "fuse/mount.h"
+#include "fuse/mount/mount.h"
 
 namespace tandemfs {
 namespace {

@@ -11,7 +11,7 @@
 #include "cli/local/process.h"
 #include "cli/local/shutdown.h"
 #include "cli/units.h"
-#include "fuse/node_privileges.h"
+#include "fuse/process/node_privileges.h"
 #include "lock/status.h"
 
 namespace tandemfs {

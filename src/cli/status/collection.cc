@@ -3,7 +3,7 @@
 
 #include "cli/status/lock_locator.h"
 #include "cli/status/report.h"
-#include "fs/region_table.h"
+#include "fs/allocation/region_table.h"
 #include "journal/replay.h"
 #include "lock/status.h"
 #include "membership/peer_table.h"

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "fuse/rename_channel.h"
+#include "fuse/handlers/rename_channel.h"
 
 namespace tandemfs {
 namespace {

@@ -11,10 +11,10 @@
 
 #include <climits>
 
-#include "fs/restart_state.h"
-#include "fuse/kernel_protocol.h"
-#include "fuse/mount_root.h"
-#include "fuse/node_table.h"
+#include "fs/coherence/restart_state.h"
+#include "fuse/nodes/mount_root.h"
+#include "fuse/nodes/node_table.h"
+#include "fuse/protocol/kernel_protocol.h"
 #include "fuse/restart/listing_table.h"
 #include "fuse/restart/shared_table.h"
 

@@ -3,7 +3,7 @@
 #include <unistd.h>
 
 #include "base/detached_thread.h"
-#include "fs/temporary_file_writer.h"
+#include "fs/buffer/temporary_file_writer.h"
 #include "runtime/wait.h"
 
 namespace tandemfs {

@@ -3,7 +3,7 @@
 // A copy of the current pass of each open directory, from which the node's next process continues
 // it. A new scan could show both names of a rename, or neither.
 
-#include "fs/file_system.h"
+#include "fs/node/file_system.h"
 #include "fuse/restart/listing_file.h"
 
 namespace tandemfs {

@@ -4,7 +4,7 @@
 #include <sys/file.h>
 #include <sys/mount.h>
 
-#include "fuse/thread_files.h"
+#include "fuse/process/thread_files.h"
 
 namespace tandemfs {
 namespace {

@@ -8,7 +8,7 @@
 
 #include <boost/noncopyable.hpp>
 
-#include "fuse/mount_root.h"
+#include "fuse/nodes/mount_root.h"
 
 namespace tandemfs {
 

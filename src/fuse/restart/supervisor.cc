@@ -13,7 +13,7 @@
 #include <list>
 #include <thread>
 
-#include "fuse/kernel_mount.h"
+#include "fuse/restart/kernel_mount.h"
 #include "fuse/restart/mount_lock.h"
 #include "fuse/restart/supervisor_files.h"
 

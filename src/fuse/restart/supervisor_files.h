@@ -7,7 +7,7 @@
 #include <optional>
 #include <vector>
 
-#include "fuse/socket_pair.h"
+#include "fuse/process/socket_pair.h"
 
 namespace tandemfs {
 

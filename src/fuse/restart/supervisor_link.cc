@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "fuse/kernel_mount.h"
-#include "fuse/procfs_process.h"
+#include "fuse/process/procfs_process.h"
+#include "fuse/restart/kernel_mount.h"
 
 namespace tandemfs {
 namespace {

@@ -4,7 +4,7 @@
 // host of its own.
 
 #include "block/fence_store.h"
-#include "fs/file_system.h"
+#include "fs/node/file_system.h"
 #include "journal/mkfs.h"
 #include "lock/lock_server.h"
 #include "simulation/checker/fault_log.h"

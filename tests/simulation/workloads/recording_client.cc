@@ -5,7 +5,7 @@
 
 #include "base/checksum.h"
 #include "base/counter.h"
-#include "fs/file_locks.h"
+#include "fs/coherence/file_locks.h"
 #include "simulation/checker/file_content.h"
 
 namespace tandemfs {

@@ -1,6 +1,6 @@
 #include "file_system_fixture.h"
 #include "format/inode_pages.h"
-#include "fs/session_supervisor.h"
+#include "fs/node/session_supervisor.h"
 #include "runtime/task_scope.h"
 #include "simulation/checker/file_content.h"
 

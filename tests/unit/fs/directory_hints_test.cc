@@ -1,4 +1,4 @@
-#include "fs/directory_hints.h"
+#include "fs/directory/directory_hints.h"
 
 #include <gtest/gtest.h>
 

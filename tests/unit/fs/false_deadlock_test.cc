@@ -1,7 +1,7 @@
 // The lock server's records form a cycle, of which one edge has already ended on its node.
 
 #include "file_system_fixture.h"
-#include "fs/file_locks.h"
+#include "fs/coherence/file_locks.h"
 
 namespace tandemfs {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "counters.h"
 #include "file_system_fixture.h"
-#include "fs/file_locks.h"
+#include "fs/coherence/file_locks.h"
 #include "lock/range_set.h"
 
 namespace tandemfs {

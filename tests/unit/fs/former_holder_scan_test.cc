@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "fs/lost_file_locks.h"
+#include "fs/coherence/lost_file_locks.h"
 #include "runtime/wait.h"
 #include "simulator/simulator.h"
 

@@ -1,6 +1,6 @@
 #include "counters.h"
 #include "file_system_fixture.h"
-#include "fs/volume_growth.h"
+#include "fs/allocation/volume_growth.h"
 #include "journal/replay.h"
 
 namespace tandemfs {

@@ -1,6 +1,6 @@
 // What a node that watches many directories does for a move, and after a rejoin.
 
-#include "fs/move_watcher.h"
+#include "fs/coherence/move_watcher.h"
 
 #include "recovery_fixture.h"
 

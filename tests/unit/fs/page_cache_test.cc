@@ -1,4 +1,4 @@
-#include "fs/page_cache.h"
+#include "fs/coherence/page_cache.h"
 
 #include "counters.h"
 #include "file_system_fixture.h"

@@ -2,7 +2,7 @@
 
 #include "counters.h"
 #include "file_system_fixture.h"
-#include "fs/file_locks.h"
+#include "fs/coherence/file_locks.h"
 
 namespace tandemfs {
 namespace {

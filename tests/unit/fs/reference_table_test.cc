@@ -1,4 +1,4 @@
-#include "fs/reference_table.h"
+#include "fs/transaction/reference_table.h"
 
 #include <gtest/gtest.h>
 

@@ -3,7 +3,7 @@
 #include <linux/falloc.h>
 
 #include "file_system_fixture.h"
-#include "fs/session_supervisor.h"
+#include "fs/node/session_supervisor.h"
 
 namespace tandemfs {
 namespace {

@@ -1,6 +1,6 @@
 // A call that has returned stays done, through fences and restarts of the block server.
 
-#include "fs/file_locks.h"
+#include "fs/coherence/file_locks.h"
 #include "journal/replay.h"
 #include "recovery_fixture.h"
 

@@ -1,4 +1,4 @@
-#include "fs/size_subscriber.h"
+#include "fs/coherence/size_subscriber.h"
 
 #include <fcntl.h>
 

@@ -1,7 +1,7 @@
 // A node resumes after its expulsion with a lease that is still valid by its own clock.
 
 #include "file_system_fixture.h"
-#include "fs/file_locks.h"
+#include "fs/coherence/file_locks.h"
 
 namespace tandemfs {
 namespace {

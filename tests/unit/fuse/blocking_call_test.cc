@@ -1,4 +1,4 @@
-#include "fuse/blocking_call.h"
+#include "fuse/process/blocking_call.h"
 
 #include <gtest/gtest.h>
 

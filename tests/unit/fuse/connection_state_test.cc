@@ -6,8 +6,8 @@
 
 #include <bit>
 
+#include "fuse/process/socket_pair.h"
 #include "fuse/restart/supervisor_message.h"
-#include "fuse/socket_pair.h"
 
 namespace tandemfs {
 namespace {

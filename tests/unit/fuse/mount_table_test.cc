@@ -1,4 +1,4 @@
-#include "fuse/mount_table.h"
+#include "fuse/process/mount_table.h"
 
 #include <gtest/gtest.h>
 #include <sched.h>

@@ -1,4 +1,4 @@
-#include "fuse/thread_map.h"
+#include "fuse/process/thread_map.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>

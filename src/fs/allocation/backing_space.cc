@@ -1,0 +1,61 @@
+#include "fs/allocation/backing_space.h"
+
+#include "fs/node/session.h"
+
+namespace tandemfs {
+namespace {
+
+// One request covers this much, and so serves many small writes.
+constexpr uint64_t kAllocationBytes = kMebibyte;
+// If that fails, a write that is too short to be streamed allocates each of its blocks.
+constexpr size_t kMaxSingleBlockCount = 32;
+
+Task<Status> allocate_range(Session& session, DiskRange range) {
+  const Status status = co_await session.device->allocate_range(range.address, range.length);
+  if (status || status.error().code != ENOSPC) {
+    co_return Status();
+  }
+  session.discards.start_volume_discard();
+  co_return status;
+}
+
+}  // namespace
+
+Task<Status> allocate_backing_for_pages(Session& session, std::vector<DiskRange> ranges) {
+  std::ranges::sort(ranges, {}, &DiskRange::address);
+  for (size_t index = 0; index < ranges.size();) {
+    const uint64_t start = ranges[index].address;
+    uint64_t end = start;
+    for (; index < ranges.size() && ranges[index].address < start + kAllocationBytes; ++index) {
+      end = std::max(end, ranges[index].address + ranges[index].length);
+    }
+    CO_TRY(co_await allocate_range(session, {start, end - start}));
+  }
+  co_return Status();
+}
+
+Task<Status> allocate_backing_for_data(Session& session, const BlockAddresses& addresses,
+                                       bool are_reserved) {
+  const Superblock& superblock = session.superblock;
+  std::pair<uint64_t, uint64_t> local_range;
+  auto& range = are_reserved ? session.ledger->backed_range : local_range;
+  for (const uint64_t address : addresses) {
+    if (address != 0 && (address < range.first || address >= range.second)) {
+      uint64_t end =
+          std::min(address + kAllocationBytes,
+                   superblock.get_chunk_address(superblock.get_chunk_index(address) + 1));
+      const Status status = co_await allocate_range(session, {address, end - address});
+      if (!status) {
+        if (addresses.size() > kMaxSingleBlockCount) {
+          co_return status;
+        }
+        end = address + kBlockBytes;
+        CO_TRY(co_await allocate_range(session, {address, kBlockBytes}));
+      }
+      range = {address, end};
+    }
+  }
+  co_return Status();
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,28 @@
+#pragma once
+
+// Reads the region table from the disk, without locks. The result is a hint: regions.h says why it
+// is nearly current.
+
+#include <functional>
+
+#include "format/region_page.h"
+#include "fs/node/session.h"
+
+namespace tandemfs {
+
+inline constexpr uint64_t kRegionsPerRead = 1024;
+
+using RegionVisitor = std::function<bool(uint64_t region, const DecodedRegion& decoded)>;
+
+// Calls `visit` for the regions from `first_region` around the volume, until it returns false.
+// Skips corrupt pages.
+Task<Status> scan_region_table(Session& session, uint64_t first_region, RegionVisitor visit);
+
+// Both sum the region table. The free bytes are those of whole blocks, which can hold anything.
+// Reservations and free queues count as used. For region pages of format version 1 the free bytes
+// are a lower bound, so the first function upgrades some of those in each call.
+Task<Result<VolumeStatistics>> compute_volume_statistics(Session& session);
+Task<Result<VolumeStatistics>> read_volume_statistics(BlockDevice& device,
+                                                      const Superblock& superblock);
+
+}  // namespace tandemfs

@@ -1,0 +1,197 @@
+#include "fs/allocation/regions.h"
+
+#include <bitset>
+
+#include "fs/allocation/locked_region.h"
+#include "fs/allocation/region_table.h"
+
+namespace tandemfs {
+namespace {
+
+// Keeps a transaction's chunk headers well within the smallest journal.
+constexpr size_t kMaxChunksPerTransaction = 8;
+
+// A lower bound of the free units of `kind` that leave the chunk no more mixed than it is.
+uint64_t count_preferred_units(ChunkSummary summary, ChunkKind kind, uint64_t chunk_bytes) {
+  const uint64_t block_count = summary.kind == kind ? summary.free_block_count : 0;
+  if (kind != ChunkKind::kInodes) {
+    return block_count;
+  }
+  return block_count * kInodesPerBlock +
+         get_min_spare_inode_count(summary.spare_inode_level, chunk_bytes);
+}
+
+// Returns the index in `page` of the chunk to allocate from.
+std::optional<size_t> choose_chunk(const Superblock& superblock, const RegionPage& page,
+                                   ChunkKind kind, ChunkChoice choice) {
+  std::optional<size_t> emptiest;
+  std::optional<size_t> first_free;
+  uint64_t most_free_units = 0;
+  for (size_t index = 0; index < page.items.size(); ++index) {
+    const ChunkSummary summary = page.items[index];
+    if (summary.kind == ChunkKind::kFree) {
+      first_free = first_free.value_or(index);
+    } else if (const uint64_t count = count_preferred_units(summary, kind, superblock.chunk_bytes);
+               count > most_free_units) {
+      emptiest = index;
+      most_free_units = count;
+    }
+  }
+  if (most_free_units * 8 >= get_units_per_chunk(kind, superblock.chunk_bytes)) {
+    return emptiest;
+  }
+  if (first_free || choice == ChunkChoice::kContiguous) {
+    return first_free;
+  }
+  if (emptiest) {
+    return emptiest;
+  }
+  const auto other = std::ranges::max_element(
+      page.items, {}, [](ChunkSummary summary) { return summary.free_block_count; });
+  return other->free_block_count > 0 ? std::optional<size_t>(other - page.items.begin())
+                                     : std::nullopt;
+}
+
+enum class ReservationResult : uint8_t { kNoChunk, kConverted, kReserved };
+
+Task<Result<ReservationResult>> reserve_or_convert(Transaction& transaction, LockedRegion& region,
+                                                   ChunkChoice choice, ChunkKind kind,
+                                                   uint64_t unit_count) {
+  const Session& session = transaction.get_session();
+  auto index = choose_chunk(session.superblock, region.get_page(), kind, choice);
+  if (!index) {
+    co_return ReservationResult::kNoChunk;
+  }
+  const std::vector<Run>& runs = transaction.ledger_changes.reserved;
+  const size_t run_count = session.ledger->get_run_capacity(kind);
+  // A chunk of an aged volume yields little, and each transaction costs a commit.
+  std::bitset<kChunksPerRegion> is_visited;
+  while (is_visited.count() < kMaxChunksPerTransaction && unit_count > 0 &&
+         runs.size() < run_count) {
+    is_visited.set(*index);
+    ChunkMap map = CO_TRY(co_await region.prepare_chunk(*index, kind));
+    unit_count -= region.reserve_units(*index, map, kind, unit_count, run_count);
+    if (runs.empty()) {
+      CO_TRY(co_await region.convert_blocks(*index, map, kind, unit_count));
+      CO_TRY(co_await region.prepare_new_units());
+      co_return ReservationResult::kConverted;
+    }
+    index = choose_chunk(session.superblock, region.get_page(), kind, choice);
+    if (!index || is_visited[*index] || region.get_page().items[*index].kind == ChunkKind::kFree) {
+      break;
+    }
+  }
+  CO_TRY(co_await region.prepare_new_units());
+  co_return ReservationResult::kReserved;
+}
+
+// `chunks` holds the runs of each of a few chunks of one region.
+Task<> return_region_runs(Session& session, Ledger& ledger, uint64_t region_index,
+                          std::vector<std::span<const Run>> chunks, Status& first_failure) {
+  const auto body = [&](Transaction& transaction) -> Task<Status> {
+    LockedRegion region(transaction, region_index);
+    CO_TRY(co_await region.lock());
+    for (const auto runs : chunks) {
+      CO_TRY(co_await region.return_runs(runs));
+    }
+    co_return {};
+  };
+  const Status status = co_await run_transaction(session, body, &ledger);
+  if (first_failure && !status) {
+    first_failure = status;
+  }
+}
+
+}  // namespace
+
+Task<Result<std::optional<RegionCandidate>>> find_region(Session& session, uint64_t first_region,
+                                                         ChunkKind kind,
+                                                         ChunkChoice expected_choice) {
+  std::optional<RegionCandidate> candidate;
+  uint64_t visited_count = 0;
+  const auto visit = [&](uint64_t region, const DecodedRegion& decoded) {
+    const RegionPage& page = decoded.page;
+    if (choose_chunk(session.superblock, page, kind, ChunkChoice::kContiguous)) {
+      candidate = {region, ChunkChoice::kContiguous};
+      return false;
+    }
+    if (!candidate && (decoded.may_omit_free_blocks() ||
+                       choose_chunk(session.superblock, page, kind, ChunkChoice::kAny))) {
+      candidate = {region, ChunkChoice::kAny};
+    }
+    return ++visited_count < kRegionsPerRead || !candidate || expected_choice != ChunkChoice::kAny;
+  };
+  CO_TRY(co_await scan_region_table(session, first_region, visit));
+  co_return candidate;
+}
+
+Task<Result<bool>> reserve_units(Session& session, RegionCandidate candidate, ChunkKind kind,
+                                 uint64_t unit_count) {
+  if (count_region_chunks(session.node.allocatable_chunk_count, candidate.region) == 0) {
+    co_return false;
+  }
+  // The lock stays held after a conversion, or two nodes could convert the last free blocks back
+  // and forth.
+  LockGuard guard;
+  const auto body = [&](Transaction& transaction) -> Task<Result<ReservationResult>> {
+    LockedRegion region(transaction, candidate.region);
+    const ResourceId resource = region.get_resource();
+    if (guard) {
+      transaction.adopt_guard(resource, std::exchange(guard, {}));
+    }
+    CO_TRY(co_await region.lock());
+    transaction.run_after_commit([&, resource] { guard = transaction.take_guard(resource); });
+    co_return co_await reserve_or_convert(transaction, region, candidate.choice, kind, unit_count);
+  };
+  for (;;) {
+    const ReservationResult result = CO_TRY(co_await run_transaction(session, body));
+    if (result != ReservationResult::kConverted) {
+      co_return result == ReservationResult::kReserved;
+    }
+  }
+}
+
+Task<Status> upgrade_region(Session& session, uint64_t region_index) {
+  const auto body = [&](Transaction& transaction) -> Task<Result<ResourceId>> {
+    LockedRegion region(transaction, region_index);
+    CO_TRY(co_await region.lock());
+    co_return region.get_resource();
+  };
+  const ResourceId resource = CO_TRY(co_await run_transaction(session, body));
+  co_await session.journal->write_home(resource);
+  co_return {};
+}
+
+Task<Status> return_runs(Session& session, Ledger& ledger, std::span<const Run> runs) {
+  const Superblock& superblock = session.superblock;
+  Status status;
+  TaskScope scope;
+  while (!runs.empty()) {
+    const uint64_t region = superblock.get_chunk_index(runs.front().address) / kChunksPerRegion;
+    std::vector<std::span<const Run>> chunks;
+    while (!runs.empty() && chunks.size() < kMaxChunksPerTransaction) {
+      const uint64_t chunk = superblock.get_chunk_index(runs.front().address);
+      if (chunk / kChunksPerRegion != region) {
+        break;
+      }
+      const auto end = std::ranges::find_if(
+          runs, [&](const Run& run) { return superblock.get_chunk_index(run.address) != chunk; });
+      chunks.emplace_back(runs.begin(), end);
+      runs = {end, runs.end()};
+    }
+    scope.spawn(return_region_runs(session, ledger, region, std::move(chunks), status));
+  }
+  co_await scope.join();
+  co_return status;
+}
+
+Task<Status> discard_free_units(Session& session, uint64_t chunk, ChunkSummary expected) {
+  const auto body = [&](Transaction& transaction) -> Task<Status> {
+    LockedRegion region(transaction, chunk / kChunksPerRegion);
+    CO_TRY(co_await region.lock());
+    co_return co_await region.discard_free_units(chunk % kChunksPerRegion, expected);
+  };
+  co_return co_await run_transaction(session, body);
+}
+
+}  // namespace tandemfs

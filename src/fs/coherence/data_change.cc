@@ -1,0 +1,51 @@
+#include "fs/coherence/data_change.h"
+
+#include "base/check.h"
+#include "fs/coherence/page_cache.h"
+#include "fs/coherence/size_subscriber.h"
+#include "fs/inode/inode.h"
+#include "fs/node/session_supervisor.h"
+
+namespace tandemfs {
+
+Task<Status> prepare_data_change(Transaction& transaction, const Inode& inode, ByteRange range,
+                                 uint64_t new_size) {
+  // No kernel has the target of a new symbolic link.
+  if (!S_ISREG(inode.mode)) {
+    co_return {};
+  }
+  CHECK(transaction.data_change != nullptr);
+  DataChange& change = *transaction.data_change;
+  if (change.file.requires_end_of_file && range.start != inode.size) {
+    co_return make_error(kNotAtEndOfFile);
+  }
+  change.inode = inode.id;
+  const bool is_append = range.start == inode.size && range.end == new_size && new_size > 0;
+  CO_TRY(SizeSubscriber::prepare_change(transaction, inode, new_size, is_append));
+  if (!transaction.get_guard(inode.get_resource()).is_sole_holder() ||
+      transaction.get_session().node.page_caches.contains(inode.id)) {
+    CO_TRY(co_await PageCache::prepare_change(transaction, inode, range));
+  }
+  co_return {};
+}
+
+void prepare_owner_change(Transaction& transaction, InodeId inode) {
+  CHECK(transaction.data_change != nullptr);
+  transaction.data_change->inode = inode;
+  transaction.data_change->must_announce_owner = true;
+}
+
+Task<Status> finish_data_change(SessionSupervisor& supervisor, const DataChange& change) {
+  co_return co_await supervisor.run_in_session([&](Session& session) -> Task<Status> {
+    const uint64_t origin_id = change.file.kernel_inode_id;
+    if (change.must_announce_size) {
+      co_await SizeSubscriber::announce_size(session, change.inode, origin_id);
+    }
+    if (change.must_announce_owner) {
+      co_await PermissionSubscriber::announce_change(session, change.inode, origin_id);
+    }
+    co_return {};
+  });
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,426 @@
+#include "fs/data/file_data.h"
+
+#include <algorithm>
+
+#include "base/counter.h"
+#include "base/planted_bug.h"
+#include "format/data_checksum.h"
+#include "fs/allocation/backing_space.h"
+#include "fs/allocation/features.h"
+#include "fs/coherence/data_change.h"
+#include "fs/inode/extent_tree.h"
+
+namespace tandemfs {
+namespace {
+
+Counter epoch_flush_count("fs.data_epoch_flushes");
+Counter deferred_truncation_count("fs.deferred_truncations");
+
+// Up to this size, new data is durable in one flush time, at the cost of being written twice.
+constexpr uint64_t kMaxJournaledHoleBytes = 64 * kKibibyte + kBlockBytes;
+
+using Extents = std::vector<Extent>;
+
+// A write of whole blocks, and what must be durable before its transaction commits.
+struct StagedWrite {
+  uint64_t byte_count = 0;
+  uint64_t first_block = 0;
+  ByteSpan blocks;  // The caller's data, or padded_data.
+  Bytes padded_data;
+  // The blocks that get a checksum. A first or last block does not if it keeps unverified bytes.
+  uint64_t first_checksummed_block = 0;
+  uint64_t end_checksummed_block = 0;
+  BlockAddresses direct_addresses;  // Empty if all blocks are journaled.
+
+  uint64_t get_end_block() const { return first_block + blocks.size() / kBlockBytes; }
+  ByteSpan get_block(uint64_t file_block) const {
+    return blocks.subspan((file_block - first_block) * kBlockBytes, kBlockBytes);
+  }
+  // Returns the part of `extent` that gets checksums, with those.
+  Extent compute_checksummed_part(const Extent& extent) const {
+    const Extent part = clip_extent(extent, first_checksummed_block, end_checksummed_block);
+    return add_checksums(part, blocks.subspan((part.file_block - first_block) * kBlockBytes));
+  }
+};
+
+// The blocks of a range of a file.
+struct Allocation {
+  Extents old_extents;  // Mapped, and clipped to the range.
+  Extents new_extents;  // Not mapped yet. They fill the holes, and have no flags.
+  uint64_t end_block = 0;
+};
+
+Task<Result<Extents>> find_clipped_extents(Transaction& transaction, const Inode& inode,
+                                           uint64_t first_block, uint64_t end_block) {
+  Extents extents = CO_TRY(co_await find_extents(transaction, inode, first_block, end_block));
+  clip_extents(extents, first_block, end_block);
+  co_return extents;
+}
+
+uint64_t count_written_blocks(const Extents& extents) {
+  uint64_t block_count = 0;
+  for (const Extent& extent : extents) {
+    block_count += extent.is_unwritten() ? 0 : extent.block_count;
+  }
+  return block_count;
+}
+
+Task<> journal_block(Transaction& transaction, Inode& inode, uint64_t address, ByteSpan block) {
+  Session& session = transaction.get_session();
+  if (inode.data_journal_id != session.journal->get_id()) {
+    co_await end_data_epoch(session, inode);
+    inode.data_epoch = generate_random() | 1;
+    inode.data_journal_id = session.journal->get_id();
+  }
+  transaction.write_data({inode.get_resource(), inode.get_address(), inode.data_epoch, address,
+                          share_bytes({block.begin(), block.end()})});
+}
+
+// Frees the next batch of blocks beyond the size. Returns whether none is left.
+Task<Result<bool>> free_blocks_beyond_size(Transaction& transaction, Inode& inode) {
+  const bool is_done = CO_TRY(
+      co_await free_extents(transaction, inode, divide_rounding_up(inode.size, kBlockBytes)));
+  inode.set_flag(kInodeFlagTruncating, !is_done);
+  co_return is_done;
+}
+
+Task<Status> finish_truncation(Session& session, InodeId id) {
+  const auto body = [id](Transaction& transaction) { return continue_truncation(transaction, id); };
+  for (bool is_done = false; !is_done;) {
+    is_done = CO_TRY(co_await run_transaction(session, body));
+  }
+  co_return {};
+}
+
+// Allocates blocks for the holes between `old_extents`. Shortens the range if space is short.
+Result<Allocation> allocate_holes(Transaction& transaction, Extents old_extents,
+                                  uint64_t first_block, uint64_t end_block) {
+  uint64_t hole_count = end_block - first_block;
+  for (const Extent& extent : old_extents) {
+    hole_count -= extent.block_count;
+  }
+  uint64_t unit_count = TRY(transaction.claim_units(ChunkKind::kData, hole_count));
+  Extents new_extents;
+  uint64_t block = first_block;
+  for (auto next = old_extents.begin(); block < end_block;) {
+    const uint64_t hole_end_block = next == old_extents.end() ? end_block : next->file_block;
+    if (block == hole_end_block) {
+      block = next++->get_end_block();
+    } else if (unit_count == 0) {
+      break;
+    } else {
+      const Run run =
+          transaction.allocate_run(ChunkKind::kData, std::min(hole_end_block - block, unit_count));
+      new_extents.push_back({block, run.address, run.unit_count});
+      unit_count -= run.unit_count;
+      block += run.unit_count;
+    }
+  }
+  clip_extents(old_extents, first_block, block);
+  return Allocation{std::move(old_extents), std::move(new_extents), block};
+}
+
+// Returns the written blocks among `extents` of which a write of [offset, end_offset) keeps bytes.
+Extents list_partial_blocks(const Inode& inode, const Extents& extents, uint64_t offset,
+                            uint64_t end_offset) {
+  Extents blocks;
+  const auto add_block = [&](const Extent& extent, uint64_t file_block) {
+    Extent block = clip_extent(extent, file_block, file_block + 1);
+    if (block.block_count > 0 && !block.is_unwritten() &&
+        (blocks.empty() || blocks.back().file_block != file_block)) {
+      blocks.push_back(std::move(block));
+    }
+  };
+  if (!extents.empty() && offset % kBlockBytes != 0) {
+    add_block(extents.front(), offset / kBlockBytes);
+  }
+  if (!extents.empty() && end_offset % kBlockBytes != 0 && end_offset < inode.size) {
+    add_block(extents.back(), end_offset / kBlockBytes);
+  }
+  return blocks;
+}
+
+// Completes the first and last block of a write with their verified content, which `old_extents`
+// map. Updates the inode's legacy checksum.
+Task<Result<StagedWrite>> pad_to_blocks(Session& session, Inode& inode, const Extents& old_extents,
+                                        uint64_t offset, ByteSpan data) {
+  const uint64_t first_block = offset / kBlockBytes;
+  const uint64_t end_block = divide_rounding_up(offset + data.size(), kBlockBytes);
+  StagedWrite write{.byte_count = data.size(),
+                    .first_block = first_block,
+                    .blocks = data,
+                    .first_checksummed_block = first_block,
+                    .end_checksummed_block = end_block};
+  const Extents partial_blocks =
+      list_partial_blocks(inode, old_extents, offset, offset + data.size());
+  const auto toggle_legacy_shares = [&] {
+    for (const Extent& block : partial_blocks) {
+      if (block.lacks_checksums()) {
+        inode.legacy_checksum ^= hash_block(block.file_block, write.get_block(block.file_block));
+      }
+    }
+  };
+  if (const uint64_t padded_bytes = (end_block - first_block) * kBlockBytes;
+      data.size() != padded_bytes) {
+    if (!partial_blocks.empty()) {
+      BlockRange range{inode.id, first_block, end_block, partial_blocks};
+      write.padded_data = CO_TRY(co_await read_block_range(session, std::move(range)));
+    }
+    write.padded_data.resize(padded_bytes);
+    write.blocks = write.padded_data;
+    toggle_legacy_shares();
+    std::ranges::copy(data, &write.padded_data[offset % kBlockBytes]);
+    toggle_legacy_shares();
+  }
+  for (const Extent& block : partial_blocks) {
+    if (block.lacks_checksums() && block.file_block == first_block) {
+      ++write.first_checksummed_block;
+    } else if (block.lacks_checksums()) {
+      --write.end_checksummed_block;
+    }
+  }
+  // The shares of the blocks that are replaced without being read are unknown.
+  if (std::ranges::any_of(old_extents, [&](const Extent& extent) {
+        return extent.lacks_checksums() &&
+               clip_extent(extent, write.first_checksummed_block, write.end_checksummed_block)
+                       .block_count > 0;
+      })) {
+    inode.invalidate_legacy_checksum();
+  }
+  co_return write;
+}
+
+// Makes the blocks of `allocation` written extents with the checksums of `write`.
+Task<Status> map_written_blocks(Transaction& transaction, Inode& inode,
+                                const Allocation& allocation, const StagedWrite& write) {
+  for (const Extent& extent : allocation.old_extents) {
+    CO_TRY(co_await update_extent(transaction, inode, write.compute_checksummed_part(extent)));
+  }
+  for (const Extent& extent : allocation.new_extents) {
+    std::array parts = {clip_extent(extent, 0, write.first_checksummed_block),
+                        write.compute_checksummed_part(extent),
+                        clip_extent(extent, write.end_checksummed_block, UINT64_MAX)};
+    for (Extent& part : parts) {
+      if (part.block_count > 0) {
+        CO_TRY(co_await insert_extent(transaction, inode, std::move(part)));
+      }
+    }
+  }
+  co_return {};
+}
+
+// Maps the blocks of `write`, and journals each or selects it for a direct write.
+Task<Status> stage_blocks(Transaction& transaction, Inode& inode, Allocation allocation,
+                          StagedWrite& write) {
+  Session& session = transaction.get_session();
+  CO_TRY(co_await map_written_blocks(transaction, inode, allocation, write));
+  // From here on, unwritten blocks are new blocks too.
+  bool has_unwritten_blocks = false;
+  for (const Extent& extent : allocation.old_extents) {
+    if (extent.is_unwritten()) {
+      has_unwritten_blocks = true;
+      allocation.new_extents.push_back(extent);
+    }
+  }
+  std::erase_if(allocation.old_extents, std::mem_fn(&Extent::is_unwritten));
+  if (has_unwritten_blocks) {
+    // They may be written in place, and are live data until the record that made them unwritten is
+    // durable.
+    co_await session.journal->wait_until_durable(
+        transaction.get_guard(inode.get_resource()).get_cache().visible_sequence);
+  }
+  BlockAddresses new_addresses =
+      list_block_addresses(allocation.new_extents, write.first_block, write.get_end_block());
+  CO_TRY(co_await allocate_backing_for_data(session, new_addresses, !has_unwritten_blocks));
+
+  const uint64_t hole_bytes =
+      write.blocks.size() - count_written_blocks(allocation.old_extents) * kBlockBytes;
+  const uint64_t max_bytes = session.superblock.get_max_write_bytes();
+  const uint64_t max_journaled_hole_bytes =
+      write.byte_count > max_bytes ? 0 : std::min(kMaxJournaledHoleBytes, max_bytes / 2);
+  if (hole_bytes > max_journaled_hole_bytes) {
+    write.direct_addresses = std::move(new_addresses);
+    allocation.new_extents.clear();
+  }
+  for (const Extents* extents : {&allocation.old_extents, &allocation.new_extents}) {
+    for (const Extent& extent : *extents) {
+      for (uint64_t index = 0; index < extent.block_count; ++index) {
+        co_await journal_block(transaction, inode, extent.address + index * kBlockBytes,
+                               write.get_block(extent.file_block + index));
+      }
+    }
+  }
+  co_return {};
+}
+
+// For an atomic write whose overwritten blocks a small journal cannot hold. It replaces them.
+Task<Result<StagedWrite>> stage_replacement(Transaction& transaction, Inode& inode,
+                                            Extents old_extents, uint64_t offset, ByteSpan data) {
+  Session& session = transaction.get_session();
+  StagedWrite write = CO_TRY(co_await pad_to_blocks(session, inode, old_extents, offset, data));
+  const uint64_t end_block = write.get_end_block();
+  const uint64_t reached_block =
+      CO_TRY(co_await free_extent_range(transaction, inode, write.first_block, end_block));
+  if (reached_block < end_block) {
+    co_return make_error(ENOSPC);  // The range empties too many nodes of the extent tree.
+  }
+  Allocation allocation = CO_TRY(allocate_holes(transaction, {}, write.first_block, end_block));
+  if (allocation.end_block < end_block) {
+    co_return make_error(ENOSPC);
+  }
+  CO_TRY(co_await stage_blocks(transaction, inode, std::move(allocation), write));
+  co_await end_data_epoch(session, inode);
+  co_return write;
+}
+
+// The part of write_file_data that changes the extents and the journal.
+Task<Result<StagedWrite>> stage_file_data(Transaction& transaction, Inode& inode, uint64_t offset,
+                                          ByteSpan data) {
+  Session& session = transaction.get_session();
+  const uint64_t first_block = offset / kBlockBytes;
+  const uint64_t end_block = divide_rounding_up(offset + data.size(), kBlockBytes);
+  Extents old_extents =
+      CO_TRY(co_await find_clipped_extents(transaction, inode, first_block, end_block));
+  if (const uint64_t max_bytes = session.superblock.get_max_write_bytes();
+      data.size() > max_bytes && count_written_blocks(old_extents) * kBlockBytes > max_bytes) {
+    co_return co_await stage_replacement(transaction, inode, std::move(old_extents), offset, data);
+  }
+  Allocation allocation =
+      CO_TRY(allocate_holes(transaction, std::move(old_extents), first_block, end_block));
+  if (allocation.end_block < end_block) {
+    if (data.size() <= kMaxAtomicWriteBytes) {
+      co_return make_error(ENOSPC);
+    }
+    data = data.first(allocation.end_block * kBlockBytes - offset);
+  }
+  StagedWrite write =
+      CO_TRY(co_await pad_to_blocks(session, inode, allocation.old_extents, offset, data));
+  CO_TRY(co_await stage_blocks(transaction, inode, std::move(allocation), write));
+  co_return write;
+}
+
+}  // namespace
+
+Task<> end_data_epoch(Session& session, Inode& inode) {
+  if (inode.data_epoch != 0 && inode.size > 0) {
+    epoch_flush_count.add();
+    co_await session.journal->write_home(inode.get_resource());
+    co_await flush_array(session);
+  }
+  inode.data_epoch = 0;
+  inode.data_journal_id = 0;
+}
+
+Task<Result<bool>> continue_truncation(Transaction& transaction, InodeId id) {
+  Result<Inode> loaded = co_await load_inode(transaction, id, LockMode::kExclusive);
+  if (loaded ? (loaded->flags & kInodeFlagTruncating) == 0 : loaded.error().code == ESTALE) {
+    co_return true;
+  }
+  Inode inode = CO_TRY(std::move(loaded));
+  const bool is_done = CO_TRY(co_await free_blocks_beyond_size(transaction, inode));
+  inode.store(transaction);
+  co_return is_done;
+}
+
+Status require_finished_truncation(Transaction& transaction, const Inode& inode) {
+  if ((inode.flags & kInodeFlagTruncating) == 0) {
+    return {};
+  }
+  return transaction.restart_after([&session = transaction.get_session(), id = inode.id] {
+    return finish_truncation(session, id);
+  });
+}
+
+void store_changed_data(Transaction& transaction, Inode& inode) {
+  inode.legacy_checksum_version += inode.get_legacy_checksum() ? 1 : 0;
+  ++inode.data_change_count;
+  inode.modification_time_ns = inode.change_time_ns = get_wall_time_ns();
+  inode.store(transaction);
+}
+
+Task<Status> zero_block_part(Transaction& transaction, Inode& inode, uint64_t offset,
+                             uint64_t end_offset) {
+  if (offset == end_offset) {
+    co_return {};
+  }
+  const uint64_t block = offset / kBlockBytes;
+  const BlockRange range = CO_TRY(co_await map_block_range(transaction, inode, block, block + 1));
+  if (range.extents.empty()) {
+    co_return {};
+  }
+  const Extent& extent = range.extents.front();
+  Bytes content = CO_TRY(co_await read_block_range(transaction.get_session(), range));
+  std::fill_n(&content[offset % kBlockBytes], end_offset - offset, 0);
+  if (extent.has_checksums() && !is_bug_planted(PlantedBug::kKeepChecksumOfZeroedBlock)) {
+    CO_TRY(co_await update_extent(transaction, inode, add_checksums(extent, content)));
+  }
+  co_await journal_block(transaction, inode, extent.address, content);
+  co_return {};
+}
+
+Task<Result<uint64_t>> preallocate_blocks(Transaction& transaction, Inode& inode,
+                                          uint64_t first_block, uint64_t end_block) {
+  Extents old_extents =
+      CO_TRY(co_await find_clipped_extents(transaction, inode, first_block, end_block));
+  Allocation allocation =
+      CO_TRY(allocate_holes(transaction, std::move(old_extents), first_block, end_block));
+  for (Extent& extent : allocation.new_extents) {
+    extent.flags = kExtentFlagUnwritten | kExtentFlagChecksummed;
+    CO_TRY(co_await insert_extent(transaction, inode, std::move(extent)));
+  }
+  co_return allocation.end_block - first_block;
+}
+
+Task<Result<uint64_t>> write_file_data(Transaction& transaction, Inode& inode, uint64_t offset,
+                                       ByteSpan data) {
+  if (offset > kMaxFileBytes - data.size()) {
+    co_return make_error(EFBIG);
+  }
+  CO_TRY(require_finished_truncation(transaction, inode));
+  const ByteRange range{offset, offset + data.size()};
+  CO_TRY(co_await prepare_data_change(transaction, inode, range, std::max(inode.size, range.end)));
+  if (is_verified_as_whole(inode)) {
+    CO_TRY(co_await convert_legacy_checksum(transaction, inode));
+  }
+  const StagedWrite write = CO_TRY(co_await stage_file_data(transaction, inode, offset, data));
+  if (!write.direct_addresses.empty()) {
+    co_await write_file_blocks_durably(transaction.get_session(), write.direct_addresses,
+                                       write.blocks);
+  }
+  inode.size = std::max(inode.size, offset + write.byte_count);
+  store_changed_data(transaction, inode);
+  co_return write.byte_count;
+}
+
+Task<Status> resize_file(Transaction& transaction, Inode& inode, uint64_t size) {
+  if (size > kMaxFileBytes) {
+    co_return make_error(EFBIG);
+  }
+  CO_TRY(require_finished_truncation(transaction, inode));
+  CO_TRY(co_await prepare_data_change(transaction, inode, {.start = size}, size));
+  Session& session = transaction.get_session();
+  if (size > 0 && is_verified_as_whole(inode)) {
+    CO_TRY(co_await convert_legacy_checksum(transaction, inode));
+  }
+  // An unchanged size frees the blocks that are preallocated beyond it.
+  if (const uint64_t old_size = std::exchange(inode.size, size); size <= old_size) {
+    const bool is_done = CO_TRY(co_await free_blocks_beyond_size(transaction, inode));
+    if (!transaction.ledger_changes.freed.empty()) {
+      co_await end_data_epoch(session, inode);
+    }
+    if (size < old_size) {
+      inode.invalidate_legacy_checksum();
+      CO_TRY(co_await zero_block_part(transaction, inode, size, round_up(size, kBlockBytes)));
+    }
+    if (!is_done) {
+      CO_TRY(co_await require_feature(session, kFeatureTruncationEntries));
+      transaction.ledger_changes.added_orphan = {
+          .address = inode.get_address(), .generation = inode.generation, .is_truncation = 1};
+      transaction.run_after_commit([] { deferred_truncation_count.add(); });
+    }
+  }
+  store_changed_data(transaction, inode);
+  co_return {};
+}
+
+}  // namespace tandemfs

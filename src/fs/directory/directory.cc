@@ -1,0 +1,288 @@
+#include "fs/directory/directory.h"
+
+#include <algorithm>
+
+#include "base/counter.h"
+#include "fs/directory/directory_structure.h"
+#include "fs/directory/shared_period.h"
+
+namespace tandemfs {
+namespace {
+
+Counter index_lookup_count("fs.locked_index_lookups");
+
+constexpr int64_t kRecentChangeNs = 100'000'000;
+constexpr int64_t kContentionResetNs = 1'000'000'000;
+// Above this level, the next node probably asks for a bucket before a deferred return.
+constexpr uint16_t kMaxDeferredReturnContention = 3 * kContentionStep;
+
+// Searches and scans rely on these properties to stay within bounds and to end.
+bool has_valid_shape(const DirectoryFields& page) {
+  if (page.role == DirectoryRole::kRoot) {
+    return page.first_hash == 0 && page.last_hash == kMaxNameHash;
+  }
+  return page.first_hash <= page.last_hash && page.last_hash <= kMaxNameHash &&
+         (page.has_children != 0) == (page.role == DirectoryRole::kIndex);
+}
+
+// Replaces a positive sharing_state by times above all that an earlier version can have reported.
+void convert_legacy_times(DirectoryFields& root) {
+  constexpr int64_t kLegacyTimeRangeNs = 1'000'000;
+  if (root.sharing_state > 0) {
+    root.modification_time_ns = root.change_time_ns =
+        std::max(std::exchange(root.sharing_state, 0), root.change_time_ns + kLegacyTimeRangeNs);
+  }
+}
+
+}  // namespace
+
+void DirectoryNode::set_changes(const ChangeSummary& changes) {
+  change_time_ns = changes.period_id;
+  modification_time_ns = changes.latest_time_ns;
+  change_count = changes.change_count;
+}
+
+void DirectoryNode::store(Transaction& transaction) const {
+  transaction.write_image(resource, get_address(), encode());
+  if (role == DirectoryRole::kIndex) {
+    transaction.get_session().hints.erase_index(get_address());
+  }
+}
+
+Result<EntryPosition> DirectoryNode::find_position(HashedName name) const {
+  const auto position = locate_entry(*this, name);
+  if (!position) {
+    return report_corrupt_page(get_address());
+  }
+  return *position;
+}
+
+Result<std::vector<DirectoryEntry>> DirectoryNode::get_entries() const {
+  auto entries = decode_entries(*this);
+  if (!entries) {
+    return report_corrupt_page(get_address());
+  }
+  return std::move(*entries);
+}
+
+Result<std::vector<DirectoryChild>> DirectoryNode::get_children() const {
+  auto children = decode_children(*this);
+  if (!children) {
+    return report_corrupt_page(get_address());
+  }
+  return std::move(*children);
+}
+
+ResourceId get_child_resource(const DirectoryChild& child) {
+  return make_resource(child.is_index ? ResourceClass::kIndex : ResourceClass::kBucket,
+                       child.address);
+}
+
+size_t find_child_index(const std::vector<DirectoryChild>& children, uint64_t hash) {
+  return std::ranges::upper_bound(children, hash, {}, &DirectoryChild::first_hash) -
+         children.begin() - 1;
+}
+
+uint16_t advance_contention_count(uint16_t count, bool is_contended) {
+  return std::clamp(count + (is_contended ? kContentionStep : -1), 0, 2 * kSplitContentionLevel);
+}
+
+uint16_t update_contention(Transaction& transaction, DirectoryNode& node) {
+  const int64_t now_ns = get_wall_time_ns();
+  const int64_t interval_ns = std::abs(now_ns - std::exchange(node.contention_time_ns, now_ns));
+  const LockGuard& guard = transaction.get_guard(node.resource);
+  // In a long queue for the lock, changes are far apart, but the next node is always waiting.
+  const bool is_contended =
+      guard.consume_contention_flag() && (interval_ns < kRecentChangeNs || guard.is_revoked());
+  node.contention_count = interval_ns > kContentionResetNs
+                              ? 0
+                              : advance_contention_count(node.contention_count, is_contended);
+  return node.contention_count;
+}
+
+Task<Result<Directory>> Directory::open(Transaction& transaction, InodeId id) {
+  if (!id.is_directory) {
+    co_return make_error(ENOTDIR);
+  }
+  Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
+  co_return Directory(transaction, std::move(inode));
+}
+
+bool Directory::owns_page(const DirectoryFields& fields) const {
+  return fields.inode_address == inode.get_address() && fields.inode_generation == inode.generation;
+}
+
+Task<Result<std::optional<DirectoryNode>>> Directory::try_read_node(ResourceId resource,
+                                                                    DirectoryRole role,
+                                                                    LockMode mode) const {
+  CO_TRY(co_await transaction_->lock(resource, mode));
+  const SharedBytes image = CO_TRY(
+      co_await transaction_->read_image(resource, get_resource_address(resource), kBlockBytes));
+  auto page = image ? DirectoryPage::decode(*image) : std::nullopt;
+  if (!page || page->role != role || !owns_page(*page) || !has_valid_shape(*page)) {
+    co_return std::nullopt;
+  }
+  co_return DirectoryNode{std::move(*page), resource};
+}
+
+Task<Result<DirectoryNode>> Directory::read_node(ResourceId resource, DirectoryRole role,
+                                                 LockMode mode) const {
+  auto node = CO_TRY(co_await try_read_node(resource, role, mode));
+  if (!node) {
+    co_return report_corrupt_page(get_resource_address(resource));
+  }
+  if (role == DirectoryRole::kRoot) {
+    convert_legacy_times(*node);
+    transaction_->get_session().hints.set_shared(node->get_address(), node->is_shared());
+    shared_period_id_ = node->is_shared() ? std::optional(node->change_time_ns) : std::nullopt;
+    has_subdirectory_count_ = node->subdirectory_count != kUnknownSubdirectoryCount;
+  }
+  co_return std::move(*node);
+}
+
+Task<Result<DirectoryNode>> Directory::read_root(LockMode mode) const {
+  return read_node(get_root_resource(), DirectoryRole::kRoot, mode);
+}
+
+Task<Result<DirectoryNode>> Directory::read_child(const DirectoryChild& child,
+                                                  LockMode mode) const {
+  return read_node(get_child_resource(child),
+                   child.is_index ? DirectoryRole::kIndex : DirectoryRole::kBucket, mode);
+}
+
+Task<Result<std::vector<DirectoryNode>>> Directory::read_path(uint64_t hash,
+                                                              LockMode bucket_mode) const {
+  std::vector<DirectoryNode> path;
+  DirectoryNode root = CO_TRY(co_await read_root(LockMode::kShared));
+  if (root.has_children == 0) {
+    CO_TRY(co_await transaction_->lock(root.resource, bucket_mode));
+  }
+  path.push_back(std::move(root));
+  while (path.back().has_children != 0) {
+    const DirectoryNode& parent = path.back();
+    auto children = CO_TRY(parent.get_children());
+    const DirectoryChild child = children[find_child_index(children, hash)];
+    if (parent.role == DirectoryRole::kIndex) {
+      transaction_->get_session().hints.store_index(parent.get_address(),
+                                                    {parent, std::move(children)});
+    }
+    DirectoryNode node =
+        CO_TRY(co_await read_child(child, child.is_index ? LockMode::kShared : bucket_mode));
+    if (!node.covers_hash(hash) || path.size() == kMaxDirectoryDepth) {
+      co_return report_corrupt_page(node.get_address());
+    }
+    path.push_back(std::move(node));
+  }
+  co_return path;
+}
+
+Task<Result<DirectoryNode>> Directory::find_bucket(uint64_t hash, LockMode mode,
+                                                   bool may_update) const {
+  DirectoryHints& hints = transaction_->get_session().hints;
+  if (may_update && !hints.is_shared(inode.directory_root_address)) {
+    transaction_->expect_update(get_root_resource());
+  }
+  DirectoryNode root = CO_TRY(co_await read_root(LockMode::kShared));
+  if (root.has_children == 0) {
+    CO_TRY(co_await transaction_->lock(root.resource, mode));
+    co_return root;
+  }
+  const auto children = CO_TRY(root.get_children());
+  DirectoryChild child = children[find_child_index(children, hash)];
+  uint64_t hint_address = 0;
+  for (size_t depth = 0; child.is_index && depth < kMaxDirectoryDepth; ++depth) {
+    const DirectoryHints::Index* hint = hints.find_index(child.address);
+    if (hint == nullptr || !owns_page(hint->fields) || !hint->fields.covers_hash(hash)) {
+      break;
+    }
+    hint_address = child.address;
+    child = hint->children[find_child_index(hint->children, hash)];
+  }
+  if (!child.is_index) {
+    if (may_update) {
+      transaction_->expect_update(get_child_resource(child));
+    }
+    auto bucket =
+        CO_TRY(co_await try_read_node(get_child_resource(child), DirectoryRole::kBucket, mode));
+    if (bucket && bucket->covers_hash(hash)) {
+      co_return std::move(*bucket);
+    }
+    transaction_->get_guard(get_child_resource(child)).return_when_idle();
+    hints.erase_index(hint_address);
+  }
+  index_lookup_count.add();
+  auto path = CO_TRY(co_await read_path(hash, mode));
+  if (hints.is_shared(inode.directory_root_address)) {
+    // The hints suffice from now on, and the next split then needs no revocation.
+    for (size_t level = 1; level + 1 < path.size(); ++level) {
+      transaction_->get_guard(path[level].resource).return_when_idle();
+    }
+  }
+  co_return std::move(path.back());
+}
+
+void Directory::depend_on_name_only(HashedName name) const {
+  transaction_->depend_on_name_only({inode.id.number, name.hash});
+}
+
+Task<Result<std::optional<EntryTarget>>> Directory::find_entry(HashedName name,
+                                                               LockMode mode) const {
+  const bool may_update =
+      mode == LockMode::kShared && !transaction_->get_session().prefetcher.is_path_step(name.hash);
+  const DirectoryNode bucket = CO_TRY(co_await find_bucket(name.hash, mode, may_update));
+  const EntryPosition position = CO_TRY(bucket.find_position(name));
+  if (!position.entry) {
+    co_return std::nullopt;
+  }
+  co_return EntryTarget{position.entry->inode_address, position.entry->type};
+}
+
+Task<Status> Directory::set_entry(HashedName name, std::optional<EntryTarget> target,
+                                  ChangeKind kind) const {
+  Session& session = transaction_->get_session();
+  const uint64_t hash = name.hash;
+  DirectoryNode bucket = CO_TRY(co_await find_bucket(hash, LockMode::kExclusive));
+  const EntryPosition position = CO_TRY(bucket.find_position(name));
+  auto next = bucket.items.begin() + static_cast<ptrdiff_t>(position.offset);
+  if (position.entry) {
+    next = bucket.items.erase(next,
+                              next + static_cast<ptrdiff_t>(position.entry->get_encoded_bytes()));
+  }
+  if (target) {
+    const DirectoryEntry entry{hash, target->inode_address, target->type, name.text};
+    const Bytes encoded = encode_entries({&entry, 1});
+    bucket.items.insert(next, encoded.begin(), encoded.end());
+  }
+  const InodeId id = inode.id;
+  if (bucket.items.size() > DirectoryPage::kCapacity) {
+    co_return transaction_->restart_after([&session, id, hash, name_bytes = name.text.size()] {
+      return split_full_bucket(session, id, hash, name_bytes);
+    });
+  }
+
+  if (shared_period_id_) {
+    record_shared_change(*this, *shared_period_id_, bucket);
+  }
+  if (!schedule_contention_split(*this, bucket, hash, kind,
+                                 /*is_overwrite=*/position.entry && target) &&
+      kind != ChangeKind::kCreation) {
+    const DirectoryNode root = CO_TRY(co_await read_root(LockMode::kShared));
+    const bool is_shared = root.is_shared();
+    if (is_shared || is_written_by_several_nodes(session, root)) {
+      transaction_->return_after_commit(
+          bucket.resource,
+          /*may_defer=*/is_shared && bucket.contention_count <= kMaxDeferredReturnContention);
+      if (!is_shared) {
+        transaction_->return_after_commit(root.resource);
+      }
+    } else if (bucket.items.empty() && bucket.role == DirectoryRole::kBucket) {
+      transaction_->run_after_commit(
+          [&session, id, hash] { schedule_bucket_merge(session, id, hash); });
+    }
+  }
+  bucket.store(*transaction_);
+  transaction_->record_name_change({id.number, hash});
+  co_return {};
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,137 @@
+#pragma once
+
+// A directory as one transaction sees it.
+//
+// Finding a name takes the directory's inode and root page shared, follows unlocked hints of the
+// index pages, and locks one bucket. The bucket states its directory and hash range, so a stale
+// hint is detected, and the index is then read again under its locks.
+//
+// The root page holds the times. A single writer locks it exclusively and updates them. When
+// several nodes write, one starts a shared period, during which writers share the root's lock and
+// leave their times in the buckets. See shared_period.h.
+
+#include <string_view>
+
+#include "format/directory_page.h"
+#include "fs/inode/inode.h"
+
+namespace tandemfs {
+
+// A directory page that a transaction has locked and read.
+struct DirectoryNode : DirectoryPage {
+  ResourceId resource = 0;
+
+  uint64_t get_address() const { return get_resource_address(resource); }
+  // Of the root: whether the directory is in a shared period.
+  bool is_shared() const { return sharing_state == kInSharedPeriod && has_children != 0; }
+  // Of a bucket: its changes in the last shared period in which it had any.
+  ChangeSummary get_changes() const { return {change_time_ns, modification_time_ns, change_count}; }
+  void set_changes(const ChangeSummary& changes);
+  void store(Transaction& transaction) const;
+  Result<EntryPosition> find_position(HashedName name) const;
+  Result<std::vector<DirectoryEntry>> get_entries() const;
+  Result<std::vector<DirectoryChild>> get_children() const;
+};
+
+ResourceId get_child_resource(const DirectoryChild& child);
+size_t find_child_index(const std::vector<DirectoryChild>& children, uint64_t hash);
+
+// What a name refers to.
+struct EntryTarget {
+  uint64_t inode_address = 0;
+  uint8_t type = 0;
+
+  static EntryTarget from_inode(const Inode& inode) {
+    return {inode.get_address(), static_cast<uint8_t>(inode.mode >> 12)};
+  }
+  bool is_directory() const { return type == S_IFDIR >> 12; }
+};
+
+class Directory {
+ public:
+  // Locks the inode shared. Fails with ENOTDIR for another type.
+  static Task<Result<Directory>> open(Transaction& transaction, InodeId id);
+  Directory(Transaction& transaction, Inode locked_inode)
+      : inode(std::move(locked_inode)), transaction_(&transaction) {}
+
+  Transaction& get_transaction() const { return *transaction_; }
+  HashedName make_hashed_name(std::string_view name) const {
+    return {transaction_->get_session().superblock, name};
+  }
+  ResourceId get_root_resource() const {
+    return make_resource(ResourceClass::kRoot, inode.directory_root_address);
+  }
+  // Each exclusive request for a shared root stalls all writers, and many nodes see the same reason
+  // for one at once. They queue for this lock instead, and then check their reason again.
+  ResourceId get_root_upgrade_resource() const {
+    return make_resource(ResourceClass::kListing, inode.directory_root_address);
+  }
+  Task<Status> upgrade_shared_root() const;
+  // Dismisses the nodes that are queued for the root or its upgrade lock. Otherwise each would take
+  // a turn of a round trip, only to find its work done.
+  void request_retries() const;
+
+  Task<Result<DirectoryNode>> read_root(LockMode mode) const;
+  Task<Result<DirectoryNode>> read_child(const DirectoryChild& child, LockMode mode) const;
+  // The pages from the root to the bucket of `hash`, with the root and indexes locked shared.
+  Task<Result<std::vector<DirectoryNode>>> read_path(uint64_t hash, LockMode bucket_mode) const;
+  // `may_update`: see Transaction::expect_update.
+  Task<Result<DirectoryNode>> find_bucket(uint64_t hash, LockMode mode,
+                                          bool may_update = false) const;
+
+  // Locks the root in the mode that record_change will need. Call it before find_entry.
+  Task<Status> prepare_change() const;
+
+  // See Transaction::depend_on_name_only. Call it before any page is read.
+  void depend_on_name_only(HashedName name) const;
+
+  // Pass kExclusive for a name that will be changed.
+  Task<Result<std::optional<EntryTarget>>> find_entry(HashedName name, LockMode mode) const;
+
+  enum class ChangeKind : uint8_t {
+    kCreation,  // The node is likely to rename the entry next, so it keeps the bucket's lock.
+    kOther,
+  };
+  // Adds or replaces the entry, or removes it if `target` is nullopt.
+  Task<Status> set_entry(HashedName name, std::optional<EntryTarget> target, ChangeKind kind) const;
+
+  // Updates the times after set_entry.
+  Task<Status> record_change(int subdirectory_count_change = 0) const;
+  // Follows update_change_time.
+  Task<Status> set_modification_time(int64_t time_ns) const;
+  Task<Result<Attributes>> get_attributes() const;
+
+  Inode inode;
+
+ private:
+  // Returns nullopt unless the page is one of this directory with the role that its lock names.
+  Task<Result<std::optional<DirectoryNode>>> try_read_node(ResourceId resource, DirectoryRole role,
+                                                           LockMode mode) const;
+  Task<Result<DirectoryNode>> read_node(ResourceId resource, DirectoryRole role,
+                                        LockMode mode) const;
+  bool owns_page(const DirectoryFields& fields) const;
+
+  Transaction* transaction_;
+  // What the root page held when it was last read.
+  mutable std::optional<int64_t> shared_period_id_;
+  mutable bool has_subdirectory_count_ = true;
+};
+
+// Sets the ctime of `inode`, which the transaction holds exclusively and then stores. That of a
+// file is the clock's. That of a directory is also later than its earlier times, unless `may_reset`
+// is true and those are over a day ahead. A reset needs Directory::set_modification_time too.
+Task<Status> update_change_time(Transaction& transaction, Inode& inode, bool may_reset = false);
+
+// Counts a change of `node`, which the transaction holds exclusively, and returns the resulting
+// contention level. The level rises by kContentionStep for a wait behind another node's recent
+// change, and falls by one otherwise.
+inline constexpr uint16_t kContentionStep = 16;
+// Reached when more than about 6% of a bucket's changes wait for another writer.
+inline constexpr uint16_t kSplitContentionLevel = 4 * kContentionStep;
+uint16_t update_contention(Transaction& transaction, DirectoryNode& node);
+uint16_t advance_contention_count(uint16_t count, bool is_contended);
+
+// Whether another node is likely to make the directory's next change.
+bool is_written_by_several_nodes(const Session& session, const DirectoryNode& root);
+
+}  // namespace tandemfs

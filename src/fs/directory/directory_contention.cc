@@ -1,0 +1,296 @@
+// The splits for contention of directory_structure.h. See journal/hot-directories.md.
+
+#include <ranges>
+
+#include "base/counter.h"
+#include "fs/directory/directory_split.h"
+#include "fs/directory/directory_structure.h"
+
+namespace tandemfs {
+namespace {
+
+Counter contention_split_count("fs.directory_contention_splits");
+Counter two_level_split_count("fs.directory_two_level_splits");
+
+// Once the root is split, a further split waits for every writer in its bucket's queue. A root with
+// this many writers in its queue therefore gets two levels at once, with an index for each of them.
+constexpr uint64_t kTwoLevelSplitWriterCount = 8;
+constexpr uint64_t kMaxSplitIndexCount = 32;
+constexpr uint64_t kPagesPerIndex = 1 + kContentionSplitWays;
+// So do the buckets of this width directly below the root, if one has a queue of this length.
+constexpr uint64_t kMinWideBucketWidth = kMaxNameHash / kMaxSplitIndexCount;
+constexpr uint32_t kLongBucketQueueLength = 4;
+// An upper bound of the journal space for a page without entries, or with kContentionSplitWays
+// children.
+constexpr uint64_t kNewPageRecordBytes = 512;
+// A split keeps the root's lock while it waits for pages, which is against the lock order. This
+// timeout ends a deadlock.
+constexpr Duration kRootHoldTimeout = std::chrono::milliseconds(200);
+// Each bucket costs a page, and work in each listing, so contention alone creates no more than this
+// many. The chance of a wait follows the number of nodes for each bucket.
+constexpr uint64_t kMaxContentionBucketsPerNode = 384;
+constexpr uint64_t kMaxContentionBucketCount = 4096;
+// A creation keeps its bucket until the rename, so each collision costs up to three handoffs. The
+// directories of temporary files are also rarely listed.
+constexpr uint64_t kMaxCreationBucketCount = 16384;
+
+using Children = std::vector<DirectoryChild>;
+
+uint64_t count_active_nodes(const Session& session) {
+  const View& view = session.node.membership->get_view_tracker().get_view();
+  return std::ranges::count(view.nodes, NodeState::kActive, &NodeEntry::state);
+}
+
+uint64_t get_min_contention_bucket_width(const Session& session, Directory::ChangeKind kind) {
+  const uint64_t max_count = kind == Directory::ChangeKind::kCreation ? kMaxCreationBucketCount
+                                                                      : kMaxContentionBucketCount;
+  return kMaxNameHash / std::clamp(count_active_nodes(session) * kMaxContentionBucketsPerNode,
+                                   kMaxContentionBucketsPerNode, max_count);
+}
+
+// A small cluster has a long queue when most of its nodes wait.
+bool is_long_root_queue(const Session& session, uint64_t writer_count) {
+  return writer_count >= kLongBucketQueueLength &&
+         writer_count >= std::min(kTwoLevelSplitWriterCount, count_active_nodes(session) * 3 / 4);
+}
+
+// How many full buckets one journal record can split into `page_count` pages each.
+uint64_t get_max_split_count(const Session& session, uint64_t page_count) {
+  return session.superblock.get_max_write_bytes() /
+         (kBlockBytes + page_count * kNewPageRecordBytes);
+}
+
+// Returns last_hash - first_hash of a child of `parent`.
+uint64_t get_child_width(const DirectoryNode& parent, const Children& children, size_t index) {
+  const bool is_last = index + 1 == children.size();
+  return (is_last ? parent.last_hash : children[index + 1].first_hash - 1) -
+         children[index].first_hash;
+}
+
+// The widths of the buckets directly below `parent` that have at least `min_width`, by child index.
+std::map<size_t, uint64_t> list_bucket_widths(const DirectoryNode& parent, uint64_t min_width) {
+  const Children children = decode_children(parent).value_or(Children());
+  std::map<size_t, uint64_t> widths;
+  for (size_t index = 0; index < children.size(); ++index) {
+    const uint64_t width = get_child_width(parent, children, index);
+    if (!children[index].is_index && width >= min_width) {
+      widths[index] = width;
+    }
+  }
+  return widths;
+}
+
+// Splits child `index` of `parent`, and its siblings of about the same `width`. Names spread
+// evenly, so those would follow, and each change of an index makes every node read it again.
+Task<Status> split_with_siblings(const Directory& directory, DirectoryNode& parent, size_t index,
+                                 uint64_t width, uint64_t ways, bool splits_siblings) {
+  Transaction& transaction = directory.get_transaction();
+  const Session& session = transaction.get_session();
+  const Children children = CO_TRY(parent.get_children());
+  // A root with few buckets may serve few writers, and split_contended_root serves many.
+  auto siblings = list_bucket_widths(
+      parent, parent.role == DirectoryRole::kRoot || !splits_siblings ? UINT64_MAX : width / 4 * 3);
+  siblings.erase(index);
+  const uint64_t max_count = std::max<uint64_t>(
+      1, std::min({siblings.size() + 1, kContentionSplitWays, get_max_split_count(session, ways),
+                   (kMaxDirectoryChildCount - children.size()) / (ways - 1)}));
+  const uint64_t page_count =
+      CO_TRY(transaction.claim_units(ChunkKind::kPages, max_count * (ways - 1)));
+  std::map<size_t, uint64_t> part_counts = {{index, ways}};
+  for (const size_t sibling : std::views::keys(siblings)) {
+    if (part_counts.size() < page_count / (ways - 1)) {
+      part_counts[sibling] = ways;
+    }
+  }
+  CO_TRY(co_await transaction.lock(parent.resource, LockMode::kExclusive));
+  co_return co_await split_buckets(directory, parent, part_counts);
+}
+
+// Splits the bucket of `hash` several ways, if last_hash - first_hash is still `width` or more. The
+// indexes show that, so only the split itself waits in the bucket's queue.
+Task<> split_bucket(Session& session, InodeId id, uint64_t hash, uint64_t width, uint64_t ways,
+                    bool splits_siblings) {
+  const auto step = [=](const Directory& directory) -> Task<Result<bool>> {
+    std::vector<DirectoryNode> indexes;
+    indexes.push_back(CO_TRY(co_await directory.read_root(LockMode::kShared)));
+    if (indexes.front().has_children == 0) {
+      co_return true;
+    }
+    size_t index = 0;
+    for (;;) {
+      const Children children = CO_TRY(indexes.back().get_children());
+      index = find_child_index(children, hash);
+      const DirectoryChild child = children[index];
+      if (get_child_width(indexes.back(), children, index) < width) {
+        co_return true;
+      }
+      if (!child.is_index) {
+        break;
+      }
+      indexes.push_back(CO_TRY(co_await directory.read_child(child, LockMode::kShared)));
+      if (!indexes.back().covers_hash(hash) || indexes.size() == kMaxDirectoryDepth) {
+        co_return report_corrupt_page(child.address);
+      }
+    }
+    const bool has_capacity = CO_TRY(
+        co_await ensure_index_capacity(directory, indexes, ways - 1, SplitCause::kContention));
+    if (!has_capacity) {
+      co_return false;
+    }
+    CO_TRY(co_await split_with_siblings(directory, indexes.back(), index, width, ways,
+                                        splits_siblings));
+    directory.get_transaction().run_after_commit([] { contention_split_count.add(); });
+    co_return true;
+  };
+  // Without space for the new pages, the bucket stays as it is.
+  std::ignore = co_await restructure_directory(session, id, step, ways);
+}
+
+// Divides at most `index_count` new indexes among the wide buckets directly below `root`. While the
+// transaction holds the root exclusively, no node uses a bucket or waits for one.
+Task<Status> split_wide_buckets(const Directory& directory, DirectoryNode& root,
+                                uint64_t index_count) {
+  std::map<size_t, uint64_t> part_counts;
+  uint64_t remaining_count =
+      std::min(index_count, kMaxDirectoryChildCount - CO_TRY(root.get_children()).size());
+  for (const auto& [index, width] : list_bucket_widths(root, kMinWideBucketWidth)) {
+    if (remaining_count > 0) {
+      part_counts[index] =
+          std::clamp<uint64_t>((width + 1) / (kMaxNameHash / index_count), 1, remaining_count);
+      remaining_count -= part_counts[index];
+    }
+  }
+  co_return co_await split_buckets(directory, root, part_counts, kContentionSplitWays);
+}
+
+Task<> release_after_timeout(LockGuard& guard) {
+  co_await sleep_for(kRootHoldTimeout);
+  guard = {};
+}
+
+// Splits a directory of one page, or the wide buckets directly below its root. With `root_guard`,
+// that precedes the `writer_count` nodes in the root's queue, each of which would take a flush and
+// two round trips.
+Task<> split_contended_root(Session& session, InodeId id, LockGuard root_guard,
+                            uint64_t writer_count) {
+  const uint64_t max_index_count =
+      std::min({is_long_root_queue(session, writer_count) ? writer_count : 0, kMaxSplitIndexCount,
+                get_max_split_count(session, kPagesPerIndex)});
+  const auto claim_pages = [&](Transaction& transaction) {
+    // Scattered free pages give a smaller claim.
+    return transaction.claim_units(
+        ChunkKind::kPages, std::max(max_index_count * kPagesPerIndex, kContentionSplitWays));
+  };
+  const auto body = [&](Transaction& transaction) -> Task<Status> {
+    const Directory directory = CO_TRY(co_await Directory::open(transaction, id));
+    if (directory.inode.link_count == 0) {
+      co_return {};
+    }
+    if (root_guard) {
+      CO_TRY(claim_pages(transaction));
+      transaction.adopt_guard(directory.get_root_resource(), std::move(root_guard));
+    }
+    DirectoryNode root = CO_TRY(co_await directory.read_root(LockMode::kShared));
+    if (root.has_children != 0 &&
+        (max_index_count < 2 || list_bucket_widths(root, kMinWideBucketWidth).empty())) {
+      co_return {};
+    }
+    const uint64_t index_count = CO_TRY(claim_pages(transaction)) / kPagesPerIndex;
+    if (root.has_children != 0 && index_count < 2) {
+      co_return {};
+    }
+    CO_TRY(co_await directory.upgrade_shared_root());
+    transaction.run_after_commit([] { contention_split_count.add(); });
+    if (index_count < 2) {
+      co_return co_await split_node(transaction, root, root, kContentionSplitWays,
+                                    SplitCause::kContention);
+    }
+    transaction.run_after_commit([] { two_level_split_count.add(); });
+    co_return co_await (root.has_children != 0
+                            ? split_wide_buckets(directory, root, index_count)
+                            : split_node(transaction, root, root, index_count,
+                                         SplitCause::kContention, kContentionSplitWays));
+  };
+  TaskScope timer;
+  timer.spawn(release_after_timeout(root_guard));
+  // Without space for the new pages, the root stays as it is.
+  std::ignore = co_await run_transaction(session, body);
+}
+
+void split_root_after_commit(const Directory& directory, uint32_t writer_count) {
+  Transaction& transaction = directory.get_transaction();
+  transaction.run_after_commit([&transaction, writer_count, id = directory.inode.id,
+                                resource = directory.get_root_resource()] {
+    Session& session = transaction.get_session();
+    session.scope.spawn(
+        split_contended_root(session, id, transaction.take_guard(resource), writer_count));
+  });
+}
+
+// The `writer_count` nodes at one wide bucket imply as many at each of the others.
+Task<> split_contended_bucket(Session& session, InodeId id, uint64_t hash, uint64_t width,
+                              uint64_t ways, uint32_t writer_count, bool splits_siblings) {
+  if (width >= kMinWideBucketWidth && writer_count >= kLongBucketQueueLength) {
+    co_await split_contended_root(session, id, {}, writer_count * (kMaxNameHash / width));
+  }
+  co_await split_bucket(session, id, hash, width, ways, splits_siblings);
+}
+
+}  // namespace
+
+bool schedule_contention_split(const Directory& directory, DirectoryNode& bucket, uint64_t hash,
+                               Directory::ChangeKind kind, bool is_overwrite) {
+  Transaction& transaction = directory.get_transaction();
+  Session& session = transaction.get_session();
+  const bool is_root = bucket.role == DirectoryRole::kRoot;
+  const uint64_t width = bucket.last_hash - bucket.first_hash;
+  const uint32_t writer_count = transaction.get_guard(bucket.resource).get_waiting_writer_count();
+  const bool has_long_queue =
+      width >= kMinWideBucketWidth && (is_root ? is_long_root_queue(session, writer_count)
+                                               : writer_count >= kLongBucketQueueLength);
+  const uint16_t previous_count = bucket.contention_count;
+  const uint16_t count = update_contention(transaction, bucket);
+  // Behind a long queue, a second wait suffices. So does the first if the page is filling up,
+  // because each node then makes so many changes in its turn that the count returns to 0.
+  const bool is_filling = bucket.items.size() > DirectoryPage::kCapacity / 4;
+  bool is_contended = count >= kSplitContentionLevel || (has_long_queue && count > previous_count &&
+                                                         (previous_count > 0 || is_filling));
+  // Names spread evenly, so waits at the other buckets are evidence for this one. With hundreds of
+  // buckets, its own count takes tens of seconds to rise. See journal/separate-machines.md.
+  if (uint16_t* const directory_count =
+          session.hints.find_contention_count(directory.inode.directory_root_address)) {
+    const bool has_waited = count > previous_count;
+    *directory_count = advance_contention_count(*directory_count, has_waited);
+    is_contended = is_contended || (has_waited && *directory_count >= kSplitContentionLevel);
+  }
+  if (!is_contended || session.node.options.optimizations.disables_contention_split) {
+    return false;
+  }
+  const uint64_t ways =
+      std::min(width / get_min_contention_bucket_width(session, kind), kContentionSplitWays);
+  if (ways < 2) {
+    return false;
+  }
+  bucket.contention_count = 0;
+  if (is_root) {
+    split_root_after_commit(directory, writer_count);
+  } else {
+    transaction.run_after_commit([=, &session, id = directory.inode.id] {
+      session.scope.spawn(split_contended_bucket(session, id, hash, width, ways, writer_count,
+                                                 /*splits_siblings=*/!is_overwrite));
+    });
+  }
+  return true;
+}
+
+void schedule_root_split(const Directory& directory, const DirectoryNode& root,
+                         uint32_t writer_count) {
+  const Session& session = directory.get_transaction().get_session();
+  if (is_long_root_queue(session, writer_count) &&
+      !list_bucket_widths(root, kMinWideBucketWidth).empty() &&
+      !session.node.options.optimizations.disables_contention_split) {
+    split_root_after_commit(directory, writer_count);
+  }
+}
+
+}  // namespace tandemfs

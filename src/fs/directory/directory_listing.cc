@@ -1,0 +1,167 @@
+// A pass over a directory reads its buckets in hash order, one moment for each, so creations,
+// unlinks and renames between directories continue.
+//
+// A rename within the directory could move an entry across the scan's position. The scan therefore
+// holds the listing lock, which excludes only those renames, and runs ahead of its reader into a
+// spool, so that they wait for the scan and never for the reader.
+//
+// A node that is fenced loses that lock, and scans again from the start. Entries cannot be taken
+// back, so the reader gets none until a scan has ended.
+
+#include "fs/directory/directory_listing.h"
+
+#include <dirent.h>
+
+#include "base/counter.h"
+#include "fs/directory/bucket_reader.h"
+#include "fs/directory/directory_structure.h"
+#include "fs/directory/entry_spool.h"
+
+namespace tandemfs {
+namespace {
+
+Counter resumed_scan_count("fs.listings_resumed");
+
+constexpr uint64_t kFirstNameCookie = 3;  // "." and ".." have 1 and 2.
+// A larger directory is not listed in a tight loop.
+constexpr uint64_t kMaxPacedEntryCount = 16384;
+// Each step of the node's other operations waits for this many, which take about 50 us.
+constexpr uint64_t kMaxEntriesBetweenPolls = 256;
+// Covers all buckets that contention creates, so that they merge evenly.
+constexpr size_t kMaxMergesPerScan = 32768;
+
+// One pass.
+class Scan {
+ public:
+  Scan(SessionSupervisor& supervisor, InodeId directory) : directory_(directory) {
+    scope_.spawn(run(supervisor));
+  }
+
+  Task<Result<std::vector<ListedEntry>>> read_entries(uint64_t cookie, size_t max_count) {
+    while (!outcome_) {
+      co_await progress_.wait();
+    }
+    CO_TRY(*outcome_);
+    co_return spool_.read_entries(cookie, max_count);
+  }
+
+ private:
+  Task<> run(SessionSupervisor& supervisor) {
+    outcome_ =
+        co_await supervisor.run_in_session([this](Session& session) { return scan(session); });
+    progress_.notify_all();
+  }
+
+  Task<Status> scan(Session& session) {
+    co_await session.confirm_admission();
+    const Instant start_time = get_time();
+    if (std::exchange(next_hash_, 0) != 0) {
+      resumed_scan_count.add();
+    }
+    spool_ = {};
+    file_numbers_.clear();
+    Inode inode;
+    const DirectoryNode root = CO_TRY(co_await run_transaction(
+        session, [&](Transaction& transaction) -> Task<Result<DirectoryNode>> {
+          const Directory directory = CO_TRY(co_await Directory::open(transaction, directory_));
+          inode = directory.inode;
+          co_return co_await directory.read_root(LockMode::kShared);
+        }));
+    if (inode.link_count == 0) {
+      co_return make_error(ENOENT);
+    }
+    session.prefetcher.record_listing(inode.id);
+    CO_TRY(spool_.append_entry(".", inode.id.number, DT_DIR, 1));
+    CO_TRY(spool_.append_entry("..", inode.parent_address / kSectorBytes, DT_DIR, 2));
+    if (root.has_children == 0) {
+      CO_TRY(append_bucket(root));
+    } else {
+      CO_TRY(co_await scan_buckets(session, inode, root));
+      if (root.is_shared() && spool_.get_entry_count() <= kMaxPacedEntryCount &&
+          !session.node.options.optimizations.disables_listing_pacing) {
+        session.node.listing_pacer.record_scan(directory_, start_time);
+      }
+    }
+    co_return {};
+  }
+
+  Task<Status> scan_buckets(Session& session, const Inode& inode, const DirectoryNode& root) {
+    const LockGuard guard =
+        co_await session.locks->acquire(get_listing_resource(inode.id), LockMode::kShared);
+    BucketReader reader(session, inode, root);
+    std::vector<uint64_t> quiet_hashes;
+    const int64_t quiet_time_ns = get_mergeable_change_time_ns(session, root).value_or(INT64_MIN);
+    for (uint64_t polled_entry_count = 0; next_hash_ <= kMaxNameHash;) {
+      if (spool_.get_entry_count() >= polled_entry_count + kMaxEntriesBetweenPolls) {
+        polled_entry_count = spool_.get_entry_count();
+        co_await sleep_for(Duration::zero());
+      }
+      const DirectoryNode bucket = CO_TRY(co_await reader.read_bucket(next_hash_));
+      if (bucket.items.empty() && bucket.contention_time_ns < quiet_time_ns &&
+          quiet_hashes.size() < kMaxMergesPerScan) {
+        quiet_hashes.push_back(next_hash_);
+      }
+      CO_TRY(append_bucket(bucket));
+    }
+    // The snapshots and the listing lock were valid if the node still has its lease.
+    while (!session.node.membership->has_lease()) {
+      co_await session.node.membership->wait_for_lease();
+    }
+    session.prefetcher.record_listed_files(inode.id, std::move(file_numbers_));
+    for (const uint64_t hash : quiet_hashes) {
+      schedule_bucket_merge(session, inode.id, hash, quiet_time_ns);
+    }
+    co_return {};
+  }
+
+  Status append_bucket(const DirectoryNode& bucket) {
+    const auto entries = TRY(bucket.get_entries());
+    for (const DirectoryEntry& entry : entries) {
+      const uint64_t inode_number = entry.inode_address / kSectorBytes;
+      if (entry.hash >= next_hash_) {
+        TRY(spool_.append_entry(entry.name, inode_number, entry.type,
+                                entry.hash + kFirstNameCookie));
+        if (entry.type != DT_DIR && file_numbers_.size() <= Prefetcher::kMaxOrderedFileCount) {
+          file_numbers_.push_back(inode_number);
+        }
+      }
+    }
+    next_hash_ = bucket.last_hash + 1;
+    return {};
+  }
+
+  InodeId directory_;
+  EntrySpool spool_;
+  std::vector<uint64_t> file_numbers_;  // For the prefetcher.
+  uint64_t next_hash_ = 0;
+  std::optional<Status> outcome_;
+  WaitQueue progress_;
+  TaskScope scope_;
+};
+
+class Listing final : public DirectoryListing {
+ public:
+  Listing(SessionSupervisor& supervisor, InodeId directory)
+      : supervisor_(supervisor), directory_(directory) {}
+
+  Task<Result<std::vector<ListedEntry>>> read_entries(uint64_t cookie, size_t max_count) override {
+    if (cookie == 0 || !scan_) {
+      scan_.emplace(supervisor_, directory_);
+    }
+    return scan_->read_entries(cookie, max_count);
+  }
+
+ private:
+  SessionSupervisor& supervisor_;
+  InodeId directory_;
+  std::optional<Scan> scan_;
+};
+
+}  // namespace
+
+std::unique_ptr<DirectoryListing> create_directory_listing(SessionSupervisor& supervisor,
+                                                           InodeId directory) {
+  return std::make_unique<Listing>(supervisor, directory);
+}
+
+}  // namespace tandemfs

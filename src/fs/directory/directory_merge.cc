@@ -1,0 +1,193 @@
+// The merges of directory_structure.h.
+
+#include "base/counter.h"
+#include "fs/directory/directory_structure.h"
+#include "fs/directory/shared_period.h"
+
+namespace tandemfs {
+namespace {
+
+Counter merge_count("fs.directory_merges");
+
+constexpr int64_t kQuietBucketAgeNs = 10'000'000'000;
+// Of 4,096 buckets that take 400 changes a second, a third are quiet for 10 s by chance.
+constexpr int64_t kQuietSharedBucketAgeNs = 60'000'000'000;
+
+using Path = std::vector<DirectoryNode>;
+using Children = std::vector<DirectoryChild>;
+
+// Extends the subtree `child` over the adjacent range of the empty bucket `removed`.
+Task<Status> absorb_range(const Directory& directory, const DirectoryNode& root,
+                          DirectoryChild child, const DirectoryNode& removed) {
+  for (size_t depth = 0; depth < kMaxDirectoryDepth; ++depth) {
+    DirectoryNode node = CO_TRY(co_await directory.read_child(child, LockMode::kExclusive));
+    const bool is_after_removed = node.first_hash > removed.last_hash;
+    if (node.has_children != 0) {
+      Children children = CO_TRY(node.get_children());
+      child = is_after_removed ? children.front() : children.back();
+      children.front().first_hash = std::min(node.first_hash, removed.first_hash);
+      node.items = encode_children(children);
+    } else {
+      ChangeSummary changes{root.change_time_ns};
+      changes.add_changes(node.get_changes());
+      changes.add_changes(removed.get_changes());
+      node.set_changes(changes);
+    }
+    node.first_hash = std::min(node.first_hash, removed.first_hash);
+    node.last_hash = std::max(node.last_hash, removed.last_hash);
+    node.store(directory.get_transaction());
+    if (node.has_children == 0) {
+      co_return {};
+    }
+  }
+  co_return report_corrupt_page(child.address);
+}
+
+// Removes the level of path[level], which has only `child` left.
+Task<Status> collapse_index(const Directory& directory, Path& path, size_t level,
+                            DirectoryChild child) {
+  Transaction& transaction = directory.get_transaction();
+  DirectoryNode& index = path[level];
+  if (level > 0) {
+    DirectoryNode& parent = path[level - 1];
+    CO_TRY(co_await transaction.lock(parent.resource, LockMode::kExclusive));
+    Children siblings = CO_TRY(parent.get_children());
+    siblings[find_child_index(siblings, index.first_hash)] = child;
+    parent.items = encode_children(siblings);
+    parent.store(transaction);
+    transaction.free_page(index.resource, index.get_address(), ChunkKind::kPages);
+    co_return {};
+  }
+  // Renames in a directory of one page do not take the listing lock, so no scan may span this.
+  CO_TRY(
+      co_await transaction.lock(get_listing_resource(directory.inode.id), LockMode::kSharedWrite));
+  DirectoryNode node = CO_TRY(co_await directory.read_child(child, LockMode::kExclusive));
+  if (index.is_shared() && node.has_children == 0) {
+    ChangeSummary changes{index.change_time_ns};
+    changes.add_changes(node.get_changes());
+    end_shared_period(transaction, index, changes);
+  }
+  index.has_children = node.has_children;
+  index.items = std::move(node.items);
+  index.store(transaction);
+  transaction.free_page(node.resource, node.get_address(), ChunkKind::kPages);
+  co_return {};
+}
+
+// Returns false if the bucket at the end of `path` is the root or is not empty.
+Task<Result<bool>> merge_bucket(const Directory& directory, Path& path) {
+  const DirectoryNode& bucket = path.back();
+  if (path.size() == 1 || !bucket.items.empty()) {
+    co_return false;
+  }
+  Transaction& transaction = directory.get_transaction();
+  if (path.front().is_shared()) {  // No scan for the sum of the buckets' changes may span a merge.
+    CO_TRY(co_await transaction.lock(directory.get_root_upgrade_resource(), LockMode::kShared));
+  }
+  const size_t parent_level = path.size() - 2;
+  DirectoryNode& parent = path[parent_level];
+  CO_TRY(co_await transaction.lock(parent.resource, LockMode::kExclusive));
+  CO_TRY(co_await transaction.lock(bucket.resource, LockMode::kExclusive));
+  Children children = CO_TRY(parent.get_children());
+  if (children.size() < 2) {
+    co_return report_corrupt_page(parent.get_address());
+  }
+  const size_t index = find_child_index(children, bucket.first_hash);
+  children.erase(children.begin() + static_cast<ptrdiff_t>(index));
+  children.front().first_hash = parent.first_hash;
+  CO_TRY(
+      co_await absorb_range(directory, path.front(), children[index == 0 ? 0 : index - 1], bucket));
+  transaction.free_page(bucket.resource, bucket.get_address(), ChunkKind::kPages);
+  if (children.size() == 1) {
+    CO_TRY(co_await collapse_index(directory, path, parent_level, children.front()));
+  } else {
+    parent.items = encode_children(children);
+    parent.store(transaction);
+  }
+  transaction.run_after_commit([] { merge_count.add(); });
+  co_return true;
+}
+
+Task<Status> merge_empty_buckets(Session& session, InodeId id, uint64_t hash,
+                                 int64_t max_change_time_ns = INT64_MAX, bool merges_run = true) {
+  return restructure_directory(session, id, [=](const Directory& directory) -> Task<Result<bool>> {
+    // A listing's merges take seconds. They end if other nodes have begun to write meanwhile.
+    if (max_change_time_ns != INT64_MAX) {
+      const DirectoryNode root = CO_TRY(co_await directory.read_root(LockMode::kShared));
+      const auto limit_ns =
+          get_mergeable_change_time_ns(directory.get_transaction().get_session(), root);
+      if (!limit_ns || *limit_ns < max_change_time_ns) {
+        co_return true;
+      }
+    }
+    Path path = CO_TRY(co_await directory.read_path(hash, LockMode::kShared));
+    if (path.back().contention_time_ns > max_change_time_ns) {
+      co_return true;
+    }
+    const bool has_merged = CO_TRY(co_await merge_bucket(directory, path));
+    co_return !has_merged || !merges_run;
+  });
+}
+
+// One at a time: concurrent merges of one run of empty buckets all need the same next neighbor,
+// so each step would restart all of them. A listing's are in random order, because a sweep leaves
+// one bucket with much of the hash range, at which all writers queue if they return before its end.
+Task<> run_pending_merges(Session& session, InodeId id) {
+  std::map<uint64_t, int64_t>& hashes = session.pending_merges.at(id);
+  LockGuard merge_guard;
+  while (!hashes.empty()) {
+    // The successor of a random hash would favor the neighbor of the widest bucket.
+    const auto index = static_cast<ptrdiff_t>(generate_random() % hashes.size());
+    const auto merge = hashes.extract(std::next(hashes.begin(), index));
+    // Nodes that merge at once queue for the root, and returning writers would wait for them all.
+    if (merge.mapped() != INT64_MAX && !merge_guard) {
+      merge_guard = co_await session.locks->acquire(
+          make_resource(ResourceClass::kMerge, get_inode_address(id)), LockMode::kExclusive);
+    }
+    const bool merges_run = merge.mapped() == INT64_MAX || hashes.empty();
+    // The only failure is corruption, which has been logged.
+    std::ignore =
+        co_await merge_empty_buckets(session, id, merge.key(), merge.mapped(), merges_run);
+  }
+  session.pending_merges.erase(id);
+}
+
+}  // namespace
+
+void schedule_bucket_merge(Session& session, InodeId id, uint64_t hash,
+                           int64_t max_change_time_ns) {
+  const auto [entry, is_new] = session.pending_merges.try_emplace(id);
+  entry->second[hash] = max_change_time_ns;
+  if (is_new) {
+    session.scope.spawn(run_pending_merges(session, id));
+  }
+}
+
+// Nodes that merge at once queue for the same indexes with the root held, which stalls its writers.
+// While there are any, only the last one merges.
+std::optional<int64_t> get_mergeable_change_time_ns(const Session& session,
+                                                    const DirectoryNode& root) {
+  const int64_t now_ns = get_wall_time_ns();
+  if (root.last_writer != session.node.options.node_id + 1 &&
+      (root.is_shared() || std::abs(now_ns - root.change_time_ns) < kQuietBucketAgeNs)) {
+    return std::nullopt;
+  }
+  return now_ns - (root.is_shared() ? kQuietSharedBucketAgeNs : kQuietBucketAgeNs);
+}
+
+Task<Status> require_empty_directory(const Directory& directory) {
+  const Path path = CO_TRY(co_await directory.read_path(0, LockMode::kShared));
+  if (!path.back().items.empty()) {
+    co_return make_error(ENOTEMPTY);
+  }
+  if (path.size() == 1) {
+    co_return {};
+  }
+  Transaction& transaction = directory.get_transaction();
+  co_return transaction.restart_after(
+      [&session = transaction.get_session(), id = directory.inode.id] {
+        return merge_empty_buckets(session, id, 0);
+      });
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "fs/buffer/spooled_bytes.h"
+#include "fs/types.h"
+
+namespace tandemfs {
+
+// The entries that a directory scan has found, in cookie order. They are kept so that the scan
+// never waits for its reader.
+class EntrySpool {
+ public:
+  // Gives the entry the cookie `min_cookie`, or the next unused one if that is taken.
+  Status append_entry(std::string_view name, uint64_t inode_number, uint8_t type,
+                      uint64_t min_cookie);
+
+  // Returns up to `max_count` entries whose cookies exceed `cookie`.
+  Result<std::vector<ListedEntry>> read_entries(uint64_t cookie, size_t max_count);
+
+  uint64_t get_last_cookie() const { return last_cookie_; }
+  uint64_t get_entry_count() const { return entry_count_; }
+
+ private:
+  struct Segment {
+    uint64_t last_cookie = 0;
+    SpooledBytes bytes;
+  };
+
+  void close_segment();
+
+  std::vector<Segment> segments_;
+  Bytes open_segment_;
+  uint64_t last_cookie_ = 0;
+  uint64_t entry_count_ = 0;
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,30 @@
+#pragma once
+
+// Renames onto one name take its bucket in turn, and each turn lasts a flush. But a rename that is
+// followed at once by another onto the same name leaves no trace there: all it does is remove its
+// source. So a rename that waits for the bucket holds its source's name and inode meanwhile. If
+// another node's rename onto that name is granted the bucket and becomes durable during the wait,
+// the waiting one is *absorbed*. It is ordered just before that one, and commits the removal in its
+// own journal, in parallel with all other absorbed renames. See journal/one-name.md.
+//
+// - Nobody sees the source between that point in the order and the commit, because of its locks.
+// - If the node fails before the commit, the rename has not happened, and nobody can tell.
+// - Both results are those of the serial order. Both sources and the replaced inode are not
+//   directories, the directory is not sticky, and the absorbed source has no other link.
+// - The wait is against the lock order. It becomes an ordinary restart as soon as anyone else needs
+//   one of the higher locks, so it is part of no deadlock.
+
+#include "fs/directory/directory.h"
+
+namespace tandemfs {
+
+// While Transaction::absorbable_name points to one, a wait for a bucket can fail with kAbsorbed.
+struct OverwrittenName {
+  InodeId directory;
+  HashedName name;
+};
+
+// Lets the transaction, which replaces the file `name` with another, absorb the waiting renames.
+Task<Status> announce_overwrite(const Directory& directory, HashedName name);
+
+}  // namespace tandemfs

@@ -1,0 +1,81 @@
+#include "fs/inode/xattr_store.h"
+
+#include "fs/allocation/features.h"
+
+namespace tandemfs {
+namespace {
+
+struct XattrChain {
+  std::vector<uint64_t> addresses;
+  Bytes content;
+};
+
+Task<Result<XattrChain>> read_chain(Transaction& transaction, const Inode& inode) {
+  XattrChain chain;
+  for (uint64_t address = inode.xattr_address; address != 0;) {
+    const auto page =
+        CO_TRY(co_await transaction.read_page<XattrPage>(inode.get_resource(), address));
+    if (page.inode_address != inode.get_address() || chain.addresses.size() == kMaxXattrPageCount) {
+      co_return report_corrupt_page(address);
+    }
+    chain.addresses.push_back(std::exchange(address, page.next_address));
+    append_bytes(chain.content, page.items);
+  }
+  co_return chain;
+}
+
+Acl find_acl(const Xattrs& xattrs, std::string_view name) {
+  const auto found = xattrs.find(name);
+  return found == xattrs.end() ? Acl() : decode_acl(found->second).value_or(Acl());
+}
+
+}  // namespace
+
+Task<Result<Xattrs>> load_xattrs(Transaction& transaction, const Inode& inode) {
+  const XattrChain chain = CO_TRY(co_await read_chain(transaction, inode));
+  auto xattrs = decode_xattrs(chain.content);
+  if (!xattrs) {
+    co_return report_corrupt_page(inode.xattr_address);
+  }
+  co_return std::move(*xattrs);
+}
+
+void extract_acls(Inode& inode, const Xattrs& xattrs) {
+  inode.access_acl = find_acl(xattrs, kAccessAclName);
+  inode.default_acl = find_acl(xattrs, kDefaultAclName);
+}
+
+Task<Status> store_xattrs(Transaction& transaction, Inode& inode, Xattrs xattrs) {
+  const Bytes content = encode_xattrs(xattrs);
+  if (content.size() > kMaxXattrBytes) {
+    co_return make_error(ENOSPC);
+  }
+  if (!content.empty()) {
+    CO_TRY(co_await require_feature(transaction.get_session(), kFeatureXattrs));
+  }
+  XattrChain chain = CO_TRY(co_await read_chain(transaction, inode));
+  std::vector<uint64_t>& addresses = chain.addresses;
+  const size_t page_count = divide_rounding_up(content.size(), XattrPage::kCapacity);
+  for (; addresses.size() > page_count; addresses.pop_back()) {
+    transaction.free_page(inode.get_resource(), addresses.back(), ChunkKind::kPages);
+    --inode.block_count;
+  }
+  while (addresses.size() < page_count) {
+    const uint64_t address = CO_TRY(transaction.allocate_unit(ChunkKind::kPages));
+    addresses.push_back(address);
+    ++inode.block_count;
+  }
+  addresses.push_back(0);
+  for (size_t index = 0; index < page_count; ++index) {
+    const ByteSpan rest = ByteSpan(content).subspan(index * XattrPage::kCapacity);
+    const ByteSpan part = rest.first(std::min(rest.size(), XattrPage::kCapacity));
+    const XattrPage page{{inode.get_address(), addresses[index + 1]}, {part.begin(), part.end()}};
+    transaction.write_image(inode.get_resource(), addresses[index], page.encode());
+  }
+  inode.xattr_address = addresses.front();
+  inode.set_flag(kInodeFlagHasAcl, has_acl(xattrs));
+  extract_acls(inode, xattrs);
+  co_return {};
+}
+
+}  // namespace tandemfs

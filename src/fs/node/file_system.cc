@@ -1,0 +1,325 @@
+#include "fs/node/file_system.h"
+
+#include <linux/falloc.h>
+
+#include "fs/allocation/region_table.h"
+#include "fs/coherence/file_locks.h"
+#include "fs/coherence/move_watcher.h"
+#include "fs/coherence/page_cache.h"
+#include "fs/coherence/size_subscriber.h"
+#include "fs/directory/directory_listing.h"
+#include "fs/directory/idle_directory.h"
+#include "fs/operations/file_space.h"
+#include "fs/operations/inode_operations.h"
+#include "fs/operations/name_operations.h"
+#include "fs/operations/rename.h"
+#include "fs/operations/xattr_operations.h"
+#include "runtime/latency_histogram.h"
+
+namespace tandemfs {
+namespace {
+
+LatencyHistogram lookup_latency("fs.operation", "lookup");
+LatencyHistogram get_attributes_latency("fs.operation", "get_attributes");
+LatencyHistogram set_attributes_latency("fs.operation", "set_attributes");
+LatencyHistogram create_latency("fs.operation", "create");
+LatencyHistogram link_latency("fs.operation", "link");
+LatencyHistogram unlink_latency("fs.operation", "unlink");
+LatencyHistogram rename_latency("fs.operation", "rename");
+LatencyHistogram read_latency("fs.operation", "read");
+LatencyHistogram write_latency("fs.operation", "write");
+LatencyHistogram sync_latency("fs.operation", "sync");
+
+// Each operation is one transaction body, which the supervisor runs exactly once.
+class ClusterFileSystem final : public FileSystem {
+ public:
+  ClusterFileSystem(Network& network, MountOptions options)
+      : supervisor_(network, std::move(options)), node_(supervisor_.get_node()) {}
+
+  Task<Status> start() { return supervisor_.start(); }
+  Task<> unmount() override { return supervisor_.stop(); }
+
+  InodeId get_root() const override {
+    return {node_.superblock.root_inode_address / kSectorBytes,
+            static_cast<uint32_t>(node_.superblock.root_inode_generation), true};
+  }
+
+  void drop_references(InodeId inode, uint64_t count) override {
+    node_.references.drop_references(inode, count);
+  }
+
+  void add_reference(InodeId inode) override {
+    ReferenceTable::Hold(node_.references, inode).pass_to_caller();
+  }
+
+  Task<Result<Attributes>> lookup(const Credentials& caller, InodeId directory,
+                                  std::string_view name) override {
+    return lookup_latency.measure(supervisor_.run_operation([=, &caller](Transaction& transaction) {
+      return look_up_name(transaction, caller, directory, name);
+    }));
+  }
+
+  Task<Result<Attributes>> get_attributes(InodeId inode) override {
+    return get_attributes_latency.measure(supervisor_.run_operation(
+        [=](Transaction& transaction) { return get_inode_attributes(transaction, inode); }));
+  }
+
+  Task<Result<Attributes>> get_inode_fields(InodeId id) override {
+    return supervisor_.run_operation([=](Transaction& transaction) -> Task<Result<Attributes>> {
+      const Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
+      co_return inode.get_attributes();
+    });
+  }
+
+  bool is_directory_idle(InodeId directory) const override {
+    const Session* const session = supervisor_.find_session();
+    return session != nullptr && is_idle_directory(*session->locks, directory);
+  }
+
+  Task<Result<Attributes>> set_attributes(const Credentials& caller, InodeId inode,
+                                          AttributeChanges changes) override {
+    return set_attributes_latency.measure(
+        change_data(caller, changes.file, [=, &caller](Transaction& transaction) {
+          return set_inode_attributes(transaction, caller, inode, changes);
+        }));
+  }
+
+  Task<Status> check_access(const Credentials& caller, InodeId inode, int mask) override {
+    return supervisor_.run_operation([=, &caller](Transaction& transaction) {
+      return check_inode_access(transaction, caller, inode, mask);
+    });
+  }
+
+  Task<Result<std::string>> get_xattr(const Credentials& caller, InodeId inode,
+                                      std::string_view name) override {
+    return supervisor_.run_operation([=, &caller](Transaction& transaction) {
+      return get_inode_xattr(transaction, caller, inode, name);
+    });
+  }
+
+  Task<Result<std::vector<std::string>>> list_xattrs(const Credentials& caller,
+                                                     InodeId inode) override {
+    return supervisor_.run_operation([=, &caller](Transaction& transaction) {
+      return list_inode_xattrs(transaction, caller, inode);
+    });
+  }
+
+  Task<Status> set_xattr(const Credentials& caller, InodeId inode, std::string_view name,
+                         std::optional<std::string_view> value, int flags) override {
+    return change_data(caller, {}, [=, &caller](Transaction& transaction) {
+      return set_inode_xattr(transaction, caller, inode, name, value, flags);
+    });
+  }
+
+  Task<Result<Attributes>> create(const Credentials& caller, InodeId directory,
+                                  std::string_view name, NewInode inode) override {
+    return create_latency.measure(
+        run_change(caller, [=, &caller, inode = std::move(inode)](Transaction& transaction) {
+          return create_inode(transaction, caller, directory, name, inode, std::nullopt);
+        }));
+  }
+
+  Task<Result<Attributes>> open_or_create(const Credentials& caller, InodeId directory,
+                                          std::string_view name, uint32_t mode,
+                                          int open_flags) override {
+    return create_latency.measure(change_data(
+        caller, {},
+        [=, &caller, inode = NewInode{S_IFREG | (mode & 07777)}](Transaction& transaction) {
+          return create_inode(transaction, caller, directory, name, inode, open_flags);
+        }));
+  }
+
+  Task<Result<Attributes>> link(const Credentials& caller, InodeId inode, InodeId directory,
+                                std::string_view name) override {
+    return link_latency.measure(run_change(caller, [=, &caller](Transaction& transaction) {
+      return link_inode(transaction, caller, inode, directory, name);
+    }));
+  }
+
+  Task<Status> unlink(const Credentials& caller, InodeId directory,
+                      std::string_view name) override {
+    return unlink_latency.measure(run_change(caller, [=, &caller](Transaction& transaction) {
+      return remove_name(transaction, caller, directory, name, false);
+    }));
+  }
+
+  Task<Status> remove_directory(const Credentials& caller, InodeId directory, std::string_view name,
+                                std::optional<InodeId> expected_inode) override {
+    return unlink_latency.measure(run_change(caller, [=, &caller](Transaction& transaction) {
+      return remove_name(transaction, caller, directory, name, true, expected_inode);
+    }));
+  }
+
+  Task<Result<RenameResult>> rename(const Credentials& caller, InodeId source_directory,
+                                    std::string_view source_name, InodeId target_directory,
+                                    std::string_view target_name, RenameMode mode,
+                                    std::optional<InodeId> expected_target) override {
+    const RenameRequest request{source_directory, source_name, target_directory,
+                                target_name,      mode,        expected_target};
+    return rename_latency.measure(run_change(caller, [request, &caller](Transaction& transaction) {
+      return rename_entry(transaction, caller, request);
+    }));
+  }
+
+  Task<Result<bool>> is_ancestor(InodeId ancestor, InodeId directory) override {
+    return supervisor_.run_operation([=](Transaction& transaction) {
+      return is_ancestor_directory(transaction, ancestor, directory);
+    });
+  }
+
+  Task<Result<Bytes>> read(InodeId inode, uint64_t offset, uint64_t length) override {
+    return read_latency.measure(supervisor_.run_operation(
+        [=](Transaction& transaction) { return read_inode(transaction, inode, offset, length); }));
+  }
+
+  Task<Result<WriteResult>> write(const Credentials& caller, InodeId inode,
+                                  std::optional<uint64_t> offset, ByteSpan data,
+                                  OpenFile file) override {
+    WriteResult total{.end_offset = offset.value_or(0)};
+    const uint64_t max_part_bytes =
+        data.size() <= kMaxAtomicWriteBytes ? data.size() : node_.superblock.get_max_write_bytes();
+    while (total.byte_count < data.size()) {
+      const ByteSpan part =
+          data.subspan(total.byte_count, std::min(data.size() - total.byte_count, max_part_bytes));
+      const auto position = offset ? std::optional(total.end_offset) : std::nullopt;
+      const Result<WriteResult> written = co_await write_latency.measure(
+          change_data(caller, file, [&](Transaction& transaction) -> Task<Result<WriteResult>> {
+            const WriteResult result =
+                CO_TRY(co_await write_inode(transaction, caller, inode, position, part));
+            transaction.written_byte_count = result.byte_count;
+            co_return result;
+          }));
+      if (!written) {
+        co_return total.byte_count > 0 ? total : written;
+      }
+      total = {total.byte_count + written->byte_count, written->end_offset};
+    }
+    co_return total;
+  }
+
+  // A range is allocated before it is zeroed, so that ENOSPC leaves the content and the size.
+  Task<Status> allocate_range(const Credentials& caller, InodeId inode, int mode, uint64_t offset,
+                              uint64_t length, OpenFile file) override {
+    const int action = mode & ~FALLOC_FL_KEEP_SIZE;
+    if (action != 0 && action != FALLOC_FL_PUNCH_HOLE && action != FALLOC_FL_ZERO_RANGE) {
+      co_return make_error(EOPNOTSUPP);
+    }
+    if (offset > kMaxFileBytes || length > kMaxFileBytes - offset) {
+      co_return make_error(EFBIG);
+    }
+    const uint64_t end_offset = offset + length;
+    for (uint64_t next = offset; action != FALLOC_FL_PUNCH_HOLE && next < end_offset;) {
+      next = CO_TRY(co_await change_data(caller, file, [&](Transaction& transaction) {
+        return allocate_inode_range(transaction, caller, inode, next, end_offset,
+                                    /*keeps_size=*/mode != 0);
+      }));
+    }
+    for (uint64_t next = offset; action != 0 && next < end_offset;) {
+      next = CO_TRY(co_await change_data(caller, file, [&](Transaction& transaction) {
+        return punch_inode_range(transaction, caller, inode, next, end_offset,
+                                 /*keeps_blocks=*/action == FALLOC_FL_ZERO_RANGE,
+                                 /*keeps_size=*/mode != FALLOC_FL_ZERO_RANGE);
+      }));
+    }
+    co_return {};
+  }
+
+  Task<Result<uint64_t>> seek(InodeId inode, uint64_t offset, SeekTarget target) override {
+    return supervisor_.run_operation([=](Transaction& transaction) {
+      return seek_in_inode(transaction, inode, offset, target);
+    });
+  }
+
+  Task<Status> sync(InodeId inode) override {
+    return sync_latency.measure(supervisor_.run_operation(
+        [=](Transaction& transaction) { return sync_inode(transaction, inode); }));
+  }
+
+  FileLocks& get_file_locks() override { return file_locks_; }
+  MoveWatcher& get_move_watcher() override { return move_watcher_; }
+
+  std::unique_ptr<PermissionSubscriber> create_permission_subscriber(
+      KernelPermissionCache& kernel) override {
+    return std::make_unique<PermissionSubscriber>(supervisor_, kernel);
+  }
+
+  std::unique_ptr<SizeSubscriber> create_size_subscriber(InodeId inode, KernelFile& kernel,
+                                                         uint64_t kernel_inode_id) override {
+    return std::make_unique<SizeSubscriber>(supervisor_, inode, kernel, kernel_inode_id);
+  }
+
+  std::unique_ptr<PageCache> create_page_cache(InodeId inode, KernelInode& kernel,
+                                               uint64_t kernel_inode_id) override {
+    return std::make_unique<PageCache>(supervisor_, inode, kernel, kernel_inode_id);
+  }
+
+  std::unique_ptr<DirectoryListing> open_listing(InodeId directory) override {
+    return create_directory_listing(supervisor_, directory);
+  }
+
+  Instant get_next_listing_time(InodeId directory) const override {
+    return node_.listing_pacer.get_next_start_time(directory);
+  }
+
+  Task<Result<VolumeStatistics>> get_statistics() override {
+    return supervisor_.run_in_session(compute_volume_statistics);
+  }
+
+  bool is_stalled() const override {
+    return supervisor_.find_session() == nullptr || !node_.membership->has_lease();
+  }
+
+  Task<> wait_for_end_of_stall() override {
+    std::ignore = co_await supervisor_.run_in_session([](Session& session) -> Task<Status> {
+      co_await session.node.membership->wait_for_lease();
+      co_return {};
+    });
+  }
+
+ private:
+  // Runs an operation that changes no file data.
+  template <typename Body>
+  std::invoke_result_t<Body&, Transaction&> run_change(const Credentials& caller, Body body) {
+    return supervisor_.run_operation(
+        [this, &caller, body = std::move(body)](Transaction& transaction) {
+          transaction.report_change_to(caller);
+          return node_.lost_file_locks.guard_change(make_writer(caller), body(transaction));
+        },
+        OperationKind::kChange);
+  }
+
+  // Runs an operation that may change what kernels cache of an inode.
+  template <typename Body>
+  std::invoke_result_t<Body&, Transaction&> change_data(const Credentials& caller, OpenFile file,
+                                                        Body body) {
+    const Writer writer = make_writer(caller, file);
+    DataChange change{writer.file};
+    auto result = co_await supervisor_.run_operation(
+        [&](Transaction& transaction) {
+          transaction.data_change = &change;
+          transaction.report_change_to(caller);
+          return node_.lost_file_locks.guard_change(writer, body(transaction));
+        },
+        OperationKind::kChange);
+    if (result && change.needs_finishing()) {
+      CO_TRY(co_await finish_data_change(supervisor_, change));
+    }
+    co_return result;
+  }
+
+  SessionSupervisor supervisor_;
+  LocalNode& node_;
+  FileLocks file_locks_{supervisor_};
+  MoveWatcher move_watcher_{supervisor_};
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<FileSystem>>> FileSystem::mount(Network& network,
+                                                            MountOptions options) {
+  auto file_system = std::make_unique<ClusterFileSystem>(network, std::move(options));
+  CO_TRY(co_await file_system->start());
+  co_return std::move(file_system);
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,120 @@
+#include "fs/operations/file_space.h"
+
+#include "fs/allocation/features.h"
+#include "fs/coherence/data_change.h"
+#include "fs/data/file_data.h"
+#include "fs/inode/extent_tree.h"
+#include "fs/inode/permissions.h"
+#include "fs/operations/xattr_operations.h"
+
+namespace tandemfs {
+namespace {
+
+// Half of a full reservation, which leaves the other half to concurrent writes.
+constexpr uint64_t kMaxAllocatedBlockCount = 2048;
+constexpr size_t kExtentsPerSearch = 256;
+
+Task<Result<Inode>> load_file_for_change(Transaction& transaction, const Credentials& caller,
+                                         InodeId id, ByteRange changed_range, uint64_t min_size) {
+  Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kExclusive));
+  CO_TRY(require_regular_file(inode));
+  CO_TRY(require_finished_truncation(transaction, inode));
+  CO_TRY(co_await prepare_data_change(transaction, inode, changed_range,
+                                      std::max(inode.size, min_size)));
+  if (is_verified_as_whole(inode)) {
+    CO_TRY(co_await convert_legacy_checksum(transaction, inode));
+  }
+  inode.mode &= ~get_bits_cleared_by_write(caller, inode);
+  CO_TRY(co_await remove_capabilities(transaction, inode));
+  co_return inode;
+}
+
+}  // namespace
+
+Task<Result<uint64_t>> allocate_inode_range(Transaction& transaction, const Credentials& caller,
+                                            InodeId id, uint64_t offset, uint64_t end_offset,
+                                            bool keeps_size) {
+  CO_TRY(co_await require_feature(transaction.get_session(), kFeatureUnwrittenExtents));
+  Inode inode = CO_TRY(co_await load_file_for_change(
+      transaction, caller, id, /*changed_range=*/{0, 0}, keeps_size ? 0 : end_offset));
+  const uint64_t end_block = divide_rounding_up(end_offset, kBlockBytes);
+  uint64_t block = offset / kBlockBytes;
+  const auto extents =
+      CO_TRY(co_await find_extents(transaction, inode, block, end_block, kExtentsPerSearch));
+  for (const Extent& extent : extents) {
+    block = extent.file_block <= block ? extent.get_end_block() : block;
+  }
+  if (block < end_block) {
+    // Each block can add an extent, and the changed nodes must fit in one journal record.
+    const uint64_t max_block_count = std::min(
+        kMaxAllocatedBlockCount,
+        transaction.get_session().superblock.get_max_write_bytes() / (2 * Extent::kHeaderBytes));
+    const uint64_t allocated_count = CO_TRY(co_await preallocate_blocks(
+        transaction, inode, block, std::min(end_block, block + max_block_count)));
+    block += allocated_count;
+  }
+  const uint64_t reached_offset = std::min(end_offset, block * kBlockBytes);
+  if (!keeps_size) {
+    inode.size = std::max(inode.size, reached_offset);
+  }
+  store_changed_data(transaction, inode);
+  co_return reached_offset;
+}
+
+Task<Result<uint64_t>> punch_inode_range(Transaction& transaction, const Credentials& caller,
+                                         InodeId id, uint64_t offset, uint64_t end_offset,
+                                         bool keeps_blocks, bool keeps_size) {
+  const uint64_t min_size = keeps_size ? 0 : end_offset;
+  Inode inode = CO_TRY(
+      co_await load_file_for_change(transaction, caller, id, {offset, end_offset}, min_size));
+  inode.invalidate_legacy_checksum();
+  const uint64_t head_end = std::min(round_up(offset, kBlockBytes), end_offset);
+  const uint64_t tail_start = std::max(round_down(end_offset, kBlockBytes), head_end);
+  const auto clear_range = keeps_blocks ? mark_range_unwritten : free_extent_range;
+  const uint64_t reached_block = CO_TRY(
+      co_await clear_range(transaction, inode, head_end / kBlockBytes, tail_start / kBlockBytes));
+  if (keeps_blocks || !transaction.ledger_changes.freed.empty()) {
+    co_await end_data_epoch(transaction.get_session(), inode);
+  }
+  const bool is_done = reached_block == tail_start / kBlockBytes;
+  CO_TRY(co_await zero_block_part(transaction, inode, offset, head_end));
+  if (is_done) {
+    CO_TRY(co_await zero_block_part(transaction, inode, tail_start, end_offset));
+  }
+  inode.size = std::max(inode.size, min_size);
+  store_changed_data(transaction, inode);
+  co_return is_done ? end_offset : reached_block* kBlockBytes;
+}
+
+Task<Result<uint64_t>> seek_in_inode(Transaction& transaction, InodeId id, uint64_t offset,
+                                     SeekTarget target) {
+  const Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
+  CO_TRY(require_regular_file(inode));
+  if (offset >= inode.size) {
+    co_return make_error(ENXIO);
+  }
+  const uint64_t end_block = divide_rounding_up(inode.size, kBlockBytes);
+  for (uint64_t block = offset / kBlockBytes; block < end_block;) {
+    const auto extents =
+        CO_TRY(co_await find_extents(transaction, inode, block, end_block, kExtentsPerSearch));
+    for (const Extent& extent : extents) {
+      const uint64_t extent_offset = extent.file_block * kBlockBytes;
+      if (target == SeekTarget::kData) {
+        if (!extent.is_unwritten()) {
+          co_return std::max(offset, extent_offset);
+        }
+      } else if (extent.is_unwritten() || extent_offset > offset) {
+        co_return offset;
+      } else {
+        offset = extent.get_end_block() * kBlockBytes;
+      }
+    }
+    block = extents.empty() ? end_block : extents.back().get_end_block();
+  }
+  if (target == SeekTarget::kData) {
+    co_return make_error(ENXIO);
+  }
+  co_return std::min(offset, inode.size);
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,168 @@
+#include "fs/operations/inode_operations.h"
+
+#include <unistd.h>
+
+#include "fs/coherence/data_change.h"
+#include "fs/data/file_data.h"
+#include "fs/directory/directory.h"
+#include "fs/inode/permissions.h"
+#include "fs/operations/xattr_operations.h"
+
+namespace tandemfs {
+namespace {
+
+Task<Result<Attributes>> collect_attributes(Transaction& transaction, Inode inode) {
+  if (inode.id.is_directory) {
+    co_return co_await Directory(transaction, std::move(inode)).get_attributes();
+  }
+  co_return inode.get_attributes();
+}
+
+Status check_attribute_permissions(const Credentials& caller, const Inode& inode,
+                                   const AttributeChanges& changes) {
+  if (changes.size) {
+    TRY(require_regular_file(inode));
+    if (!changes.is_open_for_writing) {
+      TRY(check_permission(caller, inode, W_OK));
+    }
+  }
+  if (caller.uid == 0) {
+    return {};
+  }
+  const auto is_explicit = [](const std::optional<int64_t>& time_ns) {
+    return time_ns && *time_ns != AttributeChanges::kCurrentTime;
+  };
+  const bool has_time = changes.access_time_ns || changes.modification_time_ns;
+  // With a size, the times are the ones that truncation sets anyway.
+  const bool needs_ownership = changes.uid || changes.gid || is_explicit(changes.access_time_ns) ||
+                               is_explicit(changes.modification_time_ns) ||
+                               (!changes.size && changes.access_time_ns.has_value() !=
+                                                     changes.modification_time_ns.has_value());
+  if (caller.uid != inode.uid) {
+    if (needs_ownership || changes.mode) {
+      return make_error(EPERM);
+    }
+    return has_time && !changes.size ? check_permission(caller, inode, W_OK) : Status();
+  }
+  if (changes.uid.value_or(inode.uid) != inode.uid ||
+      (changes.gid.value_or(inode.gid) != inode.gid && !is_group_member(caller, *changes.gid))) {
+    return make_error(EPERM);
+  }
+  return {};
+}
+
+// Adds the mode change that `changes` implies.
+Status add_implied_mode(const Credentials& caller, const Inode& inode, AttributeChanges& changes) {
+  if (changes.mode) {
+    changes.mode =
+        restrict_setgid_bit(caller, {inode.uid, changes.gid.value_or(inode.gid)}, *changes.mode);
+    return {};
+  }
+  const uint32_t chown_bits =
+      changes.uid || changes.gid ? get_bits_cleared_by_chown(caller, inode) : 0;
+  // The rules of chmod apply, which the kernel skips because of FUSE_HANDLE_KILLPRIV.
+  if (chown_bits != 0 && caller.uid != inode.uid &&
+      !find_root_capability(caller, CAP_FOWNER, InodeOwner{inode.uid, inode.gid}).value_or(true)) {
+    return make_error(EPERM);
+  }
+  const uint32_t cleared_bits =
+      chown_bits | (changes.size ? get_bits_cleared_by_write(caller, inode) : 0);
+  if (cleared_bits != 0) {
+    changes.mode = restrict_setgid_bit(caller, {inode.uid, changes.gid.value_or(inode.gid)},
+                                       inode.mode & ~cleared_bits);
+  }
+  return {};
+}
+
+Task<Status> apply_attribute_changes(Transaction& transaction, Inode& inode,
+                                     const AttributeChanges& changes) {
+  if (changes.size) {
+    CO_TRY(co_await resize_file(transaction, inode, *changes.size));
+  }
+  if (!inode.id.is_directory && (changes.size || changes.uid || changes.gid)) {
+    CO_TRY(co_await remove_capabilities(transaction, inode));
+  }
+  if (changes.uid.value_or(inode.uid) != inode.uid ||
+      changes.gid.value_or(inode.gid) != inode.gid) {
+    prepare_owner_change(transaction, inode.id);
+  }
+  const bool is_touch = changes.modification_time_ns == AttributeChanges::kCurrentTime;
+  CO_TRY(co_await update_change_time(transaction, inode, /*may_reset=*/is_touch));
+  const auto resolve_time = [&](int64_t time_ns) {
+    return time_ns == AttributeChanges::kCurrentTime ? inode.change_time_ns : time_ns;
+  };
+  inode.mode = (inode.mode & S_IFMT) | (changes.mode.value_or(inode.mode) & 07777);
+  inode.uid = changes.uid.value_or(inode.uid);
+  inode.gid = changes.gid.value_or(inode.gid);
+  if (changes.access_time_ns) {
+    inode.access_time_ns = resolve_time(*changes.access_time_ns);
+  }
+  if (changes.modification_time_ns) {
+    inode.modification_time_ns = resolve_time(*changes.modification_time_ns);
+    if (inode.id.is_directory) {
+      CO_TRY(
+          co_await Directory(transaction, inode).set_modification_time(inode.modification_time_ns));
+    }
+  }
+  inode.store(transaction);
+  co_return {};
+}
+
+}  // namespace
+
+Task<Result<Attributes>> get_inode_attributes(Transaction& transaction, InodeId id) {
+  Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
+  co_return co_await collect_attributes(transaction, std::move(inode));
+}
+
+Task<Result<Attributes>> set_inode_attributes(Transaction& transaction, const Credentials& caller,
+                                              InodeId id, AttributeChanges changes) {
+  Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kExclusive));
+  CO_TRY(check_attribute_permissions(caller, inode, changes));
+  CO_TRY(add_implied_mode(caller, inode, changes));
+  CO_TRY(co_await apply_attribute_changes(transaction, inode, changes));
+  co_return co_await collect_attributes(transaction, std::move(inode));
+}
+
+Task<Status> check_inode_access(Transaction& transaction, const Credentials& caller, InodeId id,
+                                int mask) {
+  const Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
+  co_return check_permission(caller, inode, mask);
+}
+
+Task<Result<Bytes>> read_inode(Transaction& transaction, InodeId id, uint64_t offset,
+                               uint64_t length) {
+  const Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
+  if (!S_ISLNK(inode.mode)) {
+    CO_TRY(require_regular_file(inode));
+  }
+  if (const SharedBytes content =
+          transaction.get_session().prefetcher.find_content(inode, offset)) {
+    const ByteSpan rest = ByteSpan(*content).subspan(offset);
+    co_return Bytes(rest.data(), rest.data() + std::min(length, rest.size()));
+  }
+  co_return co_await transaction.get_session().read_ahead.read_data(transaction, inode, offset,
+                                                                    length);
+}
+
+Task<Result<WriteResult>> write_inode(Transaction& transaction, const Credentials& caller,
+                                      InodeId id, std::optional<uint64_t> offset, ByteSpan data) {
+  Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kExclusive));
+  CO_TRY(require_regular_file(inode));
+  const uint64_t start_offset = offset.value_or(inode.size);
+  inode.mode &= ~get_bits_cleared_by_write(caller, inode);
+  if (inode.xattr_address != 0) {
+    CO_TRY(co_await remove_capabilities(transaction, inode));
+  }
+  const uint64_t byte_count =
+      CO_TRY(co_await write_file_data(transaction, inode, start_offset, data));
+  co_return WriteResult{byte_count, start_offset + byte_count};
+}
+
+Task<Status> sync_inode(Transaction& transaction, InodeId id) {
+  // Like every reader, this waits for the changes in progress.
+  CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
+  co_return {};
+}
+
+}  // namespace tandemfs

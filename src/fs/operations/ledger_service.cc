@@ -1,0 +1,539 @@
+#include "fs/operations/ledger_service.h"
+
+#include <boost/scope_exit.hpp>
+#include <ranges>
+
+#include "base/counter.h"
+#include "format/directory_page.h"
+#include "format/page_address.h"
+#include "fs/allocation/join_progress.h"
+#include "fs/allocation/regions.h"
+#include "fs/buffer/block_io.h"
+#include "fs/data/file_data.h"
+#include "fs/inode/extent_tree.h"
+#include "fs/inode/xattr_store.h"
+
+namespace tandemfs {
+namespace {
+
+using std::chrono::milliseconds;
+
+Counter freed_orphan_count("fs.orphans_freed");
+Counter overflow_page_count("fs.orphan_overflow_pages_added");
+Counter drain_count("fs.free_queue_drains");
+
+// A drain costs a lock handoff for each region, so frees are batched.
+constexpr Duration kDrainDelay = milliseconds(250);
+constexpr size_t kDrainRunCount = FreeQueuePage::kCapacity * 2 / 3;
+// The files that a consumer removes lie in the regions of all producers. Freeing many in address
+// order makes each drain touch few regions. A sweep starts when any of these limits is reached.
+constexpr size_t kSweepOrphanCount = 2048;
+constexpr Duration kSweepQuietTime = milliseconds(200);
+constexpr Duration kMaxSweepDelay = std::chrono::seconds(3);
+constexpr size_t kOrphansPerSweepStep = 32;
+constexpr Duration kRetryDelay = std::chrono::seconds(1);
+constexpr Duration kMaxRetryDelay = std::chrono::seconds(30);
+// The kernel forgets an inode that it unlinked itself well within this time.
+constexpr Duration kDereferenceTimeout = milliseconds(100);
+// Long enough for another node's kernel to forget an inode on request.
+constexpr Duration kOrphanProgressTimeout = milliseconds(150);
+// Keeps the broadcasts of all ledgers below a shard's limit.
+constexpr size_t kMaxConcurrentQueryCount = 128;
+// Bounds the memory that an overdue node can occupy on each other node. The earliest orphans stay.
+constexpr size_t kMaxRetainedOrphanCount = 32768;
+
+bool are_valid_runs(const Superblock& superblock, const std::vector<Run>& runs) {
+  return std::ranges::all_of(runs, [&](const Run& run) { return is_valid_run(superblock, run); });
+}
+
+// Frees part of an orphan. Returns whether it is gone.
+Task<Result<bool>> free_orphan(Transaction& transaction, InodeId id) {
+  const ResourceId resource = get_inode_resource(id);
+  CO_TRY(co_await transaction.lock(resource, LockMode::kExclusive));
+  Inode inode{CO_TRY(co_await transaction.read_page<InodePage>(resource, get_inode_address(id))),
+              id};
+  if (inode.generation != id.generation || inode.link_count != 0 ||
+      !is_valid_inode(transaction.get_session().superblock, inode)) {
+    co_return report_corrupt_page(inode.get_address());
+  }
+  if (id.is_directory) {
+    const ResourceId root = make_resource(ResourceClass::kRoot, inode.directory_root_address);
+    CO_TRY(co_await transaction.lock(root, LockMode::kExclusive));
+    CO_TRY(co_await transaction.read_page<DirectoryPage>(root, inode.directory_root_address));
+    transaction.free_page(root, inode.directory_root_address, ChunkKind::kPages);
+  }
+  const bool is_empty = CO_TRY(co_await free_extents(transaction, inode, 0));
+  if (is_empty) {
+    CO_TRY(co_await store_xattrs(transaction, inode, {}));
+    transaction.free_page(resource, inode.get_address(), ChunkKind::kInodes);
+    if (transaction.get_session().node.options.optimizations.disables_orphan_batching) {
+      transaction.get_guard(resource).return_when_idle();
+    }
+  } else {
+    inode.size = inode.data_epoch = inode.data_journal_id = 0;
+    inode.flags |= kInodeFlagTruncating;
+    inode.change_time_ns = kFreeingChangeTimeNs;
+    inode.store(transaction);
+  }
+  co_return is_empty;
+}
+
+// The next user of a freed inode then gets its lock without a revocation.
+void return_inode_locks(LockClient& locks, std::span<const Run> runs) {
+  for (const Run& run : runs) {
+    for (uint64_t address = run.address; run.kind == ChunkKind::kInodes && address < run.get_end();
+         address += kSectorBytes) {
+      for (const ResourceClass inode_class : {ResourceClass::kDirectory, ResourceClass::kFile}) {
+        if (const LockGuard guard =
+                locks.try_acquire(make_resource(inode_class, address), LockMode::kExclusive)) {
+          guard.return_when_idle();
+        }
+      }
+    }
+  }
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Ledger>>> load_ledger(Session& session, uint32_t slot) {
+  const Superblock& superblock = session.superblock;
+  co_await session.journal->write_home(Ledger::get_resource(superblock, slot));
+
+  const auto decode = [&]<typename PageT>(ByteSpan bytes, uint64_t address, PageT& page) -> Status {
+    const auto image = extract_image(bytes, address, superblock.volume_id);
+    auto decoded = image ? PageT::decode(*image) : std::nullopt;
+    if (!decoded) {
+      return report_corrupt_page(address);
+    }
+    session.highest_version = std::max(session.highest_version, get_page_header(*image).version);
+    page = std::move(*decoded);
+    return {};
+  };
+  const uint64_t address = superblock.get_reservation_address(slot);
+  const Bytes pages = CO_TRY(co_await read_blocks(session, address, 2 * kBlockBytes));
+  ReservationPage reservation;
+  FreeQueuePage free_queue;
+  CO_TRY(decode(ByteSpan(pages).first(kBlockBytes), address, reservation));
+  CO_TRY(decode(ByteSpan(pages).last(kBlockBytes), superblock.get_free_queue_address(slot),
+                free_queue));
+  if (reservation.orphan_page_count > superblock.get_orphan_table_page_count() ||
+      !are_valid_runs(superblock, reservation.items) ||
+      !are_valid_runs(superblock, free_queue.items)) {
+    co_return report_corrupt_page(address);
+  }
+
+  std::vector<OrphanPage> orphan_pages(reservation.orphan_page_count);
+  if (!orphan_pages.empty()) {
+    const Bytes table = CO_TRY(co_await read_blocks(
+        session, superblock.get_orphan_page_address(slot, 0), orphan_pages.size() * kSectorBytes));
+    for (size_t index = 0; index < orphan_pages.size(); ++index) {
+      CO_TRY(decode(ByteSpan(table).subspan(index * kSectorBytes, kSectorBytes),
+                    superblock.get_orphan_page_address(slot, index), orphan_pages[index]));
+    }
+  }
+  // The chain starts with the newest page.
+  std::vector<uint64_t> overflow_addresses;
+  for (uint64_t next = orphan_pages.empty() ? 0 : orphan_pages.front().overflow_address; next != 0;
+       next = orphan_pages.back().overflow_address) {
+    if (reservation.orphan_page_count != superblock.get_orphan_table_page_count() ||
+        overflow_addresses.size() == kMaxOrphanOverflowPageCount ||
+        !is_unit_address(superblock, ChunkKind::kInodes, next)) {
+      co_return report_corrupt_page(superblock.get_orphan_page_address(slot, 0));
+    }
+    const Bytes sector = CO_TRY(co_await read_blocks(session, next, kSectorBytes));
+    OrphanOverflowPage page;
+    CO_TRY(decode(sector, next, page));
+    overflow_addresses.push_back(next);
+    orphan_pages.push_back({{page.overflow_address}, std::move(page.items)});
+  }
+  std::ranges::reverse(overflow_addresses);
+  std::ranges::reverse(std::span(orphan_pages).last(overflow_addresses.size()));
+  co_return std::make_unique<Ledger>(
+      superblock, slot, reservation, free_queue,
+      OrphanTable(superblock, slot, std::move(orphan_pages), std::move(overflow_addresses)));
+}
+
+LedgerService::LedgerService(Session& session, Ledger& ledger)
+    : session_(session), ledger_(ledger) {
+  ledger.on_orphan_added = [this](size_t page_index, Orphan orphan) {
+    collections_[++last_collection_id_].inode = get_inode_id(orphan);
+    scope_.spawn(collect_orphan(last_collection_id_, page_index, orphan));
+  };
+  for (size_t index = 0; index < ledger.orphans.get_pages().size(); ++index) {
+    for (const Orphan& orphan : ledger.orphans.get_pages()[index].items) {
+      ledger.on_orphan_added(index, orphan);
+    }
+  }
+  scope_.spawn(advance_restored_epoch());
+  scope_.spawn(sweep_orphans());
+  scope_.spawn(drain_free_queue());
+  if (&ledger == session.ledger.get()) {
+    scope_.spawn(grow_orphan_table());
+  }
+}
+
+bool LedgerService::is_in_grace_period() const {
+  const View& view = session_.node.membership->get_view_tracker().get_view();
+  return view.is_reclaim_paused == kGracePeriod || restored_epoch_ != view.epoch;
+}
+
+Task<> LedgerService::wait_for_grace_period(InodeId id) {
+  const View& view = session_.node.membership->get_view_tracker().get_view();
+  bool is_retained = false;
+  TaskScope report_scope;
+  for (;; co_await grace_period_changed_.wait()) {
+    if (!is_in_grace_period()) {
+      if (view.is_reclaim_paused != kOverdueNode || shortage_count_ > 0 ||
+          (!is_retained && retained_count_ == kMaxRetainedOrphanCount)) {
+        break;
+      }
+      if (!std::exchange(is_retained, true)) {
+        ++retained_count_;
+        report_scope.spawn(report_retained_space(id));
+      }
+    }
+    needs_restored_epoch_.set();
+  }
+  retained_count_ -= is_retained ? 1 : 0;
+}
+
+Task<> LedgerService::report_retained_space(InodeId id) {
+  RetainedSpace& space = session_.node.membership->get_local_retained_space();
+  for (;;) {
+    // A node that rejoins may restore a reference.
+    const uint32_t epoch = restored_epoch_;
+    co_await session_.locks->wait_until_sole_holder(get_inode_resource(id));
+    const uint64_t block_count = co_await count_orphan_blocks(id);
+    space.block_count += block_count;
+    ++space.inode_count;
+    BOOST_SCOPE_EXIT_ALL(&) {
+      space.block_count -= block_count;
+      --space.inode_count;
+    };
+    while (restored_epoch_ == epoch) {
+      co_await grace_period_changed_.wait();
+    }
+  }
+}
+
+Task<uint64_t> LedgerService::count_orphan_blocks(InodeId id) {
+  const auto reader = inode_readers_.emplace(inode_readers_.end());
+  BOOST_SCOPE_EXIT_ALL(&) {
+    inode_readers_.erase(reader);
+    if (!inode_readers_.empty()) {
+      inode_readers_.front().notify_all();
+    }
+  };
+  while (reader != inode_readers_.begin()) {
+    co_await reader->wait();
+  }
+  const auto body = [id](Transaction& transaction) -> Task<Result<uint64_t>> {
+    const ResourceId resource = get_inode_resource(id);
+    CO_TRY(co_await transaction.lock(resource, LockMode::kShared));
+    const InodePage inode =
+        CO_TRY(co_await transaction.read_page<InodePage>(resource, get_inode_address(id)));
+    co_return inode.block_count + (id.is_directory ? 1 : 0);
+  };
+  co_return (co_await run_transaction(session_, body, &ledger_)).value_or(0);
+}
+
+Task<> LedgerService::advance_restored_epoch() {
+  ViewTracker& views = session_.node.membership->get_view_tracker();
+  while (co_await needs_restored_epoch_.wait()) {
+    while (views.get_view().is_reclaim_paused == kGracePeriod ||
+           views.get_view().epoch == restored_epoch_) {
+      co_await views.wait_for_change();
+    }
+    const uint32_t epoch = views.get_view().epoch;
+    co_await wait_for_restored_references(session_);
+    restored_epoch_ = epoch;
+    needs_restored_epoch_.reset();
+    grace_period_changed_.notify_all();
+  }
+}
+
+template <typename T>
+Task<> LedgerService::wait_as_referenced(Task<T> wait) {
+  ++ledger_.orphans.referenced_count;
+  if (ledger_.orphans.needs_growth()) {
+    growth_needed_.notify_all();
+  }
+  co_await std::move(wait);
+  --ledger_.orphans.referenced_count;
+}
+
+Task<> LedgerService::grow_orphan_table() {
+  const auto body = [](Transaction& transaction) -> Task<Status> {
+    const uint64_t address = CO_TRY(transaction.allocate_unit(ChunkKind::kInodes));
+    transaction.ledger_changes.added_overflow_address = address;
+    co_return {};
+  };
+  for (;;) {
+    if (!ledger_.orphans.needs_growth()) {
+      co_await growth_needed_.wait();
+    } else if (co_await run_transaction(session_, body)) {
+      overflow_page_count.add();
+    } else {
+      co_await sleep_for(kRetryDelay);
+    }
+  }
+}
+
+Task<> LedgerService::wait_until_unreferenced(InodeId id) {
+  const ResourceId resource = get_inode_resource(id);
+  // With no link left, the inode can gain no reference, except from a node that rejoins.
+  ReferenceTable& references = session_.node.references;
+  if (!co_await references.wait_until_dereferenced(resource, get_time() + kDereferenceTimeout)) {
+    session_.request_dereference(resource);
+    co_await wait_as_referenced(references.wait_until_dereferenced(resource, Instant::max()));
+  }
+  const View& view = session_.node.membership->get_view_tracker().get_view();
+  for (uint32_t epoch = 0; epoch != view.epoch;) {
+    epoch = view.epoch;
+    co_await wait_as_referenced(wait_for_grace_period(id));
+    co_await wait_as_referenced(session_.locks->wait_until_sole_holder(resource));
+    if (!session_.node.options.optimizations.disables_orphan_batching) {
+      has_unreferenced_orphans_.set();
+      co_await unreferenced_orphans_[get_inode_address(id)].wait();
+    }
+  }
+}
+
+Task<> LedgerService::collect_orphan(uint64_t collection_id, size_t page_index, Orphan orphan) {
+  Collection& collection = collections_.at(collection_id);
+  const InodeId id = collection.inode;
+  if (orphan.is_truncation == 0) {
+    co_await wait_until_unreferenced(id);
+  }
+  const auto free_next_part = orphan.is_truncation != 0 ? continue_truncation : free_orphan;
+  const auto body = [&](Transaction& transaction) -> Task<Result<bool>> {
+    const bool is_freed = CO_TRY(co_await free_next_part(transaction, id));
+    if (is_freed) {
+      transaction.ledger_changes.removed_orphan = {page_index, orphan};
+    }
+    co_return is_freed;
+  };
+  for (Duration delay = kRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    Result<bool> is_freed = false;
+    collection.state = Collection::State::kFreeing;
+    ++freeing_count_;
+    while (is_freed && !*is_freed) {
+      is_freed = co_await run_transaction(session_, body, &ledger_);
+    }
+    --freeing_count_;
+    collection.attempt_finished.notify_all();
+    // A corrupt orphan stays in the table for fsck.
+    if (is_freed || is_corruption(is_freed.error())) {
+      break;
+    }
+    collection.state = Collection::State::kFailed;
+    co_await release_started_.wait_for(delay);
+  }
+  collections_.erase(collection_id);
+  if (orphan.is_truncation == 0) {
+    freed_orphan_count.add();
+  }
+}
+
+Task<> LedgerService::sweep_orphans() {
+  const size_t max_count = std::min(kSweepOrphanCount, ledger_.orphans.get_slot_capacity() / 4);
+  while (co_await has_unreferenced_orphans_.wait()) {
+    const Instant deadline = get_time() + kMaxSweepDelay;
+    for (size_t count = 0; count < unreferenced_orphans_.size() &&
+                           unreferenced_orphans_.size() < max_count && get_time() < deadline;) {
+      count = unreferenced_orphans_.size();
+      co_await is_urgent_.wait(get_time() + kSweepQuietTime);
+    }
+    has_unreferenced_orphans_.reset();
+    // Nodes sweep at about the same time. From the same start, they would queue for each region.
+    auto orphans = std::exchange(unreferenced_orphans_, {});
+    auto next =
+        std::next(orphans.begin(),
+                  static_cast<ptrdiff_t>(generate_random() % std::max<size_t>(orphans.size(), 1)));
+    for (size_t started_count = 1; started_count <= orphans.size(); ++started_count) {
+      next->second.notify_all();
+      next = std::next(next) == orphans.end() ? orphans.begin() : std::next(next);
+      if (started_count % kOrphansPerSweepStep == 0) {
+        co_await sleep_for(Duration::zero());
+        while (!ledger_.free_queue_waiters.empty()) {
+          co_await ledger_.free_queue_changed.wait();
+        }
+      }
+    }
+  }
+}
+
+Task<> LedgerService::drain_free_queue() {
+  for (;;) {
+    while (ledger_.get_queued_run_count() == 0) {
+      co_await ledger_.free_queue_changed.wait();
+    }
+    const Instant deadline = get_time() + kDrainDelay;
+    while (ledger_.get_queued_run_count() < kDrainRunCount && drain_finished_.empty() &&
+           ledger_.free_queue_waiters.empty() &&
+           co_await ledger_.free_queue_changed.wait_until(deadline)) {
+    }
+    drain_count.add();
+    ++started_drain_count_;
+    ledger_.unreturned_run_count = 0;
+    ledger_.unreturned_run_count = co_await return_queued_runs();
+    ++finished_drain_count_;
+    drain_finished_.notify_all();
+    if (ledger_.unreturned_run_count > 0) {
+      ledger_.free_queue_waiters.notify_all();
+      ledger_.free_queue_changed.notify_all();
+      co_await sleep_for(kRetryDelay);
+    }
+  }
+}
+
+Task<size_t> LedgerService::return_queued_runs() {
+  const std::vector<Run> runs = ledger_.begin_drain();
+  // No write to a freed unit may be pending when another node reserves it.
+  co_await session_.journal->write_all_home();
+  return_inode_locks(*session_.locks, runs);
+  if (co_await return_runs(session_, ledger_, runs)) {
+    co_return 0;
+  }
+  // One chunk fails the transaction of several.
+  std::map<uint64_t, std::vector<Run>> runs_by_chunk;
+  for (const Run& run : ledger_.get_draining_runs()) {
+    runs_by_chunk[session_.superblock.get_chunk_index(run.address)].push_back(run);
+  }
+  for (const std::vector<Run>& chunk_runs : std::views::values(runs_by_chunk)) {
+    const Status status = co_await return_runs(session_, ledger_, chunk_runs);
+    // Only a repair makes the chunk usable again, and that frees every unit with no owner.
+    if (!status && is_corruption(status.error())) {
+      const auto drop_runs = [&](Transaction& transaction) -> Task<Status> {
+        transaction.ledger_changes.returned = chunk_runs;
+        co_return {};
+      };
+      std::ignore = co_await run_transaction(session_, drop_runs, &ledger_);
+    }
+  }
+  co_return ledger_.get_draining_runs().size();
+}
+
+Task<> LedgerService::wait_for_drain() {
+  const uint64_t drain_number = started_drain_count_ + 1;
+  while (ledger_.get_queued_run_count() > 0 && finished_drain_count_ < drain_number) {
+    ledger_.free_queue_changed.notify_all();
+    co_await drain_finished_.wait();
+  }
+}
+
+Task<> LedgerService::release_reservation(ChunkKind kind) {
+  const auto body = [&](Transaction& transaction) -> Task<Status> {
+    transaction.free_available_units(kind);
+    co_return {};
+  };
+  while (!ledger_.get_available_runs(kind).empty() &&
+         co_await run_transaction(session_, body, &ledger_)) {
+  }
+}
+
+Task<bool> LedgerService::wait_for_collection(uint64_t collection_id) {
+  const ResourceId resource = get_inode_resource(collections_.at(collection_id).inode);
+  const auto has_state = [&](Collection::State state) {
+    const auto found = collections_.find(collection_id);
+    return found != collections_.end() && found->second.state == state;
+  };
+  // The query is repeated because a node can restore a reference after it.
+  while (has_state(Collection::State::kWaiting)) {
+    if (co_await session_.is_open_on_any_node(resource)) {
+      co_return true;
+    }
+    if (!has_state(Collection::State::kWaiting)) {
+      break;
+    }
+    if (is_in_grace_period()) {
+      co_return false;
+    }
+    co_await collections_.at(collection_id).attempt_finished.wait_for(kOrphanProgressTimeout);
+  }
+  if (has_state(Collection::State::kFreeing)) {
+    co_await collections_.at(collection_id).attempt_finished.wait();
+  }
+  co_return true;
+}
+
+// Stops waiting for orphans that stay referenced, or that keep arriving.
+Task<> LedgerService::wait_for_orphans() {
+  for (size_t remaining_count = ledger_.get_orphan_count();
+       remaining_count > 0 && ledger_.get_orphan_count() > 0;) {
+    if (co_await ledger_.orphan_removed.wait_for(kOrphanProgressTimeout)) {
+      --remaining_count;
+    } else if (freeing_count_ == 0) {
+      break;
+    }
+  }
+}
+
+void LedgerService::begin_release() {
+  ++release_count_;
+  is_urgent_.set();
+  release_started_.notify_all();
+}
+
+void LedgerService::end_release() {
+  if (--release_count_ == 0) {
+    is_urgent_.reset();
+  }
+}
+
+Task<> LedgerService::release_all_space() {
+  begin_release();
+  BOOST_SCOPE_EXIT_ALL(&) { end_release(); };
+  co_await wait_for_orphans();
+  co_await release_unused_space();
+}
+
+Task<bool> LedgerService::release_space_for_shortage() {
+  begin_release();
+  ++shortage_count_;
+  grace_period_changed_.notify_all();
+  BOOST_SCOPE_EXIT_ALL(&) {
+    --shortage_count_;
+    end_release();
+  };
+  bool is_complete = true;
+  const uint64_t last_id = last_collection_id_;
+  uint64_t previous_id = 0;
+  const auto wait_for_collections = [&]() -> Task<> {
+    for (auto next = collections_.upper_bound(previous_id);
+         is_complete && next != collections_.end() && next->first <= last_id;
+         next = collections_.upper_bound(previous_id)) {
+      previous_id = next->first;
+      if (!co_await wait_for_collection(previous_id)) {
+        is_complete = false;
+      }
+    }
+  };
+  TaskScope queries;
+  while (queries.get_task_count() < std::min(collections_.size(), kMaxConcurrentQueryCount)) {
+    queries.spawn(wait_for_collections());
+  }
+  co_await queries.join();
+  co_await release_unused_space();
+  co_return is_complete;
+}
+
+Task<> LedgerService::release_unused_space() {
+  for (const ChunkKind kind : kUnitKinds) {
+    co_await release_reservation(kind);
+  }
+  co_await wait_for_drain();
+  co_await session_.journal->write_all_home();
+}
+
+Task<> LedgerService::wait_until_empty() {
+  while (ledger_.get_orphan_count() > 0) {
+    co_await ledger_.orphan_removed.wait();
+  }
+  while (ledger_.orphans.has_overflow_pages() && ledger_.get_queued_run_count() > 0) {
+    co_await wait_for_drain();
+  }
+  co_await wait_for_drain();
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,100 @@
+#pragma once
+
+// The background work that turns a ledger's orphans and free queue back into free space. A node
+// runs it for its own ledger, and for those of absent nodes.
+
+#include <list>
+
+#include "fs/node/session.h"
+
+namespace tandemfs {
+
+// Reads the ledger of `slot`. The caller holds the ledger's lock exclusively, and keeps it for the
+// lifetime of the Ledger.
+Task<Result<std::unique_ptr<Ledger>>> load_ledger(Session& session, uint32_t slot);
+
+class LedgerService {
+ public:
+  LedgerService(Session& session, Ledger& ledger);
+
+  // Finishes the truncations, frees the orphans that no node references, and returns their space
+  // and the reservation to the bitmaps. It waits only briefly for references.
+  Task<> release_all_space();
+  // The same, but it waits for every orphan that is not open. Returns false if it has kept one for
+  // a node that is rejoining. It must not wait for that node, which needs the space lock.
+  Task<bool> release_space_for_shortage();
+  // Returns the reservation and the free queue to the bitmaps.
+  Task<> release_unused_space();
+
+  // Returns the available units of `kind` to the free queue, unless read errors have filled that.
+  Task<> release_reservation(ChunkKind kind);
+
+  // Waits until the orphan table and the free queue are empty.
+  Task<> wait_until_empty();
+
+ private:
+  // The progress of one collect_orphan.
+  struct Collection {
+    enum class State : uint8_t { kWaiting, kFreeing, kFailed };
+
+    InodeId inode;
+    State state = State::kWaiting;
+    WaitQueue attempt_finished;
+  };
+
+  Task<> collect_orphan(uint64_t collection_id, size_t page_index, Orphan orphan);
+  Task<> wait_until_unreferenced(InodeId id);
+  // Counts an orphan as referenced until `wait` ends.
+  template <typename T>
+  Task<> wait_as_referenced(Task<T> wait);
+  Task<> grow_orphan_table();
+  // Whether a node that has lost its locks may be about to restore its references.
+  bool is_in_grace_period() const;
+  // Then also waits for an overdue node, unless space is short or too many orphans do so already.
+  Task<> wait_for_grace_period(InodeId id);
+  // Has statfs count the orphan as free whenever no member references it. Never returns.
+  Task<> report_retained_space(InodeId id);
+  // Returns 0 if the inode is unreadable.
+  Task<uint64_t> count_orphan_blocks(InodeId id);
+  Task<> advance_restored_epoch();
+  Task<> sweep_orphans();
+  Task<> drain_free_queue();
+  // Returns the count of the runs that stay in the free queue.
+  Task<size_t> return_queued_runs();
+  Task<> wait_for_drain();
+  void begin_release();
+  void end_release();
+  // Waits until the orphan is found open, or an attempt to free it has finished. Returns false,
+  // without waiting, in a grace period.
+  Task<bool> wait_for_collection(uint64_t collection_id);
+  Task<> wait_for_orphans();
+
+  Session& session_;
+  Ledger& ledger_;
+  std::map<uint64_t, Collection> collections_;  // By id.
+  uint64_t last_collection_id_ = 0;
+  // The calls of release_all_space and release_space_for_shortage in progress.
+  size_t release_count_ = 0;
+  size_t shortage_count_ = 0;  // Those of the latter.
+  size_t retained_count_ = 0;  // The orphans that wait for an overdue node.
+  Event is_urgent_;            // Set while release_count_ > 0.
+  // The members of the view with this epoch have restored their references.
+  uint32_t restored_epoch_ = 0;
+  Event needs_restored_epoch_;
+  WaitQueue grace_period_changed_;
+  WaitQueue release_started_;
+  // The calls of count_orphan_blocks. Only the first runs, which bounds the memory.
+  std::list<WaitQueue> inode_readers_;
+  // The entries of the orphan table whose transactions are running.
+  size_t freeing_count_ = 0;
+  // The orphans that no node references, by address, each waiting for the next sweep.
+  std::map<uint64_t, WaitQueue> unreferenced_orphans_;
+  Event has_unreferenced_orphans_;
+  uint64_t started_drain_count_ = 0;
+  uint64_t finished_drain_count_ = 0;
+  WaitQueue drain_finished_;
+  WaitQueue growth_needed_;
+  TaskScope scope_;
+};
+
+}  // namespace tandemfs

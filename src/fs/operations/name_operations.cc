@@ -1,0 +1,269 @@
+#include "fs/operations/name_operations.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <climits>
+
+#include "fs/data/file_data.h"
+#include "fs/directory/directory_structure.h"
+#include "fs/inode/permissions.h"
+#include "fs/operations/inode_operations.h"
+#include "fs/operations/xattr_operations.h"
+
+namespace tandemfs {
+namespace {
+
+Status validate_name(std::string_view name) {
+  if (name.size() > kMaxNameBytes) {
+    return make_error(ENAMETOOLONG);
+  }
+  if (name.empty() || name == "." || name == ".." ||
+      name.find_first_of(std::string_view("/\0", 2)) != std::string_view::npos) {
+    return make_error(EINVAL);
+  }
+  return {};
+}
+
+Status validate_new_inode(const Credentials& caller, const NewInode& request) {
+  switch (request.mode & S_IFMT) {
+    case S_IFLNK:
+      if (request.symlink_target.empty()) {
+        return make_error(ENOENT);
+      }
+      return request.symlink_target.size() < PATH_MAX ? Status() : make_error(ENAMETOOLONG);
+    case S_IFCHR:
+    case S_IFBLK:
+      return caller.uid == 0 ? Status() : make_error(EPERM);
+    case S_IFREG:
+    case S_IFDIR:
+    case S_IFIFO:
+    case S_IFSOCK:
+      return {};
+    default:
+      return make_error(EINVAL);
+  }
+}
+
+InodeFields make_inode_fields(const Credentials& caller, const Inode& parent,
+                              const NewInode& request) {
+  const int64_t now_ns = get_wall_time_ns();
+  InodeFields fields{.generation = static_cast<uint32_t>(generate_random()),
+                     .mode = request.mode & (S_IFMT | 07777),
+                     .uid = caller.uid,
+                     .gid = caller.gid,
+                     .link_count = 1,
+                     .device_number = request.device_number,
+                     .access_time_ns = now_ns,
+                     .modification_time_ns = now_ns,
+                     .change_time_ns = now_ns,
+                     .birth_time_ns = now_ns};
+  if ((parent.mode & S_ISGID) != 0) {
+    fields.gid = parent.gid;
+    if (S_ISDIR(fields.mode)) {
+      fields.mode |= S_ISGID;
+    } else if ((fields.mode & (S_ISGID | S_IXGRP)) == (S_ISGID | S_IXGRP) && caller.uid != 0 &&
+               !is_group_member(caller, fields.gid)) {
+      fields.mode &= ~S_ISGID;
+    }
+  }
+  return fields;
+}
+
+Task<Status> create_root_page(Transaction& transaction, Inode& inode) {
+  DirectoryNode root;
+  root.resource = make_resource(ResourceClass::kRoot, inode.directory_root_address);
+  root.inode_address = inode.get_address();
+  root.inode_generation = inode.generation;
+  root.modification_time_ns = root.change_time_ns = inode.birth_time_ns;
+  CO_TRY(co_await transaction.lock(root.resource, LockMode::kExclusive));
+  root.store(transaction);
+  co_return {};
+}
+
+// Requires that `name` is absent and locked.
+Task<Result<Inode>> insert_new_inode(const Credentials& caller, const Directory& directory,
+                                     HashedName name, const NewInode& request) {
+  Transaction& transaction = directory.get_transaction();
+  InodeFields fields = make_inode_fields(caller, directory.inode, request);
+  Xattrs xattrs = inherit_acls(caller, directory.inode, fields.mode);
+  const uint64_t address = CO_TRY(transaction.allocate_unit(ChunkKind::kInodes));
+  Inode inode{{fields}, {address / kSectorBytes, fields.generation, S_ISDIR(fields.mode)}};
+  if (inode.id.is_directory) {
+    inode.parent_address = directory.inode.get_address();
+    inode.directory_root_address = CO_TRY(transaction.allocate_unit(ChunkKind::kPages));
+    transaction.get_session().locks->prefetch(
+        make_resource(ResourceClass::kRoot, inode.directory_root_address), LockMode::kExclusive);
+  }
+  CO_TRY(co_await transaction.lock(inode.get_resource(), LockMode::kExclusive));
+  if (inode.id.is_directory) {
+    CO_TRY(co_await create_root_page(transaction, inode));
+  } else if (S_ISLNK(inode.mode)) {
+    CO_TRY(co_await write_file_data(transaction, inode, 0, as_byte_span(request.symlink_target)));
+  }
+  if (!xattrs.empty()) {
+    CO_TRY(co_await store_xattrs(transaction, inode, std::move(xattrs)));
+  }
+  inode.store(transaction);
+  CO_TRY(co_await directory.set_entry(name, EntryTarget::from_inode(inode),
+                                      Directory::ChangeKind::kCreation));
+  CO_TRY(co_await directory.record_change(inode.id.is_directory ? 1 : 0));
+  co_return inode;
+}
+
+Task<Result<Attributes>> open_existing_file(Transaction& transaction, const Credentials& caller,
+                                            const Inode& directory, EntryTarget target,
+                                            int open_flags) {
+  if (target.type != S_IFREG >> 12) {
+    co_return make_error(target.is_directory() ? EISDIR : EEXIST);
+  }
+  const bool is_truncating = (open_flags & O_TRUNC) != 0;
+  const Inode inode = CO_TRY(co_await load_entry_target(
+      transaction, target, is_truncating ? LockMode::kExclusive : LockMode::kShared));
+  CO_TRY(check_sticky_open_permission(caller, directory, inode));
+  const int access_mode = open_flags & O_ACCMODE;
+  CO_TRY(check_permission(
+      caller, inode, (access_mode != O_WRONLY ? R_OK : 0) | (access_mode != O_RDONLY ? W_OK : 0)));
+  transaction.add_reference(inode.id);
+  if (is_truncating) {
+    co_return co_await set_inode_attributes(transaction, caller, inode.id, {.size = 0});
+  }
+  co_return inode.get_attributes();
+}
+
+}  // namespace
+
+Task<Result<Directory>> open_parent(Transaction& transaction, const Credentials& caller, InodeId id,
+                                    std::string_view name) {
+  Directory directory = CO_TRY(co_await Directory::open(transaction, id));
+  CO_TRY(check_permission(caller, directory.inode, X_OK));
+  if (directory.inode.link_count == 0) {
+    co_return make_error(ENOENT);
+  }
+  CO_TRY(validate_name(name));
+  co_return directory;
+}
+
+Task<Result<Inode>> load_entry_target(Transaction& transaction, EntryTarget target, LockMode mode) {
+  return load_linked_inode(transaction, target.inode_address, target.is_directory(), mode);
+}
+
+Task<Result<Attributes>> look_up_name(Transaction& transaction, const Credentials& caller,
+                                      InodeId directory_id, std::string_view name) {
+  const Directory directory = CO_TRY(co_await open_parent(transaction, caller, directory_id, name));
+  const HashedName hashed_name = directory.make_hashed_name(name);
+  directory.depend_on_name_only(hashed_name);
+  const auto target = CO_TRY(co_await directory.find_entry(hashed_name, LockMode::kShared));
+  if (!target) {
+    co_return make_error(ENOENT);
+  }
+  transaction.get_session().prefetcher.record_access(Prefetcher::Access::kLookup,
+                                                     directory.inode.id, hashed_name.hash, *target);
+  if (!target->is_directory()) {
+    transaction.expect_update(make_resource(ResourceClass::kFile, target->inode_address));
+  }
+  const Inode inode = CO_TRY(co_await load_entry_target(transaction, *target, LockMode::kShared));
+  if (inode.id.is_directory) {
+    transaction.get_session().prefetcher.record_path_step(hashed_name.hash,
+                                                          inode.directory_root_address);
+  }
+  transaction.add_reference(inode.id);
+  co_return inode.get_attributes();
+}
+
+Task<Result<Attributes>> create_inode(Transaction& transaction, const Credentials& caller,
+                                      InodeId directory_id, std::string_view name,
+                                      const NewInode& request, std::optional<int> open_flags) {
+  const Directory directory = CO_TRY(co_await open_parent(transaction, caller, directory_id, name));
+  const HashedName hashed_name = directory.make_hashed_name(name);
+  directory.depend_on_name_only(hashed_name);
+  // A wait for an inode would waste this node's turn in the queues for the exclusive locks.
+  const bool has_inode = transaction.can_claim_unit(ChunkKind::kInodes);
+  if (has_inode) {
+    CO_TRY(co_await directory.prepare_change());
+  }
+  const auto existing = CO_TRY(co_await directory.find_entry(
+      hashed_name, has_inode ? LockMode::kExclusive : LockMode::kShared));
+  if (existing && open_flags) {
+    co_return co_await open_existing_file(transaction, caller, directory.inode, *existing,
+                                          *open_flags);
+  }
+  if (existing) {
+    co_return make_error(EEXIST);
+  }
+  CO_TRY(check_permission(caller, directory.inode, W_OK | X_OK));
+  CO_TRY(validate_new_inode(caller, request));
+  if (!has_inode) {
+    CO_TRY(transaction.claim_units(ChunkKind::kInodes, 1));
+    co_return make_error(kRestart);
+  }
+  const Inode inode = CO_TRY(co_await insert_new_inode(caller, directory, hashed_name, request));
+  transaction.add_reference(inode.id);
+  if (inode.id.is_directory) {
+    co_return co_await Directory(transaction, inode).get_attributes();
+  }
+  transaction.get_session().rename_predictor.record_creation(directory.inode.id, hashed_name.hash);
+  co_return inode.get_attributes();
+}
+
+Task<Result<Attributes>> link_inode(Transaction& transaction, const Credentials& caller,
+                                    InodeId inode_id, InodeId directory_id, std::string_view name) {
+  const Directory directory = CO_TRY(co_await open_parent(transaction, caller, directory_id, name));
+  const HashedName hashed_name = directory.make_hashed_name(name);
+  CO_TRY(co_await directory.prepare_change());
+  const auto existing = CO_TRY(co_await directory.find_entry(hashed_name, LockMode::kExclusive));
+  if (existing) {
+    co_return make_error(EEXIST);
+  }
+  CO_TRY(check_permission(caller, directory.inode, W_OK | X_OK));
+  if (inode_id.is_directory) {
+    co_return make_error(EPERM);
+  }
+  Inode inode = CO_TRY(co_await load_inode(transaction, inode_id, LockMode::kExclusive));
+  if (inode.link_count == 0) {
+    co_return make_error(ENOENT);
+  }
+  CO_TRY(check_link_permission(caller, inode));
+  if (inode.link_count >= kMaxLinkCount) {
+    co_return make_error(EMLINK);
+  }
+  ++inode.link_count;
+  inode.change_time_ns = get_wall_time_ns();
+  inode.store(transaction);
+  CO_TRY(co_await directory.set_entry(hashed_name, EntryTarget::from_inode(inode),
+                                      Directory::ChangeKind::kOther));
+  CO_TRY(co_await directory.record_change());
+  transaction.add_reference(inode.id);
+  co_return inode.get_attributes();
+}
+
+Task<Status> remove_name(Transaction& transaction, const Credentials& caller, InodeId directory_id,
+                         std::string_view name, bool is_directory,
+                         std::optional<InodeId> expected_inode) {
+  const Directory directory = CO_TRY(co_await open_parent(transaction, caller, directory_id, name));
+  const HashedName hashed_name = directory.make_hashed_name(name);
+  CO_TRY(co_await directory.prepare_change());
+  const auto target = CO_TRY(co_await directory.find_entry(hashed_name, LockMode::kExclusive));
+  if (!target) {
+    co_return make_error(ENOENT);
+  }
+  transaction.get_session().prefetcher.record_access(Prefetcher::Access::kRemoval,
+                                                     directory.inode.id, hashed_name.hash, *target);
+  Inode inode = CO_TRY(co_await load_entry_target(transaction, *target, LockMode::kExclusive));
+  CO_TRY(check_removal_permission(caller, directory.inode, inode));
+  if (inode.id.is_directory != is_directory) {
+    co_return make_error(is_directory ? ENOTDIR : EISDIR);
+  }
+  if (is_directory) {
+    CO_TRY(co_await require_empty_directory(Directory(transaction, inode)));
+  }
+  if (expected_inode && expected_inode != inode.id) {
+    co_return make_error(ESTALE);
+  }
+  remove_link(transaction, inode);
+  CO_TRY(co_await directory.set_entry(hashed_name, std::nullopt, Directory::ChangeKind::kOther));
+  CO_TRY(co_await directory.record_change(is_directory ? -1 : 0));
+  co_return {};
+}
+
+}  // namespace tandemfs

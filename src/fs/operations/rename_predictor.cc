@@ -1,0 +1,55 @@
+#include "fs/operations/rename_predictor.h"
+
+#include "base/counter.h"
+#include "fs/directory/directory.h"
+#include "fs/operations/rename.h"
+
+namespace tandemfs {
+namespace {
+
+Counter fetch_count("fs.rename_target_fetches");
+
+constexpr size_t kMaxPredictionCount = 1024;
+// Covers the files that a node's threads have created and not yet renamed.
+constexpr uint32_t kMaxCredit = 64;
+
+Task<> fetch_bucket(Session& session, InodeId id, uint64_t hash) {
+  // The rename reports any error itself.
+  std::ignore = co_await run_transaction(session, [&](Transaction& transaction) -> Task<Status> {
+    const Directory directory = CO_TRY(co_await Directory::open(transaction, id));
+    // A root page that moves between writers would be gone again before the rename.
+    if (directory.inode.link_count != 0 &&
+        (session.hints.is_shared(directory.inode.directory_root_address) ||
+         session.locks->get_cached_mode(directory.get_root_resource()) == LockMode::kExclusive)) {
+      fetch_count.add();
+      CO_TRY(co_await directory.find_bucket(hash, LockMode::kExclusive));
+    }
+    co_return {};
+  });
+}
+
+}  // namespace
+
+void RenamePredictor::record_rename(const RenameRequest& request) {
+  if (request.source_name != request.target_name ||
+      session_.node.options.optimizations.disables_rename_prediction) {
+    return;
+  }
+  if (predictions_.size() > kMaxPredictionCount) {
+    predictions_.clear();
+  }
+  Prediction& prediction = predictions_[request.source_directory.number];
+  const bool is_repeated = prediction.target_directory == request.target_directory;
+  prediction = {request.target_directory,
+                is_repeated ? std::min(prediction.credit + 2, kMaxCredit) : 0};
+}
+
+void RenamePredictor::record_creation(InodeId directory, uint64_t name_hash) {
+  const auto found = predictions_.find(directory.number);
+  if (found != predictions_.end() && found->second.credit > 0) {
+    --found->second.credit;
+    session_.scope.spawn(fetch_bucket(session_, found->second.target_directory, name_hash));
+  }
+}
+
+}  // namespace tandemfs

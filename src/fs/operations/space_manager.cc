@@ -1,0 +1,276 @@
+#include "fs/operations/space_manager.h"
+
+#include <set>
+
+#include "base/counter.h"
+#include "fs/allocation/join_progress.h"
+
+namespace tandemfs {
+namespace {
+
+using std::chrono::seconds;
+
+Counter shortage_count("fs.space_shortages");
+Counter full_reservation_count("fs.full_reservation_pages");
+
+constexpr PerKind<uint64_t> kMinTargetUnitCounts = {{32, 4, 32}};
+constexpr PerKind<uint64_t> kMaxTargetUnitCounts = {{1024, 128, 4096}};
+constexpr Duration kFrequentRefillInterval = seconds(1);
+// An unused reservation is returned after this time, so that an idle volume reports its space.
+constexpr Duration kIdleTimeout = seconds(3);
+// How often a node that allocates from fragments reads the whole region table for better space. A
+// larger table is read less often, so that this takes at most 50 KiB/s.
+constexpr Duration kSearchInterval = seconds(10);
+constexpr uint64_t kRegionsPerSearchInterval = 1024;
+constexpr uint64_t kPrefetchedInodeCount = 32;
+
+Task<> watch_contention(const LockGuard& guard, bool& is_contended, WaitQueue& waiters) {
+  co_await guard.wait_until_contended();
+  is_contended = true;
+  waiters.notify_all();
+}
+
+}  // namespace
+
+SpaceManager::SpaceManager(Session& session, LockGuard space_guard)
+    : session_(session), ledger_(*session.ledger), service_(session, ledger_), adopter_(session) {
+  for (const ChunkKind kind : kUnitKinds) {
+    kinds_[kind].candidate.region =
+        session.node.options.node_id % session.superblock.get_region_count();
+    ledger_.claim_times[kind] = get_time();
+  }
+  session.release_space_for_shortage =
+      std::bind_front(&LedgerService::release_space_for_shortage, &service_);
+  scope_.spawn(manage_reservation(std::move(space_guard)));
+  scope_.spawn(prefetch_inode_locks());
+}
+
+void SpaceManager::reset_targets() {
+  for (KindState& state : kinds_.values) {
+    state.target_unit_count = 0;
+  }
+}
+
+Task<> SpaceManager::release_all_space() {
+  scope_.close();
+  co_await service_.release_all_space();
+}
+
+Task<> SpaceManager::manage_reservation(LockGuard guard) {
+  for (;;) {
+    const bool is_short = co_await serve_while_uncontended(guard);
+    reset_targets();
+    // Only for requests made before this time will all nodes have returned everything.
+    const Instant request_time = get_time();
+    co_await service_.release_unused_space();
+    guard = {};
+    const bool is_deferred = is_short && !co_await serve_exclusively(request_time);
+    guard = co_await session_.locks->acquire(kSpaceResource, LockMode::kShared);
+    if (is_deferred) {
+      co_await sleep_for(session_.node.options.cluster.lease / 40);
+    }
+  }
+}
+
+Task<bool> SpaceManager::serve_while_uncontended(const LockGuard& guard) {
+  bool is_contended = false;
+  TaskScope watcher;
+  watcher.spawn(watch_contention(guard, is_contended, ledger_.reservation_changed));
+  for (;;) {
+    while (!ledger_.claim_requests.empty()) {
+      if (!co_await serve_first_request(false)) {
+        co_return true;
+      }
+      if (is_contended) {
+        co_return false;
+      }
+    }
+    Instant deadline = Instant::max();
+    for (const ChunkKind kind : kUnitKinds) {
+      deadline = std::min(deadline, co_await maintain_kind(kind));
+    }
+    if (is_contended) {
+      co_return false;
+    }
+    if (ledger_.claim_requests.empty() && deadline > get_time()) {
+      co_await ledger_.reservation_changed.wait_until(deadline);
+    }
+  }
+}
+
+Task<bool> SpaceManager::release_space_of_all_ledgers() {
+  const View& view = session_.node.membership->get_view_tracker().get_view();
+  const uint32_t epoch = view.epoch;
+  bool is_complete = co_await have_all_nodes_joined(session_);
+  const auto run_release = [&](Task<bool> release) -> Task<> {
+    if (!co_await release) {
+      is_complete = false;
+    }
+  };
+  TaskScope releases;
+  for (uint32_t slot = 0; slot < session_.superblock.slot_count; ++slot) {
+    if (slot != session_.node.options.node_id && view.nodes[slot].state == NodeState::kActive) {
+      releases.spawn(run_release(session_.request_space_release(slot)));
+    }
+  }
+  releases.spawn(run_release(service_.release_space_for_shortage()));
+  releases.spawn(run_release(adopter_.release_absent_space(/*is_shortage=*/true)));
+  co_await releases.join();
+  // A member that has left or failed meanwhile has not answered.
+  co_return is_complete&& view.epoch == epoch;
+}
+
+Task<bool> SpaceManager::serve_exclusively(Instant request_time) {
+  shortage_count.add();
+  const LockGuard guard = co_await session_.locks->acquire(kSpaceResource, LockMode::kExclusive);
+  const bool is_all_space_released = co_await release_space_of_all_ledgers();
+  while (!ledger_.claim_requests.empty() &&
+         ledger_.claim_requests.front().start_time <= request_time) {
+    if (!co_await serve_first_request(is_all_space_released)) {
+      co_return false;
+    }
+  }
+  co_return true;
+}
+
+Task<bool> SpaceManager::serve_first_request(bool is_all_space_released) {
+  const ChunkKind kind = ledger_.claim_requests.front().kind;
+  const uint64_t unit_count = ledger_.claim_requests.front().unit_count;
+  if (!is_all_space_released) {
+    kinds_[kind].target_unit_count =
+        std::max(kinds_[kind].target_unit_count, kMinTargetUnitCounts[kind]);
+  }
+  const Result<bool> is_filled = co_await fill_reservation(kind, unit_count);
+  if (is_filled && !*is_filled && !is_all_space_released) {
+    co_return false;
+  }
+  // The request may have been cancelled meanwhile.
+  if (ledger_.claim_requests.empty() || ledger_.claim_requests.front().kind != kind) {
+    co_return true;
+  }
+  ClaimRequest& request = ledger_.claim_requests.front();
+  const bool is_exhausted = !is_filled || !*is_filled;
+  if (is_exhausted ? ledger_.get_available_unit_count(kind) > 0
+                   : ledger_.can_serve_request(request)) {
+    ledger_.claim_units(kind, request.unit_count, *request.claims);
+  } else if (!is_filled) {
+    request.status = tl::unexpected(is_filled.error());
+  } else if (!*is_filled || request.claims->size() == ReservationPage::kCapacity) {
+    request.status = make_error(ENOSPC);
+  } else {
+    co_await make_room_in_reservation(kind);
+    co_return true;
+  }
+  request.unlink();
+  request.completed.set();
+  co_return true;
+}
+
+// A transaction that waits for one kind keeps its claims of the others, so the waiting ones alone
+// can fill the page. The other holders of claims finish or join the queue by themselves, given
+// time.
+Task<> SpaceManager::make_room_in_reservation(ChunkKind kind) {
+  full_reservation_count.add();
+  co_await sleep_for(std::chrono::milliseconds(1));
+  const auto is_blocked = [&] {
+    return !ledger_.claim_requests.empty() && ledger_.claim_requests.front().kind == kind &&
+           !ledger_.can_serve_request(ledger_.claim_requests.front()) &&
+           ledger_.get_run_capacity(kind) == 0;
+  };
+  if (is_blocked()) {
+    ledger_.release_claims_of_later_requests();
+  }
+  for (const ChunkKind other_kind : kUnitKinds) {
+    if (other_kind != kind && is_blocked() && !ledger_.has_reservation_capacity(1)) {
+      co_await service_.release_reservation(other_kind);
+    }
+  }
+}
+
+Task<Result<bool>> SpaceManager::fill_reservation(ChunkKind kind, uint64_t unit_count) {
+  KindState& state = kinds_[kind];
+  std::set<uint64_t> failed_regions;
+  while (ledger_.get_available_unit_count(kind) < unit_count &&
+         ledger_.get_run_capacity(kind) > 0) {
+    const Instant now = get_time();
+    if (now - std::exchange(state.refill_time, now) < kFrequentRefillInterval) {
+      state.target_unit_count = std::min(2 * state.target_unit_count, kMaxTargetUnitCounts[kind]);
+    }
+    const auto interval_count = static_cast<int64_t>(
+        divide_rounding_up(session_.superblock.get_region_count(), kRegionsPerSearchInterval));
+    if (now - state.search_time > interval_count * kSearchInterval) {
+      state.candidate.choice = ChunkChoice::kContiguous;
+    }
+    const uint64_t missing_count =
+        std::max(unit_count, state.target_unit_count) - ledger_.get_available_unit_count(kind);
+    const Result<bool> has_reserved =
+        co_await reserve_units(session_, state.candidate, kind, missing_count);
+    if (has_reserved && *has_reserved) {
+      continue;
+    }
+    // ENOSPC is that of the filesystem under the image, which no other region avoids.
+    if (!has_reserved && (has_reserved.error().code == ENOSPC ||
+                          !failed_regions.insert(state.candidate.region).second)) {
+      co_return tl::unexpected(has_reserved.error());
+    }
+    if (state.candidate.choice == ChunkChoice::kContiguous) {
+      state.search_time = now;
+    }
+    const auto candidate = CO_TRY(
+        co_await find_region(session_, state.candidate.region + 1, kind, state.candidate.choice));
+    if (!has_reserved && !candidate) {
+      co_return tl::unexpected(has_reserved.error());
+    }
+    if (!candidate) {
+      co_return false;
+    }
+    state.candidate = *candidate;
+  }
+  co_return true;
+}
+
+Task<Instant> SpaceManager::maintain_kind(ChunkKind kind) {
+  KindState& state = kinds_[kind];
+  const Instant now = get_time();
+  const uint64_t available_count = ledger_.get_available_unit_count(kind);
+  const Instant idle_time = ledger_.claim_times[kind] + kIdleTimeout;
+  if (now >= idle_time) {
+    state.target_unit_count = 0;
+    if (available_count > 0) {
+      co_await service_.release_reservation(kind);
+    }
+    co_return Instant::max();
+  }
+  if (2 * available_count < state.target_unit_count && now >= state.next_attempt_time) {
+    const auto is_filled = co_await fill_reservation(kind, state.target_unit_count / 2 + 1);
+    if (!is_filled || !*is_filled) {
+      state.next_attempt_time = now + kFrequentRefillInterval;
+    }
+  }
+  co_return idle_time;
+}
+
+Task<> SpaceManager::prefetch_inode_locks() {
+  const std::vector<Run>& runs = ledger_.get_available_runs(ChunkKind::kInodes);
+  std::vector<ResourceId> upcoming;
+  for (;;) {
+    co_await ledger_.reservation_changed.wait();
+    upcoming.clear();
+    for (const Run& run : runs) {
+      for (uint64_t address = run.address;
+           address < run.get_end() && upcoming.size() < kPrefetchedInodeCount;
+           address += kSectorBytes) {
+        upcoming.push_back(make_resource(ResourceClass::kFile, address));
+      }
+    }
+    // Requests a batch once half of the previous one has been used.
+    if (!upcoming.empty() &&
+        session_.locks->get_cached_mode(upcoming[upcoming.size() / 2]) != LockMode::kExclusive) {
+      for (const ResourceId resource : upcoming) {
+        session_.locks->prefetch(resource, LockMode::kExclusive);
+      }
+    }
+  }
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,243 @@
+#pragma once
+
+// A transaction takes locks, reads pages, buffers changes and appends them to the journal as one
+// unit. Its body may run several times: it has no effect before the commit, and passes on the
+// error kRestart like any other.
+//
+// Deadlock is excluded because a transaction waits only for a lock above all that it holds, and
+// waits for space with no lock at all. See journal/lock-order.md, and rename_absorption.h for the
+// one exception.
+
+#include <boost/container/small_vector.hpp>
+
+#include "fs/node/session.h"
+#include "runtime/ready_or_task.h"
+
+namespace tandemfs {
+
+struct DataChange;
+struct OverwrittenName;
+
+// An Error code that never leaves Transaction::run.
+inline constexpr int kRestart = -1;
+// An Error code of Transaction::lock; see rename_absorption.h.
+inline constexpr int kAbsorbed = -2;
+
+// Logs that the page at `address` is corrupt and returns EIO.
+tl::unexpected<Error> report_corrupt_page(uint64_t address);
+// Whether `error` is from report_corrupt_page. Unlike a failed read, it lasts until a repair.
+bool is_corruption(const Error& error);
+
+// What must still happen after a transaction before its result may be given to a caller.
+struct Completion {
+  // The journal record that must yet be durable, or 0. The result is valid only if it takes effect.
+  uint64_t durable_sequence = 0;
+  bool has_appended = false;  // Whether the transaction has appended to the journal.
+  std::optional<ReferenceTable::Hold> reference;
+};
+
+class Transaction {
+ public:
+  // Uses the session's own ledger unless `ledger` is given.
+  Transaction(Session& session, Completion& completion, Ledger* ledger = nullptr);
+  Transaction(const Transaction&) = delete;
+  Transaction& operator=(const Transaction&) = delete;
+  ~Transaction();
+
+  // Runs `body(*this)` until it needs no restart, commits if it succeeded, and releases the locks.
+  // The result was valid at a moment when the node had its lease.
+  template <typename Body>
+  std::invoke_result_t<Body&, Transaction&> run(Body& body) {
+    for (;;) {
+      auto result = co_await body(*this);
+      if (result || result.error().code != kRestart) {
+        while (!is_ready_to_finish()) {
+          co_await wait_until_ready_to_finish();
+        }
+        if (finish(result.has_value())) {
+          co_return result;
+        }
+      }
+      if (Status status = co_await restart(); !status && status.error().code != kRestart) {
+        record_dependency();
+        co_return tl::unexpected(std::move(status.error()));
+      }
+      retryable_resources_.clear();
+    }
+  }
+
+  Session& get_session() const { return session_; }
+
+  // Releases all locks and claims, runs `precondition` and, if it succeeds, runs the body again.
+  tl::unexpected<Error> restart_after(std::function<Task<Status>()> precondition);
+  // Releases all locks, takes `resource` exclusively and runs the body again. It keeps the claims:
+  // a wait for space releases the lock, so the two waits could otherwise alternate forever.
+  tl::unexpected<Error> restart_with_lock(ResourceId resource);
+
+  ReadyOrTask<Status> lock(ResourceId resource, LockMode mode);
+  // If this run of the body has to wait for `resource` in kExclusive, and a holder records
+  // kRetryKey, it leaves the queue, releases all locks and runs again.
+  void allow_retry(ResourceId resource) { retryable_resources_.push_back(resource); }
+  // The transaction or its caller's next one may change `resource`. If the node has to ask for
+  // the lock anyway, it accepts kExclusive. Call it before lock(resource, kShared).
+  void expect_update(ResourceId resource) const;
+  const LockGuard& get_guard(ResourceId resource);
+  const LockGuard* find_guard(ResourceId resource) {
+    const HeldLock* held = find_lock(resource);
+    return held != nullptr ? &held->guard : nullptr;
+  }
+  // Pass a lock from a commit action to the next transaction, so that it does not leave the node in
+  // between. `resource` must be above all locks that the receiver holds.
+  LockGuard take_guard(ResourceId resource) { return std::move(find_lock(resource)->guard); }
+  void adopt_guard(ResourceId resource, LockGuard guard) {
+    locks_.push_back({resource, guard.get_mode(), std::move(guard)});
+  }
+
+  // Returns the image of a page under the held lock `owner`, or null if the page is invalid.
+  ReadyOrTask<Result<SharedBytes>> read_image(ResourceId owner, uint64_t address,
+                                              uint64_t page_bytes);
+
+  // Fails with EIO unless the page is valid and has the expected type.
+  template <typename PageT>
+  Task<Result<PageT>> read_page(ResourceId owner, uint64_t address) {
+    const SharedBytes image =
+        CO_TRY(co_await read_image(owner, address, get_page_bytes(PageT::kType)));
+    auto page = image ? PageT::decode(*image) : std::nullopt;
+    if (!page) {
+      co_return report_corrupt_page(address);
+    }
+    co_return std::move(*page);
+  }
+
+  // Requires `owner` in kExclusive, and that the page has been read unless it is newly allocated.
+  void write_image(ResourceId owner, uint64_t address, Bytes image);
+  void write_data(DataUpdate update) { data_.push_back(std::move(update)); }
+
+  // Ensures that allocate_run can supply `unit_count` units and returns that count. Returns a
+  // smaller, positive count if the volume is nearly full or extremely fragmented.
+  Result<uint64_t> claim_units(ChunkKind kind, uint64_t unit_count);
+  bool can_claim_unit(ChunkKind kind) const {
+    return count_unused_units(kind) + ledger_->get_available_unit_count(kind) > 0;
+  }
+  // Takes consecutive claimed units, at most `max_unit_count`.
+  Run allocate_run(ChunkKind kind, uint64_t max_unit_count);
+  // Claims and takes one unit, and returns its address.
+  Result<uint64_t> allocate_unit(ChunkKind kind);
+
+  void free_run(Run run) { ledger_changes.freed.push_back(run); }
+  // Frees some of the ledger's available units of `kind`, and all of them if it can.
+  void free_available_units(ChunkKind kind);
+  // Replaces a page that has been read with a tombstone, and frees it.
+  void free_page(ResourceId owner, uint64_t address, ChunkKind kind);
+
+  // Gives a background transaction the durability that has_caller implies.
+  void require_durability() { is_durability_required_ = true; }
+  // The caller is answered only once record `sequence` is durable.
+  void depend_on_record(uint64_t sequence) { dependency_ = std::max(dependency_, sequence); }
+  void add_reference(InodeId inode) { referenced_inode_ = inode; }
+  // Makes a commit that changes a page call `caller.on_change_journaled`.
+  void report_change_to(const Credentials& caller) { reported_caller_ = &caller; }
+  void record_name_change(NameKey name) { changed_names_.push_back(name); }
+  // The result depends on `name` and on nothing else in any directory's pages. It then does not
+  // wait for the records that have changed other names in those pages.
+  void depend_on_name_only(NameKey name);
+  // Returns the lock to its server after a successful commit, once its pages are home. If no
+  // other node is likely to need it soon, `may_defer` lets both steps share later packets.
+  void return_after_commit(ResourceId resource, bool may_defer = false) {
+    find_lock(resource)->returns_after_commit = true;
+    find_lock(resource)->may_defer_return = may_defer;
+  }
+  // The body runs again unless `condition` holds at the moment of the commit.
+  void require_at_commit(std::function<bool()> condition) {
+    commit_conditions_.push_back(std::move(condition));
+  }
+  // Runs `action` after a successful commit, with the locks still held.
+  void run_after_commit(std::function<void()> action) {
+    commit_actions_.push_back(std::move(action));
+  }
+
+  LedgerChanges ledger_changes;
+  uint64_t written_byte_count = 0;                   // For JournaledChange::byte_count.
+  DataChange* data_change = nullptr;                 // Set if a caller changes file data.
+  const OverwrittenName* absorbable_name = nullptr;  // Set while its bucket is being locked.
+  ResourceId root_upgrade_resource = 0;              // The last one that Directory has asked for.
+  bool counts_subdirectories = false;  // Set by Directory::record_change, and kept by restarts.
+  // A call of the filesystem returns its result. That call is answered, and local callers see the
+  // change, only once it is durable.
+  bool has_caller = false;
+
+ private:
+  struct HeldLock {
+    ResourceId resource = 0;
+    LockMode mode = LockMode::kNone;
+    LockGuard guard;  // Empty if the lock is needed and could not be taken in order.
+    bool returns_after_commit = false;
+    bool may_defer_return = false;
+  };
+  struct BufferedPage {
+    ResourceId owner = 0;
+    uint64_t address = 0;
+    Bytes image;
+  };
+
+  HeldLock* find_lock(ResourceId resource);
+  Task<Status> lock_unless_absorbed(ResourceId resource);
+  tl::unexpected<Error> retry_without_lock(ResourceId resource);
+  // Returns an empty guard for a retry.
+  Task<LockGuard> acquire_lock(ResourceId resource, LockMode mode);
+  Task<Status> wait_for_lock(ResourceId resource, LockMode mode);
+  Task<Result<SharedBytes>> read_image_from_disk(ResourceId owner, uint64_t address,
+                                                 uint64_t page_bytes);
+  SharedBytes record_version(SharedBytes image);
+  void cache_image(ResourceId owner, uint64_t address, SharedBytes image);
+  uint64_t count_unused_units(ChunkKind kind) const;
+  Task<Status> wait_for_claim(ChunkKind kind, uint64_t unit_count);
+  bool check_ledger_capacity();
+
+  bool is_ready_to_finish();
+  Task<> wait_until_ready_to_finish();
+  // Returns false if the transaction must restart instead.
+  bool finish(bool succeeded);
+  void record_dependency();
+  void return_lock(const HeldLock& held);
+  void append_to_journal();
+  void hide_until_durable(uint64_t sequence);
+  void discard_changes();
+  Task<Status> restart();
+
+  Session& session_;
+  Completion& completion_;
+  Ledger* ledger_;
+  const Credentials* reported_caller_ = nullptr;
+  boost::container::small_vector<HeldLock, 8> locks_;
+  boost::container::small_vector<ResourceId, 2> retryable_resources_;
+  std::vector<BufferedPage> pages_;
+  std::vector<DataUpdate> data_;
+  // Claims survive restarts, so that waiting for space makes progress.
+  std::vector<Claim> claims_;
+  PerKind<bool> has_short_claim_;
+  std::function<Task<Status>()> precondition_;
+  boost::container::small_vector<std::function<bool()>, 2> commit_conditions_;
+  std::vector<std::function<void()>> commit_actions_;
+  std::optional<InodeId> referenced_inode_;
+  boost::container::small_vector<NameKey, 2> changed_names_;
+  std::optional<NameKey> sole_name_;
+  uint64_t dependency_ = 0;
+  bool is_durability_required_ = false;
+  bool has_journal_capacity_ = false;
+};
+
+// Runs a transaction that no caller of the filesystem is waiting to be answered for exactly once:
+// it is simply cancelled with the session.
+template <typename Body>
+std::invoke_result_t<Body&, Transaction&> run_transaction(Session& session, Body body,
+                                                          Ledger* ledger = nullptr) {
+  Completion completion;
+  auto result = co_await Transaction(session, completion, ledger).run(body);
+  if (completion.durable_sequence != 0) {
+    co_await session.journal->wait_until_durable(completion.durable_sequence);
+  }
+  co_return result;
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,43 @@
+#include "fuse/coherence/directory_attributes.h"
+
+#include "base/counter.h"
+#include "fs/coherence/move_watcher.h"
+#include "fuse/process/kernel_stack.h"
+#include "fuse/process/mount_table.h"
+#include "fuse/process/thread_files.h"
+
+namespace tandemfs {
+namespace {
+
+Counter permission_check_count("fuse.directory_permission_checks");
+Counter busy_stat_count("fuse.busy_directory_stats");
+
+}  // namespace
+
+Task<Result<Attributes>> DirectoryAttributes::get_attributes(pid_t thread_id, InodeId directory,
+                                                             dev_t device) {
+  bool is_permission_check = false;
+  if (!file_system_.is_directory_idle(directory)) {
+    is_permission_check = co_await detector_.is_checking_permission(thread_id);
+    (is_permission_check ? permission_check_count : busy_stat_count).add();
+  }
+  Task<Result<Attributes>> operation = is_permission_check
+                                           ? file_system_.get_inode_fields(directory)
+                                           : file_system_.get_attributes(directory);
+  const Result<Attributes> attributes = co_await operation;
+  // Every path walk begins with this request.
+  MoveWatcher& watcher = file_system_.get_move_watcher();
+  co_await watcher.wait_for_resumed_watches();
+  // A lookup of a new name would create a second dentry, which has no mounts below it. The wait
+  // grows with the number of missed moves, so only a submount justifies it.
+  if (watcher.may_have_missed_moves() && !is_own_thread(thread_id) &&
+      (has_submount(thread_id, device) || has_submount(getpid(), device))) {
+    const std::optional<KernelStack> stack = co_await KernelStack::read_stack(thread_id);
+    if (stack && stack->is_walking_path()) {
+      co_await watcher.wait_for_missed_moves();
+    }
+  }
+  co_return attributes;
+}
+
+}  // namespace tandemfs

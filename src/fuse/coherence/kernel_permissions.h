@@ -1,0 +1,69 @@
+#pragma once
+
+// The mode, the owner and the ACLs in the kernel's inodes. See journal/kernel-permissions.md.
+//
+// The kernel discards a LOOKUP or GETATTR reply if the inode's attr_version has advanced since the
+// request, and then checks permissions with what it had. A reply with another mode or owner
+// therefore waits until the kernel is known to have them.
+//
+// To set them, a helper thread calls statx. Its GETATTR is answered with the kernel's own cached
+// attributes, read after the request has arrived, and the new permissions. attr_version makes that
+// a compare-and-swap, which takes no kernel lock and cannot change the size. Once it has succeeded,
+// the kernel discards the replies to all earlier LOOKUP and GETATTR requests.
+
+#include <fuse_lowlevel.h>
+
+#include <map>
+
+#include "fs/coherence/permission_subscriber.h"
+#include "fuse/coherence/kernel_size.h"
+
+namespace tandemfs {
+
+class KernelPermissions final : public KernelPermissionCache {
+ public:
+  // `find_size` returns null unless the node is an open regular file.
+  KernelPermissions(FileSystem& file_system, const NodeTable& nodes, SizeChannel& channel,
+                    std::function<KernelSize*(NodeId)> find_size);
+
+  std::vector<InodeId> list_inodes() const override;
+  Task<> update_owner(InodeId inode, uint64_t skipped_id) override;
+
+  // Precedes the reply to a LOOKUP or GETATTR of `thread_id`. Returns when the kernel has the
+  // permissions of `attributes`, or later ones. Returns whether it has waited. Fails with EIO if
+  // the kernel may keep other permissions.
+  Task<Result<bool>> prepare_reply(pid_t thread_id, NodeId id, const Attributes& attributes);
+  // Precedes the reply to a GETXATTR of an ACL, and keeps the kernel from caching it. A cached ACL
+  // has no timeout, and a paused node could not invalidate it.
+  Task<> prepare_acl_reply(pid_t thread_id, NodeId id);
+
+  bool is_helper_request(pid_t thread_id, NodeId id) const;
+  // Serves a GETATTR for which is_helper_request is true. Replies if and only if it succeeds.
+  Task<Status> serve_helper_request(fuse_req_t request, NodeId id);
+
+ private:
+  struct Attempt;
+  struct Update {
+    std::shared_ptr<Attempt> attempt;
+    Event is_finished;
+    bool has_failed = false;
+  };
+
+  std::shared_ptr<Update> start_update(NodeId id);
+  Task<> run_update(NodeId id, std::shared_ptr<Update> update);
+  // Fails with EAGAIN if another attempt is needed.
+  Task<Status> run_attempt(NodeId id, Update& update);
+  Task<Status> run_helper(NodeId id, std::shared_ptr<Attempt> attempt);
+  // Whether the node exists, and its ReplyPermissions::get_version returns `version`.
+  bool has_version(NodeId id, uint32_t version) const;
+
+  FileSystem& file_system_;
+  const NodeTable& nodes_;
+  SizeChannel& channel_;
+  std::function<KernelSize*(NodeId)> find_size_;
+  std::map<NodeId, std::shared_ptr<Update>> updates_;
+  TaskScope tasks_;
+  std::unique_ptr<PermissionSubscriber> subscriber_;
+};
+
+}  // namespace tandemfs

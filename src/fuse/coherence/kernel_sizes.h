@@ -1,0 +1,53 @@
+#pragma once
+
+// The KernelSize of each open file of a mount, and the size bounds of its other nodes.
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "fuse/coherence/kernel_permissions.h"
+#include "fuse/coherence/kernel_size.h"
+
+namespace tandemfs {
+
+class KernelSizes {
+ public:
+  KernelSizes(FileSystem& file_system, const NodeTable& nodes, Notifier& notifier,
+              ConnectionState& connection)
+      : file_system_(file_system),
+        nodes_(nodes),
+        notifier_(notifier),
+        connection_(connection),
+        permissions_(file_system, nodes, channel_, std::bind_front(&KernelSizes::find_size, this)) {
+  }
+
+  SizeChannel& get_channel() { return channel_; }
+  KernelPermissions& get_permissions() { return permissions_; }
+
+  // These two follow the change of KernelNode::open_count.
+  KernelSize& record_open(NodeId node);
+  void record_release(NodeId node, uint64_t handle);
+  // Requires that `node` is open.
+  KernelSize& get_size(NodeId node) { return *sizes_.at(node); }
+
+  // The kernel may take `attributes` from a reply.
+  void record_reply(NodeId node, const Attributes& attributes);
+  // Serves GETATTR. Only that of lseek has a handle, and its caller holds i_rwsem.
+  Task<Result<Attributes>> get_attributes(pid_t thread_id, NodeId node, bool has_handle);
+  // Serves SETATTR. The reply must follow without a suspension.
+  Task<Result<Attributes>> set_attributes(const Credentials& caller, NodeId node,
+                                          AttributeChanges changes);
+
+ private:
+  Task<Result<Attributes>> read_reply_attributes(NodeId node);
+  KernelSize* find_size(NodeId node);
+
+  FileSystem& file_system_;
+  const NodeTable& nodes_;
+  Notifier& notifier_;
+  ConnectionState& connection_;
+  SizeChannel channel_;
+  boost::unordered_flat_map<NodeId, std::unique_ptr<KernelSize>> sizes_;
+  KernelPermissions permissions_;
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,75 @@
+#include "fuse/handlers/space_handlers.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "format/inode_pages.h"
+#include "fuse/handlers/conversions.h"
+#include "fuse/handlers/file_handlers.h"
+#include "fuse/handlers/killed_caller.h"
+
+namespace tandemfs {
+namespace {
+
+// Most blocks of a long range are allocated first, which changes neither the content nor the size.
+// The call itself then skips them, or meets the same error.
+Task<Status> run_killable_allocation(FileSystem& file_system, fuse_req_t request, InodeId inode,
+                                     int mode, uint64_t offset, uint64_t length, OpenFile file) {
+  constexpr uint64_t kStepBytes = 32 * kMebibyte;
+  const Credentials caller = get_credentials(request);
+  const uint64_t end_offset = offset + length;
+  const bool allocates_blocks =
+      (mode & ~(FALLOC_FL_KEEP_SIZE | FALLOC_FL_ZERO_RANGE)) == 0 && end_offset <= kMaxFileBytes;
+  for (uint64_t next = offset; allocates_blocks && end_offset - next > kStepBytes;
+       next += kStepBytes) {
+    if (!co_await file_system.allocate_range(caller, inode, FALLOC_FL_KEEP_SIZE, next, kStepBytes,
+                                             file)) {
+      break;
+    }
+    if (is_caller_killed(request)) {
+      co_return make_error(EINTR);
+    }
+  }
+  co_return co_await file_system.allocate_range(caller, inode, mode, offset, length, file);
+}
+
+Task<Status> allocate_range(FuseAdapter& adapter, fuse_req_t request, NodeId node, int mode,
+                            uint64_t offset, uint64_t length, OpenFile file) {
+  KernelSize& kernel_size = adapter.get_kernel_sizes().get_size(node);
+  kernel_size.begin_change();
+  const Status status = co_await run_killable_allocation(
+      adapter.get_file_system(), request, adapter.get_inode(node), mode, offset, length, file);
+  const uint64_t min_size = (mode & FALLOC_FL_KEEP_SIZE) == 0 ? offset + length : 0;
+  if (status) {
+    co_await kernel_size.prepare_allocation_reply(min_size);
+  }
+  kernel_size.end_allocation(status ? std::optional(min_size) : std::nullopt);
+  CO_TRY(status);
+  co_return reply_with_success(request);
+}
+
+// The kernel serves the other values of `whence` itself.
+Task<Status> seek_in_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, uint64_t offset,
+                          int whence) {
+  const uint64_t found_offset = CO_TRY(co_await adapter.get_file_system().seek(
+      adapter.get_inode(node), offset,
+      whence == SEEK_DATA ? SeekTarget::kData : SeekTarget::kHole));
+  fuse_reply_lseek(request, static_cast<off_t>(found_offset));
+  co_return {};
+}
+
+}  // namespace
+
+void add_space_operations(fuse_lowlevel_ops& operations) {
+  operations.fallocate = [](fuse_req_t request, fuse_ino_t node, int mode, off_t offset,
+                            off_t length, fuse_file_info* file) {
+    start_handler(allocate_range, request, node, mode, offset, length,
+                  make_open_file(request, node, *file));
+  };
+  operations.lseek = [](fuse_req_t request, fuse_ino_t node, off_t offset, int whence,
+                        fuse_file_info*) {
+    start_handler(seek_in_file, request, node, offset, whence);
+  };
+}
+
+}  // namespace tandemfs

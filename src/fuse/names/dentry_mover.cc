@@ -1,0 +1,255 @@
+#include "fuse/names/dentry_mover.h"
+
+#include <fcntl.h>
+#include <linux/openat2.h>
+#include <sys/mount.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <span>
+
+#include "base/counter.h"
+#include "fuse/mount/mount.h"
+#include "fuse/process/blocking_call.h"
+#include "fuse/process/thread_files.h"
+
+namespace tandemfs {
+namespace {
+
+constexpr Duration kHelperPollInterval = std::chrono::milliseconds(1);
+
+std::counting_semaphore<> helper_thread_slots(kMaxMountPointCount);
+
+Counter lookup_move_count("fuse.dentries_moved_by_lookup");
+Counter rename_move_count("fuse.dentries_moved_by_rename");
+
+// Never leaves the mount, where a rename would take effect, but fails with EXDEV.
+Result<FileDescriptor> open_parent(const FileDescriptor& root, std::span<const std::string> path) {
+  FileDescriptor directory(fcntl(root.get(), F_DUPFD_CLOEXEC, 0));
+  for (; path.size() > 1; path = path.subspan(1)) {
+    FileDescriptor child = resolve_path(directory, path.front(), RESOLVE_NO_XDEV);
+    if (!child) {
+      return make_error(errno);
+    }
+    directory = std::move(child);
+  }
+  return directory;
+}
+
+int look_up_name(const FileDescriptor& directory, const std::string& name) {
+  return FileDescriptor(openat(directory.get(), name.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC))
+             ? 0
+             : errno;
+}
+
+}  // namespace
+
+Status DentryMover::run_helper(const MountRoot& mount_root, const HelperCalls& calls) {
+  calls.state->thread_id = gettid();
+  const FileDescriptor root = mount_root.open_root();
+  Status status = make_system_calls(root, calls);
+  if (!status && status.error().code == EXDEV) {
+    // A detached copy of the mount has no mounts below it.
+    const FileDescriptor copy(
+        open_tree(root.get(), "", AT_EMPTY_PATH | OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
+    status = make_system_calls(copy, calls);
+  }
+  return status;
+}
+
+Status DentryMover::make_system_calls(const FileDescriptor& root, const HelperCalls& calls) {
+  if (!root) {
+    return make_error(ENODEV);
+  }
+  const auto& [method, old_path, new_path, state] = calls;
+  state->phase = Phase::kOldParent;
+  const FileDescriptor old_parent = TRY(open_parent(root, old_path));
+  state->phase = Phase::kNewParent;
+  const FileDescriptor new_parent = TRY(open_parent(root, new_path));
+  state->phase = Phase::kLastComponent;
+  int error = 0;
+  if (method == Method::kLookUpOldName) {
+    error = look_up_name(old_parent, old_path.back());
+  } else if (method == Method::kLookUpNewName) {
+    error = look_up_name(new_parent, new_path.back());
+  } else if (renameat2(old_parent.get(), old_path.back().c_str(), new_parent.get(),
+                       new_path.back().c_str(),
+                       method == Method::kExchange ? RENAME_EXCHANGE : 0) != 0) {
+    error = errno;
+  }
+  state->phase = Phase::kFinished;
+  return error == 0 ? Status() : make_error(error);
+}
+
+Task<Status> DentryMover::run_move(Move move) {
+  while (active_) {
+    co_await move_finished_.wait();
+  }
+  const KernelNode* node = nodes_.find_node(move.node);
+  if (node == nullptr) {
+    co_return make_error(ENOENT);
+  }
+  const KernelNode* const parent = nodes_.find_node(node->parent);
+  ActiveMove active{move, {parent != nullptr ? parent->inode : InodeId(), node->name, node->inode}};
+  std::vector<std::string> old_path;
+  while (move.method != Method::kLookUpNewName && node->id != kRootNodeId) {
+    active.old_nodes.insert(active.old_nodes.begin(), node->id);
+    old_path.insert(old_path.begin(), node->name);
+    node = nodes_.find_node(node->parent);
+    if (node == nullptr || old_path.size() == NodeTable::kMaxDepth) {
+      co_return make_error(ENOENT);
+    }
+  }
+  std::vector<std::string> new_path;
+  std::ranges::transform(move.new_path, std::back_inserter(new_path), &PathComponent::name);
+  active_ = std::move(active);
+  Status status = *co_await run_blocking_call(
+      helper_thread_slots, Instant::max(),
+      std::bind_front(run_helper, root_,
+                      HelperCalls{move.method, old_path, new_path, active_->helper}));
+  if (active_->is_already_hashed) {
+    status = {};
+  }
+  // A revalidation holds no lock, so a local rename may have overtaken the helper.
+  node = nodes_.find_node(move.node);
+  if (status && active_->lookup_parent != 0 && node != nullptr &&
+      std::pair(node->parent, node->name) == active_->entry_at_lookup) {
+    lookup_move_count.add();
+    record_move({active_->lookup_parent, new_path.back()});
+  }
+  active_.reset();
+  move_finished_.notify_all();
+  co_return status;
+}
+
+bool DentryMover::is_helper_blocked() const {
+  const std::string status = read_thread_file(active_->helper->thread_id, "status");
+  return find_status_value(status, "State").starts_with('D') &&
+         active_->helper->phase != Phase::kFinished;
+}
+
+bool DentryMover::is_helper(pid_t thread_id) const {
+  return active_ && thread_id == active_->helper->thread_id;
+}
+
+bool DentryMover::is_leaving_parent(NodeId node, uint64_t parent_number) const {
+  if (!active_ || active_->move.new_path.empty() || active_->move.vacated_entry) {
+    return false;
+  }
+  const Move& move = active_->move;
+  return (node == move.node && move.new_path.back().parent.number != parent_number) ||
+         (node == move.replaced_node && move.method == Method::kExchange &&
+          active_->source.parent.number != parent_number);
+}
+
+std::vector<std::string> DentryMover::list_changing_names() const {
+  if (!active_ || active_->move.new_path.empty()) {
+    return {};
+  }
+  return {active_->source.name, active_->move.new_path.back().name};
+}
+
+bool DentryMover::is_rehash(EntryName entry) const {
+  const KernelNode* const node = nodes_.find_node(active_->move.node);
+  return node != nullptr && node->get_entry_name() == entry && node->is_hashed() &&
+         !node->is_retired;
+}
+
+Result<NodeId> DentryMover::select_node(EntryName entry) const {
+  const Phase phase = active_->helper->phase;
+  if (phase == Phase::kLastComponent) {
+    return select_last_node(entry);
+  }
+  if (phase == Phase::kNewParent) {
+    const NodeId id = nodes_.find_hashed_directory(entry);
+    return id != 0 && is_in_new_path(entry, nodes_.get_node(id).inode) ? id : 0;
+  }
+  for (const NodeId id : active_->old_nodes) {
+    const KernelNode* const node = nodes_.find_node(id);
+    if (node != nullptr && node->get_entry_name() == entry) {
+      return select_old_node(*node);
+    }
+  }
+  return make_error(EINTR);
+}
+
+// Returning `node` unhashes another dentry of its name, and detaches the mounts below that.
+Result<NodeId> DentryMover::select_old_node(const KernelNode& node) const {
+  const NodeId hashed = nodes_.find_hashed_directory(node.get_entry_name());
+  if (hashed != 0 && hashed != node.id &&
+      (active_->move.method == Method::kLookUpOldName ||
+       hashed == nodes_.find_primary_node(node.inode))) {
+    return make_error(EINTR);
+  }
+  return node.id;
+}
+
+Result<NodeId> DentryMover::select_last_node(EntryName entry) const {
+  const Move& move = active_->move;
+  const KernelNode* const node = nodes_.find_node(move.node);
+  if (node == nullptr || node->parent == 0) {
+    return make_error(EINTR);
+  }
+  if (move.vacated_entry &&
+      node->get_entry_name() != EntryName{entry.parent, move.vacated_entry->name}) {
+    return make_error(EINTR);
+  }
+  const bool is_source = entry == node->get_entry_name();
+  if (move.method == Method::kLookUpOldName) {
+    return make_error(is_source && !node->is_superseded ? ENOENT : EINTR);
+  }
+  if (is_source && move.method != Method::kLookUpNewName) {
+    return select_old_node(*node);
+  }
+  const NodeId hashed = nodes_.find_hashed_directory(entry);
+  if (!is_in_new_path(entry, node->inode) || (hashed != 0 && hashed != move.replaced_node &&
+                                              nodes_.get_node(hashed).inode != node->inode)) {
+    return make_error(EINTR);
+  }
+  if (move.method == Method::kLookUpNewName) {
+    return move.node;
+  }
+  if (move.method == Method::kExchange && hashed == move.replaced_node) {
+    return hashed;
+  }
+  return make_error(move.method == Method::kRename ? ENOENT : EINTR);
+}
+
+bool DentryMover::is_in_new_path(EntryName entry, InodeId inode) const {
+  const PathComponent component{nodes_.get_node(entry.parent).inode, std::string(entry.name),
+                                inode};
+  return std::ranges::count(active_->move.new_path, component) != 0;
+}
+
+void DentryMover::record_reply(EntryName entry, NodeId node) {
+  if (active_->move.method == Method::kLookUpNewName && node == active_->move.node) {
+    active_->lookup_parent = entry.parent;
+    active_->entry_at_lookup = {nodes_.get_node(node).parent, nodes_.get_node(node).name};
+  }
+}
+
+// The kernel has held both parents' i_rwsem since the lookups, which have checked the move.
+void DentryMover::record_rename(EntryName source, EntryName target) {
+  rename_move_count.add();
+  if (active_->move.method == Method::kExchange) {
+    nodes_.move_node(active_->move.replaced_node, source);
+  }
+  record_move(target);
+}
+
+void DentryMover::record_move(EntryName target) {
+  nodes_.move_node(active_->move.node, target);
+  if (active_->move.is_retired) {
+    nodes_.retire_node(active_->move.node);
+  }
+}
+
+// A blocked helper has not moved the dentry yet, and may be waiting for this lookup.
+Task<> DentryMover::wait_for_result(InodeId inode) {
+  while (active_ && active_->lookup_parent != 0 && active_->source.inode == inode &&
+         !is_helper_blocked()) {
+    co_await move_finished_.wait_for(kHelperPollInterval);
+  }
+}
+
+}  // namespace tandemfs

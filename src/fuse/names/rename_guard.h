@@ -1,0 +1,159 @@
+#pragma once
+
+// The kernel walks to both parents of a rename, looks up the source and the target, and may then
+// fail the call without sending RENAME. The guard finds the lookups after which that error could
+// be wrong, and chooses a reply that makes the kernel send RENAME, so that the volume decides.
+//
+// - EINVAL and ENOTEMPTY follow if a looked-up dentry is an ancestor of the other parent's. If the
+//   volume disagrees, the directory's node is retired, so that it gets a dentry without
+//   descendants. If only the target's lookup reveals the other parent, the call is restarted.
+// - A rename of a directory onto another dentry of itself changes nothing, but the kernel then
+//   treats the target as removed. The target's node is retired too, so that nobody is using it.
+// - EEXIST, EISDIR and ENOTDIR follow from the two lookups together. If the two names may never
+//   have existed at one time, the target is reported as absent. If the call may be an exchange and
+//   both names still exist, the target is reported, or the call restarted if a type has changed.
+//
+// Each lookup of a path walk follows a permission check, which sends GETATTR. Only a rename's
+// target is looked up directly after another name.
+//
+// The kernel restarts a call after one ESTALE and passes a second to the caller, so this class
+// restarts a call only if no other reply is correct. See journal/fuse-adapter.md.
+
+#include "fs/node/file_system.h"
+#include "fuse/nodes/node_table.h"
+#include "fuse/process/system_call.h"
+#include "fuse/process/thread_map.h"
+
+namespace tandemfs {
+
+class RenameGuard {
+ public:
+  // What the kernel looked up for a RENAME. A node is 0 if it is absent or unknown.
+  struct RenameLookups {
+    NodeId source = 0;
+    NodeId target = 0;
+    bool has_regular_files = false;
+  };
+
+  RenameGuard(FileSystem& file_system, NodeTable& nodes)
+      : file_system_(file_system), nodes_(nodes) {}
+
+  // Every lookup calls these in order. `inode` is nullopt if the name is absent. The first two fail
+  // with the error that must replace the reply.
+  Status begin_lookup(pid_t thread_id, EntryName entry);
+  Task<Status> check_lookup(pid_t thread_id, std::optional<InodeId> inode);
+  // rename(x, x) looks one name up twice. If `inode` or the result of its first lookup is a
+  // directory, returns the node of the first, whatever has happened to it since. The call then
+  // succeeds without a change. Otherwise returns 0. Precedes check_lookup, which that node has
+  // passed.
+  Task<NodeId> find_repeated_node(pid_t thread_id, InodeId inode);
+  // Whether the lookup of `entry` may be of a rename's target, and have found the source's `inode`,
+  // which has lost the source's name. With one node for both, the call would succeed without
+  // RENAME.
+  Task<bool> may_be_moved_source(pid_t thread_id, EntryName entry, InodeId inode);
+  void record_reply(pid_t thread_id, NodeId node, const Attributes& attributes);
+
+  // Call these two before record_other_request. The first returns 0 if the node is unknown.
+  NodeId find_looked_up_node(pid_t thread_id, EntryName entry) const;
+  RenameLookups get_rename_lookups(pid_t thread_id, EntryName source, EntryName target) const;
+  void record_other_request(pid_t thread_id) { histories_.erase(thread_id); }
+  // Another request than a lookup has been answered with ESTALE. A RENAME names its target's
+  // parent.
+  void record_restart(pid_t thread_id, NodeId target_parent = 0);
+  // A CREATE has been answered with ESTALE because `entry` had the symbolic link `inode`. Takes
+  // over one reference.
+  void record_restarted_create(pid_t thread_id, EntryName entry, InodeId inode);
+  // A CREATE with `mode` is about to be answered with ESTALE, because `entry` needs truncation.
+  Task<> record_restarted_truncation(const Credentials& caller, EntryName entry, uint32_t mode);
+  // For a lookup that has found no entry in `directory`. Creates the file if the lookup is of that
+  // call, which cannot be restarted again, and otherwise fails with ENOENT. A later call with equal
+  // registers is indistinguishable, so the file that the CREATE found must never be returned.
+  Task<Result<Attributes>> create_for_restarted_truncation(Credentials caller, InodeId directory,
+                                                           std::string_view name);
+  // For a lookup that has failed. Returns that inode if the lookup is the restarted call's of that
+  // entry. ENOENT would cause a second CREATE, which could not be restarted.
+  std::shared_ptr<const InodeId> find_inode_of_restarted_create(pid_t thread_id);
+  // Follows each GETATTR of a directory.
+  void record_permission_check(pid_t thread_id);
+  // Follows each READLINK.
+  void record_symbolic_link(pid_t thread_id);
+  bool is_restarted(pid_t thread_id) const;
+  // Whether the paths of `call` may have "..", or a symbolic link that might.
+  bool may_walk_to_parent(pid_t thread_id, const SystemCall& call) const;
+
+  // Brackets a RENAME between two directories, during which the kernel starts no other.
+  void set_move_in_progress(bool is_in_progress) { is_move_in_progress_ = is_in_progress; }
+
+ private:
+  struct Lookup {
+    NodeId parent = 0;
+    std::string name;
+    NodeId node = 0;  // 0 if the lookup failed.
+    InodeId inode;
+    uint32_t mode = 0;
+    int64_t change_time_ns = 0;
+    uint64_t number = 0;  // Its position among the mount's lookups.
+
+    EntryName get_entry_name() const { return {parent, name}; }
+  };
+
+  struct RestartedCreate {
+    NodeId parent = 0;
+    std::string name;
+    std::shared_ptr<const InodeId> inode;  // Referenced.
+    // A call can fail without a further request, so these limit what counts as the same call.
+    std::string registers;
+    Instant expiry;
+    int lookup_count = 0;
+    uint32_t mode =
+        0;  // Of the file that a lookup must create, which becomes `inode`. Otherwise 0.
+    uint32_t umask = 0;
+  };
+
+  // A thread's latest lookups. A system call that sends only lookups has no visible end, so they
+  // may belong to earlier calls.
+  struct History {
+    Lookup current;
+    Lookup previous;
+    NodeId second_previous_node = 0;
+    bool is_repeated = false;           // `current` has been requested twice in a row.
+    NodeId repeated_node = 0;           // The earlier reply, if is_repeated.
+    bool has_permission_check = false;  // Since `current`.
+    bool is_rename_target = false;      // `current` is, and `previous` is the source.
+    // No permission check has preceded `current`, so the node's previous process may have answered
+    // the lookup of a rename's source.
+    bool has_unknown_start = false;
+    bool has_unknown_previous = false;  // The same, but a repetition of `current` keeps it.
+    bool is_restarted = false;
+    bool may_restart = true;
+    bool has_symbolic_link = false;
+    // ESTALE has only failed a revalidation, so the fresh lookup that follows needs it again.
+    bool is_restart_pending = false;
+    // The source and the target's parent of a rename that was restarted for their ancestry.
+    NodeId restarted_source = 0;
+    NodeId restarted_parent = 0;
+    RestartedCreate restarted_create;
+  };
+
+  Task<Status> check_history(pid_t thread_id, History history, std::optional<InodeId> inode);
+  // Returns the error that restarts the call of the thread's current lookup.
+  tl::unexpected<Error> restart_lookup(pid_t thread_id);
+  Task<bool> is_stale_ancestor(NodeId ancestor, NodeId descendant);
+  Task<> retire_if_stale_ancestor(pid_t thread_id, const History& history, InodeId directory);
+  Task<Status> check_source_ancestry(pid_t thread_id, const History& history);
+  Task<Status> check_source_change(pid_t thread_id, const History& history, InodeId inode);
+  Task<Status> check_unknown_source(pid_t thread_id, const History& history, InodeId inode);
+  Task<bool> have_coexisted(const History& history, InodeId inode);
+  std::shared_ptr<const InodeId> adopt_reference(InodeId inode);
+  Task<bool> has_changed(const Lookup& lookup);
+  Task<Result<Attributes>> repeat_lookup(const Lookup& lookup);
+  Task<Result<bool>> are_lookups_consistent(const History& history, InodeId inode);
+
+  FileSystem& file_system_;
+  NodeTable& nodes_;
+  ThreadMap<History> histories_;
+  uint64_t lookup_count_ = 0;
+  bool is_move_in_progress_ = false;
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,87 @@
+#include "fuse/names/walk_barrier.h"
+
+#include <algorithm>
+
+#include "fuse/process/thread_files.h"
+
+namespace tandemfs {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::microseconds(100);
+// A thread that gets no processor, or waits in another FUSE mount, must not block the rename.
+constexpr Duration kThreadTimeout = std::chrono::seconds(2);
+// Far more CPU time than a thread needs from a reply to its next use of a dentry. A virtual machine
+// can count the time for which its processor is descheduled.
+constexpr uint64_t kMaxStepTimeNs = 200'000'000;
+
+uint64_t read_cpu_time_ns(pid_t thread_id) {
+  return std::strtoull(read_thread_file(thread_id, "schedstat").c_str(), nullptr, 10);
+}
+
+bool is_runnable_or_in_request(pid_t thread_id) {
+  return find_status_value(read_thread_file(thread_id, "status"), "State").starts_with('R') ||
+         read_thread_file(thread_id, "stack").find(" fuse_") != std::string::npos;
+}
+
+}  // namespace
+
+Task<> WalkBarrier::enter_directory(pid_t thread_id, NodeId directory) {
+  // The rename can wait for a helper thread.
+  while (closed_directories_.contains(directory) && !is_own_thread(thread_id)) {
+    co_await directories_opened_.wait();
+  }
+  directories_[thread_id] = directory;
+}
+
+Task<Status> WalkBarrier::run_rename(pid_t thread_id, Parents parents, Task<Status> handler) {
+  closed_directories_.insert(parents.begin(), parents.end());
+  co_await wait_for_threads(parents);
+  const Status status = co_await handler;
+  open_after_rename(thread_id, parents);
+  co_return status;
+}
+
+void WalkBarrier::record_resumed_rename(pid_t thread_id, Parents parents) {
+  closed_directories_.insert(parents.begin(), parents.end());
+  open_after_rename(thread_id, parents);
+}
+
+// The kernel moves the dentries when the caller runs again.
+void WalkBarrier::open_after_rename(pid_t thread_id, Parents parents) {
+  directories_[thread_id] = parents.front();
+  tasks_.spawn(open_directories(parents));
+}
+
+Task<> WalkBarrier::wait_for_threads(Parents parents) {
+  const auto is_in_parent = [&](pid_t thread_id) {
+    const auto found = directories_.find(thread_id);
+    return found != directories_.end() && std::ranges::count(parents, found->second) != 0;
+  };
+  std::vector<std::pair<pid_t, uint64_t>>
+      threads;  // With the CPU time at which the step has ended.
+  for (const auto& [thread_id, directory] : directories_) {
+    if (is_in_parent(thread_id) && !is_own_thread(thread_id)) {
+      threads.emplace_back(thread_id, read_cpu_time_ns(thread_id) + kMaxStepTimeNs);
+    }
+  }
+  const Instant deadline = get_time() + kThreadTimeout;
+  for (const auto& [thread_id, end_time_ns] : threads) {
+    while (is_in_parent(thread_id) && is_runnable_or_in_request(thread_id) &&
+           read_cpu_time_ns(thread_id) < end_time_ns && get_time() < deadline) {
+      co_await sleep_for(kPollInterval);
+    }
+    if (is_in_parent(thread_id)) {
+      leave_directory(thread_id);
+    }
+  }
+}
+
+Task<> WalkBarrier::open_directories(Parents parents) {
+  co_await wait_for_threads(parents);
+  for (const NodeId parent : parents) {
+    closed_directories_.erase(closed_directories_.find(parent));
+  }
+  directories_opened_.notify_all();
+}
+
+}  // namespace tandemfs

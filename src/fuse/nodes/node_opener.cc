@@ -1,0 +1,56 @@
+#include "fuse/nodes/node_opener.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <boost/container/flat_set.hpp>
+#include <boost/scope_exit.hpp>
+#include <mutex>
+
+namespace tandemfs {
+namespace {
+
+struct OpeningThreads {
+  std::mutex mutex;
+  boost::container::flat_set<pid_t> ids;
+};
+
+// It is never destroyed, because a detached helper thread can outlive main.
+OpeningThreads& get_opening_threads() {
+  static OpeningThreads& threads = *new OpeningThreads();
+  return threads;
+}
+
+FileDescriptor open_root_directory(const FileDescriptor& root_path) {
+  OpeningThreads& threads = get_opening_threads();
+  {
+    const std::scoped_lock lock(threads.mutex);
+    threads.ids.insert(gettid());
+  }
+  BOOST_SCOPE_EXIT_ALL(&) {
+    const std::scoped_lock lock(threads.mutex);
+    threads.ids.erase(gettid());
+  };
+  return FileDescriptor(openat(root_path.get(), ".", O_DIRECTORY | O_CLOEXEC));
+}
+
+}  // namespace
+
+FileDescriptor open_by_node_id(const MountRoot& root, NodeId id) {
+  FileDescriptor root_path = root.open_root();
+  if (id == kRootNodeId) {
+    return root_path;
+  }
+  return open_node(open_root_directory(root_path), id);
+}
+
+bool is_opening_root(pid_t thread_id, NodeId node) {
+  if (node != kRootNodeId) {
+    return false;
+  }
+  OpeningThreads& threads = get_opening_threads();
+  const std::scoped_lock lock(threads.mutex);
+  return threads.ids.contains(thread_id);
+}
+
+}  // namespace tandemfs

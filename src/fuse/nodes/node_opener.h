@@ -1,0 +1,21 @@
+#pragma once
+
+// Opens a kernel inode of the daemon's own mount by its file handle, which needs no name and takes
+// no kernel lock.
+//
+// open_by_handle_at needs an open directory of the mount, and the kernel checks the root's
+// permissions for that open. The node's capabilities pass the check under any mode, so its requests
+// are answered without the root's cluster lock, whose holder may be stalled.
+
+#include "fuse/nodes/mount_root.h"
+#include "fuse/nodes/node_table.h"
+
+namespace tandemfs {
+
+// Returns an O_PATH descriptor, or an empty one. Sends requests.
+FileDescriptor open_by_node_id(const MountRoot& root, NodeId id);
+
+// Whether a request of `thread_id` for `node` belongs to the open of the root in open_by_node_id.
+bool is_opening_root(pid_t thread_id, NodeId node);
+
+}  // namespace tandemfs

@@ -1,0 +1,337 @@
+#include "fuse/nodes/node_table.h"
+
+#include <algorithm>
+#include <boost/range/iterator_range_core.hpp>
+
+#include "base/check.h"
+#include "base/counter.h"
+
+namespace tandemfs {
+namespace {
+
+// A thread can be preempted between taking a dentry and sending its LOOKUP.
+constexpr auto kRevalidationDelay = std::chrono::milliseconds(200);
+// Of one shared node. The kernel drops further dentries only when it is short of memory.
+constexpr size_t kMaxOtherEntryCount = 16;
+
+Counter removed_node_count("fuse.removed_nodes");
+
+}  // namespace
+
+NodeTable::NodeTable(InodeId root, NodeId first_id) : next_id_(first_id) {
+  nodes_.insert({.id = kRootNodeId, .inode = root});
+}
+
+void NodeTable::restore_nodes(std::span<const KernelNode> nodes, NodeId next_id) {
+  next_id_ = next_id;
+  for (const KernelNode& node : nodes) {
+    if (node.parent != 0) {
+      for (const NodeId id : find_nodes_of_entry(node.get_entry_name())) {
+        get_node(id).is_superseded = get_node(id).is_retired = true;
+      }
+    }
+    nodes_.insert(node);
+  }
+  for (const KernelNode& node : nodes) {
+    adjust_child_count(node.parent, 1);
+  }
+}
+
+const KernelNode* NodeTable::find_node(NodeId id) const {
+  const auto node = nodes_.find(id);
+  return node == nodes_.end() ? nullptr : &*node;
+}
+
+const KernelNode& NodeTable::get_node(NodeId id) const {
+  const KernelNode* node = find_node(id);
+  CHECK(node != nullptr);
+  return *node;
+}
+
+const KernelNode* NodeTable::find_node(EntryName entry, InodeId inode) const {
+  const auto [begin, end] = nodes_.get<ByName>().equal_range(entry);
+  const auto found = std::find_if(
+      begin, end, [&](const KernelNode& node) { return node.inode == inode && !node.is_retired; });
+  return found == end ? nullptr : &*found;
+}
+
+const KernelNode* NodeTable::find_node(EntryName entry, InodeId inode, Reuse reuse) const {
+  if (reuse == Reuse::kOldestOfInode) {
+    const std::vector<NodeId> ids = find_nodes_of_inode(inode);
+    return ids.empty() ? nullptr : find_node(std::ranges::min(ids));
+  }
+  return reuse == Reuse::kSameEntry ? find_node(entry, inode) : nullptr;
+}
+
+NodeTable::EntrySet NodeTable::list_other_entries(NodeId id) const {
+  const auto found = other_entries_.find(id);
+  return found == other_entries_.end() ? EntrySet() : found->second;
+}
+
+uint32_t NodeTable::get_kernel_link_count(NodeId id, uint32_t link_count) const {
+  constexpr uint32_t kSharedNodeLinkCount = 65000;
+  return link_count != 0 && is_shared(id) ? kSharedNodeLinkCount : link_count;
+}
+
+InodeId NodeTable::find_inode(EntryName entry) const {
+  const auto [begin, end] = nodes_.get<ByName>().equal_range(entry);
+  const auto found = std::find_if_not(begin, end, std::mem_fn(&KernelNode::is_superseded));
+  return found == end ? InodeId() : found->inode;
+}
+
+bool NodeTable::is_ancestor(NodeId ancestor, NodeId descendant) const {
+  const KernelNode* node = find_node(descendant);
+  for (size_t depth = 0; node != nullptr && depth < kMaxDepth; ++depth) {
+    if (node->id == ancestor) {
+      return true;
+    }
+    node = find_node(node->dentry_parent);
+  }
+  return false;
+}
+
+void NodeTable::set_dentry_parent(NodeId id, NodeId parent) {
+  if (const KernelNode* node = find_node(id)) {
+    node->dentry_parent = parent;
+  }
+}
+
+void NodeTable::retire_node(NodeId id) {
+  if (const KernelNode* node = find_node(id)) {
+    node->is_retired = true;
+  }
+}
+
+bool NodeTable::is_reattachable(NodeId id) const {
+  const KernelNode* const node = find_node(id);
+  return node != nullptr && !node->is_retired && !node->is_superseded &&
+         find_node(node->parent) == nullptr && find_node(node->dentry_parent) == nullptr;
+}
+
+// Moves such a node of `inode` to `entry` and returns it, or returns null.
+const KernelNode* NodeTable::reattach_node(EntryName entry, InodeId inode) {
+  for (const NodeId id : find_nodes_of_inode(inode)) {
+    if (const KernelNode& node = get_node(id); node.name == entry.name && is_reattachable(id)) {
+      set_entry_names({id}, entry);
+      return &node;
+    }
+  }
+  return nullptr;
+}
+
+void NodeTable::share_node(const KernelNode& node, EntryName entry) {
+  EntrySet& entries = other_entries_[node.id];
+  entries.erase({entry.parent, std::string(entry.name)});
+  if (node.parent != 0 && entries.size() < kMaxOtherEntryCount) {
+    entries.emplace(node.parent, node.name);
+  }
+  set_entry_names({node.id}, entry);
+}
+
+const KernelNode& NodeTable::add_lookup(EntryName entry, InodeId inode, Reuse reuse) {
+  const KernelNode* existing = find_node(entry, inode, reuse);
+  if (existing == nullptr && reuse == Reuse::kSameEntry) {
+    existing = reattach_node(entry, inode);
+  } else if (existing != nullptr && existing->get_entry_name() != entry) {
+    share_node(*existing, entry);
+  }
+  for (const KernelNode& node :
+       boost::make_iterator_range(nodes_.get<ByName>().equal_range(entry))) {
+    node.is_superseded = &node != existing;
+  }
+  if (existing != nullptr) {
+    auto& by_use = nodes_.get<ByUse>();
+    by_use.relocate(by_use.end(), by_use.iterator_to(*existing));
+    ++existing->lookup_count;
+    existing->is_unhashed = false;
+    return *existing;
+  }
+  adjust_child_count(entry.parent, 1);
+  const KernelNode& node = *nodes_
+                                .insert({.id = next_id_++,
+                                         .inode = inode,
+                                         .parent = entry.parent,
+                                         .name = std::string(entry.name),
+                                         .lookup_count = 1,
+                                         .dentry_parent = entry.parent})
+                                .first;
+  if (on_node_named) {
+    on_node_named(node);
+  }
+  return node;
+}
+
+void NodeTable::forget_lookups(NodeId id, uint64_t count) {
+  const KernelNode& node = get_node(id);
+  CHECK(node.lookup_count >= count);
+  node.lookup_count -= count;
+  if (node.lookup_count == 0 && id != kRootNodeId) {
+    removed_node_count.add();
+    adjust_child_count(node.parent, -1);
+    other_entries_.erase(id);
+    nodes_.erase(nodes_.iterator_to(node));
+  }
+}
+
+void NodeTable::mark_unhashed(EntryName entry) {
+  for (const KernelNode& node :
+       boost::make_iterator_range(nodes_.get<ByName>().equal_range(entry))) {
+    node.is_unhashed = true;
+  }
+}
+
+bool NodeTable::has_hashed_dentry(EntryName entry) const {
+  const auto [begin, end] = nodes_.get<ByName>().equal_range(entry);
+  return std::any_of(begin, end, std::mem_fn(&KernelNode::is_hashed));
+}
+
+NodeId NodeTable::find_hashed_directory(EntryName entry) const {
+  const auto [begin, end] = nodes_.get<ByName>().equal_range(entry);
+  const auto found = std::find_if(begin, end, [](const KernelNode& node) {
+    return node.inode.is_directory && node.is_hashed();
+  });
+  return found == end ? 0 : found->id;
+}
+
+std::vector<NodeId> NodeTable::find_revalidated_directories(EntryName entry,
+                                                            Clock::time_point start_time,
+                                                            pid_t thread_id) const {
+  std::vector<NodeId> ids;
+  if (const NodeId id = find_hashed_directory(entry); id != 0) {
+    ids.push_back(id);
+  }
+  for (const FormerName& former : former_names_) {
+    if (former.end_time + kRevalidationDelay < start_time) {
+      break;
+    }
+    if (EntryName{former.parent, former.name} == entry && find_node(former.node) != nullptr &&
+        (thread_id == 0 || thread_id != former.renaming_thread_id)) {
+      ids.push_back(former.node);
+    }
+  }
+  return ids;
+}
+
+void NodeTable::record_renaming_thread(pid_t thread_id, Clock::time_point start_time) {
+  for (FormerName& former : former_names_) {
+    if (former.end_time < start_time) {
+      break;
+    }
+    former.renaming_thread_id = thread_id;
+  }
+}
+
+// The oldest has the mounts and the working directories from before a move.
+NodeId NodeTable::find_primary_node(InodeId directory) const {
+  std::vector<NodeId> ids = find_nodes_of_inode(directory);
+  std::erase_if(ids, [&](NodeId id) { return get_node(id).parent == 0 && id != kRootNodeId; });
+  return ids.empty() ? 0 : std::ranges::min(ids);
+}
+
+void NodeTable::remove_entry(EntryName entry, std::span<const NodeId> excluded) {
+  set_entry_names(find_affected_nodes(entry, excluded), {});
+}
+
+void NodeTable::move_entry(EntryName source, EntryName target, std::span<const NodeId> excluded) {
+  const std::vector<NodeId> moved = find_affected_nodes(source, excluded);
+  remove_entry(target, excluded);
+  set_entry_names(moved, target);
+}
+
+void NodeTable::move_node(NodeId id, EntryName entry) {
+  if (find_node(id) == nullptr || get_node(id).parent == 0) {
+    return;
+  }
+  get_node(id).is_superseded = false;
+  set_entry_names({id}, entry);
+  for (const KernelNode& node :
+       boost::make_iterator_range(nodes_.get<ByName>().equal_range(entry))) {
+    node.is_superseded = node.is_retired = node.is_unhashed = node.id != id;
+  }
+}
+
+void NodeTable::exchange_entries(EntryName first, EntryName second,
+                                 std::span<const NodeId> excluded) {
+  const std::vector<NodeId> first_nodes = find_affected_nodes(first, excluded);
+  set_entry_names(find_affected_nodes(second, excluded), first);
+  set_entry_names(first_nodes, second);
+}
+
+void NodeTable::append_nodes_of_inode(InodeId inode, std::vector<NodeId>& output) const {
+  for (const KernelNode& node :
+       boost::make_iterator_range(nodes_.get<ByInode>().equal_range(inode.number))) {
+    if (node.inode == inode) {
+      output.push_back(node.id);
+    }
+  }
+}
+
+std::vector<NodeId> NodeTable::find_nodes_of_inode(InodeId inode) const {
+  std::vector<NodeId> ids;
+  append_nodes_of_inode(inode, ids);
+  return ids;
+}
+
+bool NodeTable::has_lost_name(const KernelNode& node) const {
+  const auto [begin, end] = nodes_.get<ByName>().equal_range(node.get_entry_name());
+  return (node.inode.is_directory && !node.is_hashed()) ||
+         std::any_of(begin, end, [&](const KernelNode& other) {
+           return other.inode != node.inode && other.is_hashed();
+         });
+}
+
+const KernelNode& NodeTable::rotate_oldest_node() {
+  auto& by_use = nodes_.get<ByUse>();
+  by_use.relocate(by_use.end(), by_use.begin());
+  return by_use.back();
+}
+
+std::vector<NodeId> NodeTable::find_nodes_of_entry(EntryName entry) const {
+  std::vector<NodeId> ids;
+  for (const KernelNode& node :
+       boost::make_iterator_range(nodes_.get<ByName>().equal_range(entry))) {
+    ids.push_back(node.id);
+  }
+  return ids;
+}
+
+std::vector<NodeId> NodeTable::find_affected_nodes(EntryName entry,
+                                                   std::span<const NodeId> excluded) const {
+  std::vector<NodeId> ids = find_nodes_of_entry(entry);
+  std::erase_if(ids, [&](NodeId id) { return std::ranges::count(excluded, id) != 0; });
+  return ids;
+}
+
+void NodeTable::set_entry_names(const std::vector<NodeId>& ids, EntryName entry) {
+  for (const NodeId id : ids) {
+    adjust_child_count(get_node(id).parent, -1);
+    adjust_child_count(entry.parent, 1);
+    nodes_.modify(nodes_.find(id), [&](KernelNode& node) {
+      if (node.inode.is_directory && entry.parent != 0 && entry != node.get_entry_name()) {
+        former_names_.push_front({id, node.parent, node.name, Clock::now()});
+      }
+      if (node.inode.is_directory && entry.parent != 0 && entry.parent != node.parent) {
+        // Its dentry may have stayed behind. The kernel would have to move it during a lookup,
+        // which can fail with ESTALE or ELOOP.
+        node.is_retired = node.is_retired || node.is_superseded;
+      }
+      if (entry.parent != 0 && !node.is_superseded) {
+        node.dentry_parent = entry.parent;
+      }
+      node.parent = entry.parent;
+      node.name = entry.name;
+    });
+    if (on_node_named) {
+      on_node_named(get_node(id));
+    }
+  }
+}
+
+void NodeTable::adjust_child_count(NodeId parent, int difference) {
+  // The kernel may forget a directory before its children.
+  if (const KernelNode* node = find_node(parent)) {
+    node->child_count += difference;
+  }
+}
+
+}  // namespace tandemfs

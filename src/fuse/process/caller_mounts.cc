@@ -1,0 +1,37 @@
+#include "fuse/process/caller_mounts.h"
+
+#include <unistd.h>
+
+#include <set>
+
+#include "fuse/process/mount_table.h"
+#include "fuse/process/thread_files.h"
+
+namespace tandemfs {
+namespace {
+
+bool is_root_directory_unchanged(pid_t thread_id) {
+  char path[2];
+  const FileDescriptor link = open_thread_file(thread_id, "root", O_PATH | O_NOFOLLOW);
+  return readlinkat(link.get(), "", path, sizeof(path)) == 1;
+}
+
+}  // namespace
+
+bool has_single_uncovered_mount(pid_t thread_id, dev_t device) {
+  // The table omits mounts outside a chroot, and a user namespace permits detaching mounts.
+  if (!is_root_directory_unchanged(thread_id) || !is_in_own_user_namespace(thread_id)) {
+    return false;
+  }
+  std::set<int> mount_ids;
+  std::set<int> parent_ids;
+  for (const MountEntry& mount : read_mount_table(thread_id)) {
+    parent_ids.insert(mount.parent_id);
+    if (mount.device == device) {
+      mount_ids.insert(mount.id);
+    }
+  }
+  return mount_ids.size() == 1 && !parent_ids.contains(*mount_ids.begin());
+}
+
+}  // namespace tandemfs

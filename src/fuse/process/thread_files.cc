@@ -1,0 +1,133 @@
+#include "fuse/process/thread_files.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <sstream>
+
+#include "runtime/wait.h"
+
+namespace tandemfs {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::microseconds(100);
+
+}  // namespace
+
+bool is_own_thread(pid_t thread_id) { return tgkill(getpid(), thread_id, 0) == 0; }
+
+std::optional<std::pair<dev_t, uint64_t>> identify_file(int directory, const std::string& path) {
+  struct statx status{};
+  if (statx(directory, path.c_str(), AT_STATX_DONT_SYNC | AT_EMPTY_PATH, STATX_INO, &status) != 0) {
+    return std::nullopt;
+  }
+  return std::pair(makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino);
+}
+
+FileDescriptor open_thread_file(pid_t thread_id, std::string_view name, int flags) {
+  const std::string path = fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name);
+  return FileDescriptor(open(path.c_str(), flags | O_CLOEXEC));
+}
+
+std::string read_thread_file(const FileDescriptor& file) {
+  std::string content;
+  char buffer[4096];
+  for (ssize_t byte_count = sizeof(buffer); file && byte_count == sizeof(buffer);) {
+    byte_count = pread(file.get(), buffer, sizeof(buffer), std::ssize(content));
+    content.append(buffer, std::max<ssize_t>(byte_count, 0));
+  }
+  return content;
+}
+
+std::string read_thread_file(pid_t thread_id, std::string_view name) {
+  return read_thread_file(open_thread_file(thread_id, name));
+}
+
+std::string read_thread_table(pid_t thread_id, std::string_view name) {
+  const FileDescriptor file = open_thread_file(thread_id, name);
+  std::string content;
+  char buffer[4096];
+  ssize_t byte_count = 0;
+  while ((byte_count = read(file.get(), buffer, sizeof(buffer))) > 0) {
+    content.append(buffer, byte_count);
+  }
+  return byte_count == 0 ? content : "";
+}
+
+std::optional<uint64_t> find_file_position(pid_t thread_id, uint32_t descriptor) {
+  std::istringstream text(read_thread_file(thread_id, fmt::format("fdinfo/{}", descriptor)));
+  std::string key;
+  uint64_t position = 0;
+  return text >> key >> position && key == "pos:" ? std::optional(position) : std::nullopt;
+}
+
+bool is_in_own_user_namespace(pid_t thread_id) {
+  struct stat own{};
+  struct stat other{};
+  return stat("/proc/self/ns/user", &own) == 0 &&
+         fstat(open_thread_file(thread_id, "ns/user").get(), &other) == 0 &&
+         own.st_ino == other.st_ino;
+}
+
+std::string_view find_status_value(std::string_view status, std::string_view key) {
+  const std::string prefix = fmt::format("\n{}:\t", key);
+  const size_t index = status.find(prefix);
+  status.remove_prefix(index == std::string_view::npos ? status.size() : index + prefix.size());
+  return status.substr(0, status.find('\n'));
+}
+
+uint64_t parse_effective_capabilities(std::string_view status) {
+  return std::strtoull(std::string(find_status_value(status, "CapEff")).c_str(), nullptr, 16);
+}
+
+// Unlike "stat" and "syscall", these two files take no lock that a thread holds during a request.
+Task<bool> wait_until_thread_sleeps(pid_t thread_id) {
+  // Far more CPU time than a thread needs to send a request or to apply a reply.
+  constexpr uint64_t kMaxRunTimeNs = 5'000'000;
+  if (!open_thread_file(getpid(), "schedstat")) {
+    co_return false;
+  }
+  const auto read_cpu_time_ns = [=] {
+    return std::strtoull(read_thread_file(thread_id, "schedstat").c_str(), nullptr, 10);
+  };
+  const auto read_sleep_count = [=]() -> std::optional<std::string> {
+    const std::string status = read_thread_file(thread_id, "status");
+    if (!find_status_value(status, "State").starts_with('R')) {
+      return std::nullopt;
+    }
+    return std::string(find_status_value(status, "voluntary_ctxt_switches"));
+  };
+  const std::optional<std::string> sleep_count = read_sleep_count();
+  const uint64_t end_time_ns = read_cpu_time_ns() + kMaxRunTimeNs;
+  while (sleep_count && read_sleep_count() == sleep_count && read_cpu_time_ns() < end_time_ns) {
+    co_await sleep_for(kPollInterval);
+  }
+  co_return true;
+}
+
+Task<std::string> wait_for_system_call_text(pid_t thread_id) {
+  while (true) {
+    if (std::string text = read_thread_file(thread_id, "syscall"); text != kRunningThreadText) {
+      co_return text;
+    }
+    co_await sleep_for(kPollInterval);
+  }
+}
+
+std::optional<SystemCallRegisters> parse_system_call_registers(const std::string& text) {
+  char* position = nullptr;
+  SystemCallRegisters registers{std::strtoll(text.c_str(), &position, 10)};
+  for (uint64_t& argument : registers.arguments) {
+    argument = std::strtoull(position, &position, 16);
+  }
+  const uint64_t stack_pointer = std::strtoull(position, &position, 16);
+  const uint64_t program_counter = std::strtoull(position, &position, 16);
+  registers.is_32_bit = std::max(stack_pointer, program_counter) <= UINT32_MAX;
+  return program_counter != 0 ? std::optional(registers) : std::nullopt;
+}
+
+}  // namespace tandemfs
