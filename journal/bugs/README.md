@@ -233,6 +233,8 @@ search `tests/` for `_BUG(` and its number. `ctest` reports one as skipped when 
 | 213 | [A paused lock server's old heartbeat made the power fence run](213-paused-lock-server-hides-final-heartbeat.md) |
 | 214 | [After a refused mount, the power fence ran for an unmounted node](214-refused-mount-hides-final-heartbeat.md) |
 | 215 | [Two nodes that truncate and map one file stall for seconds](215-two-truncating-nodes-stall.md) |
+| 220 | [After a block server's clock was ahead, an older image was accepted](220-repeated-boot-id-hides-older-image.md) |
+| 221 | [A host that had served a refused image then refused the current one](221-current-image-refused-after-older-one.md) |
 
 ## Leads
 

@@ -11,6 +11,9 @@ namespace {
 
 Counter refused_connection_counter("block.server.refused_connections");
 
+// About a second, so that the wall clock soon passes a boot id that it has only just missed.
+constexpr uint64_t kMaxBootIdStep = uint64_t{1} << 30;
+
 Task<Result<bool>> negotiate_within_timeout(Stream& stream, nbd::Export served_export,
                                             Duration timeout) {
   co_return (co_await run_with_timeout(nbd::negotiate_as_server(stream, served_export), timeout))
@@ -25,9 +28,13 @@ Result<std::unique_ptr<BlockServer>> BlockServer::create(BlockDevice& device,
   // The wall clock keeps boot ids rising if the store is lost, and the store if the clock steps.
   const uint64_t previous_boot_id = TRY(fence_store.load_boot_id());
   const uint64_t wall_time_ns = std::max<int64_t>(get_wall_time_ns(), 0);
-  const uint64_t boot_id = std::max(wall_time_ns, previous_boot_id + 1);
+  // With a fixed step, a restored copy would repeat the id of the boot that followed the copy.
+  const uint64_t boot_id = wall_time_ns > previous_boot_id
+                               ? wall_time_ns
+                               : previous_boot_id + 1 + generate_random() % kMaxBootIdStep;
   TRY(fence_store.save_boot_id(boot_id));
-  return std::unique_ptr<BlockServer>(new BlockServer(device, fence_store, boot_id, settings));
+  return std::unique_ptr<BlockServer>(
+      new BlockServer(device, fence_store, boot_id, std::move(settings)));
 }
 
 Task<> BlockServer::serve_listener(Listener& listener) {

@@ -17,13 +17,15 @@ struct BlockServerSettings {
   // Of authenticated connections. Room for two connections from each registration slot, and as many
   // again that linger.
   uint32_t max_connection_count = 4 * kRegistrationSlotCount;
+  // Optional. Called once, on any thread, before the first client can write.
+  std::function<void()> on_first_fence;
 };
 
 // One boot of the block server. It must outlive the tasks that it returns.
 class BlockServer {
  public:
-  // Selects and saves the boot id. Needs a current scheduler, for the wall clock. `fence_store`
-  // must outlive the server.
+  // Selects and saves the boot id. Needs a current scheduler, for the wall clock and a random
+  // number. `fence_store` must outlive the server.
   static Result<std::unique_ptr<BlockServer>> create(BlockDevice& device, FenceStore& fence_store,
                                                      BlockServerSettings settings = {});
 
@@ -50,7 +52,10 @@ class BlockServer {
  private:
   BlockServer(BlockDevice& device, const FenceStore& fence_store, uint64_t boot_id,
               BlockServerSettings settings)
-      : device_(device), fence_store_(fence_store), settings_(settings), registry_(boot_id) {}
+      : device_(device),
+        fence_store_(fence_store),
+        settings_(std::move(settings)),
+        registry_(boot_id, settings_.on_first_fence) {}
 
   BlockDevice& device_;
   const FenceStore& fence_store_;

@@ -143,8 +143,8 @@ class ThreadedImageServer final : public ImageServer {
     }
     const Scheduler::Activation wall_clock_source(threads_.front()->get_loop());
     server_ = TRY(BlockServer::create(threads_.front()->get_device(), *fence_store_,
-                                      {.flush_latency = options.flush_latency}));
-    update_boot_id_file(boot_id_path_, server_->get_boot_id());
+                                      {.flush_latency = options.flush_latency,
+                                       .on_first_fence = [this] { record_first_use(); }}));
     if (!boot_id_path_.empty()) {
       progress_thread_ = std::jthread(std::bind_front(&ThreadedImageServer::record_progress, this),
                                       options.progress_interval);
@@ -183,7 +183,7 @@ class ThreadedImageServer final : public ImageServer {
       // The increment tells the final state from a copy that was made while the server ran.
       const uint64_t final_boot_id = server_->get_boot_id() + progress_count_ + 1;
       TRY(ownership_->release(final_boot_id));
-      update_boot_id_file(boot_id_path_, final_boot_id);
+      record_boot_id_if_used(final_boot_id);
     }
     return {};
   }
@@ -234,6 +234,19 @@ class ThreadedImageServer final : public ImageServer {
     return {};
   }
 
+  // Lock servers write nothing to an image that they refuse. Recording that boot would make the
+  // current image look like an earlier copy.
+  void record_first_use() {
+    update_boot_id_file(boot_id_path_, server_->get_boot_id());
+    is_image_used_ = true;
+  }
+
+  void record_boot_id_if_used(uint64_t boot_id) const {
+    if (is_image_used_) {
+      update_boot_id_file(boot_id_path_, boot_id);
+    }
+  }
+
   void record_progress(const std::stop_token& stop_token, Duration interval) {
     std::mutex mutex;
     std::unique_lock lock(mutex);
@@ -242,7 +255,7 @@ class ThreadedImageServer final : public ImageServer {
                                     [&] { return stop_token.stop_requested(); })) {
       const uint64_t boot_id = server_->get_boot_id() + ++progress_count_;
       if (const Status status = ownership_->save_run_progress(boot_id)) {
-        update_boot_id_file(boot_id_path_, boot_id);
+        record_boot_id_if_used(boot_id);
       } else {
         spdlog::warn("cannot advance the boot id: {}", status.error().to_string());
       }
@@ -279,6 +292,7 @@ class ThreadedImageServer final : public ImageServer {
   std::unique_ptr<File> image_;
   std::unique_ptr<VolumeOwnership> ownership_;  // Null if the image holds no volume.
   std::filesystem::path boot_id_path_;
+  std::atomic<bool> is_image_used_ = false;  // Whether a client may have written in this boot.
   std::unique_ptr<FenceStore> fence_store_;
   std::unique_ptr<File> log_;
   std::vector<std::unique_ptr<ServerThread>> threads_;  // The store's threads post to their loops.

@@ -85,6 +85,9 @@ Task<Result<Registration>> WriteRegistry::fence(uint64_t slot) {
   if (slot >= kRegistrationSlotCount) {
     co_return make_error(EINVAL);
   }
+  if (on_first_fence_) {
+    std::call_once(first_fence_flag_, on_first_fence_);
+  }
   Registration next{.boot_id = boot_id_, .slot = static_cast<uint32_t>(slot)};
   {
     const std::lock_guard lock(mutex_);

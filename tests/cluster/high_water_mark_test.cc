@@ -4,6 +4,7 @@
 
 #include <boost/scope_exit.hpp>
 
+#include "block/storage/volume_ownership.h"
 #include "known_bugs/fault_fixture.h"
 
 namespace tandemfs {
@@ -80,6 +81,33 @@ TEST_F(HighWaterMarkTest, OlderImageIsRefusedUntilTheCurrentOneReturns) {
   replace_image(get_directory() / "current.img");
   restart_processes();
   EXPECT_EQ(read_file(message_path), "body");
+}
+
+TEST_F(HighWaterMarkTest, HostThatHasServedARefusedImageAcceptsTheCurrentOne) {
+  start_after_backup(1);
+  stop_cluster();
+  copy_file(get_image_path(), get_directory() / "current.img");
+  replace_image(backup_path);
+  expect_refused_start();
+  copy_file(get_directory() / "current.img", get_image_path());
+  restart_processes();
+  EXPECT_EQ(read_file(message_path), "body");
+}
+
+TEST_F(HighWaterMarkTest, OlderImageIsRefusedAfterABootWithAFutureClock) {
+  constexpr uint64_t kFutureBootId = uint64_t{1} << 62;
+  start_cluster({.node_count = 1, .lock_server_count = 1, .volume_size = "256M"});
+  stop_cluster();
+  {
+    const auto image = open_file(get_image_path(), FileAccess::kReadWrite).value();
+    ASSERT_TRUE(VolumeOwnership::acquire(*image).value()->release(kFutureBootId));
+  }
+  copy_file(get_image_path(), backup_path);
+  restart_processes();
+  write_file(message_path, "body");
+  stop_cluster();
+  replace_image(backup_path);
+  expect_refused_start();
 }
 
 TEST_F(HighWaterMarkTest, OlderImageIsRefusedAfterACrashOfAllProcesses) {

@@ -269,7 +269,8 @@ TEST_F(ImageServerTest, BootIdExceedsTheSavedOneAndInvalidatesRegistrations) {
   server.reset();
   start_server();
   Writer writer = connect_writer();
-  EXPECT_EQ(writer.get_client().get_boot_id(), 9000000000000000002);
+  EXPECT_GT(old_registration.boot_id, 9000000000000000000);
+  EXPECT_GT(writer.get_client().get_boot_id(), old_registration.boot_id);
   EXPECT_EQ(get_error_code(writer.run(writer.get_client().register_writer(old_registration))),
             ESTALE);
 }
@@ -302,6 +303,7 @@ TEST_F(ImageServerTest, CopyOfARunningServersImageIsRefusedAfterItsStop) {
   options.boot_id_path = directory.get_path("boot-id");
   options.durability_mode = DurabilityMode::kGroupSync;
   start_server();
+  connect_writer();
   const Bytes old_content = read_file(image_path, 0, kReservedAreaEnd);
   require_value(server->stop());
   server.reset();
@@ -314,6 +316,7 @@ TEST_F(ImageServerTest, CopyOfARunningServersImageIsRefusedAfterItsCrash) {
   options.durability_mode = DurabilityMode::kGroupSync;
   options.progress_interval = std::chrono::milliseconds(1);
   start_server();
+  connect_writer();
   const Bytes old_content = read_file(image_path, 0, kReservedAreaEnd);
   // The copy may already hold the id of the first update.
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::minutes(1);
@@ -335,6 +338,7 @@ TEST_F(ImageServerTest, CopyOfARunningServersImageIsRefusedAfterItsCrash) {
 TEST_F(ImageServerTest, CopyWithoutAnOwnerRecordIsRefused) {
   options.boot_id_path = directory.get_path("boot-id");
   start_server();
+  connect_writer();
   require_value(server->stop());
   server.reset();
   overwrite_image(kReservedAreaBegin, Bytes(kReservedAreaEnd - kReservedAreaBegin));
