@@ -36,6 +36,10 @@ Task<> write_fragments(ClientSession& session, Handle file) {
                                    2 * kFragmentsPerRead * kBlockBytes);
     }
   }
+  // Freeing 200 extents takes several transactions.
+  if (session.random.draw_chance(0.3)) {
+    co_await session.client.truncate(file, session.random.draw_below(4 * kBlockBytes));
+  }
 }
 
 // Over existing data, a long enough series of writes moves to new blocks.
