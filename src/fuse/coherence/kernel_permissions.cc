@@ -6,10 +6,10 @@
 #include <csignal>
 
 #include "base/counter.h"
-#include "fuse/handlers/conversions.h"
 #include "fuse/nodes/node_opener.h"
 #include "fuse/process/blocking_call.h"
 #include "fuse/process/thread_files.h"
+#include "fuse/protocol/conversions.h"
 
 namespace tandemfs {
 namespace {

@@ -71,7 +71,7 @@ Credentials get_credentials(fuse_req_t request) {
                      .thread_id = static_cast<uint32_t>(thread_id),
                      .read_protected_regular = read_protected_regular};
   caller.on_change_journaled = [request](const JournaledChange& change) {
-    get_adapter(request).get_connection().record_change(request, change);
+    get_context(request).connection.record_change(request, change);
   };
   caller.has_supplementary_group = [=](uint32_t gid) -> std::optional<bool> {
     if (const auto privileges = read_privileges(thread_id, uid)) {

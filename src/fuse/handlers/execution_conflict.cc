@@ -2,7 +2,7 @@
 
 #include <unistd.h>
 
-#include "fuse/handlers/conversions.h"
+#include "fuse/protocol/conversions.h"
 
 namespace tandemfs {
 namespace {
@@ -30,14 +30,14 @@ std::optional<Access> find_conflict(const NodeTable& nodes, NodeId node, int acc
 
 }  // namespace
 
-Task<Status> check_execution_conflict(FuseAdapter& adapter, NodeId node, int open_flags) {
+Task<Status> check_execution_conflict(MountContext& context, NodeId node, int open_flags) {
   const int access_mask = get_access_mask(open_flags) & kConflictMask;
   if (access_mask == 0) {
     co_return {};
   }
-  while (const auto conflict = find_conflict(adapter.get_nodes(), node, access_mask)) {
-    co_await adapter.get_kernel_pages().wait_for_release(node, conflict->handle);
-    if (const KernelNode* other = adapter.get_nodes().find_node(conflict->node);
+  while (const auto conflict = find_conflict(context.nodes, node, access_mask)) {
+    co_await context.kernel_pages.wait_for_release(node, conflict->handle);
+    if (const KernelNode* other = context.nodes.find_node(conflict->node);
         other != nullptr && other->access_masks.contains(conflict->handle)) {
       co_return make_error(ETXTBSY);
     }

@@ -6,52 +6,53 @@
 
 #include "fs/coherence/file_locks.h"
 #include "fuse/coherence/direct_write.h"
-#include "fuse/handlers/conversions.h"
+#include "fuse/handlers/credentials.h"
 #include "fuse/handlers/execution_conflict.h"
 #include "fuse/handlers/lock_handlers.h"
 #include "fuse/handlers/request.h"
 #include "fuse/process/read_buffer.h"
 #include "fuse/process/thread_files.h"
+#include "fuse/protocol/conversions.h"
 
 namespace tandemfs {
 namespace {
 
-LostFileLocks& get_lost_locks(FuseAdapter& adapter) {
-  return adapter.get_file_system().get_file_locks().get_lost_locks();
+LostFileLocks& get_lost_locks(MountContext& context) {
+  return context.file_system.get_file_locks().get_lost_locks();
 }
 
-fuse_file_info make_direct_io_file(FuseAdapter& adapter) {
+fuse_file_info make_direct_io_file(MountContext& context) {
   fuse_file_info file{};
-  file.fh = adapter.get_file_system().get_file_locks().create_handle();
+  file.fh = context.file_system.get_file_locks().create_handle();
   file.direct_io = 1;
   return file;
 }
 
-KernelSize& record_open(FuseAdapter& adapter, NodeId node, int open_flags, uint64_t handle) {
-  record_access(adapter.get_nodes().get_node(node), open_flags, handle);
-  adapter.get_kernel_pages().record_open(node);
-  return adapter.get_kernel_sizes().record_open(node);
+KernelSize& record_open(MountContext& context, NodeId node, int open_flags, uint64_t handle) {
+  record_access(context.nodes.get_node(node), open_flags, handle);
+  context.kernel_pages.record_open(node);
+  return context.kernel_sizes.record_open(node);
 }
 
-void record_release(FuseAdapter& adapter, NodeId node, uint64_t handle) {
-  adapter.get_nodes().get_node(node).access_masks.erase(handle);
-  adapter.get_kernel_pages().record_release(node);
-  adapter.get_kernel_sizes().record_release(node, handle);
-  adapter.get_cache_invalidator().record_release(adapter.get_nodes().get_node(node));
+void record_release(MountContext& context, NodeId node, uint64_t handle) {
+  context.nodes.get_node(node).access_masks.erase(handle);
+  context.kernel_pages.record_release(node);
+  context.kernel_sizes.record_release(node, handle);
+  context.invalidator.record_release(context.nodes.get_node(node));
 }
 
-Task<Status> open_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, int open_flags) {
-  FileSystem& file_system = adapter.get_file_system();
+Task<Status> open_file(MountContext& context, fuse_req_t request, NodeId node, int open_flags) {
+  FileSystem& file_system = context.file_system;
   const Credentials caller = get_credentials(request);
-  const InodeId inode = adapter.get_inode(node);
+  const InodeId inode = context.get_inode(node);
   CO_TRY(co_await file_system.check_access(caller, inode, get_access_mask(open_flags)));
-  CO_TRY(co_await check_execution_conflict(adapter, node, open_flags));
-  const fuse_file_info file = make_direct_io_file(adapter);
-  KernelSize& kernel_size = record_open(adapter, node, open_flags, file.fh);
+  CO_TRY(co_await check_execution_conflict(context, node, open_flags));
+  const fuse_file_info file = make_direct_io_file(context);
+  KernelSize& kernel_size = record_open(context, node, open_flags, file.fh);
   bool is_open = false;
   BOOST_SCOPE_EXIT_ALL(&) {
     if (!is_open) {
-      record_release(adapter, node, file.fh);
+      record_release(context, node, file.fh);
     }
   };
   co_await kernel_size.verify_size();
@@ -59,21 +60,21 @@ Task<Status> open_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, in
   co_return {};
 }
 
-Task<Status> read_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, uint64_t offset,
+Task<Status> read_file(MountContext& context, fuse_req_t request, NodeId node, uint64_t offset,
                        size_t length, Writer reader) {
   const Bytes data =
-      CO_TRY(co_await adapter.get_file_system().read(adapter.get_inode(node), offset, length));
-  const bool has_lost_lock = get_lost_locks(adapter).contains_handle(reader.file.handle);
+      CO_TRY(co_await context.file_system.read(context.get_inode(node), offset, length));
+  const bool has_lost_lock = get_lost_locks(context).contains_handle(reader.file.handle);
   if (!data.empty()) {
-    co_await adapter.get_kernel_sizes().get_size(node).raise_size(offset + data.size());
+    co_await context.kernel_sizes.get_size(node).raise_size(offset + data.size());
   }
   // A former holder believes that its lock excludes writers. Another process may share its handle.
   if (has_lost_lock) {
-    CO_TRY(co_await get_lost_locks(adapter).check_call(reader));
+    CO_TRY(co_await get_lost_locks(context).check_call(reader));
   }
-  if (!adapter.are_read_buffers_pinned()) {
-    CO_TRY(co_await fill_read_buffer({get_thread_id(request), adapter.get_device_number(),
-                                      adapter.get_inode(node).number, offset},
+  if (!context.are_read_buffers_pinned) {
+    CO_TRY(co_await fill_read_buffer({get_thread_id(request), context.get_device_number(),
+                                      context.get_inode(node).number, offset},
                                      data));
   }
   fuse_reply_buf(request, reinterpret_cast<const char*>(data.data()), data.size());
@@ -92,15 +93,14 @@ Task<bool> may_be_in_page_fault(pid_t thread_id) {
                  : text.empty() || text.starts_with("-1 ");
 }
 
-Task<Status> read_pages(FuseAdapter& adapter, fuse_req_t request, NodeId node, uint64_t offset,
+Task<Status> read_pages(MountContext& context, fuse_req_t request, NodeId node, uint64_t offset,
                         size_t length, uint64_t handle) {
-  KernelPages& pages = adapter.get_kernel_pages();
+  KernelPages& pages = context.kernel_pages;
   const KernelPages::FillId fill_id = pages.begin_fill(handle);
   BOOST_SCOPE_EXIT_ALL(&) { pages.end_fill(fill_id); };
   const Bytes data = CO_TRY(co_await pages.read_pages(node, offset, length));
-  if (data.size() < length &&
-      !co_await adapter.get_kernel_sizes().get_size(node).prepare_short_fill(
-          offset + data.size(), *pages.find_cache(node))) {
+  if (data.size() < length && !co_await context.kernel_sizes.get_size(node).prepare_short_fill(
+                                  offset + data.size(), *pages.find_cache(node))) {
     // The kernel would serve zeros as data. It repeats a failed readahead one page at a time. Only
     // a mapping is entitled to the zeros in the last page.
     const bool is_last_page = !data.empty() && std::cmp_equal(length, getpagesize());
@@ -112,41 +112,41 @@ Task<Status> read_pages(FuseAdapter& adapter, fuse_req_t request, NodeId node, u
   co_return {};
 }
 
-Task<Result<WriteResult>> run_limited_write(FuseAdapter& adapter, KernelSize& kernel_size,
+Task<Result<WriteResult>> run_limited_write(MountContext& context, KernelSize& kernel_size,
                                             DirectWrite write, Bytes data) {
-  WriteLimiter& limiter = adapter.get_write_limiter();
+  WriteLimiter& limiter = context.write_limiter;
   CO_TRY(co_await limiter.begin_write(data, kernel_size.is_write_call_awaited));
   BOOST_SCOPE_EXIT_ALL(&) { limiter.end_write(data.size()); };
   write.data = data;
-  co_return co_await run_direct_write(adapter.get_file_system(), kernel_size, write);
+  co_return co_await run_direct_write(context.file_system, kernel_size, write);
 }
 
-Task<Status> write_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, uint64_t offset,
+Task<Status> write_file(MountContext& context, fuse_req_t request, NodeId node, uint64_t offset,
                         Bytes data, int open_flags, OpenFile file) {
-  KernelSize& kernel_size = adapter.get_kernel_sizes().get_size(node);
+  KernelSize& kernel_size = context.kernel_sizes.get_size(node);
   const DirectWrite write{.caller = get_credentials(request),
                           .thread_id = get_thread_id(request),
-                          .inode = adapter.get_inode(node),
+                          .inode = context.get_inode(node),
                           .file = file,
                           .has_append_flag = (open_flags & O_APPEND) != 0,
                           .offset = offset};
   kernel_size.begin_change();
   Result<WriteResult> result =
-      co_await run_limited_write(adapter, kernel_size, write, std::move(data));
+      co_await run_limited_write(context, kernel_size, write, std::move(data));
   kernel_size.end_write(file.handle, offset, result);
   const WriteResult written = CO_TRY(std::move(result));
   fuse_reply_write(request, written.byte_count);
   co_return {};
 }
 
-Task<Status> sync_inode(FuseAdapter& adapter, fuse_req_t request, InodeId inode) {
-  CO_TRY(co_await adapter.get_file_system().sync(inode));
+Task<Status> sync_inode(MountContext& context, fuse_req_t request, InodeId inode) {
+  CO_TRY(co_await context.file_system.sync(inode));
   co_return reply_with_success(request);
 }
 
-Task<Status> release_locks(FuseAdapter& adapter, fuse_req_t request, InodeId inode,
+Task<Status> release_locks(MountContext& context, fuse_req_t request, InodeId inode,
                            uint64_t handle) {
-  CO_TRY(co_await adapter.get_file_system().get_file_locks().release_handle(inode, handle));
+  CO_TRY(co_await context.file_system.get_file_locks().release_handle(inode, handle));
   co_return reply_with_success(request);
 }
 
@@ -155,7 +155,7 @@ Task<Status> release_locks(FuseAdapter& adapter, fuse_req_t request, InodeId ino
 OpenFile make_open_file(fuse_req_t request, NodeId node, const fuse_file_info& file) {
   return {.handle = file.fh,
           .lock_owner = file.lock_owner,
-          .kernel_inode_id = get_adapter(request).get_nodes().get_node(node).get_kernel_inode_id()};
+          .kernel_inode_id = get_context(request).nodes.get_node(node).get_kernel_inode_id()};
 }
 
 void add_file_operations(fuse_lowlevel_ops& operations) {
@@ -163,11 +163,11 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
     start_handler(open_file, request, node, file->flags);
   };
   operations.release = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
-    FuseAdapter& adapter = get_adapter(request);
-    record_release(adapter, node, file->fh);
-    const InodeId inode = adapter.get_inode(node);
-    get_lost_locks(adapter).erase_page_reader(inode, file->fh);
-    if (adapter.get_file_system().get_file_locks().has_lock_state(inode)) {
+    MountContext& context = get_context(request);
+    record_release(context, node, file->fh);
+    const InodeId inode = context.get_inode(node);
+    get_lost_locks(context).erase_page_reader(inode, file->fh);
+    if (context.file_system.get_file_locks().has_lock_state(inode)) {
       start_handler(release_locks, request, inode, file->fh);
     } else {
       fuse_reply_err(request, 0);
@@ -176,8 +176,8 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.read = [](fuse_req_t request, fuse_ino_t node, size_t length, off_t offset,
                        fuse_file_info* file) {
     // Only direct reads carry a lock owner.
-    if (FuseAdapter& adapter = get_adapter(request); file->lock_owner == 0) {
-      get_lost_locks(adapter).record_page_read(adapter.get_inode(node), get_writer(request, *file));
+    if (MountContext& context = get_context(request); file->lock_owner == 0) {
+      get_lost_locks(context).record_page_read(context.get_inode(node), get_writer(request, *file));
       start_handler(read_pages, request, node, offset, length, file->fh);
     } else {
       start_handler(read_file, request, node, offset, length, get_writer(request, *file));
@@ -190,38 +190,26 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
                   make_open_file(request, node, *file));
   };
   operations.fsync = [](fuse_req_t request, fuse_ino_t node, int, fuse_file_info*) {
-    start_handler(sync_inode, request, get_adapter(request).get_inode(node));
+    start_handler(sync_inode, request, get_context(request).get_inode(node));
   };
   operations.retrieve_reply = [](fuse_req_t request, void*, fuse_ino_t, off_t, fuse_bufvec*) {
-    get_adapter(request).get_kernel_pages().record_marker();
+    get_context(request).kernel_pages.record_marker();
     fuse_reply_none(request);
   };
   add_lock_operations(operations);
 }
 
-Task<Status> truncate_by_path(FuseAdapter& adapter, fuse_req_t request, NodeId node,
-                              AttributeChanges changes) {
-  CO_TRY(co_await check_execution_conflict(adapter, node, O_WRONLY));
-  const uint64_t handle = adapter.get_file_system().get_file_locks().create_handle();
-  record_access(adapter.get_nodes().get_node(node), O_WRONLY, handle);
-  const Status status = co_await adapter.set_attributes(request, node, changes);
-  if (const KernelNode* remaining = adapter.get_nodes().find_node(node)) {
-    remaining->access_masks.erase(handle);
-  }
-  co_return status;
+void restore_open_file(MountContext& context, const HandleRecord& file) {
+  record_open(context, file.node, file.open_flags, file.handle);
 }
 
-void restore_open_file(FuseAdapter& adapter, const HandleRecord& file) {
-  record_open(adapter, file.node, file.open_flags, file.handle);
-}
-
-bool reply_with_created_file(FuseAdapter& adapter, fuse_req_t request,
+bool reply_with_created_file(MountContext& context, fuse_req_t request,
                              const fuse_entry_param& entry, int open_flags) {
-  const fuse_file_info file = make_direct_io_file(adapter);
+  const fuse_file_info file = make_direct_io_file(context);
   if (fuse_reply_create(request, &entry, &file) != 0) {
     return false;
   }
-  record_open(adapter, entry.ino, open_flags, file.fh)
+  record_open(context, entry.ino, open_flags, file.fh)
       .record_opening_size(file.fh, entry.attr.st_size);
   return true;
 }

@@ -36,7 +36,7 @@ bool is_caller_killed(fuse_req_t request) {
 }
 
 Task<Status> run_after_stall(fuse_req_t request, Task<Status> handler) {
-  FileSystem& file_system = get_adapter(request).get_file_system();
+  FileSystem& file_system = get_context(request).file_system;
   return file_system.is_stalled() ? wait_and_run_handler(file_system, request, std::move(handler))
                                   : std::move(handler);
 }

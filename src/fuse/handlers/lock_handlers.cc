@@ -23,7 +23,7 @@ FileLockType convert_to_lock_type(bool is_shared, bool is_exclusive) {
 FileLockRequest make_range_request(fuse_req_t request, NodeId node, const fuse_file_info& file,
                                    const struct flock& lock) {
   const auto start = static_cast<uint64_t>(lock.l_start);
-  return {.inode = get_adapter(request).get_inode(node),
+  return {.inode = get_context(request).get_inode(node),
           .handle = file.fh,
           .lock = {.owner = file.lock_owner,
                    .range = {start, lock.l_len == 0 ? ByteRange::kMaxEnd : start + lock.l_len},
@@ -33,9 +33,9 @@ FileLockRequest make_range_request(fuse_req_t request, NodeId node, const fuse_f
           .thread_id = static_cast<uint32_t>(get_thread_id(request))};
 }
 
-Task<Status> test_lock(FuseAdapter& adapter, fuse_req_t request, FileLockRequest lock_request) {
+Task<Status> test_lock(MountContext& context, fuse_req_t request, FileLockRequest lock_request) {
   const std::optional<FileLock> conflict =
-      CO_TRY(co_await adapter.get_file_system().get_file_locks().find_conflict(lock_request));
+      CO_TRY(co_await context.file_system.get_file_locks().find_conflict(lock_request));
   struct flock reply{.l_type = F_UNLCK};
   if (conflict) {
     const auto [start, end] = conflict->range;
@@ -48,7 +48,7 @@ Task<Status> test_lock(FuseAdapter& adapter, fuse_req_t request, FileLockRequest
   co_return {};
 }
 
-Task<Status> set_lock(FuseAdapter& adapter, fuse_req_t request, NodeId node,
+Task<Status> set_lock(MountContext& context, fuse_req_t request, NodeId node,
                       FileLockRequest lock_request, bool is_blocking) {
   // The callback cannot run after the reply, which precedes any further read of the device.
   TaskScope interruption;
@@ -57,22 +57,22 @@ Task<Status> set_lock(FuseAdapter& adapter, fuse_req_t request, NodeId node,
         request, [](fuse_req_t, void* scope) { static_cast<TaskScope*>(scope)->close(); },
         &interruption);
   }
-  CO_TRY(co_await adapter.get_file_system().get_file_locks().set_lock(
+  CO_TRY(co_await context.file_system.get_file_locks().set_lock(
       lock_request, is_blocking ? &interruption : nullptr));
   if (lock_request.lock.type != FileLockType::kUnlocked) {
-    co_await adapter.get_kernel_sizes().get_size(node).prepare_lock_reply();
+    co_await context.kernel_sizes.get_size(node).prepare_lock_reply();
   }
   co_return reply_with_success(request);
 }
 
-Task<Status> close_descriptor(FuseAdapter& adapter, fuse_req_t request, NodeId node,
+Task<Status> close_descriptor(MountContext& context, fuse_req_t request, NodeId node,
                               Writer closer) {
-  const InodeId inode = adapter.get_inode(node);
-  FileLocks& locks = adapter.get_file_system().get_file_locks();
+  const InodeId inode = context.get_inode(node);
+  FileLocks& locks = context.file_system.get_file_locks();
   if (locks.has_lock_state(inode)) {
     CO_TRY(co_await locks.close_descriptor(
         inode, closer,
-        std::bind_front(&KernelPages::wait_for_release, &adapter.get_kernel_pages(), node,
+        std::bind_front(&KernelPages::wait_for_release, &context.kernel_pages, node,
                         closer.file.handle)));
   }
   co_return reply_with_success(request);
@@ -90,9 +90,9 @@ void add_lock_operations(fuse_lowlevel_ops& operations) {
   operations.getlk = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file,
                         struct flock* lock) {
     if (DescriptorInspector::is_inspecting_thread(get_thread_id(request))) {
-      FuseAdapter& adapter = get_adapter(request);
-      adapter.get_file_system().get_file_locks().get_lost_locks().record_description_owner(
-          {adapter.get_inode(node), FileLockKind::kByteRange, file->lock_owner});
+      MountContext& context = get_context(request);
+      context.file_system.get_file_locks().get_lost_locks().record_description_owner(
+          {context.get_inode(node), FileLockKind::kByteRange, file->lock_owner});
       const struct flock reply{.l_type = F_WRLCK, .l_start = static_cast<off_t>(file->fh)};
       fuse_reply_lock(request, &reply);
       return;
@@ -107,7 +107,7 @@ void add_lock_operations(fuse_lowlevel_ops& operations) {
   operations.flock = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file, int operation) {
     const FileLockType type =
         convert_to_lock_type((operation & LOCK_SH) != 0, (operation & LOCK_EX) != 0);
-    const FileLockRequest lock_request{.inode = get_adapter(request).get_inode(node),
+    const FileLockRequest lock_request{.inode = get_context(request).get_inode(node),
                                        .handle = file->fh,
                                        .kind = FileLockKind::kFlock,
                                        .lock = {.owner = file->lock_owner, .type = type},

@@ -8,9 +8,10 @@
 
 #include "base/counter.h"
 #include "fs/inode/permissions.h"
-#include "fuse/handlers/conversions.h"
+#include "fuse/handlers/credentials.h"
 #include "fuse/handlers/request.h"
 #include "fuse/process/caller_mounts.h"
+#include "fuse/protocol/kernel_protocol.h"
 
 namespace tandemfs {
 namespace {
@@ -31,12 +32,11 @@ bool write_reply(int device, const fuse_in_header& request, int error, void* bod
 }
 
 bool is_control_directory(NodeId node) {
-  return (node & RenameChannel::kControlBit) != 0 &&
-         (node & RenameChannel::kControlDirectoryBit) != 0;
+  return (node & kControlNodeBit) != 0 && (node & RenameChannel::kControlDirectoryBit) != 0;
 }
 
 fuse_attr make_control_attributes(const fuse_in_header& request, NodeId node) {
-  return {.ino = node & ~RenameChannel::kControlBit,
+  return {.ino = node & ~kControlNodeBit,
           .mode = is_control_directory(node) ? S_IFDIR | 0111U : S_IFREG | 0222U,
           .nlink = 1,
           .uid = request.uid,
@@ -51,19 +51,19 @@ void reply_with_control_entry(int device, const fuse_in_header& request, NodeId 
   write_reply(device, request, 0, &entry, sizeof(entry));
 }
 
-// Returns a node of `request` that has RenameChannel::kControlBit, or 0.
+// Returns a node of `request` that has kControlNodeBit, or 0.
 NodeId find_control_node(ByteSpan request) {
   ByteReader reader(request);
   const fuse_in_header header = *reader.read_struct<fuse_in_header>();
   NodeId node = header.nodeid;
-  if ((node & RenameChannel::kControlBit) == 0) {
+  if ((node & kControlNodeBit) == 0) {
     if (header.opcode == FUSE_LINK) {
       node = reader.read_struct<fuse_link_in>()->oldnodeid;
     } else if (header.opcode == FUSE_RENAME || header.opcode == FUSE_RENAME2) {
       node = reader.read_struct<fuse_rename_in>()->newdir;  // fuse_rename2_in starts with it too.
     }
   }
-  return (node & RenameChannel::kControlBit) != 0 ? node : 0;
+  return (node & kControlNodeBit) != 0 ? node : 0;
 }
 
 std::string_view get_name(const char (&name)[NAME_MAX + 1]) {
@@ -77,12 +77,12 @@ bool RenameChannel::answer_control_request(int device, ByteSpan request) {
   const fuse_in_header header = *reader.read_struct<fuse_in_header>();
   if (header.opcode == FUSE_LOOKUP) {
     const ByteSpan name = request.subspan(sizeof(header), request.size() - sizeof(header) - 1);
-    if ((header.nodeid & kControlBit) == 0) {
+    if ((header.nodeid & kControlNodeBit) == 0) {
       const bool is_control =
           mount_device_ && std::ranges::equal(name, as_byte_span(kControlDirectoryName));
       if (is_control) {
         reply_with_control_entry(device, header,
-                                 header.nodeid | kControlBit | kControlDirectoryBit);
+                                 header.nodeid | kControlNodeBit | kControlDirectoryBit);
       }
       return is_control;
     }
@@ -96,7 +96,7 @@ bool RenameChannel::answer_control_request(int device, ByteSpan request) {
   if (node == 0 || header.opcode == FUSE_IOCTL || header.opcode == FUSE_FORGET) {
     return false;
   }
-  if (node == kControlBit && (header.opcode == FUSE_LOOKUP || header.opcode == FUSE_GETATTR)) {
+  if (node == kControlNodeBit && (header.opcode == FUSE_LOOKUP || header.opcode == FUSE_GETATTR)) {
     return false;  // It belongs to SizeChannel.
   }
   if (header.opcode == FUSE_GETATTR) {
@@ -108,8 +108,8 @@ bool RenameChannel::answer_control_request(int device, ByteSpan request) {
     fuse_open_out file{.fh = next_handle_++,
                        .open_flags = FOPEN_DIRECT_IO | FOPEN_KEEP_CACHE | FOPEN_NOFLUSH};
     if (write_reply(device, header, 0, &file, sizeof(file))) {
-      handles_[file.fh] =
-          open_controls_.insert({static_cast<pid_t>(header.pid), header.uid, node & ~kControlBit});
+      handles_[file.fh] = open_controls_.insert(
+          {static_cast<pid_t>(header.pid), header.uid, node & ~kControlNodeBit});
     }
   } else if (header.opcode == FUSE_RELEASE) {
     const uint64_t handle = reader.read_struct<fuse_release_in>()->fh;
@@ -130,7 +130,7 @@ bool RenameChannel::answer_control_request(int device, ByteSpan request) {
 Task<Status> RenameChannel::rename_file(fuse_req_t request, NodeId control, RenameIoctl arguments) {
   const pid_t thread_id = get_thread_id(request);
   const Credentials caller = get_credentials(request, /*checked_inodes=*/{});
-  const EntryName source{control & ~kControlBit, get_name(arguments.source_name)};
+  const EntryName source{control & ~kControlNodeBit, get_name(arguments.source_name)};
   const EntryName target{arguments.target_control_number, get_name(arguments.target_name)};
   for (const NodeId directory : {source.parent, target.parent}) {
     // RELEASE is asynchronous, so the kernel may already have forgotten a closed file's directory.
@@ -173,22 +173,6 @@ Task<Result<RenameIoctlResult>> RenameChannel::try_rename(pid_t thread_id, Crede
   CO_TRY(co_await file_system_.rename(caller, source_directory, source.name, target_directory,
                                       target.name, mode));
   co_return kRenamed;
-}
-
-void add_rename_ioctl(fuse_lowlevel_ops& operations) {
-  operations.ioctl = [](fuse_req_t request, fuse_ino_t node, unsigned command, void*,
-                        fuse_file_info*, unsigned, const void* input, size_t input_bytes, size_t) {
-    RenameIoctl arguments;
-    if ((node & RenameChannel::kControlBit) == 0 || command != kRenameIoctlCommand ||
-        input_bytes != sizeof(arguments)) {
-      fuse_reply_err(request, ENOTTY);
-      return;
-    }
-    std::memcpy(&arguments, input, sizeof(arguments));
-    FuseAdapter& adapter = get_adapter(request);
-    adapter.start_request(request,
-                          adapter.get_rename_channel().rename_file(request, node, arguments));
-  };
 }
 
 }  // namespace tandemfs

@@ -34,8 +34,6 @@ class RenameChannel {
   RenameChannel(FileSystem& file_system, const NodeTable& nodes)
       : file_system_(file_system), nodes_(nodes) {}
 
-  // Control files have no entry in the node table. Their ID is their directory's with this bit.
-  static constexpr NodeId kControlBit = NodeId{1} << 63;
   // The ID of a control directory is its control file's with this bit.
   static constexpr NodeId kControlDirectoryBit = NodeId{1} << 62;
 
@@ -68,8 +66,5 @@ class RenameChannel {
   boost::unordered_flat_map<uint64_t, std::multiset<OpenControl>::iterator> handles_;
   uint64_t next_handle_ = generate_random() >> 1;
 };
-
-// Adds the IOCTL callback.
-void add_rename_ioctl(fuse_lowlevel_ops& operations);
 
 }  // namespace tandemfs

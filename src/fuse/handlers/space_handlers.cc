@@ -4,7 +4,7 @@
 #include <unistd.h>
 
 #include "format/inode_pages.h"
-#include "fuse/handlers/conversions.h"
+#include "fuse/handlers/credentials.h"
 #include "fuse/handlers/file_handlers.h"
 #include "fuse/handlers/killed_caller.h"
 
@@ -33,12 +33,12 @@ Task<Status> run_killable_allocation(FileSystem& file_system, fuse_req_t request
   co_return co_await file_system.allocate_range(caller, inode, mode, offset, length, file);
 }
 
-Task<Status> allocate_range(FuseAdapter& adapter, fuse_req_t request, NodeId node, int mode,
+Task<Status> allocate_range(MountContext& context, fuse_req_t request, NodeId node, int mode,
                             uint64_t offset, uint64_t length, OpenFile file) {
-  KernelSize& kernel_size = adapter.get_kernel_sizes().get_size(node);
+  KernelSize& kernel_size = context.kernel_sizes.get_size(node);
   kernel_size.begin_change();
   const Status status = co_await run_killable_allocation(
-      adapter.get_file_system(), request, adapter.get_inode(node), mode, offset, length, file);
+      context.file_system, request, context.get_inode(node), mode, offset, length, file);
   const uint64_t min_size = (mode & FALLOC_FL_KEEP_SIZE) == 0 ? offset + length : 0;
   if (status) {
     co_await kernel_size.prepare_allocation_reply(min_size);
@@ -49,10 +49,10 @@ Task<Status> allocate_range(FuseAdapter& adapter, fuse_req_t request, NodeId nod
 }
 
 // The kernel serves the other values of `whence` itself.
-Task<Status> seek_in_file(FuseAdapter& adapter, fuse_req_t request, NodeId node, uint64_t offset,
+Task<Status> seek_in_file(MountContext& context, fuse_req_t request, NodeId node, uint64_t offset,
                           int whence) {
-  const uint64_t found_offset = CO_TRY(co_await adapter.get_file_system().seek(
-      adapter.get_inode(node), offset,
+  const uint64_t found_offset = CO_TRY(co_await context.file_system.seek(
+      context.get_inode(node), offset,
       whence == SEEK_DATA ? SeekTarget::kData : SeekTarget::kHole));
   fuse_reply_lseek(request, static_cast<off_t>(found_offset));
   co_return {};

@@ -1,7 +1,7 @@
 #include "fuse/handlers/xattr_handlers.h"
 
 #include "base/counter.h"
-#include "fuse/handlers/conversions.h"
+#include "fuse/handlers/credentials.h"
 #include "fuse/handlers/request.h"
 #include "fuse/nodes/node_opener.h"
 #include "fuse/protocol/kernel_protocol.h"
@@ -23,26 +23,25 @@ Status reply_with_value(fuse_req_t request, std::string_view value, size_t buffe
   return {};
 }
 
-Task<Status> get_xattr(FuseAdapter& adapter, fuse_req_t request, NodeId node, std::string name,
+Task<Status> get_xattr(MountContext& context, fuse_req_t request, NodeId node, std::string name,
                        size_t buffer_bytes) {
   if (is_opening_root(get_thread_id(request), node)) {
     co_return make_error(EACCES);  // For an ACL, the kernel then checks the caller's capabilities.
   }
   const Credentials caller = get_credentials(request);
   const Result<std::string> value =
-      co_await adapter.get_file_system().get_xattr(caller, adapter.get_inode(node), name);
+      co_await context.file_system.get_xattr(caller, context.get_inode(node), name);
   if (name.starts_with("system.posix_acl_")) {
-    co_await adapter.get_kernel_sizes().get_permissions().prepare_acl_reply(get_thread_id(request),
-                                                                            node);
+    co_await context.kernel_sizes.get_permissions().prepare_acl_reply(get_thread_id(request), node);
   }
   co_return value ? reply_with_value(request, *value, buffer_bytes) : tl::unexpected(value.error());
 }
 
-Task<Status> list_xattrs(FuseAdapter& adapter, fuse_req_t request, NodeId node,
+Task<Status> list_xattrs(MountContext& context, fuse_req_t request, NodeId node,
                          size_t buffer_bytes) {
   const Credentials caller = get_credentials(request);
   const std::vector<std::string> names =
-      CO_TRY(co_await adapter.get_file_system().list_xattrs(caller, adapter.get_inode(node)));
+      CO_TRY(co_await context.file_system.list_xattrs(caller, context.get_inode(node)));
   std::string list;
   for (const std::string& name : names) {
     list.append(name).push_back('\0');
@@ -50,15 +49,15 @@ Task<Status> list_xattrs(FuseAdapter& adapter, fuse_req_t request, NodeId node,
   co_return reply_with_value(request, list, buffer_bytes);
 }
 
-Task<Status> set_xattr(FuseAdapter& adapter, fuse_req_t request, NodeId node, std::string name,
+Task<Status> set_xattr(MountContext& context, fuse_req_t request, NodeId node, std::string name,
                        std::optional<std::string> value, int flags) {
   Credentials caller = get_credentials(request);
   if ((flags & kSetxattrFlagClearSetgid) != 0) {
     flags &= ~kSetxattrFlagClearSetgid;
     caller.has_supplementary_group = nullptr;
   }
-  CO_TRY(co_await adapter.get_file_system().set_xattr(caller, adapter.get_inode(node), name, value,
-                                                      flags));
+  CO_TRY(
+      co_await context.file_system.set_xattr(caller, context.get_inode(node), name, value, flags));
   co_return reply_with_success(request);
 }
 
@@ -68,9 +67,9 @@ void add_xattr_operations(fuse_lowlevel_ops& operations) {
   operations.getxattr = [](fuse_req_t request, fuse_ino_t node, const char* name,
                            size_t buffer_bytes) {
     read_count.add();
-    FuseAdapter& adapter = get_adapter(request);
-    adapter.start_attribute_request(request, node,
-                                    get_xattr(adapter, request, node, name, buffer_bytes));
+    MountContext& context = get_context(request);
+    start_attribute_request(context, request, node,
+                            get_xattr(context, request, node, name, buffer_bytes));
   };
   operations.listxattr = [](fuse_req_t request, fuse_ino_t node, size_t buffer_bytes) {
     start_handler(list_xattrs, request, node, buffer_bytes);

@@ -42,30 +42,30 @@ Task<Status> check_unmounted(const MountRoot& root) {
 }
 
 // Whether the unlinked `inode` is open, or survives an eviction, as a working directory does.
-Task<bool> is_used_by_kernel(FuseAdapter& adapter, InodeId inode) {
+Task<bool> is_used_by_kernel(MountContext& context, InodeId inode) {
   const auto find_nodes = [&] {
     std::vector<NodeId> ids;
-    adapter.get_nodes().append_nodes_of_inode(inode, ids);
+    context.nodes.append_nodes_of_inode(inode, ids);
     return ids;
   };
   // close returns once it has queued RELEASE.
-  co_await adapter.get_kernel_pages().wait_for_all_queued_requests();
+  co_await context.kernel_pages.wait_for_all_queued_requests();
   const std::vector<NodeId> ids = find_nodes();
-  if (std::ranges::any_of(
-          ids, [&](NodeId id) { return adapter.get_nodes().get_node(id).open_count != 0; })) {
+  if (std::ranges::any_of(ids,
+                          [&](NodeId id) { return context.nodes.get_node(id).open_count != 0; })) {
     co_return true;
   }
   // The kernel keeps the inode until the reply to RELEASE, which follows the end of its file locks.
-  if (ids.empty() || adapter.get_file_system().get_file_locks().has_lock_state(inode)) {
+  if (ids.empty() || context.file_system.get_file_locks().has_lock_state(inode)) {
     co_return false;
   }
   for (int retry_count = 0;; ++retry_count) {
-    const bool is_finished = co_await adapter.get_cache_invalidator().evict_closed_nodes(ids);
-    co_await adapter.get_kernel_pages().wait_for_all_queued_requests();
+    const bool is_finished = co_await context.invalidator.evict_closed_nodes(ids);
+    co_await context.kernel_pages.wait_for_all_queued_requests();
     if (find_nodes().empty()) {
       co_return false;
     }
-    if (!is_finished || inode.is_directory || adapter.get_cache_invalidator().is_pinned(inode) ||
+    if (!is_finished || inode.is_directory || context.invalidator.is_pinned(inode) ||
         retry_count == kMaxEvictionRetryCount) {
       co_return true;
     }
@@ -95,7 +95,7 @@ class NodeProcess {
     }
     mount_options.on_inode_unlinked = [this](InodeId inode) {
       for (FuseSession& session : sessions_) {
-        session.get_adapter().get_cache_invalidator().evict_unlinked_inode(inode);
+        session.get_context().invalidator.evict_unlinked_inode(inode);
       }
     };
     mount_options.is_inode_open = std::bind_front(&NodeProcess::is_inode_open, this);
@@ -192,7 +192,7 @@ class NodeProcess {
 
   Task<bool> is_open_in_any_session(InodeId inode) {
     for (FuseSession& session : sessions_) {
-      if (co_await is_used_by_kernel(session.get_adapter(), inode)) {
+      if (co_await is_used_by_kernel(session.get_context(), inode)) {
         co_return true;
       }
     }
@@ -245,7 +245,7 @@ class NodeProcess {
   Task<> leave_cluster(FileSystem& file_system) {
     file_system.get_file_locks().cancel_waits();
     for (FuseSession& session : sessions_) {
-      co_await session.get_adapter().wait_for_requests();
+      co_await session.get_context().requests.join();
     }
     sessions_.clear();
     co_await file_system.unmount();
@@ -307,7 +307,9 @@ Status run_mount(const ClusterKey& key, MountOptions mount_options, FuseOptions 
   }
   Notifiers notifiers;
   for (const ConnectionState& connection : link.connections) {
-    notifiers.push_back(TRY(Notifier::start_process(link.supervision_socket.get(), connection)));
+    notifiers.push_back(TRY(Notifier::start_process(
+        link.supervision_socket.get(),
+        std::bind_front(&ConnectionState::list_nodes_with_pages, &connection))));
   }
   EventLoop loop(key);
   if (fuse_options.polling_duration > Duration::zero()) {

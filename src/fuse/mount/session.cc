@@ -10,7 +10,7 @@
 #include "base/check.h"
 #include "base/counter.h"
 #include "fs/coherence/file_locks.h"
-#include "fuse/handlers/operations.h"
+#include "fuse/handlers/resumption.h"
 #include "fuse/protocol/kernel_protocol.h"
 #include "fuse/restart/kernel_mount.h"
 
@@ -37,7 +37,7 @@ ssize_t write_reply(int device, iovec* parts, int part_count, void* user_data) {
     auto* reply = static_cast<fuse_init_out*>(parts[1].iov_base);
     reply->flags |= kAddedInitFlags;
   }
-  return static_cast<FuseAdapter*>(user_data)->get_connection().write_reply(
+  return static_cast<MountContext*>(user_data)->connection.write_reply(
       device, std::span(parts, part_count));
 }
 
@@ -76,8 +76,8 @@ bool is_directory_revalidation(const NodeTable& nodes, ByteSpan request) {
   return entry && nodes.find_hashed_directory(*entry) != 0;
 }
 
-LostFileLocks& get_lost_locks(FuseAdapter& adapter) {
-  return adapter.get_file_system().get_file_locks().get_lost_locks();
+LostFileLocks& get_lost_locks(MountContext& context) {
+  return context.file_system.get_file_locks().get_lost_locks();
 }
 
 // Resumes after the coroutines that are ready now.
@@ -128,7 +128,7 @@ Status FuseSession::create_session() {
   char* values[] = {program.data()};
   fuse_args arguments = FUSE_ARGS_INIT(1, values);
   const fuse_lowlevel_ops operations = make_fuse_operations();
-  session_ = fuse_session_new(&arguments, &operations, sizeof(operations), &*adapter_);
+  session_ = fuse_session_new(&arguments, &operations, sizeof(operations), &get_context());
   fuse_opt_free_args(&arguments);
   return session_ != nullptr ? Status() : make_error(EIO, "cannot create a FUSE session");
 }
@@ -157,7 +157,7 @@ Task<Status> FuseSession::resume_mount() {
   if (Bytes init = connection_.copy_init_request(); !init.empty()) {
     process_request(init);
   }
-  inherited_requests_ = co_await adapter_->resume_connection(device);
+  inherited_requests_ = co_await resume_connection(*adapter_, adapter_->directory_handlers, device);
   // The earlier notifier and its watchdog may have died too.
   for (const NodeId node : connection_.list_nodes_with_pages()) {
     caller_checks_.spawn(notifier_.drop_pages(node, 0, 0));
@@ -173,7 +173,7 @@ Status FuseSession::attach_to_device(int device) {
   CHECK(fcntl(device, F_SETFL, O_NONBLOCK) == 0);
   adapter_->attach_to_mount(session_, mount_root_);
   if (options_.serves_rename_ioctl) {
-    adapter_->get_rename_channel().enable_ioctl(mount_root_.get_device_number());
+    adapter_->rename_channel.enable_ioctl(mount_root_.get_device_number());
   }
   return notifier_.attach_to_session(device);
 }
@@ -223,7 +223,7 @@ void FuseSession::dispatch_request(std::span<uint8_t> request) {
   } else if (caller_filter_.must_refuse(request)) {
     connection_.write_reply(fuse_session_fd(session_), header, kUnidentifiedCallerError);
   } else if (!connection_.has_capacity_for(header.opcode) &&
-             !is_revalidation(adapter_->get_nodes(), request)) {
+             !is_revalidation(adapter_->nodes, request)) {
     connection_.write_reply(fuse_session_fd(session_), header, ENFILE);
   } else if (get_lost_locks(*adapter_).must_check_calls() &&
              !is_exempt_from_caller_check(request)) {
@@ -241,7 +241,7 @@ Task<> FuseSession::check_and_process_request(Bytes request) {
   } else {
     // A repetition of the call fails at its first permission check.
     const int error =
-        is_directory_revalidation(adapter_->get_nodes(), request) ? EINTR : status.error().code;
+        is_directory_revalidation(adapter_->nodes, request) ? EINTR : status.error().code;
     connection_.write_reply(fuse_session_fd(session_), header, error);
   }
 }
@@ -250,7 +250,7 @@ void FuseSession::process_request(std::span<uint8_t> request) {
   request_count.add();
   const uint64_t request_id = ByteReader(request).read_struct<fuse_in_header>()->unique;
   connection_.set_current_request(request_id);
-  if (adapter_->get_rename_channel().answer_control_request(fuse_session_fd(session_), request)) {
+  if (adapter_->rename_channel.answer_control_request(fuse_session_fd(session_), request)) {
     connection_.erase_request(request_id);
     return;
   }

@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "fuse/handlers/adapter.h"
-#include "fuse/mount/mount.h"
+#include "fuse/mount/options.h"
 #include "fuse/process/caller_filter.h"
 #include "fuse/restart/supervisor_link.h"
 #include "net/event_loop.h"
@@ -24,7 +24,7 @@ class FuseSession : boost::noncopyable {
   // Returns when the kernel has ended the connection.
   Task<Status> serve_requests();
 
-  FuseAdapter& get_adapter() { return *adapter_; }
+  MountContext& get_context() { return *adapter_; }
   const MountRoot& get_mount_root() const { return mount_root_; }
 
  private:

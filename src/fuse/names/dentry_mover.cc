@@ -9,7 +9,6 @@
 #include <span>
 
 #include "base/counter.h"
-#include "fuse/mount/mount.h"
 #include "fuse/process/blocking_call.h"
 #include "fuse/process/thread_files.h"
 

@@ -5,7 +5,6 @@
 #include <sys/stat.h>
 
 #include "base/counter.h"
-#include "fuse/mount/mount.h"
 #include "fuse/process/blocking_call.h"
 
 namespace tandemfs {

@@ -4,8 +4,8 @@
 
 #include <functional>
 
-#include "fuse/nodes/page_notifications.h"
 #include "fuse/process/thread_group.h"
+#include "fuse/protocol/notifications.h"
 
 namespace tandemfs {
 namespace {

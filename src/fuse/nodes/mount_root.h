@@ -6,6 +6,8 @@
 
 namespace tandemfs {
 
+inline constexpr uint32_t kMaxMountPointCount = 64;
+
 // Whether `path` is a FUSE mount whose daemon has exited, or exits during this call.
 bool is_disconnected_mount(const std::filesystem::path& path);
 

@@ -20,7 +20,6 @@
 #include "fuse/process/procfs_process.h"
 #include "fuse/process/socket_pair.h"
 #include "fuse/protocol/kernel_protocol.h"
-#include "fuse/restart/connection_state.h"
 #include "runtime/wait.h"
 
 namespace tandemfs {
@@ -75,14 +74,14 @@ void close_daemon_descriptors(const std::set<int>& kept_descriptors) {
 // alive with nobody to answer. The watchdog fails the requests until the notifier's end of
 // `notifier_socket` is closed, which happens only when all its threads have exited.
 [[noreturn]] void run_watchdog_process(int socket, int supervision_socket, int notifier_socket,
-                                       int device, const ConnectionState& connection) {
+                                       int device, const PagedNodeLister& list_paged_nodes) {
   prctl(PR_SET_NAME, "fuse-watchdog");
   setsid();
   std::thread(fail_requests_after_daemon_exit, socket, supervision_socket, device).detach();
   // The notifier sends a byte once it has dropped the pages itself.
   if (char byte = 0; TEMP_FAILURE_RETRY(recv(notifier_socket, &byte, 1, 0)) != 1) {
     ExpiredPageDropper dropper(device);
-    for (const NodeId node : connection.list_nodes_with_pages()) {
+    for (const NodeId node : list_paged_nodes()) {
       dropper.add_node(node);
     }
   }
@@ -90,7 +89,7 @@ void close_daemon_descriptors(const std::set<int>& kept_descriptors) {
 }
 
 [[noreturn]] void run_notifier_process(int socket, int supervision_socket, int page_socket,
-                                       int device, const ConnectionState& connection) {
+                                       int device, const PagedNodeLister& list_paged_nodes) {
   close_daemon_descriptors({socket, supervision_socket, page_socket, device});
   prctl(PR_SET_NAME, "tandemfs-notify");
   // A signal to the daemon's process group or service must not stop or end the child.
@@ -104,7 +103,7 @@ void close_daemon_descriptors(const std::set<int>& kept_descriptors) {
     close(page_socket);
     watchdog_sockets->parent = FileDescriptor();
     run_watchdog_process(socket, supervision_socket, watchdog_sockets->child.get(), device,
-                         connection);
+                         list_paged_nodes);
   }
   std::thread(fail_requests_after_daemon_exit, socket, supervision_socket, device).detach();
   std::thread page_thread(serve_page_commands, page_socket, device);
@@ -125,7 +124,7 @@ void close_daemon_descriptors(const std::set<int>& kept_descriptors) {
 }  // namespace
 
 Result<std::unique_ptr<Notifier>> Notifier::start_process(int supervision_socket,
-                                                          const ConnectionState& connection) {
+                                                          const PagedNodeLister& list_paged_nodes) {
   FileDescriptor device(open("/dev/fuse", O_RDWR | O_CLOEXEC));
   if (!device) {
     return make_system_error(errno, "cannot open /dev/fuse");
@@ -138,7 +137,7 @@ Result<std::unique_ptr<Notifier>> Notifier::start_process(int supervision_socket
   }
   if (process_id == 0) {
     run_notifier_process(sockets.child.get(), supervision_socket, page_sockets.child.get(),
-                         device.get(), connection);
+                         device.get(), list_paged_nodes);
   }
   return std::unique_ptr<Notifier>(new Notifier(process_id, std::move(sockets.parent),
                                                 std::move(page_sockets.parent), std::move(device)));

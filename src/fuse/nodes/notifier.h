@@ -13,6 +13,7 @@
 #include <sys/types.h>
 
 #include <boost/noncopyable.hpp>
+#include <functional>
 #include <map>
 #include <memory>
 #include <span>
@@ -24,14 +25,16 @@
 
 namespace tandemfs {
 
-class ConnectionState;
+// Returns the nodes that may have pages in the kernel. Runs in a child process, so it must read
+// shared memory.
+using PagedNodeLister = std::function<std::vector<NodeId>()>;
 
 // Failures in the kernel, such as an entry that is no longer cached, are ignored.
 class Notifier : boost::noncopyable {
  public:
   // Forks, so no other thread may hold a lock. See SupervisorLink for `supervision_socket`.
   static Result<std::unique_ptr<Notifier>> start_process(int supervision_socket,
-                                                         const ConnectionState& connection);
+                                                         const PagedNodeLister& list_paged_nodes);
   // Waits for the child. Requires that the session's device is closed.
   ~Notifier();
 

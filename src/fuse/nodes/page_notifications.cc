@@ -4,7 +4,6 @@
 #include <poll.h>
 #include <sys/socket.h>
 #include <sys/timerfd.h>
-#include <sys/uio.h>
 
 #include <array>
 #include <map>
@@ -15,22 +14,12 @@
 #include "base/file_descriptor.h"
 #include "fuse/nodes/expired_page_dropper.h"
 #include "fuse/process/thread_group.h"
+#include "fuse/protocol/notifications.h"
 
 namespace tandemfs {
 namespace {
 
 constexpr uint64_t kNanosecondsPerSecond = 1'000'000'000;
-
-// Returns false on a failure, such as a node that the kernel has forgotten.
-template <typename Arguments>
-bool write_notification(int device, int32_t code, Arguments arguments, iovec data = {}) {
-  fuse_out_header header{
-      .len = static_cast<uint32_t>(sizeof(header) + sizeof(arguments) + data.iov_len),
-      .error = code};
-  const std::array parts = {iovec{&header, sizeof(header)}, iovec{&arguments, sizeof(arguments)},
-                            data};
-  return writev(device, parts.data(), parts.size()) >= 0;
-}
 
 // Only a store raises the kernel's size. It does so before it copies the data, which is made to
 // fail with EFAULT: the byte could otherwise overwrite one that a mapping has just changed.
@@ -96,15 +85,6 @@ class ExpiryTimer {
 };
 
 }  // namespace
-
-void drop_kernel_pages(int device, NodeId node, uint64_t offset, uint64_t length) {
-  // A length of 0 extends to the end of the file.
-  write_notification(device, FUSE_NOTIFY_INVAL_INODE,
-                     fuse_notify_inval_inode_out{
-                         .ino = node,
-                         .off = static_cast<int64_t>(offset),
-                         .len = offset + length > INT64_MAX ? 0 : static_cast<int64_t>(length)});
-}
 
 void serve_page_commands(int socket, int device) {
   ExpiryTimer timer;

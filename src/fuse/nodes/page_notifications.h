@@ -30,9 +30,6 @@ struct PageCompletion {
   uint64_t has_expired_entry = 0;
 };
 
-// Waits for the daemon's reply to each fill in the range.
-void drop_kernel_pages(int device, NodeId node, uint64_t offset, uint64_t length);
-
 // Returns when `socket` has been closed.
 void serve_page_commands(int socket, int device);
 

@@ -10,6 +10,10 @@ inline constexpr size_t kMaxFuseWriteBytes = kMebibyte;
 // The kernel refuses a read into less than the largest WRITE request with its headers.
 inline constexpr size_t kRequestBufferBytes = kMaxFuseWriteBytes + kBlockBytes;
 
+// The control files of RenameChannel have no entry in the node table. Their node ID is their
+// directory's with this bit.
+inline constexpr uint64_t kControlNodeBit = uint64_t{1} << 63;
+
 // Linux 6.12 has this version, and pins the buffer of a direct read (read_buffer.h).
 inline constexpr uint32_t kPinningMinorVersion = 41;
 

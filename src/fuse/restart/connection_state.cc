@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "fuse/handlers/rename_channel.h"
-
 namespace tandemfs {
 namespace {
 
@@ -25,7 +23,7 @@ bool is_request_waiting(int device, uint64_t request_id) {
   return write(device, &reply, sizeof(reply)) >= 0 || errno != ENOENT;
 }
 
-bool is_control_node(NodeId id) { return (id & RenameChannel::kControlBit) != 0; }
+bool is_control_node(NodeId id) { return (id & kControlNodeBit) != 0; }
 
 bool has_reply_handle(uint32_t opcode) {
   return opcode == FUSE_OPEN || opcode == FUSE_OPENDIR || opcode == FUSE_CREATE;

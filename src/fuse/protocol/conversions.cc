@@ -1,4 +1,4 @@
-#include "fuse/handlers/conversions.h"
+#include "fuse/protocol/conversions.h"
 
 #include <unistd.h>
 

@@ -4,7 +4,7 @@
 
 #include <fuse_lowlevel.h>
 
-#include "fuse/handlers/credentials.h"
+#include "fs/types.h"
 
 namespace tandemfs {
 

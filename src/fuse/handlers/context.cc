@@ -1,0 +1,45 @@
+#include "fuse/handlers/context.h"
+
+#include "fuse/protocol/kernel_protocol.h"
+
+namespace tandemfs {
+namespace {
+
+// A file handle of name_to_handle_at is a node ID, so no other mount, earlier or concurrent, may
+// have used the same IDs. The two highest bits belong to RenameChannel.
+NodeId generate_first_node_id() { return kRootNodeId + 1 + (generate_random() >> 3); }
+
+}  // namespace
+
+MountContext::MountContext(FileSystem& mounted_file_system, Notifier& notifier,
+                           ConnectionState& connection_state, size_t max_node_count)
+    : file_system(mounted_file_system),
+      connection(connection_state),
+      nodes(file_system.get_root(), generate_first_node_id()),
+      invalidator(nodes, notifier, mount_root, max_node_count),
+      kernel_pages(file_system, nodes, notifier),
+      kernel_sizes(file_system, nodes, notifier, connection),
+      rename_guard(file_system, nodes),
+      dentry_mover(nodes, mount_root),
+      move_follower(file_system, nodes, dentry_mover, invalidator),
+      write_limiter(file_system) {
+  nodes.on_node_named = std::bind_front(&ConnectionState::record_name, &connection);
+  if (connection.copy_init_request().empty()) {
+    nodes.get_node(kRootNodeId).permissions.mark_new();
+  }
+}
+
+void MountContext::attach_to_mount(fuse_session* session, const MountRoot& root) {
+  mount_root = root;
+  kernel_pages.attach_to_session(session);
+  kernel_sizes.get_channel().attach_to_mount(session, root);
+}
+
+void MountContext::use_kernel_features(const fuse_init_in& init) {
+  are_read_buffers_pinned = init.minor >= kPinningMinorVersion;
+  if (init.minor >= kPruneMinorVersion) {
+    invalidator.enable_pruning();
+  }
+}
+
+}  // namespace tandemfs

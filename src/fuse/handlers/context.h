@@ -1,0 +1,43 @@
+#pragma once
+
+// What the handlers of one mount share: the volume, and the model of the kernel's state.
+
+#include "fuse/coherence/kernel_pages.h"
+#include "fuse/coherence/kernel_sizes.h"
+#include "fuse/handlers/write_limiter.h"
+#include "fuse/names/move_follower.h"
+#include "fuse/names/rename_guard.h"
+#include "fuse/names/walk_barrier.h"
+#include "fuse/nodes/cache_invalidator.h"
+#include "fuse/restart/connection_state.h"
+
+namespace tandemfs {
+
+struct MountContext : boost::noncopyable {
+  MountContext(FileSystem& mounted_file_system, Notifier& notifier,
+               ConnectionState& connection_state, size_t max_node_count);
+
+  // `session` must outlive this object.
+  void attach_to_mount(fuse_session* session, const MountRoot& root);
+  void use_kernel_features(const fuse_init_in& init);
+
+  InodeId get_inode(NodeId node) const { return nodes.get_node(node).inode; }
+  dev_t get_device_number() const { return mount_root.get_device_number(); }
+
+  FileSystem& file_system;
+  ConnectionState& connection;
+  NodeTable nodes;
+  MountRoot mount_root;
+  CacheInvalidator invalidator;
+  KernelPages kernel_pages;
+  KernelSizes kernel_sizes;
+  RenameGuard rename_guard;
+  DentryMover dentry_mover;
+  MoveFollower move_follower;
+  WalkBarrier walk_barrier;
+  WriteLimiter write_limiter;
+  bool are_read_buffers_pinned = false;
+  TaskScope requests;
+};
+
+}  // namespace tandemfs

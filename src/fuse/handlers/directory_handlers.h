@@ -1,0 +1,29 @@
+#pragma once
+
+// OPENDIR, READDIR and RELEASEDIR.
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "fuse/handlers/context.h"
+#include "fuse/handlers/directory_handle.h"
+
+namespace tandemfs {
+
+class DirectoryHandlers {
+ public:
+  explicit DirectoryHandlers(MountContext& context) : context_(context) {}
+
+  Task<Status> open_directory(fuse_req_t request, NodeId node, int flags);
+  Task<Status> read_directory(fuse_req_t request, uint64_t handle, uint64_t cookie,
+                              size_t max_bytes);
+  void release_directory(NodeId node, uint64_t handle);
+  // For a directory that the node's previous process has opened.
+  void restore_handle(const HandleRecord& handle);
+
+ private:
+  MountContext& context_;
+  boost::unordered_flat_map<uint64_t, std::unique_ptr<DirectoryHandle>> directory_handles_;
+  uint64_t next_directory_handle_ = 1;
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,123 @@
+#include "fuse/handlers/lookup_handler.h"
+
+#include "fuse/handlers/credentials.h"
+#include "fuse/handlers/entry_replies.h"
+
+namespace tandemfs {
+
+void LookupHandler::start_lookup(fuse_req_t request, NodeId parent, std::string name) {
+  moved_directories_.erase_deferred_error(get_thread_id(request));
+  context_.requests.spawn(serve_lookup(PendingRequest(request), parent, std::move(name)));
+}
+
+Task<> LookupHandler::serve_lookup(PendingRequest pending, NodeId parent, std::string name) {
+  const Credentials caller = get_credentials(pending.get());
+  const auto start_time = NodeTable::Clock::now();
+  const Status status = co_await look_up_entry(pending.get(), caller, {parent, name}, start_time);
+  context_.walk_barrier.leave_directory(static_cast<pid_t>(caller.thread_id));
+  fuse_req_t request = pending.release();
+  if (!status) {
+    if (status.error().code != EINTR) {
+      if (!context_.dentry_mover.is_helper(get_thread_id(request))) {
+        moved_directories_.record_lookup_result(get_thread_id(request), {parent, name}, {},
+                                                start_time);
+      }
+      context_.nodes.mark_unhashed({parent, name});
+    }
+    fuse_reply_err(request, status.error().code);
+  }
+}
+
+Task<Result<Attributes>> LookupHandler::look_up_inode(const Credentials& caller, EntryName entry) {
+  Result<Attributes> result =
+      co_await context_.file_system.lookup(caller, context_.get_inode(entry.parent), entry.name);
+  if (!result) {
+    const auto inode =
+        context_.rename_guard.find_inode_of_restarted_create(static_cast<pid_t>(caller.thread_id));
+    if (inode && result.error().code == ENOENT) {
+      result = CO_TRY(co_await context_.file_system.get_inode_fields(*inode));
+      context_.file_system.add_reference(*inode);
+    } else if (result.error().code == ENOENT) {
+      result = co_await context_.rename_guard.create_for_restarted_truncation(
+          caller, context_.get_inode(entry.parent), entry.name);
+    }
+  }
+  co_return result;
+}
+
+Task<Status> LookupHandler::look_up_entry(fuse_req_t request, const Credentials& caller,
+                                          EntryName entry,
+                                          NodeTable::Clock::time_point start_time) {
+  const pid_t thread_id = get_thread_id(request);
+  if (context_.dentry_mover.is_helper(thread_id)) {
+    co_return co_await moved_directories_.look_up_for_mover(request, entry);
+  }
+  CO_TRY(context_.rename_guard.begin_lookup(thread_id, entry));
+  const NodeId hashed_directory = context_.nodes.find_hashed_directory(entry);
+  const Result<Attributes> attributes = co_await look_up_inode(caller, entry);
+  if (!attributes) {
+    CO_TRY(co_await context_.rename_guard.check_lookup(thread_id, std::nullopt));
+    const int error = attributes.error().code;
+    Task<bool> reply = error == ENOENT
+                           ? moved_directories_.defer_lookup_error(request, entry)
+                           : moved_directories_.keep_refused_directory(request, entry, error);
+    if (co_await reply) {
+      co_return {};
+    }
+    co_return tl::unexpected(attributes.error());
+  }
+  if (co_await moved_directories_.defer_restart(request, entry, attributes->id, hashed_directory)) {
+    context_.file_system.drop_references(attributes->id, 1);
+    co_return {};
+  }
+  const Status status = co_await reply_to_lookup(request, entry, *attributes, start_time);
+  if (!status) {
+    context_.file_system.drop_references(attributes->id, 1);
+  }
+  co_return status;
+}
+
+Task<Status> LookupHandler::reply_to_lookup(fuse_req_t request, EntryName entry,
+                                            const Attributes& attributes,
+                                            NodeTable::Clock::time_point start_time) {
+  const pid_t thread_id = get_thread_id(request);
+  NodeTable::Reuse reuse = select_node_reuse(attributes, /*is_lookup=*/true);
+  if (const KernelNode* node = context_.nodes.find_node(entry, attributes.id, reuse)) {
+    CO_TRY(co_await context_.kernel_sizes.get_permissions().prepare_reply(thread_id, node->id,
+                                                                          attributes));
+  }
+  if (const NodeId id = co_await context_.rename_guard.find_repeated_node(thread_id, attributes.id);
+      context_.nodes.find_node(id) != nullptr) {
+    const Attributes repeated =
+        CO_TRY(co_await context_.file_system.get_inode_fields(context_.get_inode(id)));
+    if (context_.nodes.find_node(id) != nullptr) {
+      context_.file_system.drop_references(attributes.id, 1);
+      reply_with_known_node(context_, request, id, repeated);
+      context_.rename_guard.record_reply(thread_id, id, repeated);
+      co_return {};
+    }
+  }
+  CO_TRY(co_await context_.rename_guard.check_lookup(thread_id, attributes.id));
+  if (attributes.id.is_directory) {
+    if (const NodeId id =
+            co_await moved_directories_.find_moved_primary_node(thread_id, entry, attributes.id);
+        id != 0) {
+      reply_with_known_node(context_, request, id, attributes);
+      context_.rename_guard.record_reply(thread_id, id, attributes);
+      context_.file_system.drop_references(attributes.id, 1);
+      co_return {};
+    }
+  }
+  if (reuse == NodeTable::Reuse::kOldestOfInode) {
+    if (co_await context_.rename_guard.may_be_moved_source(thread_id, entry, attributes.id)) {
+      reuse = NodeTable::Reuse::kNone;
+    }
+  }
+  moved_directories_.record_lookup_result(thread_id, entry, attributes.id, start_time);
+  const fuse_entry_param parameters = add_entry(context_, entry, attributes, reuse);
+  reply_with_entry(context_, request, parameters);
+  context_.rename_guard.record_reply(thread_id, parameters.ino, attributes);
+  co_return {};
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,216 @@
+#include "fuse/handlers/moved_directories.h"
+
+#include "base/counter.h"
+#include "fuse/handlers/entry_replies.h"
+#include "fuse/handlers/request.h"
+#include "fuse/names/deferred_lookup_error.h"
+#include "fuse/names/unreferenced_lookup.h"
+#include "fuse/process/kernel_stack.h"
+#include "fuse/process/mount_table.h"
+#include "fuse/process/thread_files.h"
+
+namespace tandemfs {
+namespace {
+
+Counter deferred_error_count("fuse.deferred_lookup_errors");
+
+// Returns the path from the filesystem's root, or "/" if an ancestor has lost its name.
+std::filesystem::path find_entry_path(const NodeTable& nodes, EntryName entry) {
+  std::filesystem::path path = entry.name;
+  for (size_t depth = 0; entry.parent != kRootNodeId; ++depth) {
+    const KernelNode* const parent = nodes.find_node(entry.parent);
+    if (parent == nullptr || depth == NodeTable::kMaxDepth) {
+      return "/";
+    }
+    entry = parent->get_entry_name();
+    path = entry.name / path;
+  }
+  return "/" / path;
+}
+
+}  // namespace
+
+bool has_mount_below(const MountContext& context, pid_t thread_id, EntryName entry) {
+  const std::filesystem::path path = find_entry_path(context.nodes, entry);
+  return has_submount_below(thread_id, context.get_device_number(), path) ||
+         has_submount_below(getpid(), context.get_device_number(), path);
+}
+
+Task<Status> MovedDirectories::wait_for_current_parent(pid_t thread_id, NodeId id) {
+  if (is_own_thread(thread_id)) {
+    co_return {};  // It is a helper thread.
+  }
+  const std::optional<KernelStack> stack = co_await KernelStack::read_stack(thread_id);
+  if (stack && !stack->is_walking_path()) {
+    co_return {};
+  }
+  // A thread that a security policy hides may hold a kernel lock that the helper needs.
+  if (stack) {
+    if (co_await context_.move_follower.wait_for_current_parent(id)) {
+      co_return {};
+    }
+  }
+  if (!context_.rename_guard.may_walk_to_parent(thread_id,
+                                                co_await inspect_system_call(thread_id))) {
+    co_return {};
+  }
+  context_.rename_guard.record_restart(thread_id);
+  co_return make_error(ESTALE);
+}
+
+Task<Status> MovedDirectories::check_directory_node(pid_t thread_id, NodeId node) {
+  if (const auto found = deferred_errors_.find(thread_id); found != deferred_errors_.end()) {
+    const DeferredError error = found->second;
+    deferred_errors_.erase(found);
+    if (error.directory == node) {
+      if (error.code == ESTALE) {
+        std::ignore = co_await context_.move_follower.wait_for_new_name(node);
+      }
+      co_return make_error(error.code);
+    }
+  }
+  co_return {};
+}
+
+Task<Status> MovedDirectories::look_up_for_mover(fuse_req_t request, EntryName entry) {
+  std::optional<KernelStack> stack;
+  if (context_.dentry_mover.is_last_lookup()) {
+    stack = co_await KernelStack::read_stack(get_thread_id(request));
+  }
+  const NodeId node = CO_TRY(context_.dentry_mover.select_node(entry));
+  if (node != 0) {
+    const Result<Attributes> attributes =
+        co_await context_.file_system.get_inode_fields(context_.get_inode(node));
+    const bool is_outdated = co_await context_.move_follower.is_move_outdated(node);
+    if (!attributes || is_outdated ||
+        context_.dentry_mover.select_node(entry).value_or(0) != node ||
+        context_.dentry_mover.is_leaving_parent(node, attributes->parent_number)) {
+      co_return make_error(EINTR);
+    }
+    // A revalidation holds no lock, so its dentry may be the one from before a local rename, which
+    // any other node would unhash. Only a fresh lookup has anything to repair.
+    if (stack && stack->is_revalidating() && context_.dentry_mover.is_rehash(entry)) {
+      context_.dentry_mover.record_hashed_dentry();
+      co_return make_error(EINTR);
+    }
+    if (const NodeId hashed = context_.nodes.find_hashed_directory(entry);
+        hashed != 0 && hashed != node) {
+      context_.move_follower.record_invalidation(hashed);
+    }
+    context_.dentry_mover.record_reply(entry, node);
+    reply_with_known_node(context_, request, node, *attributes);
+    co_return {};
+  }
+  const Credentials root_credentials;
+  const Result<Attributes> attributes = co_await context_.file_system.lookup(
+      root_credentials, context_.get_inode(entry.parent), entry.name);
+  if (attributes && context_.dentry_mover.is_in_new_path(entry, attributes->id)) {
+    reply_with_entry(context_, request, add_entry(context_, entry, *attributes));
+    co_return {};
+  }
+  if (attributes) {
+    context_.file_system.drop_references(attributes->id, 1);
+  }
+  co_return make_error(EINTR);
+}
+
+Task<bool> MovedDirectories::defer_lookup_error(fuse_req_t request, EntryName entry) {
+  const std::vector<NodeId> ids =
+      context_.nodes.find_revalidated_directories(entry, /*start_time=*/{});
+  const NodeId id =
+      ids.empty() ? 0 : context_.nodes.find_primary_node(context_.get_inode(ids.front()));
+  if (id == 0) {
+    co_return false;
+  }
+  co_return co_await reply_and_defer_error(request, entry, {id, ENOENT});
+}
+
+Task<bool> MovedDirectories::keep_refused_directory(fuse_req_t request, EntryName entry,
+                                                    int error) {
+  const NodeId id = context_.nodes.find_hashed_directory(entry);
+  if (id == 0) {
+    co_return false;
+  }
+  if (co_await reply_and_defer_error(request, entry, {id, error})) {
+    co_return true;
+  }
+  if (error != EACCES) {
+    co_return false;
+  }
+  // The kernel has checked search permission in this call, which is all that a local disk does.
+  const Result<Attributes> found = co_await look_up_unreferenced(
+      context_.file_system, context_.get_inode(entry.parent), std::string(entry.name));
+  const KernelNode* const node = context_.nodes.find_node(id);
+  if (!found || node == nullptr || found->id != node->inode) {
+    co_return false;
+  }
+  reply_with_known_node(context_, request, id, *found);
+  co_return true;
+}
+
+// open(2) has only one restart, which a racing create may need, so only a mount justifies its use.
+Task<bool> MovedDirectories::defer_restart(fuse_req_t request, EntryName entry, InodeId inode,
+                                           NodeId id) {
+  const KernelNode* const node = context_.nodes.find_node(id);
+  if (node == nullptr || node->inode == inode || !node->is_hashed()) {
+    co_return false;
+  }
+  const pid_t thread_id = get_thread_id(request);
+  // After a local rename, the kernel may have the dentry at either name.
+  if (!has_mount_below(context_, thread_id, entry) &&
+      (node->get_entry_name() == entry ||
+       !has_mount_below(context_, thread_id, node->get_entry_name()))) {
+    co_return false;
+  }
+  co_return co_await reply_and_defer_error(request, entry, {id, ESTALE});
+}
+
+Task<bool> MovedDirectories::reply_and_defer_error(fuse_req_t request, EntryName entry,
+                                                   DeferredError error) {
+  const pid_t thread_id = get_thread_id(request);
+  const NodeId id = error.directory;
+  const Result<Attributes> attributes =
+      co_await context_.file_system.get_inode_fields(context_.get_inode(id));
+  if (!attributes || attributes->link_count == 0 ||
+      !co_await is_revalidation_before_getattr(thread_id) ||
+      context_.nodes.find_node(id) == nullptr) {
+    co_return false;
+  }
+  std::vector<std::string> names = context_.dentry_mover.list_changing_names();
+  names.insert(names.end(), {std::string(entry.name), context_.nodes.get_node(id).name});
+  if (may_have_mount_point(thread_id, names)) {
+    co_return false;
+  }
+  deferred_error_count.add();
+  deferred_errors_[thread_id] = error;
+  reply_with_known_node(context_, request, id, *attributes);
+  co_return true;
+}
+
+Task<NodeId> MovedDirectories::find_moved_primary_node(pid_t thread_id, EntryName entry,
+                                                       InodeId directory) {
+  const auto find_node = [&]() -> NodeId {
+    const KernelNode* const node =
+        context_.nodes.find_node(context_.nodes.find_primary_node(directory));
+    return node != nullptr && !node->is_retired && node->get_entry_name() != entry ? node->id : 0;
+  };
+  co_await context_.dentry_mover.wait_for_result(directory);
+  if (find_node() == 0) {
+    co_return 0;
+  }
+  const std::optional<KernelStack> stack = co_await KernelStack::read_stack(thread_id);
+  co_await context_.dentry_mover.wait_for_result(directory);
+  co_return stack && stack->is_revalidating() ? find_node() : 0;
+}
+
+void MovedDirectories::record_lookup_result(pid_t thread_id, EntryName entry, InodeId inode,
+                                            NodeTable::Clock::time_point start_time) {
+  for (const NodeId id :
+       context_.nodes.find_revalidated_directories(entry, start_time, thread_id)) {
+    if (context_.get_inode(id) != inode) {
+      context_.move_follower.record_invalidation(id);
+    }
+  }
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,263 @@
+#include "fuse/handlers/removal_handlers.h"
+
+#include <cstdio>
+
+#include "fuse/handlers/credentials.h"
+#include "fuse/handlers/moved_directories.h"
+#include "fuse/handlers/request.h"
+
+namespace tandemfs {
+namespace {
+
+Result<RenameMode> convert_to_rename_mode(unsigned flags) {
+  switch (flags) {
+    case 0:
+      return RenameMode::kReplace;
+    case RENAME_NOREPLACE:
+      return RenameMode::kNoReplace;
+    case RENAME_EXCHANGE:
+      return RenameMode::kExchange;
+    default:
+      return make_error(EINVAL);
+  }
+}
+
+// Appends to `output` the directories at `entry` other than `looked_up_node`. Their dentries were
+// unhashed, and stay where they are. Unless `is_certain`, `looked_up_node` is a guess.
+void exclude_other_directories(const NodeTable& nodes, EntryName entry, NodeId looked_up_node,
+                               bool is_certain, std::vector<NodeId>& output) {
+  for (const NodeId id : nodes.find_nodes_of_entry(entry)) {
+    if (const KernelNode& node = nodes.get_node(id);
+        node.inode.is_directory && id != looked_up_node) {
+      node.is_superseded = node.is_retired = true;
+      node.dentry_parent = is_certain ? node.dentry_parent : 0;
+      output.push_back(id);
+    }
+  }
+}
+
+Task<bool> is_linked_directory(FileSystem& file_system, const KernelNode* node) {
+  if (node == nullptr || !node->inode.is_directory) {
+    co_return false;
+  }
+  const Result<Attributes> attributes = co_await file_system.get_inode_fields(node->inode);
+  co_return attributes && attributes->link_count != 0;
+}
+
+// After a successful RMDIR or RENAME, the kernel treats the directory `removed_node` that it looked
+// up as removed, whichever inode had the name. If that directory has moved, this function therefore
+// changes nothing, and fails with ESTALE if `may_restart` is set, and otherwise with EBUSY.
+// `change` takes the inode that must have the name.
+template <typename Change>
+std::invoke_result_t<Change&, InodeId> remove_looked_up_name(FileSystem& file_system,
+                                                             const NodeTable& nodes,
+                                                             NodeId removed_node, bool may_restart,
+                                                             Change change) {
+  if (const KernelNode* node = nodes.find_node(removed_node);
+      node != nullptr && node->inode.is_directory) {
+    auto result = co_await change(node->inode);
+    if (result || result.error().code != ESTALE) {
+      co_return result;
+    }
+    if (co_await is_linked_directory(file_system, nodes.find_node(removed_node))) {
+      co_return make_error(may_restart ? ESTALE : EBUSY);
+    }
+  }
+  co_return co_await change(std::nullopt);
+}
+
+// Sets KernelNode::is_changing_name of the nodes of an entry during its lifetime.
+class NameChange : boost::noncopyable {
+ public:
+  NameChange(const NodeTable& nodes, EntryName entry)
+      : nodes_(nodes), ids_(nodes.find_nodes_of_entry(entry)) {
+    mark_nodes(true);
+  }
+  ~NameChange() { mark_nodes(false); }
+
+ private:
+  void mark_nodes(bool is_changing) {
+    for (const NodeId id : ids_) {
+      if (const KernelNode* node = nodes_.find_node(id)) {
+        node->is_changing_name = is_changing;
+      }
+    }
+  }
+
+  const NodeTable& nodes_;
+  std::vector<NodeId> ids_;
+};
+
+// Follows ENOENT for a removal or rename, after which Linux 6.12 unhashes the dentry and 6.1 does
+// not. For a file, the FORGET that follows an unhashing shows the difference.
+void record_missing_entry(MountContext& context, EntryName entry) {
+  if (const NodeId id = context.nodes.find_hashed_directory(entry); id != 0) {
+    context.move_follower.record_invalidation(id);
+    context.nodes.mark_unhashed(entry);
+  }
+}
+
+// `directory` is the node that RMDIR has looked up, or 0.
+Status finish_removal(MountContext& context, fuse_req_t request, EntryName entry, NodeId directory,
+                      Status status) {
+  if (status) {
+    std::vector<NodeId> excluded;
+    exclude_other_directories(context.nodes, entry, directory, /*is_certain=*/true, excluded);
+    context.nodes.remove_entry(entry, excluded);
+    return reply_with_success(request);
+  }
+  if (status.error().code == ENOENT) {
+    record_missing_entry(context, entry);
+  }
+  return status;
+}
+
+Task<Status> unlink_file(MountContext& context, fuse_req_t request, NodeId parent,
+                         std::string name) {
+  const Credentials caller = get_credentials(request);
+  const Status status =
+      co_await context.file_system.unlink(caller, context.get_inode(parent), name);
+  co_return finish_removal(context, request, {parent, name}, 0, status);
+}
+
+Task<Status> remove_directory(MountContext& context, fuse_req_t request, NodeId parent,
+                              std::string name, NodeId looked_up_node, bool may_restart) {
+  const EntryName entry{parent, name};
+  const NameChange change(context.nodes, entry);
+  const Credentials caller = get_credentials(request);
+  const InodeId directory = context.nodes.find_inode(entry);
+  const NodeId node =
+      looked_up_node != 0 ? looked_up_node : context.nodes.find_hashed_directory(entry);
+  const auto remove = [&](std::optional<InodeId> expected_inode) {
+    return context.file_system.remove_directory(caller, context.get_inode(parent), name,
+                                                expected_inode);
+  };
+  const Status status =
+      co_await remove_looked_up_name(context.file_system, context.nodes, node, may_restart, remove);
+  if (status) {
+    co_await context.move_follower.announce_move(directory);
+  } else if (status.error().code == ESTALE) {
+    context.rename_guard.record_restart(get_thread_id(request));
+  }
+  co_return finish_removal(context, request, entry, node, status);
+}
+
+Task<Result<RenameResult>> rename_on_volume(MountContext& context, fuse_req_t request,
+                                            EntryName source, EntryName target, RenameMode mode,
+                                            std::optional<InodeId> expected_target) {
+  const InodeId source_directory = context.get_inode(source.parent);
+  const InodeId target_directory = context.get_inode(target.parent);
+  const Credentials caller = get_credentials(
+      request, {source_directory, target_directory, context.nodes.find_inode(source),
+                context.nodes.find_inode(target)});
+  const bool is_move = source.parent != target.parent;
+  if (is_move) {
+    context.rename_guard.set_move_in_progress(true);
+  }
+  const auto result = co_await context.file_system.rename(
+      caller, source_directory, source.name, target_directory, target.name, mode, expected_target);
+  if (result) {
+    co_await context.move_follower.announce_move(result->source);
+    co_await context.move_follower.announce_move(result->target.value_or(InodeId()));
+  }
+  if (is_move) {
+    context.rename_guard.set_move_in_progress(false);
+  }
+  co_return result;
+}
+
+Task<Status> rename_entry(MountContext& context, fuse_req_t request, NodeId source_parent,
+                          std::string source_name, NodeId target_parent, std::string target_name,
+                          unsigned flags, RenameGuard::RenameLookups lookups, bool may_restart) {
+  const RenameMode mode = CO_TRY(convert_to_rename_mode(flags));
+  const EntryName source{source_parent, source_name};
+  const EntryName target{target_parent, target_name};
+  const NameChange source_change(context.nodes, source);
+  const NameChange target_change(context.nodes, target);
+  const bool is_certain = lookups.source != 0;
+  if (!is_certain) {
+    lookups = {context.nodes.find_hashed_directory(source),
+               context.nodes.find_hashed_directory(target)};
+  }
+  const auto rename = [&](std::optional<InodeId> expected_target) {
+    return rename_on_volume(context, request, source, target, mode, expected_target);
+  };
+  const Result<RenameResult> result = co_await remove_looked_up_name(
+      context.file_system, context.nodes, mode == RenameMode::kExchange ? 0 : lookups.target,
+      may_restart, rename);
+  if (!result) {
+    if (result.error().code == ENOENT) {
+      record_missing_entry(context, source);
+      record_missing_entry(context, target);
+    } else if (result.error().code == ESTALE) {
+      context.rename_guard.record_restart(get_thread_id(request), target_parent);
+    }
+    co_return tl::unexpected(result.error());
+  }
+  std::vector<NodeId> excluded;
+  exclude_other_directories(context.nodes, source, lookups.source, is_certain, excluded);
+  exclude_other_directories(context.nodes, target, lookups.target, is_certain, excluded);
+  const auto start_time = NodeTable::Clock::now();
+  // The kernel moves the dentries that it looked up, even if the rename found other inodes. The
+  // next lookup then returns another node ID, which replaces the dentry.
+  if (mode == RenameMode::kExchange) {
+    context.nodes.exchange_entries(source, target, excluded);
+    context.nodes.set_dentry_parent(lookups.target, source_parent);
+  } else {
+    context.nodes.move_entry(source, target, excluded);
+  }
+  context.nodes.set_dentry_parent(lookups.source, target_parent);
+  context.nodes.record_renaming_thread(get_thread_id(request), start_time);
+  co_return reply_with_success(request);
+}
+
+void start_directory_removal(MountContext& context, fuse_req_t request, EntryName entry) {
+  const bool may_restart = !context.rename_guard.is_restarted(get_thread_id(request));
+  const NodeId node = context.rename_guard.find_looked_up_node(get_thread_id(request), entry);
+  start_request(context, request,
+                context.move_follower.run_local_change(remove_directory(
+                    context, request, entry.parent, std::string(entry.name), node, may_restart)));
+}
+
+void start_rename(MountContext& context, fuse_req_t request, EntryName source, EntryName target,
+                  unsigned flags) {
+  const pid_t thread_id = get_thread_id(request);
+  if (context.dentry_mover.is_helper(thread_id)) {
+    context.dentry_mover.record_rename(source, target);
+    fuse_reply_err(request, 0);
+    return;
+  }
+  const auto lookups = context.rename_guard.get_rename_lookups(thread_id, source, target);
+  Task<Status> handler = rename_entry(context, request, source.parent, std::string(source.name),
+                                      target.parent, std::string(target.name), flags, lookups,
+                                      !context.rename_guard.is_restarted(thread_id));
+  if (std::ranges::any_of(std::array{source, target}, [&](EntryName entry) {
+        return context.nodes.find_hashed_directory(entry) != 0 &&
+               has_mount_below(context, thread_id, entry);
+      })) {
+    handler = context.walk_barrier.run_rename(thread_id, {source.parent, target.parent},
+                                              std::move(handler));
+  }
+  if (!lookups.has_regular_files) {
+    handler = context.move_follower.run_local_change(std::move(handler));
+  }
+  start_request(context, request, std::move(handler));
+}
+
+}  // namespace
+
+void add_removal_operations(fuse_lowlevel_ops& operations) {
+  operations.unlink = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
+    start_handler(unlink_file, request, parent, name);
+  };
+  operations.rmdir = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
+    start_directory_removal(get_context(request), request, {parent, name});
+  };
+  operations.rename = [](fuse_req_t request, fuse_ino_t source_parent, const char* source_name,
+                         fuse_ino_t target_parent, const char* target_name, unsigned flags) {
+    start_rename(get_context(request), request, {source_parent, source_name},
+                 {target_parent, target_name}, flags);
+  };
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,187 @@
+#include "fuse/handlers/resumption.h"
+
+#include <cstdio>
+#include <map>
+
+#include "base/counter.h"
+#include "fs/coherence/file_locks.h"
+#include "fuse/handlers/file_handlers.h"
+#include "fuse/protocol/conversions.h"
+#include "fuse/protocol/rename_ioctl_protocol.h"
+
+namespace tandemfs {
+namespace {
+
+Counter repeated_request_count("fuse.requests_repeated_after_restart");
+Counter committed_request_count("fuse.requests_found_committed_after_restart");
+
+template <PackedStruct T>
+Bytes encode_struct(const T& value) {
+  const ByteSpan bytes = get_struct_bytes(value);
+  return {bytes.begin(), bytes.end()};
+}
+
+std::string_view get_name(const RequestRecord& request, size_t offset) {
+  return reinterpret_cast<const char*>(&request.body_prefix[offset]);
+}
+
+fuse_attr convert_to_fuse_attributes(const Attributes& attributes) {
+  const struct stat status = convert_to_stat(attributes);
+  return {.ino = status.st_ino,
+          .size = static_cast<uint64_t>(status.st_size),
+          .blocks = static_cast<uint64_t>(status.st_blocks),
+          .atime = static_cast<uint64_t>(status.st_atim.tv_sec),
+          .mtime = static_cast<uint64_t>(status.st_mtim.tv_sec),
+          .ctime = static_cast<uint64_t>(status.st_ctim.tv_sec),
+          .atimensec = static_cast<uint32_t>(status.st_atim.tv_nsec),
+          .mtimensec = static_cast<uint32_t>(status.st_mtim.tv_nsec),
+          .ctimensec = static_cast<uint32_t>(status.st_ctim.tv_nsec),
+          .mode = status.st_mode,
+          .nlink = static_cast<uint32_t>(status.st_nlink),
+          .uid = status.st_uid,
+          .gid = status.st_gid,
+          .rdev = static_cast<uint32_t>(status.st_rdev),
+          .blksize = static_cast<uint32_t>(status.st_blksize)};
+}
+
+void apply_rename(NodeTable& nodes, const RequestRecord& request) {
+  const bool has_flags = request.header.opcode == FUSE_RENAME2;
+  const auto arguments = *ByteReader(request.body_prefix).read_struct<fuse_rename2_in>();
+  const size_t offset = has_flags ? sizeof(fuse_rename2_in) : sizeof(fuse_rename_in);
+  const EntryName source{request.header.nodeid, get_name(request, offset)};
+  const EntryName target{arguments.newdir, get_name(request, offset + source.name.size() + 1)};
+  if (has_flags && arguments.flags == RENAME_EXCHANGE) {
+    nodes.exchange_entries(source, target);
+  } else if (nodes.has_hashed_dentry(source)) {  // Else the earlier process has moved it.
+    nodes.move_entry(source, target);
+  }
+}
+
+// Returns the body of the reply.
+Task<Result<Bytes>> finish_committed_request(MountContext& context, const RequestRecord& request) {
+  const NodeId node = request.header.nodeid;
+  if (const std::optional<size_t> offset = find_entry_name_offset(request.header.opcode)) {
+    const InodeId inode = request.change.referenced_inode;
+    const Attributes attributes = CO_TRY(co_await context.file_system.get_inode_fields(inode));
+    context.file_system.add_reference(inode);
+    fuse_entry_out entry{
+        .nodeid = context.nodes.add_lookup({node, get_name(request, *offset)}, inode).id,
+        .attr = convert_to_fuse_attributes(attributes)};
+    entry.attr.nlink = std::max(entry.attr.nlink, 1U);  // As in add_entry.
+    Bytes reply = encode_struct(entry);
+    if (request.header.opcode == FUSE_CREATE) {
+      append_struct(reply, fuse_open_out{.fh = context.file_system.get_file_locks().create_handle(),
+                                         .open_flags = FOPEN_DIRECT_IO});
+    }
+    co_return reply;
+  }
+  switch (request.header.opcode) {
+    case FUSE_WRITE: {
+      const auto write = *ByteReader(request.body_prefix).read_struct<fuse_write_in>();
+      const auto byte_count = static_cast<uint32_t>(request.written_byte_count);
+      SizeBounds offsets = context.connection.get_append_offsets(node);
+      offsets.max = std::max<uint64_t>(offsets.max, write.offset + byte_count);
+      context.connection.record_append_offsets(node, offsets);
+      co_return encode_struct(fuse_write_out{.size = byte_count});
+    }
+    case FUSE_SETATTR: {
+      const Attributes attributes =
+          CO_TRY(co_await context.file_system.get_attributes(context.get_inode(node)));
+      SizeBounds offsets = context.connection.get_append_offsets(node);
+      offsets.include_size(attributes.size);
+      context.connection.record_append_offsets(node, offsets);
+      co_return encode_struct(fuse_attr_out{.attr = convert_to_fuse_attributes(attributes)});
+    }
+    case FUSE_IOCTL:
+      co_return encode_struct(fuse_ioctl_out{.result = kRenamed});
+    case FUSE_UNLINK:
+    case FUSE_RMDIR:
+      context.nodes.remove_entry({node, get_name(request, 0)});
+      co_return Bytes();
+    case FUSE_RENAME:
+    case FUSE_RENAME2:
+      apply_rename(context.nodes, request);
+      co_return Bytes();
+    case FUSE_SETXATTR:
+    case FUSE_REMOVEXATTR:
+      co_return Bytes();
+    default:
+      // FALLOCATE may be incomplete, and a repetition could erase another node's later write.
+      co_return make_error(EIO);
+  }
+}
+
+}  // namespace
+
+Task<std::vector<Bytes>> resume_connection(MountContext& context, DirectoryHandlers& directories,
+                                           int device) {
+  std::vector<NodeRecord*> nodes = context.connection.get_nodes().list_records();
+  std::ranges::sort(nodes, {}, &NodeRecord::last_lookup_id);
+  std::vector<KernelNode> restored_nodes;
+  restored_nodes.reserve(nodes.size());
+  for (const NodeRecord* const node : nodes) {
+    restored_nodes.push_back({.id = node->id,
+                              .inode = node->inode,
+                              .parent = node->parent,
+                              .name = node->parent != 0 ? node->name.data() : "",
+                              .lookup_count = node->lookup_count,
+                              .dentry_parent = node->parent});
+  }
+  if (const NodeId max_id = context.connection.get_max_node_id(); max_id != 0) {
+    context.nodes.restore_nodes(restored_nodes, max_id + 1);
+  }
+
+  std::vector<Bytes> repeated_requests;
+  for (const RequestRecord& request : context.connection.list_requests()) {
+    const uint32_t opcode = request.header.opcode;
+    Result<Bytes> reply = make_error(EIO);
+    if (opcode == FUSE_RELEASE || opcode == FUSE_RELEASEDIR) {
+      reply = Bytes();
+    } else if (request.outcome == RequestRecord::Outcome::kCommitted) {
+      committed_request_count.add();
+      reply = co_await finish_committed_request(context, request);
+    } else if (Bytes message = context.connection.copy_request(request);
+               request.outcome == RequestRecord::Outcome::kNoEffect && !message.empty()) {
+      repeated_request_count.add();
+      repeated_requests.push_back(std::move(message));
+      continue;
+    }
+    // Another error than EIO would deny the effect, and ESTALE would repeat the call.
+    context.connection.write_reply(device, request.header, reply ? 0 : EIO,
+                                   reply.value_or(Bytes()));
+    if (reply && (opcode == FUSE_RENAME || opcode == FUSE_RENAME2)) {
+      const NodeId target_parent =
+          ByteReader(request.body_prefix).read_struct<fuse_rename_in>()->newdir;
+      context.walk_barrier.record_resumed_rename(static_cast<pid_t>(request.header.pid),
+                                                 {request.header.nodeid, target_parent});
+    }
+  }
+
+  std::map<NodeId, SizeBounds> append_offsets;  // Of open files. Reopening resets the records.
+  for (const HandleRecord* const handle : context.connection.get_handles().list_records()) {
+    if (!context.get_inode(handle->node).is_directory) {
+      append_offsets[handle->node] = context.connection.get_append_offsets(handle->node);
+    }
+  }
+  for (const NodeRecord* const record : context.connection.get_nodes().list_records()) {
+    const KernelNode& node = context.nodes.get_node(record->id);
+    if (record->is_regular_file) {
+      node.kernel_size = {0, INT64_MAX};
+    } else if (node.inode.is_directory) {
+      context.move_follower.watch_node(node, /*is_restored=*/true);
+    }
+  }
+  for (const HandleRecord* const handle : context.connection.get_handles().list_records()) {
+    if (context.get_inode(handle->node).is_directory) {
+      directories.restore_handle(*handle);
+    } else {
+      restore_open_file(context, *handle);
+    }
+  }
+  for (const auto& [node, offsets] : append_offsets) {
+    context.kernel_sizes.get_size(node).restore_append_offsets(offsets);
+  }
+  co_return repeated_requests;
+}
+
+}  // namespace tandemfs
