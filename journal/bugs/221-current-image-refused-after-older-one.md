@@ -9,11 +9,14 @@ wrong image is the newer one, and a `restore` of it would give up confirmed mail
 **Cause.** The block server recorded its boot id in its state directory at the start, before anyone had checked the image.
 The test of this remedy deleted that record together with each change of the image.
 
-**Fix.** It records the boot when it executes the boot's first fence, and before it replies. Nobody can write without a fence,
-and lock servers that refuse an image request none. The updates each minute and at a clean stop apply only from then on.
-A copy from before a boot without a fence has the same content, so accepting it loses nothing.
+**Fix.** It records the boot when it first fences a node's slot, and before it replies. No node can write without such a fence,
+and a refused image gets none. The updates each minute and at a clean stop apply only from then on.
+A copy from before a boot without one has the same files, so accepting it loses nothing.
 
-An older image that lock servers have accepted, or that `grow` has changed, is still recorded. The images have then diverged, and one needs `restore`.
+An older image to which a node was admitted is still recorded. The images have then diverged, and one needs `restore`.
+
+**Failed attempt.** The first fix recorded the first fence of any slot. A lock server that has lost its mark fences its own slot before
+a mounted node tells it of the loss, so the current image was still refused. `ImageServerTest.BootWithoutANodeIsNotRecorded` covers that.
 
 **Test.** `HighWaterMarkTest.HostThatHasServedARefusedImageAcceptsTheCurrentOne` fails without the fix. Three tests of
 `ImageServerTest` that expect a refusal now connect a writer first.

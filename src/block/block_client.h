@@ -7,6 +7,8 @@
 namespace tandemfs {
 
 inline constexpr uint32_t kRegistrationSlotCount = 512;
+// The first slots are those of the nodes. Only their writes change files.
+inline constexpr uint32_t kNodeSlotCount = 256;
 
 // The right to write. It is valid until its slot is fenced or the block server restarts.
 struct Registration {

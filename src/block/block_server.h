@@ -17,8 +17,8 @@ struct BlockServerSettings {
   // Of authenticated connections. Room for two connections from each registration slot, and as many
   // again that linger.
   uint32_t max_connection_count = 4 * kRegistrationSlotCount;
-  // Optional. Called once, on any thread, before the first client can write.
-  std::function<void()> on_first_fence;
+  // Optional. Called once, on any thread, before the first node can write.
+  std::function<void()> on_first_node_fence;
 };
 
 // One boot of the block server. It must outlive the tasks that it returns.
@@ -55,7 +55,7 @@ class BlockServer {
       : device_(device),
         fence_store_(fence_store),
         settings_(std::move(settings)),
-        registry_(boot_id, settings_.on_first_fence) {}
+        registry_(boot_id, settings_.on_first_node_fence) {}
 
   BlockDevice& device_;
   const FenceStore& fence_store_;

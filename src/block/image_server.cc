@@ -144,7 +144,7 @@ class ThreadedImageServer final : public ImageServer {
     const Scheduler::Activation wall_clock_source(threads_.front()->get_loop());
     server_ = TRY(BlockServer::create(threads_.front()->get_device(), *fence_store_,
                                       {.flush_latency = options.flush_latency,
-                                       .on_first_fence = [this] { record_first_use(); }}));
+                                       .on_first_node_fence = [this] { record_first_use(); }}));
     if (!boot_id_path_.empty()) {
       progress_thread_ = std::jthread(std::bind_front(&ThreadedImageServer::record_progress, this),
                                       options.progress_interval);
@@ -234,7 +234,7 @@ class ThreadedImageServer final : public ImageServer {
     return {};
   }
 
-  // Lock servers write nothing to an image that they refuse. Recording that boot would make the
+  // No node is admitted to an image that the cluster refuses. Recording that boot would make the
   // current image look like an earlier copy.
   void record_first_use() {
     update_boot_id_file(boot_id_path_, server_->get_boot_id());
@@ -292,7 +292,7 @@ class ThreadedImageServer final : public ImageServer {
   std::unique_ptr<File> image_;
   std::unique_ptr<VolumeOwnership> ownership_;  // Null if the image holds no volume.
   std::filesystem::path boot_id_path_;
-  std::atomic<bool> is_image_used_ = false;  // Whether a client may have written in this boot.
+  std::atomic<bool> is_image_used_ = false;  // Whether a node may have written in this boot.
   std::unique_ptr<FenceStore> fence_store_;
   std::unique_ptr<File> log_;
   std::vector<std::unique_ptr<ServerThread>> threads_;  // The store's threads post to their loops.

@@ -85,8 +85,8 @@ Task<Result<Registration>> WriteRegistry::fence(uint64_t slot) {
   if (slot >= kRegistrationSlotCount) {
     co_return make_error(EINVAL);
   }
-  if (on_first_fence_) {
-    std::call_once(first_fence_flag_, on_first_fence_);
+  if (slot < kNodeSlotCount && on_first_node_fence_) {
+    std::call_once(first_node_fence_flag_, on_first_node_fence_);
   }
   Registration next{.boot_id = boot_id_, .slot = static_cast<uint32_t>(slot)};
   {

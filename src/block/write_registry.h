@@ -47,9 +47,9 @@ class WriteRegistry {
     bool is_exclusive_;
   };
 
-  // `on_first_fence` may be empty. It returns before any registration is issued.
-  WriteRegistry(uint64_t boot_id, std::function<void()> on_first_fence)
-      : boot_id_(boot_id), on_first_fence_(std::move(on_first_fence)) {}
+  // `on_first_node_fence` may be empty. It returns before any node slot has a registration.
+  WriteRegistry(uint64_t boot_id, std::function<void()> on_first_node_fence)
+      : boot_id_(boot_id), on_first_node_fence_(std::move(on_first_node_fence)) {}
 
   uint64_t get_boot_id() const { return boot_id_; }
   // Only `fence` issues a registration, so generation 0 is never current.
@@ -63,8 +63,8 @@ class WriteRegistry {
   bool has_write_before(const Registration& registration);
 
   const uint64_t boot_id_;
-  const std::function<void()> on_first_fence_;
-  std::once_flag first_fence_flag_;
+  const std::function<void()> on_first_node_fence_;
+  std::once_flag first_node_fence_flag_;
   AdaptiveMutex mutex_;
   std::array<std::atomic<uint32_t>, kRegistrationSlotCount> generations_{};  // Set under mutex_.
   IntrusiveList<Write> writes_;  // In order of admission. Guarded by mutex_.

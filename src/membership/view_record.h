@@ -4,6 +4,8 @@
 
 namespace tandemfs {
 
+static_assert(kMaxNodeCount == kNodeSlotCount);
+
 // Registration slots above those of the nodes.
 inline constexpr uint32_t kFirstLockServerSlot = kMaxNodeCount;
 inline constexpr uint32_t kFullReplaySlot = kFirstLockServerSlot + kMaxLockServerCount;

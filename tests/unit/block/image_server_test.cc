@@ -335,6 +335,18 @@ TEST_F(ImageServerTest, CopyOfARunningServersImageIsRefusedAfterItsCrash) {
   start_server();
 }
 
+TEST_F(ImageServerTest, BootWithoutANodeIsNotRecorded) {
+  options.boot_id_path = directory.get_path("boot-id");
+  start_server();
+  connect_writer(kNodeSlotCount);
+  require_value(server->stop());
+  server.reset();
+  EXPECT_FALSE(fs::exists(options.boot_id_path));
+  start_server();
+  connect_writer(kNodeSlotCount - 1);
+  EXPECT_TRUE(fs::exists(options.boot_id_path));
+}
+
 TEST_F(ImageServerTest, CopyWithoutAnOwnerRecordIsRefused) {
   options.boot_id_path = directory.get_path("boot-id");
   start_server();
