@@ -57,3 +57,30 @@ References that outlive a fence could narrow it, but not across a crash of their
 
 The proof holds for a node that is cut off, which stays a limit. The paused node is **open** again: the lock server can tell it from a dead one, ext4 keeps the file,
 and the kernel decides nothing. The ESTALE itself changes nothing, but it reports data that is already gone. The expected failure is `AbsentNodeTest.UnlinkedFileSurvivesALongPauseOnAFullVolume`.
+
+## Fix of the paused node
+
+**Fix.** The view has a third reason to keep orphans, `kConnectedNode`: a node is away beyond the grace period, and its host still acknowledges the coordinator's connection.
+No shortage and no limit of 32,768 then frees an orphan. The call gets ENOSPC, as on ext4, and `statfs` counts the file as used. If the connection times out, the node is overdue
+as before. If its host closes it, a new grace period starts, in which a shortage waits, because a supervisor may start a process that restores the references.
+
+Keeping every orphan would let one stopped process fill the volume with delivered mail. Each inode therefore records a hash of the view's node table at its creation, in its last reserved field.
+Generations only rise, so an equal hash proves that no node has been admitted or expelled since, and that the absent node has never seen the inode. Such a file is freed at once.
+
+**Options.**
+
+| Option | Result |
+| --- | --- |
+| Keep all orphans while a node is connected | Rejected. Space and memory grow with the deliveries during the pause |
+| Lock servers keep the references of an expelled node | Exact, but not built. The set is lost when a shard moves, and must be merged over interrupted rejoins |
+| Compare the birth time with the time of the fence | Rejected. It depends on clocks |
+| The hash of the node table | Chosen. It needs no message, and survives every server's restart |
+
+**Cost.** While a node is paused, removing a file that is older than the latest admission or expulsion of any node frees no space. Each such file takes an entry of the orphan table,
+and `unlink` gives ENOSPC once a node's table is full, at about 240,000. Each orphan's inode is read once for each view. Killing the paused process ends all that.
+A machine that loses power during its pause holds the space until the next view is not acknowledged, or TCP keepalive ends the connection: 150 s with Linux's default of 9 probes.
+
+**Limit.** A paused node to which the coordinator has no connection, because that server has restarted during the pause, cannot be told from one without power. It is treated as cut off.
+
+**Test.** `AbsentNodeTest.UnlinkedFileSurvivesALongPauseOnAFullVolume` was the expected failure. `ShortageTest.KeepsTheOpenFileOfANodeThatStaysPaused` replaces a test that required the loss.
+Three more cases cover younger files, a kill and a cut link during the pause. The test of the ESTALE now restarts the lock server, and that of `statfs` cuts the paused node off.

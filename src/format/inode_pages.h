@@ -51,7 +51,9 @@ struct InodeFields {
   uint64_t legacy_checksum = 0;
   // data_change_count + 1 while legacy_checksum is valid. The first releases do not advance it.
   uint64_t legacy_checksum_version = 0;
-  uint64_t reserved = 0;
+  // ViewTracker::get_admission_hash at the creation, or 0. While it is current, no absent node can
+  // have the inode open.
+  uint64_t creation_admission_hash = 0;
 
   std::optional<uint64_t> get_legacy_checksum() const {
     return legacy_checksum_version == data_change_count + 1 ? std::optional(legacy_checksum)

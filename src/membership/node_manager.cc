@@ -414,13 +414,18 @@ void NodeManager::update_reclaim_pause(uint32_t node_id, Duration now) {
     return;
   }
   Duration& pause_end = slots_[node_id].reclaim_pause_end;
+  const bool was_connected = failure == kConnectedNode;
   if (draft_.is_active(node_id)) {
     pause_end = std::min(pause_end, now + context_.timing.lease);
   } else if (context_.peers.has_node_exited(node_id)) {
+    // Its supervisor may start another process, which restores the references.
+    failure = was_connected ? kGracePeriod : failure;
     pause_end = std::min(pause_end, now + context_.timing.max_reclaim_pause);
-  } else if ((now >= pause_end && failure == kGracePeriod) ||
-             ((now >= pause_end || failure == kOverdueNode) &&
-              context_.peers.is_node_connected(node_id))) {
+  } else if ((now >= pause_end || failure == kOverdueNode || was_connected) &&
+             context_.peers.is_node_connected(node_id)) {
+    failure = kConnectedNode;
+    restart_reclaim_pause(node_id);
+  } else if (was_connected || (now >= pause_end && failure == kGracePeriod)) {
     failure = kOverdueNode;
     restart_reclaim_pause(node_id);
   }
@@ -457,6 +462,9 @@ Task<> NodeManager::admit_node(Heartbeat heartbeat) {
   const Registration admission = co_await fence_slot(node_id);
   draft_.view.nodes[node_id] = {NodeState::kActive, admission.generation};
   draft_.join_tokens[node_id] = heartbeat.get_join_token();
+  if (draft_.has_recent_failure[node_id] == kConnectedNode) {
+    draft_.has_recent_failure[node_id] = kOverdueNode;
+  }
   co_await publisher_.commit_draft();
   slots_[node_id].lease_end = get_listening_time() + context_.timing.lease;
   slots_[node_id].is_fenced = false;

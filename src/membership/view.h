@@ -71,9 +71,11 @@ struct ShardEntry {
 // Values of View::is_reclaim_paused.
 // A node has failed recently. No orphan is freed, and a call that needs their space waits.
 inline constexpr uint8_t kGracePeriod = 1;
-// A node is still away after that period, and not known to have exited. Orphans are freed when
-// needed.
+// A node is still away after that period, and may be dead. Orphans are freed when needed.
 inline constexpr uint8_t kOverdueNode = 2;
+// The process of such a node is still connected. No orphan that it may have open is freed, and a
+// call that needs their space fails with ENOSPC.
+inline constexpr uint8_t kConnectedNode = 4;
 
 // The cluster's membership. The coordinator publishes each view by compare-and-write before it
 // tells anyone, so any process may forward a view and any process may adopt a newer one.
@@ -85,7 +87,7 @@ struct View {
   uint16_t needs_full_replay = 0;
   ServerMask voter_mask = 0;  // See mark_quorum.h.
   // Nonzero after a node's failure, so that it can rejoin and still find its open, unlinked files.
-  // kGracePeriod takes precedence over another node's kOverdueNode.
+  // Among several nodes, kGracePeriod takes precedence, and then kConnectedNode.
   uint16_t is_reclaim_paused = 0;
   ServerMask marked_server_mask = 0;  // Those that have saved a high-water mark of `boot_id`.
   // A random value for each live lock-server process; 0 for a dead one.

@@ -9,11 +9,14 @@ namespace tandemfs {
 class ViewTracker {
  public:
   const View& get_view() const { return view_; }
+  // Changes with each admission of a node, and with each end of one. It never repeats.
+  uint64_t get_admission_hash() const { return admission_hash_; }
 
   // Adopts `view` if it is newer than the current one.
   void offer_view(const View& view) {
     if (view.is_newer_than(view_)) {
       view_ = view;
+      admission_hash_ = compute_checksum(get_struct_bytes(view.nodes), view.boot_id);
       waiters_.notify_all();
     }
   }
@@ -23,6 +26,7 @@ class ViewTracker {
 
  private:
   View view_;
+  uint64_t admission_hash_ = 0;
   WaitQueue waiters_;
 };
 

@@ -1,30 +1,56 @@
 // What a node loses while it is fenced.
 
-#include "cluster/local_cluster.h"
+#include "known_bugs/fault_fixture.h"
 #include "known_bugs/known_bug.h"
 
 namespace tandemfs {
 namespace {
 
-using AbsentNodeTest = ClusterTest;
+using AbsentNodeTest = FaultFixture;
 
-TEST_F(AbsentNodeTest, UnlinkedFileWhoseSpaceWasNeededGivesEstaleAndChangesNothing) {
+TEST_F(AbsentNodeTest, UnlinkedFileSurvivesALongPauseOnAFullVolume) {
   start_cluster({.node_count = 2, .lock_server_count = 1, .volume_size = "32M"});
-  write_file(get_mount(0) / "file", std::string(4 * kMebibyte, 'o'));
-  const FileDescriptor file = open_file(get_mount(1) / "file", O_RDWR);
+  write_file(get_mount(0) / "file", "data");
+  const FileDescriptor file = open_file(get_mount(1) / "file", O_RDONLY);
   std::filesystem::remove(get_mount(0) / "file");
   const FileDescriptor filler = open_file(get_mount(0) / "filler", O_WRONLY | O_CREAT);
   pause_process("node-1");
+  EXPECT_EQ(posix_fallocate(filler.get(), 0, kGibibyte), ENOSPC);
+  signal_process("node-1", SIGCONT);
+  char byte = 0;
+  EXPECT_EQ(get_errno(read(file.get(), &byte, 1)), 0);
+  EXPECT_EQ(byte, 'd');
+}
+
+// No lock server has a connection to the node, as if it were cut off.
+TEST_F(AbsentNodeTest, UnlinkedFileWhoseSpaceWasNeededGivesEstaleAndChangesNothing) {
+  start_cluster({.node_count = 2, .lock_server_count = 1, .volume_size = "32M"});
+  write_file(get_mount(0) / "file", std::string(4 * kMebibyte, 'o'));
+  std::promise<void> resume_signal;
+  const auto is_open = std::make_shared<std::atomic<bool>>();
+  const BackgroundCall call = start_call([=, this, resumed = resume_signal.get_future().share()] {
+    const FileDescriptor file = open_file(get_mount(1) / "file", O_RDWR);
+    *is_open = true;
+    resumed.wait();
+    char byte = 0;
+    EXPECT_EQ(get_errno(read(file.get(), &byte, 1)), ESTALE);
+    EXPECT_EQ(try_write(file, "late"), ESTALE);
+    return get_errno(ftruncate(file.get(), 0));
+  });
+  ASSERT_TRUE(wait_until([&] { return is_open->load(); }));
+  std::filesystem::remove(get_mount(0) / "file");
+  pause_process("node-1");
+  kill_processes({"lock-0"});
+  start_daemon("lock-0", {"lock-server", "--id", "0"});
+  const FileDescriptor filler = open_file(get_mount(0) / "filler", O_WRONLY | O_CREAT);
   const std::string block(256 * kKibibyte, 'n');
   size_t filler_bytes = 0;
   while (try_write(filler, block) == 0) {
     filler_bytes += block.size();
   }
   signal_process("node-1", SIGCONT);
-  char byte = 0;
-  EXPECT_EQ(get_errno(read(file.get(), &byte, 1)), ESTALE);
-  EXPECT_EQ(try_write(file, "late"), ESTALE);
-  EXPECT_EQ(get_errno(ftruncate(file.get(), 0)), ESTALE);
+  resume_signal.set_value();
+  EXPECT_EQ(wait_for_result(call, 60s), ESTALE);
   EXPECT_TRUE(read_file(get_mount(1) / "filler") == std::string(filler_bytes, 'n'));
 }
 

@@ -177,24 +177,51 @@ bool LedgerService::is_in_grace_period() const {
   return view.is_reclaim_paused == kGracePeriod || restored_epoch_ != view.epoch;
 }
 
-Task<> LedgerService::wait_for_grace_period(InodeId id) {
+bool LedgerService::is_reclaim_paused_for(uint8_t reason) const {
   const View& view = session_.node.membership->get_view_tracker().get_view();
-  bool is_retained = false;
-  TaskScope report_scope;
-  for (;; co_await grace_period_changed_.wait()) {
-    if (!is_in_grace_period()) {
-      if (view.is_reclaim_paused != kOverdueNode || shortage_count_ > 0 ||
-          (!is_retained && retained_count_ == kMaxRetainedOrphanCount)) {
-        break;
-      }
-      if (!std::exchange(is_retained, true)) {
-        ++retained_count_;
-        report_scope.spawn(report_retained_space(id));
-      }
+  return view.is_reclaim_paused == reason && !is_in_grace_period();
+}
+
+Task<> LedgerService::wait_for_absent_nodes(Collection& collection) {
+  const View& view = session_.node.membership->get_view_tracker().get_view();
+  for (uint32_t epoch = 0; epoch != view.epoch;) {
+    while (is_in_grace_period()) {
+      needs_restored_epoch_.set();
+      co_await grace_period_changed_.wait();
     }
-    needs_restored_epoch_.set();
+    epoch = view.epoch;
+    if (view.is_reclaim_paused == kConnectedNode) {
+      co_await wait_for_connected_node(collection);
+    } else if (view.is_reclaim_paused == kOverdueNode) {
+      co_await wait_for_overdue_node(collection.inode);
+    }
   }
-  retained_count_ -= is_retained ? 1 : 0;
+}
+
+Task<> LedgerService::wait_for_connected_node(Collection& collection) {
+  const InodeFields inode = co_await read_orphan(collection.inode);
+  const ViewTracker& views = session_.node.membership->get_view_tracker();
+  collection.is_pinned = inode.creation_admission_hash != views.get_admission_hash();
+  while (collection.is_pinned && is_reclaim_paused_for(kConnectedNode)) {
+    collection.attempt_finished.notify_all();
+    needs_restored_epoch_.set();
+    co_await grace_period_changed_.wait();
+  }
+  collection.is_pinned = false;
+}
+
+Task<> LedgerService::wait_for_overdue_node(InodeId id) {
+  if (shortage_count_ > 0 || retained_count_ == kMaxRetainedOrphanCount) {
+    co_return;
+  }
+  ++retained_count_;
+  TaskScope report_scope;
+  report_scope.spawn(report_retained_space(id));
+  while (is_in_grace_period() || (is_reclaim_paused_for(kOverdueNode) && shortage_count_ == 0)) {
+    needs_restored_epoch_.set();
+    co_await grace_period_changed_.wait();
+  }
+  --retained_count_;
 }
 
 Task<> LedgerService::report_retained_space(InodeId id) {
@@ -203,7 +230,8 @@ Task<> LedgerService::report_retained_space(InodeId id) {
     // A node that rejoins may restore a reference.
     const uint32_t epoch = restored_epoch_;
     co_await session_.locks->wait_until_sole_holder(get_inode_resource(id));
-    const uint64_t block_count = co_await count_orphan_blocks(id);
+    const InodeFields inode = co_await read_orphan(id);
+    const uint64_t block_count = inode.block_count + (id.is_directory ? 1 : 0);
     space.block_count += block_count;
     ++space.inode_count;
     BOOST_SCOPE_EXIT_ALL(&) {
@@ -216,7 +244,7 @@ Task<> LedgerService::report_retained_space(InodeId id) {
   }
 }
 
-Task<uint64_t> LedgerService::count_orphan_blocks(InodeId id) {
+Task<InodeFields> LedgerService::read_orphan(InodeId id) {
   const auto reader = inode_readers_.emplace(inode_readers_.end());
   BOOST_SCOPE_EXIT_ALL(&) {
     inode_readers_.erase(reader);
@@ -227,14 +255,14 @@ Task<uint64_t> LedgerService::count_orphan_blocks(InodeId id) {
   while (reader != inode_readers_.begin()) {
     co_await reader->wait();
   }
-  const auto body = [id](Transaction& transaction) -> Task<Result<uint64_t>> {
+  const auto body = [id](Transaction& transaction) -> Task<Result<InodeFields>> {
     const ResourceId resource = get_inode_resource(id);
     CO_TRY(co_await transaction.lock(resource, LockMode::kShared));
     const InodePage inode =
         CO_TRY(co_await transaction.read_page<InodePage>(resource, get_inode_address(id)));
-    co_return inode.block_count + (id.is_directory ? 1 : 0);
+    co_return InodeFields(inode);
   };
-  co_return (co_await run_transaction(session_, body, &ledger_)).value_or(0);
+  co_return (co_await run_transaction(session_, body, &ledger_)).value_or(InodeFields());
 }
 
 Task<> LedgerService::advance_restored_epoch() {
@@ -279,7 +307,8 @@ Task<> LedgerService::grow_orphan_table() {
   }
 }
 
-Task<> LedgerService::wait_until_unreferenced(InodeId id) {
+Task<> LedgerService::wait_until_unreferenced(Collection& collection) {
+  const InodeId id = collection.inode;
   const ResourceId resource = get_inode_resource(id);
   // With no link left, the inode can gain no reference, except from a node that rejoins.
   ReferenceTable& references = session_.node.references;
@@ -290,7 +319,7 @@ Task<> LedgerService::wait_until_unreferenced(InodeId id) {
   const View& view = session_.node.membership->get_view_tracker().get_view();
   for (uint32_t epoch = 0; epoch != view.epoch;) {
     epoch = view.epoch;
-    co_await wait_as_referenced(wait_for_grace_period(id));
+    co_await wait_as_referenced(wait_for_absent_nodes(collection));
     co_await wait_as_referenced(session_.locks->wait_until_sole_holder(resource));
     if (!session_.node.options.optimizations.disables_orphan_batching) {
       has_unreferenced_orphans_.set();
@@ -303,7 +332,7 @@ Task<> LedgerService::collect_orphan(uint64_t collection_id, size_t page_index, 
   Collection& collection = collections_.at(collection_id);
   const InodeId id = collection.inode;
   if (orphan.is_truncation == 0) {
-    co_await wait_until_unreferenced(id);
+    co_await wait_until_unreferenced(collection);
   }
   const auto free_next_part = orphan.is_truncation != 0 ? continue_truncation : free_orphan;
   const auto body = [&](Transaction& transaction) -> Task<Result<bool>> {
@@ -440,6 +469,9 @@ Task<bool> LedgerService::wait_for_collection(uint64_t collection_id) {
   };
   // The query is repeated because a node can restore a reference after it.
   while (has_state(Collection::State::kWaiting)) {
+    if (collections_.at(collection_id).is_pinned && is_reclaim_paused_for(kConnectedNode)) {
+      co_return true;
+    }
     if (co_await session_.is_open_on_any_node(resource)) {
       co_return true;
     }

@@ -5,6 +5,7 @@
 
 #include <list>
 
+#include "format/inode_pages.h"
 #include "fs/node/session.h"
 
 namespace tandemfs {
@@ -39,23 +40,30 @@ class LedgerService {
 
     InodeId inode;
     State state = State::kWaiting;
+    bool is_pinned = false;  // A node that is absent, but connected, may have the inode open.
     WaitQueue attempt_finished;
   };
 
   Task<> collect_orphan(uint64_t collection_id, size_t page_index, Orphan orphan);
-  Task<> wait_until_unreferenced(InodeId id);
+  Task<> wait_until_unreferenced(Collection& collection);
   // Counts an orphan as referenced until `wait` ends.
   template <typename T>
   Task<> wait_as_referenced(Task<T> wait);
   Task<> grow_orphan_table();
   // Whether a node that has lost its locks may be about to restore its references.
   bool is_in_grace_period() const;
-  // Then also waits for an overdue node, unless space is short or too many orphans do so already.
-  Task<> wait_for_grace_period(InodeId id);
+  // Waits for the end of that period, and then for each node that may have the orphan open.
+  Task<> wait_for_absent_nodes(Collection& collection);
+  // Returns at once if the orphan is younger than the absence of the node.
+  Task<> wait_for_connected_node(Collection& collection);
+  // Returns early if space is short, or too many orphans wait already.
+  Task<> wait_for_overdue_node(InodeId id);
+  // Whether View::is_reclaim_paused is `reason`, and no grace period is in effect.
+  bool is_reclaim_paused_for(uint8_t reason) const;
   // Has statfs count the orphan as free whenever no member references it. Never returns.
   Task<> report_retained_space(InodeId id);
-  // Returns 0 if the inode is unreadable.
-  Task<uint64_t> count_orphan_blocks(InodeId id);
+  // Returns zeros if the inode is unreadable.
+  Task<InodeFields> read_orphan(InodeId id);
   Task<> advance_restored_epoch();
   Task<> sweep_orphans();
   Task<> drain_free_queue();
@@ -64,8 +72,8 @@ class LedgerService {
   Task<> wait_for_drain();
   void begin_release();
   void end_release();
-  // Waits until the orphan is found open, or an attempt to free it has finished. Returns false,
-  // without waiting, in a grace period.
+  // Waits until the orphan is found open or pinned, or an attempt to free it has finished. Returns
+  // false, without waiting, in a grace period.
   Task<bool> wait_for_collection(uint64_t collection_id);
   Task<> wait_for_orphans();
 
@@ -83,7 +91,7 @@ class LedgerService {
   Event needs_restored_epoch_;
   WaitQueue grace_period_changed_;
   WaitQueue release_started_;
-  // The calls of count_orphan_blocks. Only the first runs, which bounds the memory.
+  // The calls of read_orphan. Only the first runs, which bounds the memory.
   std::list<WaitQueue> inode_readers_;
   // The entries of the orphan table whose transactions are running.
   size_t freeing_count_ = 0;

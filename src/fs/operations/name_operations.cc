@@ -89,6 +89,8 @@ Task<Result<Inode>> insert_new_inode(const Credentials& caller, const Directory&
   Xattrs xattrs = inherit_acls(caller, directory.inode, fields.mode);
   const uint64_t address = CO_TRY(transaction.allocate_unit(ChunkKind::kInodes));
   Inode inode{{fields}, {address / kSectorBytes, fields.generation, S_ISDIR(fields.mode)}};
+  inode.creation_admission_hash =
+      transaction.get_session().node.membership->get_view_tracker().get_admission_hash();
   if (inode.id.is_directory) {
     inode.parent_address = directory.inode.get_address();
     inode.directory_root_address = CO_TRY(transaction.allocate_unit(ChunkKind::kPages));

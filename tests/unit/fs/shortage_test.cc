@@ -140,16 +140,64 @@ TEST_F(ShortageTest, StatisticsCountTheOpenFileOfAPresentNodeAsUsed) {
 
   get_process(1).pause();
   simulator.run_for(30s);
+  EXPECT_EQ(get_statistics(2).free_bytes, free_bytes);
+  simulator.get_network().isolate("node1");
+  simulator.run_for(30s);
   EXPECT_GT(get_statistics(2).free_bytes, free_bytes);
+  end_isolation();
   get_process(1).resume();
   simulator.run_for(30s);
   EXPECT_EQ(get_statistics(2).free_bytes, free_bytes);
 }
 
-TEST_F(ShortageTest, FreesTheOpenFileOfANodeThatStaysPaused) {
+TEST_F(ShortageTest, KeepsTheOpenFileOfANodeThatStaysPaused) {
   expect_faults();
   get_process(1).pause();
+  EXPECT_EQ(get_error(write(0, file, 0, "data")), ENOSPC);
+  cluster.request_unmount(2);
+  simulator.run_for(60s);
+  EXPECT_EQ(get_error(write(0, file, 0, "data")), ENOSPC);
+  get_process(1).resume();
+  EXPECT_TRUE(run(1, get_node(1).read(orphan, 0, 7)));
+  drop_reference(1, orphan);
+  closed_inode = orphan;
   EXPECT_TRUE(write(0, file, 0, "data"));
+}
+
+TEST_F(ShortageTest, FreesFilesThatAreYoungerThanAPause) {
+  expect_faults();
+  drop_reference(1, orphan);
+  simulator.run_for(10s);
+  get_process(1).pause();
+  simulator.run_for(30s);
+  for (int round = 0; round < 3; ++round) {
+    const InodeId filler = closed_inode = create_file(0, root, "filler", "content");
+    ASSERT_EQ(get_error(run(0, get_node(0).allocate_range(caller, filler, 0, 0, kGibibyte))),
+              ENOSPC);
+    drop_reference(0, filler);
+    ASSERT_TRUE(unlink(2, root, "filler"));
+  }
+  EXPECT_TRUE(write(0, file, 0, "data"));
+  get_process(1).resume();
+}
+
+TEST_F(ShortageTest, WaitsForTheSpaceOfAPausedNodeThatIsKilled) {
+  expect_faults();
+  get_process(1).pause();
+  simulator.run_for(60s);
+  cluster.kill_process({Role::kNode, 1});
+  simulator.run_for(1s);
+  EXPECT_TRUE(write(0, file, 0, "data"));
+}
+
+TEST_F(ShortageTest, FreesTheOpenFileOfAPausedNodeWhoseHostIsCutOff) {
+  expect_faults();
+  get_process(1).pause();
+  simulator.run_for(60s);
+  simulator.get_network().isolate("node1");
+  simulator.run_for(1s);
+  EXPECT_TRUE(write(0, file, 0, "data"));
+  end_isolation();
   get_process(1).resume();
 }
 
