@@ -10,6 +10,41 @@ Each now has a directory for each layer ([the tables](../docs/architecture.md#so
 modules to `tsort`, which fails on a cycle. The second check is needed because moving the files
 broke no cycle, and most of the cycle in `fuse` ended up inside the one directory `handlers`.
 
+## `src/fs`
+
+After the move, 46 modules formed one cycle. Nearly all of it ran through `Session`, which contained
+objects of the upper layers and was an argument of the lowest.
+
+`Session` is now the end of a chain of six base classes, one in each `context.h`. A function names
+the first context that has what it needs. `LocalNode` is divided in the same way, over
+`NodeContext`, and `SessionSupervisor` over `SessionRunner` and `SessionProvider`. A transaction
+stores a `TransactionContext`, and `get_session<DirectoryContext>()` is a `static_cast`, so access to
+state costs what it did.
+
+| Back edge | Reason | Removed by |
+| --- | --- | --- |
+| `transaction` → `size_subscriber`, `directory_hints` | A nearly full orphan table; a retry from a lock queue | Virtual functions of the context |
+| `transaction` → `rename_absorption` | A member of `Transaction` was defined there, which no include showed | `AbsorbableName` |
+| `directory` → `prefetcher` | Every shared lookup asks `is_path_step` | Moving that table to `DirectoryHints`, to avoid a virtual call |
+| `directory_listing` → `prefetcher`, the supervisor | Two notifications for each scan; the rejoin | Virtual functions; `SessionRunner` |
+| `directory` ↔ splits, merges, `shared_period` | `Directory` both read pages and scheduled their changes | It only reads. `directory_writer` and `directory_times` are functions above those |
+| `bucket_reader` → merges → `shared_period` → `bucket_reader` | Whether this node may merge | `merge_policy` |
+| `discard_queue` ↔ `regions` | The queue also ran the discards | `Discarder` |
+| `region_table` ↔ `regions` | `statfs` upgrades region pages | `volume_statistics` |
+| `inode` ↔ `xattr_store` | Loading an inode loads its ACLs | `inode_loader` |
+| `data_change` ↔ `page_cache`, `size_subscriber` | The struct `DataChange` | `data_change_state.h` |
+| `rename` ↔ `rename_predictor` | `RenameRequest` | Passing the two directories |
+
+Three `.cc` files of `directory` had no header of their own, which would have hidden their cycles
+from the check. Each has one now. No new virtual call is on the path of an uncontended delivery.
+
+One alternative was rejected without being built: a separate object for each layer's state, passed
+beside the transaction. It needs no downcast, but adds an argument to nearly every coroutine, and
+so to its frame. The cost of the chain is that a later context still reaches all earlier fields.
+
+A script made the edits. The simulator's trace hashes are equal before and after them for seeds 1 to
+60, and for seeds 1 to 6 with `--contended`.
+
 ## `src/fuse`
 
 After the move, these back edges remained:

@@ -1,6 +1,6 @@
 #include "fs/allocation/backing_space.h"
 
-#include "fs/node/session.h"
+#include "fs/allocation/context.h"
 
 namespace tandemfs {
 namespace {
@@ -10,18 +10,18 @@ constexpr uint64_t kAllocationBytes = kMebibyte;
 // If that fails, a write that is too short to be streamed allocates each of its blocks.
 constexpr size_t kMaxSingleBlockCount = 32;
 
-Task<Status> allocate_range(Session& session, DiskRange range) {
+Task<Status> allocate_range(AllocationContext& session, DiskRange range) {
   const Status status = co_await session.device->allocate_range(range.address, range.length);
   if (status || status.error().code != ENOSPC) {
     co_return Status();
   }
-  session.discards.start_volume_discard();
+  session.start_volume_discard();
   co_return status;
 }
 
 }  // namespace
 
-Task<Status> allocate_backing_for_pages(Session& session, std::vector<DiskRange> ranges) {
+Task<Status> allocate_backing_for_pages(AllocationContext& session, std::vector<DiskRange> ranges) {
   std::ranges::sort(ranges, {}, &DiskRange::address);
   for (size_t index = 0; index < ranges.size();) {
     const uint64_t start = ranges[index].address;
@@ -34,7 +34,7 @@ Task<Status> allocate_backing_for_pages(Session& session, std::vector<DiskRange>
   co_return Status();
 }
 
-Task<Status> allocate_backing_for_data(Session& session, const BlockAddresses& addresses,
+Task<Status> allocate_backing_for_data(AllocationContext& session, const BlockAddresses& addresses,
                                        bool are_reserved) {
   const Superblock& superblock = session.superblock;
   std::pair<uint64_t, uint64_t> local_range;

@@ -1,41 +1,30 @@
 #pragma once
 
-// Gives freed space back to the array, so that a sparse image or a thin device shrinks.
-//
-// A discard is as dangerous as a write of file data, and is allowed in the same case: to units
-// that are free and could be reserved for data now, under their region's lock. That excludes chunk
-// headers, and free units among inodes or pages, whose tombstones replay needs. A node that fails
-// in a discard is fenced, which waits for the request, before the lock is reassigned.
-//
-// Space that is reused within the delay is never discarded. The queue is in memory only: what a
-// crashed node had queued stays allocated in the image until it is used and freed again, or until
-// the filesystem under the image is full.
-
 #include <map>
 
 #include "format/space_pages.h"
+#include "runtime/task.h"
 #include "runtime/wait.h"
 
 namespace tandemfs {
 
-class Session;
-
+// The chunks whose free space is to be discarded; see discarder.h.
 class DiscardQueue {
  public:
-  explicit DiscardQueue(Session& session) : session_(session) {}
+  struct Entry {
+    uint64_t chunk = 0;
+    ChunkSummary summary;
+  };
+
+  explicit DiscardQueue(bool is_enabled) : is_enabled_(is_enabled) {}
 
   // Records that this node has returned units to `chunk`, which now has `summary`.
   void add_chunk(uint64_t chunk, ChunkSummary summary);
   void remove_chunk(uint64_t chunk) { chunks_.erase(chunk); }
 
-  // Discards each chunk's free space once it has been unchanged for the delay. Cancel it only with
-  // the session, since the region's lock must not be released while a discard is in flight.
-  Task<> discard_continuously();
-  // Discards without delay, for about `duration` at most. Call it once, before an unmount.
-  Task<> discard_remaining(Duration duration);
-  // Starts to discard the free space of all regions, queued or not. A node loses its queue only
-  // with its admission, so this runs at most once for each view.
-  void start_volume_discard();
+  Task<> wait_for_chunk();
+  // Removes the first chunk from `first_chunk` on that has not changed after `change_limit`.
+  std::optional<Entry> take_chunk(uint64_t first_chunk, Instant change_limit);
 
  private:
   struct QueuedChunk {
@@ -43,20 +32,9 @@ class DiscardQueue {
     Instant change_time;
   };
 
-  Task<> discard_until(Instant deadline);
-  Task<> discard_used_regions();
-  // Pauses in proportion to the time since `start_time`.
-  Task<> pause_after_discard(Instant start_time);
-  // Takes the first chunk from `first_chunk` on that last changed before `change_limit`, and
-  // discards it. Returns its index, or nullopt if there is none.
-  Task<std::optional<uint64_t>> discard_next_chunk(uint64_t first_chunk, Instant change_limit);
-
-  Session& session_;
+  bool is_enabled_;
   std::map<uint64_t, QueuedChunk> chunks_;
   WaitQueue arrivals_;
-  Event has_finished_;
-  uint32_t volume_discard_epoch_ = 0;
-  bool is_discarding_volume_ = false;
 };
 
 }  // namespace tandemfs

@@ -11,7 +11,7 @@ namespace {
 Counter superblock_update_count("fs.feature_updates");
 
 // Other nodes, and grow, change the superblock concurrently.
-Task<Status> update_superblock(Session& session, uint64_t added_features) {
+Task<Status> update_superblock(TransactionContext& session, uint64_t added_features) {
   for (;;) {
     superblock_update_count.add();
     const Bytes sector = CO_TRY(co_await read_blocks(session, 0, kSectorBytes));
@@ -33,14 +33,14 @@ Task<Status> update_superblock(Session& session, uint64_t added_features) {
 
 }  // namespace
 
-Task<Status> require_feature(Session& session, uint64_t feature) {
+Task<Status> require_feature(TransactionContext& session, uint64_t feature) {
   if ((session.superblock.required_features & feature) == 0) {
     CO_TRY(co_await update_superblock(session, feature));
   }
   co_return {};
 }
 
-Task<Status> require_current_format(Session& session) {
+Task<Status> require_current_format(TransactionContext& session) {
   if (session.superblock.format_version != kFormatVersion) {
     spdlog::info("upgrading the volume from format version {} to {}",
                  session.superblock.format_version, kFormatVersion);

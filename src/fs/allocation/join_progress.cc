@@ -12,7 +12,7 @@ ResourceId get_restoration_resource(const Superblock& superblock, uint32_t slot)
   return make_resource(ResourceClass::kSpace, superblock.get_journal_header_address(slot));
 }
 
-Task<> restore_references(Session& session, LockGuard guard) {
+Task<> restore_references(TransactionContext& session, LockGuard guard) {
   guard.return_when_idle();
   const std::vector<ResourceId> resources = session.node.references.get_referenced_resources();
   const auto restore = [&](ResourceId resource) -> Task<> {
@@ -30,14 +30,14 @@ Task<> restore_references(Session& session, LockGuard guard) {
 
 }  // namespace
 
-Task<> start_restoring_references(Session& session) {
+Task<> start_restoring_references(TransactionContext& session) {
   LockGuard guard = co_await session.locks->acquire(
       get_restoration_resource(session.superblock, session.node.options.node_id),
       LockMode::kExclusive);
   session.scope.spawn(restore_references(session, std::move(guard)));
 }
 
-Task<bool> have_all_nodes_joined(Session& session) {
+Task<bool> have_all_nodes_joined(TransactionContext& session) {
   const View& view = session.node.membership->get_view_tracker().get_view();
   for (uint32_t slot = 0; slot < session.superblock.slot_count; ++slot) {
     if (slot == session.node.options.node_id || view.nodes[slot].state == NodeState::kAbsent) {
@@ -59,7 +59,7 @@ Task<bool> have_all_nodes_joined(Session& session) {
   co_return true;
 }
 
-Task<> wait_for_restored_references(Session& session) {
+Task<> wait_for_restored_references(TransactionContext& session) {
   while (!co_await have_all_nodes_joined(session)) {
     co_await sleep_for(session.node.options.cluster.lease / 40);
   }

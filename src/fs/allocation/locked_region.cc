@@ -3,6 +3,7 @@
 #include "base/counter.h"
 #include "base/planted_bug.h"
 #include "fs/allocation/backing_space.h"
+#include "fs/allocation/context.h"
 #include "journal/batch_io.h"
 
 namespace tandemfs {
@@ -41,7 +42,7 @@ std::vector<DiskRange> find_discardable_ranges(const ChunkMap& map, uint64_t chu
 
 LockedRegion::LockedRegion(Transaction& transaction, uint64_t region)
     : transaction_(transaction),
-      session_(transaction.get_session()),
+      session_(transaction.get_session<AllocationContext>()),
       superblock_(session_.superblock),
       first_chunk_(region * kChunksPerRegion),
       address_(superblock_.get_region_address(region)),

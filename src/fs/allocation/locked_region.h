@@ -8,6 +8,7 @@
 // the block is free or holds data. See journal/block-conversion.md.
 
 #include "format/region_page.h"
+#include "fs/allocation/context.h"
 #include "fs/transaction/transaction.h"
 #include "journal/batch_io.h"
 
@@ -58,7 +59,7 @@ class LockedRegion {
   void write_chunk(size_t index, const ChunkUsage& old_usage, const ChunkMap& map);
 
   Transaction& transaction_;
-  Session& session_;
+  AllocationContext& session_;
   const Superblock& superblock_;
   uint64_t first_chunk_;
   uint64_t address_;

@@ -1,9 +1,7 @@
 #include "fs/allocation/region_table.h"
 
-#include "fs/allocation/regions.h"
 #include "fs/buffer/block_io.h"
 #include "fs/transaction/transaction.h"
-#include "journal/batch_io.h"
 
 namespace tandemfs {
 namespace {
@@ -18,7 +16,7 @@ struct RegionTable {
   std::function<Task<Result<Bytes>>(uint64_t address, uint64_t length)> read;
 };
 
-RegionTable get_region_table(Session& session) {
+RegionTable get_region_table(TransactionContext& session) {
   return {session.superblock, session.node.allocatable_chunk_count,
           std::bind_front(read_blocks, std::ref(session))};
 }
@@ -74,38 +72,16 @@ Task<Result<VolumeStatistics>> sum_region_table(RegionTable table,
   co_return statistics;
 }
 
-// The two sources lag differently, so an orphan that is being freed can be in both for a moment.
-VolumeStatistics add_retained_space(VolumeStatistics statistics, const Session& session) {
-  const RetainedSpace space = session.node.membership->get_total_retained_space();
-  const uint64_t block_count =
-      std::min(space.block_count, (statistics.total_bytes - statistics.free_bytes) / kBlockBytes);
-  const uint64_t inode_count = std::min(space.inode_count, statistics.used_inode_count);
-  statistics.free_bytes += block_count * kBlockBytes;
-  statistics.free_inode_count += block_count * kInodesPerBlock + inode_count;
-  statistics.used_inode_count -= inode_count;
-  return statistics;
-}
-
 }  // namespace
 
-Task<Status> scan_region_table(Session& session, uint64_t first_region, RegionVisitor visit) {
+Task<Status> scan_region_table(TransactionContext& session, uint64_t first_region,
+                               RegionVisitor visit) {
   return visit_regions(get_region_table(session), first_region, std::move(visit));
 }
 
-Task<Result<VolumeStatistics>> compute_volume_statistics(Session& session) {
-  std::vector<uint64_t> inexact_regions;
-  const VolumeStatistics statistics =
-      CO_TRY(co_await sum_region_table(get_region_table(session), &inexact_regions));
-  if (inexact_regions.empty()) {
-    co_return add_retained_space(statistics, session);
-  }
-  const auto upgrade = [&](size_t index) {
-    return upgrade_region(session, inexact_regions[index]);
-  };
-  // A corrupt page has been logged, and its region keeps the lower bound.
-  std::ignore = co_await run_concurrently(inexact_regions.size(), inexact_regions.size(), upgrade);
-  const VolumeStatistics upgraded = CO_TRY(co_await sum_region_table(get_region_table(session)));
-  co_return add_retained_space(upgraded, session);
+Task<Result<VolumeStatistics>> sum_regions(TransactionContext& session,
+                                           std::vector<uint64_t>* inexact_regions) {
+  return sum_region_table(get_region_table(session), inexact_regions);
 }
 
 Task<Result<VolumeStatistics>> read_volume_statistics(BlockDevice& device,

@@ -6,7 +6,7 @@
 #include <functional>
 
 #include "format/region_page.h"
-#include "fs/node/session.h"
+#include "fs/transaction/context.h"
 
 namespace tandemfs {
 
@@ -16,12 +16,14 @@ using RegionVisitor = std::function<bool(uint64_t region, const DecodedRegion& d
 
 // Calls `visit` for the regions from `first_region` around the volume, until it returns false.
 // Skips corrupt pages.
-Task<Status> scan_region_table(Session& session, uint64_t first_region, RegionVisitor visit);
+Task<Status> scan_region_table(TransactionContext& session, uint64_t first_region,
+                               RegionVisitor visit);
 
 // Both sum the region table. The free bytes are those of whole blocks, which can hold anything.
 // Reservations and free queues count as used. For region pages of format version 1 the free bytes
-// are a lower bound, so the first function upgrades some of those in each call.
-Task<Result<VolumeStatistics>> compute_volume_statistics(Session& session);
+// are a lower bound, and `inexact_regions` receives the first of those.
+Task<Result<VolumeStatistics>> sum_regions(TransactionContext& session,
+                                           std::vector<uint64_t>* inexact_regions = nullptr);
 Task<Result<VolumeStatistics>> read_volume_statistics(BlockDevice& device,
                                                       const Superblock& superblock);
 

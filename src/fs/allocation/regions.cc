@@ -2,6 +2,7 @@
 
 #include <bitset>
 
+#include "fs/allocation/context.h"
 #include "fs/allocation/locked_region.h"
 #include "fs/allocation/region_table.h"
 
@@ -57,7 +58,7 @@ enum class ReservationResult : uint8_t { kNoChunk, kConverted, kReserved };
 Task<Result<ReservationResult>> reserve_or_convert(Transaction& transaction, LockedRegion& region,
                                                    ChunkChoice choice, ChunkKind kind,
                                                    uint64_t unit_count) {
-  const Session& session = transaction.get_session();
+  const auto& session = transaction.get_session<AllocationContext>();
   auto index = choose_chunk(session.superblock, region.get_page(), kind, choice);
   if (!index) {
     co_return ReservationResult::kNoChunk;
@@ -86,7 +87,7 @@ Task<Result<ReservationResult>> reserve_or_convert(Transaction& transaction, Loc
 }
 
 // `chunks` holds the runs of each of a few chunks of one region.
-Task<> return_region_runs(Session& session, Ledger& ledger, uint64_t region_index,
+Task<> return_region_runs(AllocationContext& session, Ledger& ledger, uint64_t region_index,
                           std::vector<std::span<const Run>> chunks, Status& first_failure) {
   const auto body = [&](Transaction& transaction) -> Task<Status> {
     LockedRegion region(transaction, region_index);
@@ -104,8 +105,8 @@ Task<> return_region_runs(Session& session, Ledger& ledger, uint64_t region_inde
 
 }  // namespace
 
-Task<Result<std::optional<RegionCandidate>>> find_region(Session& session, uint64_t first_region,
-                                                         ChunkKind kind,
+Task<Result<std::optional<RegionCandidate>>> find_region(AllocationContext& session,
+                                                         uint64_t first_region, ChunkKind kind,
                                                          ChunkChoice expected_choice) {
   std::optional<RegionCandidate> candidate;
   uint64_t visited_count = 0;
@@ -125,8 +126,8 @@ Task<Result<std::optional<RegionCandidate>>> find_region(Session& session, uint6
   co_return candidate;
 }
 
-Task<Result<bool>> reserve_units(Session& session, RegionCandidate candidate, ChunkKind kind,
-                                 uint64_t unit_count) {
+Task<Result<bool>> reserve_units(AllocationContext& session, RegionCandidate candidate,
+                                 ChunkKind kind, uint64_t unit_count) {
   if (count_region_chunks(session.node.allocatable_chunk_count, candidate.region) == 0) {
     co_return false;
   }
@@ -151,7 +152,7 @@ Task<Result<bool>> reserve_units(Session& session, RegionCandidate candidate, Ch
   }
 }
 
-Task<Status> upgrade_region(Session& session, uint64_t region_index) {
+Task<Status> upgrade_region(AllocationContext& session, uint64_t region_index) {
   const auto body = [&](Transaction& transaction) -> Task<Result<ResourceId>> {
     LockedRegion region(transaction, region_index);
     CO_TRY(co_await region.lock());
@@ -162,7 +163,7 @@ Task<Status> upgrade_region(Session& session, uint64_t region_index) {
   co_return {};
 }
 
-Task<Status> return_runs(Session& session, Ledger& ledger, std::span<const Run> runs) {
+Task<Status> return_runs(AllocationContext& session, Ledger& ledger, std::span<const Run> runs) {
   const Superblock& superblock = session.superblock;
   Status status;
   TaskScope scope;
@@ -185,7 +186,7 @@ Task<Status> return_runs(Session& session, Ledger& ledger, std::span<const Run> 
   co_return status;
 }
 
-Task<Status> discard_free_units(Session& session, uint64_t chunk, ChunkSummary expected) {
+Task<Status> discard_free_units(AllocationContext& session, uint64_t chunk, ChunkSummary expected) {
   const auto body = [&](Transaction& transaction) -> Task<Status> {
     LockedRegion region(transaction, chunk / kChunksPerRegion);
     CO_TRY(co_await region.lock());

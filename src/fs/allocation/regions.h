@@ -4,7 +4,7 @@
 // lock is returned after each transaction, which writes the pages home, so the region table on
 // the disk is a prompt, lock-free hint of where space is.
 
-#include "fs/node/session.h"
+#include "fs/allocation/context.h"
 
 namespace tandemfs {
 
@@ -21,24 +21,24 @@ struct RegionCandidate {
 
 // Searches the region table, from `first_region` around the volume, for units of `kind`. If
 // `expected_choice` is kAny, a fragmented region ends the search after one read of the table.
-Task<Result<std::optional<RegionCandidate>>> find_region(Session& session, uint64_t first_region,
-                                                         ChunkKind kind,
+Task<Result<std::optional<RegionCandidate>>> find_region(AllocationContext& session,
+                                                         uint64_t first_region, ChunkKind kind,
                                                          ChunkChoice expected_choice);
 
 // Moves up to `unit_count` units of a few chunks into the session's reservation. Returns false if
 // the region has no suitable chunk.
-Task<Result<bool>> reserve_units(Session& session, RegionCandidate candidate, ChunkKind kind,
-                                 uint64_t unit_count);
+Task<Result<bool>> reserve_units(AllocationContext& session, RegionCandidate candidate,
+                                 ChunkKind kind, uint64_t unit_count);
 
 // Replaces a region page of format version 1 on the disk. Every other change of the region does
 // too.
-Task<Status> upgrade_region(Session& session, uint64_t region_index);
+Task<Status> upgrade_region(AllocationContext& session, uint64_t region_index);
 
 // Returns `runs`, from Ledger::begin_drain, to the bitmaps.
-Task<Status> return_runs(Session& session, Ledger& ledger, std::span<const Run> runs);
+Task<Status> return_runs(AllocationContext& session, Ledger& ledger, std::span<const Run> runs);
 
 // Discards what is free in `chunk`, unless its summary differs from `expected`: the chunk is then
-// in use, or another node has queued it. See discard_queue.h.
-Task<Status> discard_free_units(Session& session, uint64_t chunk, ChunkSummary expected);
+// in use, or another node has queued it. See discarder.h.
+Task<Status> discard_free_units(AllocationContext& session, uint64_t chunk, ChunkSummary expected);
 
 }  // namespace tandemfs

@@ -220,8 +220,8 @@ Task<Result<Superblock>> grow_volume(Network& network, const ClusterConfig& conf
   co_return co_await grower.grow(device_bytes);
 }
 
-Task<Status> refresh_geometry(Session& session) {
-  LocalNode& node = session.node;
+Task<Status> refresh_geometry(TransactionContext& session) {
+  NodeContext& node = session.node;
   CO_TRY(co_await require_current_format(session));
   // Free space may hold valid pages from before a restore of the volume. Replay must prefer every
   // new page to them, so versions continue from the block server's start time.
@@ -242,7 +242,7 @@ Task<Status> refresh_geometry(Session& session) {
   co_return Status();
 }
 
-Task<> follow_geometry(Session& session) {
+Task<> follow_geometry(TransactionContext& session) {
   while (true) {
     co_await sleep_for(kRefreshInterval);
     // After a failure the node keeps its counts, and grow_volume waits for it.

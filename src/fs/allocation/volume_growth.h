@@ -3,9 +3,10 @@
 // Online growth of a volume. Nodes reject pages that point beyond the volume as corrupt, so none
 // may allocate from new chunks while another still takes them for invalid.
 //
-// A node has two chunk counts. The *addressable* one, in LocalNode::superblock, is what the device
-// could hold, and bounds the addresses that it accepts. The *allocatable* one is the superblock's.
-// It reads both when a session starts and once a second, and reports them in its heartbeats.
+// A node has two chunk counts. The *addressable* one, in NodeContext::superblock, is what the
+// device could hold, and bounds the addresses that it accepts. The *allocatable* one is the
+// superblock's. It reads both when a session starts and once a second, and reports them in its
+// heartbeats.
 //
 // The steps of grow_volume, each of which is durable before the next:
 //   1. Extend the device.
@@ -17,7 +18,7 @@
 // A crash before step 4 leaves the old volume, and one after it the new. No step changes a page
 // that a lock covers: the last region page stays short, and its missing chunks are free.
 
-#include "fs/node/session.h"
+#include "fs/transaction/context.h"
 
 namespace tandemfs {
 
@@ -30,9 +31,9 @@ Task<Result<Superblock>> grow_volume(Network& network, const ClusterConfig& conf
 
 // Updates the node's chunk counts, and the format version of an older volume. Call it before a
 // session reads any page.
-Task<Status> refresh_geometry(Session& session);
+Task<Status> refresh_geometry(TransactionContext& session);
 
 // Calls refresh_geometry periodically, until the task is cancelled.
-Task<> follow_geometry(Session& session);
+Task<> follow_geometry(TransactionContext& session);
 
 }  // namespace tandemfs

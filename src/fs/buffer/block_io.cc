@@ -16,9 +16,9 @@ constexpr uint64_t kMaxReadBytes = 256 * kKibibyte;
 // It syncs each streamed write by itself, which shorter writes would not amortize.
 constexpr uint64_t kMaxWriteBytes = kMebibyte;
 
-BlockDevice& choose_device(Session& session, const BlockAddresses& addresses) {
+BlockDevice& choose_device(BufferContext& session, const BlockAddresses& addresses) {
   return addresses.size() * kBlockBytes > kMaxMainTransferBytes &&
-                 !session.node.options.optimizations.disables_bulk_connection
+                 !session.options.optimizations.disables_bulk_connection
              ? session.bulk_connection.get_device()
              : *session.device;
 }
@@ -80,17 +80,18 @@ BlockAddresses list_block_addresses(std::span<const Extent> extents, uint64_t fi
   return addresses;
 }
 
-Task<Result<Bytes>> read_blocks(Session& session, uint64_t address, uint64_t length) {
+Task<Result<Bytes>> read_blocks(BufferContext& session, uint64_t address, uint64_t length) {
   return read_from_device(*session.device, address, length);
 }
 
-Task<> flush_array(Session& session) {
+Task<> flush_array(BufferContext& session) {
   if (!co_await session.device->flush()) {
     co_await wait_for_cancellation();
   }
 }
 
-Task<Result<Bytes>> read_file_blocks(Session& session, ResourceId owner, BlockAddresses addresses) {
+Task<Result<Bytes>> read_file_blocks(BufferContext& session, ResourceId owner,
+                                     BlockAddresses addresses) {
   const bool is_dirty = session.journal->get_dirty_sequence(owner) != 0;
   size_t longest_count = 0;
   for_each_request(addresses, kMaxReadBytes,
@@ -117,14 +118,14 @@ Task<Result<Bytes>> read_file_blocks(Session& session, ResourceId owner, BlockAd
   co_return content;
 }
 
-Task<> write_file_blocks_durably(Session& session, const BlockAddresses& addresses,
+Task<> write_file_blocks_durably(BufferContext& session, const BlockAddresses& addresses,
                                  ByteSpan blocks) {
   direct_write_count.add(addresses.empty() ? 0 : 1);
   BlockDevice& device = choose_device(session, addresses);
   TaskScope scope;
   for_each_request(addresses, kMaxWriteBytes, [&](size_t index, size_t count) {
     const bool is_streamed = count * kBlockBytes > kMaxMainTransferBytes &&
-                             !session.node.options.optimizations.disables_streamed_writes;
+                             !session.options.optimizations.disables_streamed_writes;
     scope.spawn(write_run(device, addresses[index],
                           blocks.subspan(index * kBlockBytes, count * kBlockBytes),
                           is_streamed ? Durability::kStreamed : Durability::kDurable));

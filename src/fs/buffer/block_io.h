@@ -4,7 +4,7 @@
 // work and runs it again, so these calls never return that error: they wait to be cancelled.
 
 #include "format/extent.h"
-#include "fs/node/session.h"
+#include "fs/buffer/context.h"
 
 namespace tandemfs {
 
@@ -18,13 +18,14 @@ BlockAddresses list_block_addresses(std::span<const Extent> extents, uint64_t fi
 inline WaitAwaiter wait_for_cancellation() { return sleep_until(Instant::max()); }
 
 // Fails only with EIO, for a media error.
-Task<Result<Bytes>> read_blocks(Session& session, uint64_t address, uint64_t length);
-Task<> flush_array(Session& session);
+Task<Result<Bytes>> read_blocks(BufferContext& session, uint64_t address, uint64_t length);
+Task<> flush_array(BufferContext& session);
 
 // Returns the current content of blocks of the file under `owner`, with zeros for address 0.
 // Requires at least one block. It verifies nothing; see verified_read.h.
-Task<Result<Bytes>> read_file_blocks(Session& session, ResourceId owner, BlockAddresses addresses);
-Task<> write_file_blocks_durably(Session& session, const BlockAddresses& addresses,
+Task<Result<Bytes>> read_file_blocks(BufferContext& session, ResourceId owner,
+                                     BlockAddresses addresses);
+Task<> write_file_blocks_durably(BufferContext& session, const BlockAddresses& addresses,
                                  ByteSpan blocks);
 
 }  // namespace tandemfs

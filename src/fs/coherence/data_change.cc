@@ -2,9 +2,9 @@
 
 #include "base/check.h"
 #include "fs/coherence/page_cache.h"
+#include "fs/coherence/session_provider.h"
 #include "fs/coherence/size_subscriber.h"
 #include "fs/inode/inode.h"
-#include "fs/node/session_supervisor.h"
 
 namespace tandemfs {
 
@@ -23,7 +23,7 @@ Task<Status> prepare_data_change(Transaction& transaction, const Inode& inode, B
   const bool is_append = range.start == inode.size && range.end == new_size && new_size > 0;
   CO_TRY(SizeSubscriber::prepare_change(transaction, inode, new_size, is_append));
   if (!transaction.get_guard(inode.get_resource()).is_sole_holder() ||
-      transaction.get_session().node.page_caches.contains(inode.id)) {
+      transaction.get_session<CoherenceContext>().node.page_caches.contains(inode.id)) {
     CO_TRY(co_await PageCache::prepare_change(transaction, inode, range));
   }
   co_return {};
@@ -35,8 +35,8 @@ void prepare_owner_change(Transaction& transaction, InodeId inode) {
   transaction.data_change->must_announce_owner = true;
 }
 
-Task<Status> finish_data_change(SessionSupervisor& supervisor, const DataChange& change) {
-  co_return co_await supervisor.run_in_session([&](Session& session) -> Task<Status> {
+Task<Status> finish_data_change(SessionProvider& sessions, const DataChange& change) {
+  co_return co_await sessions.run_in_session([&](CoherenceContext& session) -> Task<Status> {
     const uint64_t origin_id = change.file.kernel_inode_id;
     if (change.must_announce_size) {
       co_await SizeSubscriber::announce_size(session, change.inode, origin_id);

@@ -1,6 +1,7 @@
 #include "fs/coherence/file_lock_history.h"
 
-#include "fs/node/session.h"
+#include "fs/transaction/context.h"
+#include "lock/node_file_locks.h"
 
 namespace tandemfs {
 namespace {
@@ -80,7 +81,7 @@ bool FileLockHistory::has_shard_changed(const View& view, FileLockKey key) const
                        view.shards[index] != baseline_->view.shards[index]);
 }
 
-Task<bool> FileLockHistory::confirm_unused(Session& session, FileLockKey key,
+Task<bool> FileLockHistory::confirm_unused(TransactionContext& session, FileLockKey key,
                                            FileLockType type) const {
   if (!baseline_) {
     co_return false;
@@ -94,7 +95,8 @@ Task<bool> FileLockHistory::confirm_unused(Session& session, FileLockKey key,
   co_return true;
 }
 
-Task<bool> FileLockHistory::query_slot(Session& session, uint32_t slot, uint32_t lock_hash) const {
+Task<bool> FileLockHistory::query_slot(TransactionContext& session, uint32_t slot,
+                                       uint32_t lock_hash) const {
   const View& view = session.node.membership->get_view_tracker().get_view();
   const ResourceId resource = Ledger::get_resource(session.superblock, slot);
   const bool was_active = baseline_->view.nodes[slot].state == NodeState::kActive;
@@ -119,7 +121,8 @@ Task<bool> FileLockHistory::query_slot(Session& session, uint32_t slot, uint32_t
       resource, hash_preceding_registration(registration_hash) | lock_hash);
 }
 
-Task<bool> FileLockHistory::handle_query(Session& session, ResourceId resource, uint64_t argument) {
+Task<bool> FileLockHistory::handle_query(TransactionContext& session, ResourceId resource,
+                                         uint64_t argument) const {
   // This node may have adopted the ledger of another.
   if (resource != Ledger::get_resource(session.superblock, session.node.options.node_id)) {
     co_return false;
@@ -134,14 +137,12 @@ Task<bool> FileLockHistory::handle_query(Session& session, ResourceId resource, 
       co_return false;
     }
   }
-  const FileLockHistory& history = session.node.file_lock_history;
-  const auto admission = history.admission_view_counts_.find(argument & ~kLockHashMask);
-  if (admission == history.admission_view_counts_.end()) {
+  const auto admission = admission_view_counts_.find(argument & ~kLockHashMask);
+  if (admission == admission_view_counts_.end()) {
     co_return false;
   }
-  const auto conflict = history.conflict_view_counts_.find(argument & kLockHashMask);
-  co_return conflict == history.conflict_view_counts_.end() ||
-      conflict->second <= admission->second;
+  const auto conflict = conflict_view_counts_.find(argument & kLockHashMask);
+  co_return conflict == conflict_view_counts_.end() || conflict->second <= admission->second;
 }
 
 }  // namespace tandemfs

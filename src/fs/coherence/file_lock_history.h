@@ -17,7 +17,7 @@
 
 namespace tandemfs {
 
-class Session;
+struct TransactionContext;
 
 class FileLockHistory {
  public:
@@ -34,9 +34,10 @@ class FileLockHistory {
   // Whether all other nodes confirm that, from the baseline until this call, none of their requests
   // for `key` that conflict with `type` has succeeded. Waits for those that may rejoin, so the
   // caller needs a timeout.
-  Task<bool> confirm_unused(Session& session, FileLockKey key, FileLockType type) const;
+  Task<bool> confirm_unused(TransactionContext& session, FileLockKey key, FileLockType type) const;
   // Answers a broadcast of confirm_unused.
-  static Task<bool> handle_query(Session& session, ResourceId resource, uint64_t argument);
+  Task<bool> handle_query(TransactionContext& session, ResourceId resource,
+                          uint64_t argument) const;
 
  private:
   struct Baseline {
@@ -45,7 +46,7 @@ class FileLockHistory {
   };
 
   void observe_view(const View& view);
-  Task<bool> query_slot(Session& session, uint32_t slot, uint32_t lock_hash) const;
+  Task<bool> query_slot(TransactionContext& session, uint32_t slot, uint32_t lock_hash) const;
 
   std::optional<Baseline> baseline_;
   std::pair<uint64_t, uint32_t> view_version_;  // Boot id and epoch.

@@ -7,7 +7,7 @@
 
 #include "base/counter.h"
 #include "format/incarnation.h"
-#include "fs/node/session_supervisor.h"
+#include "fs/coherence/session_provider.h"
 #include "lock/node_file_locks.h"
 
 namespace tandemfs {
@@ -26,7 +26,7 @@ FileLockOwner get_owner(const FileLockRequest& request) {
   return {request.inode, request.kind, request.lock.owner};
 }
 
-const RangeSet& get_held_ranges(const Session& session, const FileLockRequest& request) {
+const RangeSet& get_held_ranges(const CoherenceContext& session, const FileLockRequest& request) {
   return session.locks->get_file_locks().get_ranges(get_owner(request).get_key(),
                                                     request.lock.owner);
 }
@@ -36,7 +36,7 @@ FileLockRequest make_unlock_request(const FileLockOwner& owner) {
 }
 
 // An exclusive lock may protect other files, so it waits for the changes to all of them.
-Task<> make_changes_durable(Session& session, const FileLockRequest& request) {
+Task<> make_changes_durable(CoherenceContext& session, const FileLockRequest& request) {
   const InodeId inode = request.inode;
   const bool is_exclusive = get_held_ranges(session, request)
                                 .find_segment(request.lock.range, FileLockType::kExclusive)
@@ -71,9 +71,9 @@ Task<> forward_interruption(TaskScope& source, TaskScope& target, Duration delay
 
 }  // namespace
 
-FileLocks::FileLocks(SessionSupervisor& supervisor)
-    : supervisor_(supervisor), lost_locks_(supervisor.get_node().lost_file_locks) {
-  LocalNode& node = supervisor.get_node();
+FileLocks::FileLocks(SessionProvider& sessions)
+    : sessions_(sessions), lost_locks_(sessions.get_node().lost_file_locks) {
+  LocalNode& node = sessions.get_node();
   lost_locks_.set_restart_recorder(node.options.restart_recorder);
   node.reclaim_file_locks = std::bind_front(&FileLocks::reclaim_locks, this);
   node.file_locks.set_success_handler([&node](const FileLockMessage& request) {
@@ -84,15 +84,15 @@ FileLocks::FileLocks(SessionSupervisor& supervisor)
 }
 
 std::string FileLocks::get_node_name() const {
-  const LocalNode& node = supervisor_.get_node();
+  const LocalNode& node = sessions_.get_node();
   return fmt::format("{}.{}", make_public_volume_name(node.superblock, node.incarnation),
                      node.options.node_id);
 }
 
-uint64_t FileLocks::create_handle() { return ++supervisor_.get_node().last_file_handle; }
+uint64_t FileLocks::create_handle() { return ++sessions_.get_node().last_file_handle; }
 
 // holders_ does not change meanwhile, because the session serves no call yet.
-Task<> FileLocks::reclaim_locks(Session& session) {
+Task<> FileLocks::reclaim_locks(CoherenceContext& session) {
   const Instant deadline = get_time() + kProposalTimeoutLeases * session.node.options.cluster.lease;
   TaskScope reclaims;
   size_t reclaim_count = 0;
@@ -109,7 +109,7 @@ Task<> FileLocks::reclaim_locks(Session& session) {
   co_await lost_locks_.terminate_former_holders(session.node.options.cluster.lease);
 }
 
-Task<bool> FileLocks::propose_lock(Session& session, FileLockOwner owner) {
+Task<bool> FileLocks::propose_lock(CoherenceContext& session, FileLockOwner owner) {
   const View& view = session.node.membership->get_view_tracker().get_view();
   const FileLockKey key = owner.get_key();
   const ShardEntry shard = view.shards[key.get_shard_index()];
@@ -131,7 +131,8 @@ Task<bool> FileLocks::propose_lock(Session& session, FileLockOwner owner) {
   co_return co_await session.node.file_lock_history.confirm_unused(session, key, max_type);
 }
 
-Task<> FileLocks::reclaim_lock(Session& session, FileLockOwner owner, Instant proposal_deadline) {
+Task<> FileLocks::reclaim_lock(CoherenceContext& session, FileLockOwner owner,
+                               Instant proposal_deadline) {
   const View& view = session.node.membership->get_view_tracker().get_view();
   // A record that was erased between two proposals lacks the first range.
   FileLockRequest request = make_unlock_request(owner);
@@ -166,7 +167,8 @@ Task<> FileLocks::reclaim_lock(Session& session, FileLockOwner owner, Instant pr
   lost_locks_.add_lock(owner, holder);
 }
 
-Task<Result<FileLockMessage>> FileLocks::send_request(Session& session, FileLockOperation operation,
+Task<Result<FileLockMessage>> FileLocks::send_request(CoherenceContext& session,
+                                                      FileLockOperation operation,
                                                       FileLockRequest request, Instant start_time) {
   NodeFileLocks& table = session.locks->get_file_locks();
   if (request.lock.type != FileLockType::kUnlocked && !table.has_request_capacity()) {
@@ -205,7 +207,7 @@ Status FileLocks::record_grant(const FileLockRequest& request) {
   holder.process_id = request.lock.process_id;
   holder.thread_id = request.thread_id;
   owners_by_handle_.emplace(request.handle, get_owner(request));
-  if (RestartRecorder* const recorder = supervisor_.get_node().options.restart_recorder) {
+  if (RestartRecorder* const recorder = sessions_.get_node().options.restart_recorder) {
     recorder->record_lock_holder(
         {get_owner(request), request.handle, holder.uid, holder.process_id, holder.thread_id});
   }
@@ -232,7 +234,7 @@ void FileLocks::inherit_lost_locks(std::span<const LockHolderRecord> records) {
 
 void FileLocks::erase_holder_handle(const FileLockOwner& owner, uint64_t handle) {
   owners_by_handle_.erase({handle, owner});
-  if (RestartRecorder* const recorder = supervisor_.get_node().options.restart_recorder) {
+  if (RestartRecorder* const recorder = sessions_.get_node().options.restart_recorder) {
     recorder->erase_lock_holder(owner, handle);
   }
 }
@@ -262,19 +264,19 @@ std::vector<FileLockOwner> FileLocks::list_owners(uint64_t handle) const {
 Task<Result<std::optional<FileLock>>> FileLocks::find_conflict(FileLockRequest request) {
   co_await wait_for_running_releases(request.inode);
   if (request.lock.type == FileLockType::kUnlocked) {
-    co_return co_await supervisor_.run_in_session(
-        [&](Session& session) { return find_own_lock(session, request); });
+    co_return co_await sessions_.run_in_session(
+        [&](CoherenceContext& session) { return find_own_lock(session, request); });
   }
-  const auto test_lock = [&](Session& session) -> Task<Result<FileLockMessage>> {
+  const auto test_lock = [&](CoherenceContext& session) -> Task<Result<FileLockMessage>> {
     co_await session.confirm_admission();
     co_return co_await send_request(session, FileLockOperation::kTest, request);
   };
-  const FileLockMessage reply = CO_TRY(co_await supervisor_.run_in_session(test_lock));
+  const FileLockMessage reply = CO_TRY(co_await sessions_.run_in_session(test_lock));
   co_return reply.operation == FileLockOperation::kSuccess ? std::nullopt
                                                            : std::optional(reply.lock);
 }
 
-Task<Result<std::optional<FileLock>>> FileLocks::find_own_lock(Session& session,
+Task<Result<std::optional<FileLock>>> FileLocks::find_own_lock(CoherenceContext& session,
                                                                FileLockRequest request) {
   co_await session.confirm_admission();
   CO_TRY(co_await check_caller(request));
@@ -297,7 +299,7 @@ Task<Status> FileLocks::set_lock(FileLockRequest request, TaskScope* interruptio
   if (!is_unlock) {
     CO_TRY((co_await waits_.run(raise_lock(request, interruption))).value_or(make_error(ENOTCONN)));
   }
-  const auto apply_lowering = [&](Session& session) -> Task<Status> {
+  const auto apply_lowering = [&](CoherenceContext& session) -> Task<Status> {
     CO_TRY(co_await check_caller(request));
     const auto segment =
         get_held_ranges(session, request).find_segment(request.lock.range, FileLockType::kShared);
@@ -309,23 +311,23 @@ Task<Status> FileLocks::set_lock(FileLockRequest request, TaskScope* interruptio
     co_await lower_lock(session, request);
     co_return {};
   };
-  co_return co_await supervisor_.run_in_session(apply_lowering);
+  co_return co_await sessions_.run_in_session(apply_lowering);
 }
 
 // As on a local disk, a signal interrupts only a call that has to wait.
 Task<Status> FileLocks::raise_lock(FileLockRequest request, TaskScope* interruption) {
   const Instant start_time = get_time();
   const auto run_request = [&](FileLockOperation operation, TaskScope& scope) -> Task<Status> {
-    const auto work = [&](Session& session) {
+    const auto work = [&](CoherenceContext& session) {
       return request_lock(session, operation, request, start_time);
     };
-    co_return (co_await scope.run(supervisor_.run_in_session(work))).value_or(make_error(EINTR));
+    co_return (co_await scope.run(sessions_.run_in_session(work))).value_or(make_error(EINTR));
   };
   TaskScope try_scope;
   TaskScope timer_scope;
   if (interruption != nullptr) {
-    timer_scope.spawn(forward_interruption(*interruption, try_scope,
-                                           supervisor_.get_node().options.cluster.lease));
+    timer_scope.spawn(
+        forward_interruption(*interruption, try_scope, sessions_.get_node().options.cluster.lease));
   }
   const Status status = co_await run_request(FileLockOperation::kTry, try_scope);
   if (status || status.error().code != EAGAIN || interruption == nullptr) {
@@ -334,7 +336,7 @@ Task<Status> FileLocks::raise_lock(FileLockRequest request, TaskScope* interrupt
   co_return co_await run_request(FileLockOperation::kWait, *interruption);
 }
 
-Task<Status> FileLocks::request_lock(Session& session, FileLockOperation operation,
+Task<Status> FileLocks::request_lock(CoherenceContext& session, FileLockOperation operation,
                                      FileLockRequest request, Instant start_time) {
   co_await session.confirm_admission();
   // A new description can have the owner ID of one that is being released.
@@ -373,13 +375,13 @@ Task<> FileLocks::answer_probe(FileLockMessage probe) {
     co_await wait_for_releases();
   }
   co_await wait_for_running_releases(inode);
-  std::ignore = co_await supervisor_.run_in_session([&](Session& session) -> Task<Status> {
+  std::ignore = co_await sessions_.run_in_session([&](CoherenceContext& session) -> Task<Status> {
     session.locks->get_file_locks().answer_probe(probe);
     co_return {};
   });
 }
 
-Task<> FileLocks::lower_lock(Session& session, FileLockRequest request) {
+Task<> FileLocks::lower_lock(CoherenceContext& session, FileLockRequest request) {
   if (get_held_ranges(session, request).empty()) {
     erase_holder(get_owner(request));  // See inherit_lost_locks.
   }
@@ -405,7 +407,7 @@ Task<> FileLocks::lower_lock(Session& session, FileLockRequest request) {
 }
 
 bool FileLocks::may_close_between_sessions(uint64_t handle) const {
-  const LocalNode& node = supervisor_.get_node();
+  const LocalNode& node = sessions_.get_node();
   // node.file_locks is empty while a session exists.
   return node.file_locks.has_locks() && !lost_locks_.contains_handle(handle);
 }
@@ -430,7 +432,7 @@ Task<Status> FileLocks::close_descriptor(InodeId inode, Writer closer,
   if (lost_locks_.contains_handle(file.handle)) {
     lost_locks_.terminate_closing_holder(closer.thread_id);
   }
-  const auto apply_close = [&](Session& session) -> Task<Status> {
+  const auto apply_close = [&](CoherenceContext& session) -> Task<Status> {
     co_await lower_lock(session, make_unlock_request(process));
     // If this is the last descriptor, the kernel reports that only after close has returned.
     for (const FileLockOwner& owner : list_owners(file.handle)) {
@@ -443,7 +445,7 @@ Task<Status> FileLocks::close_descriptor(InodeId inode, Writer closer,
     }
     co_return {};
   };
-  if (Session* const session = supervisor_.find_session()) {
+  if (CoherenceContext* const session = sessions_.find_session()) {
     if (const auto status = co_await session->scope.run(apply_close(*session))) {
       co_return *status;
     }
@@ -452,7 +454,7 @@ Task<Status> FileLocks::close_descriptor(InodeId inode, Writer closer,
   if (!holders_.contains(process) && may_close_between_sessions(file.handle)) {
     co_return {};
   }
-  co_return co_await supervisor_.run_in_session(apply_close);
+  co_return co_await sessions_.run_in_session(apply_close);
 }
 
 std::vector<FileLockOwner> FileLocks::detach_handle(uint64_t handle) {
@@ -472,7 +474,7 @@ std::vector<FileLockOwner> FileLocks::detach_handle(uint64_t handle) {
 Task<Status> FileLocks::release_handle(InodeId inode, uint64_t handle) {
   if (may_close_between_sessions(handle)) {
     for (const FileLockOwner& owner : detach_handle(handle)) {
-      supervisor_.get_node().file_locks.lower_lock(owner.get_key(), {.owner = owner.id});
+      sessions_.get_node().file_locks.lower_lock(owner.get_key(), {.owner = owner.id});
       erase_holder(owner);
     }
     co_return {};
@@ -482,7 +484,7 @@ Task<Status> FileLocks::release_handle(InodeId inode, uint64_t handle) {
     releasing_inodes_.erase(marker);
     release_finished_.notify_all();
   };
-  const auto apply_release = [&](Session& session) -> Task<Status> {
+  const auto apply_release = [&](CoherenceContext& session) -> Task<Status> {
     for (const FileLockOwner& owner : detach_handle(handle)) {
       // The caller's next change may already have arrived.
       lost_locks_.remove_lock(owner);
@@ -490,7 +492,7 @@ Task<Status> FileLocks::release_handle(InodeId inode, uint64_t handle) {
     }
     co_return {};
   };
-  co_return co_await supervisor_.run_in_session(apply_release);
+  co_return co_await sessions_.run_in_session(apply_release);
 }
 
 }  // namespace tandemfs

@@ -19,8 +19,8 @@
 
 namespace tandemfs {
 
-class Session;
-class SessionSupervisor;
+struct CoherenceContext;
+class SessionProvider;
 
 struct FileLockRequest {
   InodeId inode;
@@ -47,7 +47,7 @@ class FileLockRecorder {
 
 class FileLocks {
  public:
-  explicit FileLocks(SessionSupervisor& supervisor);
+  explicit FileLocks(SessionProvider& sessions);
 
   // Returns a new value for OpenFile::handle.
   uint64_t create_handle();
@@ -89,22 +89,23 @@ class FileLocks {
     bool has_unconfirmed_proposal = false;
   };
 
-  Task<> reclaim_locks(Session& session);
-  Task<> reclaim_lock(Session& session, FileLockOwner owner, Instant proposal_deadline);
+  Task<> reclaim_locks(CoherenceContext& session);
+  Task<> reclaim_lock(CoherenceContext& session, FileLockOwner owner, Instant proposal_deadline);
   // Gives the server a new record of the owner's expired locks. Returns whether it is valid.
-  Task<bool> propose_lock(Session& session, FileLockOwner owner);
+  Task<bool> propose_lock(CoherenceContext& session, FileLockOwner owner);
 
-  Task<Result<FileLockMessage>> send_request(Session& session, FileLockOperation operation,
+  Task<Result<FileLockMessage>> send_request(CoherenceContext& session, FileLockOperation operation,
                                              FileLockRequest request,
                                              Instant start_time = get_time());
   Task<Status> check_caller(FileLockRequest request);
   Task<Status> raise_lock(FileLockRequest request, TaskScope* interruption);
-  Task<Result<std::optional<FileLock>>> find_own_lock(Session& session, FileLockRequest request);
-  Task<Status> request_lock(Session& session, FileLockOperation operation, FileLockRequest request,
-                            Instant start_time);
+  Task<Result<std::optional<FileLock>>> find_own_lock(CoherenceContext& session,
+                                                      FileLockRequest request);
+  Task<Status> request_lock(CoherenceContext& session, FileLockOperation operation,
+                            FileLockRequest request, Instant start_time);
   Task<> wait_for_running_releases(InodeId inode);
   Task<> answer_probe(FileLockMessage probe);
-  Task<> lower_lock(Session& session, FileLockRequest request);
+  Task<> lower_lock(CoherenceContext& session, FileLockRequest request);
   Status record_grant(const FileLockRequest& request);
   void erase_holder(const FileLockOwner& owner);
   void erase_holder_handle(const FileLockOwner& owner, uint64_t handle);
@@ -114,7 +115,7 @@ class FileLocks {
   // Whether the node has no session, and the close has no pages to write.
   bool may_close_between_sessions(uint64_t handle) const;
 
-  SessionSupervisor& supervisor_;
+  SessionProvider& sessions_;
   LostFileLocks& lost_locks_;
   FileLockRecorder* recorder_ = nullptr;
   std::map<FileLockOwner, Holder> holders_;

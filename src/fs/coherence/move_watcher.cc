@@ -3,8 +3,9 @@
 #include <boost/scope_exit.hpp>
 
 #include "base/counter.h"
+#include "fs/coherence/session_provider.h"
 #include "fs/inode/inode.h"
-#include "fs/node/session_supervisor.h"
+#include "fs/inode/inode_loader.h"
 
 namespace tandemfs {
 namespace {
@@ -33,7 +34,7 @@ uint64_t get_image_version(const SharedBytes& image) {
 }
 
 // Returns 0 for an invalid page.
-Task<uint64_t> read_inode_version(Session& session, ResourceId resource) {
+Task<uint64_t> read_inode_version(CoherenceContext& session, ResourceId resource) {
   const auto read_version = [=](Transaction& transaction) -> Task<Result<uint64_t>> {
     CO_TRY(co_await transaction.lock(resource, LockMode::kShared));
     co_return get_image_version(CO_TRY(
@@ -119,12 +120,12 @@ void MoveWatcher::set_state(State state) {
 
 Task<> MoveWatcher::watch_in_all_sessions() {
   // It fails only on a node that fails every request.
-  std::ignore = co_await supervisor_.run_in_session(
-      [this](Session& session) { return watch_in_session(session); });
+  std::ignore = co_await sessions_.run_in_session(
+      [this](CoherenceContext& session) { return watch_in_session(session); });
   set_state(State::kChecked);
 }
 
-Task<Status> MoveWatcher::watch_in_session(Session& session) {
+Task<Status> MoveWatcher::watch_in_session(CoherenceContext& session) {
   session_ = &session;
   session.move_watcher = this;
   session_tasks_.emplace();
@@ -265,7 +266,7 @@ Task<> MoveWatcher::wait_for_followers(InodeId directory, const Follower& origin
   TaskScope local_followers;
   local_followers.spawn(call_followers({directory}, &origin));
   const ResourceId resource = get_inode_resource(directory);
-  std::ignore = co_await supervisor_.run_in_session([=](Session& session) -> Task<Status> {
+  std::ignore = co_await sessions_.run_in_session([=](CoherenceContext& session) -> Task<Status> {
     TaskScope broadcast;
     broadcast.spawn(session.locks->broadcast_to_all_holders(kAllMovesResource, resource));
     co_await wait_for_move_lock_holders(*session.locks, resource);
@@ -278,13 +279,13 @@ Task<> MoveWatcher::wait_for_followers(InodeId directory, const Follower& origin
 Task<bool> MoveWatcher::handle_announcement(ResourceId resource) {
   if (find_watch(resource) != nullptr) {
     co_await tasks_.run(
-        call_followers(supervisor_.get_node().references.list_referenced_inodes(resource)));
+        call_followers(sessions_.get_node().references.list_referenced_inodes(resource)));
   }
   co_return true;
 }
 
 Task<Result<InodeId>> MoveWatcher::find_parent(InodeId directory) {
-  return supervisor_.run_operation([=](Transaction& transaction) -> Task<Result<InodeId>> {
+  return sessions_.run_operation([=](Transaction& transaction) -> Task<Result<InodeId>> {
     const Inode inode = CO_TRY(co_await load_inode(transaction, directory, LockMode::kShared));
     if (inode.link_count == 0) {
       co_return make_error(ENOENT);

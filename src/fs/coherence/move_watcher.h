@@ -25,15 +25,15 @@
 
 namespace tandemfs {
 
-class Session;
-class SessionSupervisor;
+struct CoherenceContext;
+class SessionProvider;
 
 class MoveWatcher {
  public:
   // Checks whether the directory has moved, and returns when its mount has followed.
   using Follower = std::function<Task<>(InodeId directory)>;
 
-  explicit MoveWatcher(SessionSupervisor& supervisor) : supervisor_(supervisor) {}
+  explicit MoveWatcher(SessionProvider& sessions) : sessions_(sessions) {}
 
   // `follower` must be removed before its destruction, which cancels its calls.
   void add_follower(const Follower& follower);
@@ -79,7 +79,7 @@ class MoveWatcher {
   Watch* find_watch(ResourceId resource);
   void set_state(State state);
   Task<> watch_in_all_sessions();
-  Task<Status> watch_in_session(Session& session);
+  Task<Status> watch_in_session(CoherenceContext& session);
   Task<> check_pending_watches();
   void keep_guard(ResourceId resource, LockGuard guard);
   // `guard` is empty or contended.
@@ -89,13 +89,13 @@ class MoveWatcher {
   Task<> call_follower(const Follower* follower, InodeId directory);
   Task<> wait_for_followers(InodeId directory, const Follower& origin);
 
-  SessionSupervisor& supervisor_;
+  SessionProvider& sessions_;
   std::list<RegisteredFollower> followers_;
   boost::unordered_flat_map<ResourceId, Watch> watches_;
   State state_ = State::kUnsubscribed;
   WaitQueue state_changed_;
   // These three belong to watch_in_session, and are empty without it.
-  Session* session_ = nullptr;
+  CoherenceContext* session_ = nullptr;
   std::optional<TaskScope> session_tasks_;
   std::vector<ResourceId> pending_checks_;
   TaskScope tasks_;

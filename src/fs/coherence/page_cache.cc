@@ -6,8 +6,8 @@
 #include <boost/scope_exit.hpp>
 
 #include "base/counter.h"
+#include "fs/coherence/session_provider.h"
 #include "fs/inode/inode.h"
-#include "fs/node/session_supervisor.h"
 
 namespace tandemfs {
 namespace {
@@ -61,16 +61,16 @@ void FillBarrier::remove_from_cache() {
   }
 }
 
-PageCache::PageCache(SessionSupervisor& supervisor, InodeId inode, KernelInode& kernel,
+PageCache::PageCache(SessionProvider& sessions, InodeId inode, KernelInode& kernel,
                      uint64_t kernel_inode_id)
-    : supervisor_(supervisor), inode_(inode), kernel_(kernel), kernel_inode_id_(kernel_inode_id) {
-  supervisor_.get_node().page_caches[inode].push_back(this);
+    : sessions_(sessions), inode_(inode), kernel_(kernel), kernel_inode_id_(kernel_inode_id) {
+  sessions_.get_node().page_caches[inode].push_back(this);
   tasks_.spawn(run_page_lock());
 }
 
 PageCache::~PageCache() {
   tasks_.close();
-  auto& caches = supervisor_.get_node().page_caches;
+  auto& caches = sessions_.get_node().page_caches;
   if (std::erase(caches[inode_], this); caches[inode_].empty()) {
     caches.erase(inode_);
   }
@@ -88,7 +88,7 @@ PageCache* PageCache::find_cache(const LocalNode& node, InodeId inode, OpenFile 
 }
 
 Task<> PageCache::run_page_lock() {
-  status_ = co_await supervisor_.run_in_session(std::bind_front(&PageCache::hold_page_lock, this));
+  status_ = co_await sessions_.run_in_session(std::bind_front(&PageCache::hold_page_lock, this));
   admit_fills();
   state_changed_.notify_all();
 }
@@ -141,7 +141,7 @@ void PageCache::limit_filled_ranges() {
   }
 }
 
-Task<Status> PageCache::hold_page_lock(Session& session) {
+Task<Status> PageCache::hold_page_lock(CoherenceContext& session) {
   BOOST_SCOPE_EXIT_ALL(&) {
     if (std::exchange(has_page_lock_, false)) {
       is_dropping_ = true;
@@ -252,7 +252,7 @@ Task<> PageCache::drop_pages_of_ended_session() {
 
 Task<Status> PageCache::prepare_change(Transaction& transaction, const Inode& inode,
                                        ByteRange range) {
-  const LocalNode& node = transaction.get_session().node;
+  const LocalNode& node = transaction.get_session<CoherenceContext>().node;
   const DataChange& change = *transaction.data_change;
   const size_t own_cache_count = find_cache(node, inode.id, change.file) == nullptr ? 0 : 1;
   if (!transaction.get_guard(inode.get_resource()).is_sole_holder() ||

@@ -15,15 +15,17 @@
 //   dropped. Their fills wait for its commit.
 
 #include "base/bytes.h"
-#include "fs/coherence/data_change.h"
+#include "fs/coherence/data_change_state.h"
 #include "lock/range_set.h"
 #include "runtime/task_scope.h"
 
 namespace tandemfs {
 
 class LockGuard;
-class Session;
-class SessionSupervisor;
+struct CoherenceContext;
+class SessionProvider;
+class Transaction;
+struct Inode;
 class Transaction;
 struct Inode;
 struct LocalNode;
@@ -45,7 +47,7 @@ class KernelInode {
 class PageCache {
  public:
   // `kernel_inode_id` is the value of OpenFile::kernel_inode_id in changes through `kernel`.
-  PageCache(SessionSupervisor& supervisor, InodeId inode, KernelInode& kernel,
+  PageCache(SessionProvider& sessions, InodeId inode, KernelInode& kernel,
             uint64_t kernel_inode_id);
   PageCache(const PageCache&) = delete;
   PageCache& operator=(const PageCache&) = delete;
@@ -75,7 +77,7 @@ class PageCache {
   static PageCache* find_cache(const LocalNode& node, InodeId inode, OpenFile file);
 
   Task<> run_page_lock();
-  Task<Status> hold_page_lock(Session& session);
+  Task<Status> hold_page_lock(CoherenceContext& session);
   Task<> serve_barriers(const LockGuard& guard);
   void admit_fills();
   void admit_fills_if(const std::function<bool(ByteRange)>& predicate);
@@ -88,7 +90,7 @@ class PageCache {
   Status prepare_own_change(Transaction& transaction, ByteRange range);
   Task<Status> wait_until_dropped(ByteRange range);
 
-  SessionSupervisor& supervisor_;
+  SessionProvider& sessions_;
   const InodeId inode_;
   KernelInode& kernel_;
   const uint64_t kernel_inode_id_;

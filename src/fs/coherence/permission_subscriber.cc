@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "fs/coherence/session_provider.h"
 #include "fs/inode/inode.h"
-#include "fs/node/session_supervisor.h"
 
 namespace tandemfs {
 namespace {
@@ -12,25 +12,25 @@ constexpr size_t kMaxConcurrentRefreshCount = 64;
 
 }  // namespace
 
-PermissionSubscriber::PermissionSubscriber(SessionSupervisor& supervisor,
-                                           KernelPermissionCache& kernel)
-    : supervisor_(supervisor), kernel_(kernel) {
-  supervisor_.get_node().permission_subscribers.push_back(this);
+PermissionSubscriber::PermissionSubscriber(SessionProvider& sessions, KernelPermissionCache& kernel)
+    : sessions_(sessions), kernel_(kernel) {
+  sessions_.get_node().permission_subscribers.push_back(this);
 }
 
 PermissionSubscriber::~PermissionSubscriber() {
-  std::erase(supervisor_.get_node().permission_subscribers, this);
+  std::erase(sessions_.get_node().permission_subscribers, this);
 }
 
-Task<> PermissionSubscriber::announce_change(Session& session, InodeId inode, uint64_t skipped_id) {
+Task<> PermissionSubscriber::announce_change(CoherenceContext& session, InodeId inode,
+                                             uint64_t skipped_id) {
   co_await session.broadcast_owner_change(get_inode_resource(inode));
   co_await notify_local_subscribers(session, inode, skipped_id);
 }
 
-Task<bool> PermissionSubscriber::handle_broadcast(Session& session, ResourceId resource) {
+Task<bool> PermissionSubscriber::handle_broadcast(CoherenceContext& session, ResourceId resource) {
   // Two nodes that are rejoining must not wait for each other. follow_views updates the owner.
   if (const auto& subscribers = session.node.permission_subscribers;
-      !subscribers.empty() && subscribers.front()->supervisor_.find_session() != nullptr) {
+      !subscribers.empty() && subscribers.front()->sessions_.find_session() != nullptr) {
     for (const InodeId inode : session.node.references.list_referenced_inodes(resource)) {
       co_await notify_local_subscribers(session, inode, /*skipped_id=*/0);
     }
@@ -38,7 +38,7 @@ Task<bool> PermissionSubscriber::handle_broadcast(Session& session, ResourceId r
   co_return session.node.size_subscribers.contains(resource);
 }
 
-Task<> PermissionSubscriber::notify_local_subscribers(Session& session, InodeId inode,
+Task<> PermissionSubscriber::notify_local_subscribers(CoherenceContext& session, InodeId inode,
                                                       uint64_t skipped_id) {
   const std::vector<PermissionSubscriber*> subscribers = session.node.permission_subscribers;
   for (PermissionSubscriber* const subscriber : subscribers) {
@@ -48,7 +48,7 @@ Task<> PermissionSubscriber::notify_local_subscribers(Session& session, InodeId 
   }
 }
 
-Task<> PermissionSubscriber::follow_views(Session& session) {
+Task<> PermissionSubscriber::follow_views(CoherenceContext& session) {
   ViewTracker& views = session.node.membership->get_view_tracker();
   while (true) {
     const uint32_t epoch = views.get_view().epoch;

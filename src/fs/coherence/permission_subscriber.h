@@ -9,8 +9,8 @@
 
 namespace tandemfs {
 
-class Session;
-class SessionSupervisor;
+struct CoherenceContext;
+class SessionProvider;
 
 // The kernel's side of a PermissionSubscriber.
 class KernelPermissionCache {
@@ -26,22 +26,23 @@ class KernelPermissionCache {
 // One for each mount.
 class PermissionSubscriber {
  public:
-  PermissionSubscriber(SessionSupervisor& supervisor, KernelPermissionCache& kernel);
+  PermissionSubscriber(SessionProvider& sessions, KernelPermissionCache& kernel);
   PermissionSubscriber(const PermissionSubscriber&) = delete;
   PermissionSubscriber& operator=(const PermissionSubscriber&) = delete;
   ~PermissionSubscriber();
 
-  static Task<> announce_change(Session& session, InodeId inode, uint64_t skipped_id);
+  static Task<> announce_change(CoherenceContext& session, InodeId inode, uint64_t skipped_id);
   // Implements LockOwner::handle_broadcast.
-  static Task<bool> handle_broadcast(Session& session, ResourceId resource);
+  static Task<bool> handle_broadcast(CoherenceContext& session, ResourceId resource);
   // Refreshes the open inodes now and after each change of the view, because a fenced node misses
   // announcements and a failed one omits them.
-  static Task<> follow_views(Session& session);
+  static Task<> follow_views(CoherenceContext& session);
 
  private:
-  static Task<> notify_local_subscribers(Session& session, InodeId inode, uint64_t skipped_id);
+  static Task<> notify_local_subscribers(CoherenceContext& session, InodeId inode,
+                                         uint64_t skipped_id);
 
-  SessionSupervisor& supervisor_;
+  SessionProvider& sessions_;
   KernelPermissionCache& kernel_;
   TaskScope tasks_;
 };

@@ -3,8 +3,7 @@
 // What a node's process leaves to its successor, which serves the same callers after a crash.
 
 #include "fs/coherence/lost_file_locks.h"
-#include "journal/journal.h"
-#include "membership/messages.h"
+#include "fs/mount_options.h"
 
 namespace tandemfs {
 
@@ -17,13 +16,6 @@ struct LockHolderRecord {
   uint32_t thread_id = 0;
 };
 
-// The latest view record that a coordinator has reported as durable.
-struct DurableView {
-  uint64_t volume_id = 0;
-  uint64_t incarnation = 0;
-  RecordVersion version;
-};
-
 class RestartRecorder : public SurvivingHolderRecorder {
  public:
   // Decides each earlier JournaledChange. Precedes the opening of each journal, which overwrites
@@ -33,13 +25,6 @@ class RestartRecorder : public SurvivingHolderRecorder {
   virtual void record_durable_view(const DurableView& view) = 0;
   virtual void record_lock_holder(const LockHolderRecord& holder) = 0;
   virtual void erase_lock_holder(const FileLockOwner& owner, uint64_t handle) = 0;
-};
-
-struct InheritedState {
-  std::vector<std::pair<InodeId, uint64_t>> reference_counts;
-  uint64_t last_file_handle = 0;
-  std::optional<JournalTail> journal_tail;  // Ends with the last record known to be durable.
-  DurableView durable_view;
 };
 
 }  // namespace tandemfs

@@ -4,9 +4,9 @@
 #include <boost/scope_exit.hpp>
 
 #include "base/counter.h"
-#include "fs/coherence/data_change.h"
+#include "fs/coherence/data_change_state.h"
+#include "fs/coherence/session_provider.h"
 #include "fs/inode/inode.h"
-#include "fs/node/session_supervisor.h"
 
 namespace tandemfs {
 namespace {
@@ -21,7 +21,8 @@ ResourceId get_append_resource(InodeId inode) {
          uint64_t{1} << (kResourceClassShift - 1);
 }
 
-std::span<SizeSubscriber* const> list_subscribers(const Session& session, ResourceId resource) {
+std::span<SizeSubscriber* const> list_subscribers(const CoherenceContext& session,
+                                                  ResourceId resource) {
   const auto found = session.node.size_subscribers.find(resource);
   if (found == session.node.size_subscribers.end()) {
     return {};
@@ -31,14 +32,14 @@ std::span<SizeSubscriber* const> list_subscribers(const Session& session, Resour
 
 }  // namespace
 
-SizeSubscriber::SizeSubscriber(SessionSupervisor& supervisor, InodeId inode, KernelFile& kernel,
+SizeSubscriber::SizeSubscriber(SessionProvider& sessions, InodeId inode, KernelFile& kernel,
                                uint64_t kernel_inode_id)
-    : supervisor_(supervisor), inode_(inode), kernel_(kernel), kernel_inode_id_(kernel_inode_id) {
-  supervisor_.get_node().size_subscribers[get_inode_resource(inode_)].push_back(this);
+    : sessions_(sessions), inode_(inode), kernel_(kernel), kernel_inode_id_(kernel_inode_id) {
+  sessions_.get_node().size_subscribers[get_inode_resource(inode_)].push_back(this);
 }
 
 SizeSubscriber::~SizeSubscriber() {
-  auto& size_subscribers = supervisor_.get_node().size_subscribers;
+  auto& size_subscribers = sessions_.get_node().size_subscribers;
   const auto found = size_subscribers.find(get_inode_resource(inode_));
   found->second.erase(std::ranges::find(found->second, this));
   if (found->second.empty()) {
@@ -46,8 +47,8 @@ SizeSubscriber::~SizeSubscriber() {
   }
 }
 
-SizeSubscriber* SizeSubscriber::find_subscriber(const Session& session, ResourceId resource,
-                                                uint64_t kernel_inode_id) {
+SizeSubscriber* SizeSubscriber::find_subscriber(const CoherenceContext& session,
+                                                ResourceId resource, uint64_t kernel_inode_id) {
   const auto subscribers = list_subscribers(session, resource);
   const auto found =
       std::ranges::find(subscribers, kernel_inode_id, &SizeSubscriber::kernel_inode_id_);
@@ -56,7 +57,7 @@ SizeSubscriber* SizeSubscriber::find_subscriber(const Session& session, Resource
 
 Status SizeSubscriber::prepare_change(Transaction& transaction, const Inode& inode,
                                       uint64_t new_size, bool is_append) {
-  const Session& session = transaction.get_session();
+  const auto& session = transaction.get_session<CoherenceContext>();
   DataChange& change = *transaction.data_change;
   const ResourceId resource = inode.get_resource();
   SizeSubscriber* const writer = find_subscriber(session, resource, change.file.kernel_inode_id);
@@ -75,17 +76,18 @@ Status SizeSubscriber::prepare_change(Transaction& transaction, const Inode& ino
   return {};
 }
 
-Task<> SizeSubscriber::announce_size(Session& session, InodeId inode, uint64_t kernel_inode_id) {
+Task<> SizeSubscriber::announce_size(CoherenceContext& session, InodeId inode,
+                                     uint64_t kernel_inode_id) {
   announcement_count.add();
   return notify_cluster(session, inode, Notice::kSizeChanged, kernel_inode_id);
 }
 
-Task<> SizeSubscriber::query_subscribers(Session& session, InodeId inode) {
+Task<> SizeSubscriber::query_subscribers(CoherenceContext& session, InodeId inode) {
   co_await session.locks->broadcast(get_inode_resource(inode),
                                     static_cast<uint64_t>(Notice::kSizeChanged));
 }
 
-Task<> SizeSubscriber::notify_cluster(Session& session, InodeId inode, Notice notice,
+Task<> SizeSubscriber::notify_cluster(CoherenceContext& session, InodeId inode, Notice notice,
                                       uint64_t skipped_id) {
   const ResourceId resource = get_inode_resource(inode);
   co_await session.locks->broadcast(resource, static_cast<uint64_t>(notice));
@@ -93,21 +95,21 @@ Task<> SizeSubscriber::notify_cluster(Session& session, InodeId inode, Notice no
 }
 
 // An open file references its inode until load_inode finds that freed.
-bool SizeSubscriber::has_live_subscriber(const Session& session, ResourceId resource) {
+bool SizeSubscriber::has_live_subscriber(const CoherenceContext& session, ResourceId resource) {
   const std::vector<InodeId> inodes = session.node.references.list_referenced_inodes(resource);
   return std::ranges::any_of(list_subscribers(session, resource), [&](const auto* subscriber) {
     return std::ranges::count(inodes, subscriber->inode_) != 0;
   });
 }
 
-Task<bool> SizeSubscriber::handle_broadcast(Session& session, ResourceId resource,
+Task<bool> SizeSubscriber::handle_broadcast(CoherenceContext& session, ResourceId resource,
                                             uint64_t argument) {
   co_await notify_local_subscribers(session, resource, static_cast<Notice>(argument),
                                     /*skipped_id=*/0);
   co_return !list_subscribers(session, resource).empty();
 }
 
-Task<> SizeSubscriber::notify_local_subscribers(Session& session, ResourceId resource,
+Task<> SizeSubscriber::notify_local_subscribers(CoherenceContext& session, ResourceId resource,
                                                 Notice notice, uint64_t skipped_id) {
   std::vector<uint64_t> ids;
   for (const SizeSubscriber* subscriber : list_subscribers(session, resource)) {
@@ -123,7 +125,7 @@ Task<> SizeSubscriber::notify_local_subscribers(Session& session, ResourceId res
 
 Task<> SizeSubscriber::handle_notice(Notice notice) {
   // Two nodes that are rejoining must not wait for each other. follow_views refreshes the size.
-  if (supervisor_.find_session() == nullptr) {
+  if (sessions_.find_session() == nullptr) {
     co_return;
   }
   if (notice == Notice::kSizeChanged) {
@@ -134,7 +136,7 @@ Task<> SizeSubscriber::handle_notice(Notice notice) {
   }
 }
 
-Task<> SizeSubscriber::follow_views(Session& session) {
+Task<> SizeSubscriber::follow_views(CoherenceContext& session) {
   ViewTracker& views = session.node.membership->get_view_tracker();
   while (true) {
     const uint32_t epoch = views.get_view().epoch;
@@ -192,10 +194,10 @@ Task<Status> SizeSubscriber::wait_for_append_lock() {
 // It ends only on a node that fails every operation.
 Task<> SizeSubscriber::run_append_lock() {
   std::ignore =
-      co_await supervisor_.run_in_session(std::bind_front(&SizeSubscriber::hold_append_lock, this));
+      co_await sessions_.run_in_session(std::bind_front(&SizeSubscriber::hold_append_lock, this));
 }
 
-Task<Status> SizeSubscriber::hold_append_lock(Session& session) {
+Task<Status> SizeSubscriber::hold_append_lock(CoherenceContext& session) {
   co_await notify_cluster(session, inode_, Notice::kFirstAppend, kernel_inode_id_);
   while (true) {
     co_await is_append_lock_needed_.wait();

@@ -20,8 +20,8 @@
 
 namespace tandemfs {
 
-class Session;
-class SessionSupervisor;
+struct CoherenceContext;
+class SessionProvider;
 class Transaction;
 struct Inode;
 
@@ -48,7 +48,7 @@ class KernelFile {
 class SizeSubscriber {
  public:
   // `kernel_inode_id` is the value of OpenFile::kernel_inode_id in changes through `kernel`.
-  SizeSubscriber(SessionSupervisor& supervisor, InodeId inode, KernelFile& kernel,
+  SizeSubscriber(SessionProvider& sessions, InodeId inode, KernelFile& kernel,
                  uint64_t kernel_inode_id);
   SizeSubscriber(const SizeSubscriber&) = delete;
   SizeSubscriber& operator=(const SizeSubscriber&) = delete;
@@ -58,33 +58,35 @@ class SizeSubscriber {
   static Status prepare_change(Transaction& transaction, const Inode& inode, uint64_t new_size,
                                bool is_append);
   // Updates every open kernel inode of the cluster, except `kernel_inode_id`.
-  static Task<> announce_size(Session& session, InodeId inode, uint64_t kernel_inode_id);
+  static Task<> announce_size(CoherenceContext& session, InodeId inode, uint64_t kernel_inode_id);
   // Updates LockGuard::may_have_subscribers, if this node holds the lock of `inode` exclusively.
-  static Task<> query_subscribers(Session& session, InodeId inode);
+  static Task<> query_subscribers(CoherenceContext& session, InodeId inode);
   // Whether `resource` has a subscriber whose inode is not known to have been freed.
-  static bool has_live_subscriber(const Session& session, ResourceId resource);
+  static bool has_live_subscriber(const CoherenceContext& session, ResourceId resource);
   // Implements LockOwner::handle_broadcast.
-  static Task<bool> handle_broadcast(Session& session, ResourceId resource, uint64_t argument);
+  static Task<bool> handle_broadcast(CoherenceContext& session, ResourceId resource,
+                                     uint64_t argument);
   // Refreshes all sizes now and after each change of the view, because a fenced node misses
   // announcements and a failed one omits them.
-  static Task<> follow_views(Session& session);
+  static Task<> follow_views(CoherenceContext& session);
 
  private:
   enum class Notice : uint8_t { kSizeChanged, kFirstAppend };
 
-  static SizeSubscriber* find_subscriber(const Session& session, ResourceId resource,
+  static SizeSubscriber* find_subscriber(const CoherenceContext& session, ResourceId resource,
                                          uint64_t kernel_inode_id);
-  static Task<> notify_cluster(Session& session, InodeId inode, Notice notice, uint64_t skipped_id);
-  static Task<> notify_local_subscribers(Session& session, ResourceId resource, Notice notice,
-                                         uint64_t skipped_id);
+  static Task<> notify_cluster(CoherenceContext& session, InodeId inode, Notice notice,
+                               uint64_t skipped_id);
+  static Task<> notify_local_subscribers(CoherenceContext& session, ResourceId resource,
+                                         Notice notice, uint64_t skipped_id);
 
   Task<> handle_notice(Notice notice);
   Task<> wait_for_write_call();
   Task<Status> wait_for_append_lock();
   Task<> run_append_lock();
-  Task<Status> hold_append_lock(Session& session);
+  Task<Status> hold_append_lock(CoherenceContext& session);
 
-  SessionSupervisor& supervisor_;
+  SessionProvider& sessions_;
   const InodeId inode_;
   KernelFile& kernel_;
   const uint64_t kernel_inode_id_;

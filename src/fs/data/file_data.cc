@@ -9,6 +9,7 @@
 #include "fs/allocation/features.h"
 #include "fs/coherence/data_change.h"
 #include "fs/inode/extent_tree.h"
+#include "fs/inode/inode_loader.h"
 
 namespace tandemfs {
 namespace {
@@ -66,7 +67,7 @@ uint64_t count_written_blocks(const Extents& extents) {
 }
 
 Task<> journal_block(Transaction& transaction, Inode& inode, uint64_t address, ByteSpan block) {
-  Session& session = transaction.get_session();
+  auto& session = transaction.get_session<AllocationContext>();
   if (inode.data_journal_id != session.journal->get_id()) {
     co_await end_data_epoch(session, inode);
     inode.data_epoch = generate_random() | 1;
@@ -84,7 +85,7 @@ Task<Result<bool>> free_blocks_beyond_size(Transaction& transaction, Inode& inod
   co_return is_done;
 }
 
-Task<Status> finish_truncation(Session& session, InodeId id) {
+Task<Status> finish_truncation(AllocationContext& session, InodeId id) {
   const auto body = [id](Transaction& transaction) { return continue_truncation(transaction, id); };
   for (bool is_done = false; !is_done;) {
     is_done = CO_TRY(co_await run_transaction(session, body));
@@ -142,8 +143,9 @@ Extents list_partial_blocks(const Inode& inode, const Extents& extents, uint64_t
 
 // Completes the first and last block of a write with their verified content, which `old_extents`
 // map. Updates the inode's legacy checksum.
-Task<Result<StagedWrite>> pad_to_blocks(Session& session, Inode& inode, const Extents& old_extents,
-                                        uint64_t offset, ByteSpan data) {
+Task<Result<StagedWrite>> pad_to_blocks(AllocationContext& session, Inode& inode,
+                                        const Extents& old_extents, uint64_t offset,
+                                        ByteSpan data) {
   const uint64_t first_block = offset / kBlockBytes;
   const uint64_t end_block = divide_rounding_up(offset + data.size(), kBlockBytes);
   StagedWrite write{.byte_count = data.size(),
@@ -212,7 +214,7 @@ Task<Status> map_written_blocks(Transaction& transaction, Inode& inode,
 // Maps the blocks of `write`, and journals each or selects it for a direct write.
 Task<Status> stage_blocks(Transaction& transaction, Inode& inode, Allocation allocation,
                           StagedWrite& write) {
-  Session& session = transaction.get_session();
+  auto& session = transaction.get_session<AllocationContext>();
   CO_TRY(co_await map_written_blocks(transaction, inode, allocation, write));
   // From here on, unwritten blocks are new blocks too.
   bool has_unwritten_blocks = false;
@@ -256,7 +258,7 @@ Task<Status> stage_blocks(Transaction& transaction, Inode& inode, Allocation all
 // For an atomic write whose overwritten blocks a small journal cannot hold. It replaces them.
 Task<Result<StagedWrite>> stage_replacement(Transaction& transaction, Inode& inode,
                                             Extents old_extents, uint64_t offset, ByteSpan data) {
-  Session& session = transaction.get_session();
+  auto& session = transaction.get_session<AllocationContext>();
   StagedWrite write = CO_TRY(co_await pad_to_blocks(session, inode, old_extents, offset, data));
   const uint64_t end_block = write.get_end_block();
   const uint64_t reached_block =
@@ -276,7 +278,7 @@ Task<Result<StagedWrite>> stage_replacement(Transaction& transaction, Inode& ino
 // The part of write_file_data that changes the extents and the journal.
 Task<Result<StagedWrite>> stage_file_data(Transaction& transaction, Inode& inode, uint64_t offset,
                                           ByteSpan data) {
-  Session& session = transaction.get_session();
+  auto& session = transaction.get_session<AllocationContext>();
   const uint64_t first_block = offset / kBlockBytes;
   const uint64_t end_block = divide_rounding_up(offset + data.size(), kBlockBytes);
   Extents old_extents =
@@ -301,7 +303,7 @@ Task<Result<StagedWrite>> stage_file_data(Transaction& transaction, Inode& inode
 
 }  // namespace
 
-Task<> end_data_epoch(Session& session, Inode& inode) {
+Task<> end_data_epoch(TransactionContext& session, Inode& inode) {
   if (inode.data_epoch != 0 && inode.size > 0) {
     epoch_flush_count.add();
     co_await session.journal->write_home(inode.get_resource());
@@ -326,9 +328,8 @@ Status require_finished_truncation(Transaction& transaction, const Inode& inode)
   if ((inode.flags & kInodeFlagTruncating) == 0) {
     return {};
   }
-  return transaction.restart_after([&session = transaction.get_session(), id = inode.id] {
-    return finish_truncation(session, id);
-  });
+  return transaction.restart_after([&session = transaction.get_session<AllocationContext>(),
+                                    id = inode.id] { return finish_truncation(session, id); });
 }
 
 void store_changed_data(Transaction& transaction, Inode& inode) {
@@ -398,7 +399,7 @@ Task<Status> resize_file(Transaction& transaction, Inode& inode, uint64_t size) 
   }
   CO_TRY(require_finished_truncation(transaction, inode));
   CO_TRY(co_await prepare_data_change(transaction, inode, {.start = size}, size));
-  Session& session = transaction.get_session();
+  auto& session = transaction.get_session<AllocationContext>();
   if (size > 0 && is_verified_as_whole(inode)) {
     CO_TRY(co_await convert_legacy_checksum(transaction, inode));
   }

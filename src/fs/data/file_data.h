@@ -35,7 +35,7 @@ void store_changed_data(Transaction& transaction, Inode& inode);
 
 // Makes the journaled data of the current epoch durable at home, so that replay may ignore it. A
 // transaction that frees blocks of a file calls it before it writes data.
-Task<> end_data_epoch(Session& session, Inode& inode);
+Task<> end_data_epoch(TransactionContext& session, Inode& inode);
 
 // Zeroes the range [offset, end_offset), which lies within one block. Requires an inode without a
 // legacy checksum.

@@ -74,8 +74,7 @@ void Prefetcher::record_listing(InodeId directory) {
 }
 
 void Prefetcher::record_listed_files(InodeId directory, std::vector<uint64_t> inode_numbers) {
-  if (inode_numbers.size() >= kMinOrderedFileCount &&
-      inode_numbers.size() <= kMaxOrderedFileCount) {
+  if (inode_numbers.size() >= kMinOrderedFileCount && inode_numbers.size() <= kMaxListedFileCount) {
     order_ = {directory, std::move(inode_numbers)};
   }
 }
@@ -106,8 +105,8 @@ void Prefetcher::record_path_step(uint64_t name_hash, uint64_t root_address) {
     return;
   }
   const ResourceId root = make_resource(ResourceClass::kRoot, root_address);
-  if (!is_path_step(name_hash)) {
-    directory_name_hashes_[name_hash % directory_name_hashes_.size()] = name_hash;
+  if (!session_.hints.is_path_step(name_hash)) {
+    session_.hints.add_path_step(name_hash);
   } else if (session_.locks->get_cached_mode(root) == LockMode::kNone &&
              !session_.hints.is_shared(root_address)) {
     prefetched_root_count.add();

@@ -19,7 +19,7 @@
 
 namespace tandemfs {
 
-class Session;
+struct DirectoryContext;
 struct EntryTarget;
 struct Inode;
 
@@ -27,14 +27,12 @@ class Prefetcher {
  public:
   enum class Access : uint8_t { kLookup, kRemoval, kRead };
 
-  explicit Prefetcher(Session& session) : session_(session) {}
+  explicit Prefetcher(DirectoryContext& session) : session_(session) {}
 
   // fts(3) sorts directories of more than 10,000 entries by inode number, 100,000 at a time.
   static constexpr size_t kMinOrderedFileCount = 4096;
-  static constexpr size_t kMaxOrderedFileCount = 131072;
 
   void record_listing(InodeId directory);
-  // The files that a scan has found, in any order, or some more than kMaxOrderedFileCount of them.
   void record_listed_files(InodeId directory, std::vector<uint64_t> inode_numbers);
   // Call it before locking `target`.
   void record_access(Access access, InodeId directory, uint64_t name_hash, EntryTarget target);
@@ -42,9 +40,6 @@ class Prefetcher {
   // a step of a path: it does not precede a change of the parent, and probably precedes one of the
   // subdirectory, whose root page is therefore requested before the kernel takes its mutex.
   void record_path_step(uint64_t name_hash, uint64_t root_address);
-  bool is_path_step(uint64_t name_hash) const {
-    return directory_name_hashes_[name_hash % directory_name_hashes_.size()] == name_hash;
-  }
   // Returns the whole content of a file that is locked, if it was prefetched and is still current.
   // Otherwise returns null, and counts a read of offset 0 as a miss.
   SharedBytes find_content(const Inode& inode, uint64_t offset);
@@ -97,7 +92,7 @@ class Prefetcher {
     get_credit(access) = std::min(get_credit(access) + (is_miss ? 1 : 2 * kFetchCost), kMaxCredit);
   }
 
-  Session& session_;
+  DirectoryContext& session_;
   std::array<int64_t, 3> credits_ = {kMaxCredit / 4, kMaxCredit / 4, kMaxCredit / 4};
   // Two generations, so that the ancestors in a tree walk outlast their subdirectories.
   boost::unordered_flat_set<uint64_t> listed_directories_;
@@ -108,7 +103,6 @@ class Prefetcher {
   boost::unordered_flat_map<uint64_t, Content> contents_;  // By inode number.
   std::deque<uint64_t> content_order_;
   InodeOrder order_;
-  std::array<uint64_t, 256> directory_name_hashes_{};  // Of recent lookups, direct-mapped.
   uint64_t content_bytes_ = 0;
 };
 

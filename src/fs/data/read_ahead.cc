@@ -56,7 +56,7 @@ Task<Status> ReadAhead::request_ranges(Transaction& transaction, const Inode& in
     range->content = co_await read;
     range->is_loaded.set();
   };
-  Session& session = transaction.get_session();
+  TransactionContext& session = transaction.get_session();
   const uint64_t window_bytes =
       std::min(2 * (stream.next_offset - stream.start_offset), kMaxWindowBytes);
   const uint64_t range_bytes =

@@ -17,7 +17,7 @@ Counter conversion_count("fs.legacy_checksum_conversions");
 // Any read of such a file reads all of it, which is one request on the main connection.
 constexpr uint64_t kMaxWholeFileBytes = 128 * kKibibyte;
 
-Task<Result<Bytes>> read_unverified(Session& session, const BlockRange& range) {
+Task<Result<Bytes>> read_unverified(BufferContext& session, const BlockRange& range) {
   return read_file_blocks(session, get_inode_resource(range.inode),
                           list_block_addresses(range.extents, range.first_block, range.end_block));
 }
@@ -39,7 +39,7 @@ void report_damage(const BlockRange& range, const DataCheck& check) {
       range.inode.number, check.get_first_damaged_offset(), check.get_damaged_block_count());
 }
 
-Task<Result<Bytes>> read_and_verify(Session& session, BlockRange range, bool reports_damage) {
+Task<Result<Bytes>> read_and_verify(BufferContext& session, BlockRange range, bool reports_damage) {
   Bytes content = CO_TRY(co_await read_unverified(session, range));
   const DataCheck check = check_content(range, content);
   if (!check.is_damaged() || is_bug_planted(PlantedBug::kSkipDataVerification)) {
@@ -72,11 +72,11 @@ Task<Result<BlockRange>> map_block_range(Transaction& transaction, const Inode& 
   co_return range;
 }
 
-Task<Result<Bytes>> read_block_range(Session& session, BlockRange range) {
+Task<Result<Bytes>> read_block_range(BufferContext& session, BlockRange range) {
   return read_and_verify(session, std::move(range), /*reports_damage=*/true);
 }
 
-Task<Result<Bytes>> prefetch_block_range(Session& session, BlockRange range) {
+Task<Result<Bytes>> prefetch_block_range(BufferContext& session, BlockRange range) {
   return read_and_verify(session, std::move(range), /*reports_damage=*/false);
 }
 

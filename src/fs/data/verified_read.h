@@ -23,9 +23,9 @@ Task<Result<BlockRange>> map_block_range(Transaction& transaction, const Inode& 
                                          uint64_t first_block, uint64_t end_block);
 
 // These require at least one block, and fail with EIO if one is damaged or unreadable.
-Task<Result<Bytes>> read_block_range(Session& session, BlockRange range);
+Task<Result<Bytes>> read_block_range(BufferContext& session, BlockRange range);
 // Logs no damage, because without the inode's lock a concurrent change looks the same.
-Task<Result<Bytes>> prefetch_block_range(Session& session, BlockRange range);
+Task<Result<Bytes>> prefetch_block_range(BufferContext& session, BlockRange range);
 
 Task<Result<Bytes>> read_file_data(Transaction& transaction, const Inode& inode, uint64_t offset,
                                    uint64_t length);

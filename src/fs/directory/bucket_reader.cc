@@ -2,7 +2,7 @@
 
 #include "base/counter.h"
 #include "fs/buffer/block_io.h"
-#include "fs/directory/directory_structure.h"
+#include "fs/directory/merge_policy.h"
 
 namespace tandemfs {
 namespace {
@@ -54,7 +54,7 @@ Task<Result<BucketRange>> find_buckets(Transaction& transaction, InodeId id, uin
 }
 
 // The page may have been freed, and an error is found again when the page is needed.
-Task<> prefetch_index(Session& session, DirectoryChild child) {
+Task<> prefetch_index(DirectoryContext& session, DirectoryChild child) {
   const ResourceId resource = get_child_resource(child);
   std::ignore = co_await run_transaction(session, [&](Transaction& transaction) -> Task<Status> {
     CO_TRY(co_await transaction.lock(resource, LockMode::kShared));
@@ -83,7 +83,8 @@ Task<Status> collect_buckets(const Directory& directory, const DirectoryNode& no
 
 }  // namespace
 
-BucketReader::BucketReader(Session& session, const Inode& directory, const DirectoryNode& root)
+BucketReader::BucketReader(DirectoryContext& session, const Inode& directory,
+                           const DirectoryNode& root)
     : session_(session), directory_(directory.id) {
   const auto children = decode_children(root);
   uses_snapshots_ =

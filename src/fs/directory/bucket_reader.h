@@ -18,7 +18,7 @@ namespace tandemfs {
 
 class BucketReader {
  public:
-  BucketReader(Session& session, const Inode& directory, const DirectoryNode& root);
+  BucketReader(DirectoryContext& session, const Inode& directory, const DirectoryNode& root);
 
   // Makes read_bucket return the real page of each empty bucket too. Call it first.
   void include_empty_buckets() { is_sparse_ = false; }
@@ -42,7 +42,7 @@ class BucketReader {
   // Returns nullopt unless the page is a bucket of the directory.
   Task<std::optional<DirectoryNode>> read_snapshot(ResourceId resource);
 
-  Session& session_;
+  DirectoryContext& session_;
   InodeId directory_;
   bool uses_snapshots_ = false;
   bool is_sparse_ = false;

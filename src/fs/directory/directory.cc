@@ -3,8 +3,7 @@
 #include <algorithm>
 
 #include "base/counter.h"
-#include "fs/directory/directory_structure.h"
-#include "fs/directory/shared_period.h"
+#include "fs/inode/inode_loader.h"
 
 namespace tandemfs {
 namespace {
@@ -13,8 +12,6 @@ Counter index_lookup_count("fs.locked_index_lookups");
 
 constexpr int64_t kRecentChangeNs = 100'000'000;
 constexpr int64_t kContentionResetNs = 1'000'000'000;
-// Above this level, the next node probably asks for a bucket before a deferred return.
-constexpr uint16_t kMaxDeferredReturnContention = 3 * kContentionStep;
 
 // Searches and scans rely on these properties to stay within bounds and to end.
 bool has_valid_shape(const DirectoryFields& page) {
@@ -45,7 +42,7 @@ void DirectoryNode::set_changes(const ChangeSummary& changes) {
 void DirectoryNode::store(Transaction& transaction) const {
   transaction.write_image(resource, get_address(), encode());
   if (role == DirectoryRole::kIndex) {
-    transaction.get_session().hints.erase_index(get_address());
+    transaction.get_session<DirectoryContext>().hints.erase_index(get_address());
   }
 }
 
@@ -133,7 +130,7 @@ Task<Result<DirectoryNode>> Directory::read_node(ResourceId resource, DirectoryR
   }
   if (role == DirectoryRole::kRoot) {
     convert_legacy_times(*node);
-    transaction_->get_session().hints.set_shared(node->get_address(), node->is_shared());
+    get_session().hints.set_shared(node->get_address(), node->is_shared());
     shared_period_id_ = node->is_shared() ? std::optional(node->change_time_ns) : std::nullopt;
     has_subdirectory_count_ = node->subdirectory_count != kUnknownSubdirectoryCount;
   }
@@ -163,8 +160,7 @@ Task<Result<std::vector<DirectoryNode>>> Directory::read_path(uint64_t hash,
     auto children = CO_TRY(parent.get_children());
     const DirectoryChild child = children[find_child_index(children, hash)];
     if (parent.role == DirectoryRole::kIndex) {
-      transaction_->get_session().hints.store_index(parent.get_address(),
-                                                    {parent, std::move(children)});
+      get_session().hints.store_index(parent.get_address(), {parent, std::move(children)});
     }
     DirectoryNode node =
         CO_TRY(co_await read_child(child, child.is_index ? LockMode::kShared : bucket_mode));
@@ -178,7 +174,7 @@ Task<Result<std::vector<DirectoryNode>>> Directory::read_path(uint64_t hash,
 
 Task<Result<DirectoryNode>> Directory::find_bucket(uint64_t hash, LockMode mode,
                                                    bool may_update) const {
-  DirectoryHints& hints = transaction_->get_session().hints;
+  DirectoryHints& hints = get_session().hints;
   if (may_update && !hints.is_shared(inode.directory_root_address)) {
     transaction_->expect_update(get_root_resource());
   }
@@ -221,68 +217,51 @@ Task<Result<DirectoryNode>> Directory::find_bucket(uint64_t hash, LockMode mode,
   co_return std::move(path.back());
 }
 
+boost::container::small_vector<const LockGuard*, 2> Directory::list_root_guards() const {
+  boost::container::small_vector<const LockGuard*, 2> guards;
+  for (const ResourceId resource : {get_root_resource(), get_root_upgrade_resource()}) {
+    const LockGuard* guard = transaction_->find_guard(resource);
+    if (guard != nullptr && guard->get_mode() == LockMode::kExclusive) {
+      guards.push_back(guard);
+    }
+  }
+  return guards;
+}
+
+// The transaction waits in at most one such queue, and afterwards holds no other lock. An ordinary
+// restart would take its earlier locks again, such as another root exclusively, before it could see
+// that it needs none of them.
+Task<Status> Directory::upgrade_shared_root() const {
+  Transaction& transaction = *transaction_;
+  if (transaction.find_guard(transaction.root_upgrade_resource) != nullptr) {
+    transaction.return_after_commit(transaction.root_upgrade_resource);
+  } else if (transaction.get_guard(get_root_resource()).get_mode() != LockMode::kExclusive) {
+    transaction.root_upgrade_resource = get_root_upgrade_resource();
+    transaction.allow_retry(transaction.root_upgrade_resource);
+    co_return transaction.restart_with_lock(transaction.root_upgrade_resource);
+  }
+  co_return co_await transaction.lock(get_root_resource(), LockMode::kExclusive);
+}
+
+void Directory::request_retries() const {
+  for (const LockGuard* guard : list_root_guards()) {
+    guard->record_overwrite(std::string(kRetryKey));
+  }
+}
+
 void Directory::depend_on_name_only(HashedName name) const {
   transaction_->depend_on_name_only({inode.id.number, name.hash});
 }
 
 Task<Result<std::optional<EntryTarget>>> Directory::find_entry(HashedName name,
                                                                LockMode mode) const {
-  const bool may_update =
-      mode == LockMode::kShared && !transaction_->get_session().prefetcher.is_path_step(name.hash);
+  const bool may_update = mode == LockMode::kShared && !get_session().hints.is_path_step(name.hash);
   const DirectoryNode bucket = CO_TRY(co_await find_bucket(name.hash, mode, may_update));
   const EntryPosition position = CO_TRY(bucket.find_position(name));
   if (!position.entry) {
     co_return std::nullopt;
   }
   co_return EntryTarget{position.entry->inode_address, position.entry->type};
-}
-
-Task<Status> Directory::set_entry(HashedName name, std::optional<EntryTarget> target,
-                                  ChangeKind kind) const {
-  Session& session = transaction_->get_session();
-  const uint64_t hash = name.hash;
-  DirectoryNode bucket = CO_TRY(co_await find_bucket(hash, LockMode::kExclusive));
-  const EntryPosition position = CO_TRY(bucket.find_position(name));
-  auto next = bucket.items.begin() + static_cast<ptrdiff_t>(position.offset);
-  if (position.entry) {
-    next = bucket.items.erase(next,
-                              next + static_cast<ptrdiff_t>(position.entry->get_encoded_bytes()));
-  }
-  if (target) {
-    const DirectoryEntry entry{hash, target->inode_address, target->type, name.text};
-    const Bytes encoded = encode_entries({&entry, 1});
-    bucket.items.insert(next, encoded.begin(), encoded.end());
-  }
-  const InodeId id = inode.id;
-  if (bucket.items.size() > DirectoryPage::kCapacity) {
-    co_return transaction_->restart_after([&session, id, hash, name_bytes = name.text.size()] {
-      return split_full_bucket(session, id, hash, name_bytes);
-    });
-  }
-
-  if (shared_period_id_) {
-    record_shared_change(*this, *shared_period_id_, bucket);
-  }
-  if (!schedule_contention_split(*this, bucket, hash, kind,
-                                 /*is_overwrite=*/position.entry && target) &&
-      kind != ChangeKind::kCreation) {
-    const DirectoryNode root = CO_TRY(co_await read_root(LockMode::kShared));
-    const bool is_shared = root.is_shared();
-    if (is_shared || is_written_by_several_nodes(session, root)) {
-      transaction_->return_after_commit(
-          bucket.resource,
-          /*may_defer=*/is_shared && bucket.contention_count <= kMaxDeferredReturnContention);
-      if (!is_shared) {
-        transaction_->return_after_commit(root.resource);
-      }
-    } else if (bucket.items.empty() && bucket.role == DirectoryRole::kBucket) {
-      transaction_->run_after_commit(
-          [&session, id, hash] { schedule_bucket_merge(session, id, hash); });
-    }
-  }
-  bucket.store(*transaction_);
-  transaction_->record_name_change({id.number, hash});
-  co_return {};
 }
 
 }  // namespace tandemfs

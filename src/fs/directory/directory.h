@@ -13,6 +13,7 @@
 #include <string_view>
 
 #include "format/directory_page.h"
+#include "fs/directory/context.h"
 #include "fs/inode/inode.h"
 
 namespace tandemfs {
@@ -47,6 +48,11 @@ struct EntryTarget {
   bool is_directory() const { return type == S_IFDIR >> 12; }
 };
 
+enum class EntryChangeKind : uint8_t {
+  kCreation,  // The node is likely to rename the entry next, so it keeps the bucket's lock.
+  kOther,
+};
+
 class Directory {
  public:
   // Locks the inode shared. Fails with ENOTDIR for another type.
@@ -55,6 +61,7 @@ class Directory {
       : inode(std::move(locked_inode)), transaction_(&transaction) {}
 
   Transaction& get_transaction() const { return *transaction_; }
+  DirectoryContext& get_session() const { return transaction_->get_session<DirectoryContext>(); }
   HashedName make_hashed_name(std::string_view name) const {
     return {transaction_->get_session().superblock, name};
   }
@@ -70,6 +77,8 @@ class Directory {
   // Dismisses the nodes that are queued for the root or its upgrade lock. Otherwise each would take
   // a turn of a round trip, only to find its work done.
   void request_retries() const;
+  // The transaction's exclusive guards of the root and of its upgrade lock.
+  boost::container::small_vector<const LockGuard*, 2> list_root_guards() const;
 
   Task<Result<DirectoryNode>> read_root(LockMode mode) const;
   Task<Result<DirectoryNode>> read_child(const DirectoryChild& child, LockMode mode) const;
@@ -79,27 +88,15 @@ class Directory {
   Task<Result<DirectoryNode>> find_bucket(uint64_t hash, LockMode mode,
                                           bool may_update = false) const;
 
-  // Locks the root in the mode that record_change will need. Call it before find_entry.
-  Task<Status> prepare_change() const;
-
   // See Transaction::depend_on_name_only. Call it before any page is read.
   void depend_on_name_only(HashedName name) const;
 
   // Pass kExclusive for a name that will be changed.
   Task<Result<std::optional<EntryTarget>>> find_entry(HashedName name, LockMode mode) const;
 
-  enum class ChangeKind : uint8_t {
-    kCreation,  // The node is likely to rename the entry next, so it keeps the bucket's lock.
-    kOther,
-  };
-  // Adds or replaces the entry, or removes it if `target` is nullopt.
-  Task<Status> set_entry(HashedName name, std::optional<EntryTarget> target, ChangeKind kind) const;
-
-  // Updates the times after set_entry.
-  Task<Status> record_change(int subdirectory_count_change = 0) const;
-  // Follows update_change_time.
-  Task<Status> set_modification_time(int64_t time_ns) const;
-  Task<Result<Attributes>> get_attributes() const;
+  // What the root page held when it was last read.
+  std::optional<int64_t> get_shared_period_id() const { return shared_period_id_; }
+  bool has_subdirectory_count() const { return has_subdirectory_count_; }
 
   Inode inode;
 
@@ -112,15 +109,9 @@ class Directory {
   bool owns_page(const DirectoryFields& fields) const;
 
   Transaction* transaction_;
-  // What the root page held when it was last read.
   mutable std::optional<int64_t> shared_period_id_;
   mutable bool has_subdirectory_count_ = true;
 };
-
-// Sets the ctime of `inode`, which the transaction holds exclusively and then stores. That of a
-// file is the clock's. That of a directory is also later than its earlier times, unless `may_reset`
-// is true and those are over a day ahead. A reset needs Directory::set_modification_time too.
-Task<Status> update_change_time(Transaction& transaction, Inode& inode, bool may_reset = false);
 
 // Counts a change of `node`, which the transaction holds exclusively, and returns the resulting
 // contention level. The level rises by kContentionStep for a wait behind another node's recent
@@ -130,8 +121,5 @@ inline constexpr uint16_t kContentionStep = 16;
 inline constexpr uint16_t kSplitContentionLevel = 4 * kContentionStep;
 uint16_t update_contention(Transaction& transaction, DirectoryNode& node);
 uint16_t advance_contention_count(uint16_t count, bool is_contended);
-
-// Whether another node is likely to make the directory's next change.
-bool is_written_by_several_nodes(const Session& session, const DirectoryNode& root);
 
 }  // namespace tandemfs

@@ -1,4 +1,4 @@
-// The splits for contention of directory_structure.h. See journal/hot-directories.md.
+#include "fs/directory/directory_contention.h"
 
 #include <ranges>
 
@@ -36,26 +36,26 @@ constexpr uint64_t kMaxCreationBucketCount = 16384;
 
 using Children = std::vector<DirectoryChild>;
 
-uint64_t count_active_nodes(const Session& session) {
+uint64_t count_active_nodes(const DirectoryContext& session) {
   const View& view = session.node.membership->get_view_tracker().get_view();
   return std::ranges::count(view.nodes, NodeState::kActive, &NodeEntry::state);
 }
 
-uint64_t get_min_contention_bucket_width(const Session& session, Directory::ChangeKind kind) {
-  const uint64_t max_count = kind == Directory::ChangeKind::kCreation ? kMaxCreationBucketCount
-                                                                      : kMaxContentionBucketCount;
+uint64_t get_min_contention_bucket_width(const DirectoryContext& session, EntryChangeKind kind) {
+  const uint64_t max_count =
+      kind == EntryChangeKind::kCreation ? kMaxCreationBucketCount : kMaxContentionBucketCount;
   return kMaxNameHash / std::clamp(count_active_nodes(session) * kMaxContentionBucketsPerNode,
                                    kMaxContentionBucketsPerNode, max_count);
 }
 
 // A small cluster has a long queue when most of its nodes wait.
-bool is_long_root_queue(const Session& session, uint64_t writer_count) {
+bool is_long_root_queue(const DirectoryContext& session, uint64_t writer_count) {
   return writer_count >= kLongBucketQueueLength &&
          writer_count >= std::min(kTwoLevelSplitWriterCount, count_active_nodes(session) * 3 / 4);
 }
 
 // How many full buckets one journal record can split into `page_count` pages each.
-uint64_t get_max_split_count(const Session& session, uint64_t page_count) {
+uint64_t get_max_split_count(const DirectoryContext& session, uint64_t page_count) {
   return session.superblock.get_max_write_bytes() /
          (kBlockBytes + page_count * kNewPageRecordBytes);
 }
@@ -85,7 +85,7 @@ std::map<size_t, uint64_t> list_bucket_widths(const DirectoryNode& parent, uint6
 Task<Status> split_with_siblings(const Directory& directory, DirectoryNode& parent, size_t index,
                                  uint64_t width, uint64_t ways, bool splits_siblings) {
   Transaction& transaction = directory.get_transaction();
-  const Session& session = transaction.get_session();
+  const auto& session = transaction.get_session<DirectoryContext>();
   const Children children = CO_TRY(parent.get_children());
   // A root with few buckets may serve few writers, and split_contended_root serves many.
   auto siblings = list_bucket_widths(
@@ -108,8 +108,8 @@ Task<Status> split_with_siblings(const Directory& directory, DirectoryNode& pare
 
 // Splits the bucket of `hash` several ways, if last_hash - first_hash is still `width` or more. The
 // indexes show that, so only the split itself waits in the bucket's queue.
-Task<> split_bucket(Session& session, InodeId id, uint64_t hash, uint64_t width, uint64_t ways,
-                    bool splits_siblings) {
+Task<> split_bucket(DirectoryContext& session, InodeId id, uint64_t hash, uint64_t width,
+                    uint64_t ways, bool splits_siblings) {
   const auto step = [=](const Directory& directory) -> Task<Result<bool>> {
     std::vector<DirectoryNode> indexes;
     indexes.push_back(CO_TRY(co_await directory.read_root(LockMode::kShared)));
@@ -171,7 +171,7 @@ Task<> release_after_timeout(LockGuard& guard) {
 // Splits a directory of one page, or the wide buckets directly below its root. With `root_guard`,
 // that precedes the `writer_count` nodes in the root's queue, each of which would take a flush and
 // two round trips.
-Task<> split_contended_root(Session& session, InodeId id, LockGuard root_guard,
+Task<> split_contended_root(DirectoryContext& session, InodeId id, LockGuard root_guard,
                             uint64_t writer_count) {
   const uint64_t max_index_count =
       std::min({is_long_root_queue(session, writer_count) ? writer_count : 0, kMaxSplitIndexCount,
@@ -221,14 +221,14 @@ void split_root_after_commit(const Directory& directory, uint32_t writer_count) 
   Transaction& transaction = directory.get_transaction();
   transaction.run_after_commit([&transaction, writer_count, id = directory.inode.id,
                                 resource = directory.get_root_resource()] {
-    Session& session = transaction.get_session();
+    auto& session = transaction.get_session<DirectoryContext>();
     session.scope.spawn(
         split_contended_root(session, id, transaction.take_guard(resource), writer_count));
   });
 }
 
 // The `writer_count` nodes at one wide bucket imply as many at each of the others.
-Task<> split_contended_bucket(Session& session, InodeId id, uint64_t hash, uint64_t width,
+Task<> split_contended_bucket(DirectoryContext& session, InodeId id, uint64_t hash, uint64_t width,
                               uint64_t ways, uint32_t writer_count, bool splits_siblings) {
   if (width >= kMinWideBucketWidth && writer_count >= kLongBucketQueueLength) {
     co_await split_contended_root(session, id, {}, writer_count * (kMaxNameHash / width));
@@ -239,9 +239,9 @@ Task<> split_contended_bucket(Session& session, InodeId id, uint64_t hash, uint6
 }  // namespace
 
 bool schedule_contention_split(const Directory& directory, DirectoryNode& bucket, uint64_t hash,
-                               Directory::ChangeKind kind, bool is_overwrite) {
+                               EntryChangeKind kind, bool is_overwrite) {
   Transaction& transaction = directory.get_transaction();
-  Session& session = transaction.get_session();
+  auto& session = transaction.get_session<DirectoryContext>();
   const bool is_root = bucket.role == DirectoryRole::kRoot;
   const uint64_t width = bucket.last_hash - bucket.first_hash;
   const uint32_t writer_count = transaction.get_guard(bucket.resource).get_waiting_writer_count();
@@ -285,7 +285,7 @@ bool schedule_contention_split(const Directory& directory, DirectoryNode& bucket
 
 void schedule_root_split(const Directory& directory, const DirectoryNode& root,
                          uint32_t writer_count) {
-  const Session& session = directory.get_transaction().get_session();
+  const DirectoryContext& session = directory.get_session();
   if (is_long_root_queue(session, writer_count) &&
       !list_bucket_widths(root, kMinWideBucketWidth).empty() &&
       !session.node.options.optimizations.disables_contention_split) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <list>
 
@@ -53,6 +54,14 @@ class DirectoryHints {
     return found == shared_roots_.end() ? nullptr : &found->second;
   }
 
+  // Whether a recent lookup has found a directory with this name; see Prefetcher::record_path_step.
+  bool is_path_step(uint64_t name_hash) const {
+    return directory_name_hashes_[name_hash % directory_name_hashes_.size()] == name_hash;
+  }
+  void add_path_step(uint64_t name_hash) {
+    directory_name_hashes_[name_hash % directory_name_hashes_.size()] = name_hash;
+  }
+
  private:
   // At most 16 MiB of index pages, which cover about 30 million entries.
   static constexpr size_t kMaxHintCount = 4096;
@@ -62,6 +71,7 @@ class DirectoryHints {
   IndexList lru_list_;  // Least recently used first.
   boost::unordered_flat_map<uint64_t, IndexList::iterator> indexes_;
   boost::unordered_flat_map<uint64_t, uint16_t> shared_roots_;  // The values are contention counts.
+  std::array<uint64_t, 256> directory_name_hashes_{};           // Of recent lookups, direct-mapped.
 };
 
 }  // namespace tandemfs

@@ -14,8 +14,9 @@
 
 #include "base/counter.h"
 #include "fs/directory/bucket_reader.h"
-#include "fs/directory/directory_structure.h"
+#include "fs/directory/directory_merge.h"
 #include "fs/directory/entry_spool.h"
+#include "fs/directory/merge_policy.h"
 
 namespace tandemfs {
 namespace {
@@ -33,8 +34,9 @@ constexpr size_t kMaxMergesPerScan = 32768;
 // One pass.
 class Scan {
  public:
-  Scan(SessionSupervisor& supervisor, InodeId directory) : directory_(directory) {
-    scope_.spawn(run(supervisor));
+  Scan(SessionRunner& runner, ListingPacer& pacer, InodeId directory)
+      : pacer_(pacer), directory_(directory) {
+    scope_.spawn(run(runner));
   }
 
   Task<Result<std::vector<ListedEntry>>> read_entries(uint64_t cookie, size_t max_count) {
@@ -46,13 +48,13 @@ class Scan {
   }
 
  private:
-  Task<> run(SessionSupervisor& supervisor) {
-    outcome_ =
-        co_await supervisor.run_in_session([this](Session& session) { return scan(session); });
+  Task<> run(SessionRunner& runner) {
+    outcome_ = co_await runner.run_in_session<DirectoryContext>(
+        [this](DirectoryContext& session) { return scan(session); });
     progress_.notify_all();
   }
 
-  Task<Status> scan(Session& session) {
+  Task<Status> scan(DirectoryContext& session) {
     co_await session.confirm_admission();
     const Instant start_time = get_time();
     if (std::exchange(next_hash_, 0) != 0) {
@@ -70,7 +72,7 @@ class Scan {
     if (inode.link_count == 0) {
       co_return make_error(ENOENT);
     }
-    session.prefetcher.record_listing(inode.id);
+    session.handle_listing_start(inode.id);
     CO_TRY(spool_.append_entry(".", inode.id.number, DT_DIR, 1));
     CO_TRY(spool_.append_entry("..", inode.parent_address / kSectorBytes, DT_DIR, 2));
     if (root.has_children == 0) {
@@ -79,13 +81,14 @@ class Scan {
       CO_TRY(co_await scan_buckets(session, inode, root));
       if (root.is_shared() && spool_.get_entry_count() <= kMaxPacedEntryCount &&
           !session.node.options.optimizations.disables_listing_pacing) {
-        session.node.listing_pacer.record_scan(directory_, start_time);
+        pacer_.record_scan(directory_, start_time);
       }
     }
     co_return {};
   }
 
-  Task<Status> scan_buckets(Session& session, const Inode& inode, const DirectoryNode& root) {
+  Task<Status> scan_buckets(DirectoryContext& session, const Inode& inode,
+                            const DirectoryNode& root) {
     const LockGuard guard =
         co_await session.locks->acquire(get_listing_resource(inode.id), LockMode::kShared);
     BucketReader reader(session, inode, root);
@@ -107,7 +110,7 @@ class Scan {
     while (!session.node.membership->has_lease()) {
       co_await session.node.membership->wait_for_lease();
     }
-    session.prefetcher.record_listed_files(inode.id, std::move(file_numbers_));
+    session.handle_listed_files(inode.id, std::move(file_numbers_));
     for (const uint64_t hash : quiet_hashes) {
       schedule_bucket_merge(session, inode.id, hash, quiet_time_ns);
     }
@@ -121,7 +124,7 @@ class Scan {
       if (entry.hash >= next_hash_) {
         TRY(spool_.append_entry(entry.name, inode_number, entry.type,
                                 entry.hash + kFirstNameCookie));
-        if (entry.type != DT_DIR && file_numbers_.size() <= Prefetcher::kMaxOrderedFileCount) {
+        if (entry.type != DT_DIR && file_numbers_.size() <= kMaxListedFileCount) {
           file_numbers_.push_back(inode_number);
         }
       }
@@ -130,6 +133,7 @@ class Scan {
     return {};
   }
 
+  ListingPacer& pacer_;
   InodeId directory_;
   EntrySpool spool_;
   std::vector<uint64_t> file_numbers_;  // For the prefetcher.
@@ -141,27 +145,28 @@ class Scan {
 
 class Listing final : public DirectoryListing {
  public:
-  Listing(SessionSupervisor& supervisor, InodeId directory)
-      : supervisor_(supervisor), directory_(directory) {}
+  Listing(SessionRunner& runner, ListingPacer& pacer, InodeId directory)
+      : runner_(runner), pacer_(pacer), directory_(directory) {}
 
   Task<Result<std::vector<ListedEntry>>> read_entries(uint64_t cookie, size_t max_count) override {
     if (cookie == 0 || !scan_) {
-      scan_.emplace(supervisor_, directory_);
+      scan_.emplace(runner_, pacer_, directory_);
     }
     return scan_->read_entries(cookie, max_count);
   }
 
  private:
-  SessionSupervisor& supervisor_;
+  SessionRunner& runner_;
+  ListingPacer& pacer_;
   InodeId directory_;
   std::optional<Scan> scan_;
 };
 
 }  // namespace
 
-std::unique_ptr<DirectoryListing> create_directory_listing(SessionSupervisor& supervisor,
-                                                           InodeId directory) {
-  return std::make_unique<Listing>(supervisor, directory);
+std::unique_ptr<DirectoryListing> create_directory_listing(SessionRunner& runner,
+                                                           ListingPacer& pacer, InodeId directory) {
+  return std::make_unique<Listing>(runner, pacer, directory);
 }
 
 }  // namespace tandemfs

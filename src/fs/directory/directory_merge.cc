@@ -1,17 +1,14 @@
-// The merges of directory_structure.h.
+#include "fs/directory/directory_merge.h"
 
 #include "base/counter.h"
 #include "fs/directory/directory_structure.h"
+#include "fs/directory/merge_policy.h"
 #include "fs/directory/shared_period.h"
 
 namespace tandemfs {
 namespace {
 
 Counter merge_count("fs.directory_merges");
-
-constexpr int64_t kQuietBucketAgeNs = 10'000'000'000;
-// Of 4,096 buckets that take 400 changes a second, a third are quiet for 10 s by chance.
-constexpr int64_t kQuietSharedBucketAgeNs = 60'000'000'000;
 
 using Path = std::vector<DirectoryNode>;
 using Children = std::vector<DirectoryChild>;
@@ -108,14 +105,13 @@ Task<Result<bool>> merge_bucket(const Directory& directory, Path& path) {
   co_return true;
 }
 
-Task<Status> merge_empty_buckets(Session& session, InodeId id, uint64_t hash,
+Task<Status> merge_empty_buckets(DirectoryContext& session, InodeId id, uint64_t hash,
                                  int64_t max_change_time_ns = INT64_MAX, bool merges_run = true) {
   return restructure_directory(session, id, [=](const Directory& directory) -> Task<Result<bool>> {
     // A listing's merges take seconds. They end if other nodes have begun to write meanwhile.
     if (max_change_time_ns != INT64_MAX) {
       const DirectoryNode root = CO_TRY(co_await directory.read_root(LockMode::kShared));
-      const auto limit_ns =
-          get_mergeable_change_time_ns(directory.get_transaction().get_session(), root);
+      const auto limit_ns = get_mergeable_change_time_ns(directory.get_session(), root);
       if (!limit_ns || *limit_ns < max_change_time_ns) {
         co_return true;
       }
@@ -132,7 +128,7 @@ Task<Status> merge_empty_buckets(Session& session, InodeId id, uint64_t hash,
 // One at a time: concurrent merges of one run of empty buckets all need the same next neighbor,
 // so each step would restart all of them. A listing's are in random order, because a sweep leaves
 // one bucket with much of the hash range, at which all writers queue if they return before its end.
-Task<> run_pending_merges(Session& session, InodeId id) {
+Task<> run_pending_merges(DirectoryContext& session, InodeId id) {
   std::map<uint64_t, int64_t>& hashes = session.pending_merges.at(id);
   LockGuard merge_guard;
   while (!hashes.empty()) {
@@ -154,25 +150,13 @@ Task<> run_pending_merges(Session& session, InodeId id) {
 
 }  // namespace
 
-void schedule_bucket_merge(Session& session, InodeId id, uint64_t hash,
+void schedule_bucket_merge(DirectoryContext& session, InodeId id, uint64_t hash,
                            int64_t max_change_time_ns) {
   const auto [entry, is_new] = session.pending_merges.try_emplace(id);
   entry->second[hash] = max_change_time_ns;
   if (is_new) {
     session.scope.spawn(run_pending_merges(session, id));
   }
-}
-
-// Nodes that merge at once queue for the same indexes with the root held, which stalls its writers.
-// While there are any, only the last one merges.
-std::optional<int64_t> get_mergeable_change_time_ns(const Session& session,
-                                                    const DirectoryNode& root) {
-  const int64_t now_ns = get_wall_time_ns();
-  if (root.last_writer != session.node.options.node_id + 1 &&
-      (root.is_shared() || std::abs(now_ns - root.change_time_ns) < kQuietBucketAgeNs)) {
-    return std::nullopt;
-  }
-  return now_ns - (root.is_shared() ? kQuietSharedBucketAgeNs : kQuietBucketAgeNs);
 }
 
 Task<Status> require_empty_directory(const Directory& directory) {
@@ -185,7 +169,7 @@ Task<Status> require_empty_directory(const Directory& directory) {
   }
   Transaction& transaction = directory.get_transaction();
   co_return transaction.restart_after(
-      [&session = transaction.get_session(), id = directory.inode.id] {
+      [&session = transaction.get_session<DirectoryContext>(), id = directory.inode.id] {
         return merge_empty_buckets(session, id, 0);
       });
 }

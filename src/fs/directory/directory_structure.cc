@@ -4,7 +4,7 @@
 
 namespace tandemfs {
 
-Task<Status> restructure_directory(Session& session, InodeId id, RestructuringStep step,
+Task<Status> restructure_directory(DirectoryContext& session, InodeId id, RestructuringStep step,
                                    uint64_t page_count) {
   const auto body = [&](Transaction& transaction) -> Task<Result<bool>> {
     CO_TRY(transaction.claim_units(ChunkKind::kPages, page_count));
@@ -24,7 +24,8 @@ Task<Status> restructure_directory(Session& session, InodeId id, RestructuringSt
   co_return {};
 }
 
-Task<Status> split_full_bucket(Session& session, InodeId id, uint64_t hash, size_t name_bytes) {
+Task<Status> split_full_bucket(DirectoryContext& session, InodeId id, uint64_t hash,
+                               size_t name_bytes) {
   const size_t entry_bytes = DirectoryEntry().get_encoded_bytes() + name_bytes;
   bool was_root_full = false;
   const auto step = [&](const Directory& directory) -> Task<Result<bool>> {

@@ -1,8 +1,8 @@
-// The members of Directory that keep its times. See journal/directory-times.md.
+#include "fs/directory/directory_times.h"
 
 #include "base/counter.h"
 #include "fs/allocation/features.h"
-#include "fs/directory/directory_structure.h"
+#include "fs/directory/directory_contention.h"
 #include "fs/directory/shared_period.h"
 
 namespace tandemfs {
@@ -25,11 +25,11 @@ constexpr int64_t kMinResetLeadNs = 86'400'000'000'000;
 // After this many consecutive changes, a node keeps the directory's locks.
 constexpr uint32_t kSoleWriterChangeCount = 8;
 
-bool has_other_last_writer(const Session& session, const DirectoryNode& root) {
+bool has_other_last_writer(const DirectoryContext& session, const DirectoryNode& root) {
   return root.last_writer != 0 && root.last_writer != session.node.options.node_id + 1;
 }
 
-void record_writer(const Session& session, DirectoryNode& root) {
+void record_writer(const DirectoryContext& session, DirectoryNode& root) {
   if (has_other_last_writer(session, root)) {
     root.migration_count = kSoleWriterChangeCount;
   } else if (root.migration_count > 0) {
@@ -44,22 +44,9 @@ int64_t compute_next_time_ns(const Inode& inode, int64_t root_time_ns) {
                   std::max(inode.change_time_ns, root_time_ns) + kMinTimeStepNs);
 }
 
-// The transaction's exclusive guards of the root and of its upgrade lock.
-boost::container::small_vector<const LockGuard*, 2> list_root_guards(const Directory& directory) {
-  boost::container::small_vector<const LockGuard*, 2> guards;
-  for (const ResourceId resource :
-       {directory.get_root_resource(), directory.get_root_upgrade_resource()}) {
-    const LockGuard* guard = directory.get_transaction().find_guard(resource);
-    if (guard != nullptr && guard->get_mode() == LockMode::kExclusive) {
-      guards.push_back(guard);
-    }
-  }
-  return guards;
-}
-
 uint32_t count_waiting_writers(const Directory& directory) {
   uint32_t count = 0;
-  for (const LockGuard* guard : list_root_guards(directory)) {
+  for (const LockGuard* guard : directory.list_root_guards()) {
     count = std::max(count, guard->get_waiting_writer_count());
   }
   return count;
@@ -69,7 +56,7 @@ bool should_share_root(const Directory& directory, DirectoryNode& root) {
   Transaction& transaction = directory.get_transaction();
   // Readers cause waits too, so the previous change must be another node's, and recent.
   const bool follows_other_writer =
-      has_other_last_writer(transaction.get_session(), root) &&
+      has_other_last_writer(directory.get_session(), root) &&
       std::abs(get_wall_time_ns() - root.contention_time_ns) <= kConcurrentWriterNs;
   const bool is_contended = update_contention(transaction, root) >= kSharingContentionLevel ||
                             count_waiting_writers(directory) >= kSharingWriterCount;
@@ -80,78 +67,59 @@ Task<Status> return_success() { co_return {}; }
 
 }  // namespace
 
-bool is_written_by_several_nodes(const Session& session, const DirectoryNode& root) {
+bool is_written_by_several_nodes(const DirectoryContext& session, const DirectoryNode& root) {
   return root.migration_count > 0 || has_other_last_writer(session, root);
 }
 
-// The transaction waits in at most one such queue, and afterwards holds no other lock. An ordinary
-// restart would take its earlier locks again, such as another root exclusively, before it could see
-// that it needs none of them.
-Task<Status> Directory::upgrade_shared_root() const {
-  Transaction& transaction = *transaction_;
-  if (transaction.find_guard(transaction.root_upgrade_resource) != nullptr) {
-    transaction.return_after_commit(transaction.root_upgrade_resource);
-  } else if (transaction.get_guard(get_root_resource()).get_mode() != LockMode::kExclusive) {
-    transaction.root_upgrade_resource = get_root_upgrade_resource();
-    transaction.allow_retry(transaction.root_upgrade_resource);
-    co_return transaction.restart_with_lock(transaction.root_upgrade_resource);
-  }
-  co_return co_await transaction.lock(get_root_resource(), LockMode::kExclusive);
-}
-
-void Directory::request_retries() const {
-  for (const LockGuard* guard : list_root_guards(*this)) {
-    guard->record_overwrite(std::string(kRetryKey));
-  }
-}
-
-Task<Status> Directory::prepare_change() const {
-  Session& session = transaction_->get_session();
-  const ResourceId resource = get_root_resource();
+Task<Status> prepare_directory_change(const Directory& directory) {
+  Transaction& transaction = directory.get_transaction();
+  DirectoryContext& session = directory.get_session();
+  const ResourceId resource = directory.get_root_resource();
   const auto lock_unless_period_starts = [&] {
-    if (!transaction_->counts_subdirectories) {
-      transaction_->allow_retry(resource);
+    if (!transaction.counts_subdirectories) {
+      transaction.allow_retry(resource);
     }
-    return transaction_->lock(resource, LockMode::kExclusive);
+    return transaction.lock(resource, LockMode::kExclusive);
   };
   // A period may have started during the wait for the upgrade lock, whatever the hint says.
-  if (!session.hints.is_shared(inode.directory_root_address) &&
-      transaction_->find_guard(get_root_upgrade_resource()) == nullptr &&
+  if (!session.hints.is_shared(directory.inode.directory_root_address) &&
+      transaction.find_guard(directory.get_root_upgrade_resource()) == nullptr &&
       session.locks->get_cached_mode(resource) != LockMode::kShared) {
     CO_TRY(co_await lock_unless_period_starts());
   }
-  const DirectoryNode root = CO_TRY(co_await read_root(LockMode::kShared));
+  const DirectoryNode root = CO_TRY(co_await directory.read_root(LockMode::kShared));
   if (!root.is_shared()) {
     if (root.has_children != 0 && root.contention_count >= kContentionStep) {
-      co_return co_await upgrade_shared_root();
+      co_return co_await directory.upgrade_shared_root();
     }
     co_return co_await lock_unless_period_starts();
   }
   // The period has started while this node was queued, and others still are.
-  if (std::ranges::any_of(list_root_guards(*this), &LockGuard::is_revoked) &&
-      !transaction_->counts_subdirectories) {
+  if (std::ranges::any_of(directory.list_root_guards(), &LockGuard::is_revoked) &&
+      !transaction.counts_subdirectories) {
     yielded_root_count.add();
-    request_retries();
-    co_return transaction_->restart_after(return_success);
+    directory.request_retries();
+    co_return transaction.restart_after(return_success);
   }
   co_return {};
 }
 
-Task<Status> Directory::record_change(int subdirectory_count_change) const {
-  Session& session = transaction_->get_session();
-  const bool changes_count = subdirectory_count_change != 0 && has_subdirectory_count_;
-  if (shared_period_id_ && !changes_count) {
+Task<Status> record_directory_change(const Directory& directory, int subdirectory_count_change) {
+  Transaction& transaction = directory.get_transaction();
+  DirectoryContext& session = directory.get_session();
+  const bool changes_count = subdirectory_count_change != 0 && directory.has_subdirectory_count();
+  if (directory.get_shared_period_id() && !changes_count) {
     co_return {};
   }
-  transaction_->counts_subdirectories |= changes_count;
-  DirectoryNode root = CO_TRY(co_await read_root(LockMode::kExclusive));
+  transaction.counts_subdirectories |= changes_count;
+  DirectoryNode root = CO_TRY(co_await directory.read_root(LockMode::kExclusive));
   if (!root.is_shared()) {
     root.modification_time_ns = root.change_time_ns =
-        compute_next_time_ns(inode, root.change_time_ns);
-    if (root.has_children != 0 && should_share_root(*this, root)) {
-      start_shared_period(*this, root);
-      request_retries();
-      schedule_root_split(*this, root, count_waiting_writers(*this));
+        compute_next_time_ns(directory.inode, root.change_time_ns);
+    if (root.has_children != 0 && should_share_root(directory, root)) {
+      start_shared_period(directory, root);
+      directory.request_retries();
+      schedule_root_split(directory, root, count_waiting_writers(directory));
     }
   }
   if (changes_count) {
@@ -163,19 +131,20 @@ Task<Status> Directory::record_change(int subdirectory_count_change) const {
     }
   }
   record_writer(session, root);
-  root.store(*transaction_);
+  root.store(transaction);
   co_return {};
 }
 
-Task<Status> Directory::set_modification_time(int64_t time_ns) const {
-  DirectoryNode root = CO_TRY(co_await read_root(LockMode::kExclusive));
+Task<Status> set_directory_modification_time(const Directory& directory, int64_t time_ns) {
+  Transaction& transaction = directory.get_transaction();
+  DirectoryNode root = CO_TRY(co_await directory.read_root(LockMode::kExclusive));
   if (root.is_shared()) {
-    const CollectedChanges changes = CO_TRY(co_await collect_shared_changes(*this, root));
-    end_shared_period(*transaction_, root, changes.summary);
+    const CollectedChanges changes = CO_TRY(co_await collect_shared_changes(directory, root));
+    end_shared_period(transaction, root, changes.summary);
   }
-  root.change_time_ns = inode.change_time_ns;
+  root.change_time_ns = directory.inode.change_time_ns;
   root.modification_time_ns = time_ns;
-  root.store(*transaction_);
+  root.store(transaction);
   co_return {};
 }
 
@@ -199,14 +168,14 @@ Task<Status> update_change_time(Transaction& transaction, Inode& inode, bool may
   co_return {};
 }
 
-Task<Result<Attributes>> Directory::get_attributes() const {
-  DirectoryNode root = CO_TRY(co_await read_root(LockMode::kShared));
+Task<Result<Attributes>> get_directory_attributes(const Directory& directory) {
+  DirectoryNode root = CO_TRY(co_await directory.read_root(LockMode::kShared));
   if (root.is_shared()) {
-    const int64_t time_ns = CO_TRY(co_await read_shared_time(*this, root));
+    const int64_t time_ns = CO_TRY(co_await read_shared_time(directory, root));
     root.modification_time_ns = root.change_time_ns = time_ns;
   }
-  Attributes attributes = inode.get_attributes();
-  if (inode.link_count != 0 && root.subdirectory_count != kUnknownSubdirectoryCount) {
+  Attributes attributes = directory.inode.get_attributes();
+  if (directory.inode.link_count != 0 && root.subdirectory_count != kUnknownSubdirectoryCount) {
     attributes.link_count =
         static_cast<uint32_t>(std::min<uint64_t>(2 + root.subdirectory_count, UINT32_MAX));
   }

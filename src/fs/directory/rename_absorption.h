@@ -19,9 +19,15 @@
 namespace tandemfs {
 
 // While Transaction::absorbable_name points to one, a wait for a bucket can fail with kAbsorbed.
-struct OverwrittenName {
-  InodeId directory;
-  HashedName name;
+class OverwrittenName final : public AbsorbableName {
+ public:
+  OverwrittenName(InodeId directory, HashedName name) : directory_(directory), name_(name) {}
+
+  std::string prepare_wait(LockClient& locks, ResourceId bucket) const override;
+
+ private:
+  InodeId directory_;
+  HashedName name_;
 };
 
 // Lets the transaction, which replaces the file `name` with another, absorb the waiting renames.

@@ -26,7 +26,7 @@ int64_t get_count_offset_ns(const ChangeSummary& summary) {
 
 // Also waits until the offset for the change count no longer puts the time in the future.
 Task<CollectedChanges> query_changes(const Directory& directory, int64_t period_id) {
-  LockClient& locks = *directory.get_transaction().get_session().locks;
+  LockClient& locks = *directory.get_session().locks;
   const CollectedChanges changes =
       co_await locks.collect_changes(directory.get_root_resource(), period_id);
   const int64_t delay_ns = std::min(compute_period_time_ns(changes.summary) - get_wall_time_ns(),
@@ -41,8 +41,8 @@ using PeriodStep = std::function<Task<Status>(const Directory&, DirectoryNode& r
 
 // Runs `step` in a transaction that holds the root in `mode`. Returns false instead if the period
 // has ended.
-Task<Result<bool>> run_in_period(Session& session, InodeId id, int64_t period_id, LockMode mode,
-                                 PeriodStep step) {
+Task<Result<bool>> run_in_period(DirectoryContext& session, InodeId id, int64_t period_id,
+                                 LockMode mode, PeriodStep step) {
   co_return co_await run_transaction(session, [&](Transaction& transaction) -> Task<Result<bool>> {
     const Directory directory = CO_TRY(co_await Directory::open(transaction, id));
     if (directory.inode.link_count == 0) {
@@ -58,7 +58,7 @@ Task<Result<bool>> run_in_period(Session& session, InodeId id, int64_t period_id
 }
 
 // Without this task, which ends with its node, a later stat ends the period.
-Task<> end_period_when_idle(Session& session, InodeId id, int64_t period_id) {
+Task<> end_period_when_idle(DirectoryContext& session, InodeId id, int64_t period_id) {
   const auto read_time = [](const Directory& directory, DirectoryNode& root) -> Task<Status> {
     CO_TRY(co_await read_shared_time(directory, root));
     co_return {};
@@ -71,7 +71,7 @@ Task<> end_period_when_idle(Session& session, InodeId id, int64_t period_id) {
 
 // A split leaves a bucket's changes at the start of its range, so only a merge could make the scan
 // miss or repeat any.
-Task<ChangeSummary> sum_bucket_changes(Session& session, const Inode& inode,
+Task<ChangeSummary> sum_bucket_changes(DirectoryContext& session, const Inode& inode,
                                        const DirectoryNode& root) {
   scan_count.add();
   ChangeSummary summary{root.change_time_ns};
@@ -92,7 +92,7 @@ Task<ChangeSummary> sum_bucket_changes(Session& session, const Inode& inode,
 // Replaces a period whose summary has a gap by one that starts at the directory's time. Writers
 // continue during the scan. Their changes may be counted twice, which is harmless, because no stat
 // returns between the gap and the new period.
-Task<Status> recover_period(Session& session, InodeId id, ResourceId upgrade_resource,
+Task<Status> recover_period(DirectoryContext& session, InodeId id, ResourceId upgrade_resource,
                             int64_t period_id) {
   // Excludes merges, and scans by other nodes.
   const LockGuard guard =
@@ -144,7 +144,7 @@ void start_shared_period(const Directory& directory, DirectoryNode& root) {
                                 period_id = root.change_time_ns] {
     started_period_count.add();
     transaction.get_guard(resource).start_period(period_id);
-    Session& session = transaction.get_session();
+    auto& session = transaction.get_session<DirectoryContext>();
     session.scope.spawn(end_period_when_idle(session, id, period_id));
   });
 }
@@ -188,8 +188,8 @@ Task<Result<CollectedChanges>> collect_shared_changes(const Directory& directory
   }
   Transaction& transaction = directory.get_transaction();
   co_return transaction.restart_after(
-      std::bind_front(recover_period, std::ref(transaction.get_session()), directory.inode.id,
-                      directory.get_root_upgrade_resource(), period_id));
+      std::bind_front(recover_period, std::ref(transaction.get_session<DirectoryContext>()),
+                      directory.inode.id, directory.get_root_upgrade_resource(), period_id));
 }
 
 Task<Result<int64_t>> read_shared_time(const Directory& directory, DirectoryNode root) {

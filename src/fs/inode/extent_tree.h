@@ -8,6 +8,9 @@
 
 namespace tandemfs {
 
+// A `max_count` of find_extents, for a caller that may stop early.
+inline constexpr size_t kExtentsPerSearch = 256;
+
 // Returns, in order, the extents that overlap the file blocks [first_block, end_block), or the
 // first `max_count` of them.
 Task<Result<std::vector<Extent>>> find_extents(Transaction& transaction, const Inode& inode,

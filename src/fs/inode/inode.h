@@ -29,13 +29,6 @@ bool are_valid_extents(const Superblock& superblock, std::span<const Extent> ent
                        uint64_t depth);
 bool is_valid_inode(const Superblock& superblock, const InodePage& inode);
 
-// Fails with ESTALE if the inode has been freed.
-Task<Result<Inode>> load_inode(Transaction& transaction, InodeId id, LockMode mode);
-
-// Loads the inode that a directory entry or parent link, held under its lock, points to.
-Task<Result<Inode>> load_linked_inode(Transaction& transaction, uint64_t address, bool is_directory,
-                                      LockMode mode);
-
 // Removes one link and stores the inode. An inode with no link becomes an orphan.
 void remove_link(Transaction& transaction, Inode& inode);
 

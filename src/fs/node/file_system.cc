@@ -2,17 +2,30 @@
 
 #include <linux/falloc.h>
 
-#include "fs/allocation/region_table.h"
+#include "fs/allocation/volume_statistics.h"
+#include "fs/coherence/data_change.h"
 #include "fs/coherence/file_locks.h"
 #include "fs/coherence/move_watcher.h"
 #include "fs/coherence/page_cache.h"
+#include "fs/coherence/permission_subscriber.h"
 #include "fs/coherence/size_subscriber.h"
 #include "fs/directory/directory_listing.h"
 #include "fs/directory/idle_directory.h"
-#include "fs/operations/file_space.h"
-#include "fs/operations/inode_operations.h"
-#include "fs/operations/name_operations.h"
+#include "fs/inode/inode_loader.h"
+#include "fs/node/session_supervisor.h"
+#include "fs/operations/access.h"
+#include "fs/operations/create.h"
+#include "fs/operations/fallocate.h"
+#include "fs/operations/get_attributes.h"
+#include "fs/operations/link.h"
+#include "fs/operations/lookup.h"
+#include "fs/operations/read.h"
 #include "fs/operations/rename.h"
+#include "fs/operations/seek.h"
+#include "fs/operations/set_attributes.h"
+#include "fs/operations/sync.h"
+#include "fs/operations/unlink.h"
+#include "fs/operations/write.h"
 #include "fs/operations/xattr_operations.h"
 #include "runtime/latency_histogram.h"
 
@@ -72,7 +85,7 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   bool is_directory_idle(InodeId directory) const override {
-    const Session* const session = supervisor_.find_session();
+    const CoherenceContext* const session = supervisor_.find_session();
     return session != nullptr && is_idle_directory(*session->locks, directory);
   }
 
@@ -254,11 +267,11 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   std::unique_ptr<DirectoryListing> open_listing(InodeId directory) override {
-    return create_directory_listing(supervisor_, directory);
+    return create_directory_listing(supervisor_, listing_pacer_, directory);
   }
 
   Instant get_next_listing_time(InodeId directory) const override {
-    return node_.listing_pacer.get_next_start_time(directory);
+    return listing_pacer_.get_next_start_time(directory);
   }
 
   Task<Result<VolumeStatistics>> get_statistics() override {
@@ -270,10 +283,11 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   Task<> wait_for_end_of_stall() override {
-    std::ignore = co_await supervisor_.run_in_session([](Session& session) -> Task<Status> {
-      co_await session.node.membership->wait_for_lease();
-      co_return {};
-    });
+    std::ignore =
+        co_await supervisor_.run_in_session([](CoherenceContext& session) -> Task<Status> {
+          co_await session.node.membership->wait_for_lease();
+          co_return {};
+        });
   }
 
  private:
@@ -309,6 +323,7 @@ class ClusterFileSystem final : public FileSystem {
 
   SessionSupervisor supervisor_;
   LocalNode& node_;
+  ListingPacer listing_pacer_;
   FileLocks file_locks_{supervisor_};
   MoveWatcher move_watcher_{supervisor_};
 };

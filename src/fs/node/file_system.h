@@ -14,10 +14,9 @@
 #include <string_view>
 
 #include "fs/coherence/restart_state.h"
-#include "fs/optimization_options.h"
+#include "fs/directory/listing.h"
+#include "fs/mount_options.h"
 #include "fs/types.h"
-#include "journal/journal.h"
-#include "lock/lock_client.h"
 
 namespace tandemfs {
 
@@ -29,41 +28,6 @@ class MoveWatcher;
 class PageCache;
 class PermissionSubscriber;
 class SizeSubscriber;
-
-// A pass over a directory, including "." and "..". It shows each entry that exists throughout
-// the pass once, and exactly one name of each rename within the directory.
-class DirectoryListing {
- public:
-  virtual ~DirectoryListing() = default;
-
-  // Returns up to `max_count` entries that follow `cookie`, and none at the end. Cookie 0 starts
-  // a new pass. Any earlier cookie may be given again. One call may be in progress at a time.
-  virtual Task<Result<std::vector<ListedEntry>>> read_entries(uint64_t cookie,
-                                                              size_t max_count) = 0;
-};
-
-inline constexpr Duration kDefaultDiscardDelay = std::chrono::seconds(10);
-
-struct MountOptions {
-  ClusterConfig cluster;
-  uint32_t node_id = 0;
-  LockClient::Options locks;
-  Journal::Options journal;
-  OptimizationOptions optimizations;
-  // Freed space that stays unused for this long is discarded. nullopt: never.
-  std::optional<Duration> discard_delay = kDefaultDiscardDelay;
-  // Called when an inode that this node references has lost its last link. Its space returns
-  // once the references are dropped. Must not call the filesystem.
-  std::function<void(InodeId)> on_inode_unlinked;
-  // Whether a referenced inode is open, after every close that has returned. A shortage of space
-  // does not wait for the references of such an inode. If unset, every referenced inode is open.
-  std::function<Task<bool>(InodeId)> is_inode_open;
-  // Called if the result of a call in progress cannot be determined, or the volume has lost a
-  // durable record. The node then answers nothing more, and its process must end as in a crash.
-  std::function<void(const Error&)> on_fatal_error;
-  RestartRecorder* restart_recorder = nullptr;
-  std::optional<InheritedState> inherited_state;
-};
 
 class FileSystem {
  public:

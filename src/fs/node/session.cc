@@ -1,7 +1,6 @@
 #include "fs/node/session.h"
 
 #include "base/counter.h"
-#include "base/planted_bug.h"
 #include "fs/buffer/block_io.h"
 #include "fs/coherence/move_watcher.h"
 #include "fs/coherence/permission_subscriber.h"
@@ -22,13 +21,9 @@ constexpr uint64_t kOwnerNotice = UINT64_MAX - 2;
 
 Session::Session(LocalNode& local_node, Network& network, std::unique_ptr<BlockClient> block_client,
                  Registration admission)
-    : node(local_node),
-      superblock(local_node.superblock),
-      device(std::move(block_client)),
-      bulk_connection(network, node.options.cluster.block_server,
-                      node.options.cluster.lease * 3 / 4, admission, *device),
-      locks(LockClient::create(network, node.options.cluster, node.membership->get_view_tracker(),
-                               admission, *this, node.options.locks)) {
+    : OperationContext(local_node, network, std::move(block_client), admission) {
+  locks = LockClient::create(network, options.cluster, node.membership->get_view_tracker(),
+                             admission, *this, options.locks);
   std::swap(node.file_locks, locks->get_file_locks());
   node.references.on_dereferenced = [this](ResourceId resource) {
     locks->notify_dereferenced(resource);
@@ -47,16 +42,6 @@ void Session::close() {
   device->close();
   bulk_connection.close();
   scope.close();
-}
-
-Task<> Session::confirm_admission() const {
-  if (is_bug_planted(PlantedBug::kSkipAdmissionConfirmation) ||
-      is_bug_planted(PlantedBug::kIgnoreLeaseExpiry)) {
-    co_return;
-  }
-  if (!co_await device->confirm_registration()) {
-    co_await wait_for_cancellation();
-  }
 }
 
 bool Session::is_dirty(ResourceId resource) {
@@ -124,6 +109,10 @@ Task<bool> Session::request_space_release(uint32_t slot) const {
   co_return !co_await locks->broadcast(Ledger::get_resource(superblock, slot), kShortageNotice);
 }
 
+Task<> Session::query_size_subscribers(InodeId inode) {
+  return SizeSubscriber::query_subscribers(*this, inode);
+}
+
 Task<> Session::broadcast_owner_change(ResourceId resource) const {
   return locks->broadcast_to_all_holders(resource, kOwnerNotice);
 }
@@ -150,7 +139,7 @@ Task<bool> Session::handle_broadcast(ResourceId resource, uint64_t argument) {
     return handle_shortage();
   }
   if (get_resource_class(resource) == ResourceClass::kLedger) {
-    return FileLockHistory::handle_query(*this, resource, argument);
+    return node.file_lock_history.handle_query(*this, resource, argument);
   }
   if (argument == kOwnerNotice) {
     return PermissionSubscriber::handle_broadcast(*this, resource);
@@ -166,13 +155,6 @@ bool Session::is_evicted_value_useful(ResourceId resource, const LockCache& cach
   return (resource_class == ResourceClass::kDirectory || resource_class == ResourceClass::kRoot) &&
          cache.value && cache.value->size() <= kSectorBytes &&
          !node.options.optimizations.disables_prefetch;
-}
-
-void Session::request_dereference(ResourceId resource) {
-  if (node.options.on_inode_unlinked) {
-    std::ranges::for_each(node.references.list_referenced_inodes(resource),
-                          node.options.on_inode_unlinked);
-  }
 }
 
 }  // namespace tandemfs

@@ -7,6 +7,7 @@
 #include "fs/allocation/join_progress.h"
 #include "fs/allocation/volume_growth.h"
 #include "fs/coherence/page_cache.h"
+#include "fs/coherence/permission_subscriber.h"
 #include "fs/coherence/size_subscriber.h"
 #include "journal/replay.h"
 
@@ -15,7 +16,6 @@ namespace {
 
 Counter rejoin_count("fs.rejoins");
 Counter fatal_error_count("fs.fatal_errors");
-Counter resolved_operation_count("fs.operations_found_committed");
 
 // The first reason for which a session must end.
 class SessionEnd {
@@ -53,7 +53,7 @@ Task<Error> wait_for_expulsion(ViewTracker& views, Registration admission) {
 }  // namespace
 
 SessionSupervisor::SessionSupervisor(Network& network, MountOptions options)
-    : network_(network), node_{.options = std::move(options)} {
+    : SessionProvider(std::move(options)), network_(network) {
   node_.options.locks.sends_values = !node_.options.optimizations.disables_value_block;
   if (RestartRecorder* const recorder = node_.options.restart_recorder) {
     node_.options.journal.on_record_durable =
@@ -77,18 +77,18 @@ SessionSupervisor::~SessionSupervisor() {
 
 Task<Status> SessionSupervisor::start() {
   scope_.spawn(supervise());
-  while (!is_ready_ && !refusal_) {
+  while (ready_session_ == nullptr && !permanent_error_) {
     co_await state_changed_.wait();
   }
-  co_return refusal_ ? tl::unexpected(*refusal_) : Status();
+  co_return permanent_error_ ? tl::unexpected(*permanent_error_) : Status();
 }
 
 Task<> SessionSupervisor::stop() {
   node_.references.drop_all_references();
   scope_.spawn(record_unmount_between_sessions());
-  const Status status = co_await run_in_session([this](Session& session) -> Task<Status> {
+  const Status status = co_await run_in_session<Session>([this](Session& session) -> Task<Status> {
     co_await space_manager_->release_all_space();
-    co_await session.discards.discard_remaining(std::chrono::seconds(1));
+    co_await session.discarder.discard_remaining(std::chrono::seconds(1));
     session.is_unmounting = true;
     co_await session.journal->close();
     co_return {};
@@ -98,7 +98,7 @@ Task<> SessionSupervisor::stop() {
   if (status) {
     co_await node_.membership->leave();
   }
-  refusal_ = Error{ESHUTDOWN};
+  permanent_error_ = Error{ESHUTDOWN};
 }
 
 Task<> SessionSupervisor::record_unmount_between_sessions() {
@@ -132,20 +132,6 @@ Task<Status> SessionSupervisor::record_unmount() {
   co_return {};
 }
 
-Task<Status> SessionSupervisor::wait_for_state_change() {
-  if (refusal_) {
-    co_return make_error(EIO);
-  }
-  co_await state_changed_.wait();
-  co_return {};
-}
-
-bool SessionSupervisor::is_record_committed(uint64_t journal_id, uint64_t sequence) const {
-  const bool is_committed = sequence <= journal_outcomes_.at(journal_id);
-  resolved_operation_count.add(is_committed ? 1 : 0);
-  return is_committed;
-}
-
 Task<> SessionSupervisor::supervise() {
   for (;;) {
     const Result<Error> reason = co_await run_session();
@@ -161,7 +147,7 @@ Task<> SessionSupervisor::supervise() {
         const Error error{reason.error().code, "it cannot rejoin: " + reason.error().to_string()};
         co_await fail_as_crashed(error);
       }
-      refusal_ = reason.error();
+      permanent_error_ = reason.error();
       state_changed_.notify_all();
       co_return;
     }
@@ -173,7 +159,7 @@ Task<> SessionSupervisor::supervise() {
 }
 
 void SessionSupervisor::end_session() {
-  is_ready_ = false;
+  ready_session_ = nullptr;
   if (session_) {
     session_->close();
     if (session_->journal) {
@@ -308,7 +294,8 @@ Task<Result<Error>> SessionSupervisor::run_session() {
   const Error reason = co_await end.wait();
   // Cancelling open_session destroys guards, which must no longer release their locks.
   session_->close();
-  if (!std::exchange(is_ready_, false) && reason.code == EIO && !node_.has_rejoined) {
+  if (std::exchange(ready_session_, nullptr) == nullptr && reason.code == EIO &&
+      !node_.has_rejoined) {
     co_return tl::unexpected(reason);
   }
   co_return reason;
@@ -330,7 +317,7 @@ Task<Status> SessionSupervisor::read_previous_outcome() {
         {EIO, fmt::format("the replay of its journal did not find the durable records {} to {}",
                           last_sequence + 1, tail.durable_sequence)});
   }
-  journal_outcomes_[tail.journal_id] = last_sequence;
+  journal_results_[tail.journal_id] = last_sequence;
   co_return {};
 }
 
@@ -353,8 +340,8 @@ Task<Status> SessionSupervisor::open_session(Registration admission) {
   ViewTracker& views = node_.membership->get_view_tracker();
   session.scope.spawn(SizeSubscriber::follow_views(session));
   session.scope.spawn(PermissionSubscriber::follow_views(session));
-  session.scope.spawn(session.discards.discard_continuously());
-  if (previous_tail_ && !journal_outcomes_.contains(previous_tail_->journal_id)) {
+  session.scope.spawn(session.discarder.discard_continuously());
+  if (previous_tail_ && !journal_results_.contains(previous_tail_->journal_id)) {
     CO_TRY(co_await read_previous_outcome());
   }
   if (RestartRecorder* const recorder = node_.options.restart_recorder) {
@@ -389,7 +376,7 @@ Task<Status> SessionSupervisor::open_session(Registration admission) {
   }
   node_.file_lock_history.set_baseline(views.get_view(), admission);
   spdlog::info("node {} is serving with generation {}", slot, admission.generation);
-  is_ready_ = true;
+  ready_session_ = &session;
   state_changed_.notify_all();
   co_return {};
 }

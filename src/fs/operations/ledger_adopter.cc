@@ -1,6 +1,7 @@
 #include "fs/operations/ledger_adopter.h"
 
 #include "base/counter.h"
+#include "fs/operations/context.h"
 #include "fs/transaction/transaction.h"
 
 namespace tandemfs {
@@ -15,7 +16,9 @@ Task<> close_when_contended(const LockGuard& guard, TaskScope& scope) {
 
 }  // namespace
 
-LedgerAdopter::LedgerAdopter(Session& session) : session_(session) { scope_.spawn(watch_views()); }
+LedgerAdopter::LedgerAdopter(OperationContext& session) : session_(session) {
+  scope_.spawn(watch_views());
+}
 
 bool LedgerAdopter::is_absent(uint32_t slot) const {
   const View& view = session_.node.membership->get_view_tracker().get_view();

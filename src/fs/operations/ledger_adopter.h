@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "fs/operations/context.h"
 #include "fs/operations/ledger_service.h"
 
 namespace tandemfs {
@@ -10,7 +11,7 @@ namespace tandemfs {
 // lowest id does so after the grace period, and any node does when it finds no free space.
 class LedgerAdopter {
  public:
-  explicit LedgerAdopter(Session& session);
+  explicit LedgerAdopter(OperationContext& session);
 
   // Returns when the space that absent nodes hold is in the bitmaps, except referenced orphans.
   // Returns false if an orphan was kept for a rejoining node, or another node has taken a ledger.
@@ -29,7 +30,7 @@ class LedgerAdopter {
   Task<> adopt_ledger(uint32_t slot);
   Task<> drain_ledger(uint32_t slot, Ledger& ledger);
 
-  Session& session_;
+  OperationContext& session_;
   std::map<uint32_t, Adoption> adoptions_;   // By slot.
   uint64_t interrupted_adoption_count_ = 0;  // Another node has requested their ledgers.
   bool has_unreadable_ledger_ = false;

@@ -12,6 +12,7 @@
 #include "fs/data/file_data.h"
 #include "fs/inode/extent_tree.h"
 #include "fs/inode/xattr_store.h"
+#include "fs/operations/context.h"
 
 namespace tandemfs {
 namespace {
@@ -95,7 +96,7 @@ void return_inode_locks(LockClient& locks, std::span<const Run> runs) {
 
 }  // namespace
 
-Task<Result<std::unique_ptr<Ledger>>> load_ledger(Session& session, uint32_t slot) {
+Task<Result<std::unique_ptr<Ledger>>> load_ledger(OperationContext& session, uint32_t slot) {
   const Superblock& superblock = session.superblock;
   co_await session.journal->write_home(Ledger::get_resource(superblock, slot));
 
@@ -153,7 +154,7 @@ Task<Result<std::unique_ptr<Ledger>>> load_ledger(Session& session, uint32_t slo
       OrphanTable(superblock, slot, std::move(orphan_pages), std::move(overflow_addresses)));
 }
 
-LedgerService::LedgerService(Session& session, Ledger& ledger)
+LedgerService::LedgerService(OperationContext& session, Ledger& ledger)
     : session_(session), ledger_(ledger) {
   ledger.on_orphan_added = [this](size_t page_index, Orphan orphan) {
     collections_[++last_collection_id_].inode = get_inode_id(orphan);
@@ -313,7 +314,7 @@ Task<> LedgerService::wait_until_unreferenced(Collection& collection) {
   // With no link left, the inode can gain no reference, except from a node that rejoins.
   ReferenceTable& references = session_.node.references;
   if (!co_await references.wait_until_dereferenced(resource, get_time() + kDereferenceTimeout)) {
-    session_.request_dereference(resource);
+    session_.node.request_dereference(resource);
     co_await wait_as_referenced(references.wait_until_dereferenced(resource, Instant::max()));
   }
   const View& view = session_.node.membership->get_view_tracker().get_view();

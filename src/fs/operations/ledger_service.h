@@ -6,17 +6,17 @@
 #include <list>
 
 #include "format/inode_pages.h"
-#include "fs/node/session.h"
+#include "fs/operations/context.h"
 
 namespace tandemfs {
 
 // Reads the ledger of `slot`. The caller holds the ledger's lock exclusively, and keeps it for the
 // lifetime of the Ledger.
-Task<Result<std::unique_ptr<Ledger>>> load_ledger(Session& session, uint32_t slot);
+Task<Result<std::unique_ptr<Ledger>>> load_ledger(OperationContext& session, uint32_t slot);
 
 class LedgerService {
  public:
-  LedgerService(Session& session, Ledger& ledger);
+  LedgerService(OperationContext& session, Ledger& ledger);
 
   // Finishes the truncations, frees the orphans that no node references, and returns their space
   // and the reservation to the bitmaps. It waits only briefly for references.
@@ -77,7 +77,7 @@ class LedgerService {
   Task<bool> wait_for_collection(uint64_t collection_id);
   Task<> wait_for_orphans();
 
-  Session& session_;
+  OperationContext& session_;
   Ledger& ledger_;
   std::map<uint64_t, Collection> collections_;  // By id.
   uint64_t last_collection_id_ = 0;

@@ -4,10 +4,14 @@
 
 #include "base/counter.h"
 #include "base/planted_bug.h"
-#include "fs/directory/directory_structure.h"
+#include "fs/directory/directory_merge.h"
+#include "fs/directory/directory_times.h"
+#include "fs/directory/directory_writer.h"
 #include "fs/directory/rename_absorption.h"
+#include "fs/inode/inode_loader.h"
 #include "fs/inode/permissions.h"
-#include "fs/operations/name_operations.h"
+#include "fs/operations/context.h"
+#include "fs/operations/name_resolution.h"
 
 namespace tandemfs {
 namespace {
@@ -89,7 +93,7 @@ Status move_inode(const Credentials& caller, Inode& inode, const Directory& dest
 
 // Returns the lock of a file that this node has just written, if another is likely to read it next.
 void hand_over_to_consumer(Transaction& transaction, const Inode& inode) {
-  Session& session = transaction.get_session();
+  auto& session = transaction.get_session<OperationContext>();
   if (inode.id.is_directory || session.journal->get_dirty_sequence(inode.get_resource()) == 0) {
     return;
   }
@@ -109,7 +113,7 @@ Task<Result<std::optional<Inode>>> load_source_early(EntryTarget entry,
                                                      const Directory& destination,
                                                      RenameMode mode) {
   Transaction& transaction = destination.get_transaction();
-  const Session& session = transaction.get_session();
+  const auto& session = transaction.get_session<OperationContext>();
   if (mode != RenameMode::kReplace || entry.is_directory() ||
       (destination.inode.mode & S_ISVTX) != 0 ||
       session.node.options.optimizations.disables_rename_absorption ||
@@ -129,10 +133,10 @@ Task<Result<RenameResult>> finish_absorbed_rename(const Credentials& caller, con
   CO_TRY(check_removal_permission(caller, from.inode, source));
   CO_TRY(check_permission(caller, to.inode, W_OK | X_OK));
   remove_link(transaction, source);
-  CO_TRY(co_await from.set_entry(source_name, std::nullopt, Directory::ChangeKind::kOther));
-  CO_TRY(co_await from.record_change());
+  CO_TRY(co_await set_directory_entry(from, source_name, std::nullopt, EntryChangeKind::kOther));
+  CO_TRY(co_await record_directory_change(from));
   if (!is_one_directory) {
-    CO_TRY(co_await to.record_change());
+    CO_TRY(co_await record_directory_change(to));
   }
   co_return RenameResult{.source = source.id, .is_absorbed = true};
 }
@@ -163,8 +167,8 @@ Task<Result<RenameResult>> rename_entry(Transaction& transaction, const Credenti
   const HashedName source_name = from.make_hashed_name(request.source_name);
   const HashedName target_name = to.make_hashed_name(request.target_name);
   const bool is_exchange = request.mode == RenameMode::kExchange;
-  CO_TRY(co_await from.prepare_change());
-  CO_TRY(co_await (is_one_directory ? exclude_listings(from) : to.prepare_change()));
+  CO_TRY(co_await prepare_directory_change(from));
+  CO_TRY(co_await (is_one_directory ? exclude_listings(from) : prepare_directory_change(to)));
 
   const auto source_entry = CO_TRY(co_await from.find_entry(source_name, LockMode::kExclusive));
   if (!source_entry) {
@@ -228,18 +232,21 @@ Task<Result<RenameResult>> rename_entry(Transaction& transaction, const Credenti
   }
 
   const auto new_source_entry = is_exchange ? target_entry : std::nullopt;
-  CO_TRY(co_await from.set_entry(source_name, new_source_entry, Directory::ChangeKind::kOther));
-  CO_TRY(co_await to.set_entry(target_name, source_entry, Directory::ChangeKind::kOther));
+  CO_TRY(
+      co_await set_directory_entry(from, source_name, new_source_entry, EntryChangeKind::kOther));
+  CO_TRY(co_await set_directory_entry(to, target_name, source_entry, EntryChangeKind::kOther));
   const int from_change = count_directories(new_source_entry) - count_directories(source_entry);
   const int to_change = count_directories(source_entry) - count_directories(target_entry);
   if (is_one_directory) {
-    CO_TRY(co_await from.record_change(from_change + to_change));
+    CO_TRY(co_await record_directory_change(from, from_change + to_change));
   } else {
-    CO_TRY(co_await from.record_change(from_change));
-    CO_TRY(co_await to.record_change(to_change));
+    CO_TRY(co_await record_directory_change(from, from_change));
+    CO_TRY(co_await record_directory_change(to, to_change));
   }
-  transaction.run_after_commit([&session = transaction.get_session(), &request] {
-    session.rename_predictor.record_rename(request);
+  transaction.run_after_commit([&session = transaction.get_session<OperationContext>(), &request] {
+    if (request.source_name == request.target_name) {
+      session.rename_predictor.record_rename(request.source_directory, request.target_directory);
+    }
   });
   co_return result;
 }

@@ -2,7 +2,6 @@
 
 #include "base/counter.h"
 #include "fs/directory/directory.h"
-#include "fs/operations/rename.h"
 
 namespace tandemfs {
 namespace {
@@ -13,7 +12,7 @@ constexpr size_t kMaxPredictionCount = 1024;
 // Covers the files that a node's threads have created and not yet renamed.
 constexpr uint32_t kMaxCredit = 64;
 
-Task<> fetch_bucket(Session& session, InodeId id, uint64_t hash) {
+Task<> fetch_bucket(DirectoryContext& session, InodeId id, uint64_t hash) {
   // The rename reports any error itself.
   std::ignore = co_await run_transaction(session, [&](Transaction& transaction) -> Task<Status> {
     const Directory directory = CO_TRY(co_await Directory::open(transaction, id));
@@ -30,18 +29,16 @@ Task<> fetch_bucket(Session& session, InodeId id, uint64_t hash) {
 
 }  // namespace
 
-void RenamePredictor::record_rename(const RenameRequest& request) {
-  if (request.source_name != request.target_name ||
-      session_.node.options.optimizations.disables_rename_prediction) {
+void RenamePredictor::record_rename(InodeId source_directory, InodeId target_directory) {
+  if (session_.node.options.optimizations.disables_rename_prediction) {
     return;
   }
   if (predictions_.size() > kMaxPredictionCount) {
     predictions_.clear();
   }
-  Prediction& prediction = predictions_[request.source_directory.number];
-  const bool is_repeated = prediction.target_directory == request.target_directory;
-  prediction = {request.target_directory,
-                is_repeated ? std::min(prediction.credit + 2, kMaxCredit) : 0};
+  Prediction& prediction = predictions_[source_directory.number];
+  const bool is_repeated = prediction.target_directory == target_directory;
+  prediction = {target_directory, is_repeated ? std::min(prediction.credit + 2, kMaxCredit) : 0};
 }
 
 void RenamePredictor::record_creation(InodeId directory, uint64_t name_hash) {

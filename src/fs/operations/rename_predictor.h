@@ -11,14 +11,14 @@
 
 namespace tandemfs {
 
-class Session;
-struct RenameRequest;
+struct DirectoryContext;
 
 class RenamePredictor {
  public:
-  explicit RenamePredictor(Session& session) : session_(session) {}
+  explicit RenamePredictor(DirectoryContext& session) : session_(session) {}
 
-  void record_rename(const RenameRequest& request);
+  // For a rename that has kept its name.
+  void record_rename(InodeId source_directory, InodeId target_directory);
   void record_creation(InodeId directory, uint64_t name_hash);
 
  private:
@@ -27,7 +27,7 @@ class RenamePredictor {
     uint32_t credit = 0;  // The number of fetches that may follow.
   };
 
-  Session& session_;
+  DirectoryContext& session_;
   boost::unordered_flat_map<uint64_t, Prediction> predictions_;  // By the source's inode number.
 };
 

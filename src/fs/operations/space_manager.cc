@@ -4,6 +4,7 @@
 
 #include "base/counter.h"
 #include "fs/allocation/join_progress.h"
+#include "fs/operations/context.h"
 
 namespace tandemfs {
 namespace {
@@ -32,7 +33,7 @@ Task<> watch_contention(const LockGuard& guard, bool& is_contended, WaitQueue& w
 
 }  // namespace
 
-SpaceManager::SpaceManager(Session& session, LockGuard space_guard)
+SpaceManager::SpaceManager(OperationContext& session, LockGuard space_guard)
     : session_(session), ledger_(*session.ledger), service_(session, ledger_), adopter_(session) {
   for (const ChunkKind kind : kUnitKinds) {
     kinds_[kind].candidate.region =

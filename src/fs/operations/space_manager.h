@@ -10,6 +10,7 @@
 // lock before it opens its journal, so a closed journal shows a member that it does not cover yet.
 
 #include "fs/allocation/regions.h"
+#include "fs/operations/context.h"
 #include "fs/operations/ledger_adopter.h"
 
 namespace tandemfs {
@@ -19,7 +20,7 @@ inline constexpr ResourceId kSpaceResource = make_resource(ResourceClass::kSpace
 class SpaceManager {
  public:
   // `space_guard` holds kSpaceResource in kShared.
-  SpaceManager(Session& session, LockGuard space_guard);
+  SpaceManager(OperationContext& session, LockGuard space_guard);
   SpaceManager(const SpaceManager&) = delete;
   SpaceManager& operator=(const SpaceManager&) = delete;
   ~SpaceManager() { session_.release_space_for_shortage = nullptr; }
@@ -57,7 +58,7 @@ class SpaceManager {
   void reset_targets();
   Task<> prefetch_inode_locks();
 
-  Session& session_;
+  OperationContext& session_;
   Ledger& ledger_;
   LedgerService service_;
   LedgerAdopter adopter_;

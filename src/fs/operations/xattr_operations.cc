@@ -5,6 +5,8 @@
 
 #include "fs/coherence/data_change.h"
 #include "fs/directory/directory.h"
+#include "fs/directory/directory_times.h"
+#include "fs/inode/inode_loader.h"
 #include "fs/inode/permissions.h"
 
 namespace tandemfs {

@@ -7,7 +7,6 @@
 #include "base/counter.h"
 #include "base/planted_bug.h"
 #include "fs/buffer/block_io.h"
-#include "fs/coherence/size_subscriber.h"
 
 namespace tandemfs {
 namespace {
@@ -15,6 +14,8 @@ namespace {
 Counter failed_condition_count("fs.failed_commit_conditions");
 Counter restart_count("fs.transaction_restarts");
 Counter retry_count("fs.retries_from_lock_queue");
+Counter absorbed_rename_count("fs.absorbed_renames");
+Counter abandoned_wait_count("fs.abandoned_absorption_waits");
 Counter commit_count("fs.transaction_commits");
 Counter page_read_count("fs.page_reads");
 Counter claim_wait_count("fs.waits_for_reservation");
@@ -53,22 +54,22 @@ bool has_unreserved_orphan_entry(const Ledger& ledger) {
 }
 
 // `guard` is of the inode's lock, or empty.
-bool can_add_orphan(const Session& session, const Ledger& ledger, const Orphan& orphan,
+bool can_add_orphan(const TransactionContext& session, const Ledger& ledger, const Orphan& orphan,
                     const LockGuard& guard) {
   if (orphan.is_truncation != 0 || has_unreserved_orphan_entry(ledger)) {
     return ledger.has_orphan_capacity(orphan.is_truncation != 0);
   }
   return ledger.has_orphan_capacity(/*is_truncation=*/false) && guard &&
          !guard.may_have_subscribers() &&
-         !session.node.size_subscribers.contains(get_inode_resource(get_inode_id(orphan)));
+         !session.has_size_subscriber(get_inode_resource(get_inode_id(orphan)));
 }
 
 // The table stays full only if all its inodes are open. The timeout outlasts a recovery.
-Task<Status> wait_for_orphan_table(Session& session, Ledger& ledger, Orphan orphan) {
+Task<Status> wait_for_orphan_table(TransactionContext& session, Ledger& ledger, Orphan orphan) {
   orphan_table_wait_count.add();
   const InodeId inode = get_inode_id(orphan);
   const Duration timeout = 10 * session.node.options.cluster.lease;
-  co_await SizeSubscriber::query_subscribers(session, inode);
+  co_await session.query_size_subscribers(inode);
   while (!can_add_orphan(
       session, ledger, orphan,
       session.locks->try_acquire(get_inode_resource(inode), LockMode::kExclusive))) {
@@ -81,6 +82,11 @@ Task<Status> wait_for_orphan_table(Session& session, Ledger& ledger, Orphan orph
   co_return {};
 }
 
+Task<> close_when_contended(const LockGuard& guard, TaskScope& scope) {
+  co_await guard.wait_until_contended();
+  scope.close();
+}
+
 }  // namespace
 
 tl::unexpected<Error> report_corrupt_page(uint64_t address) {
@@ -91,7 +97,7 @@ tl::unexpected<Error> report_corrupt_page(uint64_t address) {
 
 bool is_corruption(const Error& error) { return error.message.starts_with(kCorruptionMessage); }
 
-Transaction::Transaction(Session& session, Completion& completion, Ledger* ledger)
+Transaction::Transaction(TransactionContext& session, Completion& completion, Ledger* ledger)
     : session_(session),
       completion_(completion),
       ledger_(ledger != nullptr ? ledger : session.ledger.get()) {}
@@ -156,10 +162,34 @@ ReadyOrTask<Status> Transaction::lock(ResourceId resource, LockMode mode) {
   return locks_.back().guard ? Status() : make_error(kRestart);
 }
 
-// Only a root's holder asks for retries, usually because it has started a shared period.
+Task<Status> Transaction::lock_unless_absorbed(ResourceId resource) {
+  const std::string key = absorbable_name->prepare_wait(*session_.locks, resource);
+  TaskScope wait_scope;
+  TaskScope watchers;
+  for (const HeldLock& held : locks_) {
+    if (held.resource > resource) {
+      watchers.spawn(close_when_contended(held.guard, wait_scope));
+    }
+  }
+  std::optional<LockGuard> guard =
+      co_await wait_scope.run(session_.locks->acquire_unless_overwritten(resource, key));
+  watchers.close();
+  if (!guard) {
+    abandoned_wait_count.add();
+    locks_.push_back({resource, LockMode::kExclusive});
+    co_return make_error(kRestart);
+  }
+  if (!*guard) {
+    absorbed_rename_count.add();
+    co_return make_error(kAbsorbed);
+  }
+  locks_.push_back({resource, LockMode::kExclusive, std::move(*guard)});
+  co_return {};
+}
+
 tl::unexpected<Error> Transaction::retry_without_lock(ResourceId resource) {
   retry_count.add();
-  session_.hints.set_shared(get_resource_address(resource), true);
+  session_.handle_lock_retry(resource);
   locks_.clear();
   return make_error(kRestart);
 }
@@ -374,7 +404,7 @@ bool Transaction::check_ledger_capacity() {
   return !precondition_;
 }
 
-bool Transaction::finish(bool succeeded) {
+bool Transaction::commit_or_abort(bool succeeded) {
   if (succeeded) {
     if (!std::ranges::all_of(commit_conditions_, [](const auto& holds) { return holds(); })) {
       failed_condition_count.add();

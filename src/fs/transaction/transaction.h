@@ -10,13 +10,12 @@
 
 #include <boost/container/small_vector.hpp>
 
-#include "fs/node/session.h"
+#include "fs/transaction/context.h"
 #include "runtime/ready_or_task.h"
 
 namespace tandemfs {
 
 struct DataChange;
-struct OverwrittenName;
 
 // An Error code that never leaves Transaction::run.
 inline constexpr int kRestart = -1;
@@ -36,10 +35,20 @@ struct Completion {
   std::optional<ReferenceTable::Hold> reference;
 };
 
+// A name in a bucket, whose overwrite by another node ends the wait for that bucket with kAbsorbed.
+class AbsorbableName {
+ public:
+  // Precedes the wait for `bucket`. Returns the key for LockClient::acquire_unless_overwritten.
+  virtual std::string prepare_wait(LockClient& locks, ResourceId bucket) const = 0;
+
+ protected:
+  ~AbsorbableName() = default;
+};
+
 class Transaction {
  public:
   // Uses the session's own ledger unless `ledger` is given.
-  Transaction(Session& session, Completion& completion, Ledger* ledger = nullptr);
+  Transaction(TransactionContext& session, Completion& completion, Ledger* ledger = nullptr);
   Transaction(const Transaction&) = delete;
   Transaction& operator=(const Transaction&) = delete;
   ~Transaction();
@@ -54,7 +63,7 @@ class Transaction {
         while (!is_ready_to_finish()) {
           co_await wait_until_ready_to_finish();
         }
-        if (finish(result.has_value())) {
+        if (commit_or_abort(result.has_value())) {
           co_return result;
         }
       }
@@ -66,7 +75,11 @@ class Transaction {
     }
   }
 
-  Session& get_session() const { return session_; }
+  // Each layer passes its own context type.
+  template <typename Context = TransactionContext>
+  Context& get_session() const {
+    return static_cast<Context&>(session_);
+  }
 
   // Releases all locks and claims, runs `precondition` and, if it succeeds, runs the body again.
   tl::unexpected<Error> restart_after(std::function<Task<Status>()> precondition);
@@ -157,11 +170,11 @@ class Transaction {
   }
 
   LedgerChanges ledger_changes;
-  uint64_t written_byte_count = 0;                   // For JournaledChange::byte_count.
-  DataChange* data_change = nullptr;                 // Set if a caller changes file data.
-  const OverwrittenName* absorbable_name = nullptr;  // Set while its bucket is being locked.
-  ResourceId root_upgrade_resource = 0;              // The last one that Directory has asked for.
-  bool counts_subdirectories = false;  // Set by Directory::record_change, and kept by restarts.
+  uint64_t written_byte_count = 0;                  // For JournaledChange::byte_count.
+  DataChange* data_change = nullptr;                // Set if a caller changes file data.
+  const AbsorbableName* absorbable_name = nullptr;  // Set while its bucket is being locked.
+  ResourceId root_upgrade_resource = 0;             // The last one that Directory has asked for.
+  bool counts_subdirectories = false;  // Set by record_directory_change, and kept by restarts.
   // A call of the filesystem returns its result. That call is answered, and local callers see the
   // change, only once it is durable.
   bool has_caller = false;
@@ -197,7 +210,7 @@ class Transaction {
   bool is_ready_to_finish();
   Task<> wait_until_ready_to_finish();
   // Returns false if the transaction must restart instead.
-  bool finish(bool succeeded);
+  bool commit_or_abort(bool succeeded);
   void record_dependency();
   void return_lock(const HeldLock& held);
   void append_to_journal();
@@ -205,7 +218,7 @@ class Transaction {
   void discard_changes();
   Task<Status> restart();
 
-  Session& session_;
+  TransactionContext& session_;
   Completion& completion_;
   Ledger* ledger_;
   const Credentials* reported_caller_ = nullptr;
@@ -230,7 +243,7 @@ class Transaction {
 // Runs a transaction that no caller of the filesystem is waiting to be answered for exactly once:
 // it is simply cancelled with the session.
 template <typename Body>
-std::invoke_result_t<Body&, Transaction&> run_transaction(Session& session, Body body,
+std::invoke_result_t<Body&, Transaction&> run_transaction(TransactionContext& session, Body body,
                                                           Ledger* ledger = nullptr) {
   Completion completion;
   auto result = co_await Transaction(session, completion, ledger).run(body);

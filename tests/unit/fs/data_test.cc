@@ -203,7 +203,7 @@ TEST_F(DataTest, RefillDoesNotOverflowTheReservationPage) {
   const auto run_node = [&]() -> Task<> {
     SessionSupervisor supervisor(process, {.cluster = cluster.get_config(), .node_id = 1});
     EXPECT_TRUE(co_await supervisor.start());
-    EXPECT_TRUE(co_await supervisor.run_in_session(run_races));
+    EXPECT_TRUE(co_await supervisor.run_in_session<Session>(run_races));
     co_await supervisor.stop();
   };
   process.run(run_node());

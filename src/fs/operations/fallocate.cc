@@ -1,9 +1,10 @@
-#include "fs/operations/file_space.h"
+#include "fs/operations/fallocate.h"
 
 #include "fs/allocation/features.h"
 #include "fs/coherence/data_change.h"
 #include "fs/data/file_data.h"
 #include "fs/inode/extent_tree.h"
+#include "fs/inode/inode_loader.h"
 #include "fs/inode/permissions.h"
 #include "fs/operations/xattr_operations.h"
 
@@ -12,7 +13,6 @@ namespace {
 
 // Half of a full reservation, which leaves the other half to concurrent writes.
 constexpr uint64_t kMaxAllocatedBlockCount = 2048;
-constexpr size_t kExtentsPerSearch = 256;
 
 Task<Result<Inode>> load_file_for_change(Transaction& transaction, const Credentials& caller,
                                          InodeId id, ByteRange changed_range, uint64_t min_size) {
@@ -84,37 +84,6 @@ Task<Result<uint64_t>> punch_inode_range(Transaction& transaction, const Credent
   inode.size = std::max(inode.size, min_size);
   store_changed_data(transaction, inode);
   co_return is_done ? end_offset : reached_block* kBlockBytes;
-}
-
-Task<Result<uint64_t>> seek_in_inode(Transaction& transaction, InodeId id, uint64_t offset,
-                                     SeekTarget target) {
-  const Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
-  CO_TRY(require_regular_file(inode));
-  if (offset >= inode.size) {
-    co_return make_error(ENXIO);
-  }
-  const uint64_t end_block = divide_rounding_up(inode.size, kBlockBytes);
-  for (uint64_t block = offset / kBlockBytes; block < end_block;) {
-    const auto extents =
-        CO_TRY(co_await find_extents(transaction, inode, block, end_block, kExtentsPerSearch));
-    for (const Extent& extent : extents) {
-      const uint64_t extent_offset = extent.file_block * kBlockBytes;
-      if (target == SeekTarget::kData) {
-        if (!extent.is_unwritten()) {
-          co_return std::max(offset, extent_offset);
-        }
-      } else if (extent.is_unwritten() || extent_offset > offset) {
-        co_return offset;
-      } else {
-        offset = extent.get_end_block() * kBlockBytes;
-      }
-    }
-    block = extents.empty() ? end_block : extents.back().get_end_block();
-  }
-  if (target == SeekTarget::kData) {
-    co_return make_error(ENXIO);
-  }
-  co_return std::min(offset, inode.size);
 }
 
 }  // namespace tandemfs

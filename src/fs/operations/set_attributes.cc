@@ -1,22 +1,17 @@
-#include "fs/operations/inode_operations.h"
+#include "fs/operations/set_attributes.h"
 
 #include <unistd.h>
 
 #include "fs/coherence/data_change.h"
 #include "fs/data/file_data.h"
-#include "fs/directory/directory.h"
+#include "fs/directory/directory_times.h"
+#include "fs/inode/inode_loader.h"
 #include "fs/inode/permissions.h"
+#include "fs/operations/get_attributes.h"
 #include "fs/operations/xattr_operations.h"
 
 namespace tandemfs {
 namespace {
-
-Task<Result<Attributes>> collect_attributes(Transaction& transaction, Inode inode) {
-  if (inode.id.is_directory) {
-    co_return co_await Directory(transaction, std::move(inode)).get_attributes();
-  }
-  co_return inode.get_attributes();
-}
 
 Status check_attribute_permissions(const Credentials& caller, const Inode& inode,
                                    const AttributeChanges& changes) {
@@ -100,8 +95,8 @@ Task<Status> apply_attribute_changes(Transaction& transaction, Inode& inode,
   if (changes.modification_time_ns) {
     inode.modification_time_ns = resolve_time(*changes.modification_time_ns);
     if (inode.id.is_directory) {
-      CO_TRY(
-          co_await Directory(transaction, inode).set_modification_time(inode.modification_time_ns));
+      CO_TRY(co_await set_directory_modification_time(Directory(transaction, inode),
+                                                      inode.modification_time_ns));
     }
   }
   inode.store(transaction);
@@ -110,11 +105,6 @@ Task<Status> apply_attribute_changes(Transaction& transaction, Inode& inode,
 
 }  // namespace
 
-Task<Result<Attributes>> get_inode_attributes(Transaction& transaction, InodeId id) {
-  Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
-  co_return co_await collect_attributes(transaction, std::move(inode));
-}
-
 Task<Result<Attributes>> set_inode_attributes(Transaction& transaction, const Credentials& caller,
                                               InodeId id, AttributeChanges changes) {
   Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kExclusive));
@@ -122,47 +112,6 @@ Task<Result<Attributes>> set_inode_attributes(Transaction& transaction, const Cr
   CO_TRY(add_implied_mode(caller, inode, changes));
   CO_TRY(co_await apply_attribute_changes(transaction, inode, changes));
   co_return co_await collect_attributes(transaction, std::move(inode));
-}
-
-Task<Status> check_inode_access(Transaction& transaction, const Credentials& caller, InodeId id,
-                                int mask) {
-  const Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
-  co_return check_permission(caller, inode, mask);
-}
-
-Task<Result<Bytes>> read_inode(Transaction& transaction, InodeId id, uint64_t offset,
-                               uint64_t length) {
-  const Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
-  if (!S_ISLNK(inode.mode)) {
-    CO_TRY(require_regular_file(inode));
-  }
-  if (const SharedBytes content =
-          transaction.get_session().prefetcher.find_content(inode, offset)) {
-    const ByteSpan rest = ByteSpan(*content).subspan(offset);
-    co_return Bytes(rest.data(), rest.data() + std::min(length, rest.size()));
-  }
-  co_return co_await transaction.get_session().read_ahead.read_data(transaction, inode, offset,
-                                                                    length);
-}
-
-Task<Result<WriteResult>> write_inode(Transaction& transaction, const Credentials& caller,
-                                      InodeId id, std::optional<uint64_t> offset, ByteSpan data) {
-  Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kExclusive));
-  CO_TRY(require_regular_file(inode));
-  const uint64_t start_offset = offset.value_or(inode.size);
-  inode.mode &= ~get_bits_cleared_by_write(caller, inode);
-  if (inode.xattr_address != 0) {
-    CO_TRY(co_await remove_capabilities(transaction, inode));
-  }
-  const uint64_t byte_count =
-      CO_TRY(co_await write_file_data(transaction, inode, start_offset, data));
-  co_return WriteResult{byte_count, start_offset + byte_count};
-}
-
-Task<Status> sync_inode(Transaction& transaction, InodeId id) {
-  // Like every reader, this waits for the changes in progress.
-  CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
-  co_return {};
 }
 
 }  // namespace tandemfs

@@ -1,4 +1,4 @@
-#include "fs/operations/name_operations.h"
+#include "fs/operations/create.h"
 
 #include <fcntl.h>
 #include <unistd.h>
@@ -6,24 +6,16 @@
 #include <climits>
 
 #include "fs/data/file_data.h"
-#include "fs/directory/directory_structure.h"
+#include "fs/directory/directory_times.h"
+#include "fs/directory/directory_writer.h"
 #include "fs/inode/permissions.h"
-#include "fs/operations/inode_operations.h"
+#include "fs/operations/context.h"
+#include "fs/operations/name_resolution.h"
+#include "fs/operations/set_attributes.h"
 #include "fs/operations/xattr_operations.h"
 
 namespace tandemfs {
 namespace {
-
-Status validate_name(std::string_view name) {
-  if (name.size() > kMaxNameBytes) {
-    return make_error(ENAMETOOLONG);
-  }
-  if (name.empty() || name == "." || name == ".." ||
-      name.find_first_of(std::string_view("/\0", 2)) != std::string_view::npos) {
-    return make_error(EINVAL);
-  }
-  return {};
-}
 
 Status validate_new_inode(const Credentials& caller, const NewInode& request) {
   switch (request.mode & S_IFMT) {
@@ -107,9 +99,9 @@ Task<Result<Inode>> insert_new_inode(const Credentials& caller, const Directory&
     CO_TRY(co_await store_xattrs(transaction, inode, std::move(xattrs)));
   }
   inode.store(transaction);
-  CO_TRY(co_await directory.set_entry(name, EntryTarget::from_inode(inode),
-                                      Directory::ChangeKind::kCreation));
-  CO_TRY(co_await directory.record_change(inode.id.is_directory ? 1 : 0));
+  CO_TRY(co_await set_directory_entry(directory, name, EntryTarget::from_inode(inode),
+                                      EntryChangeKind::kCreation));
+  CO_TRY(co_await record_directory_change(directory, inode.id.is_directory ? 1 : 0));
   co_return inode;
 }
 
@@ -135,44 +127,6 @@ Task<Result<Attributes>> open_existing_file(Transaction& transaction, const Cred
 
 }  // namespace
 
-Task<Result<Directory>> open_parent(Transaction& transaction, const Credentials& caller, InodeId id,
-                                    std::string_view name) {
-  Directory directory = CO_TRY(co_await Directory::open(transaction, id));
-  CO_TRY(check_permission(caller, directory.inode, X_OK));
-  if (directory.inode.link_count == 0) {
-    co_return make_error(ENOENT);
-  }
-  CO_TRY(validate_name(name));
-  co_return directory;
-}
-
-Task<Result<Inode>> load_entry_target(Transaction& transaction, EntryTarget target, LockMode mode) {
-  return load_linked_inode(transaction, target.inode_address, target.is_directory(), mode);
-}
-
-Task<Result<Attributes>> look_up_name(Transaction& transaction, const Credentials& caller,
-                                      InodeId directory_id, std::string_view name) {
-  const Directory directory = CO_TRY(co_await open_parent(transaction, caller, directory_id, name));
-  const HashedName hashed_name = directory.make_hashed_name(name);
-  directory.depend_on_name_only(hashed_name);
-  const auto target = CO_TRY(co_await directory.find_entry(hashed_name, LockMode::kShared));
-  if (!target) {
-    co_return make_error(ENOENT);
-  }
-  transaction.get_session().prefetcher.record_access(Prefetcher::Access::kLookup,
-                                                     directory.inode.id, hashed_name.hash, *target);
-  if (!target->is_directory()) {
-    transaction.expect_update(make_resource(ResourceClass::kFile, target->inode_address));
-  }
-  const Inode inode = CO_TRY(co_await load_entry_target(transaction, *target, LockMode::kShared));
-  if (inode.id.is_directory) {
-    transaction.get_session().prefetcher.record_path_step(hashed_name.hash,
-                                                          inode.directory_root_address);
-  }
-  transaction.add_reference(inode.id);
-  co_return inode.get_attributes();
-}
-
 Task<Result<Attributes>> create_inode(Transaction& transaction, const Credentials& caller,
                                       InodeId directory_id, std::string_view name,
                                       const NewInode& request, std::optional<int> open_flags) {
@@ -182,7 +136,7 @@ Task<Result<Attributes>> create_inode(Transaction& transaction, const Credential
   // A wait for an inode would waste this node's turn in the queues for the exclusive locks.
   const bool has_inode = transaction.can_claim_unit(ChunkKind::kInodes);
   if (has_inode) {
-    CO_TRY(co_await directory.prepare_change());
+    CO_TRY(co_await prepare_directory_change(directory));
   }
   const auto existing = CO_TRY(co_await directory.find_entry(
       hashed_name, has_inode ? LockMode::kExclusive : LockMode::kShared));
@@ -202,70 +156,11 @@ Task<Result<Attributes>> create_inode(Transaction& transaction, const Credential
   const Inode inode = CO_TRY(co_await insert_new_inode(caller, directory, hashed_name, request));
   transaction.add_reference(inode.id);
   if (inode.id.is_directory) {
-    co_return co_await Directory(transaction, inode).get_attributes();
+    co_return co_await get_directory_attributes(Directory(transaction, inode));
   }
-  transaction.get_session().rename_predictor.record_creation(directory.inode.id, hashed_name.hash);
+  transaction.get_session<OperationContext>().rename_predictor.record_creation(directory.inode.id,
+                                                                               hashed_name.hash);
   co_return inode.get_attributes();
-}
-
-Task<Result<Attributes>> link_inode(Transaction& transaction, const Credentials& caller,
-                                    InodeId inode_id, InodeId directory_id, std::string_view name) {
-  const Directory directory = CO_TRY(co_await open_parent(transaction, caller, directory_id, name));
-  const HashedName hashed_name = directory.make_hashed_name(name);
-  CO_TRY(co_await directory.prepare_change());
-  const auto existing = CO_TRY(co_await directory.find_entry(hashed_name, LockMode::kExclusive));
-  if (existing) {
-    co_return make_error(EEXIST);
-  }
-  CO_TRY(check_permission(caller, directory.inode, W_OK | X_OK));
-  if (inode_id.is_directory) {
-    co_return make_error(EPERM);
-  }
-  Inode inode = CO_TRY(co_await load_inode(transaction, inode_id, LockMode::kExclusive));
-  if (inode.link_count == 0) {
-    co_return make_error(ENOENT);
-  }
-  CO_TRY(check_link_permission(caller, inode));
-  if (inode.link_count >= kMaxLinkCount) {
-    co_return make_error(EMLINK);
-  }
-  ++inode.link_count;
-  inode.change_time_ns = get_wall_time_ns();
-  inode.store(transaction);
-  CO_TRY(co_await directory.set_entry(hashed_name, EntryTarget::from_inode(inode),
-                                      Directory::ChangeKind::kOther));
-  CO_TRY(co_await directory.record_change());
-  transaction.add_reference(inode.id);
-  co_return inode.get_attributes();
-}
-
-Task<Status> remove_name(Transaction& transaction, const Credentials& caller, InodeId directory_id,
-                         std::string_view name, bool is_directory,
-                         std::optional<InodeId> expected_inode) {
-  const Directory directory = CO_TRY(co_await open_parent(transaction, caller, directory_id, name));
-  const HashedName hashed_name = directory.make_hashed_name(name);
-  CO_TRY(co_await directory.prepare_change());
-  const auto target = CO_TRY(co_await directory.find_entry(hashed_name, LockMode::kExclusive));
-  if (!target) {
-    co_return make_error(ENOENT);
-  }
-  transaction.get_session().prefetcher.record_access(Prefetcher::Access::kRemoval,
-                                                     directory.inode.id, hashed_name.hash, *target);
-  Inode inode = CO_TRY(co_await load_entry_target(transaction, *target, LockMode::kExclusive));
-  CO_TRY(check_removal_permission(caller, directory.inode, inode));
-  if (inode.id.is_directory != is_directory) {
-    co_return make_error(is_directory ? ENOTDIR : EISDIR);
-  }
-  if (is_directory) {
-    CO_TRY(co_await require_empty_directory(Directory(transaction, inode)));
-  }
-  if (expected_inode && expected_inode != inode.id) {
-    co_return make_error(ESTALE);
-  }
-  remove_link(transaction, inode);
-  CO_TRY(co_await directory.set_entry(hashed_name, std::nullopt, Directory::ChangeKind::kOther));
-  CO_TRY(co_await directory.record_change(is_directory ? -1 : 0));
-  co_return {};
 }
 
 }  // namespace tandemfs

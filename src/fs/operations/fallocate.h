@@ -1,7 +1,7 @@
 #pragma once
 
-// The transaction bodies of fallocate and of the search for data and holes. FileSystem documents
-// their behavior. A preallocated extent is *unwritten*: it reads as zeros and counts as a hole.
+// The transaction bodies of fallocate. FileSystem documents its behavior.
+// A preallocated extent is *unwritten*: it reads as zeros and counts as a hole.
 //
 // A long range takes several transactions. Each is durable before the next starts.
 
@@ -18,8 +18,5 @@ Task<Result<uint64_t>> allocate_inode_range(Transaction& transaction, const Cred
 Task<Result<uint64_t>> punch_inode_range(Transaction& transaction, const Credentials& caller,
                                          InodeId id, uint64_t offset, uint64_t end_offset,
                                          bool keeps_blocks, bool keeps_size);
-
-Task<Result<uint64_t>> seek_in_inode(Transaction& transaction, InodeId id, uint64_t offset,
-                                     SeekTarget target);
 
 }  // namespace tandemfs

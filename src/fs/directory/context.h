@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+
+#include "fs/allocation/context.h"
+#include "fs/directory/consumption_predictor.h"
+#include "fs/directory/directory_hints.h"
+
+namespace tandemfs {
+
+inline constexpr size_t kMaxListedFileCount = 131072;
+
+struct DirectoryContext : AllocationContext {
+  // Only a root's holder asks for retries, usually because it has started a shared period.
+  void handle_lock_retry(ResourceId resource) final {
+    hints.set_shared(get_resource_address(resource), true);
+  }
+
+  virtual void handle_listing_start(InodeId directory) = 0;
+  // The files that a scan has found, in any order, or some more than kMaxListedFileCount of them.
+  virtual void handle_listed_files(InodeId directory, std::vector<uint64_t> inode_numbers) = 0;
+
+  DirectoryHints hints;
+  ConsumptionPredictor consumption;
+  // For each directory with a merge in progress, further arguments of schedule_bucket_merge.
+  std::map<InodeId, std::map<uint64_t, int64_t>> pending_merges;
+  // Until when each directory, by inode number, is expected to consist mostly of empty buckets.
+  std::map<uint64_t, Instant> sparse_directories;
+
+ protected:
+  using AllocationContext::AllocationContext;
+  ~DirectoryContext() = default;
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <vector>
+
+#include "base/result.h"
+#include "fs/types.h"
+#include "runtime/task.h"
+
+namespace tandemfs {
+
+// A pass over a directory, including "." and "..". It shows each entry that exists throughout
+// the pass once, and exactly one name of each rename within the directory.
+class DirectoryListing {
+ public:
+  virtual ~DirectoryListing() = default;
+
+  // Returns up to `max_count` entries that follow `cookie`, and none at the end. Cookie 0 starts
+  // a new pass. Any earlier cookie may be given again. One call may be in progress at a time.
+  virtual Task<Result<std::vector<ListedEntry>>> read_entries(uint64_t cookie,
+                                                              size_t max_count) = 0;
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "fs/optimization_options.h"
+#include "fs/types.h"
+#include "journal/journal.h"
+#include "lock/lock_client.h"
+#include "membership/messages.h"
+
+namespace tandemfs {
+
+class RestartRecorder;
+
+// The latest view record that a coordinator has reported as durable.
+struct DurableView {
+  uint64_t volume_id = 0;
+  uint64_t incarnation = 0;
+  RecordVersion version;
+};
+
+// What the previous process of the node has recorded; see restart_state.h.
+struct InheritedState {
+  std::vector<std::pair<InodeId, uint64_t>> reference_counts;
+  uint64_t last_file_handle = 0;
+  std::optional<JournalTail> journal_tail;  // Ends with the last record known to be durable.
+  DurableView durable_view;
+};
+
+inline constexpr Duration kDefaultDiscardDelay = std::chrono::seconds(10);
+
+struct MountOptions {
+  ClusterConfig cluster;
+  uint32_t node_id = 0;
+  LockClient::Options locks;
+  Journal::Options journal;
+  OptimizationOptions optimizations;
+  // Freed space that stays unused for this long is discarded. nullopt: never.
+  std::optional<Duration> discard_delay = kDefaultDiscardDelay;
+  // Called when an inode that this node references has lost its last link. Its space returns
+  // once the references are dropped. Must not call the filesystem.
+  std::function<void(InodeId)> on_inode_unlinked;
+  // Whether a referenced inode is open, after every close that has returned. A shortage of space
+  // does not wait for the references of such an inode. If unset, every referenced inode is open.
+  std::function<Task<bool>(InodeId)> is_inode_open;
+  // Called if the result of a call in progress cannot be determined, or the volume has lost a
+  // durable record. The node then answers nothing more, and its process must end as in a crash.
+  std::function<void(const Error&)> on_fatal_error;
+  RestartRecorder* restart_recorder = nullptr;
+  std::optional<InheritedState> inherited_state;
+};
+
+}  // namespace tandemfs

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "fs/transaction/transaction.h"
+
+namespace tandemfs {
+
+Task<Status> check_inode_access(Transaction& transaction, const Credentials& caller, InodeId id,
+                                int mask);
+
+}  // namespace tandemfs

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "fs/transaction/transaction.h"
+
+namespace tandemfs {
+
+Task<Result<Attributes>> link_inode(Transaction& transaction, const Credentials& caller,
+                                    InodeId inode_id, InodeId directory_id, std::string_view name);
+
+}  // namespace tandemfs

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "fs/transaction/transaction.h"
+
+namespace tandemfs {
+
+Task<Result<Bytes>> read_inode(Transaction& transaction, InodeId id, uint64_t offset,
+                               uint64_t length);
+
+}  // namespace tandemfs

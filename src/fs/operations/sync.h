@@ -1,0 +1,9 @@
+#pragma once
+
+#include "fs/transaction/transaction.h"
+
+namespace tandemfs {
+
+Task<Status> sync_inode(Transaction& transaction, InodeId id);
+
+}  // namespace tandemfs

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "fs/transaction/transaction.h"
+
+namespace tandemfs {
+
+// unlink, or rmdir if `is_directory`.
+Task<Status> remove_name(Transaction& transaction, const Credentials& caller, InodeId directory_id,
+                         std::string_view name, bool is_directory,
+                         std::optional<InodeId> expected_inode = {});
+
+}  // namespace tandemfs

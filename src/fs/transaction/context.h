@@ -1,0 +1,62 @@
+#pragma once
+
+#include "fs/buffer/context.h"
+#include "fs/reservation/ledger.h"
+#include "fs/transaction/change_sequences.h"
+#include "fs/transaction/reference_table.h"
+#include "membership/membership_client.h"
+
+namespace tandemfs {
+
+// A directory's inode number and the hash of a name in it.
+using NameKey = std::pair<uint64_t, uint64_t>;
+
+// The state of a node that survives the loss of its admission. LocalNode extends it.
+struct NodeContext {
+  // Asks the node's caller to drop its references to the inode under `resource`.
+  void request_dereference(ResourceId resource) const;
+
+  MountOptions options;
+  // Its chunk_count is the addressable one; see volume_growth.h.
+  Superblock superblock;
+  uint64_t incarnation = 0;  // Of the volume. It is constant once `membership` exists.
+  uint64_t allocatable_chunk_count = 0;
+  std::unique_ptr<MembershipClient> membership;
+  ReferenceTable references;
+  uint64_t last_file_handle = 0;  // See OpenFile::handle.
+  // Whether a referenced inode may have been freed while this node was not a member.
+  bool has_rejoined = false;
+};
+
+struct TransactionContext : BufferContext {
+  // Returns only if no lock of this session had been reassigned when the call started, whatever
+  // the node's clock did: a reassignment follows a fence or a restart of the block server.
+  Task<> confirm_admission() const;
+
+  // A holder of `resource` has dismissed this node from its queue; see Transaction::allow_retry.
+  virtual void handle_lock_retry(ResourceId resource) = 0;
+  // Whether a SizeSubscriber of this node has the inode under `resource` open.
+  virtual bool has_size_subscriber(ResourceId resource) const = 0;
+  // Calls SizeSubscriber::query_subscribers.
+  virtual Task<> query_size_subscribers(InodeId inode) = 0;
+
+  NodeContext& node;
+  LockGuard ledger_guard;
+  std::unique_ptr<Ledger> ledger;
+  // The changes of names that no caller may see before they are durable.
+  ChangeSequences<NameKey> hidden_name_changes;
+  // The last record with a change by a caller, as opposed to background work.
+  uint64_t last_call_sequence = 0;
+  // Set before the journal is closed. A transaction that finishes later stalls.
+  bool is_unmounting = false;
+
+ protected:
+  TransactionContext(NodeContext& node_context, Network& network,
+                     std::unique_ptr<BlockClient> block_client, Registration admission)
+      : BufferContext(node_context.options, node_context.superblock, network,
+                      std::move(block_client), admission),
+        node(node_context) {}
+  ~TransactionContext() = default;
+};
+
+}  // namespace tandemfs
