@@ -60,7 +60,7 @@ A node is now repeated only if it still has the looked-up entry. That costs noth
 fix. With it, the load had no ESTALE in about 338,000 calls, and the original case none in 4,125.
 
 The first guess was that a preempted thread processes a reply for the old name after the helper's move, and undoes
-it. Nothing excludes that, but two loads with low-priority threads gave no ESTALE in about 250,000 calls.
+it. Nothing excludes that, but two loads with low-priority threads gave no ESTALE in about 250,000 calls. It does occur: see [230](230-preempted-lookup-gives-estale.md).
 
 ## Independent check of the later fixes
 

@@ -51,8 +51,8 @@ TEST_F(RestartedCallTest, RacingChangesOfFewDirectoryNamesGiveNoStaleError) {
   run_in_parallel(8, [&](size_t thread) {
     std::vector<FileDescriptor> descriptors;
     for (uint64_t round = 0; round < 4; ++round) {
-      EXPECT_EQ(change_random_directories(get_mount(thread % 2), 8 * round + thread, descriptors),
-                0);
+      EXPECT_THAT(change_random_directories(get_mount(thread % 2), 8 * round + thread, descriptors),
+                  testing::IsEmpty());
     }
   });
 }

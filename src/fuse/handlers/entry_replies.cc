@@ -39,6 +39,10 @@ fuse_entry_param add_entry(MountContext& context, EntryName entry, const Attribu
 
 void reply_with_entry(MountContext& context, fuse_req_t request,
                       const fuse_entry_param& parameters) {
+  if (const pid_t thread_id = get_thread_id(request);
+      S_ISDIR(parameters.attr.st_mode) && !context.dentry_mover.is_helper(thread_id)) {
+    context.dentry_mover.record_entry_reply(thread_id, parameters.ino);
+  }
   if (fuse_reply_entry(request, &parameters) != 0) {
     forget_lookups(context, parameters.ino, 1);
   }

@@ -12,6 +12,9 @@
 namespace tandemfs {
 namespace {
 
+// Replies that keep following each other are revalidations, which move no dentry.
+constexpr int kMaxReplyWaitCount = 3;
+
 Counter deferred_error_count("fuse.deferred_lookup_errors");
 
 // Returns the path from the filesystem's root, or "/" if an ancestor has lost its name.
@@ -79,9 +82,21 @@ Task<Status> MovedDirectories::look_up_for_mover(fuse_req_t request, EntryName e
   }
   const NodeId node = CO_TRY(context_.dentry_mover.select_node(entry));
   if (node != 0) {
-    const Result<Attributes> attributes =
-        co_await context_.file_system.get_inode_fields(context_.get_inode(node));
-    const bool is_outdated = co_await context_.move_follower.is_move_outdated(node);
+    const InodeId inode = context_.get_inode(node);
+    const auto has_earlier_reply = [&] {
+      return context_.dentry_mover.is_last_lookup() && !context_.dentry_mover.is_rehash(entry) &&
+             context_.dentry_mover.has_entry_reply(node);
+    };
+    Result<Attributes> attributes;
+    bool is_outdated = false;
+    int attempt_count = 0;
+    do {
+      if (has_earlier_reply()) {
+        co_await context_.dentry_mover.wait_for_entry_replies(node);
+      }
+      attributes = co_await context_.file_system.get_inode_fields(inode);
+      is_outdated = co_await context_.move_follower.is_move_outdated(node);
+    } while (has_earlier_reply() && ++attempt_count < kMaxReplyWaitCount);
     if (!attributes || is_outdated ||
         context_.dentry_mover.select_node(entry).value_or(0) != node ||
         context_.dentry_mover.is_leaving_parent(node, attributes->parent_number)) {

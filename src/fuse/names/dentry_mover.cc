@@ -251,4 +251,22 @@ Task<> DentryMover::wait_for_result(InodeId inode) {
   }
 }
 
+bool DentryMover::has_entry_reply(NodeId node) const {
+  return std::ranges::any_of(replied_nodes_,
+                             [=](const auto& reply) { return reply.second == node; });
+}
+
+Task<> DentryMover::wait_for_entry_replies(NodeId node) {
+  std::vector<pid_t> thread_ids;
+  for (const auto& [thread_id, replied_node] : replied_nodes_) {
+    if (replied_node == node) {
+      thread_ids.push_back(thread_id);
+    }
+  }
+  for (const pid_t thread_id : thread_ids) {
+    replied_nodes_.erase(thread_id);
+    co_await wait_until_thread_sleeps(thread_id);
+  }
+}
+
 }  // namespace tandemfs

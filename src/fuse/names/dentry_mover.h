@@ -16,6 +16,7 @@
 #include "base/result.h"
 #include "fuse/nodes/mount_root.h"
 #include "fuse/nodes/node_table.h"
+#include "fuse/process/thread_map.h"
 #include "runtime/wait.h"
 
 namespace tandemfs {
@@ -83,6 +84,13 @@ class DentryMover {
   // it is unknown which node that name has in the kernel.
   Task<> wait_for_result(InodeId inode);
 
+  // A caller attaches a directory's dentry only when it runs again after the reply. If the helper's
+  // lookup has moved that dentry meanwhile, the caller moves it back or fails with ESTALE. So that
+  // lookup first waits for the earlier replies with `node`. A rename does, by the parent's i_rwsem.
+  void record_entry_reply(pid_t thread_id, NodeId node) { replied_nodes_[thread_id] = node; }
+  bool has_entry_reply(NodeId node) const;
+  Task<> wait_for_entry_replies(NodeId node);
+
  private:
   enum class Phase : uint8_t { kOldParent, kNewParent, kLastComponent, kFinished };
   struct HelperState {
@@ -117,6 +125,7 @@ class DentryMover {
   const MountRoot& root_;
   std::optional<ActiveMove> active_;
   WaitQueue move_finished_;
+  ThreadMap<NodeId> replied_nodes_;  // Each caller's latest directory, until it has been awaited.
 };
 
 }  // namespace tandemfs

@@ -1,0 +1,82 @@
+// A caller that has its reply, but no CPU to apply it, while another node changes the same name.
+
+#include <future>
+#include <thread>
+
+#include "cluster/blocked_write.h"
+#include "cluster/kernel_directory_lock.h"
+
+namespace tandemfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+void pin_thread(int cpu) {
+  cpu_set_t cpus;
+  CPU_ZERO(&cpus);
+  CPU_SET(cpu, &cpus);
+  ASSERT_EQ(sched_setaffinity(0, sizeof(cpus), &cpus), 0);
+}
+
+// Keeps the ordinary threads that are pinned to `cpu` from running, for at most half a second.
+// Returns no thread if real-time scheduling is not permitted.
+std::jthread occupy_cpu(int cpu) {
+  std::promise<bool> is_occupied;
+  std::future<bool> result = is_occupied.get_future();
+  std::jthread thread([cpu, is_occupied = std::move(is_occupied)](std::stop_token stop) mutable {
+    const sched_param parameters{.sched_priority = 1};
+    const bool is_real_time = sched_setscheduler(0, SCHED_FIFO, &parameters) == 0;
+    pin_thread(cpu);
+    is_occupied.set_value(is_real_time);
+    const auto deadline = std::chrono::steady_clock::now() + 500ms;
+    while (!stop.stop_requested() && std::chrono::steady_clock::now() < deadline) {
+    }
+  });
+  return result.get() ? std::move(thread) : std::jthread();
+}
+
+using PreemptedCallerTest = ClusterTest;
+
+TEST_F(PreemptedCallerTest, MkdirOfANameWhoseDirectoryMovesAfterTheLookupGivesNoEstale) {
+  const int cpu = sched_getcpu();
+  if (!occupy_cpu(cpu).joinable() || !BlockedWrite::is_permitted()) {
+    GTEST_SKIP() << "SCHED_FIFO or userfaultfd is not permitted";
+  }
+  write_file(get_config_path(), "lease = '20s'\ndisable = ['cpu_placement']\n");
+  start_cluster({.node_count = 2, .lock_server_count = 1});
+  const Path local = get_mount(0);
+  const Path remote = get_mount(1);
+  for (const char* name : {"from", "to", "locked"}) {
+    std::filesystem::create_directory(local / name);
+  }
+  const FileDescriptor parent = open_file(local / "from", O_PATH);
+  for (const char* name : {"0", "1", "2"}) {
+    std::filesystem::create_directory(remote / "from" / name);
+    std::optional<KernelDirectoryLock> lock(local / "locked");
+    pause_process("node-1");  // It has the new inode's lock, so the lookup waits.
+    auto result = std::async(std::launch::async, [&] {
+      pin_thread(cpu);
+      return get_errno(mkdirat(parent.get(), name, 0755));
+    });
+    EXPECT_EQ(result.wait_for(200ms), std::future_status::timeout);
+    std::jthread occupant = occupy_cpu(cpu);
+    signal_process("node-1", SIGCONT);
+    std::this_thread::sleep_for(100ms);
+    auto move =
+        std::async(std::launch::async, try_rename, remote / "from" / name, remote / "to" / name, 0);
+    move.wait_for(200ms);
+    // It waits with the rename mutex, without which the kernel cannot move a dentry back.
+    auto blocked_rename =
+        std::async(std::launch::async, try_rename, local / "locked/absent", local / "absent", 0);
+    blocked_rename.wait_for(100ms);
+    occupant = {};
+    result.wait_for(1s);
+    lock.reset();
+    EXPECT_THAT(result.get(), testing::AnyOf(EEXIST, 0));
+    EXPECT_EQ(move.get(), 0);
+    EXPECT_EQ(blocked_rename.get(), ENOENT);
+  }
+}
+
+}  // namespace
+}  // namespace tandemfs
