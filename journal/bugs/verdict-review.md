@@ -70,3 +70,27 @@ No other fault test had a limit, timing or seed changed, except these, which wer
 - The tests of the append offset, of `RWF_NOAPPEND` and of 61 assert what still holds, and pass whether or not the wrong result occurs.
 
 The table of [restarts](../../docs/restarts.md#what-callers-see) has two older cases of EIO after a call has taken effect. They never had a bug number, and got no verdict.
+
+## Second review: data checksums and high-water marks
+
+Another reviewer compared the tests that these two changes altered with 8ce94b6.
+
+| Test | Finding | Action |
+| --- | --- | --- |
+| The repair fixture's tree | Weaker. It accepted EIO in the reference tree too, so a file that was unreadable before and after the repair compared equal | The reference must be readable |
+| The fixture's final write | Weaker. It replaced a whole block, so no repaired file had a partial write | It is partial again where the file is readable |
+| `ExtentsIntoMetadataAreUnmapped` | Weaker. EIO in place of zeros is intended, but one failing block satisfied it for all three extents | Each block gives EIO, and no extent keeps its address |
+| `RepairWithoutTheLogRestrictsAFileWhoseBlocksWereReused` | As strict. Foreign bytes before the first EIO now fail it, and any EIO requires a private file. It does not read beyond that | None |
+| `FilesWithoutAChecksumAreListedAndMakeTheRootPrivate` | The same assertions. Its three changes no longer lose a checksum, so it edits the inodes. `LegacyChecksumTest` changes files of format 2 | None |
+| `ExtentLongerThanItsChunkIsNotFreed` | As strict. It drops the extent's checksums, which could not be encoded for that length | None |
+| `StreamedFileSurvivesTheReplayOfOlderWritesToItsBlocks` | `>=` allows one direct write fewer, because a short rest is journaled. That count is only a precondition. The content check is the same, and a full volume is now required | None |
+| `OlderImageTest` | As strict. Removing the marks leaves the refusal to the nodes, as before | None |
+| `RestoredBackupTest` | The same assertions, without marks and `take-over`. `CurrentImageIsServedOnceTheNodeOfTheOlderOneHasStopped` now restarts the lock server without its mark, so it no longer shows a recovery beside a running one | None: that server has marked the older image |
+| `CoordinatorWaitsForALeaseAfterATakeover`, deleted | It only counted a wait that is gone. `OlderImageIsRefusedWhileTheLaterNodeIsPaused` has the stronger result. If all marks are lost, a slow node no longer has a lease in which to object | None. No test reads `membership.stale_lease_waits` any more |
+
+### The setup of `ChangingSourceTest` was wrong
+
+It got EEXIST in all ten rounds of a run of CI. That answer is right, since both names exist: the test had failed to provoke ESTALE.
+It blocks a lookup by pausing the node that last changed the target. Another node had created that directory, and a node's watch takes the lock of a known directory back at once.
+Only the first rounds blocked, presumably on a prefetched lock of the parent. Of four forced rounds, the last two returned without a wait, so the retries for a loaded machine did nothing.
+The paused node now creates the target, and ten of ten forced rounds gave ESTALE. The assertions and times are the same.

@@ -225,8 +225,7 @@ TEST_F(IoUringLimitTest, RenameWhoseSourceKeepsChangingItsTypeChangesNothing) {
 
 class ChangingSourceTest : public ClusterTest {
  protected:
-  void replace_entry(const Path& name, bool is_directory) const {
-    const Path path = get_mount(1) / name;
+  static void replace_entry(const Path& path, bool is_directory) {
     std::filesystem::remove(path);
     ASSERT_EQ(is_directory ? mkdir(path.c_str(), 0755) : mknod(path.c_str(), S_IFREG, 0), 0);
   }
@@ -241,9 +240,10 @@ class ChangingSourceTest : public ClusterTest {
     return result;
   }
 
-  // Gives the target a new inode, whose lookup waits until node 2 resumes.
+  // Gives the target a new inode, whose lookup waits until node 2 resumes. No other node may know
+  // that inode: the watch of a directory would take its lock from node 2 before the pause.
   void block_target(bool is_directory) {
-    replace_entry("to/target", is_directory);
+    replace_entry(get_mount(2) / "to/target", is_directory);
     EXPECT_EQ(chmod((get_mount(2) / "to/target").c_str(), 0700), 0);
     pause_process("node-2");
   }
@@ -254,9 +254,9 @@ class ChangingSourceTest : public ClusterTest {
     constexpr std::chrono::milliseconds kLookupTime(300);
     const Path source = get_mount(0) / "from/source";
     const Path target = get_mount(0) / "to/target";
-    replace_entry("from/source", /*is_directory=*/false);
-    replace_entry("from/directory", /*is_directory=*/true);
-    replace_entry("from/file", /*is_directory=*/false);
+    replace_entry(get_mount(1) / "from/source", /*is_directory=*/false);
+    replace_entry(get_mount(1) / "from/directory", /*is_directory=*/true);
+    replace_entry(get_mount(1) / "from/file", /*is_directory=*/false);
     block_target(/*is_directory=*/true);
     auto result = std::async(std::launch::async, [&] {
       return run_with_io_uring([&](io_uring_sqe* entry) {

@@ -96,8 +96,16 @@ void RepairTest::kill_all_processes() {
   }
 }
 
-void RepairTest::stop_cleanly() {
+// An unreadable file in `tree` would equal the same file after a repair that has left it so.
+void RepairTest::record_intact_tree() {
   tree = read_tree();
+  for (const auto& [path, state] : tree) {
+    EXPECT_TRUE(state.size == 0 || state.content_hash != 0) << path;
+  }
+}
+
+void RepairTest::stop_cleanly() {
+  record_intact_tree();
   cluster.request_unmount(0);
   cluster.request_unmount(1);
   ASSERT_TRUE(simulator.run_until([this] { return !cluster.has_node_processes(); }));
@@ -107,7 +115,7 @@ void RepairTest::stop_cleanly() {
 }
 
 void RepairTest::stop_by_power_loss() {
-  tree = read_tree();
+  record_intact_tree();
   // A link makes all earlier changes of its node durable.
   for (const uint32_t node : {0, 1}) {
     const std::string name = fmt::format("last-{}", node);
@@ -201,8 +209,11 @@ void RepairTest::remove_entries(InodeId directory) {
       remove_entries(child);
       EXPECT_TRUE(remove_directory(1, directory, entry.name));
     } else {
-      EXPECT_TRUE(entry.type != DT_REG ||
-                  write(1, child, kBlockBytes, std::string(kBlockBytes, 'o')));
+      if (entry.type == DT_REG) {
+        // Only a write of the whole block replaces a damaged one.
+        const bool is_readable = run(1, get_node(1).read(child, 0, 2 * kBlockBytes)).has_value();
+        EXPECT_TRUE(write(1, child, kBlockBytes, std::string(is_readable ? 9 : kBlockBytes, 'o')));
+      }
       EXPECT_TRUE(unlink(1, directory, entry.name));
     }
     drop_reference(1, child);

@@ -66,6 +66,7 @@ class RepairTest : public FileSystemTest {
   // Repairs, mounts, and returns the tree.
   Tree repair_and_read_tree();
   Tree read_tree();
+  void record_intact_tree();
   // Uses every directory and file, removes all of them, and expects their space back.
   void expect_volume_is_usable();
 

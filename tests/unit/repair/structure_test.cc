@@ -238,6 +238,14 @@ TEST_F(StructureTest, ExtentsIntoMetadataAreUnmapped) {
   });
   tree["/small-0"].content_hash = 0;
   EXPECT_EQ(repair_and_read_tree(), tree);
+  const InodeId file = lookup(0, root, "small-0").value().id;
+  for (uint64_t block = 0; block < 3; ++block) {
+    EXPECT_EQ(get_error(run(0, get_node(0).read(file, block * kBlockBytes, 1))), EIO) << block;
+  }
+  for (const Extent& extent : read_inode("/small-0").items) {
+    EXPECT_THAT(extent.address, testing::Not(testing::AnyOf(bucket_address, kVolumeBytes, 0)));
+  }
+  drop_reference(0, file);
 }
 
 TEST_F(StructureTest, LostAclGrantsNoAccess) {
