@@ -23,15 +23,16 @@ void pin_thread(int cpu) {
 std::jthread occupy_cpu(int cpu) {
   std::promise<bool> is_occupied;
   std::future<bool> result = is_occupied.get_future();
-  std::jthread thread([cpu, is_occupied = std::move(is_occupied)](std::stop_token stop) mutable {
-    const sched_param parameters{.sched_priority = 1};
-    const bool is_real_time = sched_setscheduler(0, SCHED_FIFO, &parameters) == 0;
-    pin_thread(cpu);
-    is_occupied.set_value(is_real_time);
-    const auto deadline = std::chrono::steady_clock::now() + 500ms;
-    while (!stop.stop_requested() && std::chrono::steady_clock::now() < deadline) {
-    }
-  });
+  std::jthread thread(
+      [cpu, is_occupied = std::move(is_occupied)](const std::stop_token& stop) mutable {
+        const sched_param parameters{.sched_priority = 1};
+        const bool is_real_time = sched_setscheduler(0, SCHED_FIFO, &parameters) == 0;
+        pin_thread(cpu);
+        is_occupied.set_value(is_real_time);
+        const auto deadline = std::chrono::steady_clock::now() + 500ms;
+        while (!stop.stop_requested() && std::chrono::steady_clock::now() < deadline) {
+        }
+      });
   return result.get() ? std::move(thread) : std::jthread();
 }
 
