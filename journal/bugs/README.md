@@ -235,12 +235,13 @@ search `tests/` for `_BUG(` and its number. `ctest` reports one as skipped when 
 | 215 | [Two nodes that truncate and map one file stall for seconds](215-two-truncating-nodes-stall.md) |
 | 220 | [After a block server's clock was ahead, an older image was accepted](220-repeated-boot-id-hides-older-image.md) |
 | 221 | [A host that had served a refused image then refused the current one](221-current-image-refused-after-older-one.md) |
+| 230 | [A caller that was preempted after a lookup got ESTALE](230-preempted-lookup-gives-estale.md) |
 
 ## Leads
 
 From reading, or seen once. None has a test.
 
-- **Directory moves:** a preempted lookup of the old name may undo a move in the kernel, and cause ESTALE (16). A node without `CAP_SYS_ADMIN`
+- **Directory moves:** a caller that sleeps for memory while it applies a lookup may still undo a move in the kernel (230). A node without `CAP_SYS_ADMIN`
   keeps directories with failed lookups (68). `open(O_CREAT)` can give ESTALE if a file that only the kernel may open appears twice in one call (57).
   After a restarted `open(O_CREAT)` has failed at an ancestor, an equal call may follow a removed symbolic link (151).
   A change of a size stops waiting for a kernel whose inode lock is held for seconds (111).
