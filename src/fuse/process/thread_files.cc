@@ -9,12 +9,15 @@
 #include <csignal>
 #include <sstream>
 
+#include "base/counter.h"
 #include "runtime/wait.h"
 
 namespace tandemfs {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::microseconds(100);
+
+Counter read_count("fuse.procfs_reads");
 
 }  // namespace
 
@@ -34,6 +37,7 @@ FileDescriptor open_thread_file(pid_t thread_id, std::string_view name, int flag
 }
 
 std::string read_thread_file(const FileDescriptor& file) {
+  read_count.add(file ? 1 : 0);
   std::string content;
   char buffer[4096];
   for (ssize_t byte_count = sizeof(buffer); file && byte_count == sizeof(buffer);) {
@@ -49,6 +53,7 @@ std::string read_thread_file(pid_t thread_id, std::string_view name) {
 
 std::string read_thread_table(pid_t thread_id, std::string_view name) {
   const FileDescriptor file = open_thread_file(thread_id, name);
+  read_count.add();
   std::string content;
   char buffer[4096];
   ssize_t byte_count = 0;
