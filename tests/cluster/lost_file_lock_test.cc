@@ -292,6 +292,7 @@ TEST_F(FormerHolderTest, InheritedDescriptionLockCountsAndItsLockerAfterACloseDo
 TEST_F(FormerHolderTest, ProcessThatTheLockerMayNotSignalIsRefusedAndNotKilled) {
   const SuspendedProcess supervisor([&](const Suspend& suspend) {
     FileDescriptor file = open_on(0);
+    EXPECT_EQ(fsync(file.get()), 0);  // After ENOSYS, the kernel would send no further FSYNC.
     const SuspendedProcess worker([&](const Suspend& suspend_worker) {
       if (setuid(5001) == 0 && flock(file.get(), LOCK_EX) == 0) {
         suspend_worker();
@@ -301,6 +302,7 @@ TEST_F(FormerHolderTest, ProcessThatTheLockerMayNotSignalIsRefusedAndNotKilled) 
     suspend();
     EXPECT_EQ(worker.wait_for_exit(), kKilledExitCode);
     EXPECT_EQ(try_write(file, "stale"), EIO);
+    EXPECT_EQ(get_errno(fsync(file.get())), EIO);
     EXPECT_EQ(get_errno(ftruncate(file.get(), 0)), EIO);
     EXPECT_EQ(try_write_file(get_mount(0) / "journal", "stale"), EIO);
     EXPECT_EQ(try_rename(get_mount(0) / "first", get_mount(0) / "renamed"), EIO);
