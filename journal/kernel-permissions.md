@@ -55,6 +55,42 @@ creations, renames and removals. For the rest, such as a `stat` of a file in the
 io_uring worker, `/proc/TID/stack` takes 12 µs. Callers outside the node's PID namespace have
 neither: two such nodes made 215 deliveries a second into one directory, where ordinary ones made 377.
 
+### Reading procfs less often
+
+The first version skipped procfs only for a directory that had not changed for 100 ms, so each delivery
+made six reads: two for the creation and four for the rename. The delay was needed because the test and
+the read of the times were separate operations, and a change between them would have made a permission
+check wait for a flush.
+
+Now one transaction reads the inode, and adds the times if the root page is cached, durable and not in a
+shared period (`has_cached_times`). That reply is right for both kinds of caller, so procfs is read only
+for the others. No delay is left to tune.
+
+Reads for one delivery, and the share of the node's CPU samples in the detector and in the tests for
+cached times. One run of 3 s each, with a 1 ms flush, on a heavily loaded machine:
+
+| Load | Reads before | After | Samples before | After |
+| --- | --- | --- | --- | --- |
+| One node, one thread | 6.0 | 0.0 | 2.8% | 0.5% |
+| The same with 5,000 entries | 6.0 | 0.0 | 3.1% | 0.4% |
+| One node, four threads | 6.0 | 1.9 | 2.5% | 1.6% |
+| Four nodes in one directory | 6.0 | 6.0 | 2.4% | 2.5% |
+
+Requests and lock round trips did not change. A `stat` of a directory whose times are not cached now
+takes two operations, and so one more ping with a stoppable clock.
+
+A directory that several nodes change gains nothing. These ideas for it were not built:
+
+| Idea | Reason |
+| --- | --- |
+| Read once for each system call | No request shows that the call is still the same. `open("tmp/x/", O_CREAT)` ends with EISDIR after a permission check, and a security module can end a rename after its lookups. An `fstat` would then get old times |
+| A faster parser | Of the detector's 2.4% of the samples, `pread` has 2.2% and the number conversions 0.2% |
+| Avoid the retry for a caller that still runs | The guess was that retries dominate. With callers not bound to the node's CPU there were fewer than 0.01 for each delivery |
+| A timeout for the mode alone | A local creation invalidates the parent's mode, and every reply validates all attributes |
+
+A prototype without these reads and without one for each write saved 145 of 1,064 µs of the node's CPU time
+with 64 nodes on 32 CPUs, where pings and most other requests were gone too. So the remainder may matter more then.
+
 ## The second check
 
 The filesystem still checks under its locks. The kernel's check precedes the operation, possibly by

@@ -75,14 +75,19 @@ TEST_F(CredentialsTest, DeniedStatKeepsMountsAndWorkingDirectories) {
   });
 }
 
-TEST_F(CredentialsTest, PermissionChecksOfADeliveryReadNoDirectoryTimes) {
+using PermissionCheckTest = ClusterTest;
+
+// The nodes alternate, so that neither has the times in its cache.
+TEST_F(PermissionCheckTest, DeliveryIntoASharedDirectoryFetchesNoDirectoryTimes) {
+  start_cluster({.node_count = 2});
   const Path mailbox = get_mount(0) / "mailbox";
   create_directories(mailbox / "tmp");
   create_directories(mailbox / "new");
   const uint64_t stat_count = query_counter("node-0", "fuse.busy_directory_stats");
   for (int index = 0; index < 50; ++index) {
-    write_file(mailbox / "tmp/message", "body");
-    ASSERT_EQ(try_rename(mailbox / "tmp/message", mailbox / "new" / std::to_string(index)), 0);
+    const Path base = get_mount(index % 2) / "mailbox";
+    write_file(base / "tmp/message", "body");
+    ASSERT_EQ(try_rename(base / "tmp/message", base / "new" / std::to_string(index)), 0);
   }
   EXPECT_EQ(query_counter("node-0", "fuse.busy_directory_stats"), stat_count);
   EXPECT_GT(query_counter("node-0", "fuse.directory_permission_checks"), 0);

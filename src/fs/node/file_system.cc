@@ -9,8 +9,9 @@
 #include "fs/coherence/page_cache.h"
 #include "fs/coherence/permission_subscriber.h"
 #include "fs/coherence/size_subscriber.h"
+#include "fs/directory/cached_times.h"
 #include "fs/directory/directory_listing.h"
-#include "fs/directory/idle_directory.h"
+#include "fs/directory/directory_times.h"
 #include "fs/inode/inode_loader.h"
 #include "fs/node/session_supervisor.h"
 #include "fs/operations/access.h"
@@ -84,9 +85,17 @@ class ClusterFileSystem final : public FileSystem {
     });
   }
 
-  bool is_directory_idle(InodeId directory) const override {
-    const CoherenceContext* const session = supervisor_.find_session();
-    return session != nullptr && is_idle_directory(*session->locks, directory);
+  Task<Result<CachedAttributes>> get_cached_attributes(InodeId id) override {
+    return supervisor_.run_operation(
+        [=](Transaction& transaction) -> Task<Result<CachedAttributes>> {
+          Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
+          const Directory directory(transaction, std::move(inode));
+          if (!has_cached_times(directory)) {
+            co_return CachedAttributes{directory.inode.get_attributes()};
+          }
+          Attributes attributes = CO_TRY(co_await get_directory_attributes(directory));
+          co_return CachedAttributes{std::move(attributes), /*is_complete=*/true};
+        });
   }
 
   Task<Result<Attributes>> set_attributes(const Credentials& caller, InodeId inode,

@@ -54,8 +54,12 @@ class FileSystem {
   virtual Task<Result<Attributes>> get_attributes(InodeId inode) = 0;
   // Returns what lookup does, and never waits for the writers of a directory.
   virtual Task<Result<Attributes>> get_inode_fields(InodeId inode) = 0;
-  // Whether get_attributes would need no message, and `directory` has had no recent change.
-  virtual bool is_directory_idle(InodeId directory) const = 0;
+  struct CachedAttributes {
+    Attributes attributes;
+    bool is_complete = false;  // They are those of get_attributes, else those of get_inode_fields.
+  };
+  // Waits for no more than get_inode_fields does.
+  virtual Task<Result<CachedAttributes>> get_cached_attributes(InodeId directory) = 0;
   virtual Task<Result<Attributes>> set_attributes(const Credentials& caller, InodeId inode,
                                                   AttributeChanges changes) = 0;
   // `mask` combines R_OK, W_OK and X_OK. Opening an inode is this check alone.

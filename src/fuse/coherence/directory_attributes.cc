@@ -14,17 +14,21 @@ Counter busy_stat_count("fuse.busy_directory_stats");
 
 }  // namespace
 
+Task<Result<Attributes>> DirectoryAttributes::read_attributes(pid_t thread_id, InodeId directory) {
+  auto cached = CO_TRY(co_await file_system_.get_cached_attributes(directory));
+  if (!cached.is_complete) {
+    if (!co_await detector_.is_checking_permission(thread_id)) {
+      busy_stat_count.add();
+      co_return co_await file_system_.get_attributes(directory);
+    }
+    permission_check_count.add();
+  }
+  co_return std::move(cached.attributes);
+}
+
 Task<Result<Attributes>> DirectoryAttributes::get_attributes(pid_t thread_id, InodeId directory,
                                                              dev_t device) {
-  bool is_permission_check = false;
-  if (!file_system_.is_directory_idle(directory)) {
-    is_permission_check = co_await detector_.is_checking_permission(thread_id);
-    (is_permission_check ? permission_check_count : busy_stat_count).add();
-  }
-  Task<Result<Attributes>> operation = is_permission_check
-                                           ? file_system_.get_inode_fields(directory)
-                                           : file_system_.get_attributes(directory);
-  const Result<Attributes> attributes = co_await operation;
+  const Result<Attributes> attributes = co_await read_attributes(thread_id, directory);
   // Every path walk begins with this request.
   MoveWatcher& watcher = file_system_.get_move_watcher();
   co_await watcher.wait_for_resumed_watches();

@@ -1,9 +1,9 @@
 #pragma once
 
 // Answers GETATTR of directories, which the kernel sends for each permission check and each stat.
-// The times of a directory that is being changed cost round trips or a flush. They are omitted, as
-// from a LOOKUP, if procfs shows that the request is a permission check. With timeout 0, stat
-// reports only the reply to its own request. See journal/kernel-permissions.md.
+// Where the times would cost round trips or a flush, they are omitted, as from a LOOKUP, if procfs
+// shows that the request is a permission check. With timeout 0, stat reports only the reply to its
+// own request. See journal/kernel-permissions.md.
 
 #include "fs/node/file_system.h"
 #include "fuse/process/permission_check_detector.h"
@@ -18,6 +18,8 @@ class DirectoryAttributes {
   Task<Result<Attributes>> get_attributes(pid_t thread_id, InodeId directory, dev_t device);
 
  private:
+  Task<Result<Attributes>> read_attributes(pid_t thread_id, InodeId directory);
+
   FileSystem& file_system_;
   PermissionCheckDetector detector_;
 };

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include "base/counter.h"
 #include "fuse/process/thread_files.h"
@@ -104,7 +103,7 @@ bool CallerFilter::is_inspection_denied(uint32_t thread_id) {
     return false;
   }
   const FileDescriptor file = open_thread_file(static_cast<pid_t>(thread_id), "personality");
-  if (char byte = 0; file && read(file.get(), &byte, 1) == 1) {
+  if (!read_thread_file(file).empty()) {
     cached = {thread_id, get_time() + kInspectionValidity};
     return false;
   }
