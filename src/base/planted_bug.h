@@ -31,6 +31,7 @@ enum class PlantedBug {
   kAdmitBeforeMarksAreSaved,
   kSkipDataVerification,
   kKeepChecksumOfZeroedBlock,
+  kOmitRecordMirror,
 };
 
 #ifdef TANDEMFS_PLANTED_BUGS

@@ -66,6 +66,13 @@ class NbdClient final : public BlockClient {
     co_return Status();
   }
 
+  Task<Status> write_mirrored(uint64_t offset, uint64_t mirror_offset, ByteSpan data,
+                              Instant /*due_time*/) override {
+    CO_TRY(co_await execute(nbd::kWrite, nbd::kRequestFua | nbd::kRequestMirrored, offset,
+                            data.size(), data, mirror_offset));
+    co_return Status();
+  }
+
   Task<Status> flush() override {
     CO_TRY(co_await execute(nbd::kFlush, 0, 0, 0));
     co_return Status();
@@ -140,6 +147,7 @@ class NbdClient final : public BlockClient {
   // Lives in the caller's frame. After it completes, the caller does not touch the client.
   struct Call : ListHook {
     nbd::Request request;
+    uint64_t mirror_offset = 0;
     ByteSpan payload;
     Call** owner_pointer = nullptr;  // SentRequest::call, while that refers to this object.
     Result<Bytes> result;
@@ -171,7 +179,7 @@ class NbdClient final : public BlockClient {
   };
 
   Task<Result<Bytes>> execute(nbd::Command command, uint16_t flags, uint64_t offset,
-                              uint64_t length, ByteSpan payload = {}) {
+                              uint64_t length, ByteSpan payload = {}, uint64_t mirror_offset = 0) {
     if (has_failed()) {
       co_return make_disconnected_error();
     }
@@ -184,6 +192,7 @@ class NbdClient final : public BlockClient {
                     .command = command,
                     .offset = offset,
                     .length = static_cast<uint32_t>(length)};
+    call.mirror_offset = mirror_offset;
     call.payload = payload;
     if (command == nbd::kPing) {
       unsent_pings_.push_back(call);
@@ -225,16 +234,19 @@ class NbdClient final : public BlockClient {
       SentRequest& sent = sent_requests_[call.request.cookie];
       sent = {call.request, &call};
       call.owner_pointer = &sent.call;
-      send_request(call.request, call.payload);
+      send_request(call.request, call.mirror_offset, call.payload);
     }
   }
 
-  void send_request(nbd::Request request, ByteSpan payload) {
+  void send_request(nbd::Request request, uint64_t mirror_offset, ByteSpan payload) {
     request_counter.add();
     const ByteSpan prefix = request.command == nbd::kWrite ? remove_zero_sectors(payload) : payload;
     const bool is_padded = prefix.size() < payload.size();
     request.flags = request.flags | (is_padded ? nbd::kRequestPadded : 0);
     stream_->send(get_struct_bytes(request));
+    if (request.is_mirrored()) {
+      stream_->send(get_struct_bytes(nbd::Big64(mirror_offset)));
+    }
     if (is_padded) {
       omitted_byte_counter.add(payload.size() - prefix.size());
       stream_->send(get_struct_bytes(nbd::Big32(prefix.size())));

@@ -4,6 +4,7 @@
 #include "base/result.h"
 #include "runtime/scheduler.h"
 #include "runtime/task.h"
+#include "runtime/task_scope.h"
 
 namespace tandemfs {
 
@@ -39,6 +40,20 @@ class BlockDevice {
   // which saves a wakeup.
   virtual Task<Status> write_durably_by(uint64_t offset, ByteSpan data, Instant /*due_time*/) {
     return write(offset, data, Durability::kDurable);
+  }
+  // As write_durably_by, to two ranges that do not overlap. They share one flush, and a crash may
+  // tear either or both.
+  virtual Task<Status> write_mirrored(uint64_t offset, uint64_t mirror_offset, ByteSpan data,
+                                      Instant due_time) {
+    Status mirror_status;
+    const auto write_mirror = [&]() -> Task<> {
+      mirror_status = co_await write_durably_by(mirror_offset, data, due_time);
+    };
+    TaskScope scope;
+    scope.spawn(write_mirror());
+    const Status status = co_await write_durably_by(offset, data, due_time);
+    co_await scope.join();
+    co_return status ? mirror_status : status;
   }
   // Makes durable every write, from any client, that completed before the call.
   virtual Task<Status> flush() = 0;

@@ -18,7 +18,7 @@ inline constexpr uint64_t kOptionMagic = 0x49484156454f5054;    // "IHAVEOPT"
 inline constexpr uint64_t kOptionReplyMagic = 0x0003e889045565a9;
 inline constexpr uint32_t kRequestMagic = 0x25609513;
 inline constexpr uint32_t kReplyMagic = 0x67446698;
-inline constexpr uint32_t kExtensionVersion = 2;
+inline constexpr uint32_t kExtensionVersion = 3;
 
 inline constexpr uint32_t kMaxOptionBytes = 8 * kKibibyte;  // An export name has at most 4 KiB.
 // The server stops reading a connection at these limits. BlockClient stays within them, so that
@@ -41,6 +41,8 @@ inline constexpr uint16_t kRequestStreamed = 1 << 15;   // An extension: Durabil
 inline constexpr uint16_t kRequestLazyReply = 1 << 14;  // An extension: BlockDevice::write_lazily.
 // An extension of writes: the payload is a Big32 count and that many bytes. The rest is zeros.
 inline constexpr uint16_t kRequestPadded = 1 << 13;
+// An extension of FUA writes, BlockDevice::write_mirrored: a Big64 offset precedes the payload.
+inline constexpr uint16_t kRequestMirrored = 1 << 12;
 
 // The enumerations are unscoped because peers may send any value.
 enum Option : uint32_t {
@@ -149,6 +151,7 @@ struct Request {
   bool has_payload() const {
     return command == kWrite || command == kRegister || command == kCompareAndWrite;
   }
+  bool is_mirrored() const { return command == kWrite && (flags & kRequestMirrored) != 0; }
   // The size of the reply's payload if the request succeeds.
   uint32_t get_reply_bytes() const {
     if (command == kFence) {

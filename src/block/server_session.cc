@@ -15,6 +15,7 @@ Counter durable_write_counter("block.server.durable_writes");
 Counter volatile_write_counter("block.server.volatile_writes");
 Counter lazy_reply_counter("block.server.lazy_replies");
 Counter written_byte_counter("block.server.written_bytes");
+Counter mirrored_byte_counter("block.server.mirrored_bytes");  // Not part of written_bytes.
 Counter flush_counter("block.server.flushes");
 Counter fence_counter("block.server.fences");
 Counter fenced_write_counter("block.server.fenced_writes");
@@ -118,6 +119,10 @@ Task<Status> ServerSession::receive_requests() {
       throttled_request_counter.add();
       co_await capacity_waiters_.wait();
     }
+    uint64_t mirror_offset = 0;
+    if (request.is_mirrored()) {
+      mirror_offset = CO_TRY(co_await nbd::receive_struct<nbd::Big64>(stream_));
+    }
     Bytes payload;
     if (is_padded_write(request)) {
       payload = CO_TRY(co_await receive_padded_payload(stream_, request.length));
@@ -135,8 +140,8 @@ Task<Status> ServerSession::receive_requests() {
     ++requests_in_flight_;
     durable_requests_in_flight_ += needs_durability(request) ? 1 : 0;
     bytes_in_flight_ += transfer_bytes;
-    operations_.spawn(
-        run_operation({request, std::move(payload), registration_, stream_.get_arrival_time()}));
+    operations_.spawn(run_operation(
+        {request, std::move(payload), registration_, stream_.get_arrival_time(), mirror_offset}));
   }
 }
 
@@ -178,8 +183,9 @@ Task<> ServerSession::run_operation(Operation operation) {
 
 Task<Result<Bytes>> ServerSession::execute(const Operation& operation) {
   const nbd::Request& request = operation.request;
-  const uint16_t known_flags = nbd::kRequestFua | nbd::kRequestStreamed | nbd::kRequestLazyReply |
-                               (request.command == nbd::kWrite ? nbd::kRequestPadded : 0);
+  const uint16_t known_flags =
+      nbd::kRequestFua | nbd::kRequestStreamed | nbd::kRequestLazyReply |
+      (request.command == nbd::kWrite ? nbd::kRequestPadded | nbd::kRequestMirrored : 0);
   if ((request.flags & ~known_flags) != 0) {
     co_return make_error(nbd::kErrorInvalid);
   }
@@ -207,7 +213,8 @@ Task<Result<Bytes>> ServerSession::execute(const Operation& operation) {
     if (!operation.registration) {
       co_return make_error(nbd::kErrorNotPermitted);
     }
-    CO_TRY(co_await modify(operation));
+    Task<Status> change = request.is_mirrored() ? write_mirrored(operation) : modify(operation);
+    CO_TRY(co_await std::move(change));
   }
   if (request.command == nbd::kFlush ||
       (request.command == nbd::kTrim && needs_durability(request))) {
@@ -317,6 +324,32 @@ Task<Status> ServerSession::modify(const Operation& operation) {
         offset, data, is_conditional ? Instant::min() : operation.arrival_time + flush_latency_);
   }
   co_return report_device_error(co_await transfer, request);
+}
+
+Task<Status> ServerSession::write_mirrored(const Operation& operation) {
+  const nbd::Request& request = operation.request;
+  const uint64_t offset = request.offset;
+  const uint64_t length = request.length;
+  CO_TRY(check_range(offset, length, nbd::kErrorNoSpace));
+  CO_TRY(check_range(operation.mirror_offset, length, nbd::kErrorNoSpace));
+  const auto [low_offset, high_offset] = std::minmax(offset, operation.mirror_offset);
+  if (!needs_durability(request) || high_offset - low_offset < length) {
+    co_return make_error(nbd::kErrorInvalid);
+  }
+  // One entry covers both ranges, because two could deadlock with a conditional write.
+  WriteRegistry::Write write(registry_, *operation.registration, low_offset,
+                             high_offset + length - low_offset, /*is_exclusive=*/false);
+  if (!co_await write.admit()) {
+    fenced_write_counter.add();
+    co_return make_error(nbd::kErrorStale);
+  }
+  durable_write_counter.add();
+  written_byte_counter.add(length);
+  mirrored_byte_counter.add(length);
+  co_return report_device_error(
+      co_await device_.write_mirrored(offset, operation.mirror_offset, operation.payload,
+                                      operation.arrival_time + flush_latency_),
+      request);
 }
 
 Status ServerSession::register_writer(ByteSpan payload) {

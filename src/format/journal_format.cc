@@ -72,7 +72,7 @@ Result<JournalHeader> decode_journal_header(const Superblock& superblock, uint32
 }
 
 Bytes encode_record(uint64_t journal_id, uint64_t sequence, uint64_t durable_sequence,
-                    const RecordBody& body) {
+                    const RecordBody& body, bool has_parity) {
   uint64_t body_bytes = body.blocks.size() * kEncodedBlockBytes;
   for (const ByteSpan image : body.images) {
     body_bytes += image.size();
@@ -94,7 +94,10 @@ Bytes encode_record(uint64_t journal_id, uint64_t sequence, uint64_t durable_seq
     append_bytes(record, block.content);
   }
   record.resize(header.record_bytes - sizeof(ByteParity));
-  append_parity(record);
+  if (has_parity) {
+    append_parity(record);
+  }
+  record.resize(header.record_bytes);
   header.body_checksum = compute_body_checksum(record, journal_id);
   header.header_checksum = compute_header_checksum(get_struct_bytes(header), journal_id);
   std::memcpy(record.data(), &header, sizeof(header));

@@ -26,6 +26,8 @@ struct JournalHeader {
   uint64_t has_lost_records = 0;
   // 1 once the process that opened this journal has unmounted. It then needs no power fence.
   uint64_t has_unmounted = 0;
+  // 1 if each acknowledged record after durable_sequence has a second copy, half a ring away.
+  uint64_t has_mirrors = 0;
 };
 
 Bytes encode_journal_header(const Superblock& superblock, uint32_t slot, JournalHeader header);
@@ -35,8 +37,8 @@ Result<JournalHeader> decode_journal_header(const Superblock& superblock, uint32
                                             ByteSpan sector);
 
 // Starts a sector. It is followed by the page images, the data blocks, zeros, and the ByteParity of
-// those, which ends a sector. It has a checksum of its own so that a search for records can test
-// each sector.
+// those, which ends a sector and is zero in a mirrored record. It has a checksum of its own so that
+// a search for records can test each sector.
 struct RecordHeader {
   uint64_t header_checksum = 0;  // Of the rest of this structure, seeded with the journal id.
   uint64_t body_checksum = 0;    // Of the rest of the record, seeded with the journal id.
@@ -74,7 +76,7 @@ constexpr uint64_t get_record_bytes(uint64_t body_bytes) {
 }
 
 Bytes encode_record(uint64_t journal_id, uint64_t sequence, uint64_t durable_sequence,
-                    const RecordBody& body);
+                    const RecordBody& body, bool has_parity = true);
 
 // Returns nullopt unless `bytes` starts with a header of the journal `journal_id` in which at most
 // one bit is wrong.

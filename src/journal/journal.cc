@@ -1,11 +1,14 @@
 // The ring holds three consecutive ranges of records, and a record moves only towards the first:
 //
-//   checkpoint_ .. durable_   durable, stated in the header, and needed by replay
-//   durable_ .. issued_       in durable writes, which complete in any order, or not yet stated
+//   checkpoint_ .. durable_   durable, and needed by replay
+//   durable_ .. issued_       in durable writes, which complete in any order
 //   after issued_             in memory; all are sealed except possibly the last
 //
-// A damaged record looks like a torn one, so a record counts as durable only once a durable header
-// states it. That write follows the record's, or a torn record could look like a damaged one.
+// A damaged record looks like a torn one. One durable write therefore stores each record twice,
+// half a ring apart, and the records that replay needs take at most half the ring. A record that is
+// too large for that is stored once, and counts as durable only when a durable header states it.
+// That write follows the record's, or a torn record could look like a damaged one. See
+// journal/one-flush.md.
 //
 // Ring space is reused only after the header that releases it is durable, and that header is
 // written only after the released records' updates have been written home and flushed.
@@ -33,11 +36,15 @@ constexpr uint64_t kMaxCommitsInFlight = 16;
 // A record is sealed at this size, so that a small commit is not held up by a large transfer.
 constexpr uint64_t kMaxSharedRecordBytes = 256 * kKibibyte;
 constexpr uint64_t kMaxUndurableBytes = 8 * kMebibyte;
+// The header states the last record after this time without another one, which would state it.
+// Damage to both of its copies is then reported.
+constexpr Duration kIdleHeaderDelay = std::chrono::milliseconds(100);
 
 Counter transaction_count("journal.transactions");
 Counter record_count("journal.records");
 Counter record_byte_count("journal.record_bytes");
 Counter durable_write_count("journal.durable_writes");
+Counter unmirrored_record_count("journal.unmirrored_records");
 Counter checkpoint_count("journal.checkpoints");
 Counter ring_full_count("journal.ring_full");
 Counter capacity_wait_count("journal.capacity_waits");
@@ -195,8 +202,6 @@ class RingJournal final : public Journal {
   uint64_t get_seal_bytes() const {
     return std::min(kMaxSharedRecordBytes, area_.get_ring_bytes() / 8);
   }
-  // A record of at most three quarters of the ring finds space, because a checkpoint is due
-  // whenever this much is in use.
   uint64_t get_checkpoint_bytes() const { return area_.get_ring_bytes() / 4; }
   Record& get_record(uint64_t sequence) { return records_[sequence - durable_.sequence - 1]; }
 
@@ -214,7 +219,7 @@ class RingJournal final : public Journal {
                get_page_header(*page.image).address == block.inode_address;
       }));
     }
-    CHECK(get_record_bytes(bytes) <= area_.get_ring_bytes() - get_checkpoint_bytes());
+    CHECK(get_record_bytes(bytes) <= area_.get_ring_bytes());
     return bytes;
   }
 
@@ -287,15 +292,21 @@ class RingJournal final : public Journal {
     }
     const uint64_t sequence = issued_.sequence + 1;
     Record& record = get_record(sequence);
-    const uint64_t end_position = issued_.position + get_record_bytes(record.body_bytes);
-    if (end_position - checkpoint_.position > area_.get_ring_bytes()) {
+    const uint64_t record_bytes = get_record_bytes(record.body_bytes);
+    const uint64_t end_position = issued_.position + record_bytes;
+    // Any record fits in an empty ring, where it overwrites no mirror that replay may need.
+    is_ring_full_ = end_position - checkpoint_.position > area_.get_mirror_distance() &&
+                    issued_.sequence > checkpoint_.sequence;
+    if (is_ring_full_) {
       ring_full_count.add();
+      checkpoint_waiters_.notify_all();
       return false;
     }
     if (has_open_record_ && sequence == get_appended_sequence()) {
       seal_record();
     }
-    record.encoded = share_bytes(encode_entries(sequence));
+    record.encoded = share_bytes(encode_entries(sequence, !area_.can_mirror(record_bytes)));
+    unmirrored_record_count.add(area_.can_mirror(record_bytes) ? 0 : 1);
     record_count.add();
     record_byte_count.add(record.encoded->size());
     issued_ = {sequence, end_position};
@@ -318,10 +329,10 @@ class RingJournal final : public Journal {
 
   void update_ring_pressure() {
     write_back_.set_ring_pressure(issued_.position - checkpoint_.position >
-                                  area_.get_ring_bytes() / 2);
+                                  area_.get_ring_bytes() * 3 / 8);
   }
 
-  Bytes encode_entries(uint64_t sequence) {
+  Bytes encode_entries(uint64_t sequence, bool has_parity) {
     const std::vector<RecordEntry>& entries = get_record(sequence).entries;
     RecordBody body;
     body.images.reserve(entries.size());
@@ -332,15 +343,21 @@ class RingJournal final : public Journal {
         body.images.emplace_back(*update.content);
       }
     }
-    return encode_record(id_, sequence, durable_.sequence, body);
+    return encode_record(id_, sequence, durable_.sequence, body, has_parity);
+  }
+
+  Task<Status> write_part(ByteSpan record, JournalArea::RingPart part) {
+    const ByteSpan bytes = record.subspan(part.offset, part.length);
+    if (!area_.can_mirror(record.size()) || is_bug_planted(PlantedBug::kOmitRecordMirror) ||
+        is_bug_planted(PlantedBug::kAcknowledgeBeforeFlush)) {
+      return device_.write(part.address, bytes, get_commit_durability());
+    }
+    return device_.write_mirrored(part.address, part.mirror_address, bytes, Instant::min());
   }
 
   Task<> run_write(uint64_t sequence, SharedBytes buffer, JournalArea::RingPart part) {
     const Instant start_time = get_time();
-    const auto [address, offset, length] = part;
-    const ByteSpan bytes = ByteSpan(*buffer).subspan(offset, length);
-    const Durability durability = get_commit_durability();
-    if (const Status status = co_await device_.write(address, bytes, durability); !status) {
+    if (const Status status = co_await write_part(*buffer, part); !status) {
       spdlog::debug("write of journal record {} failed: {}", sequence, status.error().to_string());
       co_return;
     }
@@ -349,23 +366,39 @@ class RingJournal final : public Journal {
     while (written_sequence_ < issued_.sequence &&
            get_record(written_sequence_ + 1).pending_write_count == 0) {
       ++written_sequence_;
+    }
+    retire_records();
+    if (written_sequence_ > durable_.sequence) {
       header_waiters_.notify_all();
+    }
+  }
+
+  void retire_records() {
+    while (durable_.sequence < written_sequence_ &&
+           (durable_.sequence < stated_sequence_ ||
+            area_.can_mirror(records_.front().encoded->size()))) {
+      retire_record();
+    }
+    if (issued_.sequence < get_appended_sequence()) {
+      commit_waiters_.notify_all();
     }
   }
 
   // The only writer of the header, so header writes are never concurrent.
   Task<> run_header_writes() {
     while (true) {
-      if (!next_checkpoint_ && written_sequence_ == durable_.sequence) {
-        co_await header_waiters_.wait();
-      } else if (const Status status = co_await write_header(); !status) {
+      const bool is_awaited = next_checkpoint_ || written_sequence_ > durable_.sequence;
+      if (!is_awaited && get_time() < idle_header_time_) {
+        co_await header_waiters_.wait_until(idle_header_time_);
+      } else if (const Status status = co_await write_header(is_awaited); !status) {
         spdlog::debug("write of the journal header failed: {}", status.error().to_string());
         co_return;
       }
     }
   }
 
-  Task<Status> write_header() {
+  Task<Status> write_header(bool is_awaited) {
+    idle_header_time_ = Instant::max();
     const bool is_checkpoint = next_checkpoint_.has_value();
     const Boundary start = next_checkpoint_.value_or(checkpoint_);
     const JournalHeader header{.journal_id = id_,
@@ -373,21 +406,21 @@ class RingJournal final : public Journal {
                                .start_sequence = start.sequence + 1,
                                .start_position = start.position,
                                .durable_sequence = written_sequence_,
-                               .has_unmounted = is_close_requested_ ? 1U : 0U};
-    const Durability durability = is_checkpoint ? Durability::kDurable : get_commit_durability();
-    CO_TRY(co_await area_.write_header(header, durability));
-    while (durable_.sequence < header.durable_sequence) {
-      retire_record();
+                               .has_unmounted = is_close_requested_ ? 1U : 0U,
+                               .has_mirrors = 1};
+    CO_TRY(co_await area_.write_header(header,
+                                       is_awaited ? Durability::kDurable : Durability::kVolatile));
+    if (is_awaited) {
+      stated_sequence_ = header.durable_sequence;
     }
     if (is_checkpoint) {
       checkpoint_ = start;
       next_checkpoint_.reset();
+      is_ring_full_ = false;
       update_ring_pressure();
       checkpoint_waiters_.notify_all();
     }
-    if (issued_.sequence < get_appended_sequence()) {
-      commit_waiters_.notify_all();
-    }
+    retire_records();
     co_return Status();
   }
 
@@ -404,6 +437,10 @@ class RingJournal final : public Journal {
     if (options_.on_record_durable) {
       options_.on_record_durable(copy_tail());
     }
+    if (durable_.sequence > stated_sequence_ &&
+        std::exchange(idle_header_time_, get_time() + kIdleHeaderDelay) == Instant::max()) {
+      header_waiters_.notify_all();
+    }
     if (checkpoint_deadline_ == Instant::max()) {
       checkpoint_deadline_ = get_time() + options_.checkpoint_interval;
       checkpoint_waiters_.notify_all();
@@ -413,7 +450,7 @@ class RingJournal final : public Journal {
   }
 
   bool is_checkpoint_due_to_size() const {
-    return durable_.position - checkpoint_.position >= get_checkpoint_bytes();
+    return durable_.position - checkpoint_.position >= (is_ring_full_ ? 1 : get_checkpoint_bytes());
   }
 
   Task<> run_checkpoints() {
@@ -462,6 +499,8 @@ class RingJournal final : public Journal {
   Boundary durable_;
   Boundary issued_;
   uint64_t written_sequence_ = 0;       // The writes of all records up to this one have completed.
+  uint64_t stated_sequence_ = 0;        // The durable_sequence of the last durable header.
+  bool is_ring_full_ = false;           // The next record waits for a checkpoint.
   uint64_t last_durable_position_ = 0;  // The start of the last durable record.
   // The last record that is to be durable as soon as possible.
   uint64_t durability_target_ = 0;
@@ -474,6 +513,7 @@ class RingJournal final : public Journal {
 
   Instant checkpoint_deadline_ = Instant::max();
   std::optional<Boundary> next_checkpoint_;  // Flushed at home, and not yet in a durable header.
+  Instant idle_header_time_ = Instant::max();
   WaitQueue header_waiters_;
   WaitQueue checkpoint_waiters_;
   bool is_close_requested_ = false;
@@ -503,7 +543,8 @@ Task<Result<std::unique_ptr<Journal>>> Journal::open(BlockDevice& device,
   const JournalOutcome previous = CO_TRY(co_await read_outcome(device, superblock, slot));
   const JournalArea area(device, superblock, slot);
   const JournalHeader header{.journal_id = generate_journal_id(previous.journal_id),
-                             .state = JournalState::kOpen};
+                             .state = JournalState::kOpen,
+                             .has_mirrors = 1};
   // A failure must not keep the node from reading.
   const bool has_backing = co_await allocate_backing_for_slot(device, area);
   // Whatever the ring holds must not pass for a later journal; see stale_header.h. A marker without

@@ -18,9 +18,11 @@ JournalArea::RingParts JournalArea::split_transfer(uint64_t position, uint64_t l
                                                    uint64_t max_part_bytes) const {
   RingParts parts;
   for (uint64_t offset = 0; offset < length; offset += parts.back().length) {
-    const uint64_t bytes_to_wrap = get_ring_bytes() - (position + offset) % get_ring_bytes();
+    const uint64_t bytes_to_wrap =
+        get_mirror_distance() - (position + offset) % get_mirror_distance();
     parts.push_back({get_ring_address(position + offset), offset,
-                     std::min({length - offset, bytes_to_wrap, max_part_bytes})});
+                     std::min({length - offset, bytes_to_wrap, max_part_bytes}),
+                     get_ring_address(position + offset + get_mirror_distance())});
   }
   return parts;
 }

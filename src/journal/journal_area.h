@@ -9,7 +9,7 @@
 namespace tandemfs {
 
 // The header and the ring of one slot on the device. A ring position is taken modulo the ring's
-// size, and a transfer that crosses the ring's end becomes two concurrent requests.
+// size. A transfer is split into concurrent requests where it, or its mirror, wraps.
 class JournalArea {
  public:
   // One request: `length` bytes at `offset` of the caller's buffer.
@@ -17,6 +17,7 @@ class JournalArea {
     uint64_t address = 0;
     uint64_t offset = 0;
     uint64_t length = 0;
+    uint64_t mirror_address = 0;
   };
   using RingParts = boost::container::small_vector<RingPart, 2>;
 
@@ -29,6 +30,11 @@ class JournalArea {
   uint64_t get_ring_address(uint64_t position) const {
     return superblock_.get_journal_ring_offset(slot_) + position % get_ring_bytes();
   }
+
+  // From a record to its second copy, and from that to the record.
+  uint64_t get_mirror_distance() const { return get_ring_bytes() / 2; }
+  // Leaves an eighth of the ring, at least two blocks, between the copies of a record.
+  bool can_mirror(uint64_t record_bytes) const { return record_bytes <= get_ring_bytes() * 3 / 8; }
 
   RingParts split_transfer(uint64_t position, uint64_t length,
                            uint64_t max_part_bytes = BlockDevice::kMaxTransferBytes) const;

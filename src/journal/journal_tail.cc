@@ -11,6 +11,14 @@ bool is_later_journal_id(uint64_t id, uint64_t other_id) {
   return id != 0 && static_cast<int64_t>(id - other_id) > 0;
 }
 
+Task<Result<bool>> has_last_record_at(const JournalArea& area, const JournalTail& tail,
+                                      uint64_t position) {
+  Bytes sector(kSectorBytes);
+  CO_TRY(co_await area.read_ring(position, sector));
+  const auto record = decode_record_header(sector, tail.journal_id);
+  co_return record && record->sequence == tail.durable_sequence;
+}
+
 Task<Result<bool>> has_durable_records(const JournalArea& area, const JournalHeader& header,
                                        const JournalTail& tail) {
   if (header.journal_id != tail.journal_id) {
@@ -19,10 +27,14 @@ Task<Result<bool>> has_durable_records(const JournalArea& area, const JournalHea
   if (header.start_sequence > tail.durable_sequence || header.state == JournalState::kClosed) {
     co_return header.start_sequence > tail.durable_sequence;
   }
-  Bytes sector(kSectorBytes);
-  CO_TRY(co_await area.read_ring(tail.last_durable_position, sector));
-  const auto record = decode_record_header(sector, tail.journal_id);
-  co_return record && record->sequence == tail.durable_sequence;
+  const Result<bool> has_first_copy =
+      co_await has_last_record_at(area, tail, tail.last_durable_position);
+  if (has_first_copy.value_or(false)) {
+    co_return true;
+  }
+  const bool has_mirror = CO_TRY(co_await has_last_record_at(
+      area, tail, tail.last_durable_position + area.get_mirror_distance()));
+  co_return has_mirror ? Result<bool>(true) : has_first_copy;
 }
 
 }  // namespace
@@ -42,8 +54,8 @@ Task<Status> verify_journal_tail(const JournalArea& area, const JournalTail& tai
   if (!is_complete) {
     co_return make_error(
         EUCLEAN, fmt::format("the volume has lost acknowledged writes: the journal of node {} was "
-                             "durable up to record {}; serve the current image, or stop all nodes "
-                             "to accept this one",
+                             "durable up to record {}; serve the current image, or stop the block "
+                             "server and run `tandemfs restore IMAGE` to accept this one",
                              area.get_slot(), tail.durable_sequence));
   }
   co_return {};

@@ -2,10 +2,11 @@
 //
 //   1. Flush, and summarize the records of every open journal.
 //   2. Compare the summaries with the disk, and select what to write (replay_plan.h).
-//   3. Read the selected records again, write their data and then their pages, and flush.
+//   3. State the records in the headers, read the selected ones again, write their data and then
+//      their pages, and flush.
 //   4. Close the journals.
 //
-// An interruption before step 4 leaves every journal unchanged. One during step 4 leaves some open,
+// An interruption before step 4 leaves every record unchanged. One during step 4 leaves some open,
 // but the disk then durably holds the final image of every page: a repetition selects no page, and
 // rewrites data only with the same bytes, because a file's live data is all in one journal.
 
@@ -151,6 +152,13 @@ Task<Status> apply_journal(BlockDevice& device, const OpenJournal& journal,
   const auto selected_end = selection.lower_bound({slot + 1, 0});
   if (selected == selected_end) {
     co_return Status();
+  }
+  // A crash may have left only one copy of a last record. Once a part of it is at home, damage to
+  // that copy must not pass for the end of the journal.
+  JournalHeader header = journal.header;
+  header.durable_sequence = journal.get_end_sequence() - 1;
+  if (header.durable_sequence > journal.header.durable_sequence) {
+    CO_TRY(co_await journal.area.write_header(header));
   }
   SelectedWrites writes;
   RecordReader reader(journal.area, journal.get_cursor(selected->first.sequence));

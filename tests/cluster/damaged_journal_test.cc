@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "cli/image.h"
 #include "cluster/local_cluster.h"
 
 namespace tandemfs {
@@ -17,9 +18,12 @@ class DamagedJournalTest : public ClusterTest {
                                "1", "--size", "32M", "--durability-mode", "intent_log"}));
   }
 
-  void deliver_and_crash() {
+  void deliver_and_crash(bool has_later_record = false) {
     write_file(get_mount(0) / "temporary", "body");
     ASSERT_EQ(try_rename(get_mount(0) / "temporary", get_mount(0) / name), 0);
+    if (has_later_record) {
+      write_file(get_mount(0) / "later", "body");
+    }
     kill_processes({"node-0", "lock-0"});
     signal_process("block", SIGTERM);
     wait_for_process_exit("block");
@@ -28,12 +32,28 @@ class DamagedJournalTest : public ClusterTest {
   const std::string name = "delivered message";
 };
 
-TEST_F(DamagedJournalTest, DamageToTheLastRecordIsReported) {
+TEST_F(DamagedJournalTest, DamageToOneCopyOfTheLastRecordIsCorrected) {
   deliver_and_crash();
   const FileDescriptor image = open_file(get_image_path(), O_RDWR);
   const size_t offset = read_contents(image).find(name);
   ASSERT_NE(offset, std::string::npos);
+  write_range(image, round_down(offset, kBlockBytes), std::string(kBlockBytes, 0));
+  EXPECT_EQ(run_fsck().exit_code, 0);
+  restart_processes();
+  EXPECT_EQ(read_file(get_mount(0) / name), "body");
+}
+
+TEST_F(DamagedJournalTest, DamageToBothCopiesOfARecordIsReported) {
+  deliver_and_crash(/*has_later_record=*/true);
+  const FileDescriptor image = open_file(get_image_path(), O_RDWR);
+  const std::string contents = read_contents(image);
+  const size_t offset = contents.find(name);
+  ASSERT_NE(offset, std::string::npos);
   write_range(image, offset, std::string(name.size(), 0));
+  const uint64_t mirror_distance =
+      read_image_superblock(get_image_path()).value().journal_bytes / 2;
+  ASSERT_EQ(contents.substr(offset + mirror_distance, name.size()), name);
+  write_range(image, offset + mirror_distance, std::string(name.size(), 0));
   const ProcessResult check = run_fsck();
   if (check.exit_code == 0) {  // Correct only if a checkpoint has followed the rename.
     restart_processes();

@@ -38,10 +38,14 @@ void write_journal(SampleVolume& volume, FuzzInput& input) {
                          sizeof(BlockDescriptor));
   const RecordBody body{{first_image, second_image},
                         {{*ByteReader(descriptor).read_struct<BlockDescriptor>(), content}}};
-  volume.disk.write_immediately(superblock.get_journal_ring_offset(kJournalSlot),
-                                input.mutate_bytes(encode_record(kJournalId, 1, 0, body)));
+  const Bytes record = encode_record(kJournalId, 1, 0, body, /*has_parity=*/input.ConsumeBool());
+  for (const uint64_t position : {uint64_t{0}, superblock.journal_bytes / 2}) {
+    volume.disk.write_immediately(superblock.get_journal_ring_offset(kJournalSlot) + position,
+                                  input.mutate_bytes(record));
+  }
   const Bytes header = input.mutate_bytes(
-      concatenate_structs(JournalHeader{.journal_id = kJournalId, .state = JournalState::kOpen}),
+      concatenate_structs(
+          JournalHeader{.journal_id = kJournalId, .state = JournalState::kOpen, .has_mirrors = 1}),
       sizeof(JournalHeader));
   volume.disk.write_immediately(
       superblock.get_journal_header_address(kJournalSlot),

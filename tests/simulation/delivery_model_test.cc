@@ -31,7 +31,7 @@ TEST_F(DeliveryModelTest, NewDirectoriesBecomeParallelWithinASecond) {
 TEST_F(DeliveryModelTest, LockWaitsCostLessThanSevenPercentOfTheRate) {
   DeliveryModel model({.node_count = 8, .round_trip_us = 2000});
   model.run_deliveries(5s);
-  EXPECT_GT(model.run_deliveries(2s).size(), 2 * 372);
+  EXPECT_GT(model.run_deliveries(2s).size(), 2 * 531);
   model.stop_and_verify();
 }
 
@@ -72,7 +72,7 @@ TEST_F(DeliveryModelTest, IdleDirectoriesResumeWithoutATurnOfEachNode) {
   DeliveryModel model({.node_count = 32, .round_trip_us = 2000});
   model.run_deliveries(1s);
   model.suspend_deliveries(5s);
-  expect_start_without_stall(model, /*max_latency=*/250ms, /*min_delivery_count=*/706);
+  expect_start_without_stall(model, /*max_latency=*/250ms, /*min_delivery_count=*/1009);
 }
 
 // All nodes list tmp/ when it has been quiet for long enough to merge.
@@ -80,7 +80,7 @@ TEST_F(DeliveryModelTest, WritersThatReturnDuringMergesWaitForOneMergingNode) {
   DeliveryModel model({.node_count = 32, .round_trip_us = 2000});
   model.run_deliveries(1500ms);
   model.suspend_deliveries(17s, /*listing_delay=*/12s);
-  expect_start_without_stall(model, /*max_latency=*/350ms, /*min_delivery_count=*/706);
+  expect_start_without_stall(model, /*max_latency=*/350ms, /*min_delivery_count=*/1009);
 }
 
 TEST_F(DeliveryModelTest, RootThatFillsInItsFirstTurnsBecomesParallelToo) {

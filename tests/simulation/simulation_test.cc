@@ -50,6 +50,7 @@ constexpr std::array kRarePathCounters = {
     "replay.discarded_records",
     "replay.images_in_converted_blocks",
     "replay.invalid_pages_replaced",
+    "replay.mirror_reads",
     "simulation.crash_images_with_journals",
     "simulation.enospc_errors",
     "simulation.replayer_faults",

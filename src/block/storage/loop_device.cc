@@ -94,6 +94,13 @@ Task<Status> LoopDevice::write_durably_by(uint64_t offset, ByteSpan data, Instan
   co_return co_await wait_for_commit(commit_number);
 }
 
+// The commit is requested only after both writes, so that it cannot start between them.
+Task<Status> LoopDevice::write_mirrored(uint64_t offset, uint64_t mirror_offset, ByteSpan data,
+                                        Instant due_time) {
+  CO_TRY(co_await write_buffered(mirror_offset, data));
+  co_return co_await write_durably_by(offset, data, due_time);
+}
+
 Task<Status> LoopDevice::write_buffered(uint64_t offset, ByteSpan data) {
   size_t done = 0;
   if (served_ticket_count_ == issued_ticket_count_) {

@@ -20,6 +20,8 @@ class LoopDevice final : public BlockDevice {
   Task<Result<Bytes>> read(uint64_t offset, uint64_t length) override;
   Task<Status> write(uint64_t offset, ByteSpan data, Durability durability) override;
   Task<Status> write_durably_by(uint64_t offset, ByteSpan data, Instant due_time) override;
+  Task<Status> write_mirrored(uint64_t offset, uint64_t mirror_offset, ByteSpan data,
+                              Instant due_time) override;
   Task<Status> flush() override;
   Task<Status> discard(uint64_t offset, uint64_t length) override;
   Task<Status> allocate_range(uint64_t offset, uint64_t length) override;

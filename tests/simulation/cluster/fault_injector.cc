@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/counter.h"
+#include "unit/journal/journal_damage.h"
 
 namespace tandemfs {
 namespace {
@@ -130,6 +131,7 @@ void FaultInjector::kill_host(HostId host, KillMode mode) {
                mode == KillMode::kHost ? " with its host" : "", to_seconds(duration));
   record_impairment(host, duration);
   cluster_.kill_process(host, mode);
+  has_killed_block_server_ |= host == kBlockServerHost;
   schedule(duration, [this, host] { cluster_.start_process(host); });
 }
 
@@ -222,10 +224,16 @@ void FaultInjector::restart_after_exit(HostId host) {
 }
 
 void FaultInjector::lose_array_power() {
+  // An earlier kill may have left only one copy of a record, whose damage would need a repair.
+  const bool damages_journals = !has_killed_block_server_;
   kill_host(kBlockServerHost, KillMode::kHost);
   spdlog::info("fault: the disk loses power");
   cluster_.get_disk().lose_power(random_.draw_chance(0.25) ? PowerLossMode::kDropAll
                                                            : PowerLossMode::kRandom);
+  const Superblock& superblock = cluster_.get_superblock();
+  for (uint32_t slot = 0; damages_journals && slot < superblock.slot_count; ++slot) {
+    damage_one_record_copy(cluster_.get_disk(), superblock, slot, random_);
+  }
 }
 
 void FaultInjector::shift_wall_clock(HostId host) {

@@ -81,6 +81,7 @@ class FaultInjector {
   Random& random_;
   const bool uses_variants_;
   uint64_t heal_count_ = 0;
+  bool has_killed_block_server_ = false;
   // Injected when the next journal replay has begun.
   std::vector<FaultType> replayer_faults_;
   uint64_t returned_change_count_ = 0;

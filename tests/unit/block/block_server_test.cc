@@ -217,6 +217,32 @@ TEST_F(BlockServerTest, TrailingZeroSectorsAreWrittenButNotSent) {
   }
 }
 
+TEST_F(BlockServerTest, MirroredWriteIsOneRequestAndBothCopiesSurvivePowerLoss) {
+  const auto client = connect_writer(0);
+  Bytes page(kSectorBytes, 2);
+  page.resize(kBlockBytes);
+  disk.write_immediately(0, Bytes(2 * kBlockBytes, 1));
+  const uint64_t request_count = get_counter("block.client.requests");
+  ASSERT_TRUE(run(client->write_mirrored(kBlockBytes, 0, page, Instant::min())));
+  EXPECT_EQ(get_counter("block.client.requests"), request_count + 1);
+  disk.lose_power(PowerLossMode::kDropAll);
+  EXPECT_EQ(disk.read_immediately(0, kBlockBytes), page);
+  EXPECT_EQ(disk.read_immediately(kBlockBytes, kBlockBytes), page);
+}
+
+TEST_F(BlockServerTest, InvalidOrFencedMirroredWriteChangesNothing) {
+  const Bytes page(kBlockBytes, 2);
+  const uint64_t write_count = disk.get_statistics().write_count;
+  for (const uint64_t mirror_offset :
+       {uint64_t{0}, kSectorBytes, kBlockBytes + 1, disk.get_size(), UINT64_MAX - 511}) {
+    EXPECT_FALSE(run(connect_writer(0)->write_mirrored(0, mirror_offset, page, Instant::min())));
+  }
+  const auto fenced_client = connect_writer(0);
+  const auto successor = connect_writer(0);
+  EXPECT_FALSE(run(fenced_client->write_mirrored(0, kBlockBytes, page, Instant::min())));
+  EXPECT_EQ(disk.get_statistics().write_count, write_count);
+}
+
 TEST_F(BlockServerTest, PaddedWriteWithAnExcessivePayloadClosesItsConnection) {
   const auto stream = connect_for_requests();
   stream->send(get_struct_bytes(

@@ -22,7 +22,7 @@ class ProtocolFixture : public testing::Test {
     }
     server_process = &simulator.create_process(endpoint.host);
     server_process->shift_wall_clock(wall_clock_shift);
-    server_process->spawn(serve(settings));
+    server_process->spawn(serve(std::move(settings)));
     simulator.run_for(std::chrono::milliseconds(1));
   }
 
@@ -63,7 +63,7 @@ class ProtocolFixture : public testing::Test {
 
  private:
   Task<> serve(BlockServerSettings settings) {
-    const auto server = require_value(BlockServer::create(disk, fence_store, settings));
+    const auto server = require_value(BlockServer::create(disk, fence_store, std::move(settings)));
     const auto listener = require_value(server_process->listen(endpoint));
     co_await server->serve_listener(*listener);
   }

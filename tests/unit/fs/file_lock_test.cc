@@ -671,6 +671,8 @@ class RandomFileLockTest : public FileLockTest, public testing::WithParamInterfa
       simulator.run_for(random.draw_duration(50ms, 200ms));
       inject_fault(step);
     }
+    // A deadlock is rare, so whether the steps include one depends on their timing.
+    EXPECT_TRUE(simulator.run_until([this] { return outcome_counts.contains(EDEADLK); }));
     is_stopping = true;
     ASSERT_TRUE(simulator.run_until([this] { return stopped_count == 2 * owners.size(); }));
     for (const Descriptor descriptor : descriptors) {

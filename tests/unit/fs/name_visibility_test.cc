@@ -41,8 +41,8 @@ TEST_F(NameVisibilityTest, OtherNamesOfThePagesDoNotWait) {
   EXPECT_FALSE(is_renamed);
   const Duration start_time = simulator.get_elapsed_time();
   EXPECT_TRUE(create(0, source, "created"));
-  // Its record, the rename's header and its own take 2.9 flushes. A wait for the rename takes 3.9.
-  EXPECT_LT(simulator.get_elapsed_time() - start_time, kFlushLatency * 7 / 2);
+  // Its record takes one flush. A wait for the rename takes 1.9.
+  EXPECT_LT(simulator.get_elapsed_time() - start_time, kFlushLatency * 3 / 2);
 }
 
 TEST_F(NameVisibilityTest, LookupOfTheSourceWaits) {

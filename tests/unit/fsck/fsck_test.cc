@@ -97,8 +97,10 @@ TEST_F(FsckTest, DetectsJournalDamage) {
     const auto journal = open_journal(0);
     commit(*journal, {make_inode(file, 3, 0)});
     commit(*journal, {make_inode(file, 4, 0)});
-    flip_bit(superblock.get_journal_ring_offset(0));
-    flip_bit(superblock.get_journal_ring_offset(0) + 1);
+    for (const uint64_t position : {uint64_t{0}, superblock.journal_bytes / 2}) {
+      flip_bit(superblock.get_journal_ring_offset(0) + position);
+      flip_bit(superblock.get_journal_ring_offset(0) + position + 1);
+    }
   });
 }
 

@@ -1,10 +1,12 @@
 // Three nodes update shared files and pages through their journals and hand them over without a
-// flush, while nodes crash, power fails and replay is itself interrupted. A model holds the exact
-// content that each recovery must leave, given the last sequence that replay reports.
+// flush, while nodes crash, power fails, one location of each journal is damaged and replay is
+// itself interrupted. A model holds the exact content that each recovery must leave, given the last
+// sequence that replay reports.
 
 #include <gtest/gtest.h>
 
 #include "base/planted_bug.h"
+#include "unit/journal/journal_damage.h"
 #include "unit/journal/test_volume.h"
 
 namespace tandemfs {
@@ -247,8 +249,15 @@ class CrashScenario : TestVolume {
     }
   }
 
+  void damage_journal(uint32_t slot) {
+    if (random_.draw_chance(0.5)) {
+      damage_one_record_copy(disk, superblock, slot, random_);
+    }
+  }
+
   void crash_node(uint32_t slot) {
     kill_node(slot);
+    damage_journal(slot);
     while (!try_replay(slot)) {
     }
     verify_recovery(slot);
@@ -259,6 +268,9 @@ class CrashScenario : TestVolume {
       kill_node(slot);
     }
     disk.lose_power();
+    for (uint32_t slot = 0; slot < kNodeCount; ++slot) {
+      damage_journal(slot);
+    }
     while (!try_replay(std::nullopt)) {
       if (random_.draw_chance(0.7)) {
         disk.lose_power();
@@ -289,7 +301,7 @@ TEST(CrashTest, RecoveryLeavesExactlyTheRecordsThatItReports) {
   }
   for (const char* name :
        {"journal.checkpoints", "replay.blocks_written", "replay.blocks_of_stale_epochs",
-        "replay.invalid_pages_replaced", "replay.discarded_records"}) {
+        "replay.invalid_pages_replaced", "replay.discarded_records", "replay.mirror_reads"}) {
     EXPECT_GT(get_counter(name), before.at(name)) << name;
   }
 }
@@ -298,7 +310,7 @@ TEST(CrashTest, RecoveryLeavesExactlyTheRecordsThatItReports) {
 TEST(CrashTest, DetectsPlantedBugs) {
   for (const PlantedBug bug :
        {PlantedBug::kAcknowledgeBeforeFlush, PlantedBug::kReplayIgnoresVersion,
-        PlantedBug::kTrimJournalBeforeFlush}) {
+        PlantedBug::kTrimJournalBeforeFlush, PlantedBug::kOmitRecordMirror}) {
     planted_bug = bug;
     uint64_t seed = 1;
     while (seed <= kSeedCount && CrashScenario(seed).run_faults().empty()) {

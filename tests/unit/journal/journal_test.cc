@@ -32,21 +32,32 @@ class JournalTest : public testing::Test, public TestVolume {
     co_await journal->wait_until_durable(journal->append({std::move(update)}, {}));
   }
 
+  void append_blocks(uint64_t version, uint64_t block_count) {
+    std::vector<DataUpdate> data;
+    data.reserve(block_count);
+    for (uint64_t index = 0; index < block_count; ++index) {
+      data.push_back(make_data(inode, 7, get_block_address(index), version));
+    }
+    journal->append({make_inode(inode, version, 7)}, std::move(data));
+  }
+
   GatedDevice device{disk};
   std::unique_ptr<Journal> journal;
   const uint64_t page = get_page_address(0);
   const uint64_t inode = get_inode_address(0);
   const uint64_t block = get_block_address(0);
+  const uint64_t ring = superblock.get_journal_ring_offset(0);
+  const uint64_t mirror = ring + superblock.journal_bytes / 2;
 };
 
-TEST_F(JournalTest, CommitIsDurableWritesOfRecordAndHeaderAndNoFlush) {
+TEST_F(JournalTest, CommitIsOneMirroredWriteAndNoFlush) {
   const uint64_t flush_count = disk.get_statistics().flush_count;
   commit(*journal, {make_inode(inode, 2, 7), make_page(page, 2)}, {make_data(inode, 7, block, 1)});
   const auto writes = device.take_writes();
   ASSERT_EQ(writes.size(), 2);
-  EXPECT_TRUE(is_durable_write(writes[0]));
-  EXPECT_TRUE(is_header_write(writes[1]) && is_durable_write(writes[1]));
-  EXPECT_EQ(writes[0].offset, superblock.get_journal_ring_offset(0));
+  EXPECT_TRUE(std::ranges::all_of(writes, is_durable_write));
+  EXPECT_EQ(std::min(writes[0].offset, writes[1].offset), ring);
+  EXPECT_EQ(std::max(writes[0].offset, writes[1].offset), mirror);
   EXPECT_EQ(disk.get_statistics().flush_count, flush_count);
   EXPECT_EQ(journal->get_durable_sequence(), 1);
 }
@@ -60,7 +71,7 @@ TEST_F(JournalTest, ReadyCoroutinesShareARecordWithOneImageForEachPage) {
   const auto writes = device.take_writes();
   ASSERT_EQ(writes.size(), 2);
   EXPECT_LT(writes[0].length, kBlockBytes);
-  EXPECT_TRUE(is_header_write(writes[1]));
+  EXPECT_EQ(writes[1].length, writes[0].length);
 }
 
 TEST_F(JournalTest, RecordWithoutWaiterIsCommittedAfterCommitDelay) {
@@ -77,7 +88,7 @@ TEST_F(JournalTest, RecordsInFlightAreBoundedAndBecomeDurableInOrder) {
   for (uint64_t version = 2; version < 42; ++version) {
     EXPECT_FALSE(run_within(commit_page(make_inode(inode, version, 0)), 1ms));
   }
-  EXPECT_EQ(device.take_writes().size(), 16);
+  EXPECT_EQ(device.take_writes().size(), 2 * 16);
   EXPECT_EQ(journal->get_appended_sequence(), 17);
   EXPECT_EQ(journal->get_durable_sequence(), 0);
   device.unblock_writes();
@@ -92,9 +103,34 @@ TEST_F(JournalTest, NothingGoesHomeBeforeItsRecordIsDurable) {
   EXPECT_TRUE(std::ranges::none_of(device.take_writes(), is_home_write));
 }
 
-TEST_F(JournalTest, RecordIsNotAcknowledgedOrSentHomeBeforeTheHeaderStatesIt) {
-  device.block_writes(is_header_write);
+TEST_F(JournalTest, RecordIsNotAcknowledgedOrSentHomeBeforeItsMirrorIsDurable) {
+  device.block_writes([&](const Write& write) { return write.offset == mirror; });
   EXPECT_FALSE(run_within(commit_page(make_page(page, 2)), 10s));
+  EXPECT_TRUE(std::ranges::none_of(device.take_writes(), is_home_write));
+  device.unblock_writes();
+  EXPECT_TRUE(run_within(journal->wait_until_durable(1), 10ms));
+}
+
+TEST_F(JournalTest, CommitDoesNotWaitForAHeaderInFlight) {
+  device.block_writes(is_header_write);
+  commit(*journal, {make_page(page, 2)});
+  simulator.run_for(6s);
+  EXPECT_EQ(std::ranges::count_if(device.take_writes(), is_header_write), 1);
+  EXPECT_TRUE(run_within(commit_page(make_page(page, 3)), 10ms));
+}
+
+TEST_F(JournalTest, SteadyCommitsWriteNoHeader) {
+  for (uint64_t version = 2; version < 22; ++version) {
+    commit(*journal, {make_inode(inode, version, 0)});
+    simulator.run_for(50ms);
+  }
+  EXPECT_TRUE(std::ranges::none_of(device.take_writes(), is_header_write));
+}
+
+TEST_F(JournalTest, UnmirroredRecordIsNotAcknowledgedOrSentHomeBeforeTheHeaderStatesIt) {
+  device.block_writes(is_header_write);
+  append_blocks(/*version=*/2, /*block_count=*/15);
+  EXPECT_FALSE(run_within(journal->wait_until_durable(1), 10s));
   EXPECT_TRUE(std::ranges::none_of(device.take_writes(), is_home_write));
   device.unblock_writes();
   EXPECT_TRUE(run_within(journal->wait_until_durable(1), 10ms));
@@ -164,7 +200,9 @@ TEST_F(JournalTest, BackgroundWriteMergesAdjacentPagesAndDoesNotFlush) {
   }
   device.take_writes();
   simulator.run_for(300ms);
-  const auto writes = device.take_writes();
+  auto writes = device.take_writes();
+  EXPECT_TRUE(std::ranges::none_of(writes, is_durable_write));
+  std::erase_if(writes, is_header_write);
   ASSERT_EQ(writes.size(), 1);
   EXPECT_EQ(writes[0].offset, inode);
   EXPECT_EQ(writes[0].length, 10 * kSectorBytes);
@@ -184,19 +222,23 @@ TEST_F(JournalTest, FullRingHoldsRecordsUntilACheckpointCompletes) {
   device.block_writes(is_home_write);
   // Each transaction is almost half the ring.
   for (uint64_t version = 2; version < 12; ++version) {
-    std::vector<DataUpdate> data;
-    data.reserve(15);
-    for (uint64_t index = 0; index < 15; ++index) {
-      data.push_back(make_data(inode, 7, get_block_address(index), version));
-    }
-    journal->append({make_inode(inode, version, 7)}, std::move(data));
+    append_blocks(version, /*block_count=*/15);
   }
   EXPECT_FALSE(run_within(journal->wait_for_capacity(), 10s));
-  EXPECT_EQ(journal->get_durable_sequence(), 2);
+  EXPECT_EQ(journal->get_durable_sequence(), 1);
   device.unblock_writes();
   EXPECT_TRUE(run_within(journal->wait_for_capacity(), 1s));
   EXPECT_TRUE(run_within(journal->write_all_home(), 1s));
   EXPECT_TRUE(has_block(get_block_address(14), 11));
+}
+
+TEST_F(JournalTest, RecordThatWouldOverwriteAMirrorStartsACheckpointAndWaitsForIt) {
+  device.block_writes(is_home_write);
+  commit(*journal, {make_inode(inode, 2, 7)}, {make_data(inode, 7, block, 1)});
+  append_blocks(/*version=*/3, /*block_count=*/15);
+  EXPECT_FALSE(run_within(journal->wait_until_durable(2), 1s));
+  device.unblock_writes();
+  EXPECT_TRUE(run_within(journal->wait_until_durable(2), 50ms));
 }
 
 TEST_F(JournalTest, FailedRecordIsNeverAcknowledged) {

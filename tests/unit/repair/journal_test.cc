@@ -27,10 +27,13 @@ class JournalRepairTest : public RepairTest {
     }
   }
 
-  // One wrong byte would be corrected.
+  // Damages both copies of the record whose first is at `address`.
   void damage_record(uint64_t address) {
+    const JournalArea area(disk, superblock, 0);
     flip_bit(address + 100);
-    flip_bit(address + 101);
+    flip_bit(
+        area.get_ring_address(address - area.get_ring_address(0) + area.get_mirror_distance()) +
+        100);
   }
 
   // Starts the ring of slot 0 with a record that changes the mode of /link.
@@ -168,13 +171,26 @@ TEST_F(JournalRepairTest, ErasedSlotIsNotTakenForAnUnusedOne) {
 
 TEST_F(JournalRepairTest, UnreadableRecordIsNotTakenForTheEndOfTheJournal) {
   const uint64_t address = find_record(get_address("/empty/9"));
-  disk.set_failing_read_range(address, address + kMebibyte);
+  disk.set_failing_read_range(address, superblock.get_journal_header_address(1));
   const uint64_t write_count = disk.get_statistics().write_count;
   EXPECT_THAT(simulator.run(replay_journals(disk, std::nullopt)).error().message,
               HasSubstr("cannot read the block at"));
   EXPECT_EQ(get_error(simulator.run(repair_volume(disk, {}))), EIO);
   EXPECT_EQ(disk.get_statistics().write_count, write_count);
   disk.set_failing_read_range(0, 0);
+}
+
+TEST_F(JournalRepairTest, RepairUsesTheMirrorsOfErasedOrUnreadableRecords) {
+  const uint64_t address = find_record(get_address("/empty/0"));
+  disk.set_failing_read_range(address, address + 64 * kKibibyte);
+  const auto image = disk.create_crash_image();
+  EXPECT_FALSE(run_repair().is_repaired);
+  disk.set_failing_read_range(0, 0);
+  disk.write_immediately(0, image->read_immediately(0, kVolumeBytes));
+  disk.write_immediately(address, Bytes(64 * kKibibyte));
+  disk.write_immediately(superblock.get_journal_header_address(0), Bytes(kSectorBytes));
+  EXPECT_EQ(repair_and_read_tree(), tree);
+  EXPECT_THAT(changes, testing::Not(HasSubstr("lost")));
 }
 
 TEST_F(JournalRepairTest, FileWhoseDataWasInALostRecordIsListed) {
