@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "block/storage/log_layout.h"
 #include "cli/image.h"
 #include "known_bugs/disk_fault_fixture.h"
 
@@ -95,20 +96,23 @@ TEST_F(StorageDamageTest, RepairWithClosedStandardDescriptorsWritesNoMessageToTh
   EXPECT_EQ(read_file(get_image_path()).find("its writes are lost"), std::string::npos);
 }
 
-TEST_F(StorageDamageTest, DamageToTheLastGroupBeforeACrashIsReported) {
+TEST_F(StorageDamageTest, DamageToTheLastGroupBeforeACrashIsCorrectedOrReported) {
   start_cluster_with_log();
   const std::string name = "delivered message";
   write_file(get_mount(0) / "temporary", "body");
   ASSERT_EQ(try_rename(get_mount(0) / "temporary", get_mount(0) / name), 0);
   kill_processes(list_process_names());
   const FileDescriptor log = open_file(get_image_path().string() + ".log", O_RDWR);
-  const size_t offset = read_contents(log).find(name);
+  const size_t offset = read_contents(log).find(name, kSlotsEndOffset);
   ASSERT_NE(offset, std::string::npos);
   write_range(log, offset, std::string(name.size(), 0));
-  const int exit_code = run_fsck().exit_code;
-  write_range(log, offset, name);
-  // After a checkpoint, the group is no longer needed.
-  EXPECT_TRUE(exit_code != 0 || read_file(get_image_path()).find(name) != std::string::npos);
+  // The slots correct only the last two groups, and later commits may have followed the rename's.
+  if (const ProcessResult result = run_fsck(); result.exit_code != 0) {
+    EXPECT_THAT(result.error_output, HasSubstr("is corrupt at position"));
+    write_range(log, offset, name);
+  }
+  restart_processes();
+  EXPECT_EQ(read_file(get_mount(0) / name), "body");
 }
 
 TEST_F(StorageDamageTest, EarlierCopyOfTheImageNeedsARestore) {

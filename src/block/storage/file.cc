@@ -286,6 +286,10 @@ Status File::write_ranges(std::span<RangeWrite> writes) {
   return status;
 }
 
+Status File::write_ranges_durably(std::span<RangeWrite> writes) {
+  return run_sync([&] { return write_ranges(writes).and_then([this] { return sync_data(); }); });
+}
+
 Status File::sync() {
   return run_sync([this] { return sync_data(); });
 }

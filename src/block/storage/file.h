@@ -76,6 +76,8 @@ class File {
   Status write(uint64_t offset, ByteSpan data, Durability durability);
   // Attempts every one of these kVolatile writes, and sets is_written on those that succeed.
   Status write_ranges(std::span<RangeWrite> writes);
+  // Makes all of these writes durable with one flush. A crash may leave any of their sectors.
+  Status write_ranges_durably(std::span<RangeWrite> writes);
   // Returns false, and does nothing, if the file cannot deallocate.
   virtual Result<bool> discard(uint64_t offset, uint64_t length) = 0;
   // See BlockDevice::allocate_range.

@@ -26,7 +26,7 @@ Result<std::unique_ptr<LogWriter>> open_log(File& log, File& image, BlockCache& 
   spdlog::info("replayed {} bytes of {} in {} ms",
                head_position - reader->get_header().tail_position, log.get_path().string(),
                (std::chrono::steady_clock::now() - start_time) / std::chrono::milliseconds(1));
-  return LogWriter::resume(log, image, reader->get_header(), head_position, pads_first_lap);
+  return LogWriter::resume(log, image, *reader, head_position, pads_first_lap);
 }
 
 }  // namespace

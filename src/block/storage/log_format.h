@@ -1,8 +1,9 @@
 #pragma once
 
-// The intent log's file: one header block, then a ring of groups. A position counts the bytes
-// ever written to the ring. A group is a LogGroupHeader, records and the ByteParity of both, padded
-// to whole blocks; a record is a LogRecordHeader and its data. See docs/block-protocol.md.
+// The intent log's file: one header block, and a ring of groups (log_layout.h). A position counts
+// the bytes ever written to the ring. A group is a LogGroupHeader, records and the ByteParity of
+// both, padded to whole blocks; a record is a LogRecordHeader and its data. See
+// docs/block-protocol.md.
 
 #include <array>
 
@@ -14,7 +15,9 @@
 namespace tandemfs {
 
 inline constexpr std::array<char, 8> kLogMagic = {'t', 'a', 'n', 'd', 'e', 'm', 'l', 'g'};
-inline constexpr uint64_t kLogVersion = 3;
+inline constexpr uint64_t kLogVersion = 4;
+// Up to this version, the ring fills the file after the header, and there is no parity slot.
+inline constexpr uint64_t kLinearLogVersion = 3;
 // It identifies its image by file ids and the first sector's checksum, and later ones by the stamp.
 inline constexpr uint64_t kUnstampedLogVersion = 1;
 inline constexpr uint64_t kMaxLogGroupBytes = 2 * kMebibyte;
@@ -25,8 +28,8 @@ struct LogHeader {
   std::array<char, 8> magic = kLogMagic;
   uint64_t checksum = 0;  // Of the fields that follow, with seed 0.
   uint64_t version = kLogVersion;
-  uint64_t log_id = 0;  // Random; the seed of the groups' checksums.
-  uint64_t ring_bytes = 0;
+  uint64_t log_id = 0;         // Random; the seed of the groups' checksums.
+  uint64_t area_bytes = 0;     // The size of the file without the header's block.
   uint64_t tail_position = 0;  // The records before it are durable in the image.
   FileId log_file_id;          // Only in kUnstampedLogVersion.
   FileId image_file_id;        // Only in kUnstampedLogVersion.
@@ -36,8 +39,8 @@ struct LogHeader {
   std::array<uint64_t, 2> run_ids{};
 };
 
-// In the second sector of the header's block. It is durable after each group and before the group's
-// commit ends, so an invalid group before head_position is damaged, and not torn.
+// In the second sector of the header's block. An invalid group before head_position is damaged, and
+// not torn. It is written with the header, and in a log without parity also after each group.
 struct LogCommitRecord {
   uint64_t checksum = 0;  // Of head_position, seeded with the log id.
   uint64_t head_position = 0;
@@ -49,6 +52,21 @@ inline constexpr uint64_t kLogCommitRecordOffset = kSectorBytes;
 
 inline LogCommitRecord make_commit_record(uint64_t log_id, uint64_t head_position) {
   return {compute_checksum(get_struct_bytes(head_position), log_id), head_position};
+}
+
+// Starts a parity slot. The groups before `position` were durable when it was written.
+struct ParityDescriptor {
+  uint64_t checksum = 0;  // Of the other fields, seeded with the run id, so a restart voids it.
+  uint64_t position = 0;
+  uint64_t group_bytes = 0;  // With the padding.
+
+  bool operator==(const ParityDescriptor&) const = default;
+};
+
+inline ParityDescriptor make_parity_descriptor(uint64_t run_id, uint64_t position,
+                                               uint64_t group_bytes) {
+  const std::array fields = {position, group_bytes};
+  return {compute_checksum(get_struct_bytes(fields), run_id), position, group_bytes};
 }
 
 // Tells the image from an earlier or later copy of itself, onto which the log must not be replayed.
@@ -110,17 +128,6 @@ inline uint64_t compute_header_checksum(const LogHeader& header) {
 
 inline uint64_t compute_group_checksum(const LogHeader& header, ByteSpan group) {
   return compute_checksum(group.subspan(offsetof(LogGroupHeader, position)), header.log_id);
-}
-
-// Calls `transfer(file_offset, part)` for the one or two contiguous parts of a range of the ring.
-template <typename Span, typename Transfer>
-Status transfer_ring_range(const LogHeader& header, uint64_t position, Span buffer,
-                           const Transfer& transfer) {
-  const uint64_t ring_offset = position % header.ring_bytes;
-  const uint64_t first_bytes = std::min(buffer.size(), header.ring_bytes - ring_offset);
-  TRY(transfer(kBlockBytes + ring_offset, buffer.first(first_bytes)));
-  return first_bytes == buffer.size() ? Status()
-                                      : transfer(kBlockBytes, buffer.subspan(first_bytes));
 }
 
 }  // namespace tandemfs

@@ -12,21 +12,40 @@
 namespace tandemfs {
 namespace {
 
+bool is_valid_group(const LogHeader& log_header, uint64_t position, ByteSpan group) {
+  const auto header = *ByteReader(group).read_struct<LogGroupHeader>();
+  return header.position == position &&
+         header.checksum == compute_group_checksum(log_header, group);
+}
+
+// Returns no bytes unless `padded_group` is a valid group with its padding.
+ByteSpan remove_padding(const LogHeader& log_header, uint64_t position, ByteSpan padded_group) {
+  const uint64_t length = ByteReader(padded_group).read_struct<LogGroupHeader>()->length;
+  const bool is_valid = length >= sizeof(LogGroupHeader) && length <= padded_group.size() &&
+                        is_valid_group(log_header, position, padded_group.first(length));
+  return is_valid ? padded_group.first(length) : ByteSpan();
+}
+
 // Reads groups at rising positions, with the disk working ahead of the caller.
 class GroupReader {
  public:
   explicit GroupReader(const LogReader& log) : log_(log) {}
 
-  // Returns no bytes unless a group with at most one wrong bit starts at `position`. The next call
+  // Returns no bytes unless a valid or correctable group starts at `position`. The next call
   // invalidates them.
   Result<ByteSpan> read_group(uint64_t position) {
+    const auto& reconstructed_groups = log_.get_reconstructed_groups();
+    if (const auto entry = reconstructed_groups.find(position);
+        entry != reconstructed_groups.end()) {
+      return remove_padding(log_.get_header(), position, entry->second);
+    }
     chunks_.erase(chunks_.begin(), chunks_.lower_bound(round_down(position, kChunkBytes)));
     const auto header = *ByteReader(TRY(read_chunk_from(position))).read_struct<LogGroupHeader>();
     if (std::popcount(header.position ^ position) > 1) {
       return ByteSpan();
     }
     if (const ByteSpan group = TRY(read_with_parity(position, header.length)); !group.empty()) {
-      if (is_valid_group(position, group.first(header.length))) {
+      if (is_valid_group(log_.get_header(), position, group.first(header.length))) {
         return group.first(header.length);
       }
       corrected_bytes_.assign(group.begin(), group.end() - sizeof(ByteParity));
@@ -42,14 +61,8 @@ class GroupReader {
   static constexpr uint64_t kChunkBytes = kMaxLogGroupBytes;
   static constexpr uint64_t kReadAheadBytes = 4 * kChunkBytes;
 
-  bool is_valid_group(uint64_t position, ByteSpan group) const {
-    const auto header = *ByteReader(group).read_struct<LogGroupHeader>();
-    return header.position == position &&
-           header.checksum == compute_group_checksum(log_.get_header(), group);
-  }
-
   bool verify_correction(uint64_t position) const {
-    const bool is_valid = is_valid_group(position, corrected_bytes_);
+    const bool is_valid = is_valid_group(log_.get_header(), position, corrected_bytes_);
     if (is_valid) {
       spdlog::warn("corrected a byte in the intent log's group at position {}", position);
     }
@@ -126,8 +139,9 @@ Result<bool> belongs_to_image(const LogHeader& header, const File& log, File& im
   if (header.version != kUnstampedLogVersion) {
     const auto stamp = TRY(read_image_stamp(image));
     return stamp.log_id == header.log_id && stamp.tail_position >= header.tail_position &&
-           (header.version == kLogVersion ? std::ranges::count(header.run_ids, stamp.run_id) > 0
-                                          : stamp.run_id == 0);
+           (header.version >= kLinearLogVersion
+                ? std::ranges::count(header.run_ids, stamp.run_id) > 0
+                : stamp.run_id == 0);
   }
   // If both files are new, they were copied together. If only the image is, it was replaced.
   if (header.log_file_id == log.get_id() && header.image_file_id != image.get_id()) {
@@ -168,13 +182,13 @@ Result<std::optional<LogReader>> LogReader::open(File& log, File& image) {
         ENOTSUP, fmt::format("{} is not an intent log of version {} to {}", log.get_path().string(),
                              kUnstampedLogVersion, kLogVersion));
   }
-  if (header.tail_position % kBlockBytes != 0 || header.ring_bytes < kMaxLogGroupBytes ||
-      header.ring_bytes + kBlockBytes != log.get_size()) {
+  if (header.tail_position % kBlockBytes != 0 || header.area_bytes < kMinLogBytes - kBlockBytes ||
+      header.area_bytes + kBlockBytes != log.get_size()) {
     return make_error(EINVAL,
                       fmt::format("the intent log {} has {} bytes, but its header has a size of {} "
                                   "and tail_position {}; restore its size with truncate",
                                   log.get_path().string(), log.get_size(),
-                                  header.ring_bytes + kBlockBytes, header.tail_position));
+                                  header.area_bytes + kBlockBytes, header.tail_position));
   }
   if (!TRY(belongs_to_image(header, log, image))) {
     return make_mismatch_error(log, image);
@@ -187,7 +201,44 @@ Result<std::optional<LogReader>> LogReader::open(File& log, File& image) {
                                   log.get_path().string()));
   }
   header.image_bytes = image.get_size();  // It may have been extended since the log was created.
-  return LogReader(log, image, header);
+  LogReader reader(log, image, header);
+  TRY(reader.load_parity_slots(TRY(read_image_stamp(image))));
+  return reader;
+}
+
+Status LogReader::load_parity_slots(const ImageStamp& stamp) {
+  for (uint64_t index = 0; layout_.has_parity() && index < kParitySlotCount; ++index) {
+    const uint64_t offset = LogLayout::get_slot_offset(index);
+    const auto descriptor = TRY(read_sector_struct<ParityDescriptor>(*log_, offset));
+    const auto [checksum, position, group_bytes] = descriptor;
+    if (descriptor == make_parity_descriptor(stamp.run_id, position, group_bytes) &&
+        (position | group_bytes) % kBlockBytes == 0 && group_bytes != 0 &&
+        group_bytes <= kMaxLogGroupBytes) {
+      latest_slot_position_ = std::max(latest_slot_position_, position);
+      TRY(reconstruct_group(descriptor, offset + kBlockBytes));
+    }
+  }
+  return {};
+}
+
+// The damaged lane is not known, so this tries each one. The group's checksum verifies the result.
+Status LogReader::reconstruct_group(const ParityDescriptor& descriptor, uint64_t parity_offset) {
+  Bytes stored_group(descriptor.group_bytes);
+  TRY(read_ring(descriptor.position, stored_group));
+  if (!remove_padding(header_, descriptor.position, stored_group).empty()) {
+    return {};
+  }
+  Bytes parity(get_lane_parity_bytes(descriptor.group_bytes));
+  TRY(log_->read(parity_offset, parity));
+  for (uint64_t lane_index = 0; lane_index < kLogLaneCount; ++lane_index) {
+    Bytes group = stored_group;
+    reconstruct_lane(group, descriptor.position, lane_index, parity);
+    if (!remove_padding(header_, descriptor.position, group).empty()) {
+      reconstructed_groups_[descriptor.position] = std::move(group);
+      break;
+    }
+  }
+  return {};
 }
 
 Result<std::optional<LogReader>> LogReader::open_damaged(File& log, File& image) {
@@ -197,11 +248,28 @@ Result<std::optional<LogReader>> LogReader::open_damaged(File& log, File& image)
   }
   const auto stored = TRY(read_sector_struct<LogHeader>(log, 0));
   const bool has_header = has_valid_checksum(stored);
-  LogReader reader(log, image,
-                   {.log_id = has_header ? stored.log_id : stamp.log_id,
-                    .ring_bytes = round_down(log.get_size(), kBlockBytes) - kBlockBytes,
-                    .image_bytes = image.get_size()});
-  const std::map<uint64_t, uint64_t> groups = TRY(reader.find_valid_groups());
+  const auto make_reader = [&](uint64_t version) {
+    return LogReader(log, image,
+                     {.version = version,
+                      .log_id = has_header ? stored.log_id : stamp.log_id,
+                      .area_bytes = round_down(log.get_size(), kBlockBytes) - kBlockBytes,
+                      .image_bytes = image.get_size()});
+  };
+  // Without a header, the layout is the one in which more groups are valid.
+  LogReader reader = make_reader(kLinearLogVersion);
+  std::map<uint64_t, uint64_t> groups;
+  if (!has_header || stored.version <= kLinearLogVersion) {
+    groups = TRY(reader.find_valid_groups());
+  }
+  if ((!has_header || stored.version > kLinearLogVersion) && log.get_size() >= kMinLogBytes) {
+    LogReader striped_reader = make_reader(kLogVersion);
+    TRY(striped_reader.load_parity_slots(stamp));
+    if (auto striped_groups = TRY(striped_reader.find_valid_groups());
+        striped_groups.size() >= groups.size()) {
+      reader = std::move(striped_reader);
+      groups = std::move(striped_groups);
+    }
+  }
   const uint64_t min_position = has_header ? stored.tail_position : 0;
   uint64_t position = std::max(stamp.tail_position, min_position);
   auto group = groups.lower_bound(position);
@@ -222,13 +290,16 @@ Result<std::optional<LogReader>> LogReader::open_damaged(File& log, File& image)
 
 Result<std::map<uint64_t, uint64_t>> LogReader::find_valid_groups() const {
   std::set<uint64_t> positions;
+  for (const auto& [position, group] : reconstructed_groups_) {
+    positions.insert(position);
+  }
   const AlignedBuffer buffer(kMaxLogGroupBytes);
-  for (uint64_t start = 0; start < header_.ring_bytes; start += kMaxLogGroupBytes) {
+  for (uint64_t start = 0; start < layout_.get_ring_bytes(); start += kMaxLogGroupBytes) {
     TRY(read_ring(start, buffer.get_bytes()));
     for (uint64_t offset = 0; offset < kMaxLogGroupBytes; offset += kBlockBytes) {
       const auto header =
           *ByteReader(buffer.get_bytes().subspan(offset)).read_struct<LogGroupHeader>();
-      if (header.position % header_.ring_bytes == start + offset) {
+      if (header.position % layout_.get_ring_bytes() == start + offset) {
         positions.insert(header.position);
       }
     }
@@ -247,11 +318,12 @@ Result<std::map<uint64_t, uint64_t>> LogReader::find_valid_groups() const {
 Result<uint64_t> LogReader::read_durable_position(const ImageStamp& stamp) const {
   const auto record = TRY(read_sector_struct<LogCommitRecord>(*log_, kLogCommitRecordOffset));
   const bool is_valid = record == make_commit_record(header_.log_id, record.head_position);
-  return std::max(stamp.head_position, is_valid ? record.head_position : 0);
+  return std::max(
+      {stamp.head_position, latest_slot_position_, is_valid ? record.head_position : 0});
 }
 
 Status LogReader::read_ring(uint64_t position, std::span<uint8_t> output) const {
-  return transfer_ring_range(header_, position, output, std::bind_front(&File::read, log_));
+  return layout_.visit_ring_range(position, output, std::bind_front(&File::read, log_));
 }
 
 Result<uint64_t> LogReader::visit_records(const RecordVisitor& visit) const {

@@ -5,7 +5,7 @@
 #include <functional>
 #include <map>
 
-#include "block/storage/log_format.h"
+#include "block/storage/log_layout.h"
 
 namespace tandemfs {
 
@@ -40,13 +40,21 @@ class LogReader {
   const LogHeader& get_header() const { return header_; }
   // Whether open_damaged has found that a committed group is absent or corrupt.
   bool has_lost_groups() const { return has_lost_groups_; }
+  // By position, the last groups that are invalid in the ring and that a parity slot has corrected,
+  // with their padding.
+  const std::map<uint64_t, Bytes>& get_reconstructed_groups() const {
+    return reconstructed_groups_;
+  }
   Status read_ring(uint64_t position, std::span<uint8_t> output) const;
 
  private:
   LogReader(File& log, File& image, const LogHeader& header)
-      : log_(&log), image_(&image), header_(header) {}
+      : log_(&log), image_(&image), header_(header), layout_(header) {}
 
-  // The position up to which the commit record or `stamp` states that the log was durable.
+  Status load_parity_slots(const ImageStamp& stamp);
+  Status reconstruct_group(const ParityDescriptor& descriptor, uint64_t parity_offset);
+  // The position up to which the commit record, a parity slot or `stamp` states that the log was
+  // durable.
   Result<uint64_t> read_durable_position(const ImageStamp& stamp) const;
   // By position, the end position of each valid group in the ring.
   Result<std::map<uint64_t, uint64_t>> find_valid_groups() const;
@@ -57,6 +65,9 @@ class LogReader {
   File* log_;
   File* image_;
   LogHeader header_;
+  LogLayout layout_;
+  uint64_t latest_slot_position_ = 0;
+  std::map<uint64_t, Bytes> reconstructed_groups_;
   std::vector<uint64_t> salvaged_positions_;  // Ascending. Empty except after open_damaged.
   bool has_lost_groups_ = false;
 };

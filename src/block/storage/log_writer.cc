@@ -1,5 +1,7 @@
 #include "block/storage/log_writer.h"
 
+#include <spdlog/spdlog.h>
+
 #include <random>
 
 #include "base/check.h"
@@ -9,6 +11,7 @@ namespace tandemfs {
 namespace {
 
 Counter logged_byte_counter("block.storage.logged_bytes");
+Counter parity_byte_counter("block.storage.parity_bytes");
 Counter full_buffer_counter("block.storage.full_buffer_waits");
 Counter full_log_counter("block.storage.full_log_waits");
 
@@ -33,17 +36,24 @@ uint64_t generate_nonzero_id() {
 Result<std::unique_ptr<LogWriter>> LogWriter::create(File& log, File& image, bool pads_first_lap) {
   CHECK(log.get_size() >= kMinLogBytes && log.get_size() % kBlockBytes == 0);
   const LogHeader header{.log_id = generate_nonzero_id(),
-                         .ring_bytes = log.get_size() - kBlockBytes};
+                         .area_bytes = log.get_size() - kBlockBytes};
   std::unique_ptr<LogWriter> writer(new LogWriter(log, image, header, pads_first_lap));
   TRY(writer->attach_image());
   return writer;
 }
 
 Result<std::unique_ptr<LogWriter>> LogWriter::resume(File& log, File& image,
-                                                     const LogHeader& header,
+                                                     const LogReader& reader,
                                                      uint64_t head_position, bool pads_first_lap) {
-  TRY(log.sync());  // A killed process may have written its last group without the flush.
+  const LogHeader& header = reader.get_header();
   std::unique_ptr<LogWriter> writer(new LogWriter(log, image, header, pads_first_lap));
+  // The new run id voids the parity slots.
+  for (const auto& [position, group] : reader.get_reconstructed_groups()) {
+    spdlog::warn("reconstructed the intent log's torn or damaged group at position {}", position);
+    writer->add_ring_writes(position, group);
+  }
+  // Also with no write: a killed process may have written its last group without the flush.
+  TRY(log.write_ranges_durably(writer->pending_writes_));
   writer->head_position_ = head_position;
   writer->open_position_ = head_position;
   writer->tail_position_ = header.tail_position;
@@ -54,11 +64,12 @@ Result<std::unique_ptr<LogWriter>> LogWriter::resume(File& log, File& image,
 
 Status LogWriter::attach_image() {
   const std::lock_guard lock(header_mutex_);
-  header_.version = kLogVersion;
+  header_.version = std::max(header_.version, kLinearLogVersion);
   header_.image_bytes = image_.get_size();
   stamp_.log_id = header_.log_id;
   stamp_.tail_position = header_.tail_position;
-  return change_run_id(generate_nonzero_id());
+  attached_run_id_ = generate_nonzero_id();
+  return change_run_id(attached_run_id_);
 }
 
 Status LogWriter::detach_image() {
@@ -89,7 +100,7 @@ bool LogWriter::try_append(std::span<const Record> records, bool may_use_reserve
     return false;
   }
   if (open_position_ + group_bytes + (may_use_reserve ? 0 : kLogReserveBytes) >
-      tail_position_ + ring_.ring_bytes) {
+      tail_position_ + get_ring_bytes()) {
     full_log_counter.add();
     return false;
   }
@@ -121,20 +132,43 @@ Status LogWriter::commit() {
   copy_bytes(get_struct_bytes(compute_byte_parity(group.first(header.length))),
              &group[header.length]);
 
-  const ByteSpan padded_group(group.data(), pad_in_first_lap(header.position, group.size()));
-  TRY(transfer_ring_range(ring_, header.position, padded_group,
-                          [this](uint64_t offset, ByteSpan part) {
-                            return log_.write(offset, part, Durability::kDurable);
-                          }));
+  pending_writes_.clear();
+  add_ring_writes(header.position, {group.data(), pad_in_first_lap(header.position, group.size())});
+  if (layout_.has_parity()) {
+    add_parity_write(header.position, group);
+  }
+  TRY(log_.write_ranges_durably(pending_writes_));
   logged_byte_counter.add(group.size());
   head_position_ = header.position + group.size();
+  if (layout_.has_parity()) {
+    return {};
+  }
   const std::lock_guard lock(header_block_mutex_);
   return write_header_block();
 }
 
+void LogWriter::add_ring_writes(uint64_t position, ByteSpan bytes) {
+  std::ignore = layout_.visit_ring_range(position, bytes, [this](uint64_t offset, ByteSpan part) {
+    pending_writes_.push_back({offset, part});
+    return Status();
+  });
+}
+
+void LogWriter::add_parity_write(uint64_t position, ByteSpan group) {
+  const std::span slot =
+      slot_buffer_.get_bytes().first(kBlockBytes + get_lane_parity_bytes(group.size()));
+  std::fill_n(slot.data(), kBlockBytes, 0);
+  copy_bytes(get_struct_bytes(make_parity_descriptor(attached_run_id_, position, group.size())),
+             slot.data());
+  compute_lane_parity(group, slot.subspan(kBlockBytes));
+  pending_writes_.push_back({LogLayout::get_slot_offset(next_slot_index_), slot});
+  next_slot_index_ = (next_slot_index_ + 1) % kParitySlotCount;
+  parity_byte_counter.add(slot.size());
+}
+
 uint64_t LogWriter::pad_in_first_lap(uint64_t position, uint64_t group_bytes) {
   if (!pads_first_lap_ || position + group_bytes <= padded_end_position_ ||
-      group_bytes > kMaxPaddedGroupBytes || position + kPaddedWriteBytes > ring_.ring_bytes) {
+      group_bytes > kMaxPaddedGroupBytes || position + kPaddedWriteBytes > get_ring_bytes()) {
     return group_bytes;
   }
   std::fill_n(committing_buffer_->data() + group_bytes, kPaddedWriteBytes - group_bytes, 0);

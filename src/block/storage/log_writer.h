@@ -6,7 +6,7 @@
 #include <mutex>
 
 #include "block/adaptive_mutex.h"
-#include "block/storage/log_format.h"
+#include "block/storage/log_reader.h"
 
 namespace tandemfs {
 
@@ -26,15 +26,15 @@ class LogWriter {
   // `pads_first_lap`, most commits in the ring's first lap are quicker, and a few are slower.
   static Result<std::unique_ptr<LogWriter>> create(File& log, File& image, bool pads_first_lap);
 
-  // Continues a log that a LogReader has verified up to `head_position`.
-  static Result<std::unique_ptr<LogWriter>> resume(File& log, File& image, const LogHeader& header,
+  // Continues, in its own layout, a log that `reader` has verified up to `head_position`.
+  static Result<std::unique_ptr<LogWriter>> resume(File& log, File& image, const LogReader& reader,
                                                    uint64_t head_position, bool pads_first_lap);
 
   // Buffers all of `records`, or none and returns false if the next group or the ring is full.
   // Only with `may_use_reserve` can they take the last kLogReserveBytes of the ring.
   bool try_append(std::span<const Record> records, bool may_use_reserve = false);
 
-  // Makes the appended records durable.
+  // Makes the appended records durable, with one flush if the log has parity slots.
   Status commit();
 
   // Syncs the image, and returns the record which makes the log depend on that sync.
@@ -53,7 +53,7 @@ class LogWriter {
   Status get_sync_status() const { return log_.get_sync_status(); }
   uint64_t get_buffered_bytes() const { return open_bytes_; }
   uint64_t get_tail_position() const { return tail_position_; }
-  uint64_t get_ring_bytes() const { return ring_.ring_bytes; }
+  uint64_t get_ring_bytes() const { return layout_.get_ring_bytes(); }
   // The end of the durable groups.
   uint64_t get_head_position() const { return head_position_; }
 
@@ -61,10 +61,18 @@ class LogWriter {
   struct alignas(kBlockBytes) GroupBuffer : std::array<uint8_t, kMaxLogGroupBytes> {};
 
   LogWriter(File& log, File& image, const LogHeader& header, bool pads_first_lap)
-      : log_(log), image_(image), ring_(header), pads_first_lap_(pads_first_lap), header_(header) {}
+      : log_(log),
+        image_(image),
+        ring_(header),
+        layout_(header),
+        pads_first_lap_(pads_first_lap),
+        header_(header) {}
 
   // Returns the length to write for the group in committing_buffer_, which it may pad with zeros.
   uint64_t pad_in_first_lap(uint64_t position, uint64_t group_bytes);
+  // These add to pending_writes_.
+  void add_ring_writes(uint64_t position, ByteSpan bytes);
+  void add_parity_write(uint64_t position, ByteSpan group);
   Status attach_image();
   // Durably writes header_block_ with the current head position. Requires header_block_mutex_.
   Status write_header_block();
@@ -77,11 +85,16 @@ class LogWriter {
   File& log_;
   File& image_;
   const LogHeader ring_;  // For the fields that never change.
+  const LogLayout layout_;
   const bool pads_first_lap_;
   std::atomic<uint64_t> head_position_ = 0;
   std::atomic<uint64_t> tail_position_ = 0;
   uint64_t padded_end_position_ = 0;
   std::unique_ptr<GroupBuffer> committing_buffer_ = std::make_unique<GroupBuffer>();
+  const AlignedBuffer slot_buffer_{kParitySlotBytes};
+  uint64_t next_slot_index_ = 0;
+  uint64_t attached_run_id_ = 0;
+  std::vector<RangeWrite> pending_writes_;
 
   AdaptiveMutex buffer_mutex_;  // Guards the changes of the next three members.
   std::unique_ptr<GroupBuffer> open_buffer_ = std::make_unique<GroupBuffer>();

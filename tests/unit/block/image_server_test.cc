@@ -12,6 +12,7 @@
 #include "base/text_file.h"
 #include "block/image_file.h"
 #include "block/storage/boot_id_file.h"
+#include "block/storage/log_layout.h"
 #include "block/storage/volume_ownership.h"
 #include "net/event_loop.h"
 #include "test_support.h"
@@ -293,8 +294,8 @@ TEST_F(ImageServerTest, ReadOnlyAccessOverlaysTheLogAndRestartReplaysIt) {
 
 TEST_F(ImageServerTest, OfflineAccessReadsTheCorrectedLog) {
   crash_with_logged_write();
-  const Bytes log = read_file(log_path, 0, kMebibyte);
-  const size_t offset = as_string_view(log).find(as_string_view(ones));
+  const Bytes log = read_file(log_path, 0, 2 * kMebibyte);
+  const size_t offset = as_string_view(log).find(as_string_view(ones), kSlotsEndOffset);
   std::fstream(log_path).seekp(std::streamoff(offset + 100)) << '\x03';
   EXPECT_EQ(read_offline(ImageAccess::kReadOnly, kDataOffset), ones);
 }
@@ -407,12 +408,12 @@ TEST_F(ImageServerTest, ImageWithoutItsLogIsRefusedUntilARepair) {
 
 TEST_F(ImageServerTest, SalvageAppliesTheGroupsAroundACorruptOne) {
   start_server();
-  for (uint8_t value = 1; value <= 3; ++value) {
+  for (uint8_t value = 1; value <= 2 + kParitySlotCount; ++value) {
     connect_writer().write(value * kMebibyte, Bytes(kBlockBytes, value));
   }
   server.reset();
-  const Bytes log = read_file(log_path, 0, kMebibyte);
-  const size_t offset = as_string_view(log).find(std::string(kBlockBytes, 2));
+  const Bytes log = read_file(log_path, 0, 2 * kMebibyte);
+  const size_t offset = as_string_view(log).find(std::string(kBlockBytes, 2), kSlotsEndOffset);
   std::fstream(log_path).seekp(std::streamoff(offset)) << std::string(kBlockBytes, 'x');
   for (uint8_t value = 1; value <= 3; ++value) {
     overwrite_image(value * kMebibyte, zeros);

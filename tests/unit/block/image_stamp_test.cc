@@ -84,16 +84,20 @@ TEST_F(ImageStampTest, SalvageIgnoresACopyOfTheLogFromBeforeACheckpoint) {
 
 TEST_F(ImageStampTest, SalvageReportsWhetherAnyGroupIsLost) {
   start_log();
-  for (uint8_t value = 1; value <= 3; ++value) {
+  // The parity slots cover only the last groups.
+  for (uint8_t value = 1; value <= 3 + kParitySlotCount; ++value) {
     log_value(value);
   }
   require_value(writer->stamp_head_position());
-  for (uint64_t block = 0; block <= 3; ++block) {  // The header, and then each group.
+  const LogLayout layout(require_value(read_sector_struct<LogHeader>(log, 0)));
+  for (uint64_t block = 0; block <= 3 + kParitySlotCount;
+       ++block) {  // The header, then each group.
     Bytes content = log.get_visible_content();
-    std::fill_n(&content[block * kBlockBytes], kBlockBytes, 0);
+    std::fill_n(&content[block == 0 ? 0 : layout.get_file_offset((block - 1) * kBlockBytes)],
+                kBlockBytes, 0);
     LossyFile damaged_log(disk, "damaged log", std::move(content));
     EXPECT_EQ(require_value(LogReader::open_damaged(damaged_log, image)).value().has_lost_groups(),
-              block > 0);
+              block > 0 && block <= 3);
   }
 }
 
@@ -111,7 +115,7 @@ TEST_F(ImageStampTest, PowerLossAtAnyRequestLeavesAMatchingPair) {
   start_log();
   log_value(1);
   run_checkpoint(1);
-  EXPECT_EQ(crash_count, 12);
+  EXPECT_EQ(crash_count, 20);
 }
 
 TEST_F(ImageStampTest, CopyFromBeforeAWriteThatBypassedTheLogIsRefused) {

@@ -88,6 +88,11 @@ class ImageStoreTest : public testing::Test {
     return std::ranges::equal(ByteSpan(content).subspan(kDataOffset), visible);
   }
 
+  uint64_t get_ring_offset(uint64_t position) {
+    return LogLayout(require_value(read_sector_struct<LogHeader>(log, 0)))
+        .get_file_offset(position);
+  }
+
   void set_request_hook(decltype(LossyDisk::on_request) hook) {
     const std::lock_guard lock(disk.mutex);
     disk.on_request = std::move(hook);
@@ -323,11 +328,11 @@ TEST_F(ImageStoreTest, OldLogIsRefusedAsSoonAsACheckpointHasWrittenLaterData) {
 
 TEST_F(ImageStoreTest, CorruptionBeforeTheEndOfTheLogIsDetected) {
   open_store();
-  for (uint8_t value = 1; value <= 2; ++value) {
+  for (uint8_t value = 1; value <= 1 + kParitySlotCount; ++value) {
     ASSERT_TRUE(write(kDataOffset, Bytes(kSectorBytes, value)));
     ASSERT_TRUE(commit());
   }
-  for (const uint64_t offset : {offsetof(LogHeader, tail_position), kBlockBytes + 100}) {
+  for (const uint64_t offset : {offsetof(LogHeader, tail_position), get_ring_offset(100)}) {
     Bytes corrupt_log = log.get_visible_content();
     corrupt_log[offset] ^= 1;
     corrupt_log[offset + 1] ^= 1;
@@ -343,21 +348,23 @@ TEST_F(ImageStoreTest, FlippedBitInTheLastGroupIsCorrected) {
   // In the checksum, the position, the length, the record's header, and its data.
   for (const uint64_t offset : {0, 8, 16, 17, 23, 24, 100}) {
     Bytes corrupt_log = log.get_visible_content();
-    corrupt_log[kBlockBytes + offset] ^= 1;
+    corrupt_log[get_ring_offset(offset)] ^= 1;
+    std::fill_n(&corrupt_log[LogLayout::get_slot_offset(0)], kParitySlotBytes, 0);
     const Bytes content = require_value(recover(image_content, corrupt_log));
     EXPECT_EQ(std::ranges::count(ByteSpan(content).subspan(kDataOffset), 1), kSectorBytes)
         << offset;
   }
 }
 
-TEST_F(ImageStoreTest, ErasedLastGroupIsDetectedAsSoonAsItsCommitHasEnded) {
+TEST_F(ImageStoreTest, ErasedLastGroupIsCorrectedAsSoonAsItsCommitHasEnded) {
   open_store();
   const Bytes image_content = image.get_visible_content();
   ASSERT_TRUE(write(kDataOffset, Bytes(kSectorBytes, 1)) && commit());
   store.reset();
   Bytes corrupt_log = log.create_crash_content(crash_random, 0);
-  std::fill_n(&corrupt_log[kBlockBytes], kBlockBytes, 0);
-  EXPECT_EQ(get_error_code(recover(image_content, corrupt_log)), EUCLEAN);
+  std::fill_n(&corrupt_log[get_ring_offset(0)], kBlockBytes, 0);
+  const Bytes content = require_value(recover(image_content, corrupt_log));
+  EXPECT_EQ(std::ranges::count(ByteSpan(content).subspan(kDataOffset), 1), kSectorBytes);
 }
 
 TEST_F(ImageStoreTest, UnwritableBlockStaysInTheLogAndFailsNoWrite) {
