@@ -11,7 +11,7 @@ The checksum verifies every correction. For larger damage, the journal header st
 A record is acknowledged, and its pages go home, only once such a header is durable.
 
 Each commit of the intent log ends with a second durable write, which states its end. Damage of any size to a committed group is therefore reported.
-Parity within one flush has since replaced that write (`../block-log-one-flush.md`).
+Parity within one flush has since replaced that write (`../block-log-one-flush.md`), and a mirrored record the write of the journal header (`../one-flush.md`).
 
 At first the node did not wait for the header's flush, so the damage went unnoticed if the block server and the node crashed within 2 ms.
 The header's write must follow the record's: in one flush it could reach the disk alone, and a power loss would look like damage.
