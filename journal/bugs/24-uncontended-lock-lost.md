@@ -91,3 +91,9 @@ NFS gives up more: `nfs4_lock_expired` in `fs/nfs/nfs4proc.c` of Linux 6.12 mark
 
 **Open** again. The argument proves only that locks which leave no durable record cannot survive, and that is this project's choice. No fix was tried.
 The uncontended case of `UnprovableLockTest` is the expected failure. The other case still requires the kill.
+
+## Design for the open case, not built
+
+The lock server's state directory does not suffice: a shard can move to a server that lacks the record. The record belongs on the volume. While any node is absent, a node would write the hash of a file
+to its own slot before its first lock call on that file returns, and the returning node would read the slots of the nodes that cannot answer. That costs one durable write for each such file, needs an area in the
+format, and needs a rule for when a slot's set may be emptied.

@@ -84,3 +84,16 @@ The offset is a limit: `generic_write_checks` (`fs/read_write.c`) and `fuse_dire
 `FIONREAD` in `do_vfs_ioctl` (fs/ioctl.c, 6.1 and 6.12) does likewise on every kernel. Only a running node can change that size.
 `KernelPageLimitTest.KernelKeepsTheOldSizeUntilItsPausedNodeHasRejoined` replaces the expected failure.
 The EIO after a killed holder's shared mapping ended with [those mappings](../no-shared-mappings.md).
+
+## Designs for the open case, none of them built
+
+By reading, the remaining race is in the helper's walk to the parent. The node table changes with the reply to a RENAME, and the kernel's dentries only when the caller runs again. A helper that starts in between
+revalidates the old dentry, gets the node that the table has for that name, and so unhashes it. Only the last component is protected against that.
+
+| Design | Obstacle |
+| --- | --- |
+| Open the parent with `open_by_handle_at`, which revalidates nothing | It needs `CAP_DAC_READ_SEARCH` in the initial user namespace |
+| Look up an absent name in each directory first, which waits for the rename's lock, and give EINTR if a rename is answered after that | The helper then waits for the lock of every ancestor, while another node's rename waits for the helper. It should apply only to directories with a local rename since the last such lookup |
+| Delay the check until local renames have paused | A delay proves nothing about a descheduled caller |
+
+The second is the one to try.

@@ -57,3 +57,14 @@ If lock servers heard the node's last heartbeat and were all down together later
 
 A stop while all servers are down stays a limit. A stop that a lock server has heard is **open** again, because that server now has a state directory for the final heartbeat.
 The expected failure is `SpuriousPowerFenceTest.NodeThatStoppedBeforeTheLastLockServerIsNotPoweredOff`.
+
+## Fix of the stop that a lock server has heard
+
+A lock server with a power fence saves its final heartbeats in its state directory after each change, and loads them before it can become the coordinator. It also records a heartbeat with which a node
+changes its state or joins again, because the server may stop before that connection closes. A planned stop waits for the save. An entry states only that a process has given up a join token,
+which stays true, so an old, lost or corrupt file can cause a power-off but spares no frozen machine. The file has no volume in its name: a server that starts while the block server is down knows none.
+
+**Limit.** A server that is killed between the heartbeat and the end of the write has in effect not heard it. Nor can a server that is still down tell the next coordinator.
+Two clusters whose servers share a directory and an id overwrite each other's file.
+
+**Test.** `SpuriousPowerFenceTest.NodeThatStoppedBeforeTheLastLockServerIsNotPoweredOff` was the expected failure. **Cost.** One synchronous file replacement, on another thread, for each change of a node's state.

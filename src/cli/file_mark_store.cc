@@ -52,6 +52,27 @@ Status write_mark_file(const Path& path, const HighWaterMark& mark) {
   return {};
 }
 
+// The file holds a checksum and then the bytes.
+Result<Bytes> read_heartbeat_file(const Path& path) {
+  const Result<std::string> content = read_text_file(path);
+  if (!content) {
+    return content.error().code == ENOENT ? Result<Bytes>() : tl::unexpected(content.error());
+  }
+  const ByteSpan file = as_byte_span(*content);
+  const auto checksum = ByteReader(file).read_struct<uint64_t>();
+  if (!checksum || *checksum != compute_checksum(file.subspan(sizeof(uint64_t)), 0)) {
+    return make_error(EIO, fmt::format("{:?} is corrupt", path.string()));
+  }
+  return Bytes(file.begin() + sizeof(uint64_t), file.end());
+}
+
+Status write_heartbeat_file(const Path& path, ByteSpan bytes) {
+  const uint64_t checksum = compute_checksum(bytes, 0);
+  std::string content(as_string_view(get_struct_bytes(checksum)));
+  content += as_string_view(bytes);
+  return write_text_file(path, content, 0644, IfExists::kReplace);
+}
+
 // The thread outlives a cancelled task, so a hung disk cannot prevent the exit of the process.
 template <typename Function>
 Task<std::invoke_result_t<Function>> run_on_thread(Function function) {
@@ -80,7 +101,21 @@ class FileMarkStore final : public MarkStore {
         [path = get_path(volume_name), mark] { return write_mark_file(path, mark); });
   }
 
+  Task<Result<Bytes>> load_final_heartbeats() override {
+    return run_on_thread([path = get_heartbeat_path()] { return read_heartbeat_file(path); });
+  }
+
+  Task<Status> save_final_heartbeats(Bytes bytes) override {
+    return run_on_thread([path = get_heartbeat_path(), bytes = std::move(bytes)] {
+      return write_heartbeat_file(path, bytes);
+    });
+  }
+
  private:
+  Path get_heartbeat_path() const {
+    return directory_ / fmt::format("final-heartbeats-{}", server_id_);
+  }
+
   Path get_path(const std::string& volume_name) const {
     return directory_ / fmt::format("mark-{}-{}", volume_name, server_id_);
   }

@@ -7,6 +7,7 @@
 #include "base/gauge.h"
 #include "format/incarnation.h"
 #include "membership/coordinator.h"
+#include "membership/final_heartbeat_keeper.h"
 #include "membership/server_link.h"
 
 namespace tandemfs {
@@ -46,7 +47,8 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
         timing_{config_.lease},
         server_id_(server_id),
         peers_(config_, views_),
-        marks_(mark_store, timing_, [this] { request_heartbeats(); }) {
+        marks_(mark_store, timing_, [this] { request_heartbeats(); }),
+        final_heartbeats_(mark_store, peers_, timing_) {
     if (const Status status = validate_arguments(); !status) {
       fail(status.error());
       return;
@@ -103,7 +105,7 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
     const Instant deadline = get_time() + timing_.handover_timeout;
     co_await leave_view(deadline);
     while (get_time() < deadline &&
-           (marks_.has_unsaved_mark() ||
+           (marks_.has_unsaved_mark() || final_heartbeats_.has_unsaved_heartbeats() ||
             (has_coordinator_lease() && !coordinator_->is_resignation_durable()))) {
       co_await sleep_for(timing_.min_view_interval);
     }
@@ -251,6 +253,9 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
   }
 
   Task<> maintain_array_connection() {
+    if (config_.power_fence.power_off) {
+      co_await final_heartbeats_.restore_heartbeats();
+    }
     std::string previous_message;
     while (const auto status = co_await array_scope_.run(connect_and_coordinate())) {
       if (has_failed_.is_set()) {
@@ -350,6 +355,7 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
   ViewTracker views_;
   PeerTable peers_;
   MarkKeeper marks_;
+  FinalHeartbeatKeeper final_heartbeats_;
   Coordinator* coordinator_ = nullptr;
   bool has_connected_ = false;
   bool is_handing_over_ = false;

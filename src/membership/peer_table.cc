@@ -49,9 +49,14 @@ void PeerTable::set_incarnation(uint64_t incarnation) {
 
 void PeerTable::record_heartbeat(Peer& peer, const Heartbeat& heartbeat) {
   const uint64_t id_limit = heartbeat.is_from_node() ? kMaxNodeCount : settings_.lock_server_count;
-  peer.heartbeat = heartbeat;
+  const Heartbeat previous = std::exchange(peer.heartbeat, heartbeat);
   peer.is_compatible = heartbeat.settings == settings_ && heartbeat.id < id_limit;
   peer.has_other_incarnation = has_other_incarnation(heartbeat);
+  // This server may stop before the connection closes.
+  if (peer.is_node() &&
+      (heartbeat.join_count != previous.join_count || heartbeat.state != previous.state)) {
+    record_final_heartbeat(heartbeat);
+  }
   const Duration interval =
       std::min(get_listening_time() - peer.heartbeat_time, timing_.heartbeat_interval);
   for (uint32_t server_id = 0; server_id < kMaxLockServerCount; ++server_id) {
@@ -211,6 +216,7 @@ void PeerTable::record_final_heartbeat(const Heartbeat& heartbeat) {
     heartbeats.erase(heartbeats.begin());
   }
   heartbeats.push_back(heartbeat);
+  has_new_final_heartbeat.set();
 }
 
 void PeerTable::close_idle_connections() {

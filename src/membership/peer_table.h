@@ -122,13 +122,15 @@ class PeerTable {
   // Whether the node has no connection, and its own host has closed the latest one.
   bool has_node_exited(uint32_t node_id) const;
   // Returns, for each of the latest processes with that id, the last heartbeat of a closed
-  // connection to any lock server.
+  // connection to any lock server, or a later one with which it has changed its state.
   std::vector<Heartbeat> list_final_heartbeats(uint32_t node_id) const;
   // Sends all of them to a lock server, which may have been down when a node exited.
   void send_final_heartbeats(Peer& peer) const;
   void record_final_heartbeat(const Heartbeat& heartbeat);
   // Keeps that of a paused node, which shows that its process still exists.
   void close_idle_connections();
+
+  Event has_new_final_heartbeat;  // Reset by FinalHeartbeatKeeper.
 
  private:
   struct ClosedConnection {

@@ -1,4 +1,4 @@
-// The power fence can turn off a healthy machine.
+// The power fence spares a machine whose stop only an earlier lock server process has heard.
 
 #include "known_bugs/power_fence_fixture.h"
 
@@ -7,7 +7,6 @@ namespace {
 
 using SpuriousPowerFenceTest = PowerFenceFixture;
 
-// The lock server has received the node's final heartbeat, but does not store it.
 TEST_F(SpuriousPowerFenceTest, NodeThatStoppedBeforeTheLastLockServerIsNotPoweredOff) {
   configure_power_fence(R"(echo "$1" >>"$0")", "lease = '4s'");
   start_cluster({.node_count = 1, .lock_server_count = 1});
@@ -19,7 +18,7 @@ TEST_F(SpuriousPowerFenceTest, NodeThatStoppedBeforeTheLastLockServerIsNotPowere
   terminate_process("lock-0");
   restart_processes();
   ASSERT_EQ(read_file(get_mount(0) / "file"), "data");
-  EXPECT_KNOWN_BUG(77, read_file(record_path).find('1') == std::string::npos);
+  EXPECT_THAT(read_file(record_path), testing::Not(testing::HasSubstr("1")));
 }
 
 }  // namespace
