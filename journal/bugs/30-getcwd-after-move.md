@@ -96,4 +96,4 @@ revalidates the old dentry, gets the node that the table has for that name, and 
 | Look up an absent name in each directory first, which waits for the rename's lock, and give EINTR if a rename is answered after that | The helper then waits for the lock of every ancestor, while another node's rename waits for the helper. It should apply only to directories with a local rename since the last such lookup |
 | Delay the check until local renames have paused | A delay proves nothing about a descheduled caller |
 
-The second is the one to try.
+The second is the one to try. The expected failure passed in six of six runs at a load average above 100, so a fix first needs a test that forces the race.

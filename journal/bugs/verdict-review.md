@@ -24,7 +24,7 @@ Two further kinds were accepted, and are named here because the rule does not li
 | 123 | Zeros from `sendfile` | Legal | Limit | On ext4 they need an overlap, and here the truncation can have returned |
 | 67 | Callers hang after a kill of all processes | Closed | Limit | A private mapping's page fault blocks the notifier too |
 
-None of the four open ones is a small fix, and no fix was tried.
+None of the four open ones is a small fix, and the review tried none. 23 and 77 have been fixed since.
 
 ## Kernel source
 
@@ -69,7 +69,7 @@ No other fault test had a limit, timing or seed changed, except these, which wer
 - 163: 32-bit programs and overlayfs. 110: the sizes of an unreachable mount.
 - The tests of the append offset, of `RWF_NOAPPEND` and of 61 assert what still holds, and pass whether or not the wrong result occurs.
 
-The table of [restarts](../../docs/restarts.md#what-callers-see) has two older cases of EIO after a call has taken effect. They never had a bug number, and got no verdict.
+The table of [restarts](../../docs/restarts.md#what-callers-see) has two older cases of EIO after a call has taken effect. They never had a bug number, and are now the open bug [250](250-eio-after-a-call-took-effect.md).
 
 ## Second review: data checksums and high-water marks
 
