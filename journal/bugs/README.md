@@ -14,7 +14,7 @@ search `tests/` for `_BUG(` and its number. `ctest` reports one as skipped when 
 | 24 | [A paused node lost locks that nobody had asked for](24-uncontended-lock-lost.md) |
 | 30 | [Getcwd gave ENOENT after a move](30-getcwd-after-move.md) |
 | 36 | [Overlapping faults stall for more than 3 s](36-long-stalls.md) |
-| 77 | [The power fence turns off healthy machines](77-power-fence-hits-healthy-machine.md) |
+| 250 | [EIO after a call has taken effect](250-eio-after-a-call-took-effect.md) |
 
 ## Fixed, refused or settled as a limit
 
@@ -95,6 +95,7 @@ search `tests/` for `_BUG(` and its number. `ctest` reports one as skipped when 
 | 74 | [Mappings and sendfile returned zeros while another node grew the file](74-zeros-in-growing-file.md) |
 | 75 | [`ro` and `noexec` never reached sandboxed services](75-mount-flags-miss-other-namespaces.md) |
 | 76 | [Zero-padded numbers were octal](76-octal-numbers.md) |
+| 77 | [The power fence turns off healthy machines](77-power-fence-hits-healthy-machine.md) |
 | 78 | [Growth and shrinking made a directory unreadable](78-directory-too-deep.md) |
 | 79 | [A remote `chmod` was ignored while the file was being written](79-stale-mode-during-writes.md) |
 | 80 | [A moved directory gave ESTALE below a covering mount](80-move-below-covering-mount.md) |
