@@ -3,6 +3,7 @@
 #
 # TANDEMFS is the program (default: build/tandemfs), and TMPDIR where the image goes. BENCH_TIMEOUT
 # limits each run of the benchmark, with its preparation and verification (default: 300 s).
+# CLUSTER_OPTIONS are added to every `cluster up`, such as `--clock-mode stoppable`.
 # GENERATOR is the program that runs the benchmark, so that two builds can get the same load.
 
 set -euo pipefail
@@ -12,6 +13,12 @@ work_directory=$(mktemp -d "${TMPDIR:-/var/tmp}/tandemfs-bench.XXXXXX")
 cluster=$work_directory/cluster
 chmod 755 "$work_directory"
 cp "${GENERATOR:-$tandemfs}" "$work_directory/generator"
+common_options=${CLUSTER_OPTIONS:-}
+# A release without that option always behaves as with `stoppable`.
+if [[ $("$tandemfs" cluster up --help) != *--clock-mode* ]]; then
+  common_options=$(sed -E 's/--clock-mode[ =]+[a-z]+//' <<<"$common_options")
+fi
+read -ra common_cluster_options <<<"$common_options"
 
 stop_cluster() {
   if [[ -d $cluster ]]; then
@@ -27,7 +34,7 @@ restart_cluster() {
     "$tandemfs" cluster down "$cluster" >/dev/null
     rm -rf --one-file-system "${cluster:?}/mnt"
   fi
-  "$tandemfs" cluster up "$cluster" --nodes "$@" >/dev/null
+  "$tandemfs" cluster up "$cluster" --nodes "$@" "${common_cluster_options[@]}" >/dev/null
   chmod 777 "$cluster/mnt/0"
   mounts=$(printf '%s\n' "$cluster"/mnt/* | sort -V | paste -sd,)
 }

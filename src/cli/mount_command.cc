@@ -107,8 +107,9 @@ void add_mount_command(CLI::App& app, int& exit_code) {
       "Make each empty DIRECTORY immutable, like those of mount_points, so that it takes no "
       "file while unmounted");
   add_cluster_options(command, arguments.sources);
-  add_setting_options(command, arguments.sources,
-                      {"polling", "discard_delay", "metrics_address", "rename_ioctl"});
+  add_setting_options(
+      command, arguments.sources,
+      {"clock_mode", "polling", "discard_delay", "metrics_address", "rename_ioctl"});
 }
 
 }  // namespace tandemfs

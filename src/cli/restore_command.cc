@@ -5,6 +5,7 @@
 #include "cli/image.h"
 #include "format/incarnation.h"
 #include "journal/replay.h"
+#include "membership/view_record.h"
 #include "net/event_loop.h"
 
 namespace tandemfs {
@@ -22,6 +23,7 @@ Task<Result<uint64_t>> assign_incarnation(BlockDevice& device, uint64_t previous
   const uint64_t incarnation =
       1 + std::max({previous_incarnation, decode_incarnation(superblock, sector),
                     static_cast<uint64_t>(std::max<int64_t>(get_wall_time_ns(), 0))});
+  CO_TRY(co_await record_stale_leases(device, superblock.volume_id));
   const Bytes replacement = encode_incarnation(superblock, incarnation);
   CO_TRY(co_await device.write(kIncarnationOffset, replacement, Durability::kDurable));
   co_return incarnation;

@@ -64,6 +64,16 @@ Status parse_rename_ioctl(std::string_view text, Settings& settings) {
   return {};
 }
 
+Status parse_clock_mode(std::string_view text, Settings& settings) {
+  for (const ClockMode mode : {ClockMode::kStoppable, ClockMode::kContinuous}) {
+    if (text == get_clock_mode_name(mode)) {
+      settings.cluster.clock_mode = mode;
+      return {};
+    }
+  }
+  return make_error(EINVAL, fmt::format("expected stoppable or continuous, not {:?}", text));
+}
+
 Status parse_block_server(std::string_view text, Settings& settings) {
   settings.cluster.block_server = TRY(parse_server_address(text));
   return {};
@@ -242,6 +252,10 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
     {"lock_servers", "HOST:PORT,...", "Addresses of the lock servers, in order of id",
      parse_lock_servers},
     {"lease", "DURATION", "Lease of a node; equal on all processes (default: 2s)", parse_lease},
+    {"clock_mode", "MODE",
+     "stoppable, or continuous if the node's machine is never stopped together with its clock "
+     "(default: stoppable; for a new local cluster, continuous)",
+     parse_clock_mode},
     {"power_fence_command", "PROGRAM,ARGUMENT,...",
      "Powers off the machine of an expired node, whose id is appended (default: none)",
      parse_power_fence_command},
@@ -389,6 +403,7 @@ std::string format_config_file(const Settings& settings) {
                     {"disable", list_disabled_optimizations(settings.optimizations)},
                     {"nodes", settings.node_count},
                     {"mounts_per_node", settings.mounts_per_node}};
+  table.insert("clock_mode", get_clock_mode_name(settings.cluster.clock_mode));
   table.insert("polling", format_duration(settings.polling_duration));
   table.insert("discard_delay",
                settings.discard_delay ? format_duration(*settings.discard_delay) : "off");

@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "base/fixed_text.h"
+#include "membership/clock_mode.h"
 
 namespace tandemfs {
 
@@ -23,6 +24,7 @@ struct MemberReport {
   // coordinator.
   int64_t remaining_lease_ns = -1;
   KnownGeometry geometry;
+  ClockReport clock;
   FixedText<64> address;
 };
 

@@ -14,6 +14,7 @@
 #include "base/gauge.h"
 #include "base/planted_bug.h"
 #include "membership/server_link.h"
+#include "membership/wait_share_meter.h"
 
 namespace tandemfs {
 namespace {
@@ -89,6 +90,13 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
 
   Instant get_lease_end() const override { return lease_end_; }
 
+  Instant get_trusted_lease_end() const override {
+    return admission_ && views_.get_view().is_member(*admission_) ? trusted_lease_end_
+                                                                  : Instant::min();
+  }
+
+  void record_ping_wait(Instant start_time) override { ping_waits_.record_wait(start_time); }
+
   Task<> wait_for_lease() override {
     while (!has_lease()) {
       co_await lease_renewals_.wait();
@@ -120,6 +128,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
     state_ = state;
     admission_.reset();
     lease_end_ = Instant::min();
+    trusted_lease_end_ = Instant::min();
     admission_gauge.set(0);
     state_changes_.notify_all();
     request_heartbeats();
@@ -192,6 +201,9 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
             .durable_record = durable_record_,
             .incarnation = incarnation_,
             .retained_space = local_retained_space_,
+            .clock = {.declared_mode = config_.clock_mode,
+                      .trusts_lease = trusted_lease_end_ != Instant::min(),
+                      .ping_wait_percent = ping_waits_.update_percent()},
             .abandonment_reason = abandonment_reason_};
   }
 
@@ -221,6 +233,14 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
       const Duration lease =
           std::clamp(Duration(reply.lease_ns), Duration::zero(), apply_drift_margin(timing_.lease));
       lease_end_ = std::max(lease_end_, send_time + lease);
+      if (reply.confirmed_send_time_ns != kNoSendTime) {
+        const Instant start_time =
+            std::min(Instant(Duration(reply.confirmed_send_time_ns)), send_time);
+        trusted_lease_end_ =
+            is_bug_planted(PlantedBug::kIgnoreLeaseExpiry)
+                ? Instant::max()
+                : std::max(trusted_lease_end_, start_time + apply_drift_margin(timing_.lease));
+      }
       total_retained_space_ = reply.retained_space;
       if (reply.durable_record > durable_record_) {
         durable_record_ = reply.durable_record;
@@ -300,6 +320,8 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   std::optional<uint32_t> last_registration_hash_;
   Registration next_registration_;
   Instant lease_end_ = Instant::min();
+  Instant trusted_lease_end_ = Instant::min();
+  WaitShareMeter ping_waits_;
   std::optional<Error> refusal_;
   Error connect_error_{ETIMEDOUT, {}};
   bool has_authenticated_ = false;

@@ -54,6 +54,13 @@ class MembershipClient {
   // Never returns if the admission has ended; watch the view for that.
   virtual Task<> wait_for_lease() = 0;
 
+  // Until this time by the node's clock, no lock of the current admission is reassigned while the
+  // node can run, whatever the servers' clocks do. It is Instant::min() without an admission, and
+  // with ClockMode::kStoppable unless the coordinator has a power fence.
+  virtual Instant get_trusted_lease_end() const = 0;
+  // For `status`: a call has waited from `start_time` until now for a ping.
+  virtual void record_ping_wait(Instant start_time) = 0;
+
   // Makes `geometry` visible in the status of the lock servers.
   virtual void report_geometry(KnownGeometry geometry) = 0;
 

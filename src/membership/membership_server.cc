@@ -95,6 +95,7 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
            .heartbeat_age_ns = (peers_.get_listening_time() - peer.heartbeat_time).count(),
            .remaining_lease_ns = lease ? lease->count() : -1,
            .geometry = peer.heartbeat.geometry,
+           .clock = peer.heartbeat.clock,
            .address = FixedText<64>(peer.stream->get_peer_name())});
     }
     return reports;

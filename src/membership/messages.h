@@ -86,6 +86,7 @@ struct Heartbeat {
   uint64_t incarnation = 0;      // Of a node: that of the volume when it first read it.
   MarkReport mark_report;        // Of a lock server.
   RetainedSpace retained_space;  // Of a node: in the ledgers that it holds.
+  ClockReport clock;             // Of a node.
   FixedText<160> abandonment_reason;
 
   bool is_from_node() const { return state != PeerState::kLockServer; }
@@ -108,6 +109,8 @@ enum class HeartbeatOutcome : uint32_t {
   kOtherIncarnation,
 };
 
+inline constexpr int64_t kNoSendTime = INT64_MIN;
+
 // Answers the latest heartbeat of a connection, and is repeated if the outcome changes.
 struct HeartbeatReply {
   // Copied from the heartbeat.
@@ -118,6 +121,8 @@ struct HeartbeatReply {
   HeartbeatOutcome outcome = HeartbeatOutcome::kNone;
   Registration admission;  // For kLeaseGranted.
   int64_t lease_ns = 0;    // For kLeaseGranted: the usable time, from send_time_ns.
+  // For kLeaseGranted, if the node may trust its lease: see HeartbeatConfirmation.
+  int64_t confirmed_send_time_ns = kNoSendTime;
   RecordVersion
       durable_record;  // For kLeaseGranted or a lock server: a durable view record, or zeros.
   RetainedSpace retained_space;  // For kLeaseGranted: of all members. Zeros in a repeated reply.

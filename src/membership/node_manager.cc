@@ -19,6 +19,9 @@
 // 8. No lease is granted while a connected node knows a later state of the volume, or for
 //    refusal_retention afterwards. Members are then fenced at once, so that they confirm nothing.
 //    The same holds while a connected lock server has such a mark. See mark_quorum.h.
+// 9. A node is told that it may trust its lease only for a confirmed heartbeat, and only if it has
+//    declared a continuous clock or its durable admission relies on a power fence. A coordinator
+//    without one grants such an admission no lease.
 //
 // All progress is in the view record. A successor repeats an unfinished recovery from the fence.
 
@@ -144,7 +147,10 @@ void NodeManager::inherit_leases(const Predecessor& predecessor) {
   }
 }
 
-void NodeManager::extend_lease(uint32_t node_id) {
+void NodeManager::extend_lease(const Heartbeat& heartbeat) {
+  const uint32_t node_id = heartbeat.id;
+  slots_[node_id].confirmation.record_heartbeat(heartbeat, draft_.write_count,
+                                                publisher_.get_written_record().write_count);
   // Never shortened: an earlier coordinator may have granted a lease that ends later.
   Duration& lease_end = slots_[node_id].lease_end;
   lease_end = std::max(lease_end, get_listening_time() + context_.timing.lease);
@@ -197,7 +203,7 @@ void NodeManager::void_admissions(const Predecessor& predecessor) {
       slots_[node_id].stale_join_token = draft_.join_tokens[node_id];
     }
     if (!previous || was_present) {
-      draft_.has_recent_failure[node_id] = was_present ? kGracePeriod : kUnknownFailure;
+      draft_.node_flags[node_id].recent_failure = was_present ? kGracePeriod : kUnknownFailure;
       draft_.has_stale_leases = 1;
     }
     entry = {was_present ? NodeState::kRejoining : NodeState::kAbsent,
@@ -252,6 +258,10 @@ bool NodeManager::has_lost_durable_record() {
   });
 }
 
+bool NodeManager::may_renew_lease(uint32_t node_id) {
+  return !has_lost_durable_record() && !power_fencer_.is_missing_for(node_id);
+}
+
 void NodeManager::check_marks() {
   View& view = draft_.view;
   const std::pair previous_masks(view.voter_mask, view.marked_server_mask);
@@ -297,8 +307,8 @@ void NodeManager::handle_heartbeat(const Heartbeat& heartbeat) {
     return;
   }
   const bool is_admitted = draft_.admits(heartbeat);
-  if (is_admitted && !has_lost_durable_record()) {
-    extend_lease(node_id);
+  if (is_admitted && may_renew_lease(node_id)) {
+    extend_lease(heartbeat);
   }
   if (!publisher_.has_lease()) {
     return;
@@ -328,16 +338,20 @@ HeartbeatReply NodeManager::make_reply(const Heartbeat& heartbeat) {
       heartbeat.state == PeerState::kMember || (durable && durable->view.nodes[node_id] == entry);
   const Slot& slot = slots_[node_id];
   if (!publisher_.has_lease() || slot.is_busy || !draft_.admits(heartbeat) || !is_durable ||
-      has_lost_durable_record()) {
+      !may_renew_lease(node_id)) {
     return {};
   }
-  extend_lease(node_id);
+  extend_lease(heartbeat);
   if (publisher_.get_written_record().write_count < slot.min_write_count) {
     return {};
   }
+  const bool may_trust_lease = heartbeat.clock.declared_mode == ClockMode::kContinuous ||
+                               draft_.node_flags[node_id].relies_on_power_fence != 0;
   return {.outcome = HeartbeatOutcome::kLeaseGranted,
           .admission = {draft_.view.boot_id, node_id, entry.generation},
           .lease_ns = publisher_.get_grantable_lease().count(),
+          .confirmed_send_time_ns =
+              may_trust_lease ? slot.confirmation.get_confirmed_send_time_ns() : kNoSendTime,
           .durable_record = durable ? durable->get_version() : RecordVersion{}};
 }
 
@@ -351,6 +365,10 @@ std::optional<Duration> NodeManager::get_remaining_lease(const Heartbeat& heartb
 std::string NodeManager::describe_lease_expiry(uint32_t node_id) {
   if (has_lost_durable_record()) {
     return "its lease was not renewed, because a process knows a later state of the volume";
+  }
+  if (power_fencer_.is_missing_for(node_id)) {
+    return "its lease was not renewed, because it relies on a power_fence_command, which this lock "
+           "server lacks";
   }
   std::string cause = "it has no connection, so it has exited or is cut off";
   for (const auto& [peer_id, peer] : context_.peers.get_peers()) {
@@ -402,35 +420,35 @@ void NodeManager::check_deadlines() {
 }
 
 void NodeManager::restart_reclaim_pause(uint32_t node_id) {
-  const bool is_overdue = draft_.has_recent_failure[node_id] == kOverdueNode;
+  const bool is_overdue = draft_.node_flags[node_id].recent_failure == kOverdueNode;
   slots_[node_id].reclaim_pause_end =
       get_listening_time() +
       (is_overdue ? context_.timing.max_overdue_time : context_.timing.max_reclaim_pause);
 }
 
 void NodeManager::update_reclaim_pause(uint32_t node_id, Duration now) {
-  uint8_t& failure = draft_.has_recent_failure[node_id];
-  if (failure == 0) {
+  NodeFlags& flags = draft_.node_flags[node_id];
+  if (flags.recent_failure == 0) {
     return;
   }
   Duration& pause_end = slots_[node_id].reclaim_pause_end;
-  const bool was_connected = failure == kConnectedNode;
+  const bool was_connected = flags.recent_failure == kConnectedNode;
   if (draft_.is_active(node_id)) {
     pause_end = std::min(pause_end, now + context_.timing.lease);
   } else if (context_.peers.has_node_exited(node_id)) {
     // Its supervisor may start another process, which restores the references.
-    failure = was_connected ? kGracePeriod : failure;
+    flags.recent_failure = was_connected ? kGracePeriod : flags.recent_failure;
     pause_end = std::min(pause_end, now + context_.timing.max_reclaim_pause);
-  } else if ((now >= pause_end || failure == kOverdueNode || was_connected) &&
+  } else if ((now >= pause_end || flags.recent_failure == kOverdueNode || was_connected) &&
              context_.peers.is_node_connected(node_id)) {
-    failure = kConnectedNode;
+    flags.recent_failure = kConnectedNode;
     restart_reclaim_pause(node_id);
-  } else if (was_connected || (now >= pause_end && failure == kGracePeriod)) {
-    failure = kOverdueNode;
+  } else if (was_connected || (now >= pause_end && flags.recent_failure == kGracePeriod)) {
+    flags.recent_failure = kOverdueNode;
     restart_reclaim_pause(node_id);
   }
   if (now >= pause_end) {
-    failure = 0;
+    flags.recent_failure = 0;
   }
 }
 
@@ -462,8 +480,13 @@ Task<> NodeManager::admit_node(Heartbeat heartbeat) {
   const Registration admission = co_await fence_slot(node_id);
   draft_.view.nodes[node_id] = {NodeState::kActive, admission.generation};
   draft_.join_tokens[node_id] = heartbeat.get_join_token();
-  if (draft_.has_recent_failure[node_id] == kConnectedNode) {
-    draft_.has_recent_failure[node_id] = kOverdueNode;
+  draft_.node_flags[node_id].relies_on_power_fence =
+      heartbeat.clock.declared_mode != ClockMode::kContinuous && power_fencer_.is_configured() ? 1
+                                                                                               : 0;
+  slots_[node_id].confirmation = {};
+  extend_lease(heartbeat);
+  if (draft_.node_flags[node_id].recent_failure == kConnectedNode) {
+    draft_.node_flags[node_id].recent_failure = kOverdueNode;
   }
   co_await publisher_.commit_draft();
   slots_[node_id].lease_end = get_listening_time() + context_.timing.lease;
@@ -476,7 +499,7 @@ Task<> NodeManager::remove_node(uint32_t node_id) {
   const Registration next = co_await fence_slot(node_id);
   draft_.view.nodes[node_id] = {NodeState::kAbsent, next.generation};
   draft_.join_tokens[node_id] = 0;
-  draft_.has_recent_failure[node_id] = 0;
+  draft_.node_flags[node_id] = {};
   co_await publisher_.commit_draft();
   departure_counter.add();
   spdlog::info("node {} left", node_id);
@@ -489,9 +512,9 @@ Task<> NodeManager::recover_node(uint32_t node_id, std::string reason) {
                                    .generation = draft_.view.nodes[node_id].generation,
                                    .coordinator = context_.server_id,
                                    .reason = FixedText<256>(reason)});
-  draft_.has_recent_failure[node_id] = kGracePeriod;
+  draft_.node_flags[node_id].recent_failure = kGracePeriod;
   const uint32_t replayer = co_await replay_until_complete(node_id);
-  co_await power_fencer_.fence_node(node_id);
+  co_await power_fence_node(node_id);
   // A live node may not yet have connected to a server that has just started.
   while (get_listening_time() < context_.timing.peer_timeout && !may_keep_file_locks(node_id)) {
     co_await sleep_for(context_.timing.tick_interval);
@@ -576,11 +599,17 @@ Task<> NodeManager::restore_journals() {
                to_milliseconds(get_time() - start_time));
 }
 
+Task<> NodeManager::power_fence_node(uint32_t node_id) {
+  co_await power_fencer_.fence_node(node_id,
+                                    slots_[node_id].confirmation.get_confirmed_send_time_ns());
+  draft_.node_flags[node_id].relies_on_power_fence = 0;
+}
+
 Task<> NodeManager::power_fence_former_members() {
   TaskScope fence_scope;
   for (uint32_t node_id = 0; node_id < context_.slot_count; ++node_id) {
     if (draft_.view.nodes[node_id].state != NodeState::kAbsent) {
-      fence_scope.spawn(power_fencer_.fence_node(node_id));
+      fence_scope.spawn(power_fence_node(node_id));
     }
   }
   co_await fence_scope.join();

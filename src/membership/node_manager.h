@@ -1,5 +1,6 @@
 #pragma once
 
+#include "membership/heartbeat_confirmation.h"
 #include "membership/power_fencer.h"
 #include "membership/recovery_history.h"
 #include "membership/replay_dispatcher.h"
@@ -41,6 +42,7 @@ class NodeManager {
     Duration lease_end{};
     // No lease is granted before this write, because an earlier one may list the node as silent.
     uint64_t min_write_count = 0;
+    HeartbeatConfirmation confirmation;
     // The join token of an admission from before the block server's restart.
     std::optional<uint32_t> stale_join_token;
     Duration reclaim_pause_end{};
@@ -51,7 +53,7 @@ class NodeManager {
   };
 
   void inherit_leases(const Predecessor& predecessor);
-  void extend_lease(uint32_t node_id);
+  void extend_lease(const Heartbeat& heartbeat);
   void update_silent_nodes();
   // Answers the node's latest heartbeat again after the next write.
   Task<> repeat_reply(uint32_t node_id);
@@ -67,6 +69,7 @@ class NodeManager {
   bool may_admit(const Heartbeat& heartbeat) const;
   // Whether a process that the election had not heard from knows a later state of the volume.
   bool has_lost_durable_record();
+  bool may_renew_lease(uint32_t node_id);
   void start_transition(uint32_t node_id, Task<> transition);
   Task<> run_transition(uint32_t node_id, Task<> transition);
   void admit_waiting_nodes();
@@ -79,6 +82,7 @@ class NodeManager {
   // `reason` is null if no node has lost its admission.
   Task<> recover_volume(const char* reason);
   Task<> restore_journals();
+  Task<> power_fence_node(uint32_t node_id);
   Task<> power_fence_former_members();
   // Evaluates to the id of the replayer.
   Task<uint32_t> replay_until_complete(std::optional<uint32_t> node_id);

@@ -33,15 +33,28 @@ void PowerFencer::handle_heartbeat(const Heartbeat& heartbeat) {
   if (has_given_up_admission(heartbeat, join_token)) {
     report.abandoned_join_token = join_token;
   }
-  if (heartbeat.state != PeerState::kMember) {
-    report.unadmitted_view_version = std::max(
-        report.unadmitted_view_version, ViewVersion(heartbeat.view_boot_id, heartbeat.view_epoch));
+  UnadmittedProcess& process = report.unadmitted_process;
+  const ViewVersion view_version(heartbeat.view_boot_id, heartbeat.view_epoch);
+  if (heartbeat.state != PeerState::kMember && view_version > inherited_view_version_ &&
+      view_version >= process.view_version) {
+    const Instant send_time{Duration(heartbeat.send_time_ns)};
+    process = {heartbeat.instance, view_version,
+               process.instance == heartbeat.instance ? process.first_send_time : send_time,
+               send_time};
   }
 }
 
-// A node id names one machine. A restarted process that knows the expulsion shows that this machine
-// runs, which a delayed heartbeat from before the admission does not.
-bool PowerFencer::has_ended_admission(uint32_t node_id, ViewVersion expulsion_version) const {
+// Requires that the unadmitted process knows the expulsion. The admitted one may still exist beside
+// it, and trusts its lease by their common clock, which goes back only in a reboot. No earlier
+// coordinator has confirmed a heartbeat that was sent after first_send_time.
+bool PowerFencer::has_trusted_lease_ended(uint32_t node_id, Instant confirmed_send_time) const {
+  const UnadmittedProcess& process = reports_[node_id].unadmitted_process;
+  return !relies_on_power_fence(node_id) || process.last_send_time < confirmed_send_time ||
+         process.last_send_time >= std::max(process.first_send_time, confirmed_send_time) +
+                                       apply_drift_margin(context_.timing.lease);
+}
+
+bool PowerFencer::has_reported_abandonment(uint32_t node_id) const {
   const NodeReport& report = reports_[node_id];
   const uint32_t join_token = publisher_.get_draft().join_tokens[node_id];
   // The node may have exited before this term, while the block server was down.
@@ -49,8 +62,7 @@ bool PowerFencer::has_ended_admission(uint32_t node_id, ViewVersion expulsion_ve
     return has_given_up_admission(heartbeat, join_token);
   };
   return report.abandoned_join_token == join_token ||
-         std::ranges::any_of(context_.peers.list_final_heartbeats(node_id), ends_admission) ||
-         report.unadmitted_view_version >= expulsion_version;
+         std::ranges::any_of(context_.peers.list_final_heartbeats(node_id), ends_admission);
 }
 
 // A node serves nothing before it has opened its journal, which a fenced one can no longer do.
@@ -62,8 +74,8 @@ Task<bool> PowerFencer::has_unmounted(uint32_t node_id) {
   co_return header.has_value() && header->has_unmounted != 0;
 }
 
-Task<> PowerFencer::fence_node(uint32_t node_id) {
-  if (!context_.power_fence.power_off) {
+Task<> PowerFencer::fence_node(uint32_t node_id, int64_t confirmed_send_time_ns) {
+  if (!is_configured() && !relies_on_power_fence(node_id)) {
     co_return;
   }
   if (co_await has_unmounted(node_id)) {
@@ -75,9 +87,16 @@ Task<> PowerFencer::fence_node(uint32_t node_id) {
   const ViewVersion expulsion_version(view.boot_id, view.epoch);
   // A running process reports that view within the first delay.
   Instant attempt_time = get_time() + timing.recent_heartbeat_age;
-  while (!has_ended_admission(node_id, expulsion_version)) {
+  while (!has_reported_abandonment(node_id)) {
+    // A node id names one machine. A restarted process that knows the expulsion shows that this
+    // machine runs, which a delayed heartbeat from before the admission does not.
+    const bool is_running = reports_[node_id].unadmitted_process.view_version >= expulsion_version;
+    if (is_running && has_trusted_lease_ended(node_id, Instant(Duration(confirmed_send_time_ns)))) {
+      co_return;
+    }
+    const Duration delay = is_running ? 2 * timing.lease : Duration::zero();
     // A successor may already have readmitted the node.
-    if (get_time() < attempt_time || !publisher_.has_lease()) {
+    if (get_time() < attempt_time + delay || !publisher_.has_lease()) {
       co_await sleep_for(timing.tick_interval);
       continue;
     }
@@ -94,6 +113,11 @@ Task<> PowerFencer::fence_node(uint32_t node_id) {
 }
 
 Task<Status> PowerFencer::power_off_node(uint32_t node_id) {
+  if (!is_configured()) {
+    co_return make_error(ENOTSUP,
+                         "it was admitted by a lock server with a power_fence_command; set that on "
+                         "this one too, or start the node again");
+  }
   const PowerFence& fence = context_.power_fence;
   spdlog::warn("powering off node {}, which has not confirmed the end of its admission", node_id);
   const Instant start_time = get_time();

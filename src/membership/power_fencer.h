@@ -14,25 +14,48 @@ class PowerFencer {
   void handle_heartbeat(const Heartbeat& heartbeat);
 
   // Requires that the node is not active in the written view. Returns once it has reported the end
-  // of its admission or has been powered off, and at once if no power fence is configured.
-  Task<> fence_node(uint32_t node_id);
+  // of its admission or has been powered off, and at once if no power fence is configured and the
+  // admission relies on none. `confirmed_send_time_ns` is that of the admission's
+  // HeartbeatConfirmation in this term.
+  Task<> fence_node(uint32_t node_id, int64_t confirmed_send_time_ns);
+
+  bool is_configured() const { return context_.power_fence.power_off != nullptr; }
+  // Whether the node's latest admission relies on a power fence that this coordinator lacks.
+  bool is_missing_for(uint32_t node_id) const {
+    return relies_on_power_fence(node_id) && !is_configured();
+  }
 
  private:
   using ViewVersion = std::pair<uint64_t, uint32_t>;  // Boot id and epoch.
 
+  // The heartbeats of one process without an admission, since it has known a view of this term.
+  // Times are those of its machine's clock.
+  struct UnadmittedProcess {
+    uint64_t instance = 0;
+    ViewVersion view_version;
+    Instant first_send_time;
+    Instant last_send_time;
+  };
+
   // What the processes with one node id have reported in this term.
   struct NodeReport {
     std::optional<uint32_t> abandoned_join_token;
-    // The newest view of a process that had no admission.
-    ViewVersion unadmitted_view_version;
+    UnadmittedProcess unadmitted_process;
   };
 
-  bool has_ended_admission(uint32_t node_id, ViewVersion expulsion_version) const;
+  bool relies_on_power_fence(uint32_t node_id) const {
+    return publisher_.get_draft().node_flags[node_id].relies_on_power_fence != 0;
+  }
+  bool has_reported_abandonment(uint32_t node_id) const;
+  bool has_trusted_lease_ended(uint32_t node_id, Instant confirmed_send_time) const;
   Task<bool> has_unmounted(uint32_t node_id);
   Task<Status> power_off_node(uint32_t node_id);
 
   ServerContext& context_;
   ViewPublisher& publisher_;
+  // Every view of this term is newer.
+  const ViewVersion inherited_view_version_{publisher_.get_draft().view.boot_id,
+                                            publisher_.get_draft().view.epoch};
   std::array<NodeReport, kMaxNodeCount> reports_{};
 };
 

@@ -9,6 +9,7 @@
 
 #include "base/checksum.h"
 #include "block/block_client.h"
+#include "membership/clock_mode.h"
 #include "membership/power_fence.h"
 
 namespace tandemfs {
@@ -40,6 +41,7 @@ struct ClusterConfig {
   Duration lease = std::chrono::seconds(2);
   PowerFence power_fence;              // Of a lock server.
   ServerMask retired_server_mask = 0;  // Of a lock server: those that are no longer voters.
+  ClockMode clock_mode = ClockMode::kStoppable;  // Of a node.
 };
 
 enum class NodeState : uint32_t {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/counter.h"
 
@@ -44,11 +45,11 @@ ViewPublisher::ViewPublisher(ServerContext& context, const Predecessor& predeces
 bool ViewPublisher::prepare_draft() {
   ++draft_.write_count;
   draft_.heard_node_count = context_.peers.count_responsive_nodes();
-  const bool has_grace_period = std::ranges::any_of(draft_.has_recent_failure, [](uint8_t value) {
-    return value == kGracePeriod || value == kUnknownFailure;
-  });
-  draft_.view.is_reclaim_paused =
-      has_grace_period ? kGracePeriod : std::ranges::max(draft_.has_recent_failure);
+  const auto failures = std::views::transform(
+      draft_.node_flags, [](NodeFlags flags) -> uint8_t { return flags.recent_failure; });
+  const bool has_grace_period = std::ranges::any_of(
+      failures, [](uint8_t value) { return value == kGracePeriod || value == kUnknownFailure; });
+  draft_.view.is_reclaim_paused = has_grace_period ? kGracePeriod : std::ranges::max(failures);
   const bool is_first_write = lease_end_ == Instant::min();
   if (!is_first_write &&
       std::ranges::equal(get_struct_bytes(draft_.view), get_struct_bytes(written_.view))) {

@@ -87,6 +87,18 @@ std::optional<ViewRecord> decode_view_record(ByteSpan block, uint64_t volume_id)
   return record;
 }
 
+Task<Status> record_stale_leases(BlockDevice& device, uint64_t volume_id) {
+  std::optional<ViewRecord> record =
+      decode_view_record(CO_TRY(co_await device.read(kViewRecordOffset, kBlockBytes)), volume_id);
+  if (!record) {
+    co_return Status();  // A corrupt record implies the wait.
+  }
+  // The empty record of a new volume then decodes as corrupt, to the same effect.
+  record->has_stale_leases = 1;
+  const Bytes block = encode_view_record(*record, volume_id);
+  co_return co_await device.write(kViewRecordOffset, block, Durability::kDurable);
+}
+
 std::array<uint32_t, kMaxNodeCount> read_join_tokens(ByteSpan block) {
   return read_unverified_record(block).join_tokens;
 }

@@ -11,8 +11,15 @@ inline constexpr uint32_t kFirstLockServerSlot = kMaxNodeCount;
 inline constexpr uint32_t kFullReplaySlot = kFirstLockServerSlot + kMaxLockServerCount;
 inline constexpr uint32_t kGrowthSlot = kFullReplaySlot + 1;
 
-// In has_recent_failure: kGracePeriod for a slot that may have had no node, after a lost record.
+// In NodeFlags::recent_failure: kGracePeriod for a slot that may have had no node, after a lost
+// record.
 inline constexpr uint8_t kUnknownFailure = 3;
+
+struct NodeFlags {
+  uint8_t recent_failure : 7 = 0;  // The value of View::is_reclaim_paused that the node requires.
+  // The latest admission may trust its lease only because its coordinator had a power fence.
+  uint8_t relies_on_power_fence : 1 = 0;
+};
 
 // An active node whose lease ends sooner than one lease after the write that contains this entry.
 struct SilentNode {
@@ -40,8 +47,7 @@ struct ViewRecord {
   // Heartbeat::get_join_token of each node's latest admission. It is durably 0 before the file
   // locks of an expelled node are reassigned.
   std::array<uint32_t, kMaxNodeCount> join_tokens{};
-  // The value of View::is_reclaim_paused that each node requires.
-  std::array<uint8_t, kMaxNodeCount> has_recent_failure{};
+  std::array<NodeFlags, kMaxNodeCount> node_flags{};
   // The last version of this record in each earlier boot of the block server, newest first. Unused
   // elements are zero.
   std::array<RecordVersion, 3> earlier_versions{};
@@ -66,6 +72,10 @@ Bytes encode_view_record(const ViewRecord& record, uint64_t volume_id);
 
 // Returns an empty record for a block of zeros, and nullopt for a torn or corrupt block.
 std::optional<ViewRecord> decode_view_record(ByteSpan block, uint64_t volume_id);
+
+// Makes the next coordinator wait a lease before its first admission. A restored volume needs that,
+// because its record omits the nodes that were admitted after the backup.
+Task<Status> record_stale_leases(BlockDevice& device, uint64_t volume_id);
 
 // Ignores the checksum: each sector of a torn block is at least as new as the last flush.
 std::array<uint32_t, kMaxNodeCount> read_join_tokens(ByteSpan block);

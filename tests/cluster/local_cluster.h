@@ -35,6 +35,7 @@ struct ClusterShape {
   std::string volume_size = "64G";
   uint64_t mounts_per_node = 1;
   bool serves_rename_ioctl = false;
+  std::string clock_mode;  // Empty for the default.
 };
 
 class ClusterTest : public testing::Test {

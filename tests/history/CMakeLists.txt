@@ -37,3 +37,15 @@ set_tests_properties(history.IoctlRename PROPERTIES ENVIRONMENT
 # Rule `stall` discounts the delays of the machine, but not a slowdown by other tests.
 set_tests_properties(history.EachFaultType history.NodeAndBlockFaults history.IoctlRename
                      PROPERTIES RUN_SERIAL TRUE)
+
+# The nodes of the tests above confirm their admission with pings. These trust their leases.
+set(trust_leases --setting "clock_mode = 'continuous'")
+add_test(NAME history.EachFaultTypeWithContinuousClocks
+         COMMAND ${run_history} ${serve_ioctl} ${trust_leases} --faults 12 --nodes 4 --rate 250)
+add_test(NAME history.FencedSurvivorsWithContinuousClocks
+         COMMAND tandemfs-history run ${trust_leases} --faults 10 --nodes 3 --rate 250
+                 --fault-types node-stop,node-partition,block-kill,block-term)
+set_tests_properties(
+  history.EachFaultTypeWithContinuousClocks history.FencedSurvivorsWithContinuousClocks
+  PROPERTIES LABELS history TIMEOUT 900 SKIP_RETURN_CODE 77)
+set_tests_properties(history.EachFaultTypeWithContinuousClocks PROPERTIES RUN_SERIAL TRUE)

@@ -41,6 +41,12 @@ ClusterSettings draw_cluster_settings(Random& random, bool is_disk_small) {
   return settings;
 }
 
+// Has its own generator, so that the other draws of a seed do not depend on it.
+uint64_t draw_continuous_node_mask(uint64_t seed) {
+  Random random(seed ^ 0xc10c);
+  return random.draw_element(std::array<uint64_t, 3>{0, UINT64_MAX, random.draw()});
+}
+
 void add_workload(Scenario& scenario, Random& random, const std::string& type_name) {
   WorkloadPlan plan{type_name, type_name + std::to_string(scenario.workloads.size())};
   for (uint64_t count = random.draw_between(2, kMaxClientsPerWorkload); count > 0; --count) {
@@ -86,6 +92,9 @@ std::string Scenario::describe() const {
   for (const WorkloadPlan& workload : workloads) {
     text += fmt::format(" {}{}", workload.type_name, workload.client_nodes);
   }
+  if (cluster.continuous_node_mask != 0) {
+    text += fmt::format("; mask of continuous clocks {:#x}", cluster.continuous_node_mask);
+  }
   return text;
 }
 
@@ -129,6 +138,7 @@ Scenario draw_scenario(uint64_t seed) {
                                   random.draw_between(5, 10) * format.chunk_bytes;
     add_workload(scenario, random, "fragmentation");
   }
+  scenario.cluster.continuous_node_mask = draw_continuous_node_mask(seed);
   return scenario;
 }
 
@@ -167,7 +177,8 @@ Scenario make_large_cluster_scenario(uint64_t seed, uint32_t node_count) {
   scenario.cluster = {.node_count = node_count,
                       .lock_server_count = 3,
                       .disk_bytes = 4 * kGibibyte,
-                      .flush_latency = 1ms};
+                      .flush_latency = 1ms,
+                      .continuous_node_mask = draw_continuous_node_mask(seed)};
   for (uint32_t node = 0; node < node_count; node += 2) {
     scenario.workloads.push_back({"private_delivery", "spool", {node, (node + 1) % node_count}});
   }

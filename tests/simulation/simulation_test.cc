@@ -104,7 +104,11 @@ using FailedSeedTest = testing::TestWithParam<size_t>;
 TEST_P(FailedSeedTest, SeedsThatOnceFailedPass) {
   const std::vector<uint64_t> seeds = read_failed_seeds();
   for (size_t index = GetParam(); index < seeds.size(); index += kSeedShardCount) {
-    expect_simulation_passes(draw_scenario(seeds[index]));
+    Scenario scenario = draw_scenario(seeds[index]);
+    expect_simulation_passes(scenario);
+    if (std::exchange(scenario.cluster.continuous_node_mask, 0) != 0) {
+      expect_simulation_passes(scenario);
+    }
   }
 }
 
@@ -117,7 +121,8 @@ TEST(SimulationTest, SeedsThatOnceFailedKeepTheirScenarios) {
   seeds.resize(48);
   std::string text;
   for (const uint64_t seed : seeds) {
-    const Scenario scenario = list_variants(draw_scenario(seed)).front();
+    Scenario scenario = list_variants(draw_scenario(seed)).front();
+    scenario.cluster.continuous_node_mask = 0;  // They run with that too.
     text += scenario.describe();
     for (const FaultPlan& fault : scenario.faults) {
       text += fmt::format(" {}@{}", fmt::underlying(fault.type), fault.burst_index);

@@ -20,6 +20,9 @@ SimulatedProcess::SimulatedProcess(Simulator& simulator, std::string host, Proce
           simulator.get_random().draw_duration(std::chrono::hours(1), std::chrono::hours(1000))) {}
 
 Instant SimulatedProcess::get_time() {
+  if (options_.clock_source != nullptr) {
+    return options_.clock_source->get_time();
+  }
   const Duration elapsed = simulator_.get_elapsed_time();
   const auto drift = static_cast<__int128>(elapsed.count()) * options_.clock_drift_ppm / kMillion;
   return stopped_clock_time_.value_or(

@@ -25,6 +25,7 @@
 
 namespace tandemfs {
 
+class SimulatedProcess;
 class Simulator;
 
 struct ProcessOptions {
@@ -32,6 +33,8 @@ struct ProcessOptions {
   int64_t clock_drift_ppm = 0;
   // start_tls fails with EACCES between processes whose values differ.
   uint64_t cluster_key = 0;
+  // A process with the same clock_drift_ppm, whose monotonic clock this one reads.
+  SimulatedProcess* clock_source = nullptr;
 };
 
 enum class KillMode : uint8_t {

@@ -109,6 +109,10 @@ Status require_compatible_settings(const Settings& running, const Settings& requ
   if (requested.cluster.lease != running.cluster.lease) {
     return make_conflict("--lease", format_duration(running.cluster.lease));
   }
+  if (requested.cluster.clock_mode != running.cluster.clock_mode) {
+    return make_conflict("--clock-mode",
+                         std::string(get_clock_mode_name(running.cluster.clock_mode)));
+  }
   if (requested.flush_latency != running.flush_latency) {
     return make_conflict("--flush-latency", format_duration(running.flush_latency));
   }
@@ -125,6 +129,9 @@ Result<Settings> prepare_cluster(const ClusterDirectory& directory,
   SettingSources sources = options.sources;
   if (is_running || std::filesystem::exists(directory.get_config_path())) {
     sources.config_file = directory.get_config_path();
+  } else {
+    // All processes share one clock, so no lease expires while that clock is stopped.
+    sources.flags.emplace("clock_mode", get_clock_mode_name(ClockMode::kContinuous));
   }
   Settings settings = TRY(load_settings(sources));
   TRY(require_default_paths(directory, settings));

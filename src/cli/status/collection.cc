@@ -18,6 +18,7 @@ using Reply = Result<LockServerStatus>;
 
 // For each of the lock servers, the volume and the paths.
 constexpr std::chrono::seconds kQueryTimeout(2);
+constexpr int kMinLimitingPingWaitPercent = 20;
 
 Result<View> find_newest_view(const std::vector<Reply>& replies) {
   std::optional<View> newest;
@@ -86,6 +87,13 @@ Json describe_nodes(const std::vector<Reply>& replies, const View& view) {
       const MemberReport& member = found->second;
       node["address"] = member.address.to_string();
       node["heartbeat_age_ms"] = to_milliseconds(Duration(member.heartbeat_age_ns));
+      const ClockReport& clock = member.clock;
+      const bool is_granted =
+          clock.trusts_lease != 0 && clock.declared_mode == ClockMode::kStoppable;
+      node["clock_mode"] =
+          get_clock_mode_name(is_granted ? ClockMode::kContinuous : clock.declared_mode);
+      node["relies_on_power_fence"] = is_granted;
+      node["ping_wait_percent"] = clock.ping_wait_percent;
       if (member.remaining_lease_ns >= 0) {
         node["lease_ms"] = to_milliseconds(Duration(member.remaining_lease_ns));
       }
@@ -93,6 +101,21 @@ Json describe_nodes(const std::vector<Reply>& replies, const View& view) {
     nodes.push_back(node);
   }
   return nodes;
+}
+
+Json list_hints(const Json& nodes) {
+  Json hints = Json::array();
+  for (const Json& node : nodes) {
+    if (const int percent = node.value("ping_wait_percent", 0);
+        percent >= kMinLimitingPingWaitPercent &&
+        node["clock_mode"] == get_clock_mode_name(ClockMode::kStoppable)) {
+      hints.push_back(fmt::format(
+          "node {} waits for pings {}% of the time; set clock_mode = \"continuous\" if its machine "
+          "is never stopped together with its clock, or configure a power fence",
+          node["id"].dump(), percent));
+    }
+  }
+  return hints;
 }
 
 Json describe_recovery(const RecoveryEntry& entry) {
@@ -230,6 +253,7 @@ Task<Result<StatusReport>> collect_status_report(Network& network, const Cluster
                  {"lock_servers", Json::array()},
                  {"contended_locks", Json::array()},
                  {"problems", list_problems(config, replies, view)}};
+  report["hints"] = list_hints(report["nodes"]);
   for (size_t id = 0; id < replies.size(); ++id) {
     report["lock_servers"].push_back(
         describe_lock_server(id, config.lock_servers[id], replies[id], view));

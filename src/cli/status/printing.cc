@@ -65,8 +65,12 @@ void print_status_report(const StatusReport& report) {
   if (report.contains("volume_error")) {
     fmt::print("cannot read the volume: {}\n", format_cell(report, "volume_error"));
   }
-  print_table("nodes", report["nodes"],
-              {"id", "state", "generation", "address", "heartbeat_age_ms", "lease_ms"});
+  print_table(
+      "nodes", report["nodes"],
+      {"id", "state", "generation", "address", "heartbeat_age_ms", "lease_ms", "clock_mode"});
+  for (const Json& hint : report["hints"]) {
+    fmt::print("  {}\n", hint.get<std::string>());
+  }
   print_table("lock servers", report["lock_servers"],
               {"id", "address", "state", "shards", "locks", "waiters", "grants", "revocations"});
   for (const Json& server : report["lock_servers"]) {

@@ -24,7 +24,7 @@ bool has_variant(FaultType type) {
   using enum FaultType;
   return std::ranges::count(
              std::array{kPauseNode, kPauseReplayer, kKillLockServerAndPauseNode, kArrayPowerLoss,
-                        kArrayPowerLossAndPauseNode, kClusterPowerLoss},
+                        kArrayPowerLossAndPauseNode, kClusterPowerLoss, kPauseLockServer},
              type) > 0;
 }
 
@@ -143,10 +143,15 @@ void FaultInjector::pause_host(HostId host, Duration min_duration) {
   const Duration duration = min_duration + draw_fault_duration();
   spdlog::info("fault: pausing {} for {:.3f} s", host.get_name(), to_seconds(duration));
   record_impairment(host, duration);
-  if (uses_variants_ && host.role == Role::kNode && duration.count() % 2 == 0) {
-    spdlog::info("fault: stopping the clock of {}", host.get_name());
-    process->pause_with_clock();
-    // Otherwise the view that expels the node would wait in its socket.
+  if (uses_variants_ && host.role != Role::kBlockServer && duration.count() % 2 == 0) {
+    if (host.role == Role::kNode &&
+        cluster_.get_settings().get_clock_mode(host.index) == ClockMode::kContinuous) {
+      process->pause();
+    } else {
+      spdlog::info("fault: stopping the clock of {}", host.get_name());
+      process->pause_with_clock();
+    }
+    // Otherwise the view that expels the host would wait in its socket.
     const Duration isolation = duration + cluster_.get_settings().lease / 2;
     record_impairment(host, isolation);
     simulator_.get_network().isolate(host.get_name());

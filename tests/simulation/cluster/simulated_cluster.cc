@@ -191,8 +191,10 @@ Task<> SimulatedCluster::run_node(SimulatedProcess& process, uint32_t node_id) {
   const auto on_fatal_error = [this, node_id](const Error& error) {
     errors_.push_back(fmt::format("node {} had a fatal error: {}", node_id, error.to_string()));
   };
+  ClusterConfig config = config_;
+  config.clock_mode = settings_.get_clock_mode(node_id);
   const auto file_system =
-      co_await FileSystem::mount(process, {.cluster = config_,
+      co_await FileSystem::mount(process, {.cluster = config,
                                            .node_id = node_id,
                                            .locks = settings_.locks,
                                            .journal = settings_.journal,

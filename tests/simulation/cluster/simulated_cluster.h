@@ -29,6 +29,13 @@ struct ClusterSettings {
   LatencyDistribution disk_latency;
   // The rates of any two monotonic clocks differ by at most twice this.
   uint32_t max_clock_drift_ppm = 0;
+  // Bit N % 64 selects ClockMode::kContinuous for node N, whose clock is then never stopped.
+  uint64_t continuous_node_mask = 0;
+
+  ClockMode get_clock_mode(uint32_t node_id) const {
+    return (continuous_node_mask >> node_id % 64 & 1) != 0 ? ClockMode::kContinuous
+                                                           : ClockMode::kStoppable;
+  }
 };
 
 // A node is expelled at most this many leases after the end of the fault that caused it.

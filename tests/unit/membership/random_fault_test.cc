@@ -18,11 +18,14 @@ constexpr uint32_t kFaultCount = 60;
 
 class FaultSchedule {
  public:
-  explicit FaultSchedule(uint64_t seed)
+  explicit FaultSchedule(uint64_t seed, bool stops_server_clocks = false)
       : server_count_(1 + seed % 4),
         node_count_(1 + seed / 4 % 5),
         cluster_(server_count_, seed),
-        random_(cluster_.simulator.get_random()) {}
+        random_(cluster_.simulator.get_random()) {
+    cluster_.config.clock_mode = ClockMode::kContinuous;
+    cluster_.may_stop_clocks = stops_server_clocks;
+  }
 
   // Returns the simulator's trace hash.
   uint64_t run_schedule() {
@@ -106,7 +109,8 @@ class FaultSchedule {
         process.kill();
         return repair_process(index);
       case 2:
-        return process.pause();
+        return cluster_.may_stop_clocks && index >= node_count_ ? process.pause_with_clock()
+                                                                : process.pause();
       case 3:
         return cluster_.network.partition(process.get_host(), other_host);
       case 4:
@@ -138,6 +142,7 @@ TEST_P(RandomFaults, KeepSafetyAndEndInRecovery) {
     const uint64_t seed = uint64_t{GetParam()} * 1'000'000 + index;
     SCOPED_TRACE(fmt::format("seed {}", seed));
     FaultSchedule(seed).run_schedule();
+    FaultSchedule(seed, /*stops_server_clocks=*/true).run_schedule();
   }
 }
 

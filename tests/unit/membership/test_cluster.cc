@@ -41,6 +41,11 @@ bool TestNode::has_lease() const {
   return process->is_alive() && client != nullptr && client->has_lease();
 }
 
+bool TestNode::trusts_lease() const {
+  return process->is_alive() && client != nullptr &&
+         process->get_time() < client->get_trusted_lease_end();
+}
+
 TestCluster::TestCluster(uint32_t server_count, uint64_t seed, Duration lease)
     : simulator(seed), config{.block_server = {kArrayHost, kPort}, .lease = lease} {
   spdlog::set_level(spdlog::level::off);
@@ -58,6 +63,11 @@ TestCluster::~TestCluster() {
 }
 
 SimulatedProcess& TestCluster::create_process(const std::string& host) {
+  if (clock_source != nullptr) {
+    ProcessOptions options = clock_source->get_options();
+    options.clock_source = clock_source;
+    return simulator.create_process(host, options);
+  }
   constexpr int64_t kDriftsPpm[] = {-50'000, 0, 50'000};
   return simulator.create_process(
       host, {.clock_drift_ppm = simulator.get_random().draw_element(kDriftsPpm),
@@ -200,9 +210,12 @@ void TestCluster::check_leases() {
     }
     // The first view after a block-server restart precedes the lease wait, and reassigns nothing.
     const bool has_ended = !view.is_member(*node.admission) && view.needs_full_replay == 0;
+    if (has_ended && view.nodes[node.id].state != NodeState::kRecovering && node.trusts_lease()) {
+      disk.add_violation(fmt::format("node {} trusts its lease without its locks", node.id));
+    }
     if (!node.has_lease()) {
       node.has_lost_lease = true;
-    } else if (has_ended) {
+    } else if (has_ended && !may_stop_clocks) {
       disk.add_violation(fmt::format("node {} has a lease after its admission ended", node.id));
     }
   }

@@ -25,6 +25,7 @@ struct TestNode {
   bool has_lost_lease = false;
 
   bool has_lease() const;
+  bool trusts_lease() const;
   const View& get_view() const { return client->get_view_tracker().get_view(); }
 };
 
@@ -84,6 +85,9 @@ class TestCluster {
   uint64_t cluster_key = 0;
   // Of one node's journal.
   Duration replay_duration = config.lease / 5;
+  SimulatedProcess* clock_source = nullptr;  // See ProcessOptions.
+  // Permits a lease after the end of its admission, unless the node trusts it.
+  bool may_stop_clocks = false;
   bool expects_violation = false;
 
  private:

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace tandemfs {
+
+// Whether a node's machine can be stopped together with its clock. See journal/clock-mode.md.
+enum class ClockMode : uint32_t {
+  kStoppable,   // The node confirms its admission at the block server for each call.
+  kContinuous,  // The node trusts its lease instead.
+};
+
+constexpr std::string_view get_clock_mode_name(ClockMode mode) {
+  return mode == ClockMode::kContinuous ? "continuous" : "stoppable";
+}
+
+// How a node confirms its admission.
+struct ClockReport {
+  ClockMode declared_mode = ClockMode::kStoppable;
+  // Nonzero once a coordinator has let the current admission trust its lease.
+  uint16_t trusts_lease = 0;
+  // The share of about the last second in which a call waited for a ping.
+  uint16_t ping_wait_percent = 0;
+};
+
+}  // namespace tandemfs
