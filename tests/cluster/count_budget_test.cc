@@ -9,7 +9,7 @@ namespace tandemfs {
 namespace {
 
 constexpr uint64_t kDeliveryCount = 200;
-// For checkpoints, reservations and bucket splits.
+// For checkpoints, reservations, bucket splits, and the pings of an idle connection.
 constexpr double kBackgroundAllowance = 0.5;
 
 struct CountLimit {
@@ -52,7 +52,7 @@ class CountBudgetTest : public ClusterTest {
       const double count = static_cast<double>(total) / kDeliveryCount;
       fmt::print("{}: {:.2f}\n", limit.counter, count);
       EXPECT_LE(count, limit.count_per_delivery + kBackgroundAllowance) << limit.counter;
-      EXPECT_EQ(total == 0, limit.count_per_delivery == 0) << limit.counter << " is " << total;
+      EXPECT_TRUE(total != 0 || limit.count_per_delivery == 0) << limit.counter << " is 0";
     }
     EXPECT_EQ(list_names(mailbox / "new").size(), message_count_);
   }
@@ -80,13 +80,25 @@ TEST_F(CountBudgetTest, DeliveryIntoATopLevelDirectory) {
   start_cluster({.node_count = 1});
   check_counts(create_mailbox("", std::filesystem::perms(0755)),
                {{"node-0", "fuse.requests", 22},
-                {"node-0", "block.client.pings", 17},
+                {"node-0", "block.client.pings", 0},
                 {"block", "block.server.durable_writes", 6},
                 {"block", "block.storage.commits", 6}});
 }
 
 TEST_F(CountBudgetTest, DeliveryIntoAPrivateMaildir) {
   start_cluster({.node_count = 1});
+  check_counts(create_mailbox("domain/user/Maildir", std::filesystem::perms::owner_all),
+               {{"node-0", "fuse.requests", 40}, {"node-0", "block.client.pings", 0}});
+}
+
+TEST_F(CountBudgetTest, DeliveryIntoATopLevelDirectoryWithAStoppableClock) {
+  start_cluster({.node_count = 1, .clock_mode = "stoppable"});
+  check_counts(create_mailbox("", std::filesystem::perms(0755)),
+               {{"node-0", "fuse.requests", 22}, {"node-0", "block.client.pings", 17}});
+}
+
+TEST_F(CountBudgetTest, DeliveryIntoAPrivateMaildirWithAStoppableClock) {
+  start_cluster({.node_count = 1, .clock_mode = "stoppable"});
   check_counts(create_mailbox("domain/user/Maildir", std::filesystem::perms::owner_all),
                {{"node-0", "fuse.requests", 40}, {"node-0", "block.client.pings", 36}});
 }

@@ -12,13 +12,15 @@ void NodeContext::request_dereference(ResourceId resource) const {
 }
 
 Task<> TransactionContext::confirm_admission() const {
-  if (is_bug_planted(PlantedBug::kSkipAdmissionConfirmation) ||
-      is_bug_planted(PlantedBug::kIgnoreLeaseExpiry)) {
+  const Instant start_time = get_time();
+  if (start_time < node.membership->get_trusted_lease_end() ||
+      is_bug_planted(PlantedBug::kSkipAdmissionConfirmation)) {
     co_return;
   }
   if (!co_await device->confirm_registration()) {
     co_await wait_for_cancellation();
   }
+  node.membership->record_ping_wait(start_time);
 }
 
 }  // namespace tandemfs

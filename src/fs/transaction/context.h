@@ -29,8 +29,8 @@ struct NodeContext {
 };
 
 struct TransactionContext : BufferContext {
-  // Returns only if no lock of this session had been reassigned when the call started, whatever
-  // the node's clock did: a reassignment follows a fence or a restart of the block server.
+  // Returns only if no lock of this session had been reassigned when the call started. Without a
+  // trusted lease it pings: a reassignment follows a fence or a restart of the block server.
   Task<> confirm_admission() const;
 
   // A holder of `resource` has dismissed this node from its queue; see Transaction::allow_retry.

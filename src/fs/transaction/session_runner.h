@@ -7,7 +7,8 @@
 // and any other runs again. A call that has returned was durable, so it needs no repetition.
 //
 // Invariant: an operation returns only after the block server has accepted a request that the
-// session sent after the operation's start. That is a journal write or a ping.
+// session sent after the operation's start. That is a journal write or a ping. A lease that the
+// node trusts at some time after that start replaces the ping.
 
 #include <map>
 
