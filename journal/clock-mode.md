@@ -90,3 +90,6 @@ Wrong guesses:
 - The first test of `restore` passed without the fix. It restored the empty record of a new volume, which is invalid once encoded and so caused the wait anyway.
 
 `stoppable` still pings for every query, with one ping in flight.
+
+`KernelLockCycleTest.SendfileBesideALinkInTheRootCausesNoTimeout` fails intermittently, because `link` returns ENOENT. On a loaded machine it did so in 5 of 40
+runs before this change, and in 11 of 40 without pings.

@@ -42,7 +42,7 @@ TEST_F(KernelLockCycleTest, SeekBesideALinkInTheRootFollowsRemoteTruncations) {
       [&] {
         EXPECT_EQ(
             mount(nullptr, local.c_str(), nullptr, MS_REMOUNT | MS_NOSUID | MS_NODEV, nullptr), 0);
-        EXPECT_EQ(link((local / "file").c_str(), (local / "link").c_str()), 0);
+        EXPECT_EQ(get_errno(link((local / "file").c_str(), (local / "link").c_str())), 0);
         EXPECT_EQ(unlink((local / "link").c_str()), 0);
       }};
   run_in_parallel(calls.size(), [&](size_t index) {
@@ -79,7 +79,7 @@ TEST_F(KernelLockCycleTest, SendfileBesideALinkInTheRootCausesNoTimeout) {
             mount(nullptr, local.c_str(), nullptr, MS_REMOUNT | MS_NOSUID | MS_NODEV, nullptr), 0);
       },
       [&] {
-        EXPECT_EQ(link((local / "file").c_str(), (local / "link").c_str()), 0);
+        EXPECT_EQ(get_errno(link((local / "file").c_str(), (local / "link").c_str())), 0);
         EXPECT_EQ(unlink((local / "link").c_str()), 0);
       }};
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(3);
