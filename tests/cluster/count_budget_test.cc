@@ -81,8 +81,8 @@ TEST_F(CountBudgetTest, DeliveryIntoATopLevelDirectory) {
   check_counts(create_mailbox("", std::filesystem::perms(0755)),
                {{"node-0", "fuse.requests", 22},
                 {"node-0", "block.client.pings", 0},
-                {"block", "block.server.durable_writes", 6},
-                {"block", "block.storage.commits", 6}});
+                {"block", "block.server.durable_writes", 3},
+                {"block", "block.storage.commits", 3}});
 }
 
 TEST_F(CountBudgetTest, DeliveryIntoAPrivateMaildir) {
