@@ -11,6 +11,8 @@ namespace {
 constexpr uint64_t kDeliveryCount = 200;
 // For checkpoints, reservations, bucket splits, and the pings of an idle connection.
 constexpr double kBackgroundAllowance = 0.5;
+// CallerFilter inspects each thread once a second.
+constexpr double kProcfsReadCount = 0.01;
 
 struct CountLimit {
   std::string process;
@@ -80,6 +82,7 @@ TEST_F(CountBudgetTest, DeliveryIntoATopLevelDirectory) {
   start_cluster({.node_count = 1});
   check_counts(create_mailbox("", std::filesystem::perms(0755)),
                {{"node-0", "fuse.requests", 22},
+                {"node-0", "fuse.procfs_reads", kProcfsReadCount},
                 {"node-0", "block.client.pings", 0},
                 {"block", "block.server.durable_writes", 3},
                 {"block", "block.storage.commits", 3}});
@@ -88,7 +91,9 @@ TEST_F(CountBudgetTest, DeliveryIntoATopLevelDirectory) {
 TEST_F(CountBudgetTest, DeliveryIntoAPrivateMaildir) {
   start_cluster({.node_count = 1});
   check_counts(create_mailbox("domain/user/Maildir", std::filesystem::perms::owner_all),
-               {{"node-0", "fuse.requests", 40}, {"node-0", "block.client.pings", 0}});
+               {{"node-0", "fuse.requests", 40},
+                {"node-0", "fuse.procfs_reads", kProcfsReadCount},
+                {"node-0", "block.client.pings", 0}});
 }
 
 TEST_F(CountBudgetTest, DeliveryIntoATopLevelDirectoryWithAStoppableClock) {
