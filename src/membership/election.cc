@@ -18,6 +18,13 @@ constexpr uint32_t kBrokenLinkPolls = 14;
 // Writes by a conflicting coordinator that prove that it is alive.
 constexpr uint32_t kConflictWriteCount = 3;
 
+// Whether a node may hold a lease that was granted with the settings of `record`, and is longer
+// than `lease`.
+bool may_have_longer_leases(const ViewRecord& record, Duration lease) {
+  return Duration(record.settings.lease_ns) > lease &&
+         (record.has_stale_leases != 0 || record.count_active_nodes() > 0);
+}
+
 }  // namespace
 
 struct Election::Observation : Predecessor {
@@ -135,7 +142,11 @@ const char* Election::find_takeover_reason(const Observation& observation) {
   }
   const ViewRecord& record = *observation.record;
   if (record.view.boot_id != context_.array.get_boot_id()) {
-    return "no view has been published since the block server started";
+    // The first write replaces the recorded lease, so a successor would not wait for it.
+    return may_have_longer_leases(record, context_.timing.lease) &&
+                   get_time() < observation.lease_horizon
+               ? nullptr
+               : "no view has been published since the block server started";
   }
   const uint64_t coordinator_instance = record.view.lock_server_instances[record.view.coordinator];
   if (coordinator_instance == context_.instance) {

@@ -166,6 +166,27 @@ TEST(Refusal, DifferentLease) {
   }
 }
 
+TEST(LeaseChange, LongerLeaseIsAwaitedAcrossRestartsOfTheLockServer) {
+  TestCluster cluster(1, /*seed=*/1, /*lease=*/30s);
+  ASSERT_TRUE(cluster.start_all(1));
+  const TestNode& old_node = cluster.get_node(0);
+  old_node.process->pause();
+  cluster.network.isolate(TestCluster::get_node_host(0));
+  cluster.get_server(0).process->kill();
+  cluster.get_array().kill(KillMode::kHost);
+  cluster.config.lease = 1s;
+  cluster.replay_duration = 200ms;
+  cluster.start_array();
+  SimulatedProcess& first_server = *cluster.start_server(0).process;
+  cluster.run_for(3s);
+  first_server.kill();
+  cluster.start_server(0);
+  const TestNode& new_node = cluster.start_node(1);
+  ASSERT_TRUE(old_node.has_lease());
+  ASSERT_TRUE(cluster.run_until([&] { return new_node.has_lease(); }, 40s));
+  EXPECT_FALSE(old_node.has_lease());
+}
+
 TEST(Refusal, InvalidConfiguration) {
   TestCluster cluster(1);
   EXPECT_EQ(wait_for_server_failure(cluster, cluster.start_server(1)).code, EINVAL);
