@@ -237,6 +237,7 @@ search `tests/` for `_BUG(` and its number. `ctest` reports one as skipped when 
 | 220 | [After a block server's clock was ahead, an older image was accepted](220-repeated-boot-id-hides-older-image.md) |
 | 221 | [A host that had served a refused image then refused the current one](221-current-image-refused-after-older-one.md) |
 | 230 | [A caller that was preempted after a lookup got ESTALE](230-preempted-lookup-gives-estale.md) |
+| 231 | [`link` gave ENOENT after the removal of a file's second name](231-link-after-first-shared-unlink.md) |
 
 ## Leads
 
@@ -258,6 +259,7 @@ From reading, or seen once. None has a test.
 - **Space:** a refused mount of its id may make a node that is cut off count as exited, which shortens the time that its unlinked files are kept (23). A node in a crash loop may postpone freeing on a full volume.
   93 may remain without `FUSE_NOTIFY_PRUNE`.
 - **Names:** the symbolic link that a restarted `open` keeps may outlive its call (57, 151).
+  The removal of the only name that a mount knows of a hard-linked file may give a false `IN_DELETE_SELF` (231).
 - **Storage:** a delayed read of the view record may log a false "volume lacks writes".
 - **Stalls:** two runs with 16 nodes on a few shared cores stalled for 7.0 and 9.9 s (36).
 - **Operation:** the mount helper polls `findmnt` every 50 ms, which took over 30 s of CPU in a loaded emulator. `status` cannot see a hung node that still sends heartbeats. A failed thread start in `tandemfs-notify` ends the node.

@@ -51,7 +51,8 @@ struct KernelPermissions::Attempt {
     TRY(read_attributes(file.get(), "", AT_STATX_FORCE_SYNC));
     const struct statx cached = TRY(read_attributes(file.get(), "", AT_STATX_DONT_SYNC));
     if (ReplyPermissions::Values{cached.stx_mode, cached.stx_uid, cached.stx_gid} !=
-        ReplyPermissions::get_values(attributes)) {
+            ReplyPermissions::get_values(attributes) ||
+        cached.stx_nlink < min_link_count) {
       return make_error(EAGAIN);
     }
     return 0;
@@ -59,6 +60,7 @@ struct KernelPermissions::Attempt {
 
   Attributes attributes;
   uint32_t version = 0;
+  uint32_t min_link_count = 0;  // Nonzero for a shared node whose file has a name.
   std::string descriptor_path;  // Valid once thread_id is set.
   std::atomic<pid_t> thread_id = -1;
 };
@@ -194,6 +196,10 @@ Task<Status> KernelPermissions::run_attempt(NodeId id, Update& update) {
   }
   node.permissions.record_read(attempt->attributes);
   attempt->version = node.permissions.get_version();
+  if (nodes_.is_shared(id)) {
+    // Removals of names can lower the kernel's count before the helper reads it.
+    attempt->min_link_count = nodes_.get_kernel_link_count(id, attempt->attributes.link_count) / 2;
+  }
   // A reply makes its thread runnable, and the thread applies it before it sleeps again.
   const bool is_processed =
       co_await wait_until_thread_sleeps(node.permissions.get_setattr_thread_id());
@@ -257,7 +263,7 @@ Task<Status> KernelPermissions::serve_helper_request(fuse_req_t request, NodeId 
   // Another size would make the kernel wait for the file's pages.
   reply.st_size = static_cast<off_t>(cached.stx_size);
   reply.st_nlink = nodes_.get_kernel_link_count(id, attempt->attributes.link_count);
-  if (S_ISDIR(reply.st_mode) || cached.stx_nlink == 0) {
+  if (S_ISDIR(reply.st_mode) || (cached.stx_nlink == 0 && attempt->min_link_count == 0)) {
     reply.st_nlink = cached.stx_nlink;
   }
   fuse_reply_attr(request, &reply, 0);

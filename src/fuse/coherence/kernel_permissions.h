@@ -4,7 +4,8 @@
 //
 // The kernel discards a LOOKUP or GETATTR reply if the inode's attr_version has advanced since the
 // request, and then checks permissions with what it had. A reply with another mode or owner
-// therefore waits until the kernel is known to have them.
+// therefore waits until the kernel is known to have them. So does a reply that gives a node its
+// second name, for the raised link count (NodeTable::get_kernel_link_count).
 //
 // To set them, a helper thread calls statx. Its GETATTR is answered with the kernel's own cached
 // attributes, read after the request has arrived, and the new permissions. attr_version makes that

@@ -4,6 +4,27 @@
 #include "fuse/handlers/entry_replies.h"
 
 namespace tandemfs {
+namespace {
+
+// The kernel may discard the attributes of a lookup and still use its node. It must therefore have
+// the raised link count before it can remove a second name of that node.
+Task<Status> prepare_shared_node(MountContext& context, pid_t thread_id, EntryName entry,
+                                 const Attributes& attributes) {
+  // The kernel can forget the oldest node during the wait.
+  for (NodeId prepared_id = 0;;) {
+    const KernelNode* const node =
+        context.nodes.find_node(entry, attributes.id, NodeTable::Reuse::kOldestOfInode);
+    if (node == nullptr || node->id == prepared_id || node->get_entry_name() == entry) {
+      co_return {};
+    }
+    prepared_id = node->id;
+    node->permissions.raise_link_count();
+    CO_TRY(co_await context.kernel_sizes.get_permissions().prepare_reply(thread_id, prepared_id,
+                                                                         attributes));
+  }
+}
+
+}  // namespace
 
 void LookupHandler::start_lookup(fuse_req_t request, NodeId parent, std::string name) {
   moved_directories_.erase_deferred_error(get_thread_id(request));
@@ -111,6 +132,8 @@ Task<Status> LookupHandler::reply_to_lookup(fuse_req_t request, EntryName entry,
   if (reuse == NodeTable::Reuse::kOldestOfInode) {
     if (co_await context_.rename_guard.may_be_moved_source(thread_id, entry, attributes.id)) {
       reuse = NodeTable::Reuse::kNone;
+    } else {
+      CO_TRY(co_await prepare_shared_node(context_, thread_id, entry, attributes));
     }
   }
   moved_directories_.record_lookup_result(thread_id, entry, attributes.id, start_time);

@@ -67,7 +67,9 @@ Task<Result<Bytes>> finish_committed_request(MountContext& context, const Reques
     fuse_entry_out entry{
         .nodeid = context.nodes.add_lookup({node, get_name(request, *offset)}, inode).id,
         .attr = convert_to_fuse_attributes(attributes)};
-    entry.attr.nlink = std::max(entry.attr.nlink, 1U);  // As in add_entry.
+    // As in add_entry.
+    entry.attr.nlink =
+        context.nodes.get_kernel_link_count(entry.nodeid, std::max(entry.attr.nlink, 1U));
     Bytes reply = encode_struct(entry);
     if (request.header.opcode == FUSE_CREATE) {
       append_struct(reply, fuse_open_out{.fh = context.file_system.get_file_locks().create_handle(),
@@ -85,8 +87,9 @@ Task<Result<Bytes>> finish_committed_request(MountContext& context, const Reques
       co_return encode_struct(fuse_write_out{.size = byte_count});
     }
     case FUSE_SETATTR: {
-      const Attributes attributes =
+      Attributes attributes =
           CO_TRY(co_await context.file_system.get_attributes(context.get_inode(node)));
+      attributes.link_count = context.nodes.get_kernel_link_count(node, attributes.link_count);
       SizeBounds offsets = context.connection.get_append_offsets(node);
       offsets.include_size(attributes.size);
       context.connection.record_append_offsets(node, offsets);
@@ -126,6 +129,9 @@ Task<std::vector<Bytes>> resume_connection(MountContext& context, DirectoryHandl
                               .name = node->parent != 0 ? node->name.data() : "",
                               .lookup_count = node->lookup_count,
                               .dentry_parent = node->parent});
+    if (node->is_shared) {
+      restored_nodes.back().permissions.raise_link_count();
+    }
   }
   if (const NodeId max_id = context.connection.get_max_node_id(); max_id != 0) {
     context.nodes.restore_nodes(restored_nodes, max_id + 1);

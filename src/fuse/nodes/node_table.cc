@@ -120,6 +120,7 @@ const KernelNode* NodeTable::reattach_node(EntryName entry, InodeId inode) {
 }
 
 void NodeTable::share_node(const KernelNode& node, EntryName entry) {
+  node.permissions.raise_link_count();
   EntrySet& entries = other_entries_[node.id];
   entries.erase({entry.parent, std::string(entry.name)});
   if (node.parent != 0 && entries.size() < kMaxOtherEntryCount) {

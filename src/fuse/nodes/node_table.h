@@ -112,8 +112,8 @@ class NodeTable {
   // An inotify watch keeps an inode without its dentry, so the kernel can forget the parent, which
   // then gets a new ID. A lookup of the node's name in any parent returns such a node.
   bool is_reattachable(NodeId id) const;
-  // Whether lookups of more than one entry have returned the node.
-  bool is_shared(NodeId id) const { return other_entries_.contains(id); }
+  // Whether lookups of more than one entry have returned the node, or one is about to.
+  bool is_shared(NodeId id) const { return get_node(id).permissions.has_raised_link_count(); }
   // Returns the link count for a reply that no caller sees. The kernel decrements its count after
   // an unlink even if a concurrent reply has included that unlink, and refuses link(2) at 0. A
   // shared node therefore gets a count that the decrements do not exhaust.

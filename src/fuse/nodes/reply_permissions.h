@@ -10,7 +10,7 @@
 namespace tandemfs {
 
 // The mode, user and group that were last read for a reply about one kernel inode, and whether the
-// kernel has them. See kernel_permissions.h.
+// kernel has them, together with a raised link count if it needs one. See kernel_permissions.h.
 class ReplyPermissions {
  public:
   using Values = std::array<uint32_t, 3>;
@@ -18,6 +18,8 @@ class ReplyPermissions {
   bool is_stale() const { return state_ == State::kStale; }
   bool is_current() const { return state_ == State::kCurrent; }
   bool is_fifo() const { return S_ISFIFO(values_.front()); }
+  // See NodeTable::get_kernel_link_count.
+  bool has_raised_link_count() const { return has_raised_link_count_; }
   // Changes with the values, and with each reply to SETATTR.
   uint32_t get_version() const { return version_; }
   uint32_t get_read_count() const { return read_count_; }
@@ -51,6 +53,13 @@ class ReplyPermissions {
     state_ = state_ == State::kUnconfirmed ? State::kCurrent : state_;
   }
 
+  void raise_link_count() {
+    if (!std::exchange(has_raised_link_count_, true)) {
+      ++version_;
+      state_ = State::kStale;
+    }
+  }
+
   void mark_new() { state_ = State::kNew; }
   void mark_current() { state_ = State::kCurrent; }
 
@@ -71,6 +80,7 @@ class ReplyPermissions {
   uint32_t read_count_ = 0;
   pid_t setattr_thread_id_ = 0;
   State state_ = State::kStale;
+  bool has_raised_link_count_ = false;
 };
 
 }  // namespace tandemfs

@@ -318,6 +318,7 @@ void ConnectionState::erase_request(uint64_t request_id) {
 void ConnectionState::record_name(const KernelNode& node) {
   fields_->max_node_id = std::max(fields_->max_node_id, node.id);
   if (NodeRecord* const record = nodes_.insert_record({.id = node.id, .inode = node.inode})) {
+    record->is_shared = node.permissions.has_raised_link_count();
     set_name(*record, node.get_entry_name());
   }
 }

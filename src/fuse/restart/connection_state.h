@@ -27,6 +27,7 @@ struct NodeRecord {
   InodeId inode;
   bool is_regular_file = false;
   bool may_have_pages = false;
+  bool is_shared = false;  // As in NodeTable.
   // The offsets that the kernel may have chosen for an append; see kernel_size.h.
   SizeBounds append_offsets{0, INT64_MAX};
   uint64_t lookup_count = 0;
