@@ -1,6 +1,6 @@
 # 251: a longer lease was forgotten when the lock server restarted
 
-**Found by** an independent review of [`clock_mode`](../clock-mode.md).
+**Found by** an [independent review](../checks/one-flush-and-clock-mode.md) of [`clock_mode`](../clock-mode.md).
 
 **Symptom.** A `continuous` node with a lease of 30 s was cut off. The block server and the lock server restarted with a lease of 1 s, and the lock server
 then restarted once more. Another node's rename returned 1.5 s after the cut, and the first node still found the old name. With `stoppable`, the ping blocked that call.
