@@ -84,3 +84,4 @@ A machine that loses power during its pause holds the space until the next view 
 
 **Test.** `AbsentNodeTest.UnlinkedFileSurvivesALongPauseOnAFullVolume` was the expected failure. `ShortageTest.KeepsTheOpenFileOfANodeThatStaysPaused` replaces a test that required the loss.
 Three more cases cover younger files, a kill and a cut link during the pause. The test of the ESTALE now restarts the lock server, and that of `statfs` cuts the paused node off.
+`ReusedInodeNumberTest` needs the inode of a paused node to be freed and failed after this fix, so its set-up now also replaces the lock server during the pause.
