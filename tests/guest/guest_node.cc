@@ -61,12 +61,13 @@ CommandLine make_node_command(const Path& directory, const Path& config_path, ui
 }
 
 CommandLine make_cluster_command(const Path& directory, const Path& disk_path) {
-  // The lease is long enough for emulated servers on a busy host.
+  // The lease is long enough for emulated servers on a busy host. The guest's clock is stopped
+  // while the rest of its cluster runs on.
   constexpr const char* kScript = R"(
 mkdir /var/tmp/cluster
 cd /var/tmp/cluster
 ln -s /dev/vdb disk.img
-"$0" cluster up . --nodes 1 --lock-servers 1 --lease 10s
+"$0" cluster up . --nodes 1 --lock-servers 1 --lease 10s --clock-mode stoppable
 mount --bind mnt/0 "$1"
 exec sleep infinity)";
   return make_guest_command(
