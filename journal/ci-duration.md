@@ -1,0 +1,34 @@
+# CI in 20 minutes
+
+## Problem
+
+`.ci/run` took 33 to 39 minutes and recorded no stage's duration. Its six stages with real clusters ran one after the other, the tests at a quarter of the cores.
+
+## Where the time went
+
+| Part | Measured on 8ce94b6 |
+| --- | --- |
+| Release build with tests | 49 CPU minutes; 100 s on 32 cores |
+| clang-tidy 19 | 14 and 20 s of CPU time for two sample files, of about 580 |
+| 655 tests with real mounts | 3,570 s in sum, mostly waiting for leases. 16 at a time, all that had ended passed at a load average of 50 |
+| Two lock tests under AddressSanitizer | Over 5 minutes each, on one core, while the other cores idled |
+
+## Changes
+
+| Change | Gain by itself |
+| --- | --- |
+| clang-tidy 22, which skips system headers | The same two files took 4 and 6 s, and the whole tree 42 CPU minutes. It keeps every check of version 19, adds 17, and found four small faults |
+| One ctest run, in which a cluster test counts as two processors | 16 cluster tests at a time, beside the unit tests. About 2,000 tests took 410 s on a busy machine |
+| `guest`, `demo`, `mail` and `package` at once, on one build, and both guest kernels at once | 173 s for the phase, whose stages take 291 s in sum |
+| The sanitized simulator and real-mount tests run beside those two lock tests | Not measured alone |
+
+Not tried: precompiled headers, which complicate ccache; and a cache of clang-tidy's results, which a new machine lacks.
+
+## What failed
+
+Four shards for each of the two lock tests ran in a quarter of the time, but half of the shards missed a rare path that the whole range of seeds reaches.
+
+Emulated guests need real CPUs. At a load average of 230 from other builds, ten guests shared five cores, and `cluster up` timed out in many of their tests.
+Idle priority does not protect against that, because the kernel's autogroups divide the CPUs among terminal sessions first. So the guests do not share a phase with the sanitizers.
+
+Counts in CI are those of one thread, which repeat to two decimals. Instructions and bytes depend on timers and load, and stay in `bench/counts`.
