@@ -93,3 +93,20 @@ Wrong guesses:
 
 `KernelLockCycleTest.SendfileBesideALinkInTheRootCausesNoTimeout` fails intermittently, because `link` returns ENOENT. On a loaded machine it did so in 5 of 40
 runs before this change, and in 11 of 40 without pings.
+
+## Rates
+
+Deliveries a second on 0a12eff, by `bench/targets hot one-name` on a 32-vCPU machine with a 1 ms flush. The three columns alternated.
+The host delayed the CPUs in the first two rounds, which lowers all columns.
+
+| 64 nodes | 8ce94b6 | `stoppable` | `continuous` |
+| --- | --- | --- | --- |
+| One mount | 4,247; 3,842; 4,478 | 5,147; 5,916; 6,039 | 8,326; 7,624; 9,622 |
+| Eight mounts | 6,842; 6,663; 7,462 | 6,525; 6,771; 6,978 | 11,162; 10,428; 11,642 |
+| One name | 1,476; 1,446; 1,543 | 1,902; 1,851; 2,232 | 2,541; 2,530; 2,856 |
+
+Omitting the ping alone gains 41% with one mount and 65% with eight. With the single flush, that is 2.0 and 1.6 times the release, against
+goals of 3 and 2.5, which also count on a directory cache and a create that waits outside the lock.
+
+`BlockServerWithAFrozenClockConfirmsNothingAfterATakeover` then failed with stale answers. Its guest runs `cluster up`, which now declares
+`continuous`, and the test freezes that guest's clock. It now selects `stoppable`, as it did before. The failure is the documented result of a wrong declaration.

@@ -60,3 +60,15 @@ The checksum and the address need no reference. The version does:
 
 The first node that detects a bad value makes the server drop it, which protects the nodes that could not.
 A length query returns no page, so a listing still trusts the server that a bucket is empty.
+
+## Throughput of one server
+
+By `build/lock_benchmark NODES WORKERS`. These are five runs each on a 32-core AMD EPYC machine that was busy with other work (load
+average 12 to 18), with glibc's allocator:
+
+| Arguments | Messages a second, median (range) | Grants a second, median |
+| --- | --- | --- |
+| `64 1` | 100,000 (71,000 to 140,000) | 33,000 |
+| `64 8` | 175,000 (148,000 to 311,000) | 58,000 |
+
+Acquiring and releasing a cached lock took 34 to 78 ns, or 15 to 32 ns with `try_acquire`.

@@ -105,3 +105,19 @@ The volume fuzzer mutates both copies independently.
 | `LargeReplayTest` | A ring of 32 MiB and 200 records, instead of 16 MiB and 100 | Its last 10 MB must fit, and still wrap |
 | `NameVisibilityTest.OtherNamesOfThePagesDoNotWait`, `DeliveryModelTest`, `CountBudgetTest` | Stricter limits | The second flush had relaxed them |
 | `RandomFileLockTest` | After its steps, it continues until a deadlock has been reported | It requires one, and the new timing left one seed without |
+
+## Rates
+
+Deliveries a second by `bench/targets hot` on an idle 32-vCPU machine with a 1 ms flush, in alternating runs. The second commit has this change
+and [the log's](block-log-one-flush.md). Both still ping. The two changes were not timed apart, because `--flush-latency` charges the log's second flush nothing.
+
+| 64 nodes | f25f4ab, two flushes | 77e6b91, one flush |
+| --- | --- | --- |
+| One mount | 4,790; 5,006; 4,996 | 5,884; 6,083; 6,203 |
+| Eight mounts | 7,501; 7,751; 7,275 | 7,067; 7,192; 7,297 |
+
+One mount gains 22%. Eight mounts lose 4%: the CPUs are the limit there, concurrent calls had shared the second flush already, and the second copies
+presumably cost CPU time in the block server. The prototype without copies had gained 34% and 8%. One writer of 4 KiB calls went from 1.7 to 3.3 MB/s.
+
+The fixes and the layout before it cost nothing measurable. With one mount, 8ce94b6 gave 5,010, 4,534 and 4,450, and d5fbbe4 gave 4,983, 4,959 and 4,963.
+With eight they gave 7,656, 6,894 and 7,462, against 7,055, 7,145 and 7,467.

@@ -1,5 +1,8 @@
 # A call that has returned stays done
 
+> The receipts that this entry describes are gone: every change is now durable before it returns. See
+> [bug 1](bugs/01-block-kill-loses-returned-calls.md) and [one flush](one-flush.md).
+
 ## Problem
 
 A create, unlink or chmod returned as soon as it was in the node's memory. If the node was then

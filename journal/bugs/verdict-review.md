@@ -94,3 +94,9 @@ It got EEXIST in all ten rounds of a run of CI. That answer is right, since both
 It blocks a lookup by pausing the node that last changed the target. Another node had created that directory, and a node's watch takes the lock of a known directory back at once.
 Only the first rounds blocked, presumably on a prefetched lock of the parent. Of four forced rounds, the last two returned without a wait, so the retries for a loaded machine did nothing.
 The paused node now creates the target, and ten of ten forced rounds gave ESTALE. The assertions and times are the same.
+
+## Later changes of tests
+
+- `ChangingSourceTest` (cb2b759) had a second reader. Only the node that creates the target differs; its assertions, rounds and delays are equal.
+- The simulator's fixed seeds no longer reached `fs.deferred_truncations`, which had needed a coincidence. The workload now truncates 30% of its fragmented
+  files, and reaches it 12 times. No seed had failed.
