@@ -330,6 +330,21 @@ TEST_F(Checker, LongPauseRequiresAFenceInTheServersLogs) {
   EXPECT_EQ(find_violated_rules(), Rules{});
 }
 
+TEST(LogRule, MissingMajorityIsExpectedOnlyDuringAFaultOfALockServer) {
+  const std::string prefix = "log/lock-0.log: 1970-01-01T00:00:10.000Z [error] ";
+  const std::string line = prefix + "no node is admitted until a majority of the lock servers";
+  const auto is_expected = [](const std::string& log_line, const std::string& fault_line) {
+    std::istringstream input(fault_line);
+    return is_expected_majority_error(log_line, parse_faults(input).value(), 2 * kSecond);
+  };
+  EXPECT_TRUE(is_expected(line, "8 12 partition lock-0"));
+  EXPECT_TRUE(is_expected(line, "8 9 kill all"));
+  EXPECT_FALSE(is_expected(line, "5 7 partition lock-0"));
+  EXPECT_FALSE(is_expected(line, "11 12 partition lock-0"));
+  EXPECT_FALSE(is_expected(line, "8 12 kill block"));
+  EXPECT_FALSE(is_expected(prefix + "the volume lacks writes", "8 12 partition lock-0"));
+}
+
 TEST_F(Checker, FileLockExcludesOtherHoldersAndLostWriters) {
   add_record({0, 10, 11}, {.kind = Kind::kIncrement, .value = 0});
   add_record({1, 20, 21}, {.kind = Kind::kIncrement, .value = 1});

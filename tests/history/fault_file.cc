@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
 #include <regex>
 
 namespace tandemfs::history {
@@ -16,6 +17,18 @@ constexpr std::array<std::string_view, 4> kRoleNames = {"node-", "lock-", "block
 template <typename Enum>
 Enum find_enumerator(const auto& names, const std::string& name) {
   return static_cast<Enum>(std::ranges::find(names, name) - names.begin());
+}
+
+// Returns the first timestamp in `line`, rounded up because the log rounds it down.
+std::optional<Time> parse_log_time(const std::string& line) {
+  const std::regex pattern(R"((\S+)\.(\d{3})Z \[)");
+  std::smatch match;
+  std::tm date{};
+  if (!std::regex_search(line, match, pattern) ||
+      ::strptime(match.str(1).c_str(), "%Y-%m-%dT%H:%M:%S", &date) == nullptr) {
+    return std::nullopt;
+  }
+  return ::timegm(&date) * kSecond + (std::stol(match[2]) + 1) * kMillisecond;
 }
 
 }  // namespace
@@ -67,20 +80,34 @@ Result<std::vector<Fault>> parse_faults(std::istream& input) {
 }
 
 std::vector<Fault> parse_fences(std::istream& log) {
-  const std::regex pattern(R"((\S+)\.(\d{3})Z \[\w+\] fencing node (\d{1,4}) (.*))");
+  const std::regex pattern(R"(\S+ \[\w+\] fencing node (\d{1,4}) (.*))");
   std::vector<Fault> fences;
   std::smatch match;
   for (std::string line; std::getline(log, line);) {
-    std::tm date{};
-    if (std::regex_match(line, match, pattern) &&
-        ::strptime(match.str(1).c_str(), "%Y-%m-%dT%H:%M:%S", &date) != nullptr) {
-      // The logged time is rounded down.
-      const Time time = ::timegm(&date) * kSecond + (std::stol(match[2]) + 1) * kMillisecond;
-      const Target node{Target::Role::kNode, static_cast<uint32_t>(std::stoul(match[3]))};
-      fences.push_back({time, time, FaultKind::kFence, node, match[4]});
+    if (!std::regex_match(line, match, pattern)) {
+      continue;
+    }
+    if (const std::optional<Time> time = parse_log_time(line)) {
+      const Target node{Target::Role::kNode, static_cast<uint32_t>(std::stoul(match[1]))};
+      fences.push_back({*time, *time, FaultKind::kFence, node, match[2]});
     }
   }
   return fences;
+}
+
+bool is_expected_majority_error(const std::string& line, const std::vector<Fault>& faults,
+                                Time lease) {
+  const std::optional<Time> time = parse_log_time(line);
+  if (!time || line.find("Z [error] no node is admitted until a majority of the lock") ==
+                   std::string::npos) {
+    return false;
+  }
+  return std::ranges::any_of(faults, [&](const Fault& fault) {
+    const Target::Role role = fault.target.role;
+    return fault.is_injected() &&
+           (role == Target::Role::kLockServer || role == Target::Role::kAll) &&
+           fault.start <= *time && *time <= fault.end + lease;
+  });
 }
 
 }  // namespace tandemfs::history

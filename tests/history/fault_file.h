@@ -57,5 +57,9 @@ std::string describe_fault(const Fault& fault);
 Result<std::vector<Fault>> parse_faults(std::istream& input);
 // Returns the fences in the log of a lock server.
 std::vector<Fault> parse_fences(std::istream& log);
+// Whether `line` reports a missing majority of lock servers during an injected fault of a lock
+// server, or within `lease` after it.
+bool is_expected_majority_error(const std::string& line, const std::vector<Fault>& faults,
+                                Time lease);
 
 }  // namespace tandemfs::history

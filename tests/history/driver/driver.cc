@@ -328,8 +328,12 @@ class FaultDriver {
     check_options.host_delays = host_delays_;
     Verdict verdict = check_history(TRY(load_history(log_paths, get_fault_path(), check_options)));
     verdict.violations.insert(verdict.violations.end(), violations_.begin(), violations_.end());
+    std::ifstream fault_input(get_fault_path());
+    const std::vector<Fault> faults = TRY(parse_faults(fault_input));
     for (const std::string& line : cluster_.find_unexpected_log_lines()) {
-      verdict.add_violation("log", line);
+      if (!is_expected_majority_error(line, faults, check_options.fence_delay)) {
+        verdict.add_violation("log", line);
+      }
     }
     for (const std::string& name : options_.required_counters) {
       const uint64_t value = cluster_.read_node_counter(name);
