@@ -42,6 +42,22 @@ TEST_F(PageCacheTest, SendfileAndPrivateMappingsSeeEachRemoteChangeAtOnce) {
   EXPECT_EQ(send_file(reader), content.substr(0, 3));
 }
 
+TEST_F(PageCacheTest, StoppingNodeDropsItsPagesBeforeItReleasesTheirLocks) {
+  create_file("data");
+  const Mapping mapping(open_on(1, O_RDONLY), kPageBytes, PROT_READ, MAP_PRIVATE);
+  ASSERT_EQ(mapping.load(0, 4), "data");
+  ASSERT_TRUE(mapping.is_resident(0));
+  // This delays the exit of the node, which drops all pages too.
+  pause_process("block");
+  signal_process("node-1", SIGTERM);
+  EXPECT_TRUE(wait_until([&] {
+    return read_file("/proc/self/mounts").find(get_mount(1).string() + " ") == std::string::npos;
+  }));
+  EXPECT_FALSE(mapping.is_resident(0));
+  signal_process("block", SIGCONT);
+  wait_for_process_exit("node-1");
+}
+
 TEST_F(PageCacheTest, ReaderThatFaultsContinuouslyNeverSeesAnOlderValueThanWasWritten) {
   constexpr size_t kPageCount = 64;
   create_file(std::string(kPageCount * kPageBytes, '\0'));

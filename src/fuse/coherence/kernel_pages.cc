@@ -63,6 +63,21 @@ Task<Result<Bytes>> KernelPages::read_pages(NodeId node, uint64_t offset, uint64
       file_system_.read(kernel_node.inode, offset, length));
 }
 
+Task<> KernelPages::drop_all_pages() {
+  std::vector<NodeId> cached_nodes;
+  cached_nodes.reserve(inodes_.size());
+  for (const auto& entry : inodes_) {
+    cached_nodes.push_back(entry.first);
+  }
+  // An expiry also reaches the pages after one that a queued READ has locked.
+  for (const NodeId node : cached_nodes) {
+    co_await notifier_.set_page_expiry(node, get_time());
+  }
+  for (const NodeId node : cached_nodes) {
+    co_await notifier_.drop_pages(node, 0, ByteRange::kMaxEnd);
+  }
+}
+
 // The reply to an empty retrieval is queued behind the other requests.
 Task<> KernelPages::wait_for_queued_requests(NodeId node) {
   if (fuse_lowlevel_notify_retrieve(session_, node, 0, 0, nullptr) == 0) {

@@ -28,6 +28,8 @@ class KernelPages {
   PageCache* find_cache(NodeId node);
   // Serves a READ that fills the page cache.
   Task<Result<Bytes>> read_pages(NodeId node, uint64_t offset, uint64_t length);
+  // Requires that no READ is served any more. A READ that the kernel has queued can block it.
+  Task<> drop_all_pages();
   // Returns when the requests that the kernel has queued for `node` have been read.
   Task<> wait_for_queued_requests(NodeId node);
   // The same for all requests, FORGET included. It needs no node of a regular file for a marker.

@@ -20,6 +20,9 @@ constexpr Duration kSpareCpuPollingDuration = std::chrono::microseconds(150);
 // `umount --force` aborts the connection before it removes the mount.
 constexpr Duration kForcedUnmountTimeout = std::chrono::seconds(1);
 
+// Ends the wait for a page that is locked by a READ which a stopping node no longer serves.
+constexpr Duration kPageDropTimeout = std::chrono::seconds(1);
+
 // The kernel can keep the inode of a closed file for a moment, and does not report why.
 constexpr Duration kEvictionRetryInterval = std::chrono::milliseconds(20);
 constexpr int kMaxEvictionRetryCount = 50;
@@ -247,8 +250,18 @@ class NodeProcess {
     for (FuseSession& session : sessions_) {
       co_await session.get_context().requests.join();
     }
+    co_await run_with_timeout(drop_all_pages(), kPageDropTimeout);
     sessions_.clear();
     co_await file_system.unmount();
+  }
+
+  // The end of a session releases its page locks, but open files keep their pages readable.
+  Task<> drop_all_pages() {
+    TaskScope scope;
+    for (FuseSession& session : sessions_) {
+      scope.spawn(session.get_context().kernel_pages.drop_all_pages());
+    }
+    co_await scope.join();
   }
 
   EventLoop& loop_;
