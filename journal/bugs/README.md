@@ -238,6 +238,8 @@ search `tests/` for `_BUG(` and its number. `ctest` reports one as skipped when 
 | 221 | [A host that had served a refused image then refused the current one](221-current-image-refused-after-older-one.md) |
 | 230 | [A caller that was preempted after a lookup got ESTALE](230-preempted-lookup-gives-estale.md) |
 | 231 | [`link` gave ENOENT after the removal of a file's second name](231-link-after-first-shared-unlink.md) |
+| 240 | [The history checker failed a correct run for a log line](240-log-rule-rejects-missing-majority.md) |
+| 241 | [`sendfile` on a stopping node returned old data](241-stopping-node-serves-old-pages.md) |
 | 251 | [A longer lease was forgotten when the lock server restarted](251-shortened-lease-is-forgotten.md) |
 
 ## Leads
