@@ -51,7 +51,10 @@ while the block server or all servers restarted, and a paused node resumed befor
 | 8a80570 | A | mixed | 8, 2 | 26 | 119,330 | **Bug 241** |
 | With the fix of 240 | B, seed 24004 | stoppable | 8, 1 | 24 | 200,220 | Passed |
 | With both fixes | A, many stops of nodes | mixed | 8, 2 | 25 | 96,148 | Passed |
+| 59bd733 | A | continuous | 8, 2 | 22 | 51,409 | Passed |
+| 59bd733 | A | stoppable | 8, 2 | 25 | 30,656 | Passed |
 
+In the last run, two supervisors exited because their node process was killed before its first mount.
 One earlier run of A reported a stale `..`. Its writer had mistaken ENOTCONN for a missing name, and had recorded a move that it never made.
 
 ## Open and not covered
