@@ -100,3 +100,6 @@ The paused node now creates the target, and ten of ten forced rounds gave ESTALE
 - `ChangingSourceTest` (cb2b759) had a second reader. Only the node that creates the target differs; its assertions, rounds and delays are equal.
 - The simulator's fixed seeds no longer reached `fs.deferred_truncations`, which had needed a coincidence. The workload now truncates 30% of its fragmented
   files, and reaches it 12 times. No seed had failed.
+- Rule `log` of the history checker (bug 240) had a second reader. It exempts one message, and only during a lock server's injected fault and a lease after it.
+- Both `AbsentNodeTest` cases now end by killing their cluster, so they no longer check a clean shutdown.
+- The three `ReusedInodeNumberTest` cases restart the lock server in their set-up. They were not run against their original bug afterwards.
