@@ -24,3 +24,8 @@ open files on a full volume succeeded. After a kill of the node and a new mount,
 
 The remainder is an error that changes nothing. ext4 does not share it, because it links orphans through their inodes. `FullOrphanTableTest.EnospcForTheUnlinkOfAFurtherOpenFileChangesNothing`
 replaces the expected failure: the name, the link count, the ctime and the content stay, and the same call succeeds once the other files are closed.
+
+**A wrong set-up.** That test failed once under load, because the unlink succeeded. The product was right: a thread that ran ahead emptied buckets of its directory, their merges returned space,
+and the table grew by 74 pages. The growth occurred in 1 of 72 set-ups, and in 12 of 12, each with 24 merges, when two threads were made to finish first. The files are now in 80 directories of one page,
+which no unlink frees. The fixture waits for `fs.waits_for_orphan_table` instead of 1 s without progress, which was suspected but never seen to end early, and it asserts that the table did not grow.
+With 24 clusters at once, the two tests passed 108 of 108 runs, and the ENOSPC test 12 of 12 more with two threads finishing first.

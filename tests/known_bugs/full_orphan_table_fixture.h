@@ -9,12 +9,17 @@ namespace tandemfs {
 class FullOrphanTableFixture : public FaultFixture {
  protected:
   static constexpr size_t kThreadCount = 8;
+  // Each directory has one page, which no unlink frees. A merge of buckets would return space, and
+  // the orphan table could grow. No two threads share a directory.
+  static constexpr size_t kDirectoryCount = 10 * kThreadCount;
 
   void start_full_cluster(size_t message_count) {
     start_cluster({.node_count = 1, .lock_server_count = 1, .volume_size = "64M"});
     run_in_parallel(kThreadCount, [&](size_t first_index) {
-      std::filesystem::create_directory(get_message_path(first_index).parent_path());
       for (size_t index = first_index; index < message_count; index += kThreadCount) {
+        if (index < kDirectoryCount) {
+          std::filesystem::create_directory(get_message_path(index).parent_path());
+        }
         write_file(get_message_path(index), "");
       }
     });
@@ -28,12 +33,16 @@ class FullOrphanTableFixture : public FaultFixture {
       error = try_write_file(get_mount(0) / std::to_string(index), "");
     }
     EXPECT_EQ(error, ENOSPC);
+    // That call may have lacked a directory page instead of an inode. These need no new page.
+    error = 0;
+    for (size_t index = message_count; error == 0; ++index) {
+      error = try_write_file(get_message_path(index), "");
+    }
+    EXPECT_EQ(error, ENOSPC);
   }
 
   Path get_message_path(size_t index) const {
-    // Most names are shorter than those in lost+found, so that a repair needs further pages.
-    return get_mount(0) / fmt::format("inbox-{}/{}{}", index % kThreadCount,
-                                      index % 200 == 0 ? "message-" : "", index);
+    return get_mount(0) / fmt::format("inbox-{}/{}", index % kDirectoryCount, index);
   }
 
   // Fills the volume, and unlinks open files until that blocks. The destruction of the result
@@ -44,6 +53,7 @@ class FullOrphanTableFixture : public FaultFixture {
     std::promise<void> release_signal;
     const std::shared_future<void> is_released = release_signal.get_future();
     const auto unlink_count = std::make_shared<std::atomic<size_t>>();
+    const auto finished_holder_count = std::make_shared<std::atomic<size_t>>();
     for (size_t holder = 0; holder < kThreadCount; ++holder) {
       start_call([=, this] {
         std::vector<FileDescriptor> files;
@@ -54,14 +64,18 @@ class FullOrphanTableFixture : public FaultFixture {
           }
           ++*unlink_count;
         }
+        ++*finished_holder_count;
         is_released.wait();
         return 0;
       });
     }
     EXPECT_TRUE(wait_until([&] { return *unlink_count > 3500; }, 240s));
-    for (size_t count = 0; wait_until([&] { return *unlink_count > count; }, 1s);) {
-      count = *unlink_count;
-    }
+    EXPECT_TRUE(wait_until([&] {
+      return query_counter("node-0", "fs.waits_for_orphan_table") + *finished_holder_count >=
+             kThreadCount;
+    }));
+    EXPECT_LT(*unlink_count, kMessageCount);
+    EXPECT_EQ(query_counter("node-0", "fs.orphan_overflow_pages_added"), 0);
     return release_signal;
   }
 };
