@@ -73,7 +73,7 @@ gave every minimum of both.
 | T2 | Mixed sizes, 4 consumers on each mount. `RATE=4000 targets mailboxes` | as T1 | **Missed.** 7,909/s (7,240 to 8,638) into 100,000 mailboxes, and 5,737/s (5,619 to 6,463) into one directory, with a backlog below 2,000. At 4,000/s into the mailboxes, p99 is 20 ms (14 to 21). Two runs of `targets ten-minutes-mailboxes` held that rate for 10 minutes, with a p99 of 23 and 25 ms and a backlog below 10 |
 | T3 | [Concurrent renames](#concurrent-renames) | 120,000/s; p99 6 ms at 40,000/s | **Missed.** 23,527/s at best |
 | T4 | Durable writes for a rename; flushes for a handoff of committed pages. The nodes' counters during T1 | 1; 0 | Met: 2.01 durable writes for each fsync and rename together, and no flush besides checkpoints |
-| T5 | Longest stall at 10,000/s. `RATE=10000 targets node-kill node-pause lock-server-kill` | 3 s; no error; no healthy node fenced | Met at that load. Node killed: 1.90 s (1.84 to 1.98); paused: 1.93 s (1.88 to 1.93); lock server killed: 0.22 s (0.22 to 0.32). [p99 is normal](benchmark.md) after 4.6, 4.8 and 0.8 s. Partitions and power losses, on 8 separate machines at a lower load: 2.42 s (`journal/independent-review.md`) |
+| T5 | Longest stall at 10,000/s. `RATE=10000 targets node-kill node-pause lock-server-kill` | 3 s; no error; no healthy node fenced | Met at that load. Node killed: 1.90 s (1.84 to 1.98); paused: 1.93 s (1.88 to 1.93); lock server killed: 0.22 s (0.22 to 0.32). [p99 is normal](../docs/benchmark.md) after 4.6, 4.8 and 0.8 s. Partitions and power losses, on 8 separate machines at a lower load: 2.42 s (`journal/independent-review.md`) |
 | T6 | 8 nodes against CephFS and GlusterFS; against ext4 | 20x; 2x | **Missed.** 7.8x to 13x; 1.5x to 1.9x. See [below](#other-filesystems) |
 | T7 | 1 to 64 nodes. `targets nodes hot` | 85% of linear | **Missed.** 88% on 4 nodes, 82% on 16, 60% on 32 and 52% (31 to 57) on 64 |
 | | An empty to a 33-million-entry directory; 1.2 to 100 million files. `scale`, on tmpfs, 4 mounts | within 15% | Met: 1,786/s (1,734 to 1,942) to 1,751/s (1,667 to 1,881); 1,767/s (1,737 to 1,947) to 1,786/s. 300 million files are extrapolated in `journal/scale.md` |

@@ -103,3 +103,4 @@ The paused node now creates the target, and ten of ten forced rounds gave ESTALE
 - Rule `log` of the history checker (bug 240) had a second reader. It exempts one message, and only during a lock server's injected fault and a lease after it.
 - Both `AbsentNodeTest` cases now end by killing their cluster, so they no longer check a clean shutdown.
 - The three `ReusedInodeNumberTest` cases restart the lock server in their set-up. They were not run against their original bug afterwards.
+- The fixture of `FullOrphanTableTest` (5dae65c) had a second reader. It adds two assertions and removes none.
