@@ -5,6 +5,11 @@
 # limits each run of the benchmark, with its preparation and verification (default: 300 s).
 # CLUSTER_OPTIONS are added to every `cluster up`, such as `--clock-mode stoppable`.
 # GENERATOR is the program that runs the benchmark, so that two builds can get the same load.
+#
+# Two settings model separate machines. With SERVER_CPU_COUNT, the servers get that many CPUs, and
+# each node is bound to one of the others, together with the generator's threads for its mounts.
+# CPU_CGROUP is the directory of a CPU cgroup for all processes. Outside one, the scheduler gives
+# each daemon's session, and the whole generator, equal shares.
 
 set -euo pipefail
 
@@ -12,6 +17,7 @@ tandemfs=${TANDEMFS:-$(dirname "${BASH_SOURCE[0]}")/../../build/tandemfs}
 work_directory=$(mktemp -d "${TMPDIR:-/var/tmp}/tandemfs-bench.XXXXXX")
 cluster=$work_directory/cluster
 chmod 755 "$work_directory"
+if [[ -n ${CPU_CGROUP:-} ]]; then echo $$ >"$CPU_CGROUP/cgroup.procs"; fi
 cp "${GENERATOR:-$tandemfs}" "$work_directory/generator"
 common_options=${CLUSTER_OPTIONS:-}
 # A release without that option always behaves as with `stoppable`.
@@ -28,6 +34,22 @@ stop_cluster() {
 }
 trap 'stop_cluster; rm -rf --one-file-system "$work_directory"' EXIT
 
+# Sets `cpu_options` for run_bench.
+bind_processes() {
+  local pid_file mount node cpus=()
+  for pid_file in "$cluster"/run/{block,lock-*}.pid; do
+    taskset --all-tasks --cpu-list --pid "0-$((SERVER_CPU_COUNT - 1))" "$(<"$pid_file")"
+  done
+  for mount in ${mounts//,/ }; do
+    node=${mount##*/} node=${node%.*}
+    cpus+=($((SERVER_CPU_COUNT + node % ($(nproc) - SERVER_CPU_COUNT))))
+    if [[ ${mount##*/} == "$node" ]]; then
+      taskset --all-tasks --cpu-list --pid "${cpus[-1]}" "$(<"$cluster/run/node-$node.pid")"
+    fi
+  done
+  cpu_options=(--cpus "${cpus[@]}")
+}
+
 # restart_cluster NODE_COUNT [OPTION...] keeps the volume, if there is one, and sets `mounts`.
 restart_cluster() {
   if [[ -d $cluster ]]; then
@@ -37,6 +59,7 @@ restart_cluster() {
   "$tandemfs" cluster up "$cluster" --nodes "$@" "${common_cluster_options[@]}" >/dev/null
   chmod 777 "$cluster/mnt/0"
   mounts=$(printf '%s\n' "$cluster"/mnt/* | sort -V | paste -sd,)
+  if [[ -n ${SERVER_CPU_COUNT:-} ]]; then bind_processes >/dev/null; fi
 }
 
 # start_cluster NODE_COUNT [OPTION...] formats a new volume.
@@ -116,7 +139,7 @@ run_as_generator() {
 run_bench() {
   run_as_generator timeout --verbose --signal=KILL "${BENCH_TIMEOUT:-300}" \
     env LD_PRELOAD="${preload_library:-}" "$work_directory/generator" bench --mounts "$mounts" \
-    --quiet --json "$@"
+    "${cpu_options[@]}" --quiet --json "$@"
 }
 
 # report_deliveries LABEL OPTION... prints the rate, the latency and the work for each delivery. The

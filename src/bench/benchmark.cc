@@ -26,6 +26,10 @@ Status validate_options(const BenchOptions& options) {
                         fmt::format("--unmeasured-mounts has {:?}, and --mounts does not", mount));
     }
   }
+  if (!options.cpus.empty() && options.cpus.size() != options.mounts.size()) {
+    return make_error(EINVAL, fmt::format("--cpus has {} elements, and --mounts {}",
+                                          options.cpus.size(), options.mounts.size()));
+  }
   if (workload.directory.starts_with('/') ||
       ("/" + workload.directory + "/").find("/../") != std::string::npos) {
     return make_error(EINVAL, "--directory must be a relative path within the mount");
@@ -34,8 +38,8 @@ Status validate_options(const BenchOptions& options) {
       (workload.deliver_by_link || options.consumers_per_mount > 0)) {
     return make_error(EINVAL, "--layout race excludes --link and --consumers");
   }
-  if (workload.layout == Layout::kSpread && options.prefill_count > 0) {
-    return make_error(EINVAL, "--layout spread excludes --prefill");
+  if (workload.has_many_mailboxes() && options.prefill_count > 0) {
+    return make_error(EINVAL, "--layout spread and maildirs exclude --prefill");
   }
   const GroupOptions& group = options.group;
   if (group.index >= group.size || group.name.find('/') != std::string::npos ||

@@ -23,8 +23,12 @@ void add_enum_option(CLI::App& command, const std::string& name, Enum& value,
 
 void add_workload_options(CLI::App& command, bench::WorkloadOptions& workload) {
   add_enum_option(command, "--layout", workload.layout,
-                  {{"hot", Layout::kHot}, {"spread", Layout::kSpread}, {"race", Layout::kRace}},
-                  "hot (default): one tmp/ and new/; spread: many mailboxes; race: a few names");
+                  {{"hot", Layout::kHot},
+                   {"spread", Layout::kSpread},
+                   {"maildirs", Layout::kMaildirs},
+                   {"race", Layout::kRace}},
+                  "hot (default): one tmp/ and new/; spread: many mailboxes; maildirs: those at "
+                  "domain/user/Maildir, with mode 0700; race: a few names");
   command.add_option("--directory", workload.directory,
                      "Directory in the mount, reusable across runs (default: a new one)");
   command.add_option("--mailboxes", workload.mailbox_count, "Mailboxes of the spread layout")
@@ -52,6 +56,11 @@ void add_workload_options(CLI::App& command, bench::WorkloadOptions& workload) {
 void add_load_options(CLI::App& command, BenchOptions& options) {
   command.add_option("--threads", options.threads_per_mount, "Delivering threads for each mount")
       ->check(CLI::Range(1, 1024));
+  command.add_option(
+      "--mounts-per-host", options.mounts_per_host,
+      "Put a different host name in the file names of each group of this many --mounts");
+  command.add_option("--cpus", options.cpus, "For each of --mounts, the CPU that runs its threads")
+      ->delimiter(',');
   auto* consumers =
       command
           .add_option("--consumers", options.consumers_per_mount,

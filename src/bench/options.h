@@ -7,11 +7,15 @@
 
 namespace tandemfs::bench {
 
-enum class Layout : uint32_t { kHot, kSpread, kRace };
+enum class Layout : uint32_t { kHot, kSpread, kRace, kMaildirs };
 enum class SizeDistribution : uint32_t { kFixed, kMixed, kMail };
 
 // Everything that determines the path and the body of each delivery. Stored in a record file.
 struct WorkloadOptions {
+  bool has_many_mailboxes() const {
+    return layout == Layout::kSpread || layout == Layout::kMaildirs;
+  }
+
   uint64_t run_id = 0;
   uint64_t start_unix_seconds = 0;
   Layout layout = Layout::kHot;
@@ -38,6 +42,11 @@ struct GroupOptions {
 };
 
 struct BenchOptions {
+  uint16_t get_host(size_t mount_index) const {
+    return mounts_per_host == 0 || workload.layout == Layout::kRace
+               ? 0
+               : 1 + mount_index / mounts_per_host;
+  }
   bool is_measured(size_t mount_index) const {
     return std::ranges::count(unmeasured_mounts, mounts[mount_index]) == 0;
   }
@@ -47,7 +56,10 @@ struct BenchOptions {
   std::vector<std::string> mounts;
   // Some of `mounts`, whose deliveries are verified but not measured.
   std::vector<std::string> unmeasured_mounts;
+  // Empty, or for each of `mounts` the CPU that runs its threads.
+  std::vector<uint32_t> cpus;
   uint32_t threads_per_mount = 4;
+  uint32_t mounts_per_host = 0;  // 0: all names have one host name.
   uint32_t consumers_per_mount = 0;
   uint32_t readers_per_mount = 1;
   uint64_t prefill_count = 0;

@@ -1,6 +1,7 @@
 #include "bench/phase.h"
 
 #include <fmt/format.h>
+#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -14,13 +15,24 @@ namespace {
 
 using namespace std::chrono_literals;
 
+Status bind_to_cpu(uint32_t cpu) {
+  cpu_set_t cpus{};
+  CPU_SET(cpu, &cpus);
+  return check_call(::sched_setaffinity(0, sizeof(cpus), &cpus), "bind to CPU",
+                    std::to_string(cpu));
+}
+
 [[noreturn]] void run_mount_process(RunState& state, size_t mount_index, size_t thread_count,
                                     const Worker& worker) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   // The working directory pins this mount: after its daemon dies, calls fail with ENOTCONN even if
   // the mount point has been detached or mounted again.
   const std::string& mount = state.options.mounts[mount_index];
-  if (!state.report_status(mount_index, check_call(::chdir(mount.c_str()), "chdir", mount))) {
+  Status status = check_call(::chdir(mount.c_str()), "chdir", mount);
+  if (status && !state.options.cpus.empty()) {
+    status = bind_to_cpu(state.options.cpus[mount_index]);
+  }
+  if (!state.report_status(mount_index, status)) {
     state.mounts[mount_index].has_failed = true;
   }
   {

@@ -74,8 +74,8 @@ Status unlink_file(const std::string& path) {
   return check_call(::unlink(path.c_str()), "unlink", path);
 }
 
-Status create_directory(const std::string& path) {
-  return ignore_error(check_call(::mkdir(path.c_str(), 0755), "mkdir", path), EEXIST);
+Status create_directory(const std::string& path, mode_t mode) {
+  return ignore_error(check_call(::mkdir(path.c_str(), mode), "mkdir", path), EEXIST);
 }
 
 Status list_directory(const std::string& path,

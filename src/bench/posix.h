@@ -55,7 +55,7 @@ Status rename_file(const std::string& source, const std::string& target);
 Status link_file(const std::string& source, const std::string& target);
 Status unlink_file(const std::string& path);
 // Succeeds if the directory exists.
-Status create_directory(const std::string& path);
+Status create_directory(const std::string& path, mode_t mode = 0755);
 // Calls `visit` for each name but "." and "..", and stops at its first error.
 Status list_directory(const std::string& path,
                       const std::function<Status(std::string_view name)>& visit);

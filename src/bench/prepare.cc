@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <filesystem>
 
 #include "bench/message.h"
 #include "bench/phase.h"
@@ -11,11 +12,18 @@
 namespace tandemfs::bench {
 namespace {
 
-Status create_mailbox(const std::string& path) {
+Status create_mailbox(const std::string& path, mode_t mode = 0755) {
   for (const char* suffix : {"", "/tmp", "/new", "/cur"}) {
-    TRY(create_directory(path + suffix));
+    TRY(create_directory(path + suffix, mode));
   }
   return {};
+}
+
+// Also creates the directories of the domain and the user.
+Status create_maildir(const std::filesystem::path& path) {
+  TRY(create_directory(path.parent_path().parent_path().string()));
+  TRY(create_directory(path.parent_path(), 0700));
+  return create_mailbox(path, 0700);
 }
 
 // Creates this generator's share of items 0 to total_count - 1, except those that its marker file
@@ -59,15 +67,19 @@ Status prepare_directory(RunState& state, const std::vector<size_t>& mount_index
                         status.error().message + "; all --mounts must show one filesystem");
     }
   }
-  if (options.workload.layout == Layout::kSpread) {
+  if (options.workload.has_many_mailboxes()) {
     return create_missing_items(
-        state, mount_indexes, "mailboxes", workload.get_mailbox_count(),
-        [&](uint64_t mailbox) { return create_mailbox(workload.get_mailbox_path(mailbox)); });
+        state, mount_indexes, "mailboxes", workload.get_mailbox_count(), [&](uint64_t mailbox) {
+          const std::string path = workload.get_mailbox_path(mailbox);
+          return options.workload.layout == Layout::kMaildirs ? create_maildir(path)
+                                                              : create_mailbox(path);
+        });
   }
   return create_missing_items(
       state, mount_indexes, "prefill", options.prefill_count, [&](uint64_t item) -> Status {
-        const std::string path = fmt::format("{}/new/1700000000.R{:016x}P{}.mx.mail.example",
-                                             directory, mix_bits(item), item);
+        const std::string path =
+            fmt::format("{}/new/1700000000.R{:016x}P{}.{}", directory, mix_bits(item), item,
+                        format_host_name(options.get_host(item % options.mounts.size())));
         return TRY(File::open(path, O_WRONLY | O_CREAT)).close();
       });
 }

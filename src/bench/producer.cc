@@ -54,6 +54,11 @@ class Producer {
   void run_delivery(uint64_t id, Clock::time_point scheduled_time) {
     Delivery& delivery = state_.deliveries[id];
     delivery.mount_index = mount_index_;
+    for (const uint64_t name_id : {id, state_.workload.get_name_id(id)}) {
+      uint16_t unset_host = 0;
+      state_.deliveries[name_id].host.compare_exchange_strong(unset_host,
+                                                              options_.get_host(mount_index_));
+    }
     const ByteSpan body =
         encode_message(options_.workload.run_id, id, state_.workload.get_size_bytes(id), buffer_);
     const std::string temporary_path = state_.workload.get_temporary_path(id);

@@ -39,7 +39,7 @@ struct Delivery {
   std::atomic<uint16_t> flags;
   uint16_t mount_index;
   uint16_t consumer_mount_index;
-  uint16_t reserved;
+  std::atomic<uint16_t> host;  // In the names with this id. It is set before their first use.
 };
 
 enum class Step : size_t { kCreate, kWrite, kFsync, kClose, kRename, kFsyncDirectory };
@@ -86,7 +86,9 @@ struct Counters {
 class RunState {
  public:
   explicit RunState(const BenchOptions& run_options)
-      : options(run_options), workload(run_options.workload) {}
+      : options(run_options),
+        workload(run_options.workload, [this](uint64_t id) { return deliveries[id].host.load(); }) {
+  }
 
   Counters& get_counters() const { return counters_.front(); }
   uint64_t get_delivery_limit() const {

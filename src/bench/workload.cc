@@ -21,8 +21,13 @@ constexpr double kMixedMaxBytes = 65536;
 
 }  // namespace
 
-Workload::Workload(WorkloadOptions options)
+std::string format_host_name(uint64_t host) {
+  return host == 0 ? "mx.mail.example" : fmt::format("mx{}.mail.example", host);
+}
+
+Workload::Workload(WorkloadOptions options, HostFunction get_host)
     : options_(std::move(options)),
+      get_host_(std::move(get_host)),
       name_prefix_(fmt::format("{}.R{:016x}Q", options_.start_unix_seconds, options_.run_id)) {
   double total = 0;
   for (uint32_t rank = 1; rank <= get_mailbox_count(); ++rank) {
@@ -32,7 +37,7 @@ Workload::Workload(WorkloadOptions options)
 }
 
 uint32_t Workload::get_mailbox_count() const {
-  return options_.layout == Layout::kSpread ? options_.mailbox_count : 1;
+  return options_.has_many_mailboxes() ? options_.mailbox_count : 1;
 }
 
 double Workload::draw_uniform(Draw draw, uint64_t id) const {
@@ -75,14 +80,18 @@ uint32_t Workload::get_mailbox(uint64_t id) const {
 }
 
 std::string Workload::get_mailbox_path(uint32_t mailbox) const {
-  return options_.layout == Layout::kSpread
-             ? fmt::format("{}/user{:06}", options_.directory, mailbox)
-             : options_.directory;
+  if (options_.layout == Layout::kMaildirs) {
+    constexpr uint32_t kDomainCount = 10;
+    return fmt::format("{}/domain{}/user{:06}/Maildir", options_.directory, mailbox % kDomainCount,
+                       mailbox);
+  }
+  return options_.has_many_mailboxes() ? fmt::format("{}/user{:06}", options_.directory, mailbox)
+                                       : options_.directory;
 }
 
 std::string Workload::format_path(std::string_view subdirectory, uint64_t id) const {
-  return fmt::format("{}/{}/{}{}.mx.mail.example", get_mailbox_path(get_mailbox(id)), subdirectory,
-                     name_prefix_, id);
+  return fmt::format("{}/{}/{}{}.{}", get_mailbox_path(get_mailbox(id)), subdirectory, name_prefix_,
+                     id, format_host_name(get_host_ ? get_host_(id) : 0));
 }
 
 std::string Workload::get_temporary_path(uint64_t id) const {

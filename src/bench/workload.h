@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -9,12 +10,17 @@
 
 namespace tandemfs::bench {
 
+std::string format_host_name(uint64_t host);
+
 // Derives the size and the paths of each delivery from its id, so that no process has to store or
 // exchange them. Deliveries that race have one name id, which is the smallest of their ids.
 // Paths are relative to a mount.
 class Workload {
  public:
-  explicit Workload(WorkloadOptions options);
+  // Returns the number of the host in the names with an id, or 0 for the default host.
+  using HostFunction = std::function<uint16_t(uint64_t id)>;
+
+  explicit Workload(WorkloadOptions options, HostFunction get_host = {});
 
   const WorkloadOptions& get_options() const { return options_; }
   uint32_t get_mailbox_count() const;
@@ -39,6 +45,7 @@ class Workload {
   std::string format_path(std::string_view subdirectory, uint64_t id) const;
 
   WorkloadOptions options_;
+  HostFunction get_host_;
   std::string name_prefix_;
   std::vector<double> cumulative_mailbox_weights_;
 };

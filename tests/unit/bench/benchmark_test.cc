@@ -1,5 +1,6 @@
 #include "bench/benchmark.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <filesystem>
@@ -85,6 +86,39 @@ TEST_F(Benchmark, UnmeasuredMountsAreVerifiedButNotMeasured) {
   EXPECT_EQ(report.verified_count, options.delivery_count);
   EXPECT_EQ(report.load.value().delivery_count, 0);
   options.unmeasured_mounts = {root / "other"};
+  EXPECT_EQ(run_benchmark(options).error().code, EINVAL);
+}
+
+TEST_F(Benchmark, MaildirsArePrivateAndBelowTheirDomain) {
+  options.workload.layout = Layout::kMaildirs;
+  options.workload.mailbox_count = 1;
+  run_successfully();
+  const std::string maildir = "domain0/user000000/Maildir";
+  EXPECT_EQ(count_entries(maildir + "/new"), options.delivery_count);
+  EXPECT_EQ(status(root / options.workload.directory / maildir).permissions(),
+            std::filesystem::perms::owner_all);
+}
+
+TEST_F(Benchmark, NamesHaveTheHostNumberOfAMount) {
+  options.mounts_per_host = 1;
+  options.workload.race_percent = 10;
+  run_successfully();
+  size_t name_count = 0;
+  for (const auto& entry :
+       std::filesystem::directory_iterator(root / options.workload.directory / "new")) {
+    EXPECT_THAT(entry.path().string(), testing::ContainsRegex(R"(\.mx[1-9]\.mail\.example$)"));
+    ++name_count;
+  }
+  EXPECT_GT(name_count, options.delivery_count / 2);
+}
+
+TEST_F(Benchmark, CpusMustExistAndMatchTheMounts) {
+  options.cpus.assign(options.mounts.size(), sched_getcpu());
+  EXPECT_EQ(run_successfully().verified_count, options.delivery_count);
+  options.cpus.assign(options.mounts.size(), 1'000'000);
+  const Result<Report> report = run_benchmark(options);
+  EXPECT_FALSE(report && report->is_successful());
+  options.cpus.push_back(0);
   EXPECT_EQ(run_benchmark(options).error().code, EINVAL);
 }
 
