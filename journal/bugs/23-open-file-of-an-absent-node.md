@@ -80,8 +80,21 @@ Generations only rise, so an equal hash proves that no node has been admitted or
 and `unlink` gives ENOSPC once a node's table is full, at about 240,000. Each orphan's inode is read once for each view. Killing the paused process ends all that.
 A machine that loses power during its pause holds the space until the next view is not acknowledged, or TCP keepalive ends the connection: 150 s with Linux's default of 9 probes.
 
-**Limit.** A paused node to which the coordinator has no connection, because that server has restarted during the pause, cannot be told from one without power. It is treated as cut off.
+**Limit.** A paused node to which the coordinator has no connection, because that server has restarted during the pause, was treated as cut off. The next section narrows that.
 
 **Test.** `AbsentNodeTest.UnlinkedFileSurvivesALongPauseOnAFullVolume` was the expected failure. `ShortageTest.KeepsTheOpenFileOfANodeThatStaysPaused` replaces a test that required the loss.
 Three more cases cover younger files, a kill and a cut link during the pause. The test of the ESTALE now restarts the lock server, and that of `statfs` cuts the paused node off.
 `ReusedInodeNumberTest` needs the inode of a paused node to be freed and failed after this fix, so its set-up now also replaces the lock server during the pause.
+
+## Fix of the restarted coordinator
+
+The limit above was too wide. A node has a connection to every lock server, so one that has not restarted can tell the paused node from a dead one.
+After a rolling restart of two of three servers, the coordinator had no connection, and a shortage freed the file.
+
+**Fix.** A lock server's heartbeat lists the nodes that are connected to it, and the coordinator counts the lists of all responsive servers.
+A list does not say why a connection has ended, so the end of `kConnectedNode` now always starts a grace period.
+`ThreeServerShortageTest.KeepsTheOpenFileOfAPausedNodeWhileAnyLockServerIsConnected` fails without the fix.
+
+**Limit.** Every lock server that the coordinator hears has restarted during the pause. A paused process opens no connection, and a node accepts none, so these servers receive the same messages
+as from a machine without power: none. The proof of the verdict then applies. `AbsentNodeTest.UnlinkedFileWhoseSpaceWasNeededGivesEstaleAndChangesNothing` shows the result with one server: ESTALE, and no other file's data.
+Two further sources were not built. The block server may still have the node's fenced connection, but it restarts too, and a node could listen for probes, which adds a port and a firewall rule to every node.

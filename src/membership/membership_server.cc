@@ -174,7 +174,8 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
             .id = server_id_,
             .heard_node_count = peers_.count_responsive_nodes(),
             .is_handing_over = is_handing_over_ ? 1U : 0U,
-            .mark_report = marks_.get_report()};
+            .mark_report = marks_.get_report(),
+            .connected_nodes = peers_.list_connected_nodes()};
   }
 
   void request_heartbeats() {

@@ -62,6 +62,14 @@ struct RetainedSpace {
   uint64_t inode_count = 0;
 };
 
+// A set of node ids.
+struct NodeMask {
+  std::array<uint8_t, kMaxNodeCount / 8> bytes{};
+
+  void insert(uint32_t node_id) { bytes[node_id / 8] |= 1U << (node_id % 8); }
+  bool contains(uint32_t node_id) const { return (bytes[node_id / 8] >> (node_id % 8) & 1) != 0; }
+};
+
 enum class PeerState : uint32_t { kLockServer, kIdleNode, kJoining, kMember, kLeaving };
 
 struct Heartbeat {
@@ -85,6 +93,7 @@ struct Heartbeat {
   RecordVersion durable_record;  // Of a node: the latest that a coordinator has reported to it.
   uint64_t incarnation = 0;      // Of a node: that of the volume when it first read it.
   MarkReport mark_report;        // Of a lock server.
+  NodeMask connected_nodes;      // Of a lock server: those with a membership connection to it.
   RetainedSpace retained_space;  // Of a node: in the ledgers that it holds.
   ClockReport clock;             // Of a node.
   FixedText<160> abandonment_reason;

@@ -440,11 +440,12 @@ void NodeManager::update_reclaim_pause(uint32_t node_id, Duration now) {
     flags.recent_failure = was_connected ? kGracePeriod : flags.recent_failure;
     pause_end = std::min(pause_end, now + context_.timing.max_reclaim_pause);
   } else if ((now >= pause_end || flags.recent_failure == kOverdueNode || was_connected) &&
-             context_.peers.is_node_connected(node_id)) {
+             context_.peers.is_node_connected_to_any_server(node_id)) {
     flags.recent_failure = kConnectedNode;
     restart_reclaim_pause(node_id);
   } else if (was_connected || (now >= pause_end && flags.recent_failure == kGracePeriod)) {
-    flags.recent_failure = kOverdueNode;
+    // Another server's report does not say whether the connection has timed out or been closed.
+    flags.recent_failure = was_connected ? kGracePeriod : kOverdueNode;
     restart_reclaim_pause(node_id);
   }
   if (now >= pause_end) {

@@ -184,6 +184,24 @@ bool PeerTable::is_node_connected(uint32_t node_id) const {
   });
 }
 
+NodeMask PeerTable::list_connected_nodes() const {
+  NodeMask nodes;
+  for (const auto& [peer_id, peer] : peers_) {
+    if (peer.is_node()) {
+      nodes.insert(peer.heartbeat.id);
+    }
+  }
+  return nodes;
+}
+
+bool PeerTable::is_node_connected_to_any_server(uint32_t node_id) {
+  return is_node_connected(node_id) || std::ranges::any_of(peers_, [&](const auto& entry) {
+           const Peer& peer = entry.second;
+           return peer.is_lock_server() && peer.heartbeat.connected_nodes.contains(node_id) &&
+                  has_heartbeat_within(peer, timing_.peer_timeout);
+         });
+}
+
 bool PeerTable::has_node_exited(uint32_t node_id) const {
   const auto closed = closed_connections_.find(node_id);
   return closed != closed_connections_.end() && !closed->second.has_timed_out &&

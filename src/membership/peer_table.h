@@ -119,6 +119,10 @@ class PeerTable {
   std::optional<uint32_t> find_refusing_node() const;
 
   bool is_node_connected(uint32_t node_id) const;
+  NodeMask list_connected_nodes() const;
+  // Also true if a responsive lock server reports a connection. A paused node opens none to a
+  // server that has restarted.
+  bool is_node_connected_to_any_server(uint32_t node_id);
   // Whether the node has no connection, and its own host has closed the latest one.
   bool has_node_exited(uint32_t node_id) const;
   // Returns, for each of the latest processes with that id, the last heartbeat of a closed

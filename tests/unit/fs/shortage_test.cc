@@ -10,8 +10,10 @@ using namespace std::chrono_literals;
 // The volume is full. Node 1 has `orphan` open, which is in the ledger of node 2.
 class ShortageTest : public FaultInjectionTest {
  protected:
-  ShortageTest()
-      : FaultInjectionTest({.node_count = 3, .is_inode_open = [this](InodeId inode) -> Task<bool> {
+  explicit ShortageTest(uint32_t lock_server_count = 2)
+      : FaultInjectionTest({.node_count = 3,
+                            .lock_server_count = lock_server_count,
+                            .is_inode_open = [this](InodeId inode) -> Task<bool> {
                               co_return inode != closed_inode;
                             }}) {}
 
@@ -162,6 +164,29 @@ TEST_F(ShortageTest, KeepsTheOpenFileOfANodeThatStaysPaused) {
   drop_reference(1, orphan);
   closed_inode = orphan;
   EXPECT_TRUE(write(0, file, 0, "data"));
+}
+
+class ThreeServerShortageTest : public ShortageTest {
+ protected:
+  ThreeServerShortageTest() : ShortageTest(/*lock_server_count=*/3) {}
+};
+
+TEST_F(ThreeServerShortageTest, KeepsTheOpenFileOfAPausedNodeWhileAnyLockServerIsConnected) {
+  expect_faults();
+  get_process(1).pause();
+  simulator.run_for(60s);
+  // The pause keeps server 2 out of the election.
+  cluster.find_process({Role::kLockServer, 2})->pause();
+  cluster.kill_process({Role::kLockServer, 0});
+  cluster.kill_process({Role::kLockServer, 1});
+  cluster.start_all_processes();
+  simulator.run_for(10s);
+  cluster.find_process({Role::kLockServer, 2})->resume();
+  simulator.run_for(30s);
+  ASSERT_NE(cluster.get_coordinator(), 2U);
+  EXPECT_EQ(get_error(write(0, file, 0, "data")), ENOSPC);
+  get_process(1).resume();
+  EXPECT_TRUE(run(1, get_node(1).read(orphan, 0, 7)));
 }
 
 TEST_F(ShortageTest, FreesFilesThatAreYoungerThanAPause) {
