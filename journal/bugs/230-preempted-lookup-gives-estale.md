@@ -44,10 +44,15 @@ A move by rename needs no wait, because it takes the old parent's lock exclusive
 One store into a hash table for each reply with a directory. A remote rename of a directory waits for a starved thread that has just looked it up,
 as it already did for one that holds a kernel lock.
 
-## What remains
+## A caller that sleeps for memory
 
-The wait ends too early if the caller sleeps between the reply and `d_splice_alias`, for example for memory. It is repeated at most three times,
-and is omitted on a kernel without scheduler statistics.
+The wait for the thread ends too early if it sleeps between the reply and `d_splice_alias`. In Linux 6.12 that interval has one allocation, of the inode in `fuse_iget`
+(`fs/fuse/inode.c`), and `fuse_change_attributes` does not sleep for a directory. An invalidation fails with ENOENT until the inode exists, so the helper's lookup now
+first waits until one succeeds. That needs no procfs.
+
+No test can make exactly that allocation sleep. Instead, `PreemptedCallerTest` was run with the wait for the thread removed: the wait for the inode alone passed 9 of 9 rounds.
+
+The waits are repeated at most three times, and the one for the inode ends after 10 s.
 
 ## Wrong guesses
 

@@ -28,6 +28,24 @@ Linux 6.12 sends the event only when the inode has no dentry left, and the tests
 
 **Cost.** One call on a helper thread when a node gets its second name. A delivery by link and unlink has none, unless the file is still open when it is looked up.
 
-**What remains, from reading.** A node that has had only one name keeps the true count, as in the last release. If the file has another name that this mount has not looked
-up, and the removal of the first races with a write or `stat`, the count can reach 0. A watch then gets a false `IN_DELETE_SELF`, and a link through `/proc/self/fd` can give ENOENT.
-A link by name cannot, because its lookup raises the count.
+## The remainder: a node with one name
+
+This was first listed as a limit, from reading. Tests then showed it within 5 rounds, and showed a third cause.
+
+| Race with the removal of the only name that the mount knows | Why the kernel's count reaches 0 |
+| --- | --- |
+| An append or an ACL read | The kernel discards the lookup's count of 2 |
+| `stat` | Its reply has the count after the removal, and the kernel then decrements that |
+| Another node exchanges the name | The kernel decrements the inode that it has looked up, which has lost no name |
+
+**Fix.** Before the reply to UNLINK or RENAME, the node reads the looked-up inode. If that still has a name, it raises the count as above. The verdict against this in the
+table was wrong: `RenameGuard` knows the node, and otherwise all nodes of the name are raised. A restarted process does the same before it answers a committed removal;
+that path has no test of its own.
+
+Every delivery by link and unlink removes a name of a surviving file, and a helper thread for each would cost two threads and several requests. `LinkCountHistory`
+proves that the kernel has taken the lookup's count if one thread has used the node and has closed it. The node is then only marked, so that later replies are raised.
+
+**Cost.** One read of a cached inode for each unlink and each replacing rename. It is a lock round trip if another node has changed the name since the lookup.
+
+**Tests.** Five `SharedLinkCountTest` cases failed without the fix: two got `IN_DELETE_SELF`, and three a cached count of 0. ENOENT from `linkat` never showed, because with
+`fs.protected_hardlinks = 1` its permission check sends a GETATTR first. `DeliveryByLinkAndUnlinkNeedsNoHelperThread` guards the cost.

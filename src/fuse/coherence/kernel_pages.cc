@@ -26,6 +26,7 @@ class KernelPages::CachedInode final : public KernelInode {
   PageCache& get_cache() { return *cache_; }
 
   Task<> drop_pages(ByteRange range) override {
+    pages_.nodes_.get_node(node_).link_count_history.record_asynchronous_change();
     return pages_.notifier_.drop_pages(node_, range.start, range.end - range.start);
   }
   Task<> set_page_expiry(Instant expiry) override {

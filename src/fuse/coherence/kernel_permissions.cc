@@ -110,6 +110,7 @@ Task<> KernelPermissions::update_owner(InodeId inode, uint64_t skipped_id) {
 
 Task<Result<bool>> KernelPermissions::prepare_reply(pid_t thread_id, NodeId id,
                                                     const Attributes& attributes) {
+  nodes_.get_node(id).link_count_history.record_request(thread_id);
   ReplyPermissions& permissions = nodes_.get_node(id).permissions;
   if (permissions.get_setattr_thread_id() == thread_id) {
     permissions.confirm_setattr_reply();
@@ -131,6 +132,7 @@ Task<Result<bool>> KernelPermissions::prepare_reply(pid_t thread_id, NodeId id,
 }
 
 Task<> KernelPermissions::prepare_acl_reply(pid_t thread_id, NodeId id) {
+  nodes_.get_node(id).link_count_history.record_request(thread_id);
   // The invalidation advances attr_version, so a loop of ACL reads would defeat both helpers.
   if (const auto found = updates_.find(id); found != updates_.end() && !is_own_thread(thread_id)) {
     const std::shared_ptr<Update> update = found->second;
@@ -142,9 +144,25 @@ Task<> KernelPermissions::prepare_acl_reply(pid_t thread_id, NodeId id) {
   channel_.invalidate_attributes(id);
 }
 
+Task<> KernelPermissions::prepare_removal_reply(pid_t thread_id, NodeId id) {
+  const KernelNode& node = nodes_.get_node(id);
+  const Result<Attributes> attributes = co_await file_system_.get_inode_fields(node.inode);
+  if (!attributes || attributes->link_count == 0 || nodes_.find_node(id) == nullptr) {
+    co_return;
+  }
+  // A later GETATTR must not supply the true count before the decrement either.
+  node.permissions.raise_link_count();
+  if (!node.permissions.is_current() &&
+      (node.open_count != 0 || !node.link_count_history.survives_removal(thread_id))) {
+    const std::shared_ptr<Update> update = start_update(id);
+    co_await update->is_finished.wait();
+  }
+}
+
 std::shared_ptr<KernelPermissions::Update> KernelPermissions::start_update(NodeId id) {
   std::shared_ptr<Update>& update = updates_[id];
   if (!update) {
+    nodes_.get_node(id).link_count_history.record_asynchronous_change();
     update = std::make_shared<Update>();
     tasks_.spawn(run_update(id, update));
   }

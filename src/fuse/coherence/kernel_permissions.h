@@ -5,7 +5,8 @@
 // The kernel discards a LOOKUP or GETATTR reply if the inode's attr_version has advanced since the
 // request, and then checks permissions with what it had. A reply with another mode or owner
 // therefore waits until the kernel is known to have them. So does a reply that gives a node its
-// second name, for the raised link count (NodeTable::get_kernel_link_count).
+// second name or removes a name of a surviving file, for the raised link count
+// (NodeTable::get_kernel_link_count).
 //
 // To set them, a helper thread calls statx. Its GETATTR is answered with the kernel's own cached
 // attributes, read after the request has arrived, and the new permissions. attr_version makes that
@@ -37,6 +38,9 @@ class KernelPermissions final : public KernelPermissionCache {
   // Precedes the reply to a GETXATTR of an ACL, and keeps the kernel from caching it. A cached ACL
   // has no timeout, and a paused node could not invalidate it.
   Task<> prepare_acl_reply(pid_t thread_id, NodeId id);
+  // Precedes a successful reply to an UNLINK or RENAME, after which the kernel decrements the link
+  // count of `id`. Returns when that cannot give 0, unless the file has no name.
+  Task<> prepare_removal_reply(pid_t thread_id, NodeId id);
 
   bool is_helper_request(pid_t thread_id, NodeId id) const;
   // Serves a GETATTR for which is_helper_request is true. Replies if and only if it succeeds.

@@ -17,6 +17,7 @@ KernelSize& KernelSizes::record_open(NodeId node) {
 }
 
 void KernelSizes::record_release(NodeId node, uint64_t handle) {
+  nodes_.get_node(node).link_count_history.record_release();
   if (nodes_.get_node(node).open_count == 0) {
     sizes_.erase(node);
   } else {
@@ -85,6 +86,7 @@ Task<Result<Attributes>> KernelSizes::set_attributes(const Credentials& caller, 
   const InodeId inode = kernel_node.inode;
   ReplyPermissions& permissions = kernel_node.permissions;
   const uint32_t read_count = permissions.get_read_count();
+  kernel_node.link_count_history.record_request(static_cast<pid_t>(caller.thread_id));
   kernel_node.is_truncating = changes.size.has_value();
   const bool is_own_request = channel_.is_own_request(changes);
   changes.file.drops_own_pages = true;

@@ -28,6 +28,7 @@ fuse_entry_param add_entry(MountContext& context, EntryName entry, const Attribu
       context.nodes.get_kernel_link_count(parameters.ino, std::max(attributes.link_count, 1U));
   if (const KernelNode& node = context.nodes.get_node(parameters.ino); node.lookup_count == 1) {
     node.permissions.mark_new();
+    node.link_count_history.mark_new();
   }
   context.kernel_sizes.record_reply(parameters.ino, attributes);
   if (attributes.id.is_directory) {
@@ -39,8 +40,11 @@ fuse_entry_param add_entry(MountContext& context, EntryName entry, const Attribu
 
 void reply_with_entry(MountContext& context, fuse_req_t request,
                       const fuse_entry_param& parameters) {
-  if (const pid_t thread_id = get_thread_id(request);
-      S_ISDIR(parameters.attr.st_mode) && !context.dentry_mover.is_helper(thread_id)) {
+  const pid_t thread_id = get_thread_id(request);
+  if (!S_ISDIR(parameters.attr.st_mode)) {
+    context.nodes.get_node(parameters.ino)
+        .link_count_history.record_reply(thread_id, parameters.attr.st_nlink);
+  } else if (!context.dentry_mover.is_helper(thread_id)) {
     context.dentry_mover.record_entry_reply(thread_id, parameters.ino);
   }
   if (fuse_reply_entry(request, &parameters) != 0) {

@@ -31,6 +31,17 @@ std::filesystem::path find_entry_path(const NodeTable& nodes, EntryName entry) {
   return "/" / path;
 }
 
+// A caller can sleep between a reply with `node` and the attachment of its dentry only to allocate
+// the inode (fuse_iget). An invalidation fails until that exists.
+Task<> wait_for_kernel_inode(MountContext& context, NodeId node) {
+  // A FORGET that a restart has skipped leaves a node without an inode for good.
+  const Instant deadline = get_time() + std::chrono::seconds(10);
+  while (context.nodes.find_node(node) != nullptr && get_time() < deadline &&
+         !context.kernel_sizes.get_channel().invalidate_attributes(node)) {
+    co_await sleep_for(std::chrono::milliseconds(1));
+  }
+}
+
 }  // namespace
 
 bool has_mount_below(const MountContext& context, pid_t thread_id, EntryName entry) {
@@ -92,6 +103,7 @@ Task<Status> MovedDirectories::look_up_for_mover(fuse_req_t request, EntryName e
     int attempt_count = 0;
     do {
       if (has_earlier_reply()) {
+        co_await wait_for_kernel_inode(context_, node);
         co_await context_.dentry_mover.wait_for_entry_replies(node);
       }
       attributes = co_await context_.file_system.get_inode_fields(inode);

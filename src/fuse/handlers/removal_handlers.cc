@@ -112,11 +112,14 @@ Status finish_removal(MountContext& context, fuse_req_t request, EntryName entry
   return status;
 }
 
-Task<Status> unlink_file(MountContext& context, fuse_req_t request, NodeId parent,
-                         std::string name) {
+Task<Status> unlink_file(MountContext& context, fuse_req_t request, NodeId parent, std::string name,
+                         NodeId looked_up_node) {
   const Credentials caller = get_credentials(request);
   const Status status =
       co_await context.file_system.unlink(caller, context.get_inode(parent), name);
+  if (status) {
+    co_await protect_link_counts(context, get_thread_id(request), {parent, name}, looked_up_node);
+  }
   co_return finish_removal(context, request, {parent, name}, 0, status);
 }
 
@@ -194,6 +197,9 @@ Task<Status> rename_entry(MountContext& context, fuse_req_t request, NodeId sour
     }
     co_return tl::unexpected(result.error());
   }
+  if (mode == RenameMode::kReplace && (lookups.target != 0 || !is_certain)) {
+    co_await protect_link_counts(context, get_thread_id(request), target, lookups.target);
+  }
   std::vector<NodeId> excluded;
   exclude_other_directories(context.nodes, source, lookups.source, is_certain, excluded);
   exclude_other_directories(context.nodes, target, lookups.target, is_certain, excluded);
@@ -246,9 +252,23 @@ void start_rename(MountContext& context, fuse_req_t request, EntryName source, E
 
 }  // namespace
 
+Task<> protect_link_counts(MountContext& context, pid_t thread_id, EntryName entry,
+                           NodeId looked_up_node) {
+  const std::vector<NodeId> ids =
+      looked_up_node != 0 ? std::vector{looked_up_node} : context.nodes.find_nodes_of_entry(entry);
+  for (const NodeId id : ids) {
+    if (const KernelNode* node = context.nodes.find_node(id);
+        node != nullptr && !node->inode.is_directory && !context.nodes.is_shared(id)) {
+      co_await context.kernel_sizes.get_permissions().prepare_removal_reply(thread_id, id);
+    }
+  }
+}
+
 void add_removal_operations(fuse_lowlevel_ops& operations) {
   operations.unlink = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
-    start_handler(unlink_file, request, parent, name);
+    const RenameGuard& guard = get_context(request).rename_guard;
+    start_handler(unlink_file, request, parent, name,
+                  guard.find_looked_up_node(get_thread_id(request), {parent, name}));
   };
   operations.rmdir = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
     start_directory_removal(get_context(request), request, {parent, name});

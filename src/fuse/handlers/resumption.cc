@@ -6,6 +6,7 @@
 #include "base/counter.h"
 #include "fs/coherence/file_locks.h"
 #include "fuse/handlers/file_handlers.h"
+#include "fuse/handlers/removal_handlers.h"
 #include "fuse/protocol/conversions.h"
 #include "fuse/protocol/rename_ioctl_protocol.h"
 
@@ -44,13 +45,38 @@ fuse_attr convert_to_fuse_attributes(const Attributes& attributes) {
           .blksize = static_cast<uint32_t>(status.st_blksize)};
 }
 
-void apply_rename(NodeTable& nodes, const RequestRecord& request) {
+struct RenamedEntries {
+  EntryName source;
+  EntryName target;
+  bool is_exchange = false;
+};
+
+RenamedEntries parse_rename(const RequestRecord& request) {
   const bool has_flags = request.header.opcode == FUSE_RENAME2;
   const auto arguments = *ByteReader(request.body_prefix).read_struct<fuse_rename2_in>();
   const size_t offset = has_flags ? sizeof(fuse_rename2_in) : sizeof(fuse_rename_in);
   const EntryName source{request.header.nodeid, get_name(request, offset)};
   const EntryName target{arguments.newdir, get_name(request, offset + source.name.size() + 1)};
-  if (has_flags && arguments.flags == RENAME_EXCHANGE) {
+  return {source, target, has_flags && arguments.flags == RENAME_EXCHANGE};
+}
+
+// Returns the entry of a file whose link count the kernel decrements after a successful reply.
+std::optional<EntryName> find_removed_file(const NodeTable& nodes, const RequestRecord& request) {
+  const uint32_t opcode = request.header.opcode;
+  EntryName entry;
+  if (opcode == FUSE_UNLINK) {
+    entry = {request.header.nodeid, get_name(request, 0)};
+  } else if ((opcode == FUSE_RENAME || opcode == FUSE_RENAME2) &&
+             !parse_rename(request).is_exchange) {
+    entry = parse_rename(request).target;
+  }
+  const InodeId inode = entry.parent != 0 ? nodes.find_inode(entry) : InodeId();
+  return inode.number != 0 && !inode.is_directory ? std::optional(entry) : std::nullopt;
+}
+
+void apply_rename(NodeTable& nodes, const RequestRecord& request) {
+  const auto [source, target, is_exchange] = parse_rename(request);
+  if (is_exchange) {
     nodes.exchange_entries(source, target);
   } else if (nodes.has_hashed_dentry(source)) {  // Else the earlier process has moved it.
     nodes.move_entry(source, target);
@@ -114,6 +140,15 @@ Task<Result<Bytes>> finish_committed_request(MountContext& context, const Reques
   }
 }
 
+// The helper thread that raises a link count needs the request loop.
+Task<> finish_committed_removal(MountContext& context, int device, RequestRecord request) {
+  if (const std::optional<EntryName> entry = find_removed_file(context.nodes, request)) {
+    co_await protect_link_counts(context, static_cast<pid_t>(request.header.pid), *entry, 0);
+  }
+  const Result<Bytes> reply = co_await finish_committed_request(context, request);
+  context.connection.write_reply(device, request.header, reply ? 0 : EIO);
+}
+
 }  // namespace
 
 Task<std::vector<Bytes>> resume_connection(MountContext& context, DirectoryHandlers& directories,
@@ -138,6 +173,7 @@ Task<std::vector<Bytes>> resume_connection(MountContext& context, DirectoryHandl
   }
 
   std::vector<Bytes> repeated_requests;
+  std::vector<RequestRecord> committed_removals;
   for (const RequestRecord& request : context.connection.list_requests()) {
     const uint32_t opcode = request.header.opcode;
     Result<Bytes> reply = make_error(EIO);
@@ -145,6 +181,10 @@ Task<std::vector<Bytes>> resume_connection(MountContext& context, DirectoryHandl
       reply = Bytes();
     } else if (request.outcome == RequestRecord::Outcome::kCommitted) {
       committed_request_count.add();
+      if (find_removed_file(context.nodes, request)) {
+        committed_removals.push_back(request);
+        continue;
+      }
       reply = co_await finish_committed_request(context, request);
     } else if (Bytes message = context.connection.copy_request(request);
                request.outcome == RequestRecord::Outcome::kNoEffect && !message.empty()) {
@@ -186,6 +226,9 @@ Task<std::vector<Bytes>> resume_connection(MountContext& context, DirectoryHandl
   }
   for (const auto& [node, offsets] : append_offsets) {
     context.kernel_sizes.get_size(node).restore_append_offsets(offsets);
+  }
+  for (const RequestRecord& request : committed_removals) {
+    context.requests.spawn(finish_committed_removal(context, device, request));
   }
   co_return repeated_requests;
 }

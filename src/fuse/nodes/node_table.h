@@ -29,6 +29,7 @@
 #include <vector>
 
 #include "fs/types.h"
+#include "fuse/nodes/link_count_history.h"
 #include "fuse/nodes/reply_permissions.h"
 #include "fuse/nodes/size_bounds.h"
 #include "runtime/scheduler.h"
@@ -58,6 +59,7 @@ struct KernelNode {
   mutable uint64_t lookup_count = 0;  // Equals the filesystem references held for this node.
   mutable SizeBounds kernel_size;
   mutable ReplyPermissions permissions;
+  mutable LinkCountHistory link_count_history;
   mutable bool is_truncating = false;  // A SETATTR with a size is unanswered.
   // The change time of the latest lookup, and RenameGuard's lookup count when it first had that
   // one.
@@ -112,7 +114,8 @@ class NodeTable {
   // An inotify watch keeps an inode without its dentry, so the kernel can forget the parent, which
   // then gets a new ID. A lookup of the node's name in any parent returns such a node.
   bool is_reattachable(NodeId id) const;
-  // Whether lookups of more than one entry have returned the node, or one is about to.
+  // Whether lookups of more than one entry have returned the node, or one is about to, or its file
+  // has outlived the node's name.
   bool is_shared(NodeId id) const { return get_node(id).permissions.has_raised_link_count(); }
   // Returns the link count for a reply that no caller sees. The kernel decrements its count after
   // an unlink even if a concurrent reply has included that unlink, and refuses link(2) at 0. A
