@@ -141,7 +141,14 @@ class NbdClient final : public BlockClient {
     co_return failure->cause;
   }
 
-  void close() override { fail({ENOTCONN, "the connection was closed locally"}); }
+  void close() override {
+    // With a request in flight, the send buffer may hold a write, which must not be sent.
+    if (!has_failed() && free_cookies_.size() == nbd::kMaxRequestsInFlight) {
+      stream_->send(get_struct_bytes(nbd::Request{.command = nbd::kDisconnect}));
+      stream_->shut_down();
+    }
+    fail({ENOTCONN, "the connection was closed locally"});
+  }
 
  private:
   // Lives in the caller's frame. After it completes, the caller does not touch the client.

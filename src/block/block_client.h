@@ -59,7 +59,7 @@ class BlockClient : public BlockDevice {
   // Waits until the client has failed and returns the cause.
   virtual Task<Error> wait_for_failure() = 0;
 
-  // Fails the client immediately. Nothing more is sent.
+  // Fails the client immediately. Nothing more is sent, except that an idle client disconnects.
   virtual void close() = 0;
 };
 

@@ -68,7 +68,7 @@ void record_latency(const nbd::Request& request, Duration latency) {
   }
 }
 
-// A device's errno must not be taken for a fence or a mismatch, so all but ENOSPC become EIO.
+// A device's errno must not be taken for a fence or a mismatch, so it becomes ENOSPC or EIO.
 template <typename T>
 Result<T> report_device_error(Result<T> result, const nbd::Request& request) {
   if (result) {
@@ -76,7 +76,9 @@ Result<T> report_device_error(Result<T> result, const nbd::Request& request) {
   }
   spdlog::error("command {} at offset {} with length {} failed: {}", request.command.value(),
                 request.offset.value(), request.length.value(), result.error().to_string());
-  return make_error(result.error().code == ENOSPC ? nbd::kErrorNoSpace : nbd::kErrorIo);
+  const int code = result.error().code;
+  const bool lacks_space = code == ENOSPC || code == EDQUOT || code == EFBIG;
+  return make_error(lacks_space ? nbd::kErrorNoSpace : nbd::kErrorIo);
 }
 
 }  // namespace
@@ -93,6 +95,7 @@ Task<> ServerSession::serve_requests() {
   }
   co_await operations_.join();
   co_await stream_.wait_for_send_buffer(0);
+  stream_.shut_down();
 }
 
 Task<Status> ServerSession::receive_requests() {

@@ -47,6 +47,9 @@ class Stream {
 
   // Discards unsent bytes, and fails pending and later calls of receive.
   virtual void close() = 0;
+  // As close, after it has sent the send buffer and TLS's closure alert as far as that needs no
+  // wait.
+  virtual void shut_down() { close(); }
 
   virtual std::string get_peer_name() const = 0;
 

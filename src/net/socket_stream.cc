@@ -91,6 +91,15 @@ class SocketStream final : public Stream {
     senders_.notify_all();
   }
 
+  void shut_down() override {
+    flush();
+    if (is_authenticated_ && socket_.is_open() && output_.empty()) {
+      tls_->write_closure_alert();
+      socket_.write();
+    }
+    close();
+  }
+
   std::string get_peer_name() const override { return peer_name_; }
   bool is_peer_host_responsive() const override { return socket_.is_peer_host_responsive(); }
   Instant get_arrival_time() const override { return socket_.get_arrival_time(); }

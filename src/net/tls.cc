@@ -119,7 +119,7 @@ Result<size_t> TlsSession::read(std::span<uint8_t> buffer) {
     return result;
   }
   if (result == 0) {
-    return make_error(ECONNRESET);
+    return make_error(ECONNRESET, "the peer has shut the TLS session down");
   }
   TRY(classify_failure(static_cast<int>(result)));
   return 0;

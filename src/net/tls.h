@@ -47,6 +47,8 @@ class TlsSession {
   Result<size_t> read(std::span<uint8_t> buffer);
 
   Status write(ByteSpan bytes);
+  // No write may follow.
+  void write_closure_alert() { gnutls_bye(session_.get(), GNUTLS_SHUT_WR); }
 
   static constexpr size_t kMaxRecordBytes = 16 * kKibibyte;
 

@@ -190,6 +190,44 @@ TEST_F(BlockServerTest, InvalidRequestsGetErrors) {
   EXPECT_EQ(disk.get_statistics().write_count, 0);
 }
 
+// Fails every request with `error_code`.
+class FailingDevice final : public BlockDevice {
+ public:
+  uint64_t get_size() const override { return kMebibyte; }
+  Task<Result<Bytes>> read(uint64_t /*offset*/, uint64_t /*length*/) override {
+    co_return make_error(error_code);
+  }
+  Task<Status> write(uint64_t /*offset*/, ByteSpan /*data*/, Durability /*durability*/) override {
+    return flush();
+  }
+  Task<Status> discard(uint64_t /*offset*/, uint64_t /*length*/) override { return flush(); }
+  Task<Status> flush() override { co_return make_error(error_code); }
+
+  int error_code = 0;
+};
+
+Task<> serve_device(SimulatedProcess& process, Endpoint endpoint, BlockDevice& device) {
+  MemoryFenceStore fence_store;
+  const auto server = require_value(BlockServer::create(device, fence_store));
+  const auto listener = require_value(process.listen(endpoint));
+  co_await server->serve_listener(*listener);
+}
+
+TEST_F(BlockServerTest, QuotaAndFileSizeErrorsBecomeEnospcAndOthersEio) {
+  FailingDevice device;
+  server_process->kill();
+  server_process = &simulator.create_process(endpoint.host);
+  server_process->spawn(serve_device(*server_process, endpoint, device));
+  simulator.run_for(1ms);
+  for (const int error_code : {ENOSPC, EDQUOT, EFBIG, ESTALE}) {
+    device.error_code = error_code;
+    const auto client = connect_writer(0);
+    EXPECT_FALSE(run(client->write(0, ones, Durability::kDurable)));
+    EXPECT_EQ(run(client->wait_for_failure()).code, error_code == ESTALE ? EIO : ENOSPC);
+  }
+  server_process->kill();
+}
+
 TEST_F(BlockServerTest, MalformedRequestClosesOnlyItsConnection) {
   const auto client = connect_writer(0);
   for (const nbd::Request& request :
