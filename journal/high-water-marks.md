@@ -36,14 +36,35 @@ for a long time could accept an image a few milliseconds before the sole survivo
 ## Costs
 
 - A restart of the block server needs a majority of the voters, and takes half a lease longer while one of them is down.
+- The block server syncs the image and writes its state directory twice a second.
 - Two flushes of the array a second instead of one, and one synchronous 32-byte write for each on every lock server, on a thread of
   its own. The file is overwritten in place, because a local cluster must restart on a full filesystem.
 
 ## What stays undetectable
 
-- A rollback of under a second, if every node crashes too.
-- A rollback that no server of the answering majority has witnessed: all of them were down since the image's time, or their disks were
-  rolled back with it. That is again a state in which every readable byte is as it was. When a witness starts, the nodes are fenced.
+The first version accepted an older image whenever "none of the lock servers that last ran is up". Listing what each process can read
+showed four cases in which one of them did have the evidence, or could have had it: [bug 280](bugs/280-older-image-without-a-witness.md).
+
+Let a copy be made at time *t*, and be served later with no node mounted. Call a store *frozen* if its content is what a power loss within a
+second of *t* would have left. The stores are the image, the block server's state directory, and that of each lock server that answers.
+
+**If one store is not frozen and not lost, the copy is refused.** The block server's host and each running lock server save a version twice a
+second, only after it is durable on the image, and compare it at the next start.
+
+**If all are, no process can tell.** Take the history in which all machines lose power at *t*, the lock servers that do not answer are destroyed,
+and the block server fails over. The image is then the current one, and the cluster must start, because a majority and a failover
+are promised to suffice. The processes read the same bytes in both histories, apart from the clock, which shows only the length of the outage. So they start in both.
+
+A lock server's store is frozen if the server stopped at *t* while a minority went on, or if its disk was rolled back too. Each way to
+exclude the first gives up a promise:
+
+| Rule | Cost |
+| --- | --- |
+| A minority of the lock servers grants no lease | One lock server no longer suffices while the block server runs |
+| A start needs every voter that the image lists as running | One machine that does not survive a power loss stops the cluster until an operator retires it |
+
+A copy whose view record has lost its first sector has no version to compare. It reads like the current image with that damage, which
+must start, so only the block server's host refuses it. `LateServerWithTheOnlyLaterMarkFencesTheNodes` and `AllVotersWithEmptyDisksStart` show the limit.
 
 ## Tests
 

@@ -183,7 +183,7 @@ class ThreadedImageServer final : public ImageServer {
       // The increment tells the final state from a copy that was made while the server ran.
       const uint64_t final_boot_id = server_->get_boot_id() + progress_count_ + 1;
       TRY(ownership_->release(final_boot_id));
-      record_boot_id_if_used(final_boot_id);
+      report_progress_status(record_boot_id_if_used(final_boot_id));
     }
     return {};
   }
@@ -237,13 +237,19 @@ class ThreadedImageServer final : public ImageServer {
   // No node is admitted to an image that the cluster refuses. Recording that boot would make the
   // current image look like an earlier copy.
   void record_first_use() {
-    update_boot_id_file(boot_id_path_, server_->get_boot_id());
+    report_progress_status(update_boot_id_file(boot_id_path_, server_->get_boot_id()));
     is_image_used_ = true;
   }
 
-  void record_boot_id_if_used(uint64_t boot_id) const {
-    if (is_image_used_) {
-      update_boot_id_file(boot_id_path_, boot_id);
+  Status record_boot_id_if_used(uint64_t boot_id) const {
+    return is_image_used_ ? update_boot_id_file(boot_id_path_, boot_id) : Status();
+  }
+
+  // A failure is only logged, because the server must be able to restart on a full filesystem.
+  void report_progress_status(const Status& status) {
+    if (!has_progress_failed_.exchange(!status) && !status) {
+      spdlog::warn("an earlier copy of the volume may go undetected: {}",
+                   status.error().to_string());
     }
   }
 
@@ -254,11 +260,8 @@ class ThreadedImageServer final : public ImageServer {
     while (!stop_requested.wait_for(lock, stop_token, interval,
                                     [&] { return stop_token.stop_requested(); })) {
       const uint64_t boot_id = server_->get_boot_id() + ++progress_count_;
-      if (const Status status = ownership_->save_run_progress(boot_id)) {
-        record_boot_id_if_used(boot_id);
-      } else {
-        spdlog::warn("cannot advance the boot id: {}", status.error().to_string());
-      }
+      report_progress_status(ownership_->save_run_progress(boot_id).and_then(
+          [&] { return record_boot_id_if_used(boot_id); }));
     }
   }
 
@@ -293,6 +296,7 @@ class ThreadedImageServer final : public ImageServer {
   std::unique_ptr<VolumeOwnership> ownership_;  // Null if the image holds no volume.
   std::filesystem::path boot_id_path_;
   std::atomic<bool> is_image_used_ = false;  // Whether a node may have written in this boot.
+  std::atomic<bool> has_progress_failed_ = false;
   std::unique_ptr<FenceStore> fence_store_;
   std::unique_ptr<File> log_;
   std::vector<std::unique_ptr<ServerThread>> threads_;  // The store's threads post to their loops.

@@ -23,7 +23,7 @@ struct BlockServerOptions {
   uint64_t cache_bytes = 0;            // 0 selects 1 GiB.
   std::filesystem::path boot_id_path;  // See storage/boot_id_file.h.
   // A copy of the running volume that is older than this is refused after a crash.
-  Duration progress_interval = std::chrono::minutes(1);
+  Duration progress_interval = std::chrono::milliseconds(500);
   // Called once, when the server accepts connections.
   std::function<void(const Endpoint&)> on_listening;
 };

@@ -11,6 +11,9 @@ namespace {
 
 using ReportsById = std::multimap<uint32_t, MarkReport>;
 
+// A running server's mark is 0.5 s behind the view record, plus a flush and a save.
+constexpr Duration kMaxMarkLag = std::chrono::seconds(3);
+
 // A report from an earlier boot may lack the latest versions of that boot.
 ReportsById collect_reports(const ServerContext& context) {
   ReportsById reports = {{context.server_id, context.marks.get_report()}};
@@ -32,6 +35,10 @@ ServerMask select_servers(const ServerContext& context, Predicate is_selected) {
     }
   }
   return mask;
+}
+
+ServerMask select_reporting_servers(const ServerContext& context) {
+  return select_servers(context, [](uint32_t, const MarkReport&) { return true; });
 }
 
 ServerMask remove_retired_servers(const ServerContext& context, ServerMask mask) {
@@ -56,7 +63,27 @@ MarkProblem make_quorum_problem(std::string_view condition, ServerMask voters, S
 
 ServerMask find_unreported_voters(const ServerContext& context, const ViewRecord& record) {
   return remove_retired_servers(context, record.view.voter_mask) &
-         ~select_servers(context, [](uint32_t, const MarkReport&) { return true; });
+         ~select_reporting_servers(context);
+}
+
+// Whether `mark` shows that its server ran when `record` was written.
+bool is_mark_recent(const ServerContext& context, const HighWaterMark& mark,
+                    const ViewRecord& record) {
+  const uint64_t max_lag_write_count =
+      kMaxMarkLag / std::min(context.timing.record_interval, context.timing.flush_interval);
+  return RecordVersion{mark.version.boot_id, mark.version.write_count + max_lag_write_count} >=
+         record.get_version();
+}
+
+// Whether `report` lacks a mark that the server has saved according to `record`.
+bool is_report_outdated(const ServerContext& context, uint32_t server_id, const MarkReport& report,
+                        const ViewRecord& record) {
+  const uint64_t boot_id = report.mark.version.boot_id;
+  const bool was_marked = (record.view.marked_server_mask & get_server_bit(server_id)) != 0;
+  const bool was_running = record.view.lock_server_instances[server_id] != 0;
+  return boot_id == 0 ||
+         (was_marked && (boot_id < record.view.boot_id ||
+                         (was_running && !is_mark_recent(context, report.mark, record))));
 }
 
 }  // namespace
@@ -82,6 +109,10 @@ std::optional<MarkProblem> find_lost_mark(const ServerContext& context, const Vi
 }
 
 bool have_all_voters_reported(const ServerContext& context, const ViewRecord& record) {
+  // A release without marks has written it, so any address may be a voter of a later state.
+  if (record.view.voter_mask == 0 && record.view.boot_id != 0) {
+    return remove_retired_servers(context, ~select_reporting_servers(context)) == 0;
+  }
   return find_unreported_voters(context, record) == 0;
 }
 
@@ -91,13 +122,21 @@ std::optional<MarkProblem> find_missing_reports(const ServerContext& context,
   const ServerMask unreported = find_unreported_voters(context, record);
   const ServerMask stale =
       voters & select_servers(context, [&](uint32_t server_id, const MarkReport& report) {
-        const uint64_t boot_id = report.mark.version.boot_id;
-        const bool was_marked = (record.view.marked_server_mask & get_server_bit(server_id)) != 0;
-        return (boot_id == 0 || (was_marked && boot_id < record.view.boot_id)) &&
+        return is_report_outdated(context, server_id, report, record) &&
                !is_bug_planted(PlantedBug::kCountLostMark);
       });
-  if (unreported == 0 || has_majority(voters, ~unreported & ~stale)) {
+  if (unreported == 0) {
     return std::nullopt;
+  }
+  if (has_majority(voters, ~unreported & ~stale)) {
+    const ServerMask witnesses = select_servers(context, [&](uint32_t, const MarkReport& report) {
+      return is_mark_recent(context, report.mark, record);
+    });
+    if (witnesses != 0 || record.view.needs_full_replay != 0 || record.has_resigned != 0) {
+      return std::nullopt;
+    }
+    return make_quorum_problem("have checked the image, including one that ran at its last write",
+                               voters, unreported, "start them");
   }
   std::string condition = "have checked the image against their high-water marks";
   if (stale != 0) {

@@ -14,6 +14,9 @@
 //    The next boot's majority includes one of them.
 // 3. A voter that has lost a mark which the view lists as saved counts for 1 only if all voters
 //    have reported. It counts for 2 once it has saved a new mark.
+// 4. Unless all voters have reported, 1 also needs a witness: a server whose mark is as recent as
+//    the record. A minority can have run alone, and the others cannot know for how long. A record
+//    from before its boot's first admission or from a coordinator's resignation needs none.
 //
 // No majority is needed during the rest of a boot, in which the volume cannot be replaced.
 

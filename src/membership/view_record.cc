@@ -104,16 +104,18 @@ std::array<uint32_t, kMaxNodeCount> read_join_tokens(ByteSpan block) {
 }
 
 ViewRecord salvage_view_record(ByteSpan block, const SharedSettings& settings, uint64_t boot_id) {
-  static_assert(sizeof(uint64_t) + offsetof(ViewRecord, view.lock_server_instances) <=
-                kSectorBytes);
+  static_assert(sizeof(uint64_t) + offsetof(ViewRecord, view.shards) <= kSectorBytes);
   const ViewRecord record = read_unverified_record(block);
   if (record.settings != settings) {
     return {.view = {.boot_id = boot_id}};
   }
   return {.write_count = record.write_count,
+          .has_resigned = record.has_resigned,
           .view = {.boot_id = record.view.boot_id,
+                   .needs_full_replay = record.view.needs_full_replay,
                    .voter_mask = record.view.voter_mask,
-                   .marked_server_mask = record.view.marked_server_mask}};
+                   .marked_server_mask = record.view.marked_server_mask,
+                   .lock_server_instances = record.view.lock_server_instances}};
 }
 
 bool is_valid_view(const View& view, uint64_t lock_server_count) {

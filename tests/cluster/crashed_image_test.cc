@@ -36,7 +36,11 @@ class CrashedImageTest : public ClusterTest {
     std::map<std::string, size_t> hashes;
     for (const std::string& name : list_names(get_directory())) {
       if (name.starts_with("disk.img") || name == "cluster.key") {
-        hashes[name] = std::hash<std::string>()(read_file(get_directory() / name));
+        std::string content = read_file(get_directory() / name);
+        if (is_image_served && name == "disk.img") {
+          content.erase(kRunProgressOffset, kSectorBytes);
+        }
+        hashes[name] = std::hash<std::string>()(content);
       }
     }
     return hashes;
@@ -101,6 +105,7 @@ class CrashedImageTest : public ClusterTest {
     write_range(file, offset, byte);
   }
 
+  bool is_image_served = false;
   const Path image_path = get_image_path();
   const Path log_path = image_path.string() + ".log";
   const Path moved_path = get_directory() / "moved";
@@ -147,7 +152,8 @@ TEST_F(CrashedImageTest, CorruptOwnerRecordNeedsATakeover) {
 }
 
 TEST_F(CrashedImageTest, RefusalsOfAServedImageChangeNothing) {
-  // With no other process and no log, the server writes nothing by itself.
+  // With no other process and no log, the server writes only its progress sector.
+  is_image_served = true;
   run_checked_command(
       make_tandemfs_command({"cluster", "up", get_directory(), "--durability-mode", "group_sync"}));
   kill_processes({"node-0", "lock-0"});

@@ -1,22 +1,10 @@
 #include "block/storage/boot_id_file.h"
 
-#include <spdlog/spdlog.h>
+#include <fmt/format.h>
 
 #include "block/storage/reserved_area.h"
 
 namespace tandemfs {
-namespace {
-
-Status write_boot_id_file(const std::filesystem::path& path, uint64_t boot_id) {
-  if (Status status = create_file(path, kSectorBytes, Allocation::kSparse);
-      !status && status.error().code != EEXIST) {
-    return status;
-  }
-  return write_sector_struct(*TRY(open_file(path, FileAccess::kReadWrite)), 0, boot_id,
-                             Durability::kDurable);
-}
-
-}  // namespace
 
 Status check_boot_id_file(const std::filesystem::path& path, const File& image,
                           VolumeOwnership& ownership) {
@@ -45,10 +33,16 @@ Status check_boot_id_file(const std::filesystem::path& path, const File& image,
                   image.get_path().string(), path.string()));
 }
 
-void update_boot_id_file(const std::filesystem::path& path, uint64_t boot_id) {
-  if (const Status status = path.empty() ? Status() : write_boot_id_file(path, boot_id); !status) {
-    spdlog::warn("an earlier copy of the volume may go undetected: {}", status.error().to_string());
+Status update_boot_id_file(const std::filesystem::path& path, uint64_t boot_id) {
+  if (path.empty()) {
+    return {};
   }
+  if (Status status = create_file(path, kSectorBytes, Allocation::kSparse);
+      !status && status.error().code != EEXIST) {
+    return status;
+  }
+  return write_sector_struct(*TRY(open_file(path, FileAccess::kReadWrite)), 0, boot_id,
+                             Durability::kDurable);
 }
 
 }  // namespace tandemfs

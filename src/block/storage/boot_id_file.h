@@ -13,8 +13,7 @@ namespace tandemfs {
 Status check_boot_id_file(const std::filesystem::path& path, const File& image,
                           VolumeOwnership& ownership);
 
-// `boot_id` must be durable in the volume. A failure is only logged, because the server must be
-// able to restart on a full filesystem.
-void update_boot_id_file(const std::filesystem::path& path, uint64_t boot_id);
+// `boot_id` must be durable in the volume.
+Status update_boot_id_file(const std::filesystem::path& path, uint64_t boot_id);
 
 }  // namespace tandemfs

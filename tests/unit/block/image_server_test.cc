@@ -11,6 +11,8 @@
 
 #include "base/text_file.h"
 #include "block/image_file.h"
+#include "block/nbd_handshake.h"
+#include "block/nbd_protocol.h"
 #include "block/storage/boot_id_file.h"
 #include "block/storage/log_layout.h"
 #include "block/storage/volume_ownership.h"
@@ -315,7 +317,7 @@ TEST_F(ImageServerTest, CopyOfARunningServersImageIsRefusedAfterItsStop) {
 TEST_F(ImageServerTest, CopyOfARunningServersImageIsRefusedAfterItsCrash) {
   options.boot_id_path = directory.get_path("boot-id");
   options.durability_mode = DurabilityMode::kGroupSync;
-  options.progress_interval = std::chrono::milliseconds(1);
+  ASSERT_LE(options.progress_interval, std::chrono::milliseconds(500));
   start_server();
   connect_writer();
   const Bytes old_content = read_file(image_path, 0, kReservedAreaEnd);
@@ -325,7 +327,7 @@ TEST_F(ImageServerTest, CopyOfARunningServersImageIsRefusedAfterItsCrash) {
     const Bytes recorded_id = read_file(options.boot_id_path, 0, sizeof(uint64_t));
     while (read_file(options.boot_id_path, 0, sizeof(uint64_t)) == recorded_id) {
       ASSERT_LT(std::chrono::steady_clock::now(), deadline) << "the boot id does not advance";
-      std::this_thread::sleep_for(options.progress_interval);
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
     }
   }
   server.reset();
@@ -334,6 +336,55 @@ TEST_F(ImageServerTest, CopyOfARunningServersImageIsRefusedAfterItsCrash) {
   EXPECT_EQ(get_error_code(ImageServer::start(options)), ESTALE);
   overwrite_image(0, latest_content);
   start_server();
+}
+
+TEST_F(ImageServerTest, DisconnectIsFollowedByTheRepliesAndATlsShutdown) {
+  start_server();
+  EventLoop loop(options.key);
+  const auto stream = require_value(loop.run(loop.connect(server->get_endpoint())));
+  require_value(loop.run(nbd::negotiate_as_client(*stream)));
+  stream->send(get_struct_bytes(nbd::Request{.command = nbd::kFlush}));
+  stream->send(get_struct_bytes(nbd::Request{.command = nbd::kDisconnect}));
+  EXPECT_EQ(require_value(loop.run(nbd::receive_struct<nbd::Reply>(*stream))).error, 0);
+  EXPECT_THAT(loop.run(stream->receive(1)).error().message, HasSubstr("shut the TLS session down"));
+}
+
+Task<> accept_nbd_connection(Listener& listener, std::unique_ptr<Stream>& stream) {
+  stream = co_await listener.accept();
+  require_value(co_await nbd::negotiate_as_server(*stream, {.size = kImageBytes}));
+}
+
+TEST(BlockClientOnSockets, SendsADisconnectOnlyIfNoRequestIsInFlight) {
+  for (const bool has_unsent_write : {false, true}) {
+    EventLoop loop(generate_cluster_key());
+    const auto listener = require_value(loop.listen({"127.0.0.1", 0}));
+    std::unique_ptr<Stream> stream;
+    const auto connect_and_close = [&]() -> Task<> {
+      TaskScope scope;
+      scope.spawn(accept_nbd_connection(*listener, stream));
+      const auto client = require_value(
+          co_await BlockClient::connect(loop, listener->get_endpoint(), std::chrono::minutes(1)));
+      co_await scope.join();
+      const Bytes data(kSectorBytes, 1);
+      const auto close_client = [&]() -> Task<> {
+        client->close();
+        co_return;
+      };
+      if (has_unsent_write) {
+        scope.spawn(write_durably(*client, data));
+      }
+      scope.spawn(close_client());
+      co_await scope.join();
+    };
+    loop.run(connect_and_close());
+    const Result<nbd::Request> request = loop.run(nbd::receive_struct<nbd::Request>(*stream));
+    ASSERT_EQ(request.has_value(), !has_unsent_write);
+    if (request) {
+      EXPECT_EQ(request->command, nbd::kDisconnect);
+      EXPECT_THAT(loop.run(stream->receive(1)).error().message,
+                  HasSubstr("shut the TLS session down"));
+    }
+  }
 }
 
 TEST_F(ImageServerTest, BootWithoutANodeIsNotRecorded) {
@@ -364,7 +415,7 @@ TEST_F(ImageServerTest, OnlyTheTakeoverOfALostRecordEndsARefusal) {
   server.reset();
   options.boot_id_path = directory.get_path("boot-id");
   constexpr uint64_t kFutureBootId = uint64_t{1} << 62;
-  update_boot_id_file(options.boot_id_path, kFutureBootId);
+  require_value(update_boot_id_file(options.boot_id_path, kFutureBootId));
   require_value(take_over_image(image_path));
   EXPECT_EQ(get_error_code(ImageServer::start(options)), ESTALE);
   overwrite_image(kReservedAreaBegin, Bytes(kReservedAreaEnd - kReservedAreaBegin));

@@ -263,16 +263,83 @@ TEST_F(HighWaterMarkTest, TornRecordOfAnOlderImageIsRefused) {
   EXPECT_FALSE(cluster.run_boot(kVoters));
 }
 
-TEST_F(HighWaterMarkTest, LateServerWithTheOnlyLaterMarkFencesTheNodes) {
+TEST_F(HighWaterMarkTest, ServersThatStoppedBeforeTheCopyWaitForOneThatRanThen) {
   cluster.power_on(kVoters);
   ASSERT_TRUE(cluster.wait_for_admission());
   cluster.get_server(0).process->kill();
   cluster.get_server(1).process->kill();
-  cluster.run_for(5s);
+  cluster.run_for(10s);
   const Bytes image = cluster.copy_image();
   cluster.run_for(5s);
   cluster.power_off();
+  const Bytes current_image = cluster.copy_image();
   cluster.replace_image(image);
+  cluster.power_on(0b011);
+  EXPECT_FALSE(cluster.wait_for_admission());
+  EXPECT_THAT(cluster.get_problem(0), HasSubstr("waiting for [2]"));
+  cluster.power_off();
+  cluster.replace_image(current_image);
+  EXPECT_TRUE(cluster.run_boot(0b101));
+}
+
+TEST_F(HighWaterMarkTest, DiskThatIsOutdatedWithinOneBootDoesNotCount) {
+  cluster.power_on(kVoters);
+  ASSERT_TRUE(cluster.wait_for_admission());
+  cluster.run_for(3s);
+  const MemoryMarkStore old_store = cluster.get_store(1);
+  cluster.run_for(10s);
+  cluster.power_off();
+  const Bytes image = cluster.copy_image();
+  ASSERT_TRUE(cluster.run_boot(0b011));
+  cluster.replace_image(image);
+  cluster.get_store(1) = old_store;
+  cluster.power_on(0b110);
+  EXPECT_FALSE(cluster.wait_for_admission());
+  EXPECT_THAT(cluster.get_problem(1), HasSubstr("without [1]"));
+}
+
+TEST_F(HighWaterMarkTest, AnyMajorityStartsAfterAnOrderlyShutdown) {
+  cluster.power_on(kVoters);
+  ASSERT_TRUE(cluster.wait_for_admission());
+  for (const uint32_t server_id : list_server_ids(kVoters)) {
+    cluster.run_for(10s);
+    SimulatedProcess& process = *cluster.get_server(server_id).process;
+    process.run(cluster.get_server(server_id).membership->hand_over());
+    process.kill();
+  }
+  cluster.power_off();
+  EXPECT_TRUE(cluster.run_boot(0b011));
+}
+
+TEST_F(HighWaterMarkTest, ImageWithoutVotersWaitsForTheOtherAddresses) {
+  const uint64_t volume_id = cluster.disk.get_superblock().volume_id;
+  Bytes image = cluster.copy_image();
+  ViewRecord record = decode_view_record(ByteSpan(image).subspan(kBlockBytes), volume_id).value();
+  record.view.voter_mask = record.view.marked_server_mask = 0;
+  record.view.nodes = {};
+  image.resize(kBlockBytes);
+  append_bytes(image, encode_view_record(record, volume_id));
+  ASSERT_TRUE(cluster.run_boot(kVoters));
+  cluster.replace_image(image);
+  cluster.power_on(0b1000);
+  EXPECT_FALSE(cluster.wait_for_admission(cluster.config.lease / 4));
+  cluster.start_servers(0b001);
+  EXPECT_FALSE(cluster.wait_for_admission());
+}
+
+// The limit: servers 0 and 1 read the same bytes as after a power loss at the time of the copy.
+TEST_F(HighWaterMarkTest, LateServerWithTheOnlyLaterMarkFencesTheNodes) {
+  cluster.power_on(kVoters);
+  ASSERT_TRUE(cluster.wait_for_admission());
+  cluster.run_for(5s);
+  cluster.get_server(0).process->kill();
+  cluster.get_server(1).process->kill();
+  const Bytes image = cluster.copy_image();
+  const std::pair marks_at_copy(cluster.get_store(0).marks, cluster.get_store(1).marks);
+  cluster.run_for(10s);
+  cluster.power_off();
+  cluster.replace_image(image);
+  ASSERT_EQ(std::pair(cluster.get_store(0).marks, cluster.get_store(1).marks), marks_at_copy);
   EXPECT_FALSE(cluster.run_boot(kVoters));
 
   cluster.power_on(0b011);
