@@ -63,7 +63,8 @@ reassigning, expiry and restart. Two cases needed more:
 
 ### What is not covered
 
-- A power fence cannot reach a node that a restored record omits. The operator powers off stopped machines before `restore`.
+- This proof first assumed that an id stays on one machine, and that the operator powers off the machines that a restored record omits.
+  [Bug 290](bugs/290-node-id-moves-from-a-frozen-machine.md) removed both assumptions, and has what remains.
 - A torn view record loses the flags. That matters only if the next coordinator also lacks the power fence.
 - After `restore`, the wait is the longer of the configured lease and the backup's. It is too short if both are below the lease that was last in use,
   and the whole procedure takes less than the difference.

@@ -29,7 +29,8 @@ struct Configuration {
 };
 
 Result<Configuration> load_configuration(const Arguments& arguments) {
-  const Settings settings = TRY(load_settings(arguments.sources));
+  Settings settings = TRY(load_settings(arguments.sources));
+  settings.cluster.machine = read_machine_identity();
   TRY(require_block_server(settings));
   TRY(require_lock_servers(settings));
   FuseOptions fuse_options{.mount_points = settings.mount_points,

@@ -11,7 +11,11 @@ struct SavedHeartbeat {
   uint64_t instance = 0;
   uint32_t node_id = 0;
   uint32_t join_count = 0;
-  uint64_t is_leaving = 0;
+  PeerState state = PeerState::kIdleNode;
+  uint32_t padding = 0;
+  uint64_t incarnation = 0;
+  MachineIdentity machine;
+  Registration last_admission;
 };
 
 }  // namespace
@@ -25,12 +29,14 @@ Task<> FinalHeartbeatKeeper::restore_heartbeats() {
   if (bytes) {
     ByteReader reader(*bytes);
     while (const auto saved = reader.read_struct<SavedHeartbeat>()) {
-      peers_.record_final_heartbeat(
-          {.send_time_ns = saved->send_time_ns,
-           .state = saved->is_leaving != 0 ? PeerState::kLeaving : PeerState::kIdleNode,
-           .instance = saved->instance,
-           .id = saved->node_id,
-           .join_count = saved->join_count});
+      peers_.record_final_heartbeat({.send_time_ns = saved->send_time_ns,
+                                     .state = saved->state,
+                                     .instance = saved->instance,
+                                     .id = saved->node_id,
+                                     .join_count = saved->join_count,
+                                     .incarnation = saved->incarnation,
+                                     .machine = saved->machine,
+                                     .last_admission = saved->last_admission});
     }
   } else {
     spdlog::warn("continuing without the nodes' final heartbeats: {}", bytes.error().to_string());
@@ -50,9 +56,10 @@ Task<> FinalHeartbeatKeeper::save_heartbeats() {
     Bytes bytes;
     for (uint32_t node_id = 0; node_id < kMaxNodeCount; ++node_id) {
       for (const Heartbeat& heartbeat : peers_.list_final_heartbeats(node_id)) {
-        append_struct(bytes, SavedHeartbeat{heartbeat.send_time_ns, heartbeat.instance, node_id,
-                                            heartbeat.join_count,
-                                            heartbeat.state == PeerState::kLeaving ? 1U : 0U});
+        append_struct(
+            bytes, SavedHeartbeat{heartbeat.send_time_ns, heartbeat.instance, node_id,
+                                  heartbeat.join_count, heartbeat.state, 0, heartbeat.incarnation,
+                                  heartbeat.machine, heartbeat.last_admission});
       }
     }
     is_saving_ = true;

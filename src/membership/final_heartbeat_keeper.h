@@ -7,7 +7,7 @@
 namespace tandemfs {
 
 // Keeps the final heartbeats of a PeerTable across restarts of its lock server, so that the power
-// fence spares a node that has stopped. A lost save can only cause a needless power-off.
+// fence spares a node that has stopped or restarted, and finds one that a restored volume omits.
 class FinalHeartbeatKeeper {
  public:
   FinalHeartbeatKeeper(MarkStore& store, PeerTable& peers, const MembershipTiming& timing);

@@ -204,6 +204,8 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
             .clock = {.declared_mode = config_.clock_mode,
                       .trusts_lease = trusted_lease_end_ != Instant::min(),
                       .ping_wait_percent = ping_waits_.update_percent()},
+            .machine = config_.machine,
+            .last_admission = last_admission_,
             .abandonment_reason = abandonment_reason_};
   }
 
@@ -224,7 +226,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   void accept_lease(const HeartbeatReply& reply) {
     if (state_ == PeerState::kJoining && views_.get_view().is_member(reply.admission)) {
       state_ = PeerState::kMember;
-      admission_ = reply.admission;
+      admission_ = last_admission_ = reply.admission;
       admission_gauge.set(1);
       state_changes_.notify_all();
     }
@@ -316,6 +318,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   std::function<void(RecordVersion)> on_durable_record_advance_;
   FixedText<160> abandonment_reason_;
   std::optional<Registration> admission_;
+  Registration last_admission_;
   // Of the latest view in which the node's slot was not active, and the result of its next fence.
   std::optional<uint32_t> last_registration_hash_;
   Registration next_registration_;

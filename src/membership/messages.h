@@ -96,6 +96,8 @@ struct Heartbeat {
   NodeMask connected_nodes;      // Of a lock server: those with a membership connection to it.
   RetainedSpace retained_space;  // Of a node: in the ledgers that it holds.
   ClockReport clock;             // Of a node.
+  MachineIdentity machine;       // Of a node.
+  Registration last_admission;   // Of a node: zeros before the first of this process.
   FixedText<160> abandonment_reason;
 
   bool is_from_node() const { return state != PeerState::kLockServer; }

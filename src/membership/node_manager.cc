@@ -345,8 +345,10 @@ HeartbeatReply NodeManager::make_reply(const Heartbeat& heartbeat) {
   if (publisher_.get_written_record().write_count < slot.min_write_count) {
     return {};
   }
+  // A member's heartbeat is what the lock servers remember of an admission across a restore.
   const bool may_trust_lease = heartbeat.clock.declared_mode == ClockMode::kContinuous ||
-                               draft_.node_flags[node_id].relies_on_power_fence != 0;
+                               (draft_.node_flags[node_id].relies_on_power_fence != 0 &&
+                                heartbeat.state == PeerState::kMember);
   return {.outcome = HeartbeatOutcome::kLeaseGranted,
           .admission = {draft_.view.boot_id, node_id, entry.generation},
           .lease_ns = publisher_.get_grantable_lease().count(),
@@ -612,6 +614,10 @@ Task<> NodeManager::power_fence_former_members() {
     if (draft_.view.nodes[node_id].state != NodeState::kAbsent) {
       fence_scope.spawn(power_fence_node(node_id));
     }
+  }
+  co_await fence_scope.join();
+  for (uint32_t node_id = 0; node_id < context_.slot_count; ++node_id) {
+    fence_scope.spawn(power_fencer_.fence_earlier_incarnation(node_id));
   }
   co_await fence_scope.join();
 }

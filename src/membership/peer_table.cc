@@ -5,6 +5,13 @@
 #include <algorithm>
 
 namespace tandemfs {
+namespace {
+
+std::pair<uint64_t, uint32_t> get_admission_order(const Heartbeat& heartbeat) {
+  return {heartbeat.last_admission.boot_id, heartbeat.last_admission.generation};
+}
+
+}  // namespace
 
 PeerTable::Connection::Connection(PeerTable& table, std::unique_ptr<Stream> stream)
     : table_(table), id_(table.next_peer_id_++) {
@@ -13,8 +20,11 @@ PeerTable::Connection::Connection(PeerTable& table, std::unique_ptr<Stream> stre
 }
 
 PeerTable::Connection::~Connection() {
-  if (const Peer& peer = get_peer(); peer.is_node()) {
+  const Peer& peer = get_peer();
+  if (peer.is_node_of_any_incarnation()) {
     table_.record_final_heartbeat(peer.heartbeat);
+  }
+  if (peer.is_node()) {
     ClosedConnection& closed = table_.closed_connections_[peer.heartbeat.id];
     if (id_ >= closed.peer_id) {
       closed = {id_, peer.heartbeat, peer.has_timed_out, table_.get_listening_time()};
@@ -53,7 +63,7 @@ void PeerTable::record_heartbeat(Peer& peer, const Heartbeat& heartbeat) {
   peer.is_compatible = heartbeat.settings == settings_ && heartbeat.id < id_limit;
   peer.has_other_incarnation = has_other_incarnation(heartbeat);
   // This server may stop before the connection closes.
-  if (peer.is_node() &&
+  if (peer.is_node_of_any_incarnation() &&
       (heartbeat.join_count != previous.join_count || heartbeat.state != previous.state)) {
     record_final_heartbeat(heartbeat);
   }
@@ -226,15 +236,36 @@ void PeerTable::record_final_heartbeat(const Heartbeat& heartbeat) {
   std::vector<Heartbeat>& heartbeats = final_heartbeats_[heartbeat.id];
   const auto known = std::ranges::find(heartbeats, heartbeat.instance, &Heartbeat::instance);
   if (known != heartbeats.end()) {
-    if (known->send_time_ns > heartbeat.send_time_ns) {
+    if (std::pair(known->join_count, known->send_time_ns) >
+        std::pair(heartbeat.join_count, heartbeat.send_time_ns)) {
       return;
     }
     heartbeats.erase(known);
   } else if (heartbeats.size() == kMaxProcessCount) {
-    heartbeats.erase(heartbeats.begin());
+    // Refused processes, however many, do not displace the admitted one.
+    const auto last_admitted = std::ranges::max_element(heartbeats, {}, get_admission_order);
+    heartbeats.erase(heartbeats.begin() + (last_admitted == heartbeats.begin() ? 1 : 0));
   }
   heartbeats.push_back(heartbeat);
   has_new_final_heartbeat.set();
+}
+
+std::optional<Heartbeat> PeerTable::find_last_member(uint32_t node_id) const {
+  const std::vector<Heartbeat> heartbeats = list_final_heartbeats(node_id);
+  const auto last = std::ranges::max_element(heartbeats, {}, get_admission_order);
+  return last != heartbeats.end() && last->state == PeerState::kMember ? std::optional(*last)
+                                                                       : std::nullopt;
+}
+
+void PeerTable::record_power_off(Heartbeat member) {
+  member.state = PeerState::kIdleNode;
+  ++member.join_count;
+  record_final_heartbeat(member);
+  for (auto& [peer_id, peer] : peers_) {
+    if (peer.is_lock_server()) {
+      send_membership_message(*peer.stream, MembershipMessage::kFinalHeartbeat, member);
+    }
+  }
 }
 
 void PeerTable::close_idle_connections() {

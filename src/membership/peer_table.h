@@ -46,9 +46,8 @@ struct Peer {
   uint32_t conflict_count = 0;
   bool has_timed_out = false;
 
-  bool is_node() const {
-    return is_compatible && heartbeat.is_from_node() && !has_other_incarnation;
-  }
+  bool is_node_of_any_incarnation() const { return is_compatible && heartbeat.is_from_node(); }
+  bool is_node() const { return is_node_of_any_incarnation() && !has_other_incarnation; }
   bool is_lock_server() const { return is_compatible && !heartbeat.is_from_node(); }
 };
 
@@ -131,6 +130,10 @@ class PeerTable {
   // Sends all of them to a lock server, which may have been down when a node exited.
   void send_final_heartbeats(Peer& peer) const;
   void record_final_heartbeat(const Heartbeat& heartbeat);
+  // Returns the final heartbeat with the latest admission of that id, unless it has been given up.
+  std::optional<Heartbeat> find_last_member(uint32_t node_id) const;
+  // Records, and tells the lock servers, that the process of `member` has given up its admission.
+  void record_power_off(Heartbeat member);
   // Keeps that of a paused node, which shows that its process still exists.
   void close_idle_connections();
 

@@ -40,29 +40,39 @@ void PowerFencer::handle_heartbeat(const Heartbeat& heartbeat) {
     const Instant send_time{Duration(heartbeat.send_time_ns)};
     process = {heartbeat.instance, view_version,
                process.instance == heartbeat.instance ? process.first_send_time : send_time,
-               send_time};
+               send_time, heartbeat.machine};
   }
 }
 
 // Requires that the unadmitted process knows the expulsion. The admitted one may still exist beside
 // it, and trusts its lease by their common clock, which goes back only in a reboot. No earlier
 // coordinator has confirmed a heartbeat that was sent after first_send_time.
-bool PowerFencer::has_trusted_lease_ended(uint32_t node_id, Instant confirmed_send_time) const {
+bool PowerFencer::has_trusted_lease_ended(uint32_t node_id, const EndedAdmission& admission) const {
+  const Instant confirmed_send_time = admission.confirmed_send_time;
   const UnadmittedProcess& process = reports_[node_id].unadmitted_process;
-  return !relies_on_power_fence(node_id) || process.last_send_time < confirmed_send_time ||
+  return !admission.may_trust_lease || process.last_send_time < confirmed_send_time ||
          process.last_send_time >= std::max(process.first_send_time, confirmed_send_time) +
                                        apply_drift_margin(context_.timing.lease);
 }
 
-bool PowerFencer::has_reported_abandonment(uint32_t node_id) const {
+bool PowerFencer::has_reported_abandonment(uint32_t node_id, uint32_t join_token) const {
   const NodeReport& report = reports_[node_id];
-  const uint32_t join_token = publisher_.get_draft().join_tokens[node_id];
   // The node may have exited before this term, while the block server was down.
   const auto ends_admission = [&](const Heartbeat& heartbeat) {
     return has_given_up_admission(heartbeat, join_token);
   };
   return report.abandoned_join_token == join_token ||
          std::ranges::any_of(context_.peers.list_final_heartbeats(node_id), ends_admission);
+}
+
+// False also if no lock server has told this one where the admitted process ran.
+bool PowerFencer::is_successor_on_same_machine(uint32_t node_id, uint32_t join_token) const {
+  const MachineIdentity& machine = reports_[node_id].unadmitted_process.machine;
+  return std::ranges::any_of(context_.peers.list_final_heartbeats(node_id),
+                             [&](const Heartbeat& heartbeat) {
+                               return heartbeat.get_join_token() == join_token &&
+                                      heartbeat.machine.is_same_machine(machine);
+                             });
 }
 
 // A node serves nothing before it has opened its journal, which a fenced one can no longer do.
@@ -82,16 +92,32 @@ Task<> PowerFencer::fence_node(uint32_t node_id, int64_t confirmed_send_time_ns)
     spdlog::info("node {} is not powered off, because it has unmounted", node_id);
     co_return;
   }
+  co_await fence_admission(
+      node_id, {publisher_.get_draft().join_tokens[node_id], relies_on_power_fence(node_id),
+                Instant(Duration(confirmed_send_time_ns))});
+}
+
+// The journal header is no evidence here, because it is that of the backup.
+Task<> PowerFencer::fence_earlier_incarnation(uint32_t node_id) {
+  const std::optional<Heartbeat> member = context_.peers.find_last_member(node_id);
+  if (is_configured() && member && member->incarnation < context_.incarnation) {
+    co_await fence_admission(node_id, {member->get_join_token(), true, Instant::min()});
+  }
+}
+
+Task<> PowerFencer::fence_admission(uint32_t node_id, EndedAdmission admission) {
   const MembershipTiming& timing = context_.timing;
   const View& view = publisher_.get_written_record().view;
   const ViewVersion expulsion_version(view.boot_id, view.epoch);
   // A running process reports that view within the first delay.
   Instant attempt_time = get_time() + timing.recent_heartbeat_age;
-  while (!has_reported_abandonment(node_id)) {
-    // A node id names one machine. A restarted process that knows the expulsion shows that this
+  while (!has_reported_abandonment(node_id, admission.join_token)) {
+    // A process on the same machine that knows the expulsion shows that this
     // machine runs, which a delayed heartbeat from before the admission does not.
-    const bool is_running = reports_[node_id].unadmitted_process.view_version >= expulsion_version;
-    if (is_running && has_trusted_lease_ended(node_id, Instant(Duration(confirmed_send_time_ns)))) {
+    const bool is_running =
+        reports_[node_id].unadmitted_process.view_version >= expulsion_version &&
+        is_successor_on_same_machine(node_id, admission.join_token);
+    if (is_running && has_trusted_lease_ended(node_id, admission)) {
       co_return;
     }
     const Duration delay = is_running ? 2 * timing.lease : Duration::zero();
@@ -116,16 +142,20 @@ Task<Status> PowerFencer::power_off_node(uint32_t node_id) {
   if (!is_configured()) {
     co_return make_error(ENOTSUP,
                          "it was admitted by a lock server with a power_fence_command; set that on "
-                         "this one too, or start the node again");
+                         "this one too, or start the node again on the same machine");
   }
   const PowerFence& fence = context_.power_fence;
   spdlog::warn("powering off node {}, which has not confirmed the end of its admission", node_id);
   const Instant start_time = get_time();
+  const std::optional<Heartbeat> member = context_.peers.find_last_member(node_id);
   const std::optional<Status> status =
       co_await run_with_timeout(fence.power_off(node_id), fence.timeout);
   CO_TRY(status.value_or(
       make_error(ETIMEDOUT, fmt::format("timed out after {} ms", to_milliseconds(fence.timeout)))));
   success_counter.add();
+  if (member) {
+    context_.peers.record_power_off(*member);
+  }
   spdlog::info("powered off node {} in {} ms", node_id, to_milliseconds(get_time() - start_time));
   co_return Status();
 }

@@ -18,6 +18,9 @@ class PowerFencer {
   // admission relies on none. `confirmed_send_time_ns` is that of the admission's
   // HeartbeatConfirmation in this term.
   Task<> fence_node(uint32_t node_id, int64_t confirmed_send_time_ns);
+  // The same for an admission to an earlier incarnation of the volume, which the restored view
+  // record may omit. Returns at once unless the final heartbeats show one that has not ended.
+  Task<> fence_earlier_incarnation(uint32_t node_id);
 
   bool is_configured() const { return context_.power_fence.power_off != nullptr; }
   // Whether the node's latest admission relies on a power fence that this coordinator lacks.
@@ -28,6 +31,12 @@ class PowerFencer {
  private:
   using ViewVersion = std::pair<uint64_t, uint32_t>;  // Boot id and epoch.
 
+  struct EndedAdmission {
+    uint32_t join_token = 0;
+    bool may_trust_lease = false;
+    Instant confirmed_send_time;
+  };
+
   // The heartbeats of one process without an admission, since it has known a view of this term.
   // Times are those of its machine's clock.
   struct UnadmittedProcess {
@@ -35,6 +44,7 @@ class PowerFencer {
     ViewVersion view_version;
     Instant first_send_time;
     Instant last_send_time;
+    MachineIdentity machine;
   };
 
   // What the processes with one node id have reported in this term.
@@ -46,8 +56,10 @@ class PowerFencer {
   bool relies_on_power_fence(uint32_t node_id) const {
     return publisher_.get_draft().node_flags[node_id].relies_on_power_fence != 0;
   }
-  bool has_reported_abandonment(uint32_t node_id) const;
-  bool has_trusted_lease_ended(uint32_t node_id, Instant confirmed_send_time) const;
+  bool has_reported_abandonment(uint32_t node_id, uint32_t join_token) const;
+  bool is_successor_on_same_machine(uint32_t node_id, uint32_t join_token) const;
+  bool has_trusted_lease_ended(uint32_t node_id, const EndedAdmission& admission) const;
+  Task<> fence_admission(uint32_t node_id, EndedAdmission admission);
   Task<bool> has_unmounted(uint32_t node_id);
   Task<Status> power_off_node(uint32_t node_id);
 

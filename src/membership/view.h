@@ -10,6 +10,7 @@
 #include "base/checksum.h"
 #include "block/block_client.h"
 #include "membership/clock_mode.h"
+#include "membership/machine_identity.h"
 #include "membership/power_fence.h"
 
 namespace tandemfs {
@@ -42,6 +43,7 @@ struct ClusterConfig {
   PowerFence power_fence;              // Of a lock server.
   ServerMask retired_server_mask = 0;  // Of a lock server: those that are no longer voters.
   ClockMode clock_mode = ClockMode::kStoppable;  // Of a node.
+  MachineIdentity machine;                       // Of a node.
 };
 
 enum class NodeState : uint32_t {

@@ -93,7 +93,10 @@ TestServer& TestCluster::start_server(uint32_t server_id, const std::string& hos
 TestNode& TestCluster::start_node(uint32_t node_id, const std::string& host) {
   TestNode& node = nodes_.emplace_back(TestNode{
       .id = node_id, .process = &create_process(host.empty() ? get_node_host(node_id) : host)});
-  node.process->spawn(run_node(node, config));
+  ClusterConfig node_config = config;
+  const std::string& machine = (clock_source != nullptr ? clock_source : node.process)->get_host();
+  node_config.machine.host_hash = compute_checksum(as_byte_span(machine), 0);
+  node.process->spawn(run_node(node, node_config));
   if (host.empty()) {
     latest_nodes_[node_id] = &node;
   }

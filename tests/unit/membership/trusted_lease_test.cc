@@ -1,7 +1,7 @@
 // TestCluster checks after every event that no node trusts its lease once its locks can have been
 // reassigned. These cases are the schedules that random faults do not reach.
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "test_cluster.h"
 
@@ -180,6 +180,103 @@ TEST_P(TrustedLeaseTest, RestartedProcessWaitsOnlyOneLease) {
   EXPECT_EQ(power_off_count, 0);
 }
 
+TEST_P(TrustedLeaseTest, ProcessOnAnotherMachineWaitsForThePowerOffOfTheFirst) {
+  start_power_fenced_cluster();
+  TestNode& first_node = cluster.get_node(0);
+  first_node.process->pause_with_clock();
+  const TestNode& second_node = cluster.start_node(0, "replacement");
+  EXPECT_FALSE(cluster.run_until([&] { return second_node.has_lease(); }, 30s));
+  EXPECT_GE(power_off_count, 3);
+  first_node.process->resume();
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.has_node_state(0, NodeState::kActive); }, 5s));
+}
+
+TEST_P(TrustedLeaseTest, SuccessorWithoutAPowerFenceAdmitsNoProcessOnAnotherMachine) {
+  start_power_fenced_cluster();
+  cluster.get_node(0).process->pause_with_clock();
+  cluster.get_server(0).process->kill();
+  const TestNode& second_node = cluster.start_node(0, "replacement");
+  EXPECT_FALSE(cluster.run_until([&] { return second_node.has_lease(); }, 30s));
+}
+
+// Both lock servers have a power fence that works, and a backup precedes the admission of all
+// nodes.
+class PowerFencedLeaseTest : public TrustedLeaseTest {
+ protected:
+  void SetUp() override {
+    cluster.may_stop_clocks = true;
+    cluster.config.power_fence.power_off = [this](uint32_t node_id) -> Task<Status> {
+      powered_off_node_ids.push_back(node_id);
+      cluster.get_node(node_id).process->kill();
+      co_return Status();
+    };
+    ASSERT_TRUE(cluster.start_all(0));
+    cluster.simulator.create_process("operator").run(save_record(backup));
+    for (uint32_t node_id = 0; node_id < 5; ++node_id) {
+      cluster.start_node(node_id);
+    }
+    cluster.run_for(3s + GetParam() * 37ms);
+    ASSERT_TRUE(cluster.get_node(0).trusts_lease());
+  }
+
+  void stop_servers() {
+    cluster.get_array().kill();
+    cluster.get_server(0).process->kill();
+    cluster.get_server(1).process->kill();
+  }
+
+  void start_servers() {
+    cluster.start_array();
+    cluster.start_server(0);
+    cluster.start_server(1);
+  }
+
+  void restore_backup() {
+    run_without_array(restore_record(backup));
+    cluster.disk.get_simulated_disk().write_immediately(
+        kIncarnationOffset, encode_incarnation(cluster.disk.get_superblock(), 1));
+  }
+
+  Bytes backup;
+  std::vector<uint32_t> powered_off_node_ids;
+};
+
+TEST_P(PowerFencedLeaseTest, RestartOfAllServersTellsARestartedNodeFromAMovedOne) {
+  cluster.get_node(0).process->pause_with_clock();
+  cluster.get_node(1).process->kill();
+  stop_servers();
+  start_servers();
+  const TestNode& moved_node = cluster.start_node(0, "replacement");
+  const TestNode& restarted_node = cluster.start_node(1);
+  EXPECT_TRUE(
+      cluster.run_until([&] { return moved_node.has_lease() && restarted_node.has_lease(); }, 20s));
+  EXPECT_THAT(powered_off_node_ids, testing::ElementsAre(0));
+}
+
+TEST_P(PowerFencedLeaseTest, RestoredVolumePowersOffOnlyAStoppedMachineThatItsRecordOmits) {
+  // Node 1 crashes, is restarted and leaves. Node 2 is powered off. Node 3 crashes with the
+  // servers, and is restarted. Node 4 keeps running.
+  cluster.get_node(1).process->kill();
+  cluster.get_node(2).process->pause_with_clock();
+  cluster.start_node(1).should_leave = true;
+  cluster.run_for(10s);
+  ASSERT_TRUE(cluster.get_node(1).has_left);
+  cluster.get_node(0).process->pause_with_clock();
+  cluster.get_node(3).process->kill();
+  stop_servers();
+  restore_backup();
+  start_servers();
+  const TestNode& restarted_node = cluster.start_node(3);
+  EXPECT_TRUE(cluster.run_until([&] { return restarted_node.has_lease(); }, 20s));
+  EXPECT_THAT(powered_off_node_ids, testing::ElementsAre(2, 0));
+
+  stop_servers();
+  start_servers();
+  EXPECT_TRUE(cluster.run_until([&] { return restarted_node.admission_count == 2; }, 20s));
+  EXPECT_THAT(powered_off_node_ids, testing::ElementsAre(2, 0));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PowerFencedLeaseTest, testing::Range<uint64_t>(1, 6));
 INSTANTIATE_TEST_SUITE_P(Seeds, TrustedLeaseTest, testing::Range<uint64_t>(1, 6));
 
 }  // namespace
