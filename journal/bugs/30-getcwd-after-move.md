@@ -54,9 +54,7 @@ In Linux 6.1 and 6.12 the system call (`fs/d_path.c`) gives ENOENT if `d_unlinke
 | ENOENT in a directory that was entered during its move | `DirectoryLimitsTest.DirectoryThatIsEnteredDuringItsMoveHasNoPathUntilItIsEnteredAgain` |
 | A wrong path for a while after concurrent moves | `ReusedDirectoryNameTest.DescriptorsGetTheirPathsAfterConcurrentMovesOnTwoNodes` |
 
-**Open:** a wrong path for a while after quick local moves by several threads. `ReusedDirectoryNameTest.DescriptorsFollowRandomMovesByManyThreads` is the expected failure.
-The kernel does not force that case. A LOOKUP does not name the dentry that it revalidates, so the helper thread checks dentries that
-may have been unhashed, and that check can race with the next local move ([162](162-helper-undoes-local-move.md)).
+A wrong path after quick local moves by several threads was no limit. See [the helper's walk](#the-helpers-walk).
 
 ## Independent check
 
@@ -85,15 +83,24 @@ The offset is a limit: `generic_write_checks` (`fs/read_write.c`) and `fuse_dire
 `KernelPageLimitTest.KernelKeepsTheOldSizeUntilItsPausedNodeHasRejoined` replaces the expected failure.
 The EIO after a killed holder's shared mapping ended with [those mappings](../no-shared-mappings.md).
 
-## Designs for the open case, none of them built
+## The helper's walk
 
-By reading, the remaining race is in the helper's walk to the parent. The node table changes with the reply to a RENAME, and the kernel's dentries only when the caller runs again. A helper that starts in between
-revalidates the old dentry, gets the node that the table has for that name, and so unhashes it. Only the last component is protected against that.
+The node table changes with the reply to a RENAME, and the kernel's dentries only when the caller runs again. A helper that walked to a parent in between
+revalidated the old dentry and got the node that the table had for that name. The kernel then unhashed the dentry and detached the mounts below it.
+Only the last component was protected against that ([185](185-local-exchange-detaches-mounts.md)).
 
-| Design | Obstacle |
+| Design | Result |
 | --- | --- |
-| Open the parent with `open_by_handle_at`, which revalidates nothing | It needs `CAP_DAC_READ_SEARCH` in the initial user namespace |
-| Look up an absent name in each directory first, which waits for the rename's lock, and give EINTR if a rename is answered after that | The helper then waits for the lock of every ancestor, while another node's rename waits for the helper. It should apply only to directories with a local rename since the last such lookup |
-| Delay the check until local renames have paused | A delay proves nothing about a descheduled caller |
+| Open the parent with `open_by_handle_at`, which revalidates nothing | **Built.** It had been rejected because it needs `CAP_DAC_READ_SEARCH` in the initial user namespace. A node now refuses to start without that |
+| Look up an absent name in each directory first, which waits for the rename's lock, and give EINTR if a rename is answered after that | Not built. The helper would wait for the lock of every ancestor, while another node's rename waits for the helper |
+| Delay the check until local renames have paused | Not built. A delay proves nothing about a descheduled caller |
 
-The second is the one to try. The expected failure passed in six of six runs at a load average above 100, so a fix first needs a test that forces the race.
+The helper still walks the ancestors for which the table has no hashed dentry, or the kernel none at all. Those are fresh lookups under the parent's lock, unless
+another thread has looked the name up since. It then gets EINTR for any directory but the planned one.
+
+**Test.** `PreemptedCallerTest.DirectoryKeepsItsPathAndMountsWhileItsExchangeIsNotYetApplied` keeps the exchanging thread off its CPU while another node renames a subdirectory.
+On Linux 6.12 the old code lost the mount in 3 of 3 rounds, and one of them also sampled the path with "(deleted)".
+`DescriptorsFollowRandomMovesByManyThreads` is an ordinary test now. It had passed 8 of 8 runs on 7.3 without the fix, so it proves little.
+
+**Wrong guess.** The test was expected to fail on every kernel. On 7.3 the helper got the other node and then waited for the parent's lock, but the dentry kept its name and its mounts.
+So CI runs the test in the guests too.

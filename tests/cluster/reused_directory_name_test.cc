@@ -7,7 +7,6 @@
 
 #include "cluster/hidden_callers.h"
 #include "cluster/kernel_directory_lock.h"
-#include "known_bugs/known_bug.h"
 
 namespace tandemfs {
 namespace {
@@ -307,9 +306,9 @@ TEST_F(ReusedDirectoryNameTest, DescriptorsFollowRandomLocalMoves) {
 // Another thread's lookup of a former name makes the helper thread check a dentry, which later
 // renames move.
 TEST_F(ReusedDirectoryNameTest, DescriptorsFollowRandomMovesByManyThreads) {
-  const auto seed =
-      find_seed_with_wrong_path({get_parent(0), get_directory() / "reference"}, std::launch::async);
-  EXPECT_INTERMITTENT_BUG(30, !seed);
+  EXPECT_EQ(
+      find_seed_with_wrong_path({get_parent(0), get_directory() / "reference"}, std::launch::async),
+      std::nullopt);
 }
 
 }  // namespace

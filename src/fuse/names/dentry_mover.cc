@@ -9,6 +9,7 @@
 #include <span>
 
 #include "base/counter.h"
+#include "fuse/nodes/node_opener.h"
 #include "fuse/process/blocking_call.h"
 #include "fuse/process/thread_files.h"
 
@@ -22,17 +23,23 @@ std::counting_semaphore<> helper_thread_slots(kMaxMountPointCount);
 Counter lookup_move_count("fuse.dentries_moved_by_lookup");
 Counter rename_move_count("fuse.dentries_moved_by_rename");
 
+// Walks to the parent of `path` from the last of `ancestors` that the kernel has a dentry for.
 // Never leaves the mount, where a rename would take effect, but fails with EXDEV.
-Result<FileDescriptor> open_parent(const FileDescriptor& root, std::span<const std::string> path) {
-  FileDescriptor directory(fcntl(root.get(), F_DUPFD_CLOEXEC, 0));
-  for (; path.size() > 1; path = path.subspan(1)) {
-    FileDescriptor child = resolve_path(directory, path.front(), RESOLVE_NO_XDEV);
+Result<FileDescriptor> open_parent(const FileDescriptor& mount, std::span<const NodeId> ancestors,
+                                   std::span<const std::string> path) {
+  FileDescriptor directory = open_node(mount, ancestors.back());
+  while (!directory && ancestors.size() > 1) {
+    ancestors = ancestors.first(ancestors.size() - 1);
+    directory = open_node(mount, ancestors.back());
+  }
+  for (size_t index = ancestors.size(); directory && index < path.size(); ++index) {
+    FileDescriptor child = resolve_path(directory, path[index - 1], RESOLVE_NO_XDEV);
     if (!child) {
       return make_error(errno);
     }
     directory = std::move(child);
   }
-  return directory;
+  return directory ? Result<FileDescriptor>(std::move(directory)) : make_error(errno);
 }
 
 int look_up_name(const FileDescriptor& directory, const std::string& name) {
@@ -60,18 +67,23 @@ Status DentryMover::make_system_calls(const FileDescriptor& root, const HelperCa
   if (!root) {
     return make_error(ENODEV);
   }
-  const auto& [method, old_path, new_path, state] = calls;
-  state->phase = Phase::kOldParent;
-  const FileDescriptor old_parent = TRY(open_parent(root, old_path));
-  state->phase = Phase::kNewParent;
-  const FileDescriptor new_parent = TRY(open_parent(root, new_path));
+  const FileDescriptor mount = open_root_directory(root);
+  if (!mount) {
+    return make_error(errno);
+  }
+  const auto& [method, old_parent_id, old_name, new_path, new_ancestors, state] = calls;
+  FileDescriptor old_parent;
+  if (method != Method::kLookUpNewName) {
+    old_parent = TRY(open_parent(mount, {&old_parent_id, 1}, {}));
+  }
+  const FileDescriptor new_parent = TRY(open_parent(mount, new_ancestors, new_path));
   state->phase = Phase::kLastComponent;
   int error = 0;
   if (method == Method::kLookUpOldName) {
-    error = look_up_name(old_parent, old_path.back());
+    error = look_up_name(old_parent, old_name);
   } else if (method == Method::kLookUpNewName) {
     error = look_up_name(new_parent, new_path.back());
-  } else if (renameat2(old_parent.get(), old_path.back().c_str(), new_parent.get(),
+  } else if (renameat2(old_parent.get(), old_name.c_str(), new_parent.get(),
                        new_path.back().c_str(),
                        method == Method::kExchange ? RENAME_EXCHANGE : 0) != 0) {
     error = errno;
@@ -90,22 +102,19 @@ Task<Status> DentryMover::run_move(Move move) {
   }
   const KernelNode* const parent = nodes_.find_node(node->parent);
   ActiveMove active{move, {parent != nullptr ? parent->inode : InodeId(), node->name, node->inode}};
-  std::vector<std::string> old_path;
-  while (move.method != Method::kLookUpNewName && node->id != kRootNodeId) {
-    active.old_nodes.insert(active.old_nodes.begin(), node->id);
-    old_path.insert(old_path.begin(), node->name);
-    node = nodes_.find_node(node->parent);
-    if (node == nullptr || old_path.size() == NodeTable::kMaxDepth) {
-      co_return make_error(ENOENT);
-    }
-  }
   std::vector<std::string> new_path;
   std::ranges::transform(move.new_path, std::back_inserter(new_path), &PathComponent::name);
+  HelperCalls calls{move.method, node->parent, node->name, new_path, {kRootNodeId}, active.helper};
+  for (size_t index = 0; index + 1 < new_path.size(); ++index) {
+    const NodeId id = nodes_.find_hashed_directory({calls.new_ancestors.back(), new_path[index]});
+    if (id == 0 || nodes_.get_node(id).inode != move.new_path[index].inode) {
+      break;
+    }
+    calls.new_ancestors.push_back(id);
+  }
   active_ = std::move(active);
-  Status status = *co_await run_blocking_call(
-      helper_thread_slots, Instant::max(),
-      std::bind_front(run_helper, root_,
-                      HelperCalls{move.method, old_path, new_path, active_->helper}));
+  Status status = *co_await run_blocking_call(helper_thread_slots, Instant::max(),
+                                              std::bind_front(run_helper, root_, std::move(calls)));
   if (active_->is_already_hashed) {
     status = {};
   }
@@ -155,21 +164,11 @@ bool DentryMover::is_rehash(EntryName entry) const {
 }
 
 Result<NodeId> DentryMover::select_node(EntryName entry) const {
-  const Phase phase = active_->helper->phase;
-  if (phase == Phase::kLastComponent) {
+  if (active_->helper->phase == Phase::kLastComponent) {
     return select_last_node(entry);
   }
-  if (phase == Phase::kNewParent) {
-    const NodeId id = nodes_.find_hashed_directory(entry);
-    return id != 0 && is_in_new_path(entry, nodes_.get_node(id).inode) ? id : 0;
-  }
-  for (const NodeId id : active_->old_nodes) {
-    const KernelNode* const node = nodes_.find_node(id);
-    if (node != nullptr && node->get_entry_name() == entry) {
-      return select_old_node(*node);
-    }
-  }
-  return make_error(EINTR);
+  const NodeId id = nodes_.find_hashed_directory(entry);
+  return id != 0 && is_in_new_path(entry, nodes_.get_node(id).inode) ? id : 0;
 }
 
 // Returning `node` unhashes another dentry of its name, and detaches the mounts below that.

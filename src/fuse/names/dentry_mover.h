@@ -7,6 +7,9 @@
 //   (d_splice_alias). The kernel only tries the locks that this needs, and else fails with ESTALE.
 // - A rename waits for these locks. It changes nothing on the volume, and fails for a mount point.
 //
+// The helper opens the known parents by their node IDs. A walk would revalidate their ancestors
+// with no lock, and unhash one whose local rename the table and the kernel have not both applied.
+//
 // Its requests are answered from the Move. If that is outdated they get EINTR, which unlike other
 // errors of a lookup unhashes no dentry and detaches no mount.
 
@@ -92,15 +95,14 @@ class DentryMover {
   Task<> wait_for_entry_replies(NodeId node);
 
  private:
-  enum class Phase : uint8_t { kOldParent, kNewParent, kLastComponent, kFinished };
+  enum class Phase : uint8_t { kParents, kLastComponent, kFinished };
   struct HelperState {
     std::atomic<pid_t> thread_id = 0;
-    std::atomic<Phase> phase = Phase::kOldParent;
+    std::atomic<Phase> phase = Phase::kParents;
   };
   struct ActiveMove {
     Move move;
     PathComponent source;
-    std::vector<NodeId> old_nodes;  // The dentries from below the root to `move.node`.
     std::shared_ptr<HelperState> helper = std::make_shared<HelperState>();
     NodeId lookup_parent = 0;  // Of the lookup of the new name that has returned `move.node`.
     std::pair<NodeId, std::string> entry_at_lookup;  // Of `move.node` in the table, at that time.
@@ -108,8 +110,10 @@ class DentryMover {
   };
   struct HelperCalls {
     Method method = Method::kLookUpNewName;
-    std::vector<std::string> old_path;
+    NodeId old_parent = 0;
+    std::string old_name;
     std::vector<std::string> new_path;
+    std::vector<NodeId> new_ancestors;  // The root, and the hashed nodes of a prefix of `new_path`.
     std::shared_ptr<HelperState> state;
   };
 

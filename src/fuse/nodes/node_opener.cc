@@ -21,6 +21,8 @@ OpeningThreads& get_opening_threads() {
   return threads;
 }
 
+}  // namespace
+
 FileDescriptor open_root_directory(const FileDescriptor& root_path) {
   OpeningThreads& threads = get_opening_threads();
   {
@@ -33,8 +35,6 @@ FileDescriptor open_root_directory(const FileDescriptor& root_path) {
   };
   return FileDescriptor(openat(root_path.get(), ".", O_DIRECTORY | O_CLOEXEC));
 }
-
-}  // namespace
 
 FileDescriptor open_by_node_id(const MountRoot& root, NodeId id) {
   FileDescriptor root_path = root.open_root();

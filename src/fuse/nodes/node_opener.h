@@ -12,10 +12,14 @@
 
 namespace tandemfs {
 
+// Returns the descriptor that open_node needs, or an empty one. `root_path` is an O_PATH descriptor
+// of the root. Sends requests.
+FileDescriptor open_root_directory(const FileDescriptor& root_path);
+
 // Returns an O_PATH descriptor, or an empty one. Sends requests.
 FileDescriptor open_by_node_id(const MountRoot& root, NodeId id);
 
-// Whether a request of `thread_id` for `node` belongs to the open of the root in open_by_node_id.
+// Whether a request of `thread_id` for `node` belongs to the open of the root in these functions.
 bool is_opening_root(pid_t thread_id, NodeId node);
 
 }  // namespace tandemfs
