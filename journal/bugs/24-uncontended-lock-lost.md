@@ -33,7 +33,7 @@ An independent tester of the locks.
    and ended in the skipped views, the server did not send the new view before its next grant. A node could then date that grant too early, and confirm
    a lock that it had taken. The server now sends the view whenever a node's entry has changed. This was found by reading, and not seen on real processes.
 
-## Remainder
+## Remainder before the durable record
 
 The holder is still killed if the record is lost and another node's process has also ended during the absence. If the server and a node
 both die, no survivor can tell whether that node took the lock. Only a durable write before each grant could, and that was not tried.
@@ -89,11 +89,31 @@ NFS gives up more: `nfs4_lock_expired` in `fs/nfs/nfs4proc.c` of Linux 6.12 mark
 
 ## Review
 
-**Open** again. The argument proves only that locks which leave no durable record cannot survive, and that is this project's choice. No fix was tried.
-The uncontended case of `UnprovableLockTest` is the expected failure. The other case still requires the kill.
+Opened again, and then fixed by the record below. The argument proves only that locks which leave no durable record cannot survive, and that is this project's choice.
 
-## Design for the open case, not built
+## The durable record
 
-The lock server's state directory does not suffice: a shard can move to a server that lacks the record. The record belongs on the volume. While any node is absent, a node would write the hash of a file
-to its own slot before its first lock call on that file returns, and the returning node would read the slots of the nodes that cannot answer. That costs one durable write for each such file, needs an area in the
-format, and needs a rule for when a slot's set may be emptied.
+The lock server's state directory does not suffice: a shard can move to a server that lacks the record. The record is therefore on the volume (`fs/coherence/file_lock_usage.h`).
+
+- The coordinator flags a node durably before a view shows it absent after a failure. The flag ends when a member of that slot reports that it has reclaimed its locks.
+- While any node has the flag, each node writes the hash of a file to its own slot before a grant for it returns, and before it sends `F_GETLK`.
+- The returning node proposes its lock, and then reads that sector of every slot that has had a member. If the bit is set, a live process may still clear the suspicion from its
+  memory, which has 262,144 hashes instead of 11,328.
+- A sector stores the last view of its bits, and the last view of the bits that were erased. So erasing is always safe. It happens at the first write after a view without flags, or when half of the bits are set.
+
+This replaced fixes 5 and 6, which are deleted. A rejoin no longer waits 2 leases for an absent node.
+
+| Option | Why not |
+| --- | --- |
+| Record while `is_reclaim_paused` is set, which needs no new flag | It ends by a timeout, also between an admission and its reclaim. The returning node cannot tell whether it was set throughout, since it can miss an admission of its own |
+| Exact entries, of which the oldest is evicted | 186 fit in the free 3 KiB of a slot. A mail server locks more files in a second |
+| A view version in each inode | No collisions, but each first lock would be a transaction with the inode's exclusive lock, on every new file for as long as one machine is dead |
+| The record alone, without the memory | 2,000 files locked on live nodes would cost 16% of the uncontended locks instead of 0.8%, by arithmetic |
+
+**Cost.** Nothing while no node has the flag. Otherwise one durable write for each file hash that a node locks, and 6 more for each view. Within one view that is at most 22,656 writes, so a machine that stays dead costs nothing in the end.
+
+**Limit.** After a server has lost its record, a lock also counts as taken if another node has locked any range of the file, or if its hash collides: with n files locked by a process that has since ended,
+the chance is n / 11,328. The same holds after a damaged sector of the record, or a lost view record, which may have lost the flags. A 16-bit random id in the view shows that loss.
+
+**Tests.** Both cases of `UnprovableLockTest` are ordinary tests. `ExpiredLockProposalTest` has a restarted node, a dead one that has used `F_GETLK`, an erased sector, and the count of writes.
+With the write removed, 12 of its 13 cases fail. The cluster simulation has no file locks, so there is no planted bug.

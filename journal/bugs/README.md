@@ -11,7 +11,6 @@ search `tests/` for `_BUG(` and its number. `ctest` reports one as skipped when 
 
 | Bug | Entry |
 | --- | --- |
-| 24 | [A paused node lost locks that nobody had asked for](24-uncontended-lock-lost.md) |
 | 30 | [Getcwd gave ENOENT after a move](30-getcwd-after-move.md) |
 | 36 | [Overlapping faults stall for more than 3 s](36-long-stalls.md) |
 | 250 | [EIO after a call has taken effect](250-eio-after-a-call-took-effect.md) |
@@ -43,6 +42,7 @@ search `tests/` for `_BUG(` and its number. `ctest` reports one as skipped when 
 | 21 | [Writes of up to 256 KiB were split](21-torn-writes.md) |
 | 22 | [Freeing was not resumed](22-unfinished-freeing.md) |
 | 23 | [An absent node loses its open, unlinked files](23-open-file-of-an-absent-node.md) |
+| 24 | [A paused node lost locks that nobody had asked for](24-uncontended-lock-lost.md) |
 | 25 | [The new owner's `fchmod` gives EPERM](25-fchmod-after-remote-chown.md) |
 | 26 | [Two nodes hold one directory's flock](26-directory-flock.md) |
 | 27 | [`status` succeeded during an outage](27-status-during-outage.md) |

@@ -46,6 +46,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   Task<Result<Registration>> join() override {
     CO_TRY(validate_cluster_config(config_));
     ++join_count_;
+    has_reclaimed_file_locks_ = false;
     refusal_.reset();
     set_state(PeerState::kJoining);
     while (state_ == PeerState::kJoining) {
@@ -61,8 +62,9 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
 
   bool has_kept_file_locks() const override { return keeps_file_locks_; }
 
-  std::optional<uint32_t> get_preceding_registration_hash() const override {
-    return admission_ == next_registration_ ? last_registration_hash_ : std::nullopt;
+  void report_reclaimed_file_locks() override {
+    has_reclaimed_file_locks_ = true;
+    request_heartbeats();
   }
 
   void abandon(std::string_view reason, bool holds_file_locks) override {
@@ -150,12 +152,6 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
       if (std::exchange(coordinator_instance, instance) != instance) {
         request_heartbeats();
       }
-      if (node_id_ < kMaxNodeCount && view.nodes[node_id_].state != NodeState::kActive) {
-        const uint32_t generation = view.nodes[node_id_].generation;
-        next_registration_ = {view.boot_id, node_id_,
-                              generation >= kEarlierBootFlag ? 1 : generation + 1};
-        last_registration_hash_ = view.hash_last_registration(node_id_);
-      }
       if (keeps_file_locks_ && is_absent()) {
         keeps_file_locks_ = false;
         request_heartbeats();
@@ -195,7 +191,8 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
             .instance = instance_,
             .id = node_id_,
             .join_count = join_count_,
-            .keeps_file_locks = keeps_file_locks_ ? 1U : 0U,
+            .keeps_file_locks = keeps_file_locks_,
+            .has_reclaimed_file_locks = has_reclaimed_file_locks_,
             .silent_server_mask = find_silent_servers(),
             .geometry = geometry_,
             .durable_record = durable_record_,
@@ -320,8 +317,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   std::optional<Registration> admission_;
   Registration last_admission_;
   // Of the latest view in which the node's slot was not active, and the result of its next fence.
-  std::optional<uint32_t> last_registration_hash_;
-  Registration next_registration_;
+  bool has_reclaimed_file_locks_ = false;
   Instant lease_end_ = Instant::min();
   Instant trusted_lease_end_ = Instant::min();
   WaitShareMeter ping_waits_;

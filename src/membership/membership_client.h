@@ -35,9 +35,8 @@ class MembershipClient {
   // After an abandonment with file locks and a join: whether no view since the previous admission
   // has shown the node absent, so that none of its file locks can have been reassigned.
   virtual bool has_kept_file_locks() const = 0;
-  // After a join: View::hash_last_registration of the node's slot directly before the admission, or
-  // nullopt if no view with that registration has arrived.
-  virtual std::optional<uint32_t> get_preceding_registration_hash() const = 0;
+  // Each file lock of the node is held under the current admission, or is known to be lost.
+  virtual void report_reclaimed_file_locks() = 0;
 
   // Abandons the admission, under which the caller must already have stopped answering, so that
   // the coordinator recovers the node without a lease wait. It logs `reason`.

@@ -84,9 +84,10 @@ struct Heartbeat {
   uint64_t instance = 0;  // Random for each process.
   uint32_t id = 0;        // The node id or the lock-server id.
   uint32_t join_count = 0;
-  uint32_t heard_node_count = 0;  // Of a lock server.
-  uint32_t is_handing_over = 0;   // Of a lock server that exits once the view omits it.
-  uint32_t keeps_file_locks = 0;  // Of a node that accepts no admission once it is absent.
+  uint32_t heard_node_count = 0;          // Of a lock server.
+  uint32_t is_handing_over = 0;           // Of a lock server that exits once the view omits it.
+  uint16_t keeps_file_locks = 0;          // Of a node that accepts no admission once it is absent.
+  uint16_t has_reclaimed_file_locks = 0;  // Of a node, under the admission of its latest join.
   // Of a node: a bit for each lock server that has been silent while another has answered.
   uint32_t silent_server_mask = 0;
   KnownGeometry geometry;        // Of a node.

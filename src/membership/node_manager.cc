@@ -22,6 +22,8 @@
 // 9. A node is told that it may trust its lease only for a confirmed heartbeat, and only if it has
 //    declared a continuous clock or its durable admission relies on a power fence. A coordinator
 //    without one grants such an admission no lease.
+// 10. NodeFlags::has_expired_file_locks is durable before a view shows a failed node absent, and
+//    stays set until a member of that slot has reclaimed its file locks.
 //
 // All progress is in the view record. A successor repeats an unfinished recovery from the fence.
 
@@ -213,6 +215,9 @@ void NodeManager::void_admissions(const Predecessor& predecessor) {
       draft_.join_tokens[node_id] = 0;
     }
   }
+  if (!previous || previous->view.boot_id == 0) {
+    draft_.view.record_id = generate_random();
+  }
   // A block that was corrupted without a restart of the block server has fenced nobody.
   draft_.has_unfenced_nodes = previous ? 0 : 1;
   draft_.view.needs_full_replay = 1;
@@ -312,6 +317,10 @@ void NodeManager::handle_heartbeat(const Heartbeat& heartbeat) {
   }
   if (!publisher_.has_lease()) {
     return;
+  }
+  if (NodeFlags& flags = draft_.node_flags[node_id];
+      is_admitted && heartbeat.has_reclaimed_file_locks != 0) {
+    flags.has_expired_file_locks = 0;
   }
   if (is_admitted && heartbeat.state == PeerState::kLeaving) {
     start_transition(node_id, remove_node(node_id));
@@ -480,6 +489,10 @@ void NodeManager::admit_waiting_nodes() {
 
 Task<> NodeManager::admit_node(Heartbeat heartbeat) {
   const uint32_t node_id = heartbeat.id;
+  if (draft_.view.nodes[node_id].state == NodeState::kRejoining &&
+      heartbeat.keeps_file_locks == 0) {
+    draft_.node_flags[node_id].has_expired_file_locks = 1;
+  }
   const Registration admission = co_await fence_slot(node_id);
   draft_.view.nodes[node_id] = {NodeState::kActive, admission.generation};
   draft_.join_tokens[node_id] = heartbeat.get_join_token();
@@ -502,7 +515,8 @@ Task<> NodeManager::remove_node(uint32_t node_id) {
   const Registration next = co_await fence_slot(node_id);
   draft_.view.nodes[node_id] = {NodeState::kAbsent, next.generation};
   draft_.join_tokens[node_id] = 0;
-  draft_.node_flags[node_id] = {};
+  NodeFlags& flags = draft_.node_flags[node_id];
+  flags = {.has_expired_file_locks = flags.has_expired_file_locks};
   co_await publisher_.commit_draft();
   departure_counter.add();
   spdlog::info("node {} left", node_id);
@@ -536,6 +550,7 @@ Task<> NodeManager::recover_node(uint32_t node_id, std::string reason) {
 }
 
 Task<> NodeManager::release_file_locks(uint32_t node_id) {
+  draft_.node_flags[node_id].has_expired_file_locks = 1;
   draft_.join_tokens[node_id] = 0;
   co_await publisher_.commit_draft();
   // A failed flush fails the connection, which ends the term.

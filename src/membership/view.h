@@ -86,9 +86,12 @@ inline constexpr uint8_t kConnectedNode = 4;
 struct View {
   uint64_t boot_id = 0;  // Of the block server. A change voids all admissions and cluster locks.
   uint32_t epoch = 0;
-  uint32_t coordinator = 0;
+  uint16_t coordinator = 0;
+  uint16_t record_id = 0;  // Random. It changes when the view record has been lost.
   // Nonzero from a block-server restart until all journals have been replayed.
-  uint16_t needs_full_replay = 0;
+  uint8_t needs_full_replay = 0;
+  // Nonzero while a node may come back for file locks that others can take; see file_lock_usage.h.
+  uint8_t has_expired_file_locks = 0;
   ServerMask voter_mask = 0;  // See mark_quorum.h.
   // Nonzero after a node's failure, so that it can rejoin and still find its open, unlinked files.
   // Among several nodes, kGracePeriod takes precedence, and then kConnectedNode.

@@ -50,6 +50,8 @@ bool ViewPublisher::prepare_draft() {
   const bool has_grace_period = std::ranges::any_of(
       failures, [](uint8_t value) { return value == kGracePeriod || value == kUnknownFailure; });
   draft_.view.is_reclaim_paused = has_grace_period ? kGracePeriod : std::ranges::max(failures);
+  draft_.view.has_expired_file_locks = static_cast<uint8_t>(std::ranges::any_of(
+      draft_.node_flags, [](NodeFlags flags) { return flags.has_expired_file_locks != 0; }));
   const bool is_first_write = lease_end_ == Instant::min();
   if (!is_first_write &&
       std::ranges::equal(get_struct_bytes(draft_.view), get_struct_bytes(written_.view))) {

@@ -16,7 +16,10 @@ inline constexpr uint32_t kGrowthSlot = kFullReplaySlot + 1;
 inline constexpr uint8_t kUnknownFailure = 3;
 
 struct NodeFlags {
-  uint8_t recent_failure : 7 = 0;  // The value of View::is_reclaim_paused that the node requires.
+  uint8_t recent_failure : 6 = 0;  // The value of View::is_reclaim_paused that the node requires.
+  // The node has lost its file locks, and no later admission has reported that it has reclaimed
+  // them.
+  uint8_t has_expired_file_locks : 1 = 0;
   // The latest admission may trust its lease only because its coordinator had a power fence.
   uint8_t relies_on_power_fence : 1 = 0;
 };

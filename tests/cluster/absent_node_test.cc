@@ -1,7 +1,6 @@
 // What a node loses while it is fenced.
 
 #include "known_bugs/fault_fixture.h"
-#include "known_bugs/known_bug.h"
 
 namespace tandemfs {
 namespace {
@@ -77,12 +76,7 @@ TEST_P(UnprovableLockTest, HolderIsKilledOnlyIfItsLockWasTaken) {
   run_checked_command({"flock", get_mount(0) / "lock", "true"});
   server.reset();
   restart_processes();
-  ASSERT_THAT(exit_code, testing::AnyOf(0, 128 + SIGKILL));
-  if (GetParam()) {
-    EXPECT_EQ(exit_code, 128 + SIGKILL);
-  } else {
-    EXPECT_INTERMITTENT_BUG(24, exit_code == 0);
-  }
+  EXPECT_EQ(exit_code, GetParam() ? 128 + SIGKILL : 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Contention, UnprovableLockTest, testing::Bool());

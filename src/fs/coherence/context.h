@@ -42,6 +42,7 @@ struct CoherenceContext : DirectoryContext {
 
   LocalNode& node;                      // The complete object of TransactionContext::node.
   MoveWatcher* move_watcher = nullptr;  // Set while that has guards of this session.
+  FileLockUsageWriter file_lock_usage;
 
  protected:
   CoherenceContext(LocalNode& local_node, Network& network,

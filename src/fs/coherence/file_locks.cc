@@ -60,6 +60,17 @@ bool is_success(const Result<FileLockMessage>& reply) {
   return reply && reply->operation == FileLockOperation::kSuccess;
 }
 
+bool is_use_recorded(const CoherenceContext& session, const FileLockRequest& request) {
+  return session.file_lock_usage.is_recorded(session.node.membership->get_view_tracker().get_view(),
+                                             get_owner(request).get_key(), request.lock.type);
+}
+
+Task<> record_use(CoherenceContext& session, const FileLockRequest& request) {
+  return session.file_lock_usage.record_use(
+      session, session.node.membership->get_view_tracker().get_view(), get_owner(request).get_key(),
+      request.lock.type, session.node.file_lock_history.get_obsolete_version());
+}
+
 Task<> wait_forever() { co_await sleep_until(Instant::max()); }
 
 // Closes `target` once `delay` has passed and `source` is closed.
@@ -176,13 +187,22 @@ Task<Result<FileLockMessage>> FileLocks::send_request(CoherenceContext& session,
   }
   NodeFileLocks::Request pending(table, operation, get_owner(request).get_key(), request.lock,
                                  start_time);
-  while (!pending.get_reply() || !session.node.membership->has_lease()) {
-    co_await pending.wait_for_reply();
-    co_await session.node.membership->wait_for_lease();
+  const auto is_grant = [&] {
+    return pending.get_reply()->operation == FileLockOperation::kSuccess &&
+           (operation == FileLockOperation::kTry || operation == FileLockOperation::kWait);
+  };
+  while (true) {
+    if (!pending.get_reply() || !session.node.membership->has_lease()) {
+      co_await pending.wait_for_reply();
+      co_await session.node.membership->wait_for_lease();
+    } else if (is_grant() && !is_use_recorded(session, request)) {
+      co_await record_use(session, request);  // Meanwhile the grant blocks every proposal.
+    } else {
+      break;
+    }
   }
   const FileLockMessage reply = *pending.get_reply();
-  if (reply.operation == FileLockOperation::kSuccess &&
-      (operation == FileLockOperation::kTry || operation == FileLockOperation::kWait)) {
+  if (is_grant()) {
     CO_TRY(record_grant(request));
     pending.accept_grant();
   } else if (reply.operation == FileLockOperation::kSuccess &&
@@ -269,7 +289,18 @@ Task<Result<std::optional<FileLock>>> FileLocks::find_conflict(FileLockRequest r
   }
   const auto test_lock = [&](CoherenceContext& session) -> Task<Result<FileLockMessage>> {
     co_await session.confirm_admission();
-    co_return co_await send_request(session, FileLockOperation::kTest, request);
+    // A reply that finds the file free blocks no proposal, so its record precedes the request.
+    const View& view = session.node.membership->get_view_tracker().get_view();
+    while (true) {
+      while (!is_use_recorded(session, request)) {
+        co_await record_use(session, request);
+      }
+      const ViewVersion version = get_view_version(view);
+      const auto reply = co_await send_request(session, FileLockOperation::kTest, request);
+      if (!is_success(reply) || get_view_version(view) == version) {
+        co_return reply;
+      }
+    }
   };
   const FileLockMessage reply = CO_TRY(co_await sessions_.run_in_session(test_lock));
   co_return reply.operation == FileLockOperation::kSuccess ? std::nullopt

@@ -358,9 +358,6 @@ Task<Status> SessionSupervisor::open_session(Registration admission) {
   if (!is_last_user_of_slot) {
     node_.file_lock_history = {};  // Another process may have locked files under this node id.
   }
-  if (const auto registration_hash = node_.membership->get_preceding_registration_hash()) {
-    node_.file_lock_history.record_preceding_registration(*registration_hash);
-  }
   session.scope.spawn(node_.file_lock_history.follow_views(views));
   // Both locks precede the journal; see join_progress.h.
   co_await start_restoring_references(session);
@@ -375,6 +372,7 @@ Task<Status> SessionSupervisor::open_session(Registration admission) {
     co_await node_.reclaim_file_locks(session);
   }
   node_.file_lock_history.set_baseline(views.get_view(), admission);
+  node_.membership->report_reclaimed_file_locks();
   spdlog::info("node {} is serving with generation {}", slot, admission.generation);
   ready_session_ = &session;
   state_changed_.notify_all();

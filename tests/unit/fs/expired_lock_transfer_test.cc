@@ -156,9 +156,48 @@ TEST_P(ExpiredLockProposalTest, NodeThatLeftBeforeThePauseCostsNoLock) {
   EXPECT_EQ(resume_and_count_lost_locks(), 0);
 }
 
-TEST_P(ExpiredLockProposalTest, RestartedNodeConfirmsNothing) {
-  lock_and_unlock_on_second_node(kFileCount);
+TEST_P(ExpiredLockProposalTest, RestartedNodeCostsOnlyItsLocks) {
+  lock_and_unlock_on_second_node(2);
   crash_hosts({{Role::kNode, 1}});
+  crash_lock_servers();
+  EXPECT_EQ(resume_and_count_lost_locks(), 2);
+  for (uint64_t index = 0; index < kFileCount; ++index) {
+    EXPECT_EQ(set_lock(1, index, FileLockType::kShared), index < 2 ? 0 : EAGAIN);
+  }
+}
+
+TEST_P(ExpiredLockProposalTest, DeadNodeCostsOnlyTheLocksThatItTookOrFoundFree) {
+  lock_and_unlock_on_second_node(2);
+  const FileLockRequest request{
+      .inode = files[2], .kind = GetParam(), .lock = {.owner = 1, .type = FileLockType::kShared}};
+  ASSERT_FALSE(run(1, get_node(1).get_file_locks().find_conflict(request)).value());
+  cluster.kill_process({Role::kNode, 1});
+  crash_hosts({kBlockServerHost});
+  EXPECT_EQ(resume_and_count_lost_locks(), 3);
+}
+
+TEST_P(ExpiredLockProposalTest, RecordCostsOneWritePerFileAndNoneAfterTheRejoin) {
+  const uint64_t write_count = get_counter("fs.file_lock_usage_writes");
+  lock_and_unlock_on_second_node(2);
+  lock_and_unlock_on_second_node(2);
+  EXPECT_EQ(get_counter("fs.file_lock_usage_writes") - write_count, 2);
+  ASSERT_EQ(resume_and_count_lost_locks(), 2);
+  lock_and_unlock_on_second_node(2);
+  EXPECT_EQ(get_counter("fs.file_lock_usage_writes") - write_count, 2);
+}
+
+TEST_P(ExpiredLockProposalTest, FullRecordRestoresNoLockThatWasTaken) {
+  lock_and_unlock_on_second_node(kFileCount);
+  const auto lock_other_files = [&](uint32_t file_count) {
+    for (uint32_t index = 0; index < file_count; ++index) {
+      files.push_back({.number = files[0].number, .generation = files.back().generation + 1});
+      ASSERT_EQ(set_lock(1, files.size() - 1, FileLockType::kExclusive), 0);
+    }
+  };
+  lock_other_files(10'000);
+  crash_hosts({{Role::kNode, 2}});  // Under a later view, each sector is erased.
+  lock_other_files(100);
+  cluster.kill_process({Role::kNode, 1});
   crash_lock_servers();
   EXPECT_EQ(resume_and_count_lost_locks(), kFileCount);
 }
@@ -190,7 +229,7 @@ TEST_P(ExpiredLockProposalTest, NodeThatStartedAfterABlockServerRestartCostsOnly
   EXPECT_EQ(resume_and_count_lost_locks(), 2);
 }
 
-TEST_P(ExpiredLockProposalTest, SecondNewProcessOfANodeConfirmsNothing) {
+TEST_P(ExpiredLockProposalTest, SecondNewProcessOfANodeRestoresNoLockOfTheFirst) {
   repeat_pause_without_second_node();
   crash_hosts({{Role::kNode, 1}});
   lock_and_unlock_on_second_node(kFileCount);
@@ -199,7 +238,7 @@ TEST_P(ExpiredLockProposalTest, SecondNewProcessOfANodeConfirmsNothing) {
   EXPECT_EQ(resume_and_count_lost_locks(), kFileCount);
 }
 
-TEST_P(ExpiredLockProposalTest, RejoinWaitsForAnotherPausedNode) {
+TEST_P(ExpiredLockProposalTest, AnotherPausedNodeCostsOnlyItsLocks) {
   lock_and_unlock_on_second_node(2);
   get_process(1).pause();
   crash_lock_servers();
