@@ -13,7 +13,6 @@ search `tests/` for `_BUG(` and its number. `ctest` reports one as skipped when 
 | --- | --- |
 | 30 | [Getcwd gave ENOENT after a move](30-getcwd-after-move.md) |
 | 36 | [Overlapping faults stall for more than 3 s](36-long-stalls.md) |
-| 250 | [EIO after a call has taken effect](250-eio-after-a-call-took-effect.md) |
 
 ## Fixed, refused or settled as a limit
 
@@ -240,13 +239,14 @@ search `tests/` for `_BUG(` and its number. `ctest` reports one as skipped when 
 | 231 | [`link` gave ENOENT after the removal of a file's second name](231-link-after-first-shared-unlink.md) |
 | 240 | [The history checker failed a correct run for a log line](240-log-rule-rejects-missing-majority.md) |
 | 241 | [`sendfile` on a stopping node returned old data](241-stopping-node-serves-old-pages.md) |
+| 250 | [EIO after a call has taken effect](250-eio-after-a-call-took-effect.md) |
 | 251 | [A longer lease was forgotten when the lock server restarted](251-shortened-lease-is-forgotten.md) |
 
 ## Leads
 
 From reading, or seen once. None has a test.
 
-- **Directory moves:** a caller that sleeps for memory while it applies a lookup may still undo a move in the kernel (230). A node without `CAP_SYS_ADMIN`
+- **Directory moves:** a node without `CAP_SYS_ADMIN`
   keeps directories with failed lookups (68). `open(O_CREAT)` can give ESTALE if a file that only the kernel may open appears twice in one call (57).
   After a restarted `open(O_CREAT)` has failed at an ancestor, an equal call may follow a removed symbolic link (151).
   A change of a size stops waiting for a kernel whose inode lock is held for seconds (111).
@@ -262,7 +262,6 @@ From reading, or seen once. None has a test.
 - **Space:** a refused mount of its id may make a node that is cut off count as exited, which shortens the time that its unlinked files are kept (23). A node in a crash loop may postpone freeing on a full volume.
   93 may remain without `FUSE_NOTIFY_PRUNE`.
 - **Names:** the symbolic link that a restarted `open` keeps may outlive its call (57, 151).
-  The removal of the only name that a mount knows of a hard-linked file may give a false `IN_DELETE_SELF` (231).
 - **Storage:** a delayed read of the view record may log a false "volume lacks writes".
 - **Stalls:** two runs with 16 nodes on a few shared cores stalled for 7.0 and 9.9 s (36).
 - **Operation:** the mount helper polls `findmnt` every 50 ms, which took over 30 s of CPU in a loaded emulator. `status` cannot see a hung node that still sends heartbeats. A failed thread start in `tandemfs-notify` ends the node.

@@ -9,6 +9,15 @@ namespace tandemfs {
 
 enum class JournalState : uint64_t { kClosed = 1, kOpen };
 
+// How a journal ended.
+struct JournalOutcome {
+  uint64_t journal_id = 0;
+  uint64_t last_sequence = 0;  // Records up to this one took effect, and no later record did.
+};
+
+// Newest first. An unused element has journal id 0.
+using EarlierOutcomes = std::array<JournalOutcome, 16>;
+
 // Occupies one sector, so an update is atomic.
 struct JournalHeader {
   uint64_t checksum = 0;    // Of the rest of the sector, seeded with the volume id plus the slot.
@@ -28,6 +37,8 @@ struct JournalHeader {
   uint64_t has_unmounted = 0;
   // 1 if each acknowledged record after durable_sequence has a second copy, half a ring away.
   uint64_t has_mirrors = 0;
+  // Of the last journals that another process than their own has replaced. Theirs may still return.
+  EarlierOutcomes earlier_outcomes{};
 };
 
 Bytes encode_journal_header(const Superblock& superblock, uint32_t slot, JournalHeader header);

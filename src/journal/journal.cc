@@ -94,11 +94,12 @@ struct Record {
 
 class RingJournal final : public Journal {
  public:
-  RingJournal(BlockDevice& device, const JournalArea& area, uint64_t id, Options options,
-              bool has_backing)
+  RingJournal(BlockDevice& device, const JournalArea& area, const JournalHeader& header,
+              Options options, bool has_backing)
       : device_(device),
         area_(area),
-        id_(id),
+        id_(header.journal_id),
+        earlier_outcomes_(header.earlier_outcomes),
         options_(std::move(options)),
         has_backing_(has_backing),
         write_back_(device) {
@@ -407,7 +408,8 @@ class RingJournal final : public Journal {
                                .start_position = start.position,
                                .durable_sequence = written_sequence_,
                                .has_unmounted = is_close_requested_ ? 1U : 0U,
-                               .has_mirrors = 1};
+                               .has_mirrors = 1,
+                               .earlier_outcomes = earlier_outcomes_};
     CO_TRY(co_await area_.write_header(header,
                                        is_awaited ? Durability::kDurable : Durability::kVolatile));
     if (is_awaited) {
@@ -492,6 +494,7 @@ class RingJournal final : public Journal {
   BlockDevice& device_;
   const JournalArea area_;
   const uint64_t id_;
+  const EarlierOutcomes earlier_outcomes_;
   const Options options_;
   bool has_backing_;
 
@@ -526,25 +529,38 @@ class RingJournal final : public Journal {
 
 }  // namespace
 
-Task<Result<JournalOutcome>> Journal::read_outcome(BlockDevice& device,
-                                                   const Superblock& superblock, uint32_t slot) {
+std::optional<uint64_t> SlotOutcome::find_last_sequence(uint64_t id) const {
+  if (id == journal_id) {
+    return last_sequence;
+  }
+  const auto* const found = std::ranges::find(earlier_outcomes, id, &JournalOutcome::journal_id);
+  return found != earlier_outcomes.end() ? std::optional(found->last_sequence) : std::nullopt;
+}
+
+Task<Result<SlotOutcome>> Journal::read_outcome(BlockDevice& device, const Superblock& superblock,
+                                                uint32_t slot) {
   const JournalArea area(device, superblock, slot);
   const JournalHeader header = CO_TRY(co_await area.read_header());
   if (header.state != JournalState::kClosed) {
     co_return make_error(EIO, fmt::format("the journal of slot {} has not been replayed", slot));
   }
-  co_return JournalOutcome{header.journal_id, header.start_sequence - 1};
+  co_return SlotOutcome{{header.journal_id, header.start_sequence - 1}, header.earlier_outcomes};
 }
 
 Task<Result<std::unique_ptr<Journal>>> Journal::open(BlockDevice& device,
                                                      const Superblock& superblock, uint32_t slot,
                                                      Options options) {
   // Overwriting the header of an open journal would discard acknowledged records.
-  const JournalOutcome previous = CO_TRY(co_await read_outcome(device, superblock, slot));
+  const SlotOutcome previous = CO_TRY(co_await read_outcome(device, superblock, slot));
   const JournalArea area(device, superblock, slot);
-  const JournalHeader header{.journal_id = generate_journal_id(previous.journal_id),
-                             .state = JournalState::kOpen,
-                             .has_mirrors = 1};
+  JournalHeader header{.journal_id = generate_journal_id(previous.journal_id),
+                       .state = JournalState::kOpen,
+                       .has_mirrors = 1,
+                       .earlier_outcomes = previous.earlier_outcomes};
+  if (previous.journal_id != options.own_previous_id) {
+    std::shift_right(header.earlier_outcomes.begin(), header.earlier_outcomes.end(), 1);
+    header.earlier_outcomes.front() = {previous.journal_id, previous.last_sequence};
+  }
   // A failure must not keep the node from reading.
   const bool has_backing = co_await allocate_backing_for_slot(device, area);
   // Whatever the ring holds must not pass for a later journal; see stale_header.h. A marker without
@@ -554,8 +570,7 @@ Task<Result<std::unique_ptr<Journal>>> Journal::open(BlockDevice& device,
     CO_TRY(co_await area.write_ring(0, marker, Durability::kDurable));
   }
   CO_TRY(co_await area.write_header(header));
-  co_return std::make_unique<RingJournal>(device, area, header.journal_id, std::move(options),
-                                          has_backing);
+  co_return std::make_unique<RingJournal>(device, area, header, std::move(options), has_backing);
 }
 
 }  // namespace tandemfs

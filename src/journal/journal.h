@@ -33,9 +33,11 @@ struct DataUpdate {
 };
 
 // How the slot's previous journal ended.
-struct JournalOutcome {
-  uint64_t journal_id = 0;
-  uint64_t last_sequence = 0;  // Records up to this one took effect, and no later record did.
+struct SlotOutcome : JournalOutcome {
+  // Also knows the journals of `earlier_outcomes`.
+  std::optional<uint64_t> find_last_sequence(uint64_t id) const;
+
+  EarlierOutcomes earlier_outcomes{};
 };
 
 class Journal {
@@ -47,11 +49,13 @@ class Journal {
     Duration checkpoint_interval = std::chrono::seconds(5);
     // If set, called for each record before any waiter learns that it is durable.
     std::function<void(const JournalTail&)> on_record_durable;
+    // The opener's last journal. Another previous journal enters JournalHeader::earlier_outcomes.
+    uint64_t own_previous_id = 0;
   };
 
   // Reads the header of a slot that has been replayed or closed. Fails with EIO otherwise.
-  static Task<Result<JournalOutcome>> read_outcome(BlockDevice& device,
-                                                   const Superblock& superblock, uint32_t slot);
+  static Task<Result<SlotOutcome>> read_outcome(BlockDevice& device, const Superblock& superblock,
+                                                uint32_t slot);
 
   // Durably starts an empty journal with a new, nonzero id. Sequences start at 1.
   static Task<Result<std::unique_ptr<Journal>>> open(BlockDevice& device,

@@ -20,7 +20,7 @@ class RestartRecorder : public SurvivingHolderRecorder {
  public:
   // Decides each earlier JournaledChange. Precedes the opening of each journal, which overwrites
   // `outcome` on the volume.
-  virtual void record_journal_outcome(const JournalOutcome& outcome) = 0;
+  virtual void record_journal_outcome(const SlotOutcome& outcome) = 0;
   virtual void record_journal_tail(const JournalTail& tail) = 0;
   virtual void record_durable_view(const DurableView& view) = 0;
   virtual void record_lock_holder(const LockHolderRecord& holder) = 0;

@@ -231,17 +231,25 @@ class ClusterFileSystem final : public FileSystem {
     }
     const uint64_t end_offset = offset + length;
     for (uint64_t next = offset; action != FALLOC_FL_PUNCH_HOLE && next < end_offset;) {
-      next = CO_TRY(co_await change_data(caller, file, [&](Transaction& transaction) {
-        return allocate_inode_range(transaction, caller, inode, next, end_offset,
-                                    /*keeps_size=*/mode != 0);
-      }));
+      next = CO_TRY(co_await change_data(
+          caller, file, [&](Transaction& transaction) -> Task<Result<uint64_t>> {
+            const uint64_t reached =
+                CO_TRY(co_await allocate_inode_range(transaction, caller, inode, next, end_offset,
+                                                     /*keeps_size=*/mode != 0));
+            transaction.written_byte_count = action == 0 ? reached - next : 0;
+            co_return reached;
+          }));
     }
     for (uint64_t next = offset; action != 0 && next < end_offset;) {
-      next = CO_TRY(co_await change_data(caller, file, [&](Transaction& transaction) {
-        return punch_inode_range(transaction, caller, inode, next, end_offset,
-                                 /*keeps_blocks=*/action == FALLOC_FL_ZERO_RANGE,
-                                 /*keeps_size=*/mode != FALLOC_FL_ZERO_RANGE);
-      }));
+      next = CO_TRY(co_await change_data(
+          caller, file, [&](Transaction& transaction) -> Task<Result<uint64_t>> {
+            const uint64_t reached =
+                CO_TRY(co_await punch_inode_range(transaction, caller, inode, next, end_offset,
+                                                  /*keeps_blocks=*/action == FALLOC_FL_ZERO_RANGE,
+                                                  /*keeps_size=*/mode != FALLOC_FL_ZERO_RANGE));
+            transaction.written_byte_count = reached - next;
+            co_return reached;
+          }));
     }
     co_return {};
   }

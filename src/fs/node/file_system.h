@@ -110,6 +110,7 @@ class FileSystem {
                                           OpenFile file = {}) = 0;
   // fallocate(2), with FALLOC_FL_KEEP_SIZE, PUNCH_HOLE or ZERO_RANGE in `mode`.
   // It is not atomic: a failure, or a reader, may find the range partly changed.
+  // JournaledChange::byte_count advances over the part of the range that needs no further change.
   virtual Task<Status> allocate_range(const Credentials& caller, InodeId inode, int mode,
                                       uint64_t offset, uint64_t length, OpenFile file = {}) = 0;
   // lseek(2) with SEEK_DATA or SEEK_HOLE.

@@ -302,15 +302,15 @@ Task<Result<Error>> SessionSupervisor::run_session() {
 }
 
 Task<Status> SessionSupervisor::read_previous_outcome() {
-  const JournalOutcome outcome = CO_TRY(
+  const SlotOutcome outcome = CO_TRY(
       co_await Journal::read_outcome(*session_->device, node_.superblock, node_.options.node_id));
   const JournalTail& tail = *previous_tail_;
-  const bool is_known = outcome.journal_id == tail.journal_id;
-  const uint64_t last_sequence = is_known ? outcome.last_sequence : tail.durable_sequence;
-  if (!is_known && tail.has_records_in_flight) {
+  const std::optional<uint64_t> known_sequence = outcome.find_last_sequence(tail.journal_id);
+  const uint64_t last_sequence = known_sequence.value_or(tail.durable_sequence);
+  if (!known_sequence && tail.has_records_in_flight) {
     co_await fail_as_crashed({EIO,
-                              "another process has used its node id meanwhile, so the result of "
-                              "its last calls is unknown"});
+                              "its journal header no longer has the result of its last calls, "
+                              "because other processes have used its node id"});
   }
   if (last_sequence < tail.durable_sequence) {
     co_await fail_as_crashed(
@@ -345,13 +345,13 @@ Task<Status> SessionSupervisor::open_session(Registration admission) {
     CO_TRY(co_await read_previous_outcome());
   }
   if (RestartRecorder* const recorder = node_.options.restart_recorder) {
-    const JournalOutcome outcome =
+    const SlotOutcome outcome =
         CO_TRY(co_await Journal::read_outcome(*session.device, node_.superblock, slot));
     recorder->record_journal_outcome(outcome);
   }
   bool is_last_user_of_slot = false;
   if (previous_tail_) {
-    const JournalOutcome outcome =
+    const SlotOutcome outcome =
         CO_TRY(co_await Journal::read_outcome(*session.device, node_.superblock, slot));
     is_last_user_of_slot = outcome.journal_id == previous_tail_->journal_id;
   }
@@ -362,6 +362,7 @@ Task<Status> SessionSupervisor::open_session(Registration admission) {
   // Both locks precede the journal; see join_progress.h.
   co_await start_restoring_references(session);
   LockGuard space_guard = co_await session.locks->acquire(kSpaceResource, LockMode::kShared);
+  node_.options.journal.own_previous_id = previous_tail_ ? previous_tail_->journal_id : 0;
   session.journal = CO_TRY(
       co_await Journal::open(*session.device, node_.superblock, slot, node_.options.journal));
   session.ledger_guard = co_await session.locks->acquire(

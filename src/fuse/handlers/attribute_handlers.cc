@@ -95,8 +95,17 @@ Task<Status> GetattrHandler::get_attributes(fuse_req_t request, NodeId node, boo
     co_await context_.walk_barrier.enter_directory(get_thread_id(request), node);
     co_return reply_with_attributes(request, attributes);
   }
-  Attributes attributes = CO_TRY(
-      co_await context_.kernel_sizes.get_attributes(get_thread_id(request), node, has_handle));
+  Result<Attributes> result =
+      co_await context_.kernel_sizes.get_attributes(get_thread_id(request), node, has_handle);
+  // ESTALE would make `open` create its file a second time.
+  if (const NodeRecord* const record = result ? nullptr : context_.connection.find_node(node);
+      record != nullptr && result.error().code == ESTALE && get_thread_id(request) != 0 &&
+      std::cmp_equal(record->opening_thread_id, get_thread_id(request))) {
+    const fuse_ctx& caller = *fuse_req_ctx(request);
+    result =
+        Attributes{.id = record->inode, .mode = record->mode, .uid = caller.uid, .gid = caller.gid};
+  }
+  Attributes attributes = CO_TRY(std::move(result));
   // stat needs the true link count, which the kernel must not cache (get_kernel_link_count). lseek
   // and the helper threads need the kernel to take the size.
   if (context_.nodes.is_shared(node) && attributes.link_count != 0) {

@@ -1,5 +1,7 @@
 #include "fuse/handlers/resumption.h"
 
+#include <linux/falloc.h>
+
 #include <cstdio>
 #include <map>
 
@@ -83,12 +85,53 @@ void apply_rename(NodeTable& nodes, const RequestRecord& request) {
   }
 }
 
+// Another node has freed the inode that `request` has created or linked. Every later request for it
+// gives ESTALE, so only the type and the owner have an effect.
+Attributes make_freed_attributes(MountContext& context, const RequestRecord& request) {
+  const fuse_in_header& header = request.header;
+  ByteReader reader(request.body_prefix);
+  uint32_t mode = S_IFLNK | ACCESSPERMS;
+  if (header.opcode == FUSE_CREATE) {
+    mode = reader.read_struct<fuse_create_in>()->mode;
+  } else if (header.opcode == FUSE_MKNOD) {
+    mode = reader.read_struct<fuse_mknod_in>()->mode;
+  } else if (header.opcode == FUSE_MKDIR) {
+    mode = S_IFDIR | reader.read_struct<fuse_mkdir_in>()->mode;
+  } else if (header.opcode == FUSE_LINK) {
+    mode = context.connection.find_node(reader.read_struct<fuse_link_in>()->oldnodeid)->mode;
+  }
+  return {
+      .id = request.change.referenced_inode, .mode = mode, .uid = header.uid, .gid = header.gid};
+}
+
+// Returns the range of a FALLOCATE that its committed changes have not reached.
+std::optional<fuse_fallocate_in> find_remaining_allocation(const RequestRecord& request) {
+  if (request.header.opcode != FUSE_FALLOCATE ||
+      request.outcome != RequestRecord::Outcome::kCommitted) {
+    return std::nullopt;
+  }
+  auto range = *ByteReader(request.body_prefix).read_struct<fuse_fallocate_in>();
+  range.offset += request.written_byte_count;
+  range.length -= request.written_byte_count;
+  return range.length != 0 ? std::optional(range) : std::nullopt;
+}
+
+void record_file_extension(ConnectionState& connection, NodeId node, uint64_t end_offset) {
+  SizeBounds offsets = connection.get_append_offsets(node);
+  offsets.max = std::max(offsets.max, end_offset);
+  connection.record_append_offsets(node, offsets);
+}
+
 // Returns the body of the reply.
 Task<Result<Bytes>> finish_committed_request(MountContext& context, const RequestRecord& request) {
   const NodeId node = request.header.nodeid;
   if (const std::optional<size_t> offset = find_entry_name_offset(request.header.opcode)) {
     const InodeId inode = request.change.referenced_inode;
-    const Attributes attributes = CO_TRY(co_await context.file_system.get_inode_fields(inode));
+    Result<Attributes> fields = co_await context.file_system.get_inode_fields(inode);
+    if (!fields && fields.error().code == ESTALE) {
+      fields = make_freed_attributes(context, request);
+    }
+    const Attributes attributes = CO_TRY(std::move(fields));
     context.file_system.add_reference(inode);
     fuse_entry_out entry{
         .nodeid = context.nodes.add_lookup({node, get_name(request, *offset)}, inode).id,
@@ -107,10 +150,15 @@ Task<Result<Bytes>> finish_committed_request(MountContext& context, const Reques
     case FUSE_WRITE: {
       const auto write = *ByteReader(request.body_prefix).read_struct<fuse_write_in>();
       const auto byte_count = static_cast<uint32_t>(request.written_byte_count);
-      SizeBounds offsets = context.connection.get_append_offsets(node);
-      offsets.max = std::max<uint64_t>(offsets.max, write.offset + byte_count);
-      context.connection.record_append_offsets(node, offsets);
+      record_file_extension(context.connection, node, write.offset + byte_count);
       co_return encode_struct(fuse_write_out{.size = byte_count});
+    }
+    case FUSE_FALLOCATE: {
+      const auto range = *ByteReader(request.body_prefix).read_struct<fuse_fallocate_in>();
+      if ((range.mode & FALLOC_FL_KEEP_SIZE) == 0) {
+        record_file_extension(context.connection, node, range.offset + range.length);
+      }
+      co_return Bytes();
     }
     case FUSE_SETATTR: {
       Attributes attributes =
@@ -135,7 +183,6 @@ Task<Result<Bytes>> finish_committed_request(MountContext& context, const Reques
     case FUSE_REMOVEXATTR:
       co_return Bytes();
     default:
-      // FALLOCATE may be incomplete, and a repetition could erase another node's later write.
       co_return make_error(EIO);
   }
 }
@@ -179,6 +226,11 @@ Task<std::vector<Bytes>> resume_connection(MountContext& context, DirectoryHandl
     Result<Bytes> reply = make_error(EIO);
     if (opcode == FUSE_RELEASE || opcode == FUSE_RELEASEDIR) {
       reply = Bytes();
+    } else if (const std::optional<fuse_fallocate_in> range = find_remaining_allocation(request)) {
+      // A repetition of the whole range could erase another node's later write.
+      repeated_request_count.add();
+      append_struct(repeated_requests.emplace_back(encode_struct(request.header)), *range);
+      continue;
     } else if (request.outcome == RequestRecord::Outcome::kCommitted) {
       committed_request_count.add();
       if (find_removed_file(context.nodes, request)) {
@@ -211,7 +263,7 @@ Task<std::vector<Bytes>> resume_connection(MountContext& context, DirectoryHandl
   }
   for (const NodeRecord* const record : context.connection.get_nodes().list_records()) {
     const KernelNode& node = context.nodes.get_node(record->id);
-    if (record->is_regular_file) {
+    if (S_ISREG(record->mode)) {
       node.kernel_size = {0, INT64_MAX};
     } else if (node.inode.is_directory) {
       context.move_follower.watch_node(node, /*is_restored=*/true);

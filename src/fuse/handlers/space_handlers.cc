@@ -17,13 +17,16 @@ Task<Status> run_killable_allocation(FileSystem& file_system, fuse_req_t request
                                      int mode, uint64_t offset, uint64_t length, OpenFile file) {
   constexpr uint64_t kStepBytes = 32 * kMebibyte;
   const Credentials caller = get_credentials(request);
+  // After a restart, the request must not skip the range of these steps.
+  Credentials unrecorded_caller = caller;
+  unrecorded_caller.on_change_journaled = nullptr;
   const uint64_t end_offset = offset + length;
   const bool allocates_blocks =
       (mode & ~(FALLOC_FL_KEEP_SIZE | FALLOC_FL_ZERO_RANGE)) == 0 && end_offset <= kMaxFileBytes;
   for (uint64_t next = offset; allocates_blocks && end_offset - next > kStepBytes;
        next += kStepBytes) {
-    if (!co_await file_system.allocate_range(caller, inode, FALLOC_FL_KEEP_SIZE, next, kStepBytes,
-                                             file)) {
+    if (!co_await file_system.allocate_range(unrecorded_caller, inode, FALLOC_FL_KEEP_SIZE, next,
+                                             kStepBytes, file)) {
       break;
     }
     if (is_caller_killed(request)) {

@@ -4,8 +4,12 @@
 
 #include <algorithm>
 
+#include "base/counter.h"
+
 namespace tandemfs {
 namespace {
+
+Counter recorded_change_count("fuse.recorded_changes");
 
 constexpr size_t kMaxNodeRecordCount = size_t{1} << 21;
 constexpr size_t kMaxHandleRecordCount = size_t{1} << 21;
@@ -126,6 +130,7 @@ void ConnectionState::recover_state(int device) {
     if (is_request_waiting(device, request->header.unique)) {
       undo_reply(*request);
     } else {
+      record_end_of_open(request->header);
       requests_.erase_record(request->header.unique);
     }
   }
@@ -251,6 +256,7 @@ ssize_t ConnectionState::write_reply(int device, std::span<const iovec> parts) {
     if (result < 0) {
       undo_reply(*request);
     }
+    record_end_of_open(request->header);
     erase_request(header.unique);
     errno = error;
   }
@@ -283,7 +289,10 @@ void ConnectionState::record_reply(RequestRecord& request, ByteSpan reply_body) 
   request.reply_node = entry.nodeid;
   order_stores();
   if (name_offset && node != nullptr) {
-    node->is_regular_file = S_ISREG(entry.attr.mode);
+    node->mode = entry.attr.mode;
+    if (header.opcode == FUSE_CREATE && node->lookup_count == 0) {
+      node->opening_thread_id = header.pid;
+    }
     ++node->lookup_count;
     node->last_lookup_id = header.unique;
   }
@@ -304,6 +313,16 @@ void ConnectionState::undo_reply(RequestRecord& request) {
   }
   order_stores();
   request.reply_node = 0;
+}
+
+void ConnectionState::record_end_of_open(const fuse_in_header& answered_request) {
+  if (answered_request.opcode != FUSE_GETATTR) {
+    return;
+  }
+  NodeRecord* const node = nodes_.find_record(answered_request.nodeid);
+  if (node != nullptr && node->opening_thread_id == answered_request.pid) {
+    node->opening_thread_id = 0;
+  }
 }
 
 void ConnectionState::erase_request(uint64_t request_id) {
@@ -345,6 +364,7 @@ void ConnectionState::record_change(const fuse_req* bound_request, JournaledChan
   if (has_overflowed()) {
     return;
   }
+  recorded_change_count.add();
   RequestRecord* const request = bound_requests_.at(bound_request);
   // A request starts a change only when its previous one is durable or has been resolved.
   if (request->change.journal_id != 0) {
@@ -358,12 +378,13 @@ void ConnectionState::record_change(const fuse_req* bound_request, JournaledChan
   order_stores();
 }
 
-void ConnectionState::record_journal_outcome(const JournalOutcome& outcome) {
+void ConnectionState::record_journal_outcome(const SlotOutcome& outcome) {
   using enum RequestRecord::Outcome;
   for (RequestRecord* const request : requests_.list_records()) {
     if (const JournaledChange& change = request->change; change.journal_id != 0) {
-      const auto known_outcome = change.sequence <= outcome.last_sequence ? kCommitted : kNoEffect;
-      resolve_change(*request, change.journal_id == outcome.journal_id ? known_outcome : kUnknown);
+      const std::optional<uint64_t> last_sequence = outcome.find_last_sequence(change.journal_id);
+      const auto known_outcome = change.sequence <= last_sequence ? kCommitted : kNoEffect;
+      resolve_change(*request, last_sequence ? known_outcome : kUnknown);
     }
   }
 }

@@ -25,7 +25,9 @@ namespace tandemfs {
 struct NodeRecord {
   NodeId id = 0;
   InodeId inode;
-  bool is_regular_file = false;
+  uint32_t mode = 0;  // Of the last reply with an entry.
+  // The thread whose CREATE has made this node, until its next GETATTR here has been answered.
+  uint32_t opening_thread_id = 0;
   bool may_have_pages = false;
   bool is_shared = false;  // As in NodeTable.
   // The offsets that the kernel may have chosen for an append; see kernel_size.h.
@@ -103,7 +105,7 @@ class ConnectionState {
   void record_name(const KernelNode& node);
   void record_append_offsets(NodeId node, SizeBounds offsets);
   void record_change(const fuse_req* bound_request, JournaledChange change);
-  void record_journal_outcome(const JournalOutcome& outcome);
+  void record_journal_outcome(const SlotOutcome& outcome);
 
   // Is empty until INIT has been read.
   Bytes copy_init_request() const;
@@ -113,6 +115,7 @@ class ConnectionState {
   std::vector<RequestRecord> list_requests() const;
   // Any process may call this one.
   std::vector<NodeId> list_nodes_with_pages() const;
+  const NodeRecord* find_node(NodeId node) { return nodes_.find_record(node); }
   SizeBounds get_append_offsets(NodeId node);
   // Is 0 until the first lookup.
   NodeId get_max_node_id() const { return fields_->max_node_id; }
@@ -144,6 +147,7 @@ class ConnectionState {
   void record_forget(uint64_t request_id, const fuse_forget_one& item);
   void record_reply(RequestRecord& request, ByteSpan reply_body);
   void undo_reply(RequestRecord& request);
+  void record_end_of_open(const fuse_in_header& answered_request);
 
   Fields* fields_;
   SharedTable<NodeRecord> nodes_;

@@ -77,7 +77,7 @@ InheritedState SupervisorLink::recover_state() {
     connection.append_inherited_state(state);
     for (const HandleRecord* const handle : connection.get_handles().list_records()) {
       if (const NodeRecord* const node = connection.get_nodes().find_record(handle->node);
-          node != nullptr && node->is_regular_file) {
+          node != nullptr && S_ISREG(node->mode)) {
         file_handles.insert(handle->handle);
       }
     }
@@ -112,7 +112,7 @@ bool SupervisorLink::is_predecessor_thread(uint32_t thread_id) const {
   return found != predecessors_by_thread_id_.end() && found->second->has_thread(thread_id);
 }
 
-void SupervisorLink::record_journal_outcome(const JournalOutcome& outcome) {
+void SupervisorLink::record_journal_outcome(const SlotOutcome& outcome) {
   for (ConnectionState& connection : connections) {
     connection.record_journal_outcome(outcome);
   }

@@ -38,7 +38,7 @@ class SupervisorLink final : public RestartRecorder {
   // Makes the supervisor close its devices, and start no other process.
   void end_supervision() const { send_supervisor_message(message_socket.get(), kNoDevice); }
 
-  void record_journal_outcome(const JournalOutcome& outcome) override;
+  void record_journal_outcome(const SlotOutcome& outcome) override;
   void record_journal_tail(const JournalTail& tail) override {
     fields_->journal_tail.store_value(tail);
   }

@@ -53,7 +53,7 @@ TEST_F(ConnectionStateTest, ReplayedJournalDecidesEachChange) {
     state_.bind_current_request(request);
     state_.record_change(request, {.journal_id = journal_id, .sequence = sequence});
   }
-  state_.record_journal_outcome({.journal_id = 7, .last_sequence = 10});
+  state_.record_journal_outcome({{.journal_id = 7, .last_sequence = 10}});
   const std::vector<RequestRecord> requests = state_.list_requests();
   ASSERT_EQ(requests.size(), 3);
   EXPECT_EQ(requests[0].outcome, RequestRecord::Outcome::kCommitted);

@@ -271,6 +271,26 @@ TEST_F(JournalTest, CloseMakesEverythingDurableAtHome) {
   EXPECT_EQ(outcome.last_sequence, 1);
 }
 
+TEST_F(JournalTest, OutcomeOutlastsSixteenOtherProcesses) {
+  journal->append({make_page(page, 2)}, {});
+  const uint64_t first_id = journal->get_id();
+  const auto reopen_journal = [&](uint64_t own_previous_id) {
+    simulator.run(journal->close());
+    journal =
+        simulator.run(Journal::open(device, superblock, 0, {.own_previous_id = own_previous_id}))
+            .value();
+  };
+  for (size_t index = 0; index < EarlierOutcomes().size(); ++index) {
+    reopen_journal(0);
+    reopen_journal(journal->get_id());  // A rejoin displaces no outcome.
+  }
+  simulator.run(journal->close());
+  EXPECT_EQ(read_outcome(0).value().find_last_sequence(first_id), 1);
+  journal = simulator.run(Journal::open(device, superblock, 0, {})).value();
+  simulator.run(journal->close());
+  EXPECT_EQ(read_outcome(0).value().find_last_sequence(first_id), std::nullopt);
+}
+
 TEST_F(JournalTest, OpenRefusesAnUnreplayedOrMissingSlot) {
   EXPECT_EQ(read_outcome(0).error().code, EIO);
   EXPECT_EQ(simulator.run(Journal::open(disk, superblock, 0, {})).error().code, EIO);

@@ -94,7 +94,7 @@ struct TestVolume {
     simulator.run(journal.wait_until_durable(journal.append(std::move(pages), std::move(data))));
   }
   Status replay(std::optional<uint32_t> slot) { return simulator.run(replay_journals(disk, slot)); }
-  Result<JournalOutcome> read_outcome(uint32_t slot) {
+  Result<SlotOutcome> read_outcome(uint32_t slot) {
     return simulator.run(Journal::read_outcome(disk, superblock, slot));
   }
 
