@@ -29,3 +29,5 @@ None.
 ## Failed attempts and wrong guesses
 
 None.
+
+The queries have since become the rules of `packaging/monitoring/alerts.yml`. `tests/monitoring/alerts_test.yml` replaces that test: it evaluates them with a node's counter that stays 0.

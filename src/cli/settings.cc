@@ -57,16 +57,16 @@ Status parse_mount_points(std::string_view text, Settings& settings) {
 }
 
 Status parse_rename_ioctl(std::string_view text, Settings& settings) {
-  if (text != "off" && text != "on") {
+  if (!boost::iequals(text, "off") && !boost::iequals(text, "on")) {
     return make_error(EINVAL, fmt::format("expected off or on, not {:?}", text));
   }
-  settings.serves_rename_ioctl = text == "on";
+  settings.serves_rename_ioctl = boost::iequals(text, "on");
   return {};
 }
 
 Status parse_clock_mode(std::string_view text, Settings& settings) {
   for (const ClockMode mode : {ClockMode::kStoppable, ClockMode::kContinuous}) {
-    if (text == get_clock_mode_name(mode)) {
+    if (boost::iequals(text, get_clock_mode_name(mode))) {
       settings.cluster.clock_mode = mode;
       return {};
     }
@@ -170,16 +170,20 @@ Status parse_size_setting(std::string_view text, Settings& settings) {
 
 Status parse_discard_delay(std::string_view text, Settings& settings) {
   settings.discard_delay.reset();
-  if (text != "off") {
+  if (!boost::iequals(text, "off")) {
     settings.discard_delay = TRY(parse_duration(text));
   }
   return {};
 }
 
 Status parse_metrics_address(std::string_view text, Settings& settings) {
-  settings.serves_metrics = text != "off";
+  settings.serves_metrics = !boost::iequals(text, "off");
   if (settings.serves_metrics) {
     settings.metrics_address = TRY(parse_endpoint(text));
+    // Debian builds CivetWeb, the HTTP server of prometheus-cpp, without IPv6.
+    if (settings.metrics_address->host.find(':') != std::string::npos) {
+      return make_error(EINVAL, fmt::format("metrics are served only over IPv4, not at {}", text));
+    }
   }
   return {};
 }
@@ -336,8 +340,10 @@ Result<Settings> read_config_file(const std::filesystem::path& path) {
   try {
     table = toml::parse(text);
   } catch (const toml::parse_error& error) {
-    return make_error(EINVAL, fmt::format("{}:{}: {}", path.string(), error.source().begin.line,
-                                          error.description()));
+    return make_error(EINVAL,
+                      fmt::format("{}:{}: {}; the file must be TOML in UTF-8, not UTF-16, with "
+                                  "straight quotes, not curly ones",
+                                  path.string(), error.source().begin.line, error.description()));
   }
   Settings settings;
   for (const auto& [key, value] : table) {

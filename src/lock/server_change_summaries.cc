@@ -9,8 +9,8 @@ namespace {
 // of pollers then cause about 10,000 probes a second for one lock.
 constexpr Duration kRoundIntervalPerHolder = std::chrono::microseconds(100);
 
-Counter sent_probes("lock.server.summary_probes");
-Counter recorded_gaps("lock.server.summary_gaps");
+Counter sent_probes("lock.server.change_probes");
+Counter recorded_gaps("lock.server.change_gaps");
 
 }  // namespace
 

@@ -247,23 +247,6 @@ TEST_F(AdministrationTest, MetricsCountTheWorkOfEachRole) {
   EXPECT_GT(queued_request_count, 0);
 }
 
-// Each process exports the counters of all roles, and those of the other roles stay 0.
-TEST_F(AdministrationTest, DocumentedAlertsSumTheCountersOfAllProcesses) {
-  start_cluster_with({});
-  const auto metrics = scrape_metrics("block");
-  std::istringstream document(read_file(TANDEMFS_OPERATIONS_DOCUMENT));
-  size_t alert_count = 0;
-  for (std::string line; std::getline(document, line);) {
-    if (std::smatch match;
-        std::regex_search(line, match, std::regex("(tandemfs_\\w+_total).* == 0$"))) {
-      ++alert_count;
-      EXPECT_TRUE(metrics.contains(match[1]));
-      EXPECT_THAT(line, HasSubstr("sum(increase(" + match[1].str()));
-    }
-  }
-  EXPECT_GT(alert_count, 0);
-}
-
 // The shell locks its pid file as a node without a supervisor does.
 TEST_F(AdministrationTest, ClusterDownStopsANodeWithoutASupervisor) {
   const Path pid_path = get_directory() / "run/node-0.pid";

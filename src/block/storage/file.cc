@@ -259,7 +259,9 @@ Result<uint64_t> enable_direct_io(int fd, FileKind kind, const struct statx& att
     return sector_bytes;
   }
   const uint64_t alignment =
-      (attributes.stx_mask & STATX_DIOALIGN) != 0 ? attributes.stx_dio_offset_align : kBlockBytes;
+      (attributes.stx_mask & STATX_DIOALIGN) != 0
+          ? std::max(attributes.stx_dio_offset_align, attributes.stx_dio_mem_align)
+          : kBlockBytes;
   const bool is_usable = kind == FileKind::kDiskFile && alignment != 0 &&
                          alignment <= kBlockBytes && attributes.stx_size % alignment == 0;
   return is_usable && fcntl(fd, F_SETFL, O_DIRECT) == 0 ? alignment : 1;

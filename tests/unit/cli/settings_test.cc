@@ -86,6 +86,8 @@ TEST_F(SettingsTest, ErrorNamesLineAndCause) {
       {"disable = ['write_behind']", "delete it or use one of"},
       {"discard_delay = 'no'", "invalid duration"},
       {"metrics_address = '9100'", "expected HOST:PORT"},
+      {"metrics_address = '[::1]:9100'", "only over IPv4"},
+      {"lease = \u201C2s\u201D", "straight quotes"},
       {"nodes = 257", "from 1 to 256"}};
   for (const auto& [line, cause] : causes) {
     const Result<Settings> settings = load_from("# comment\n\n" + line + "\n");
@@ -93,6 +95,20 @@ TEST_F(SettingsTest, ErrorNamesLineAndCause) {
     EXPECT_THAT(settings.error().message, HasSubstr(path_.string() + ":3: "));
     EXPECT_THAT(settings.error().message, HasSubstr(cause));
   }
+}
+
+TEST_F(SettingsTest, ErrorNamesUtf16) {
+  using namespace std::string_literals;
+  EXPECT_THAT(load_from("\xFF\xFE#\0\n\0"s).error().message, HasSubstr("not UTF-16"));
+}
+
+TEST_F(SettingsTest, KeywordsIgnoreCase) {
+  const Settings settings =
+      load_from("metrics_address = 'Off'\ndiscard_delay = 'OFF'\nclock_mode = 'Continuous'")
+          .value();
+  EXPECT_FALSE(settings.serves_metrics);
+  EXPECT_EQ(settings.discard_delay, std::nullopt);
+  EXPECT_EQ(settings.cluster.clock_mode, ClockMode::kContinuous);
 }
 
 TEST_F(SettingsTest, ErrorNamesFlag) {

@@ -1,0 +1,54 @@
+# Each process exports the counters of all roles, and those of the other roles stay 0. A rule that
+# tests a counter for 0 must therefore sum it first.
+groups:
+  - name: tandemfs
+    rules:
+      - alert: TandemfsUnavailable
+        expr: (max(tandemfs_membership_is_cluster_available) or vector(0)) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No lock server coordinates the volume, so calls wait. Run tandemfs status.
+      - alert: TandemfsCommitsStopped
+        expr: (sum(increase(tandemfs_block_storage_commits_total[2m])) or vector(0)) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The block server has made no write durable for 2 minutes.
+      - alert: TandemfsRecoveryStalled
+        expr: max(tandemfs_membership_recovering_nodes) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A failed node still holds its locks. Run tandemfs status.
+      - alert: TandemfsNodeFenced
+        expr: sum(increase(tandemfs_membership_lease_expiries_total[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The lease of a node has expired. tandemfs status names the node.
+      - alert: TandemfsPowerFenceFailed
+        expr: sum(increase(tandemfs_membership_power_fence_failures_total[10m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: power_fence_command has failed. The coordinator's log has the cause.
+      - alert: TandemfsDamagedData
+        expr: increase(tandemfs_fs_data_checksum_errors_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A read has failed its checksum. The node's log names the inode.
+      - alert: TandemfsSlowRenames
+        expr: >-
+          histogram_quantile(0.99,
+            sum by (le) (rate(tandemfs_fs_operation_seconds_bucket{operation="rename"}[5m]))) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The p99 of renames exceeds 100 ms.
+      - alert: TandemfsSpaceLow
+        expr: >-
+          min(node_filesystem_avail_bytes{fstype="fuse.tandemfs"}
+            / node_filesystem_size_bytes{fstype="fuse.tandemfs"}) < 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Less than 10% of the volume is free. Run tandemfs grow, or remove files.

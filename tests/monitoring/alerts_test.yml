@@ -1,0 +1,44 @@
+rule_files: [../../packaging/monitoring/alerts.yml]
+tests:
+  - name: a healthy cluster raises no alert
+    interval: 1m
+    input_series:
+      - {series: 'tandemfs_membership_is_cluster_available{instance="lock-0"}', values: 1x20}
+      - {series: 'tandemfs_membership_is_cluster_available{instance="lock-1"}', values: 0x20}
+      - {series: 'tandemfs_block_storage_commits_total{instance="block"}', values: 0+60x20}
+      - {series: 'tandemfs_block_storage_commits_total{instance="node-0"}', values: 0x20}
+      - {series: tandemfs_membership_recovering_nodes, values: 0x20}
+      - {series: tandemfs_membership_lease_expiries_total, values: 3x20}
+      - {series: tandemfs_membership_power_fence_failures_total, values: 3x20}
+      - {series: tandemfs_fs_data_checksum_errors_total, values: 0x20}
+      - {series: 'tandemfs_fs_operation_seconds_bucket{operation="rename",le="0.01"}', values: 0+60x20}
+      - {series: 'tandemfs_fs_operation_seconds_bucket{operation="rename",le="+Inf"}', values: 0+60x20}
+      - {series: 'node_filesystem_avail_bytes{fstype="fuse.tandemfs"}', values: 11x20}
+      - {series: 'node_filesystem_size_bytes{fstype="fuse.tandemfs"}', values: 100x20}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 20m, exp_samples: []}
+  - name: each fault raises its alert
+    interval: 1m
+    input_series:
+      - {series: tandemfs_membership_is_cluster_available, values: 0x20}
+      - {series: tandemfs_block_storage_commits_total, values: 60x20}
+      - {series: tandemfs_membership_recovering_nodes, values: 1x20}
+      - {series: tandemfs_membership_lease_expiries_total, values: 0+1x20}
+      - {series: tandemfs_membership_power_fence_failures_total, values: 0+1x20}
+      - {series: tandemfs_fs_data_checksum_errors_total, values: 0+1x20}
+      - {series: 'tandemfs_fs_operation_seconds_bucket{operation="rename",le="0.01"}', values: 0+50x20}
+      - {series: 'tandemfs_fs_operation_seconds_bucket{operation="rename",le="1"}', values: 0+60x20}
+      - {series: 'tandemfs_fs_operation_seconds_bucket{operation="rename",le="+Inf"}', values: 0+60x20}
+      - {series: 'node_filesystem_avail_bytes{fstype="fuse.tandemfs"}', values: 9x20}
+      - {series: 'node_filesystem_size_bytes{fstype="fuse.tandemfs"}', values: 100x20}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{}', value: 8}]
+  - name: processes that cannot be scraped raise the two alerts of an outage
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="TandemfsUnavailable"}', value: 1}
+          - {labels: '{alertname="TandemfsCommitsStopped"}', value: 1}
