@@ -1,60 +1,69 @@
 #include "format/directory_page.h"
 
-#include <sodium/crypto_shorthash_siphash24.h>
-
 namespace tandemfs {
 namespace {
 
-// Returns false at the first malformed entry.
-template <typename Visitor>
-bool visit_entries(const DirectoryPage& page, Visitor visit_entry) {
-  uint64_t previous_hash = page.first_hash;
-  for (ByteReader reader(page.items); !reader.empty();) {
-    const auto hash = reader.read_struct<uint64_t>();
-    const auto inode_address = reader.read_struct<uint64_t>();
-    const auto type = reader.read_struct<uint8_t>();
-    const auto name_bytes = reader.read_struct<uint8_t>();
-    const auto name = reader.read_bytes(name_bytes.value_or(0));
-    if (!hash || !inode_address || !type || !name || name->empty() || *hash < previous_hash ||
-        *hash > page.last_hash) {
-      return false;
-    }
-    previous_hash = *hash;
-    visit_entry(DirectoryEntry{*hash, *inode_address, *type, as_string_view(*name)});
-  }
-  return true;
-}
+constexpr size_t kHeaderBytes = DirectoryEntry::kHeaderBytes;
+
+size_t read_entry_bytes(const uint8_t* entry) { return kHeaderBytes + entry[kHeaderBytes - 1]; }
 
 }  // namespace
 
-uint64_t hash_name(const Superblock& superblock, std::string_view name) {
-  uint64_t hash = 0;
-  crypto_shorthash_siphash24(reinterpret_cast<uint8_t*>(&hash), as_byte_span(name).data(),
-                             name.size(), superblock.name_hash_key.data());
-  return hash & kMaxNameHash;
+void DirectoryEntry::encode(uint8_t* output) const {
+  std::memcpy(output, &hash, 8);
+  std::memcpy(output + 8, &inode_address, 8);
+  output[16] = type;
+  output[17] = static_cast<uint8_t>(name.size());
+  std::ranges::copy(as_byte_span(name), output + kHeaderBytes);
 }
 
+DirectoryEntry DirectoryEntry::decode(const uint8_t* input) {
+  DirectoryEntry entry{.type = input[16],
+                       .name = as_string_view({input + kHeaderBytes, input[17]})};
+  std::memcpy(&entry.hash, input, 8);
+  std::memcpy(&entry.inode_address, input + 8, 8);
+  return entry;
+}
+
+// Reads only the hash and the length of the other entries.
 std::optional<EntryPosition> locate_entry(const DirectoryPage& page, HashedName name) {
-  EntryPosition position;
-  const bool is_valid = visit_entries(page, [&](const DirectoryEntry& entry) {
-    if (position.entry || entry.hash > name.hash) {
-      return;
+  const ByteSpan items = page.items;
+  const size_t header_limit = std::max(items.size(), kHeaderBytes) - kHeaderBytes;
+  size_t offset = 0;
+  for (; offset < header_limit; offset += read_entry_bytes(&items[offset])) {
+    if (std::memcmp(&items[offset], &name.hash, sizeof(name.hash)) != 0) [[likely]] {
+      continue;
     }
-    if (entry.hash == name.hash && entry.name == name.text) {
-      position.entry = entry;
-    } else {
-      position.offset += entry.get_encoded_bytes();
+    if (offset + read_entry_bytes(&items[offset]) > items.size()) {
+      return std::nullopt;
     }
+    if (const auto entry = DirectoryEntry::decode(&items[offset]); entry.name == name.text) {
+      return EntryPosition{offset, entry};
+    }
+  }
+  return offset == items.size() ? std::optional(EntryPosition{offset}) : std::nullopt;
+}
+
+void sort_entries(std::span<DirectoryEntry> entries) {
+  std::ranges::sort(entries, [](const DirectoryEntry& left, const DirectoryEntry& right) {
+    return left.hash != right.hash ? left.hash < right.hash : left.name < right.name;
   });
-  return is_valid ? std::optional(position) : std::nullopt;
 }
 
 std::optional<std::vector<DirectoryEntry>> decode_entries(const DirectoryPage& page) {
   std::vector<DirectoryEntry> entries;
   entries.reserve(page.items.size() / 24 + 1);
-  if (!visit_entries(page, [&](const DirectoryEntry& entry) { entries.push_back(entry); })) {
-    return std::nullopt;
+  for (ByteSpan rest = page.items; !rest.empty();) {
+    if (rest.size() < kHeaderBytes || rest.size() < read_entry_bytes(rest.data())) {
+      return std::nullopt;
+    }
+    const DirectoryEntry& entry = entries.emplace_back(DirectoryEntry::decode(rest.data()));
+    if (entry.name.empty() || !page.covers_hash(entry.hash)) {
+      return std::nullopt;
+    }
+    rest = rest.subspan(entry.get_encoded_bytes());
   }
+  sort_entries(entries);
   return entries;
 }
 
@@ -83,11 +92,8 @@ Bytes encode_entries(std::span<const DirectoryEntry> entries) {
   Bytes items(total_bytes);
   uint8_t* output = items.data();
   for (const DirectoryEntry& entry : entries) {
-    std::memcpy(output, &entry.hash, 8);
-    std::memcpy(output + 8, &entry.inode_address, 8);
-    output[16] = entry.type;
-    output[17] = static_cast<uint8_t>(entry.name.size());
-    output = std::ranges::copy(entry.name, output + 18).out;
+    entry.encode(output);
+    output += entry.get_encoded_bytes();
   }
   return items;
 }

@@ -6,13 +6,12 @@
 
 #include <string_view>
 
+#include "format/name_hash.h"
 #include "format/page.h"
-#include "format/superblock.h"
 
 namespace tandemfs {
 
 inline constexpr size_t kMaxNameBytes = 255;
-inline constexpr uint64_t kMaxNameHash = (uint64_t{1} << 62) - 1;
 inline constexpr size_t kMaxDirectoryDepth = 16;
 
 // A subdirectory_count that is no longer maintained. The directory then reports one link.
@@ -53,14 +52,19 @@ struct DirectoryFields {
 using DirectoryPage = Page<PageType::kDirectory, DirectoryFields, uint8_t>;
 
 // Encoded as hash (8 bytes), inode_address (8), type (1), name length (1) and the name. The
-// entries of a bucket are sorted by hash.
+// entries of a bucket are in any order, so that a change moves few bytes.
 struct DirectoryEntry {
+  static constexpr size_t kHeaderBytes = 18;
+
   uint64_t hash = 0;
   uint64_t inode_address = 0;
   uint8_t type = 0;  // The DT_ value: the file type bits of the mode, shifted right by 12.
   std::string_view name;
 
-  size_t get_encoded_bytes() const { return 18 + name.size(); }
+  size_t get_encoded_bytes() const { return kHeaderBytes + name.size(); }
+  void encode(uint8_t* output) const;
+  // Requires that the whole entry is readable.
+  static DirectoryEntry decode(const uint8_t* input);
 };
 
 // Covers the hashes from first_hash up to the next child's. Children are sorted by first_hash.
@@ -72,8 +76,6 @@ struct DirectoryChild {
 
 inline constexpr size_t kMaxDirectoryChildCount = DirectoryPage::kCapacity / sizeof(DirectoryChild);
 
-uint64_t hash_name(const Superblock& superblock, std::string_view name);
-
 // A name with its hash, so that an operation computes that once.
 struct HashedName {
   HashedName(const Superblock& superblock, std::string_view name)
@@ -83,13 +85,16 @@ struct HashedName {
   uint64_t hash;
 };
 
-// The offset of an entry in the `items` of a bucket, or that at which to insert it.
+// The offset of an entry in the `items` of a bucket, or their end if it is absent.
 struct EntryPosition {
   size_t offset = 0;
   std::optional<DirectoryEntry> entry;
 };
 
-// Return nullopt for a malformed page. The names point into `page`.
+// By hash, and then by name.
+void sort_entries(std::span<DirectoryEntry> entries);
+
+// Return nullopt for a malformed page. The names point into `page`, and the entries are sorted.
 std::optional<EntryPosition> locate_entry(const DirectoryPage& page, HashedName name);
 std::optional<std::vector<DirectoryEntry>> decode_entries(const DirectoryPage& page);
 std::optional<std::vector<DirectoryChild>> decode_children(const DirectoryPage& page);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "format/extent.h"
+#include "format/name_hash.h"
 
 namespace tandemfs {
 
@@ -13,7 +14,10 @@ inline constexpr uint16_t kMaxExtentDepth = 8;
 inline constexpr uint16_t kInodeFlagTruncating = 1;
 // The extended attributes include an ACL, so a permission check must read them.
 inline constexpr uint16_t kInodeFlagHasAcl = 2;
-inline constexpr uint16_t kKnownInodeFlags = kInodeFlagTruncating | kInodeFlagHasAcl;
+// A directory whose names have NameHashVersion::kHostGroups.
+inline constexpr uint16_t kInodeFlagHostGroups = 4;
+inline constexpr uint16_t kKnownInodeFlags =
+    kInodeFlagTruncating | kInodeFlagHasAcl | kInodeFlagHostGroups;
 // The change time of an orphan of which some blocks have been freed. No call may use it any more.
 inline constexpr int64_t kFreeingChangeTimeNs = 0;
 
@@ -55,6 +59,10 @@ struct InodeFields {
   // have the inode open.
   uint64_t creation_admission_hash = 0;
 
+  NameHashVersion get_name_hash_version() const {
+    return (flags & kInodeFlagHostGroups) != 0 ? NameHashVersion::kHostGroups
+                                               : NameHashVersion::kPlain;
+  }
   std::optional<uint64_t> get_legacy_checksum() const {
     return legacy_checksum_version == data_change_count + 1 ? std::optional(legacy_checksum)
                                                             : std::nullopt;

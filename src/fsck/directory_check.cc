@@ -213,7 +213,7 @@ class DirectoryChecker {
   void check_entries(const PageReference& reference, const DirectoryPage& page) {
     const auto entries = decode_entries(page);
     if (!entries) {
-      context_.add_error("directory page {:#x} has malformed, misordered or out-of-range entries",
+      context_.add_error("directory page {:#x} has malformed or out-of-range entries",
                          reference.address);
       return;
     }
@@ -235,7 +235,8 @@ class DirectoryChecker {
                   const DirectoryEntry& entry) {
     if (!is_valid_name(entry.name)) {
       add_entry_error(reference, entry, "has an invalid name");
-    } else if (entry.hash != hash_name(context_.superblock, entry.name)) {
+    } else if (entry.hash != hash_name(context_.superblock, entry.name,
+                                       directories_[reference.directory_index].name_hash_version)) {
       add_entry_error(reference, entry, "does not have the hash of its name");
     }
     for (auto other = preceding.rbegin(); other != preceding.rend() && other->hash == entry.hash;

@@ -62,8 +62,8 @@ Task<Status> InodeTable::load_inodes(std::span<const uint64_t> addresses, ChunkK
               chunk_kind);
     link_count_ += inode->link_count;
     if (S_ISDIR(inode->mode)) {
-      directories_.push_back(
-          {address, inode->directory_root_address, inode->parent_address, inode->generation});
+      directories_.push_back({address, inode->directory_root_address, inode->parent_address,
+                              inode->generation, inode->get_name_hash_version()});
     }
     CO_TRY(co_await check_extent_tree(context_, space_, address, *inode));
   }

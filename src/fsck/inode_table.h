@@ -4,6 +4,7 @@
 // a DirectoryState for each directory.
 
 #include "format/inode_pages.h"
+#include "format/name_hash.h"
 #include "fsck/inode_map.h"
 #include "fsck/space_map.h"
 
@@ -14,6 +15,7 @@ struct DirectoryState {
   uint64_t root_address = 0;
   uint64_t parent_address = 0;
   uint32_t generation = 0;
+  NameHashVersion name_hash_version = NameHashVersion::kPlain;
 };
 
 class InodeTable : public InodeMap {

@@ -117,7 +117,7 @@ Task<Status> DirectoryTrees::salvage_entries(DirectoryTree& tree, PageReference 
   for (ByteSpan rest = block; rest.size() > fixed_bytes; rest = rest.subspan(1)) {
     const ByteSpan items = rest.first(std::min(rest.size(), fixed_bytes + rest[fixed_bytes - 1]));
     page.items.assign(items.begin(), items.end());
-    for (const DirectoryEntry& entry : decode_valid_entries(page)) {
+    for (const DirectoryEntry& entry : decode_valid_entries(tree, page)) {
       tree.salvaged_entries.push_back(
           {entry.hash, std::string(entry.name), 0, entry.type, entry.inode_address});
     }
@@ -152,23 +152,30 @@ Task<Status> DirectoryTrees::collect_surviving_pages(DirectoryTree& tree) {
     const auto leaf = CO_TRY(co_await context_.read_valid_page<DirectoryPage>(page.address));
     auto& entries =
         page.version > overlap->second ? tree.superseding_entries : tree.salvaged_entries;
-    for (const DirectoryEntry& entry : decode_valid_entries(leaf)) {
+    for (const DirectoryEntry& entry : decode_valid_entries(tree, leaf)) {
       entries.push_back({entry.hash, std::string(entry.name), 0, entry.type, entry.inode_address});
     }
   }
   co_return Status();
 }
 
-std::vector<DirectoryEntry> DirectoryTrees::decode_valid_entries(const DirectoryPage& page) const {
+std::vector<DirectoryEntry> DirectoryTrees::decode_valid_entries(const DirectoryTree& tree,
+                                                                 const DirectoryPage& page) const {
+  const NameHashVersion other_version = tree.name_hash_version == NameHashVersion::kPlain
+                                            ? NameHashVersion::kHostGroups
+                                            : NameHashVersion::kPlain;
   std::vector<DirectoryEntry> entries;
-  for (const DirectoryEntry& entry : decode_entries(page).value_or(entries)) {
-    const auto equal_hashes =
-        std::ranges::equal_range(entries, entry.hash, {}, &DirectoryEntry::hash);
-    if (is_valid_name(entry.name) && entry.hash == hash_name(context_.superblock, entry.name) &&
-        std::ranges::count(equal_hashes, entry.name, &DirectoryEntry::name) == 0) {
+  for (DirectoryEntry entry : decode_entries(page).value_or(entries)) {
+    const uint64_t stored_hash = std::exchange(entry.hash, hash_name(tree, entry.name));
+    if (is_valid_name(entry.name) &&
+        (stored_hash == entry.hash ||
+         ((tree.is_broken || tree.is_rebuilt) &&
+          stored_hash == tandemfs::hash_name(context_.superblock, entry.name, other_version)))) {
       entries.push_back(entry);
     }
   }
+  sort_entries(entries);
+  entries.erase(std::ranges::unique(entries, {}, &DirectoryEntry::name).begin(), entries.end());
   return entries;
 }
 
@@ -177,7 +184,7 @@ Task<Result<std::vector<OwnedEntry>>> DirectoryTrees::read_entries(const Directo
   for (uint32_t index = 0; index < tree.leaf_addresses.size(); ++index) {
     const auto page =
         CO_TRY(co_await context_.read_valid_page<DirectoryPage>(tree.leaf_addresses[index]));
-    for (const DirectoryEntry& entry : decode_valid_entries(page)) {
+    for (const DirectoryEntry& entry : decode_valid_entries(tree, page)) {
       entries.push_back(
           {entry.hash, std::string(entry.name), index, entry.type, entry.inode_address});
     }
@@ -236,6 +243,7 @@ Task<Status> DirectoryTrees::write_entries(DirectoryTree& tree, std::vector<Owne
     contents = pack_children(children);
   }
   tree.is_broken = false;
+  tree.is_rebuilt = true;
   tree.has_changed = true;
   co_return co_await context_.edit_page<InodePage>(
       tree.address, [&](InodePage& inode) { inode.directory_root_address = tree.root_address; });
@@ -245,9 +253,9 @@ Task<Status> DirectoryTrees::filter_entries(DirectoryTree& tree,
                                             std::function<bool(const DirectoryEntry&)> is_kept) {
   for (const uint64_t address : tree.leaf_addresses) {
     auto page = CO_TRY(co_await context_.read_valid_page<DirectoryPage>(address));
-    std::vector<DirectoryEntry> entries = decode_valid_entries(page);
+    std::vector<DirectoryEntry> entries = decode_valid_entries(tree, page);
     std::erase_if(entries, std::not_fn(is_kept));
-    if (Bytes items = encode_entries(entries); items != page.items) {
+    if (Bytes items = encode_entries(entries); items.size() != page.items.size()) {
       page.items = std::move(items);
       context_.write_image(address, page.encode());
       tree.has_changed = true;

@@ -28,6 +28,7 @@ struct DirectoryTree : DirectoryRecord {
   // Entries of those older leaves, and entries of corrupt pages whose names match their hashes.
   std::vector<OwnedEntry> salvaged_entries;
   bool is_broken = false;
+  bool is_rebuilt = false;
   bool has_changed = false;
 };
 
@@ -41,7 +42,13 @@ class DirectoryTrees {
   // In the order given to claim_trees. Callers may append.
   std::deque<DirectoryTree>& get_trees() { return trees_; }
 
-  std::vector<DirectoryEntry> decode_valid_entries(const DirectoryPage& page) const;
+  uint64_t hash_name(const DirectoryTree& tree, std::string_view name) const {
+    return tandemfs::hash_name(context_.superblock, name, tree.name_hash_version);
+  }
+  // Returns the entries of `page` sorted by their hashes in `tree`. Those of a broken tree may have
+  // been stored with either version, because a recreated inode does not know the original.
+  std::vector<DirectoryEntry> decode_valid_entries(const DirectoryTree& tree,
+                                                   const DirectoryPage& page) const;
   // Returns the valid entries, sorted, with each name once.
   Task<Result<std::vector<OwnedEntry>>> read_entries(const DirectoryTree& tree);
   // Whether a new directory of `entry_count` names of up to 32 bytes fits, with its own name.

@@ -14,6 +14,7 @@ InodePage make_private_inode(const RepairOptions& options, uint32_t file_type,
            .uid = options.owner_uid,
            .gid = options.owner_gid,
            .link_count = 1,
+           .flags = S_ISDIR(file_type) ? kInodeFlagHostGroups : uint16_t{0},
            .access_time_ns = time_ns,
            .modification_time_ns = time_ns,
            .change_time_ns = time_ns,
@@ -125,8 +126,8 @@ Task<Status> InodeRepairer::add_inode(uint64_t address, InodePage inode, uint64_
   InodeState state{.link_count = static_cast<uint16_t>(inode.link_count),
                    .type = static_cast<uint8_t>(IFTODT(inode.mode))};
   if (S_ISDIR(inode.mode)) {
-    directories_.push_back(
-        {address, inode.generation, inode.directory_root_address, inode.parent_address});
+    directories_.push_back({address, inode.generation, inode.directory_root_address,
+                            inode.parent_address, inode.get_name_hash_version()});
   }
   if (auto file =
           CO_TRY(co_await files_.claim_blocks(address, std::move(inode), version, needs_rewrite))) {

@@ -13,6 +13,7 @@ struct DirectoryRecord {
   uint32_t generation = 0;
   uint64_t root_address = 0;
   uint64_t parent_address = 0;
+  NameHashVersion name_hash_version = NameHashVersion::kHostGroups;
 };
 
 class InodeRepairer {

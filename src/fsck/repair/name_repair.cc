@@ -155,7 +155,8 @@ class NameRepairer {
       if (!leaf) {
         continue;
       }
-      const std::vector<DirectoryEntry> entries = trees_.decode_valid_entries(*leaf);
+      const std::vector<DirectoryEntry> entries =
+          trees_.decode_valid_entries(directories_[index], *leaf);
       for (const DirectoryEntry& entry : entries) {
         if (!matches_inode(entry) || !has_excess_names(entry.inode_address)) {
           continue;
@@ -295,7 +296,7 @@ class NameRepairer {
       selected_names_[child_index] = names_.size();
       names_.push_back({parent_index, child_index, name});
     }
-    return {hash_name(context_.superblock, name), name, 0, inode.type, address};
+    return {trees_.hash_name(directories_[parent_index], name), name, 0, inode.type, address};
   }
 
   static std::string add_suffix(std::string_view name, uint64_t attempt) {
@@ -307,7 +308,8 @@ class NameRepairer {
     auto entries = CO_TRY(co_await trees_.read_entries(directories_[root_index_]));
     for (uint64_t attempt = 0;; ++attempt) {
       const std::string name = add_suffix(kLostAndFoundName, attempt);
-      const OwnedEntry* entry = find_entry(entries, hash_name(context_.superblock, name), name);
+      const OwnedEntry* entry =
+          find_entry(entries, trees_.hash_name(directories_[root_index_], name), name);
       if (entry == nullptr) {
         const size_t index = directories_.size();
         const DirectoryRecord record = CO_TRY(inode_repairer_.create_directory());
@@ -335,7 +337,7 @@ class NameRepairer {
       do {
         name = add_suffix(fmt::format("#{}", get_inode_number(address)), attempt++);
       } while (find_entry(std::span(entries).first(existing_count),
-                          hash_name(context_.superblock, name), name) != nullptr);
+                          trees_.hash_name(directories_[index], name), name) != nullptr);
       entries.push_back(add_name(index, name, address, find_directory(address)));
       const InodeState& inode = *inodes_.find_inode(address);
       notes_.push_back(
