@@ -1,5 +1,3 @@
-pkg_check_modules(fuse3 REQUIRED IMPORTED_TARGET fuse3>=3.14)
 pkg_check_modules(mount REQUIRED IMPORTED_TARGET mount)
 pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
-add_layer(fuse tandemfs_fs tandemfs_net PkgConfig::fuse3 PkgConfig::mount PkgConfig::systemd)
-target_compile_definitions(tandemfs_fuse PRIVATE FUSE_USE_VERSION=312)
+add_layer(fuse tandemfs_fs tandemfs_net PkgConfig::mount PkgConfig::systemd)

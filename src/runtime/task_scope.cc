@@ -10,17 +10,15 @@ struct TaskScope::SpawnedTask {
     promise_type(TaskScope& scope, Task<>& /*task*/) { scope.members_.push_back(*this); }
 
     auto get_handle() { return std::coroutine_handle<promise_type>::from_promise(*this); }
-    SpawnedTask get_return_object() {
-      start_waiter.suspend(get_handle());
-      start_waiter.wake();
-      return {};
-    }
+    SpawnedTask get_return_object() { return {*this}; }
     std::suspend_always initial_suspend() noexcept { return {}; }
     std::suspend_never final_suspend() noexcept { return {}; }
     void return_void() {}
     [[noreturn]] void unhandled_exception() noexcept { std::terminate(); }
     void cancel() override { get_handle().destroy(); }
   };
+
+  promise_type& promise;
 };
 
 TaskScope::SpawnedTask TaskScope::run_spawned_task(TaskScope& scope, Task<> task) {
@@ -33,7 +31,16 @@ TaskScope::SpawnedTask TaskScope::run_spawned_task(TaskScope& scope, Task<> task
 void TaskScope::spawn(Task<> task) {
   if (!closed_) {
     ++spawned_count_;
-    run_spawned_task(*this, std::move(task));
+    SpawnedTask::promise_type& promise = run_spawned_task(*this, std::move(task)).promise;
+    promise.start_waiter.suspend(promise.get_handle());
+    promise.start_waiter.wake();
+  }
+}
+
+void TaskScope::spawn_inline(Task<> task) {
+  if (!closed_) {
+    ++spawned_count_;
+    run_spawned_task(*this, std::move(task)).promise.get_handle().resume();
   }
 }
 

@@ -17,6 +17,8 @@ class TaskScope {
 
   // Starts `task` from the ready queue, never inline. Discards it if the scope is closed.
   void spawn(Task<> task);
+  // The same, but runs `task` up to its first suspension before it returns.
+  void spawn_inline(Task<> task);
 
   // Waits until every spawned task has finished.
   Task<> join();

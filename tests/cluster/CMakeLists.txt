@@ -5,9 +5,6 @@ target_link_libraries(tandemfs_cluster_fixture PUBLIC tandemfs_base GTest::gmock
 target_compile_definitions(tandemfs_cluster_fixture
                            PRIVATE TANDEMFS_PROGRAM="$<TARGET_FILE:tandemfs>")
 add_dependencies(tandemfs_cluster_fixture tandemfs)
-if(TANDEMFS_SANITIZERS)
-  target_sources(tandemfs PRIVATE leak_suppressions.cc)
-endif()
 
 pkg_check_modules(liburing REQUIRED IMPORTED_TARGET liburing)
 add_test_program(cluster tandemfs_fault_fixture PkgConfig::liburing)

@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include "base/counter.h"
+#include "fuse/protocol/notifications.h"
 
 namespace tandemfs {
 namespace {
@@ -81,7 +82,8 @@ Task<> KernelPages::drop_all_pages() {
 
 // The reply to an empty retrieval is queued behind the other requests.
 Task<> KernelPages::wait_for_queued_requests(NodeId node) {
-  if (fuse_lowlevel_notify_retrieve(session_, node, 0, 0, nullptr) == 0) {
+  if (write_notification(device_, FUSE_NOTIFY_RETRIEVE,
+                         fuse_notify_retrieve_out{.notify_unique = marker_id_, .nodeid = node})) {
     const uint64_t marker_count = ++sent_marker_count_;
     while (received_marker_count_ < marker_count) {
       const uint64_t previous_count = received_marker_count_;
@@ -116,7 +118,7 @@ Task<> KernelPages::wait_for_release(NodeId node, uint64_t handle) {
 Task<> KernelPages::wait_for_all_queued_requests() {
   // A queue that is never empty loses several of its oldest requests in each iteration.
   constexpr int kMaxIterationCount = 4096;
-  pollfd device{.fd = fuse_session_fd(session_), .events = POLLIN};
+  pollfd device{.fd = device_, .events = POLLIN};
   for (int count = 0;
        count < kMaxIterationCount && poll(&device, 1, 0) == 1 && device.revents == POLLIN;
        ++count) {
@@ -124,7 +126,10 @@ Task<> KernelPages::wait_for_all_queued_requests() {
   }
 }
 
-void KernelPages::record_marker() {
+void KernelPages::record_marker(uint64_t marker_id) {
+  if (marker_id != marker_id_) {
+    return;
+  }
   if (const auto waiter = marker_waiters_.extract(++received_marker_count_)) {
     waiter.mapped().notify_all();
   }

@@ -3,8 +3,6 @@
 // The PageCache of each node of which the kernel has pages, from the first fill until the node's
 // last RELEASE.
 
-#include <fuse_lowlevel.h>
-
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <set>
@@ -22,7 +20,7 @@ class KernelPages {
   KernelPages& operator=(const KernelPages&) = delete;
   ~KernelPages();
 
-  void attach_to_session(fuse_session* session) { session_ = session; }
+  void attach_to_device(int device) { device_ = device; }
 
   // The result is valid while the node is open.
   PageCache* find_cache(NodeId node);
@@ -41,7 +39,7 @@ class KernelPages {
   // Returns when the RELEASE has been read, if the last close of `handle` has returned.
   Task<> wait_for_release(NodeId node, uint64_t handle);
   // Handles NOTIFY_REPLY.
-  void record_marker();
+  void record_marker(uint64_t marker_id);
 
   void record_open(NodeId node);
   void record_release(NodeId node);
@@ -54,7 +52,9 @@ class KernelPages {
   FileSystem& file_system_;
   NodeTable& nodes_;
   Notifier& notifier_;
-  fuse_session* session_ = nullptr;
+  int device_ = -1;
+  // An earlier process of the node may have left markers in the queue.
+  const uint64_t marker_id_ = generate_random();
   uint64_t sent_marker_count_ = 0;
   uint64_t received_marker_count_ = 0;
   // By marker number. A single queue would wake the waiter of every mapped file for each marker.

@@ -262,8 +262,8 @@ bool KernelPermissions::is_helper_request(pid_t thread_id, NodeId id) const {
          found->second->attempt->thread_id == thread_id;
 }
 
-Task<Status> KernelPermissions::serve_helper_request(fuse_req_t request, NodeId id) {
-  if (!is_helper_request(fuse_req_ctx(request)->pid, id)) {
+Task<Result<fuse_attr>> KernelPermissions::serve_helper_request(pid_t thread_id, NodeId id) {
+  if (!is_helper_request(thread_id, id)) {
     co_return make_error(EAGAIN);  // The file has been closed since the request arrived.
   }
   const std::shared_ptr<Attempt> attempt = updates_.at(id)->attempt;
@@ -277,15 +277,14 @@ Task<Status> KernelPermissions::serve_helper_request(fuse_req_t request, NodeId 
       (size != nullptr && size->is_growing(cached.stx_size))) {
     co_return make_error(EAGAIN);
   }
-  struct stat reply = convert_to_stat(attempt->attributes);
+  fuse_attr reply = convert_to_fuse_attributes(attempt->attributes);
   // Another size would make the kernel wait for the file's pages.
-  reply.st_size = static_cast<off_t>(cached.stx_size);
-  reply.st_nlink = nodes_.get_kernel_link_count(id, attempt->attributes.link_count);
-  if (S_ISDIR(reply.st_mode) || (cached.stx_nlink == 0 && attempt->min_link_count == 0)) {
-    reply.st_nlink = cached.stx_nlink;
+  reply.size = cached.stx_size;
+  reply.nlink = nodes_.get_kernel_link_count(id, attempt->attributes.link_count);
+  if (S_ISDIR(reply.mode) || (cached.stx_nlink == 0 && attempt->min_link_count == 0)) {
+    reply.nlink = cached.stx_nlink;
   }
-  fuse_reply_attr(request, &reply, 0);
-  co_return {};
+  co_return reply;
 }
 
 }  // namespace tandemfs

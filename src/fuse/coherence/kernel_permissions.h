@@ -13,7 +13,7 @@
 // a compare-and-swap, which takes no kernel lock and cannot change the size. Once it has succeeded,
 // the kernel discards the replies to all earlier LOOKUP and GETATTR requests.
 
-#include <fuse_lowlevel.h>
+#include <linux/fuse.h>
 
 #include <map>
 
@@ -43,8 +43,9 @@ class KernelPermissions final : public KernelPermissionCache {
   Task<> prepare_removal_reply(pid_t thread_id, NodeId id);
 
   bool is_helper_request(pid_t thread_id, NodeId id) const;
-  // Serves a GETATTR for which is_helper_request is true. Replies if and only if it succeeds.
-  Task<Status> serve_helper_request(fuse_req_t request, NodeId id);
+  // Serves a GETATTR for which is_helper_request is true. The reply must follow without a
+  // suspension.
+  Task<Result<fuse_attr>> serve_helper_request(pid_t thread_id, NodeId id);
 
  private:
   struct Attempt;

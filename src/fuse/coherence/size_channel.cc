@@ -1,11 +1,13 @@
 #include "fuse/coherence/size_channel.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include "base/counter.h"
 #include "fuse/nodes/node_opener.h"
 #include "fuse/process/blocking_call.h"
+#include "fuse/protocol/notifications.h"
 
 namespace tandemfs {
 namespace {
@@ -45,8 +47,8 @@ Result<uint64_t> read_size(int flags, const FileDescriptor& file) {
 
 SizeChannel::SizeChannel() : marker_time_ns_(static_cast<int64_t>(generate_random() >> 2)) {}
 
-void SizeChannel::attach_to_mount(fuse_session* session, const MountRoot& root) {
-  session_ = session;
+void SizeChannel::attach_to_mount(int device, const MountRoot& root) {
+  device_ = device;
   root_ = root;
 }
 
@@ -96,14 +98,7 @@ Task<Result<uint64_t>> SizeChannel::refresh_kernel_size(NodeId node) {
 }
 
 bool SizeChannel::invalidate_attributes(NodeId node) {
-  return fuse_lowlevel_notify_inval_inode(session_, node, -1, 0) == 0;
-}
-
-void SizeChannel::discard_root_attributes(fuse_req_t request) {
-  invalidate_attributes(kRootNodeId);
-  struct stat attributes{};
-  attributes.st_mode = S_IFDIR;  // The kernel checks the type even so.
-  fuse_reply_attr(request, &attributes, 0);
+  return invalidate_kernel_attributes(device_, node);
 }
 
 }  // namespace tandemfs

@@ -9,8 +9,6 @@
 //
 // The file may have no name, so it is opened by its handle; see node_opener.h.
 
-#include <fuse_lowlevel.h>
-
 #include <semaphore>
 
 #include "fs/types.h"
@@ -32,7 +30,7 @@ class SizeChannel {
 
   SizeChannel();
 
-  void attach_to_mount(fuse_session* session, const MountRoot& root);
+  void attach_to_mount(int device, const MountRoot& root);
 
   const MountRoot& get_root() const { return root_; }
 
@@ -53,8 +51,6 @@ class SizeChannel {
   bool is_own_request(const AttributeChanges& changes) const {
     return changes.modification_time_ns == marker_time_ns_;
   }
-  // Answers a GETATTR of the root with attributes that the kernel discards.
-  void discard_root_attributes(fuse_req_t request);
 
  private:
   // Fails with ETIMEDOUT at `deadline`.
@@ -62,7 +58,7 @@ class SizeChannel {
                                           std::counting_semaphore<>& thread_slots);
 
   const int64_t marker_time_ns_;
-  fuse_session* session_ = nullptr;
+  int device_ = -1;
   MountRoot root_;
   bool has_logged_failure_ = false;
 };

@@ -1,94 +1,104 @@
 #include "fuse/handlers/adapter.h"
 
-#include <cstring>
-
 #include "fuse/handlers/create_handlers.h"
 #include "fuse/handlers/entry_replies.h"
 #include "fuse/handlers/file_handlers.h"
+#include "fuse/handlers/lock_handlers.h"
 #include "fuse/handlers/removal_handlers.h"
 #include "fuse/handlers/space_handlers.h"
 #include "fuse/handlers/xattr_handlers.h"
-#include "fuse/protocol/kernel_protocol.h"
+#include "fuse/protocol/handshake.h"
 
 namespace tandemfs {
 namespace {
 
-FuseAdapter& get_adapter(fuse_req_t request) {
-  return static_cast<FuseAdapter&>(get_context(request));
+Status initialize_connection(MountContext& context, Request& request) {
+  const fuse_init_in init = decode_init_request(request.get_message());
+  context.use_kernel_features(init);
+  return request.reply_with_struct(make_init_reply(init));
 }
 
-void configure_connection(void* /*user_data*/, fuse_conn_info* connection) {
-  // DONT_MASK leaves the umask to the filesystem, which ignores it under a default ACL.
-  // ATOMIC_O_TRUNC is absent, because the kernel can refuse a truncation after OPEN.
-  // AUTO_INVAL_DATA is absent, because PageCache drops the pages. With it, a reply with a new
-  // modification time makes its caller wait for all fills, which lseek does under i_rwsem.
-  connection->want =
-      connection->capable & (FUSE_CAP_ASYNC_READ | FUSE_CAP_DONT_MASK | FUSE_CAP_POSIX_ACL |
-                             FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS);
-  connection->max_write = kMaxFuseWriteBytes;
-  // Readahead that waits for a page lock must not keep RELEASE in the kernel's queue.
-  connection->max_background = 8192;
-}
-
-void add_path_walk_operations(fuse_lowlevel_ops& operations) {
-  operations.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
-    get_adapter(request).lookup_handler.start_lookup(request, parent, name);
-  };
-  operations.getattr = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
-    get_adapter(request).getattr_handler.start_getattr(request, node, file != nullptr);
-  };
-}
-
-void add_directory_operations(fuse_lowlevel_ops& operations) {
-  operations.opendir = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
-    FuseAdapter& adapter = get_adapter(request);
-    start_request(adapter, request,
-                  adapter.directory_handlers.open_directory(request, node, file->flags));
-  };
-  operations.readdir = [](fuse_req_t request, fuse_ino_t, size_t max_bytes, off_t cookie,
-                          fuse_file_info* file) {
-    FuseAdapter& adapter = get_adapter(request);
-    start_request(adapter, request,
-                  adapter.directory_handlers.read_directory(request, file->fh, cookie, max_bytes));
-  };
-  operations.releasedir = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
-    get_adapter(request).directory_handlers.release_directory(node, file->fh);
-    fuse_reply_err(request, 0);
-  };
-  operations.fsyncdir = operations.fsync;
-}
-
-void add_rename_ioctl(fuse_lowlevel_ops& operations) {
-  operations.ioctl = [](fuse_req_t request, fuse_ino_t node, unsigned command, void*,
-                        fuse_file_info*, unsigned, const void* input, size_t input_bytes, size_t) {
-    RenameIoctl arguments;
-    if ((node & kControlNodeBit) == 0 || command != kRenameIoctlCommand ||
-        input_bytes != sizeof(arguments)) {
-      fuse_reply_err(request, ENOTTY);
-      return;
-    }
-    std::memcpy(&arguments, input, sizeof(arguments));
-    FuseAdapter& adapter = get_adapter(request);
-    start_request(adapter, request, adapter.rename_channel.rename_file(request, node, arguments));
-  };
+// For the requests that follow the path walk of their call, if it has one.
+HandlerResult start_call_handler(FuseAdapter& adapter, Request& request) {
+  adapter.record_end_of_walk(request);
+  switch (request.get_opcode()) {
+      // clang-format off
+    case FUSE_CREATE:      return create_and_open(adapter, request);
+    case FUSE_MKNOD:       return make_special_file(adapter, request);
+    case FUSE_MKDIR:       return make_directory(adapter, request);
+    case FUSE_SYMLINK:     return make_symbolic_link(adapter, request);
+    case FUSE_LINK:        return link_inode(adapter, request);
+    case FUSE_IOCTL:       return adapter.rename_channel.serve_ioctl(request);
+    case FUSE_SETATTR:     return set_attributes(adapter, request);
+    case FUSE_STATFS:      return get_statistics(adapter, request);
+    case FUSE_OPENDIR:     return adapter.directory_handlers.open_directory(request);
+    case FUSE_READDIR:     return adapter.directory_handlers.read_directory(request);
+    case FUSE_OPEN:        return open_file(adapter, request);
+    case FUSE_READ:        return read_file(adapter, request);
+    case FUSE_WRITE:       return write_file(adapter, request);
+    case FUSE_FSYNC:
+    case FUSE_FSYNCDIR:    return sync_inode(adapter, request);
+    case FUSE_FLUSH:       return flush_file(adapter, request);
+    case FUSE_FALLOCATE:   return allocate_range(adapter, request);
+    case FUSE_LSEEK:       return seek_in_file(adapter, request);
+    case FUSE_GETLK:       return test_lock(adapter, request);
+    case FUSE_SETLK:
+    case FUSE_SETLKW:      return set_lock(adapter, request);
+    case FUSE_LISTXATTR:   return list_xattrs(adapter, request);
+    case FUSE_SETXATTR:    return set_xattr(adapter, request);
+    case FUSE_REMOVEXATTR: return remove_xattr(adapter, request);
+    // The kernel then stops sending this opcode.
+    default:               return Status(make_error(ENOSYS));
+      // clang-format on
+  }
 }
 
 }  // namespace
 
-// libfuse answers the other requests with ENOSYS, after which the kernel stops sending them.
-fuse_lowlevel_ops make_fuse_operations() {
-  fuse_lowlevel_ops operations{.init = configure_connection};
-  add_path_walk_operations(operations);
-  add_forget_operations(operations);
-  add_create_operations(operations);
-  add_removal_operations(operations);
-  add_attribute_operations(operations);
-  add_file_operations(operations);
-  add_directory_operations(operations);
-  add_rename_ioctl(operations);
-  add_xattr_operations(operations);
-  add_space_operations(operations);
-  return operations;
+bool FuseAdapter::handle_notification(ByteSpan message) {
+  ByteReader reader(message);
+  const fuse_in_header header = *reader.read_struct<fuse_in_header>();
+  switch (header.opcode) {
+    case FUSE_FORGET:
+      forget_lookups(*this, header.nodeid, reader.read_struct<fuse_forget_in>()->nlookup);
+      return true;
+    case FUSE_BATCH_FORGET:
+      reader.read_struct<fuse_batch_forget_in>();
+      while (const auto item = reader.read_struct<fuse_forget_one>()) {
+        forget_lookups(*this, item->nodeid, item->nlookup);
+      }
+      return true;
+    case FUSE_INTERRUPT:
+      requests.interrupt_request(reader.read_struct<fuse_interrupt_in>()->unique);
+      return true;
+    case FUSE_NOTIFY_REPLY:
+      kernel_pages.record_marker(header.unique);
+      return true;
+    default:
+      return false;
+  }
+}
+
+HandlerResult FuseAdapter::start_handler(Request& request) {
+  if (rename_channel.answer_control_request(request)) {
+    return Status();
+  }
+  switch (request.get_opcode()) {
+      // clang-format off
+    case FUSE_INIT:       return initialize_connection(*this, request);
+    case FUSE_LOOKUP:     return lookup_handler.serve_lookup(request);
+    case FUSE_GETATTR:    return getattr_handler.serve_getattr(request);
+    case FUSE_GETXATTR:   return get_xattr(*this, request);
+    case FUSE_READLINK:   return read_link(*this, request);
+    case FUSE_UNLINK:     return unlink_file(*this, request);
+    case FUSE_RMDIR:      return serve_rmdir(*this, request);
+    case FUSE_RENAME:
+    case FUSE_RENAME2:    return serve_rename(*this, request);
+    case FUSE_RELEASE:    return release_file(*this, request);
+    case FUSE_RELEASEDIR: return directory_handlers.release_directory(request);
+    default:              return start_call_handler(*this, request);
+      // clang-format on
+  }
 }
 
 }  // namespace tandemfs

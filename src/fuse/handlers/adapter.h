@@ -1,6 +1,6 @@
 #pragma once
 
-// Serves FUSE requests from a FileSystem, each as a coroutine on the event loop.
+// Serves FUSE requests from a FileSystem.
 //
 // Every entry and every attribute reply has timeout 0, and every open uses direct I/O. Permissions
 // are checked twice (credentials.h). An interrupt ends only a wait for a file lock or the call of a
@@ -17,7 +17,11 @@ namespace tandemfs {
 struct FuseAdapter : MountContext {
   using MountContext::MountContext;
   // A cancelled request may use the members below.
-  ~FuseAdapter() { requests.close(); }
+  ~FuseAdapter() { handlers.close(); }
+
+  // Handles `message` and returns true if it is one that has no reply.
+  bool handle_notification(ByteSpan message);
+  HandlerResult start_handler(Request& request);
 
   MovedDirectories moved_directories{*this};
   LookupHandler lookup_handler{*this, moved_directories};
@@ -25,9 +29,5 @@ struct FuseAdapter : MountContext {
   DirectoryHandlers directory_handlers{*this};
   RenameChannel rename_channel{file_system, nodes};
 };
-
-// The libfuse callbacks of a session whose user data is the MountContext of a FuseAdapter. They
-// copy their arguments out of the request buffer and start the handlers.
-fuse_lowlevel_ops make_fuse_operations();
 
 }  // namespace tandemfs

@@ -8,7 +8,6 @@
 #include "fuse/handlers/execution_conflict.h"
 #include "fuse/handlers/file_handlers.h"
 #include "fuse/handlers/killed_caller.h"
-#include "fuse/handlers/request.h"
 #include "fuse/nodes/node_opener.h"
 #include "fuse/process/thread_files.h"
 #include "fuse/protocol/conversions.h"
@@ -16,14 +15,12 @@
 namespace tandemfs {
 namespace {
 
-Status reply_with_attributes(fuse_req_t request, const Attributes& attributes) {
-  const struct stat converted = convert_to_stat(attributes);
-  fuse_reply_attr(request, &converted, kNoCaching);
-  return {};
+Status reply_with_attributes(Request& request, const Attributes& attributes) {
+  return request.reply_with_struct(fuse_attr_out{.attr = convert_to_fuse_attributes(attributes)});
 }
 
-Task<Status> set_attributes(MountContext& context, fuse_req_t request, NodeId node,
-                            AttributeChanges changes) {
+Task<Status> change_attributes(MountContext& context, Request& request, NodeId node,
+                               AttributeChanges changes) {
   const Credentials caller = get_credentials(request);
   Attributes attributes =
       CO_TRY(co_await context.kernel_sizes.set_attributes(caller, node, changes));
@@ -32,76 +29,70 @@ Task<Status> set_attributes(MountContext& context, fuse_req_t request, NodeId no
 }
 
 // Answers a SETATTR that has a size and no handle.
-Task<Status> truncate_by_path(MountContext& context, fuse_req_t request, NodeId node,
+Task<Status> truncate_by_path(MountContext& context, Request& request, NodeId node,
                               AttributeChanges changes) {
   CO_TRY(co_await check_execution_conflict(context, node, O_WRONLY));
   const uint64_t handle = context.file_system.get_file_locks().create_handle();
   record_access(context.nodes.get_node(node), O_WRONLY, handle);
-  const Status status = co_await set_attributes(context, request, node, changes);
+  const Status status = co_await change_attributes(context, request, node, changes);
   if (const KernelNode* remaining = context.nodes.find_node(node)) {
     remaining->access_masks.erase(handle);
   }
   co_return status;
 }
 
-Task<Status> read_link(MountContext& context, fuse_req_t request, NodeId node) {
-  const Bytes target =
-      CO_TRY(co_await context.file_system.read(context.get_inode(node), 0, PATH_MAX - 1));
-  fuse_reply_buf(request, reinterpret_cast<const char*>(target.data()), target.size());
-  co_return {};
-}
-
-Task<Status> get_statistics(MountContext& context, fuse_req_t request) {
-  const VolumeStatistics statistics = CO_TRY(co_await context.file_system.get_statistics());
-  const struct statvfs converted = convert_to_statvfs(statistics);
-  fuse_reply_statfs(request, &converted);
-  co_return {};
+Task<Status> serve_permission_helper(MountContext& context, Request& request) {
+  const fuse_attr attributes =
+      CO_TRY(co_await context.kernel_sizes.get_permissions().serve_helper_request(
+          request.get_thread_id(), request.get_node_id()));
+  co_return request.reply_with_struct(fuse_attr_out{.attr = attributes});
 }
 
 }  // namespace
 
-void GetattrHandler::start_getattr(fuse_req_t request, NodeId node, bool has_handle) {
+HandlerResult GetattrHandler::serve_getattr(Request& request) {
+  const NodeId node = request.get_node_id();
   // Discarded replies would also defeat a running update of the root's permissions.
-  if (is_opening_root(get_thread_id(request), node) &&
+  if (is_opening_root(request.get_thread_id(), node) &&
       context_.nodes.get_node(node).permissions.is_current()) {
-    context_.kernel_sizes.get_channel().discard_root_attributes(request);
-    return;
+    context_.kernel_sizes.get_channel().invalidate_attributes(node);
+    // The kernel discards the attributes, but checks the type even so.
+    return request.reply_with_struct(fuse_attr_out{.attr = {.mode = S_IFDIR}});
   }
-  if (KernelPermissions& permissions = context_.kernel_sizes.get_permissions();
-      permissions.is_helper_request(get_thread_id(request), node)) {
-    start_attribute_request(context_, request, node,
-                            permissions.serve_helper_request(request, node));
-    return;
+  context_.record_attribute_request(request);
+  if (context_.kernel_sizes.get_permissions().is_helper_request(request.get_thread_id(), node)) {
+    return serve_permission_helper(context_, request);
   }
-  Task<Status> handler = get_attributes(request, node, has_handle);
+  const uint32_t flags = request.get_argument<fuse_getattr_in>().getattr_flags;
+  Task<Status> handler = get_attributes(request, node, (flags & FUSE_GETATTR_FH) != 0);
   // Every path walk begins with such a request.
   if (context_.get_inode(node).is_directory) {
-    handler = run_after_stall(request, std::move(handler));
+    return run_after_stall(context_.file_system, request, std::move(handler));
   }
-  start_attribute_request(context_, request, node, std::move(handler));
+  return handler;
 }
 
-Task<Status> GetattrHandler::get_attributes(fuse_req_t request, NodeId node, bool has_handle) {
+Task<Status> GetattrHandler::get_attributes(Request& request, NodeId node, bool has_handle) {
   if (context_.get_inode(node).is_directory) {
-    context_.walk_barrier.leave_directory(get_thread_id(request));
-    CO_TRY(co_await moved_directories_.check_directory_node(get_thread_id(request), node));
+    context_.walk_barrier.leave_directory(request.get_thread_id());
+    CO_TRY(co_await moved_directories_.check_directory_node(request.get_thread_id(), node));
     const Attributes attributes = CO_TRY(co_await directory_attributes_.get_attributes(
-        get_thread_id(request), context_.get_inode(node), context_.get_device_number()));
-    CO_TRY(co_await context_.kernel_sizes.get_permissions().prepare_reply(get_thread_id(request),
+        request.get_thread_id(), context_.get_inode(node), context_.get_device_number()));
+    CO_TRY(co_await context_.kernel_sizes.get_permissions().prepare_reply(request.get_thread_id(),
                                                                           node, attributes));
     if (!context_.move_follower.has_current_parent(context_.nodes.get_node(node), attributes)) {
-      CO_TRY(co_await moved_directories_.wait_for_current_parent(get_thread_id(request), node));
+      CO_TRY(co_await moved_directories_.wait_for_current_parent(request.get_thread_id(), node));
     }
-    co_await context_.walk_barrier.enter_directory(get_thread_id(request), node);
+    co_await context_.walk_barrier.enter_directory(request.get_thread_id(), node);
     co_return reply_with_attributes(request, attributes);
   }
   Result<Attributes> result =
-      co_await context_.kernel_sizes.get_attributes(get_thread_id(request), node, has_handle);
+      co_await context_.kernel_sizes.get_attributes(request.get_thread_id(), node, has_handle);
   // ESTALE would make `open` create its file a second time.
   if (const NodeRecord* const record = result ? nullptr : context_.connection.find_node(node);
-      record != nullptr && result.error().code == ESTALE && get_thread_id(request) != 0 &&
-      std::cmp_equal(record->opening_thread_id, get_thread_id(request))) {
-    const fuse_ctx& caller = *fuse_req_ctx(request);
+      record != nullptr && result.error().code == ESTALE && request.get_thread_id() != 0 &&
+      std::cmp_equal(record->opening_thread_id, request.get_thread_id())) {
+    const fuse_in_header& caller = request.get_header();
     result =
         Attributes{.id = record->inode, .mode = record->mode, .uid = caller.uid, .gid = caller.gid};
   }
@@ -109,7 +100,7 @@ Task<Status> GetattrHandler::get_attributes(fuse_req_t request, NodeId node, boo
   // stat needs the true link count, which the kernel must not cache (get_kernel_link_count). lseek
   // and the helper threads need the kernel to take the size.
   if (context_.nodes.is_shared(node) && attributes.link_count != 0) {
-    if (has_handle || is_own_thread(get_thread_id(request))) {
+    if (has_handle || is_own_thread(request.get_thread_id())) {
       attributes.link_count = context_.nodes.get_kernel_link_count(node, attributes.link_count);
     } else {
       context_.kernel_sizes.get_channel().invalidate_attributes(node);
@@ -118,24 +109,26 @@ Task<Status> GetattrHandler::get_attributes(fuse_req_t request, NodeId node, boo
   co_return reply_with_attributes(request, attributes);
 }
 
-void add_attribute_operations(fuse_lowlevel_ops& operations) {
-  operations.setattr = [](fuse_req_t request, fuse_ino_t node, struct stat* values, int field_mask,
-                          fuse_file_info* file) {
-    AttributeChanges changes = convert_to_attribute_changes(*values, field_mask, file != nullptr);
-    changes.file = make_open_file(request, node, file != nullptr ? *file : fuse_file_info{});
-    if (changes.size && file == nullptr) {
-      start_handler(truncate_by_path, request, node, changes);
-    } else {
-      start_handler(set_attributes, request, node, changes);
-    }
-  };
-  operations.readlink = [](fuse_req_t request, fuse_ino_t node) {
-    MountContext& context = get_context(request);
-    start_link_read(context, request, read_link(context, request, node));
-  };
-  operations.statfs = [](fuse_req_t request, fuse_ino_t) {
-    start_handler(get_statistics, request);
-  };
+Task<Status> set_attributes(MountContext& context, Request& request) {
+  const auto& arguments = request.get_argument<fuse_setattr_in>();
+  const bool has_handle = (arguments.valid & FATTR_FH) != 0;
+  AttributeChanges changes = convert_to_attribute_changes(arguments);
+  changes.file = make_open_file(context, request, has_handle ? arguments.fh : 0);
+  return changes.size && !has_handle
+             ? truncate_by_path(context, request, request.get_node_id(), changes)
+             : change_attributes(context, request, request.get_node_id(), changes);
+}
+
+Task<Status> read_link(MountContext& context, Request& request) {
+  context.rename_guard.record_symbolic_link(request.get_thread_id());
+  const Bytes target =
+      CO_TRY(co_await context.file_system.read(context.get_inode(request), 0, PATH_MAX - 1));
+  co_return request.reply(target);
+}
+
+Task<Status> get_statistics(MountContext& context, Request& request) {
+  const VolumeStatistics statistics = CO_TRY(co_await context.file_system.get_statistics());
+  co_return request.reply_with_struct(convert_to_fuse_statistics(statistics));
 }
 
 }  // namespace tandemfs

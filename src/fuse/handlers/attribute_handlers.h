@@ -14,17 +14,18 @@ class GetattrHandler {
         moved_directories_(moved_directories),
         directory_attributes_(context.file_system) {}
 
-  void start_getattr(fuse_req_t request, NodeId node, bool has_handle);
+  HandlerResult serve_getattr(Request& request);
 
  private:
-  Task<Status> get_attributes(fuse_req_t request, NodeId node, bool has_handle);
+  Task<Status> get_attributes(Request& request, NodeId node, bool has_handle);
 
   MountContext& context_;
   MovedDirectories& moved_directories_;
   DirectoryAttributes directory_attributes_;
 };
 
-// Adds the callbacks other than GETATTR.
-void add_attribute_operations(fuse_lowlevel_ops& operations);
+Task<Status> set_attributes(MountContext& context, Request& request);
+Task<Status> read_link(MountContext& context, Request& request);
+Task<Status> get_statistics(MountContext& context, Request& request);
 
 }  // namespace tandemfs

@@ -29,16 +29,30 @@ MountContext::MountContext(FileSystem& mounted_file_system, Notifier& notifier,
   }
 }
 
-void MountContext::attach_to_mount(fuse_session* session, const MountRoot& root) {
+void MountContext::attach_to_mount(int device, const MountRoot& root) {
   mount_root = root;
-  kernel_pages.attach_to_session(session);
-  kernel_sizes.get_channel().attach_to_mount(session, root);
+  requests.attach_to_device(device);
+  kernel_pages.attach_to_device(device);
+  kernel_sizes.get_channel().attach_to_mount(device, root);
 }
 
 void MountContext::use_kernel_features(const fuse_init_in& init) {
   are_read_buffers_pinned = init.minor >= kPinningMinorVersion;
   if (init.minor >= kPruneMinorVersion) {
     invalidator.enable_pruning();
+  }
+}
+
+void MountContext::record_end_of_walk(const Request& request) {
+  rename_guard.record_other_request(request.get_thread_id());
+  walk_barrier.leave_directory(request.get_thread_id());
+}
+
+void MountContext::record_attribute_request(const Request& request) {
+  if (get_inode(request).is_directory) {
+    rename_guard.record_permission_check(request.get_thread_id());
+  } else {
+    record_end_of_walk(request);
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include "fuse/coherence/kernel_pages.h"
 #include "fuse/coherence/kernel_sizes.h"
+#include "fuse/handlers/request.h"
 #include "fuse/handlers/write_limiter.h"
 #include "fuse/names/move_follower.h"
 #include "fuse/names/rename_guard.h"
@@ -17,11 +18,17 @@ struct MountContext : boost::noncopyable {
   MountContext(FileSystem& mounted_file_system, Notifier& notifier,
                ConnectionState& connection_state, size_t max_node_count);
 
-  // `session` must outlive this object.
-  void attach_to_mount(fuse_session* session, const MountRoot& root);
+  // `device` must stay open for the lifetime of this object.
+  void attach_to_mount(int device, const MountRoot& root);
   void use_kernel_features(const fuse_init_in& init);
 
+  // One of these two precedes each handler but those of LOOKUP, READLINK and the releases. The
+  // second is for a request that can be part of a permission check, in the middle of a path walk.
+  void record_end_of_walk(const Request& request);
+  void record_attribute_request(const Request& request);
+
   InodeId get_inode(NodeId node) const { return nodes.get_node(node).inode; }
+  InodeId get_inode(const Request& request) const { return get_inode(request.get_node_id()); }
   dev_t get_device_number() const { return mount_root.get_device_number(); }
 
   FileSystem& file_system;
@@ -37,7 +44,8 @@ struct MountContext : boost::noncopyable {
   WalkBarrier walk_barrier;
   WriteLimiter write_limiter;
   bool are_read_buffers_pinned = false;
-  TaskScope requests;
+  RequestTable requests{connection};
+  TaskScope handlers;
 };
 
 }  // namespace tandemfs

@@ -7,7 +7,6 @@
 #include "fuse/handlers/credentials.h"
 #include "fuse/handlers/entry_replies.h"
 #include "fuse/handlers/file_handlers.h"
-#include "fuse/handlers/request.h"
 
 namespace tandemfs {
 namespace {
@@ -27,8 +26,9 @@ bool can_reopen_new_file(const Credentials& caller, uint32_t mode, int open_flag
          find_root_capability(caller, CAP_DAC_OVERRIDE).value_or(false);
 }
 
-Task<Status> create_inode(MountContext& context, fuse_req_t request, NodeId parent,
-                          std::string name, NewInode inode) {
+Task<Status> create_inode(MountContext& context, Request& request, std::string_view name,
+                          NewInode inode) {
+  const NodeId parent = request.get_node_id();
   const Credentials caller = get_credentials(request);
   const Attributes attributes = CO_TRY(co_await context.file_system.create(
       caller, context.get_inode(parent), name, std::move(inode)));
@@ -72,8 +72,13 @@ Task<Result<Attributes>> open_or_create(MountContext& context, const Credentials
   co_return make_error(ESTALE);
 }
 
-Task<Status> create_and_open(MountContext& context, fuse_req_t request, NodeId parent,
-                             std::string name, uint32_t mode, int open_flags) {
+}  // namespace
+
+Task<Status> create_and_open(MountContext& context, Request& request) {
+  const NodeId parent = request.get_node_id();
+  const std::string_view name = request.get_name<fuse_create_in>();
+  const uint32_t mode = request.get_argument<fuse_create_in>().mode;
+  const auto open_flags = static_cast<int>(request.get_argument<fuse_create_in>().flags);
   const InodeId directory = context.get_inode(parent);
   const Credentials caller = get_credentials(request, {directory});
   const bool is_exclusive = (open_flags & O_EXCL) != 0;
@@ -81,15 +86,17 @@ Task<Status> create_and_open(MountContext& context, fuse_req_t request, NodeId p
       is_exclusive ? context.file_system.create(caller, directory, name, {.mode = mode})
                    : open_or_create(context, caller, {parent, name}, mode, open_flags);
   const Attributes attributes = CO_TRY(co_await operation);
-  const fuse_entry_param parameters = add_entry(context, {parent, name}, attributes);
-  if (!reply_with_created_file(context, request, parameters, open_flags)) {
-    forget_lookups(context, parameters.ino, 1);
+  const fuse_entry_out reply = add_entry(context, {parent, name}, attributes);
+  if (!reply_with_created_file(context, request, reply, open_flags)) {
+    forget_lookups(context, reply.nodeid, 1);
   }
   co_return {};
 }
 
-Task<Status> link_inode(MountContext& context, fuse_req_t request, NodeId node, NodeId parent,
-                        std::string name) {
+Task<Status> link_inode(MountContext& context, Request& request) {
+  const NodeId node = request.get_argument<fuse_link_in>().oldnodeid;
+  const NodeId parent = request.get_node_id();
+  const std::string_view name = request.get_name<fuse_link_in>();
   const Credentials caller = get_credentials(request);
   const Attributes attributes = CO_TRY(co_await context.file_system.link(
       caller, context.get_inode(node), context.get_inode(parent), name));
@@ -97,29 +104,21 @@ Task<Status> link_inode(MountContext& context, fuse_req_t request, NodeId node, 
   co_return {};
 }
 
-}  // namespace
+Task<Status> make_special_file(MountContext& context, Request& request) {
+  const auto& arguments = request.get_argument<fuse_mknod_in>();
+  return create_inode(context, request, request.get_name<fuse_mknod_in>(),
+                      {.mode = arguments.mode, .device_number = arguments.rdev});
+}
 
-void add_create_operations(fuse_lowlevel_ops& operations) {
-  operations.create = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
-                         fuse_file_info* file) {
-    start_handler(create_and_open, request, parent, name, mode, file->flags);
-  };
-  operations.mknod = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
-                        dev_t device_number) {
-    start_handler(create_inode, request, parent, name,
-                  NewInode{.mode = mode, .device_number = device_number});
-  };
-  operations.mkdir = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode) {
-    start_handler(create_inode, request, parent, name, NewInode{.mode = S_IFDIR | mode});
-  };
-  operations.symlink = [](fuse_req_t request, const char* target, fuse_ino_t parent,
-                          const char* name) {
-    start_handler(create_inode, request, parent, name,
-                  NewInode{.mode = S_IFLNK | ACCESSPERMS, .symlink_target = target});
-  };
-  operations.link = [](fuse_req_t request, fuse_ino_t node, fuse_ino_t parent, const char* name) {
-    start_handler(link_inode, request, node, parent, name);
-  };
+Task<Status> make_directory(MountContext& context, Request& request) {
+  return create_inode(context, request, request.get_name<fuse_mkdir_in>(),
+                      {.mode = S_IFDIR | request.get_argument<fuse_mkdir_in>().mode});
+}
+
+Task<Status> make_symbolic_link(MountContext& context, Request& request) {
+  return create_inode(
+      context, request, request.get_name(),
+      {.mode = S_IFLNK | ACCESSPERMS, .symlink_target = std::string(request.get_second_name())});
 }
 
 }  // namespace tandemfs

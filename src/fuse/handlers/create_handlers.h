@@ -2,10 +2,14 @@
 
 // CREATE, MKNOD, MKDIR, SYMLINK and LINK, which add a name.
 
-#include <fuse_lowlevel.h>
+#include "fuse/handlers/context.h"
 
 namespace tandemfs {
 
-void add_create_operations(fuse_lowlevel_ops& operations);
+Task<Status> create_and_open(MountContext& context, Request& request);
+Task<Status> make_special_file(MountContext& context, Request& request);
+Task<Status> make_directory(MountContext& context, Request& request);
+Task<Status> make_symbolic_link(MountContext& context, Request& request);
+Task<Status> link_inode(MountContext& context, Request& request);
 
 }  // namespace tandemfs

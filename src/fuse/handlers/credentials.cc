@@ -8,7 +8,6 @@
 #include <sstream>
 
 #include "base/counter.h"
-#include "fuse/handlers/request.h"
 #include "fuse/process/thread_files.h"
 
 namespace tandemfs {
@@ -53,6 +52,19 @@ bool is_id_mapped(pid_t thread_id, std::string_view map_name, uint32_t id) {
   return false;
 }
 
+uint32_t get_umask(const Request& request) {
+  switch (request.get_opcode()) {
+    case FUSE_CREATE:
+      return request.get_argument<fuse_create_in>().umask;
+    case FUSE_MKDIR:
+      return request.get_argument<fuse_mkdir_in>().umask;
+    case FUSE_MKNOD:
+      return request.get_argument<fuse_mknod_in>().umask;
+    default:
+      return 0;
+  }
+}
+
 int read_protected_regular() {
   int level = 2;  // The strictest, if the file cannot be opened.
   std::ifstream("/proc/sys/fs/protected_regular") >> level;
@@ -61,17 +73,16 @@ int read_protected_regular() {
 
 }  // namespace
 
-Credentials get_credentials(fuse_req_t request) {
-  const fuse_ctx& context = *fuse_req_ctx(request);
-  const pid_t thread_id = context.pid;
-  const uid_t uid = context.uid;
+Credentials get_credentials(const Request& request) {
+  const pid_t thread_id = request.get_thread_id();
+  const uid_t uid = request.get_header().uid;
   Credentials caller{.uid = uid,
-                     .gid = context.gid,
-                     .umask = context.umask,
+                     .gid = request.get_header().gid,
+                     .umask = get_umask(request),
                      .thread_id = static_cast<uint32_t>(thread_id),
                      .read_protected_regular = read_protected_regular};
-  caller.on_change_journaled = [request](const JournaledChange& change) {
-    get_context(request).connection.record_change(request, change);
+  caller.on_change_journaled = [&request](const JournaledChange& change) {
+    request.record_change(change);
   };
   caller.has_supplementary_group = [=](uint32_t gid) -> std::optional<bool> {
     if (const auto privileges = read_privileges(thread_id, uid)) {
@@ -96,7 +107,7 @@ Credentials get_credentials(fuse_req_t request) {
   return caller;
 }
 
-Credentials get_credentials(fuse_req_t request, std::array<InodeId, 4> checked_inodes) {
+Credentials get_credentials(const Request& request, std::array<InodeId, 4> checked_inodes) {
   Credentials caller = get_credentials(request);
   caller.is_kernel_check_final = [=, is_final =
                                          std::move(caller.is_kernel_check_final)](InodeId inode) {

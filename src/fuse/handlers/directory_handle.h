@@ -1,8 +1,7 @@
 #pragma once
 
-#include <fuse_lowlevel.h>
-
 #include "fs/node/file_system.h"
+#include "fuse/handlers/request.h"
 
 namespace tandemfs {
 
@@ -13,7 +12,7 @@ class DirectoryHandle {
       : listing_(std::move(listing)) {}
 
   // Replies with at most `max_bytes` of the entries that follow `cookie`.
-  Task<Status> reply_with_entries(fuse_req_t request, uint64_t cookie, size_t max_bytes);
+  Task<Status> reply_with_entries(Request& request, uint64_t cookie, size_t max_bytes);
 
  private:
   std::unique_ptr<DirectoryListing> listing_;

@@ -3,15 +3,16 @@
 #include <unistd.h>
 
 #include "fuse/handlers/credentials.h"
-#include "fuse/handlers/request.h"
 #include "fuse/nodes/node_opener.h"
 
 namespace tandemfs {
 
-Task<Status> DirectoryHandlers::open_directory(fuse_req_t request, NodeId node, int flags) {
+Task<Status> DirectoryHandlers::open_directory(Request& request) {
+  const NodeId node = request.get_node_id();
+  const uint32_t flags = request.get_argument<fuse_open_in>().flags;
   const Credentials caller = get_credentials(request);
   const InodeId inode = context_.get_inode(node);
-  if (!is_opening_root(get_thread_id(request), node)) {
+  if (!is_opening_root(request.get_thread_id(), node)) {
     CO_TRY(co_await context_.file_system.check_access(caller, inode, R_OK));
   }
   // opendir(3) sets O_NONBLOCK, and an open for fsync or openat normally does not.
@@ -19,9 +20,8 @@ Task<Status> DirectoryHandlers::open_directory(fuse_req_t request, NodeId node, 
       (flags & O_NONBLOCK) != 0 && start_time > get_time()) {
     co_await sleep_until(start_time);
   }
-  fuse_file_info file{};
-  file.fh = next_directory_handle_++;
-  if (fuse_reply_open(request, &file) == 0) {
+  const fuse_open_out file{.fh = next_directory_handle_++};
+  if (request.try_reply(get_struct_bytes(file))) {
     ++context_.nodes.get_node(node).open_count;
     directory_handles_.emplace(
         file.fh, std::make_unique<DirectoryHandle>(context_.connection.get_listings().wrap_listing(
@@ -31,14 +31,16 @@ Task<Status> DirectoryHandlers::open_directory(fuse_req_t request, NodeId node, 
 }
 
 // The kernel serializes the READDIR and RELEASEDIR requests of one handle.
-Task<Status> DirectoryHandlers::read_directory(fuse_req_t request, uint64_t handle, uint64_t cookie,
-                                               size_t max_bytes) {
-  return directory_handles_.at(handle)->reply_with_entries(request, cookie, max_bytes);
+Task<Status> DirectoryHandlers::read_directory(Request& request) {
+  const auto& arguments = request.get_argument<fuse_read_in>();
+  return directory_handles_.at(arguments.fh)
+      ->reply_with_entries(request, arguments.offset, arguments.size);
 }
 
-void DirectoryHandlers::release_directory(NodeId node, uint64_t handle) {
-  directory_handles_.erase(handle);
-  --context_.nodes.get_node(node).open_count;
+Status DirectoryHandlers::release_directory(Request& request) {
+  directory_handles_.erase(request.get_argument<fuse_release_in>().fh);
+  --context_.nodes.get_node(request.get_node_id()).open_count;
+  return request.reply();
 }
 
 void DirectoryHandlers::restore_handle(const HandleRecord& handle) {

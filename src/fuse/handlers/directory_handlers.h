@@ -13,10 +13,9 @@ class DirectoryHandlers {
  public:
   explicit DirectoryHandlers(MountContext& context) : context_(context) {}
 
-  Task<Status> open_directory(fuse_req_t request, NodeId node, int flags);
-  Task<Status> read_directory(fuse_req_t request, uint64_t handle, uint64_t cookie,
-                              size_t max_bytes);
-  void release_directory(NodeId node, uint64_t handle);
+  Task<Status> open_directory(Request& request);
+  Task<Status> read_directory(Request& request);
+  Status release_directory(Request& request);
   // For a directory that the node's previous process has opened.
   void restore_handle(const HandleRecord& handle);
 

@@ -6,25 +6,21 @@
 
 namespace tandemfs {
 
-inline constexpr double kNoCaching = 0;
-
 // The kernel keeps pipes, sockets, watches and leases in its inode, and sends no request for their
 // use. A regular file gets its shared node from the next lookup, and not from LINK, so that a
 // delivery by link and unlink never has one.
 NodeTable::Reuse select_node_reuse(const Attributes& file, bool is_lookup);
 
-// Transfers the filesystem reference that came with `attributes` to a node.
-fuse_entry_param add_entry(MountContext& context, EntryName entry, const Attributes& attributes);
-fuse_entry_param add_entry(MountContext& context, EntryName entry, const Attributes& attributes,
-                           NodeTable::Reuse reuse);
-void reply_with_entry(MountContext& context, fuse_req_t request,
-                      const fuse_entry_param& parameters);
+// Transfers the filesystem reference that came with `attributes` to a node. Both timeouts of the
+// result are 0.
+fuse_entry_out add_entry(MountContext& context, EntryName entry, const Attributes& attributes);
+fuse_entry_out add_entry(MountContext& context, EntryName entry, const Attributes& attributes,
+                         NodeTable::Reuse reuse);
+void reply_with_entry(MountContext& context, Request& request, const fuse_entry_out& reply);
 // Adds a reference of its own.
-void reply_with_known_node(MountContext& context, fuse_req_t request, NodeId node,
+void reply_with_known_node(MountContext& context, Request& request, NodeId node,
                            const Attributes& attributes);
 
 void forget_lookups(MountContext& context, NodeId node, uint64_t count);
-
-void add_forget_operations(fuse_lowlevel_ops& operations);
 
 }  // namespace tandemfs

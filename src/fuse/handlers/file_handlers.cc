@@ -9,7 +9,6 @@
 #include "fuse/handlers/credentials.h"
 #include "fuse/handlers/execution_conflict.h"
 #include "fuse/handlers/lock_handlers.h"
-#include "fuse/handlers/request.h"
 #include "fuse/process/read_buffer.h"
 #include "fuse/process/thread_files.h"
 #include "fuse/protocol/conversions.h"
@@ -21,11 +20,9 @@ LostFileLocks& get_lost_locks(MountContext& context) {
   return context.file_system.get_file_locks().get_lost_locks();
 }
 
-fuse_file_info make_direct_io_file(MountContext& context) {
-  fuse_file_info file{};
-  file.fh = context.file_system.get_file_locks().create_handle();
-  file.direct_io = 1;
-  return file;
+fuse_open_out make_direct_io_file(MountContext& context) {
+  return {.fh = context.file_system.get_file_locks().create_handle(),
+          .open_flags = FOPEN_DIRECT_IO};
 }
 
 KernelSize& record_open(MountContext& context, NodeId node, int open_flags, uint64_t handle) {
@@ -41,27 +38,8 @@ void record_release(MountContext& context, NodeId node, uint64_t handle) {
   context.invalidator.record_release(context.nodes.get_node(node));
 }
 
-Task<Status> open_file(MountContext& context, fuse_req_t request, NodeId node, int open_flags) {
-  FileSystem& file_system = context.file_system;
-  const Credentials caller = get_credentials(request);
-  const InodeId inode = context.get_inode(node);
-  CO_TRY(co_await file_system.check_access(caller, inode, get_access_mask(open_flags)));
-  CO_TRY(co_await check_execution_conflict(context, node, open_flags));
-  const fuse_file_info file = make_direct_io_file(context);
-  KernelSize& kernel_size = record_open(context, node, open_flags, file.fh);
-  bool is_open = false;
-  BOOST_SCOPE_EXIT_ALL(&) {
-    if (!is_open) {
-      record_release(context, node, file.fh);
-    }
-  };
-  co_await kernel_size.verify_size();
-  is_open = fuse_reply_open(request, &file) == 0;
-  co_return {};
-}
-
-Task<Status> read_file(MountContext& context, fuse_req_t request, NodeId node, uint64_t offset,
-                       size_t length, Writer reader) {
+Task<Status> read_directly(MountContext& context, Request& request, NodeId node, uint64_t offset,
+                           size_t length, Writer reader) {
   const Bytes data =
       CO_TRY(co_await context.file_system.read(context.get_inode(node), offset, length));
   const bool has_lost_lock = get_lost_locks(context).contains_handle(reader.file.handle);
@@ -73,12 +51,11 @@ Task<Status> read_file(MountContext& context, fuse_req_t request, NodeId node, u
     CO_TRY(co_await get_lost_locks(context).check_call(reader));
   }
   if (!context.are_read_buffers_pinned) {
-    CO_TRY(co_await fill_read_buffer({get_thread_id(request), context.get_device_number(),
+    CO_TRY(co_await fill_read_buffer({request.get_thread_id(), context.get_device_number(),
                                       context.get_inode(node).number, offset},
                                      data));
   }
-  fuse_reply_buf(request, reinterpret_cast<const char*>(data.data()), data.size());
-  co_return {};
+  co_return request.reply(data);
 }
 
 // Returns false if the thread may be sending cached pages, of which it takes all bytes below the
@@ -93,7 +70,7 @@ Task<bool> may_be_in_page_fault(pid_t thread_id) {
                  : text.empty() || text.starts_with("-1 ");
 }
 
-Task<Status> read_pages(MountContext& context, fuse_req_t request, NodeId node, uint64_t offset,
+Task<Status> read_pages(MountContext& context, Request& request, NodeId node, uint64_t offset,
                         size_t length, uint64_t handle) {
   KernelPages& pages = context.kernel_pages;
   const KernelPages::FillId fill_id = pages.begin_fill(handle);
@@ -104,113 +81,118 @@ Task<Status> read_pages(MountContext& context, fuse_req_t request, NodeId node, 
     // The kernel would serve zeros as data. It repeats a failed readahead one page at a time. Only
     // a mapping is entitled to the zeros in the last page.
     const bool is_last_page = !data.empty() && std::cmp_equal(length, getpagesize());
-    if (!is_last_page || !co_await may_be_in_page_fault(get_thread_id(request))) {
+    if (!is_last_page || !co_await may_be_in_page_fault(request.get_thread_id())) {
       co_return make_error(EINTR);
     }
   }
-  fuse_reply_buf(request, reinterpret_cast<const char*>(data.data()), data.size());
-  co_return {};
+  co_return request.reply(data);
 }
 
-Task<Result<WriteResult>> run_limited_write(MountContext& context, KernelSize& kernel_size,
-                                            DirectWrite write, Bytes data) {
+Task<Result<WriteResult>> run_limited_write(MountContext& context, Request& request,
+                                            KernelSize& kernel_size, DirectWrite& write) {
   WriteLimiter& limiter = context.write_limiter;
-  CO_TRY(co_await limiter.begin_write(data, kernel_size.is_write_call_awaited));
-  BOOST_SCOPE_EXIT_ALL(&) { limiter.end_write(data.size()); };
-  write.data = data;
+  const size_t byte_count = request.get_payload<fuse_write_in>().size();
+  CO_TRY(co_await limiter.begin_write(byte_count, request.private_copy,
+                                      kernel_size.is_write_call_awaited));
+  BOOST_SCOPE_EXIT_ALL(&) { limiter.end_write(byte_count); };
+  write.data = request.get_payload<fuse_write_in>();
   co_return co_await run_direct_write(context.file_system, kernel_size, write);
 }
 
-Task<Status> write_file(MountContext& context, fuse_req_t request, NodeId node, uint64_t offset,
-                        Bytes data, int open_flags, OpenFile file) {
-  KernelSize& kernel_size = context.kernel_sizes.get_size(node);
-  const DirectWrite write{.caller = get_credentials(request),
-                          .thread_id = get_thread_id(request),
-                          .inode = context.get_inode(node),
-                          .file = file,
-                          .has_append_flag = (open_flags & O_APPEND) != 0,
-                          .offset = offset};
-  kernel_size.begin_change();
-  Result<WriteResult> result =
-      co_await run_limited_write(context, kernel_size, write, std::move(data));
-  kernel_size.end_write(file.handle, offset, result);
-  const WriteResult written = CO_TRY(std::move(result));
-  fuse_reply_write(request, written.byte_count);
-  co_return {};
-}
-
-Task<Status> sync_inode(MountContext& context, fuse_req_t request, InodeId inode) {
-  CO_TRY(co_await context.file_system.sync(inode));
-  co_return reply_with_success(request);
-}
-
-Task<Status> release_locks(MountContext& context, fuse_req_t request, InodeId inode,
+Task<Status> release_locks(MountContext& context, Request& request, InodeId inode,
                            uint64_t handle) {
   CO_TRY(co_await context.file_system.get_file_locks().release_handle(inode, handle));
-  co_return reply_with_success(request);
+  co_return request.reply();
 }
 
 }  // namespace
 
-OpenFile make_open_file(fuse_req_t request, NodeId node, const fuse_file_info& file) {
-  return {.handle = file.fh,
-          .lock_owner = file.lock_owner,
-          .kernel_inode_id = get_context(request).nodes.get_node(node).get_kernel_inode_id()};
+Task<Status> open_file(MountContext& context, Request& request) {
+  const NodeId node = request.get_node_id();
+  const auto open_flags = static_cast<int>(request.get_argument<fuse_open_in>().flags);
+  FileSystem& file_system = context.file_system;
+  const Credentials caller = get_credentials(request);
+  const InodeId inode = context.get_inode(node);
+  CO_TRY(co_await file_system.check_access(caller, inode, get_access_mask(open_flags)));
+  CO_TRY(co_await check_execution_conflict(context, node, open_flags));
+  const fuse_open_out file = make_direct_io_file(context);
+  KernelSize& kernel_size = record_open(context, node, open_flags, file.fh);
+  bool is_open = false;
+  BOOST_SCOPE_EXIT_ALL(&) {
+    if (!is_open) {
+      record_release(context, node, file.fh);
+    }
+  };
+  co_await kernel_size.verify_size();
+  is_open = request.try_reply(get_struct_bytes(file));
+  co_return {};
 }
 
-void add_file_operations(fuse_lowlevel_ops& operations) {
-  operations.open = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
-    start_handler(open_file, request, node, file->flags);
-  };
-  operations.release = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
-    MountContext& context = get_context(request);
-    record_release(context, node, file->fh);
-    const InodeId inode = context.get_inode(node);
-    get_lost_locks(context).erase_page_reader(inode, file->fh);
-    if (context.file_system.get_file_locks().has_lock_state(inode)) {
-      start_handler(release_locks, request, inode, file->fh);
-    } else {
-      fuse_reply_err(request, 0);
-    }
-  };
-  operations.read = [](fuse_req_t request, fuse_ino_t node, size_t length, off_t offset,
-                       fuse_file_info* file) {
-    // Only direct reads carry a lock owner.
-    if (MountContext& context = get_context(request); file->lock_owner == 0) {
-      get_lost_locks(context).record_page_read(context.get_inode(node), get_writer(request, *file));
-      start_handler(read_pages, request, node, offset, length, file->fh);
-    } else {
-      start_handler(read_file, request, node, offset, length, get_writer(request, *file));
-    }
-  };
-  operations.write = [](fuse_req_t request, fuse_ino_t node, const char* data, size_t length,
-                        off_t offset, fuse_file_info* file) {
-    const ByteSpan bytes = as_byte_span({data, length});
-    start_handler(write_file, request, node, offset, Bytes(bytes.begin(), bytes.end()), file->flags,
-                  make_open_file(request, node, *file));
-  };
-  operations.fsync = [](fuse_req_t request, fuse_ino_t node, int, fuse_file_info*) {
-    start_handler(sync_inode, request, get_context(request).get_inode(node));
-  };
-  operations.retrieve_reply = [](fuse_req_t request, void*, fuse_ino_t, off_t, fuse_bufvec*) {
-    get_context(request).kernel_pages.record_marker();
-    fuse_reply_none(request);
-  };
-  add_lock_operations(operations);
+Task<Status> read_file(MountContext& context, Request& request) {
+  const auto& arguments = request.get_argument<fuse_read_in>();
+  const NodeId node = request.get_node_id();
+  const Writer reader = get_writer(request, arguments.fh, arguments.lock_owner);
+  // Only direct reads carry a lock owner.
+  if (arguments.lock_owner != 0) {
+    return read_directly(context, request, node, arguments.offset, arguments.size, reader);
+  }
+  get_lost_locks(context).record_page_read(context.get_inode(node), reader);
+  return read_pages(context, request, node, arguments.offset, arguments.size, arguments.fh);
+}
+
+Task<Status> write_file(MountContext& context, Request& request) {
+  const auto arguments =
+      request.get_argument<fuse_write_in>();  // The limiter can move the message.
+  KernelSize& kernel_size = context.kernel_sizes.get_size(request.get_node_id());
+  DirectWrite write{.caller = get_credentials(request),
+                    .thread_id = request.get_thread_id(),
+                    .inode = context.get_inode(request),
+                    .file = make_open_file(context, request, arguments.fh, arguments.lock_owner),
+                    .has_append_flag = (arguments.flags & O_APPEND) != 0,
+                    .offset = arguments.offset};
+  kernel_size.begin_change();
+  Result<WriteResult> result = co_await run_limited_write(context, request, kernel_size, write);
+  kernel_size.end_write(arguments.fh, arguments.offset, result);
+  const WriteResult written = CO_TRY(std::move(result));
+  co_return request.reply_with_struct(
+      fuse_write_out{.size = static_cast<uint32_t>(written.byte_count)});
+}
+
+Task<Status> sync_inode(MountContext& context, Request& request) {
+  CO_TRY(co_await context.file_system.sync(context.get_inode(request)));
+  co_return request.reply();
+}
+
+HandlerResult release_file(MountContext& context, Request& request) {
+  const uint64_t handle = request.get_argument<fuse_release_in>().fh;
+  record_release(context, request.get_node_id(), handle);
+  const InodeId inode = context.get_inode(request);
+  get_lost_locks(context).erase_page_reader(inode, handle);
+  if (context.file_system.get_file_locks().has_lock_state(inode)) {
+    return release_locks(context, request, inode, handle);
+  }
+  return request.reply();
+}
+
+OpenFile make_open_file(const MountContext& context, const Request& request, uint64_t handle,
+                        uint64_t lock_owner) {
+  return {.handle = handle,
+          .lock_owner = lock_owner,
+          .kernel_inode_id = context.nodes.get_node(request.get_node_id()).get_kernel_inode_id()};
 }
 
 void restore_open_file(MountContext& context, const HandleRecord& file) {
   record_open(context, file.node, file.open_flags, file.handle);
 }
 
-bool reply_with_created_file(MountContext& context, fuse_req_t request,
-                             const fuse_entry_param& entry, int open_flags) {
-  const fuse_file_info file = make_direct_io_file(context);
-  if (fuse_reply_create(request, &entry, &file) != 0) {
+bool reply_with_created_file(MountContext& context, Request& request, const fuse_entry_out& entry,
+                             int open_flags) {
+  const fuse_open_out file = make_direct_io_file(context);
+  if (!request.try_reply(get_struct_bytes(CreateReply{entry, file}))) {
     return false;
   }
-  record_open(context, entry.ino, open_flags, file.fh)
-      .record_opening_size(file.fh, entry.attr.st_size);
+  record_open(context, entry.nodeid, open_flags, file.fh)
+      .record_opening_size(file.fh, entry.attr.size);
   return true;
 }
 

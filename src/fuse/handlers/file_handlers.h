@@ -1,20 +1,31 @@
 #pragma once
 
-// The requests on open files: OPEN, READ, WRITE, FSYNC, RELEASE and file locks.
+// The requests on open files: OPEN, READ, WRITE, FSYNC and RELEASE.
 
 #include "fuse/handlers/context.h"
 
 namespace tandemfs {
 
-void add_file_operations(fuse_lowlevel_ops& operations);
+Task<Status> open_file(MountContext& context, Request& request);
+Task<Status> read_file(MountContext& context, Request& request);
+Task<Status> write_file(MountContext& context, Request& request);
+Task<Status> sync_inode(MountContext& context, Request& request);
+HandlerResult release_file(MountContext& context, Request& request);
 
-OpenFile make_open_file(fuse_req_t request, NodeId node, const fuse_file_info& file);
+OpenFile make_open_file(const MountContext& context, const Request& request, uint64_t handle,
+                        uint64_t lock_owner = 0);
 
 // For a file that the node's previous process has opened.
 void restore_open_file(MountContext& context, const HandleRecord& file);
 
+// The body of the reply to CREATE.
+struct CreateReply {
+  fuse_entry_out entry;
+  fuse_open_out file;
+};
+
 // Answers CREATE. Returns false if the kernel did not accept the reply.
-bool reply_with_created_file(MountContext& context, fuse_req_t request,
-                             const fuse_entry_param& entry, int open_flags);
+bool reply_with_created_file(MountContext& context, Request& request, const fuse_entry_out& entry,
+                             int open_flags);
 
 }  // namespace tandemfs

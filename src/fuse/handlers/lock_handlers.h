@@ -2,14 +2,15 @@
 
 // GETLK, SETLK, SETLKW and FLUSH.
 
-#include <fuse_lowlevel.h>
-
 #include "fs/coherence/lost_file_locks.h"
+#include "fuse/handlers/context.h"
 
 namespace tandemfs {
 
-Writer get_writer(fuse_req_t request, const fuse_file_info& file);
+Writer get_writer(const Request& request, uint64_t handle, uint64_t lock_owner);
 
-void add_lock_operations(fuse_lowlevel_ops& operations);
+Task<Status> test_lock(MountContext& context, Request& request);
+Task<Status> set_lock(MountContext& context, Request& request);
+HandlerResult flush_file(MountContext& context, Request& request);
 
 }  // namespace tandemfs

@@ -26,27 +26,21 @@ Task<Status> prepare_shared_node(MountContext& context, pid_t thread_id, EntryNa
 
 }  // namespace
 
-void LookupHandler::start_lookup(fuse_req_t request, NodeId parent, std::string name) {
-  moved_directories_.erase_deferred_error(get_thread_id(request));
-  context_.requests.spawn(serve_lookup(PendingRequest(request), parent, std::move(name)));
-}
-
-Task<> LookupHandler::serve_lookup(PendingRequest pending, NodeId parent, std::string name) {
-  const Credentials caller = get_credentials(pending.get());
+Task<Status> LookupHandler::serve_lookup(Request& request) {
+  const pid_t thread_id = request.get_thread_id();
+  const EntryName entry{request.get_node_id(), request.get_name()};
+  moved_directories_.erase_deferred_error(thread_id);
+  const Credentials caller = get_credentials(request);
   const auto start_time = NodeTable::Clock::now();
-  const Status status = co_await look_up_entry(pending.get(), caller, {parent, name}, start_time);
-  context_.walk_barrier.leave_directory(static_cast<pid_t>(caller.thread_id));
-  fuse_req_t request = pending.release();
-  if (!status) {
-    if (status.error().code != EINTR) {
-      if (!context_.dentry_mover.is_helper(get_thread_id(request))) {
-        moved_directories_.record_lookup_result(get_thread_id(request), {parent, name}, {},
-                                                start_time);
-      }
-      context_.nodes.mark_unhashed({parent, name});
+  const Status status = co_await look_up_entry(request, caller, entry, start_time);
+  context_.walk_barrier.leave_directory(thread_id);
+  if (!status && status.error().code != EINTR) {
+    if (!context_.dentry_mover.is_helper(thread_id)) {
+      moved_directories_.record_lookup_result(thread_id, entry, {}, start_time);
     }
-    fuse_reply_err(request, status.error().code);
+    context_.nodes.mark_unhashed(entry);
   }
+  co_return status;
 }
 
 Task<Result<Attributes>> LookupHandler::look_up_inode(const Credentials& caller, EntryName entry) {
@@ -66,10 +60,10 @@ Task<Result<Attributes>> LookupHandler::look_up_inode(const Credentials& caller,
   co_return result;
 }
 
-Task<Status> LookupHandler::look_up_entry(fuse_req_t request, const Credentials& caller,
+Task<Status> LookupHandler::look_up_entry(Request& request, const Credentials& caller,
                                           EntryName entry,
                                           NodeTable::Clock::time_point start_time) {
-  const pid_t thread_id = get_thread_id(request);
+  const pid_t thread_id = request.get_thread_id();
   if (context_.dentry_mover.is_helper(thread_id)) {
     co_return co_await moved_directories_.look_up_for_mover(request, entry);
   }
@@ -98,10 +92,10 @@ Task<Status> LookupHandler::look_up_entry(fuse_req_t request, const Credentials&
   co_return status;
 }
 
-Task<Status> LookupHandler::reply_to_lookup(fuse_req_t request, EntryName entry,
+Task<Status> LookupHandler::reply_to_lookup(Request& request, EntryName entry,
                                             const Attributes& attributes,
                                             NodeTable::Clock::time_point start_time) {
-  const pid_t thread_id = get_thread_id(request);
+  const pid_t thread_id = request.get_thread_id();
   NodeTable::Reuse reuse = select_node_reuse(attributes, /*is_lookup=*/true);
   if (const KernelNode* node = context_.nodes.find_node(entry, attributes.id, reuse)) {
     CO_TRY(co_await context_.kernel_sizes.get_permissions().prepare_reply(thread_id, node->id,
@@ -137,9 +131,9 @@ Task<Status> LookupHandler::reply_to_lookup(fuse_req_t request, EntryName entry,
     }
   }
   moved_directories_.record_lookup_result(thread_id, entry, attributes.id, start_time);
-  const fuse_entry_param parameters = add_entry(context_, entry, attributes, reuse);
-  reply_with_entry(context_, request, parameters);
-  context_.rename_guard.record_reply(thread_id, parameters.ino, attributes);
+  const fuse_entry_out reply = add_entry(context_, entry, attributes, reuse);
+  reply_with_entry(context_, request, reply);
+  context_.rename_guard.record_reply(thread_id, reply.nodeid, attributes);
   co_return {};
 }
 

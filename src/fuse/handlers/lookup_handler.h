@@ -3,7 +3,6 @@
 // LOOKUP.
 
 #include "fuse/handlers/moved_directories.h"
-#include "fuse/handlers/request.h"
 
 namespace tandemfs {
 
@@ -12,17 +11,16 @@ class LookupHandler {
   LookupHandler(MountContext& context, MovedDirectories& moved_directories)
       : context_(context), moved_directories_(moved_directories) {}
 
-  void start_lookup(fuse_req_t request, NodeId parent, std::string name);
+  Task<Status> serve_lookup(Request& request);
 
  private:
-  Task<> serve_lookup(PendingRequest pending, NodeId parent, std::string name);
   // Adds a reference to the inode that it returns.
   Task<Result<Attributes>> look_up_inode(const Credentials& caller, EntryName entry);
   // These two reply if and only if they succeed, and the second then takes over the reference that
   // came with `attributes`.
-  Task<Status> look_up_entry(fuse_req_t request, const Credentials& caller, EntryName entry,
+  Task<Status> look_up_entry(Request& request, const Credentials& caller, EntryName entry,
                              NodeTable::Clock::time_point start_time);
-  Task<Status> reply_to_lookup(fuse_req_t request, EntryName entry, const Attributes& attributes,
+  Task<Status> reply_to_lookup(Request& request, EntryName entry, const Attributes& attributes,
                                NodeTable::Clock::time_point start_time);
 
   MountContext& context_;

@@ -2,7 +2,6 @@
 
 #include "base/counter.h"
 #include "fuse/handlers/entry_replies.h"
-#include "fuse/handlers/request.h"
 #include "fuse/names/deferred_lookup_error.h"
 #include "fuse/names/unreferenced_lookup.h"
 #include "fuse/process/kernel_stack.h"
@@ -86,10 +85,10 @@ Task<Status> MovedDirectories::check_directory_node(pid_t thread_id, NodeId node
   co_return {};
 }
 
-Task<Status> MovedDirectories::look_up_for_mover(fuse_req_t request, EntryName entry) {
+Task<Status> MovedDirectories::look_up_for_mover(Request& request, EntryName entry) {
   std::optional<KernelStack> stack;
   if (context_.dentry_mover.is_last_lookup()) {
-    stack = co_await KernelStack::read_stack(get_thread_id(request));
+    stack = co_await KernelStack::read_stack(request.get_thread_id());
   }
   const NodeId node = CO_TRY(context_.dentry_mover.select_node(entry));
   if (node != 0) {
@@ -141,7 +140,7 @@ Task<Status> MovedDirectories::look_up_for_mover(fuse_req_t request, EntryName e
   co_return make_error(EINTR);
 }
 
-Task<bool> MovedDirectories::defer_lookup_error(fuse_req_t request, EntryName entry) {
+Task<bool> MovedDirectories::defer_lookup_error(Request& request, EntryName entry) {
   const std::vector<NodeId> ids =
       context_.nodes.find_revalidated_directories(entry, /*start_time=*/{});
   const NodeId id =
@@ -152,8 +151,7 @@ Task<bool> MovedDirectories::defer_lookup_error(fuse_req_t request, EntryName en
   co_return co_await reply_and_defer_error(request, entry, {id, ENOENT});
 }
 
-Task<bool> MovedDirectories::keep_refused_directory(fuse_req_t request, EntryName entry,
-                                                    int error) {
+Task<bool> MovedDirectories::keep_refused_directory(Request& request, EntryName entry, int error) {
   const NodeId id = context_.nodes.find_hashed_directory(entry);
   if (id == 0) {
     co_return false;
@@ -176,13 +174,13 @@ Task<bool> MovedDirectories::keep_refused_directory(fuse_req_t request, EntryNam
 }
 
 // open(2) has only one restart, which a racing create may need, so only a mount justifies its use.
-Task<bool> MovedDirectories::defer_restart(fuse_req_t request, EntryName entry, InodeId inode,
+Task<bool> MovedDirectories::defer_restart(Request& request, EntryName entry, InodeId inode,
                                            NodeId id) {
   const KernelNode* const node = context_.nodes.find_node(id);
   if (node == nullptr || node->inode == inode || !node->is_hashed()) {
     co_return false;
   }
-  const pid_t thread_id = get_thread_id(request);
+  const pid_t thread_id = request.get_thread_id();
   // After a local rename, the kernel may have the dentry at either name.
   if (!has_mount_below(context_, thread_id, entry) &&
       (node->get_entry_name() == entry ||
@@ -192,9 +190,9 @@ Task<bool> MovedDirectories::defer_restart(fuse_req_t request, EntryName entry, 
   co_return co_await reply_and_defer_error(request, entry, {id, ESTALE});
 }
 
-Task<bool> MovedDirectories::reply_and_defer_error(fuse_req_t request, EntryName entry,
+Task<bool> MovedDirectories::reply_and_defer_error(Request& request, EntryName entry,
                                                    DeferredError error) {
-  const pid_t thread_id = get_thread_id(request);
+  const pid_t thread_id = request.get_thread_id();
   const NodeId id = error.directory;
   const Result<Attributes> attributes =
       co_await context_.file_system.get_inode_fields(context_.get_inode(id));

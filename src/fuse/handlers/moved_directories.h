@@ -15,17 +15,17 @@ class MovedDirectories {
   explicit MovedDirectories(MountContext& context) : context_(context) {}
 
   void erase_deferred_error(pid_t thread_id) { deferred_errors_.erase(thread_id); }
-  Task<Status> look_up_for_mover(fuse_req_t request, EntryName entry);
+  Task<Status> look_up_for_mover(Request& request, EntryName entry);
   // For a lookup that has found no entry. Replies and returns true if ENOENT can be left to the
   // thread's next request (deferred_lookup_error.h).
-  Task<bool> defer_lookup_error(fuse_req_t request, EntryName entry);
+  Task<bool> defer_lookup_error(Request& request, EntryName entry);
   // For a lookup that has failed with another `error`. Replies and returns true if the name has a
   // directory whose dentry can be kept.
-  Task<bool> keep_refused_directory(fuse_req_t request, EntryName entry, int error);
+  Task<bool> keep_refused_directory(Request& request, EntryName entry, int error);
   // For a lookup that has found `inode`, and at whose arrival the name had the directory `id`, or
   // 0. Replies and returns true if that has moved with a mount below it, and the thread's next
   // request can restart the call with ESTALE.
-  Task<bool> defer_restart(fuse_req_t request, EntryName entry, InodeId inode, NodeId id);
+  Task<bool> defer_restart(Request& request, EntryName entry, InodeId inode, NodeId id);
   // For a lookup that has found `directory`. Returns its primary node if that has another name by
   // now and the lookup is a revalidation, in which any other node could unhash it. Else returns 0.
   Task<NodeId> find_moved_primary_node(pid_t thread_id, EntryName entry, InodeId directory);
@@ -43,7 +43,7 @@ class MovedDirectories {
     int code = 0;
   };
 
-  Task<bool> reply_and_defer_error(fuse_req_t request, EntryName entry, DeferredError error);
+  Task<bool> reply_and_defer_error(Request& request, EntryName entry, DeferredError error);
 
   MountContext& context_;
   ThreadMap<DeferredError> deferred_errors_;  // Of each thread's next GETATTR.

@@ -4,7 +4,6 @@
 
 #include "fuse/handlers/credentials.h"
 #include "fuse/handlers/moved_directories.h"
-#include "fuse/handlers/request.h"
 
 namespace tandemfs {
 namespace {
@@ -98,13 +97,13 @@ void record_missing_entry(MountContext& context, EntryName entry) {
 }
 
 // `directory` is the node that RMDIR has looked up, or 0.
-Status finish_removal(MountContext& context, fuse_req_t request, EntryName entry, NodeId directory,
+Status finish_removal(MountContext& context, Request& request, EntryName entry, NodeId directory,
                       Status status) {
   if (status) {
     std::vector<NodeId> excluded;
     exclude_other_directories(context.nodes, entry, directory, /*is_certain=*/true, excluded);
     context.nodes.remove_entry(entry, excluded);
-    return reply_with_success(request);
+    return request.reply();
   }
   if (status.error().code == ENOENT) {
     record_missing_entry(context, entry);
@@ -112,27 +111,15 @@ Status finish_removal(MountContext& context, fuse_req_t request, EntryName entry
   return status;
 }
 
-Task<Status> unlink_file(MountContext& context, fuse_req_t request, NodeId parent, std::string name,
-                         NodeId looked_up_node) {
-  const Credentials caller = get_credentials(request);
-  const Status status =
-      co_await context.file_system.unlink(caller, context.get_inode(parent), name);
-  if (status) {
-    co_await protect_link_counts(context, get_thread_id(request), {parent, name}, looked_up_node);
-  }
-  co_return finish_removal(context, request, {parent, name}, 0, status);
-}
-
-Task<Status> remove_directory(MountContext& context, fuse_req_t request, NodeId parent,
-                              std::string name, NodeId looked_up_node, bool may_restart) {
-  const EntryName entry{parent, name};
+Task<Status> remove_directory(MountContext& context, Request& request, EntryName entry,
+                              NodeId looked_up_node, bool may_restart) {
   const NameChange change(context.nodes, entry);
   const Credentials caller = get_credentials(request);
   const InodeId directory = context.nodes.find_inode(entry);
   const NodeId node =
       looked_up_node != 0 ? looked_up_node : context.nodes.find_hashed_directory(entry);
   const auto remove = [&](std::optional<InodeId> expected_inode) {
-    return context.file_system.remove_directory(caller, context.get_inode(parent), name,
+    return context.file_system.remove_directory(caller, context.get_inode(entry.parent), entry.name,
                                                 expected_inode);
   };
   const Status status =
@@ -140,12 +127,12 @@ Task<Status> remove_directory(MountContext& context, fuse_req_t request, NodeId 
   if (status) {
     co_await context.move_follower.announce_move(directory);
   } else if (status.error().code == ESTALE) {
-    context.rename_guard.record_restart(get_thread_id(request));
+    context.rename_guard.record_restart(request.get_thread_id());
   }
   co_return finish_removal(context, request, entry, node, status);
 }
 
-Task<Result<RenameResult>> rename_on_volume(MountContext& context, fuse_req_t request,
+Task<Result<RenameResult>> rename_on_volume(MountContext& context, Request& request,
                                             EntryName source, EntryName target, RenameMode mode,
                                             std::optional<InodeId> expected_target) {
   const InodeId source_directory = context.get_inode(source.parent);
@@ -169,12 +156,10 @@ Task<Result<RenameResult>> rename_on_volume(MountContext& context, fuse_req_t re
   co_return result;
 }
 
-Task<Status> rename_entry(MountContext& context, fuse_req_t request, NodeId source_parent,
-                          std::string source_name, NodeId target_parent, std::string target_name,
-                          unsigned flags, RenameGuard::RenameLookups lookups, bool may_restart) {
+Task<Status> rename_entry(MountContext& context, Request& request, EntryName source,
+                          EntryName target, unsigned flags, RenameGuard::RenameLookups lookups,
+                          bool may_restart) {
   const RenameMode mode = CO_TRY(convert_to_rename_mode(flags));
-  const EntryName source{source_parent, source_name};
-  const EntryName target{target_parent, target_name};
   const NameChange source_change(context.nodes, source);
   const NameChange target_change(context.nodes, target);
   const bool is_certain = lookups.source != 0;
@@ -193,12 +178,12 @@ Task<Status> rename_entry(MountContext& context, fuse_req_t request, NodeId sour
       record_missing_entry(context, source);
       record_missing_entry(context, target);
     } else if (result.error().code == ESTALE) {
-      context.rename_guard.record_restart(get_thread_id(request), target_parent);
+      context.rename_guard.record_restart(request.get_thread_id(), target.parent);
     }
     co_return tl::unexpected(result.error());
   }
   if (mode == RenameMode::kReplace && (lookups.target != 0 || !is_certain)) {
-    co_await protect_link_counts(context, get_thread_id(request), target, lookups.target);
+    co_await protect_link_counts(context, request.get_thread_id(), target, lookups.target);
   }
   std::vector<NodeId> excluded;
   exclude_other_directories(context.nodes, source, lookups.source, is_certain, excluded);
@@ -208,34 +193,24 @@ Task<Status> rename_entry(MountContext& context, fuse_req_t request, NodeId sour
   // next lookup then returns another node ID, which replaces the dentry.
   if (mode == RenameMode::kExchange) {
     context.nodes.exchange_entries(source, target, excluded);
-    context.nodes.set_dentry_parent(lookups.target, source_parent);
+    context.nodes.set_dentry_parent(lookups.target, source.parent);
   } else {
     context.nodes.move_entry(source, target, excluded);
   }
-  context.nodes.set_dentry_parent(lookups.source, target_parent);
-  context.nodes.record_renaming_thread(get_thread_id(request), start_time);
-  co_return reply_with_success(request);
+  context.nodes.set_dentry_parent(lookups.source, target.parent);
+  context.nodes.record_renaming_thread(request.get_thread_id(), start_time);
+  co_return request.reply();
 }
 
-void start_directory_removal(MountContext& context, fuse_req_t request, EntryName entry) {
-  const bool may_restart = !context.rename_guard.is_restarted(get_thread_id(request));
-  const NodeId node = context.rename_guard.find_looked_up_node(get_thread_id(request), entry);
-  start_request(context, request,
-                context.move_follower.run_local_change(remove_directory(
-                    context, request, entry.parent, std::string(entry.name), node, may_restart)));
-}
-
-void start_rename(MountContext& context, fuse_req_t request, EntryName source, EntryName target,
-                  unsigned flags) {
-  const pid_t thread_id = get_thread_id(request);
+HandlerResult start_rename(MountContext& context, Request& request, EntryName source,
+                           EntryName target, unsigned flags) {
+  const pid_t thread_id = request.get_thread_id();
   if (context.dentry_mover.is_helper(thread_id)) {
     context.dentry_mover.record_rename(source, target);
-    fuse_reply_err(request, 0);
-    return;
+    return request.reply();
   }
   const auto lookups = context.rename_guard.get_rename_lookups(thread_id, source, target);
-  Task<Status> handler = rename_entry(context, request, source.parent, std::string(source.name),
-                                      target.parent, std::string(target.name), flags, lookups,
+  Task<Status> handler = rename_entry(context, request, source, target, flags, lookups,
                                       !context.rename_guard.is_restarted(thread_id));
   if (std::ranges::any_of(std::array{source, target}, [&](EntryName entry) {
         return context.nodes.find_hashed_directory(entry) != 0 &&
@@ -247,7 +222,8 @@ void start_rename(MountContext& context, fuse_req_t request, EntryName source, E
   if (!lookups.has_regular_files) {
     handler = context.move_follower.run_local_change(std::move(handler));
   }
-  start_request(context, request, std::move(handler));
+  context.record_end_of_walk(request);
+  return handler;
 }
 
 }  // namespace
@@ -264,20 +240,38 @@ Task<> protect_link_counts(MountContext& context, pid_t thread_id, EntryName ent
   }
 }
 
-void add_removal_operations(fuse_lowlevel_ops& operations) {
-  operations.unlink = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
-    const RenameGuard& guard = get_context(request).rename_guard;
-    start_handler(unlink_file, request, parent, name,
-                  guard.find_looked_up_node(get_thread_id(request), {parent, name}));
+Task<Status> unlink_file(MountContext& context, Request& request) {
+  const EntryName entry{request.get_node_id(), request.get_name()};
+  const NodeId node = context.rename_guard.find_looked_up_node(request.get_thread_id(), entry);
+  context.record_end_of_walk(request);
+  const Credentials caller = get_credentials(request);
+  const Status status =
+      co_await context.file_system.unlink(caller, context.get_inode(entry.parent), entry.name);
+  if (status) {
+    co_await protect_link_counts(context, request.get_thread_id(), entry, node);
+  }
+  co_return finish_removal(context, request, entry, 0, status);
+}
+
+Task<Status> serve_rmdir(MountContext& context, Request& request) {
+  const EntryName entry{request.get_node_id(), request.get_name()};
+  const bool may_restart = !context.rename_guard.is_restarted(request.get_thread_id());
+  const NodeId node = context.rename_guard.find_looked_up_node(request.get_thread_id(), entry);
+  context.record_end_of_walk(request);
+  return context.move_follower.run_local_change(
+      remove_directory(context, request, entry, node, may_restart));
+}
+
+HandlerResult serve_rename(MountContext& context, Request& request) {
+  const auto start = [&]<typename Argument>(const Argument& arguments, unsigned flags) {
+    return start_rename(context, request, {request.get_node_id(), request.get_name<Argument>()},
+                        {arguments.newdir, request.get_second_name<Argument>()}, flags);
   };
-  operations.rmdir = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
-    start_directory_removal(get_context(request), request, {parent, name});
-  };
-  operations.rename = [](fuse_req_t request, fuse_ino_t source_parent, const char* source_name,
-                         fuse_ino_t target_parent, const char* target_name, unsigned flags) {
-    start_rename(get_context(request), request, {source_parent, source_name},
-                 {target_parent, target_name}, flags);
-  };
+  if (request.get_opcode() == FUSE_RENAME) {
+    return start(request.get_argument<fuse_rename_in>(), 0);
+  }
+  const auto& arguments = request.get_argument<fuse_rename2_in>();
+  return start(arguments, arguments.flags);
 }
 
 }  // namespace tandemfs

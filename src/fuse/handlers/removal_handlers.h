@@ -2,8 +2,6 @@
 
 // UNLINK, RMDIR and RENAME, which take a name from its dentry.
 
-#include <fuse_lowlevel.h>
-
 #include "fuse/handlers/context.h"
 
 namespace tandemfs {
@@ -13,6 +11,9 @@ namespace tandemfs {
 Task<> protect_link_counts(MountContext& context, pid_t thread_id, EntryName entry,
                            NodeId looked_up_node);
 
-void add_removal_operations(fuse_lowlevel_ops& operations);
+// These read the history of the caller, and call MountContext::record_end_of_walk afterwards.
+Task<Status> unlink_file(MountContext& context, Request& request);
+Task<Status> serve_rmdir(MountContext& context, Request& request);
+HandlerResult serve_rename(MountContext& context, Request& request);
 
 }  // namespace tandemfs

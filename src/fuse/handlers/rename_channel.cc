@@ -1,7 +1,7 @@
 #include "fuse/handlers/rename_channel.h"
 
+#include <fcntl.h>
 #include <linux/fuse.h>
-#include <sys/uio.h>
 
 #include <cstdio>
 #include <cstring>
@@ -9,7 +9,6 @@
 #include "base/counter.h"
 #include "fs/inode/permissions.h"
 #include "fuse/handlers/credentials.h"
-#include "fuse/handlers/request.h"
 #include "fuse/process/caller_mounts.h"
 #include "fuse/protocol/kernel_protocol.h"
 
@@ -21,15 +20,6 @@ constexpr uint64_t kControlTimeoutSeconds = 86400;
 
 Counter ioctl_rename_count("fuse.ioctl_renames");
 Counter declined_rename_count("fuse.declined_ioctl_renames");
-
-// Returns whether the kernel accepted the reply.
-bool write_reply(int device, const fuse_in_header& request, int error, void* body = nullptr,
-                 size_t body_bytes = 0) {
-  fuse_out_header header{static_cast<uint32_t>(sizeof(header) + body_bytes), -error,
-                         request.unique};
-  const iovec parts[] = {{&header, sizeof(header)}, {body, body_bytes}};
-  return writev(device, parts, 2) >= 0;
-}
 
 bool is_control_directory(NodeId node) {
   return (node & kControlNodeBit) != 0 && (node & RenameChannel::kControlDirectoryBit) != 0;
@@ -43,24 +33,22 @@ fuse_attr make_control_attributes(const fuse_in_header& request, NodeId node) {
           .gid = request.gid};
 }
 
-void reply_with_control_entry(int device, const fuse_in_header& request, NodeId node) {
-  fuse_entry_out entry{.nodeid = node,
-                       .entry_valid = kControlTimeoutSeconds,
-                       .attr_valid = kControlTimeoutSeconds,
-                       .attr = make_control_attributes(request, node)};
-  write_reply(device, request, 0, &entry, sizeof(entry));
+void reply_with_control_entry(Request& request, NodeId node) {
+  request.try_reply(get_struct_bytes(
+      fuse_entry_out{.nodeid = node,
+                     .entry_valid = kControlTimeoutSeconds,
+                     .attr_valid = kControlTimeoutSeconds,
+                     .attr = make_control_attributes(request.get_header(), node)}));
 }
 
 // Returns a node of `request` that has kControlNodeBit, or 0.
-NodeId find_control_node(ByteSpan request) {
-  ByteReader reader(request);
-  const fuse_in_header header = *reader.read_struct<fuse_in_header>();
-  NodeId node = header.nodeid;
-  if ((node & kControlNodeBit) == 0) {
-    if (header.opcode == FUSE_LINK) {
-      node = reader.read_struct<fuse_link_in>()->oldnodeid;
-    } else if (header.opcode == FUSE_RENAME || header.opcode == FUSE_RENAME2) {
-      node = reader.read_struct<fuse_rename_in>()->newdir;  // fuse_rename2_in starts with it too.
+NodeId find_control_node(const Request& request) {
+  NodeId node = request.get_node_id();
+  if (const uint32_t opcode = request.get_opcode(); (node & kControlNodeBit) == 0) {
+    if (opcode == FUSE_LINK) {
+      node = request.get_argument<fuse_link_in>().oldnodeid;
+    } else if (opcode == FUSE_RENAME || opcode == FUSE_RENAME2) {
+      node = request.get_argument<fuse_rename_in>().newdir;  // fuse_rename2_in starts with it too.
     }
   }
   return (node & kControlNodeBit) != 0 ? node : 0;
@@ -72,63 +60,63 @@ std::string_view get_name(const char (&name)[NAME_MAX + 1]) {
 
 }  // namespace
 
-bool RenameChannel::answer_control_request(int device, ByteSpan request) {
-  ByteReader reader(request);
-  const fuse_in_header header = *reader.read_struct<fuse_in_header>();
+bool RenameChannel::answer_control_request(Request& request) {
+  const fuse_in_header& header = request.get_header();
   if (header.opcode == FUSE_LOOKUP) {
-    const ByteSpan name = request.subspan(sizeof(header), request.size() - sizeof(header) - 1);
     if ((header.nodeid & kControlNodeBit) == 0) {
-      const bool is_control =
-          mount_device_ && std::ranges::equal(name, as_byte_span(kControlDirectoryName));
+      const bool is_control = mount_device_ && request.get_name() == kControlDirectoryName;
       if (is_control) {
-        reply_with_control_entry(device, header,
-                                 header.nodeid | kControlNodeBit | kControlDirectoryBit);
+        reply_with_control_entry(request, header.nodeid | kControlNodeBit | kControlDirectoryBit);
       }
       return is_control;
     }
-    if (is_control_directory(header.nodeid) &&
-        std::ranges::equal(name, as_byte_span(kControlFileName))) {
-      reply_with_control_entry(device, header, header.nodeid & ~kControlDirectoryBit);
+    if (is_control_directory(header.nodeid) && request.get_name() == kControlFileName) {
+      reply_with_control_entry(request, header.nodeid & ~kControlDirectoryBit);
       return true;
     }
   }
   const NodeId node = find_control_node(request);
-  if (node == 0 || header.opcode == FUSE_IOCTL || header.opcode == FUSE_FORGET) {
+  if (node == 0 || header.opcode == FUSE_IOCTL) {
     return false;
   }
-  if (node == kControlNodeBit && (header.opcode == FUSE_LOOKUP || header.opcode == FUSE_GETATTR)) {
-    return false;  // It belongs to SizeChannel.
-  }
   if (header.opcode == FUSE_GETATTR) {
-    fuse_attr_out reply{.attr_valid = kControlTimeoutSeconds,
-                        .attr = make_control_attributes(header, node)};
-    write_reply(device, header, 0, &reply, sizeof(reply));
+    request.try_reply(get_struct_bytes(fuse_attr_out{
+        .attr_valid = kControlTimeoutSeconds, .attr = make_control_attributes(header, node)}));
   } else if (header.opcode == FUSE_OPEN &&
-             (reader.read_struct<fuse_open_in>()->flags & O_ACCMODE) == O_WRONLY) {
-    fuse_open_out file{.fh = next_handle_++,
-                       .open_flags = FOPEN_DIRECT_IO | FOPEN_KEEP_CACHE | FOPEN_NOFLUSH};
-    if (write_reply(device, header, 0, &file, sizeof(file))) {
-      handles_[file.fh] = open_controls_.insert(
-          {static_cast<pid_t>(header.pid), header.uid, node & ~kControlNodeBit});
+             (request.get_argument<fuse_open_in>().flags & O_ACCMODE) == O_WRONLY) {
+    const fuse_open_out file{.fh = next_handle_++,
+                             .open_flags = FOPEN_DIRECT_IO | FOPEN_KEEP_CACHE | FOPEN_NOFLUSH};
+    if (request.try_reply(get_struct_bytes(file))) {
+      handles_[file.fh] =
+          open_controls_.insert({request.get_thread_id(), header.uid, node & ~kControlNodeBit});
     }
   } else if (header.opcode == FUSE_RELEASE) {
-    const uint64_t handle = reader.read_struct<fuse_release_in>()->fh;
+    const uint64_t handle = request.get_argument<fuse_release_in>().fh;
     // The node's previous process may have opened it.
     if (const auto control = handles_.find(handle); control != handles_.end()) {
       open_controls_.erase(control->second);
       handles_.erase(control);
     }
-    write_reply(device, header, 0);
-  } else if (header.opcode == FUSE_GETXATTR) {
-    write_reply(device, header, ENODATA);  // The permission check reads the ACL.
+    request.try_reply({});
+  } else if (header.opcode == FUSE_FLUSH) {
+    request.try_reply({});
   } else {
-    write_reply(device, header, header.opcode == FUSE_FLUSH ? 0 : EPERM);
+    // The permission check reads the ACL.
+    request.reply_with_error(header.opcode == FUSE_GETXATTR ? ENODATA : EPERM);
   }
   return true;
 }
 
-Task<Status> RenameChannel::rename_file(fuse_req_t request, NodeId control, RenameIoctl arguments) {
-  const pid_t thread_id = get_thread_id(request);
+Task<Status> RenameChannel::serve_ioctl(Request& request) {
+  const NodeId control = request.get_node_id();
+  const std::optional<RenameIoctl> input =
+      ByteReader(request.get_payload<fuse_ioctl_in>()).read_struct<RenameIoctl>();
+  if ((control & kControlNodeBit) == 0 ||
+      request.get_argument<fuse_ioctl_in>().cmd != kRenameIoctlCommand || !input) {
+    co_return make_error(ENOTTY);
+  }
+  const RenameIoctl& arguments = *input;
+  const pid_t thread_id = request.get_thread_id();
   const Credentials caller = get_credentials(request, /*checked_inodes=*/{});
   const EntryName source{control & ~kControlNodeBit, get_name(arguments.source_name)};
   const EntryName target{arguments.target_control_number, get_name(arguments.target_name)};
@@ -146,8 +134,7 @@ Task<Status> RenameChannel::rename_file(fuse_req_t request, NodeId control, Rena
   const RenameIoctlResult result =
       CO_TRY(co_await try_rename(thread_id, caller, source, target, mode));
   (result == kRenamed ? ioctl_rename_count : declined_rename_count).add();
-  fuse_reply_ioctl(request, result, nullptr, 0);
-  co_return {};
+  co_return request.reply_with_struct(fuse_ioctl_out{.result = result});
 }
 
 Task<Result<RenameIoctlResult>> RenameChannel::try_rename(pid_t thread_id, Credentials caller,

@@ -18,12 +18,11 @@
 // The kernel's dentries stay as they are, as after a rename on another mount. That would detach a
 // directory, FIFO or socket from its users, so those need the system call.
 
-#include <fuse_lowlevel.h>
-
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
 
 #include "fs/node/file_system.h"
+#include "fuse/handlers/request.h"
 #include "fuse/nodes/node_table.h"
 #include "fuse/protocol/rename_ioctl_protocol.h"
 
@@ -40,12 +39,11 @@ class RenameChannel {
   // Until this call, there are no control files. `mount_device` is the st_dev of the mount.
   void enable_ioctl(dev_t mount_device) { mount_device_ = mount_device; }
 
-  // Answers `request` on `device` and returns true if it concerns a control file or directory,
-  // except for IOCTL and FORGET. No other handler therefore meets the ID of one.
-  bool answer_control_request(int device, ByteSpan request);
+  // Answers `request` and returns true if it concerns a control file or directory,
+  // except for IOCTL. No other handler therefore meets the ID of one.
+  bool answer_control_request(Request& request);
 
-  // Replies if and only if it succeeds.
-  Task<Status> rename_file(fuse_req_t request, NodeId control, RenameIoctl arguments);
+  Task<Status> serve_ioctl(Request& request);
 
  private:
   struct OpenControl {

@@ -3,36 +3,55 @@
 namespace tandemfs {
 namespace {
 
-Task<> reply_on_failure(PendingRequest pending, Task<Status> handler) {
-  const Status status = co_await handler;
-  fuse_req_t request = pending.release();
-  if (!status) {
-    fuse_reply_err(request, status.error().code);
-  }
-}
+// The kernel refuses a reply with a larger error, and its caller then goes on waiting.
+constexpr int kMaxErrorCode = 511;
 
 }  // namespace
 
-void start_request(MountContext& context, fuse_req_t request, Task<Status> handler) {
-  context.connection.bind_current_request(request);
-  context.rename_guard.record_other_request(get_thread_id(request));
-  context.walk_barrier.leave_directory(get_thread_id(request));
-  context.requests.spawn(reply_on_failure(PendingRequest(request), std::move(handler)));
+Request::Request(RequestTable& table, ReceivedRequest received)
+    : table_(table),
+      record_(received.record),
+      header_(*ByteReader(received.message).read_struct<fuse_in_header>()),
+      stored_message_(record_ != nullptr ? table.connection_.get_message(*record_) : ByteSpan()) {
+  if (stored_message_.empty()) {
+    private_copy.assign(received.message.begin(), received.message.end());
+  }
+  table.unindexed_requests_.push_back(*this);
 }
 
-void start_attribute_request(MountContext& context, fuse_req_t request, NodeId node,
-                             Task<Status> handler) {
-  if (context.get_inode(node).is_directory) {
-    context.rename_guard.record_permission_check(get_thread_id(request));
-    context.requests.spawn(reply_on_failure(PendingRequest(request), std::move(handler)));
-  } else {
-    start_request(context, request, std::move(handler));
+Request::~Request() {
+  if (!has_replied_) {
+    reply_with_error(ENOTCONN);
+  }
+  if (record_ != nullptr) {
+    table_.connection_.erase_request(*record_);
   }
 }
 
-void start_link_read(MountContext& context, fuse_req_t request, Task<Status> handler) {
-  context.rename_guard.record_symbolic_link(get_thread_id(request));
-  context.requests.spawn(reply_on_failure(PendingRequest(request), std::move(handler)));
+void Request::reply_with_error(int error) {
+  send_reply(error > 0 && error <= kMaxErrorCode ? error : EIO, {});
+}
+
+bool Request::send_reply(int error, ByteSpan body) {
+  has_replied_ = true;
+  return table_.connection_.write_reply(table_.device_, header_.unique, record_, error, body);
+}
+
+void Request::record_change(const JournaledChange& change) const {
+  if (record_ != nullptr) {
+    record_->record_change(change);
+  }
+}
+
+void RequestTable::interrupt_request(uint64_t request_id) {
+  unindexed_requests_.clear_and_dispose(
+      [this](Request* request) { indexed_requests_.insert(*request); });
+  if (const auto found = indexed_requests_.find(request_id); found != indexed_requests_.end()) {
+    found->is_interrupted = true;
+    if (found->interruption != nullptr) {
+      found->interruption->close();
+    }
+  }
 }
 
 }  // namespace tandemfs

@@ -1,46 +1,111 @@
 #pragma once
 
-// Runs the handler of a request as a coroutine. A handler replies if and only if it succeeds.
+// A request of the kernel that needs a reply. See journal/fuse-dispatch.md.
+//
+// A handler starts as soon as its request has been read, and replies if and only if it succeeds.
+// Otherwise its error is the reply. The request, its restart record and all views of its message
+// last until the handler has returned. The kernel is trusted to send well-formed messages.
 
-#include <fuse_lowlevel.h>
+#include <boost/noncopyable.hpp>
 
-#include <functional>
-
-#include "fuse/handlers/context.h"
+#include "fuse/restart/connection_state.h"
+#include "runtime/ready_or_task.h"
+#include "runtime/task_scope.h"
 
 namespace tandemfs {
 
-// A request whose coroutine may be cancelled at shutdown, in which case it fails with ENOTCONN.
-struct CancelledRequestReplier {
-  void operator()(fuse_req_t request) const { fuse_reply_err(request, ENOTCONN); }
+using HandlerResult = ReadyOrTask<Status>;
+
+class RequestTable;
+
+class Request : public ListHook,
+                public boost::intrusive::set_base_hook<AutoUnlink>,
+                boost::noncopyable {
+ public:
+  // Takes over `received.record`.
+  Request(RequestTable& table, ReceivedRequest received);
+  // A request whose handler is cancelled at shutdown fails with ENOTCONN.
+  ~Request();
+
+  const fuse_in_header& get_header() const { return header_; }
+  uint32_t get_opcode() const { return header_.opcode; }
+  NodeId get_node_id() const { return header_.nodeid; }
+  // Can be 0 only for the requests that CallerFilter serves for any caller.
+  pid_t get_thread_id() const { return static_cast<pid_t>(header_.pid); }
+
+  ByteSpan get_message() const { return stored_message_.empty() ? private_copy : stored_message_; }
+  // The structure that follows the header.
+  template <typename Argument>
+  const Argument& get_argument() const {
+    return *reinterpret_cast<const Argument*>(get_payload().data());
+  }
+  // These three return what follows the header and the structure `Argument`, if there is one.
+  template <typename... Argument>
+  ByteSpan get_payload() const {
+    return get_message().subspan((sizeof(fuse_in_header) + ... + sizeof(Argument)));
+  }
+  template <typename... Argument>
+  std::string_view get_name() const {
+    return reinterpret_cast<const char*>(get_payload<Argument...>().data());
+  }
+  template <typename... Argument>
+  std::string_view get_second_name() const {
+    return std::to_address(get_name<Argument...>().end()) + 1;
+  }
+
+  // Returns whether the kernel has accepted the reply.
+  bool try_reply(ByteSpan body) { return send_reply(0, body); }
+  // These two are for the last statement of a handler.
+  Status reply(ByteSpan body = {}) {
+    try_reply(body);
+    return {};
+  }
+  template <PackedStruct Body>
+  Status reply_with_struct(const Body& body) {
+    return reply(get_struct_bytes(body));
+  }
+  void reply_with_error(int error);
+
+  // Precedes the journal write of each change that the request makes.
+  void record_change(const JournaledChange& change) const;
+
+  bool is_interrupted = false;
+  TaskScope* interruption = nullptr;  // If set, INTERRUPT closes this scope.
+  Bytes private_copy;                 // Of a message for which the restart state has no room.
+
+ private:
+  bool send_reply(int error, ByteSpan body);
+
+  RequestTable& table_;
+  RequestRecord* record_;
+  fuse_in_header header_;
+  ByteSpan stored_message_;
+  bool has_replied_ = false;
 };
-using PendingRequest = std::unique_ptr<fuse_req, CancelledRequestReplier>;
 
-inline MountContext& get_context(fuse_req_t request) {
-  return *static_cast<MountContext*>(fuse_req_userdata(request));
-}
+// The requests of a mount whose handlers have not returned.
+class RequestTable : boost::noncopyable {
+ public:
+  explicit RequestTable(ConnectionState& connection) : connection_(connection) {}
 
-// Can be 0 only for the requests that CallerFilter serves for any caller.
-inline pid_t get_thread_id(fuse_req_t request) { return fuse_req_ctx(request)->pid; }
+  void attach_to_device(int device) { device_ = device; }
+  // Handles INTERRUPT, which can follow the reply.
+  void interrupt_request(uint64_t request_id);
 
-// Runs `handler`, and replies with its error if it fails.
-void start_request(MountContext& context, fuse_req_t request, Task<Status> handler);
-// For a request that can be part of a permission check, in the middle of a path walk.
-void start_attribute_request(MountContext& context, fuse_req_t request, NodeId node,
-                             Task<Status> handler);
-// For READLINK, after which the path walk continues.
-void start_link_read(MountContext& context, fuse_req_t request, Task<Status> handler);
+ private:
+  friend class Request;
 
-// `handler` takes MountContext&, `request` and `arguments`, and returns Task<Status>.
-template <typename Handler, typename... Arguments>
-void start_handler(Handler handler, fuse_req_t request, Arguments&&... arguments) {
-  MountContext& context = get_context(request);
-  start_request(context, request, handler(context, request, std::forward<Arguments>(arguments)...));
-}
+  struct RequestId {
+    using type = uint64_t;
+    uint64_t operator()(const Request& request) const { return request.get_header().unique; }
+  };
 
-inline Status reply_with_success(fuse_req_t request) {
-  fuse_reply_err(request, 0);
-  return {};
-}
+  ConnectionState& connection_;
+  int device_ = -1;
+  IntrusiveList<Request> unindexed_requests_;  // Only an INTERRUPT moves them to the index.
+  boost::intrusive::multiset<Request, boost::intrusive::key_of_value<RequestId>,
+                             boost::intrusive::constant_time_size<false>>
+      indexed_requests_;
+};
 
 }  // namespace tandemfs

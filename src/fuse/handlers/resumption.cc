@@ -28,25 +28,6 @@ std::string_view get_name(const RequestRecord& request, size_t offset) {
   return reinterpret_cast<const char*>(&request.body_prefix[offset]);
 }
 
-fuse_attr convert_to_fuse_attributes(const Attributes& attributes) {
-  const struct stat status = convert_to_stat(attributes);
-  return {.ino = status.st_ino,
-          .size = static_cast<uint64_t>(status.st_size),
-          .blocks = static_cast<uint64_t>(status.st_blocks),
-          .atime = static_cast<uint64_t>(status.st_atim.tv_sec),
-          .mtime = static_cast<uint64_t>(status.st_mtim.tv_sec),
-          .ctime = static_cast<uint64_t>(status.st_ctim.tv_sec),
-          .atimensec = static_cast<uint32_t>(status.st_atim.tv_nsec),
-          .mtimensec = static_cast<uint32_t>(status.st_mtim.tv_nsec),
-          .ctimensec = static_cast<uint32_t>(status.st_ctim.tv_nsec),
-          .mode = status.st_mode,
-          .nlink = static_cast<uint32_t>(status.st_nlink),
-          .uid = status.st_uid,
-          .gid = status.st_gid,
-          .rdev = static_cast<uint32_t>(status.st_rdev),
-          .blksize = static_cast<uint32_t>(status.st_blksize)};
-}
-
 struct RenamedEntries {
   EntryName source;
   EntryName target;
@@ -188,18 +169,19 @@ Task<Result<Bytes>> finish_committed_request(MountContext& context, const Reques
 }
 
 // The helper thread that raises a link count needs the request loop.
-Task<> finish_committed_removal(MountContext& context, int device, RequestRecord request) {
+Task<> finish_committed_removal(MountContext& context, int device, RequestRecord& request) {
   if (const std::optional<EntryName> entry = find_removed_file(context.nodes, request)) {
     co_await protect_link_counts(context, static_cast<pid_t>(request.header.pid), *entry, 0);
   }
   const Result<Bytes> reply = co_await finish_committed_request(context, request);
-  context.connection.write_reply(device, request.header, reply ? 0 : EIO);
+  context.connection.write_reply(device, request.header.unique, &request, reply ? 0 : EIO);
+  context.connection.erase_request(request);
 }
 
 }  // namespace
 
-Task<std::vector<Bytes>> resume_connection(MountContext& context, DirectoryHandlers& directories,
-                                           int device) {
+Task<std::vector<RequestRecord*>> resume_connection(MountContext& context,
+                                                    DirectoryHandlers& directories, int device) {
   std::vector<NodeRecord*> nodes = context.connection.get_nodes().list_records();
   std::ranges::sort(nodes, {}, &NodeRecord::last_lookup_id);
   std::vector<KernelNode> restored_nodes;
@@ -219,9 +201,10 @@ Task<std::vector<Bytes>> resume_connection(MountContext& context, DirectoryHandl
     context.nodes.restore_nodes(restored_nodes, max_id + 1);
   }
 
-  std::vector<Bytes> repeated_requests;
-  std::vector<RequestRecord> committed_removals;
-  for (const RequestRecord& request : context.connection.list_requests()) {
+  std::vector<RequestRecord*> committed_removals;
+  std::vector<RequestRecord*> repeated_requests;
+  for (RequestRecord* const record : context.connection.list_requests()) {
+    const RequestRecord& request = *record;
     const uint32_t opcode = request.header.opcode;
     Result<Bytes> reply = make_error(EIO);
     if (opcode == FUSE_RELEASE || opcode == FUSE_RELEASEDIR) {
@@ -234,18 +217,18 @@ Task<std::vector<Bytes>> resume_connection(MountContext& context, DirectoryHandl
     } else if (request.outcome == RequestRecord::Outcome::kCommitted) {
       committed_request_count.add();
       if (find_removed_file(context.nodes, request)) {
-        committed_removals.push_back(request);
+        committed_removals.push_back(record);
         continue;
       }
       reply = co_await finish_committed_request(context, request);
-    } else if (Bytes message = context.connection.copy_request(request);
-               request.outcome == RequestRecord::Outcome::kNoEffect && !message.empty()) {
+    } else if (request.outcome == RequestRecord::Outcome::kNoEffect &&
+               !context.connection.get_message(request).empty()) {
       repeated_request_count.add();
-      repeated_requests.push_back(std::move(message));
+      repeated_requests.push_back(record);
       continue;
     }
     // Another error than EIO would deny the effect, and ESTALE would repeat the call.
-    context.connection.write_reply(device, request.header, reply ? 0 : EIO,
+    context.connection.write_reply(device, request.header.unique, record, reply ? 0 : EIO,
                                    reply.value_or(Bytes()));
     if (reply && (opcode == FUSE_RENAME || opcode == FUSE_RENAME2)) {
       const NodeId target_parent =
@@ -253,6 +236,7 @@ Task<std::vector<Bytes>> resume_connection(MountContext& context, DirectoryHandl
       context.walk_barrier.record_resumed_rename(static_cast<pid_t>(request.header.pid),
                                                  {request.header.nodeid, target_parent});
     }
+    context.connection.erase_request(*record);
   }
 
   std::map<NodeId, SizeBounds> append_offsets;  // Of open files. Reopening resets the records.
@@ -279,8 +263,8 @@ Task<std::vector<Bytes>> resume_connection(MountContext& context, DirectoryHandl
   for (const auto& [node, offsets] : append_offsets) {
     context.kernel_sizes.get_size(node).restore_append_offsets(offsets);
   }
-  for (const RequestRecord& request : committed_removals) {
-    context.requests.spawn(finish_committed_removal(context, device, request));
+  for (RequestRecord* const request : committed_removals) {
+    context.handlers.spawn(finish_committed_removal(context, device, *request));
   }
   co_return repeated_requests;
 }

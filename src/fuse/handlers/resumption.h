@@ -11,7 +11,7 @@ namespace tandemfs {
 
 // Restores the nodes and handles of the node's previous process, and answers those of its requests
 // that must not run again. Returns the others.
-Task<std::vector<Bytes>> resume_connection(MountContext& context, DirectoryHandlers& directories,
-                                           int device);
+Task<std::vector<RequestRecord*>> resume_connection(MountContext& context,
+                                                    DirectoryHandlers& directories, int device);
 
 }  // namespace tandemfs

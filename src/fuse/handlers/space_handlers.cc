@@ -13,7 +13,7 @@ namespace {
 
 // Most blocks of a long range are allocated first, which changes neither the content nor the size.
 // The call itself then skips them, or meets the same error.
-Task<Status> run_killable_allocation(FileSystem& file_system, fuse_req_t request, InodeId inode,
+Task<Status> run_killable_allocation(FileSystem& file_system, Request& request, InodeId inode,
                                      int mode, uint64_t offset, uint64_t length, OpenFile file) {
   constexpr uint64_t kStepBytes = 32 * kMebibyte;
   const Credentials caller = get_credentials(request);
@@ -36,43 +36,32 @@ Task<Status> run_killable_allocation(FileSystem& file_system, fuse_req_t request
   co_return co_await file_system.allocate_range(caller, inode, mode, offset, length, file);
 }
 
-Task<Status> allocate_range(MountContext& context, fuse_req_t request, NodeId node, int mode,
-                            uint64_t offset, uint64_t length, OpenFile file) {
+}  // namespace
+
+Task<Status> allocate_range(MountContext& context, Request& request) {
+  const auto& [handle, offset, length, mode, padding] = request.get_argument<fuse_fallocate_in>();
+  const NodeId node = request.get_node_id();
   KernelSize& kernel_size = context.kernel_sizes.get_size(node);
   kernel_size.begin_change();
   const Status status = co_await run_killable_allocation(
-      context.file_system, request, context.get_inode(node), mode, offset, length, file);
+      context.file_system, request, context.get_inode(node), static_cast<int>(mode), offset, length,
+      make_open_file(context, request, handle));
   const uint64_t min_size = (mode & FALLOC_FL_KEEP_SIZE) == 0 ? offset + length : 0;
   if (status) {
     co_await kernel_size.prepare_allocation_reply(min_size);
   }
   kernel_size.end_allocation(status ? std::optional(min_size) : std::nullopt);
   CO_TRY(status);
-  co_return reply_with_success(request);
+  co_return request.reply();
 }
 
 // The kernel serves the other values of `whence` itself.
-Task<Status> seek_in_file(MountContext& context, fuse_req_t request, NodeId node, uint64_t offset,
-                          int whence) {
+Task<Status> seek_in_file(MountContext& context, Request& request) {
+  const auto& arguments = request.get_argument<fuse_lseek_in>();
   const uint64_t found_offset = CO_TRY(co_await context.file_system.seek(
-      context.get_inode(node), offset,
-      whence == SEEK_DATA ? SeekTarget::kData : SeekTarget::kHole));
-  fuse_reply_lseek(request, static_cast<off_t>(found_offset));
-  co_return {};
-}
-
-}  // namespace
-
-void add_space_operations(fuse_lowlevel_ops& operations) {
-  operations.fallocate = [](fuse_req_t request, fuse_ino_t node, int mode, off_t offset,
-                            off_t length, fuse_file_info* file) {
-    start_handler(allocate_range, request, node, mode, offset, length,
-                  make_open_file(request, node, *file));
-  };
-  operations.lseek = [](fuse_req_t request, fuse_ino_t node, off_t offset, int whence,
-                        fuse_file_info*) {
-    start_handler(seek_in_file, request, node, offset, whence);
-  };
+      context.get_inode(request), arguments.offset,
+      arguments.whence == SEEK_DATA ? SeekTarget::kData : SeekTarget::kHole));
+  co_return request.reply_with_struct(fuse_lseek_out{found_offset});
 }
 
 }  // namespace tandemfs

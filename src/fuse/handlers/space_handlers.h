@@ -2,10 +2,11 @@
 
 // FALLOCATE and LSEEK.
 
-#include <fuse_lowlevel.h>
+#include "fuse/handlers/context.h"
 
 namespace tandemfs {
 
-void add_space_operations(fuse_lowlevel_ops& operations);
+Task<Status> allocate_range(MountContext& context, Request& request);
+Task<Status> seek_in_file(MountContext& context, Request& request);
 
 }  // namespace tandemfs

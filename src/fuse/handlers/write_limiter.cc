@@ -19,14 +19,13 @@ constexpr Duration kProgressTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
-Task<Status> WriteLimiter::begin_write(Bytes& data, Event& is_awaited) {
-  const size_t byte_count = data.size();
+Task<Status> WriteLimiter::begin_write(size_t byte_count, Bytes& message, Event& is_awaited) {
   if (byte_count > kMaxUnlimitedWriteBytes &&
       (!queue_.empty() || active_bytes_ + byte_count > kMaxActiveBytes)) {
     queued_write_count.add();
-    const SpooledBytes spooled(std::exchange(data, {}));
+    const SpooledBytes spooled(std::exchange(message, {}));
     co_await wait_for_turn(byte_count, is_awaited);
-    data = CO_TRY(spooled.read_bytes());
+    message = CO_TRY(spooled.read_bytes());
   }
   active_bytes_ += byte_count;
   co_return {};

@@ -12,10 +12,11 @@ class WriteLimiter {
  public:
   explicit WriteLimiter(FileSystem& file_system) : file_system_(file_system) {}
 
-  // `data` is empty during the wait. After a success, the caller must call end_write.
-  // Once `is_awaited` is set, the write moves to a second queue with a higher limit: the active
-  // writes of two mounts can be appends that wait for each other's queued writes.
-  Task<Status> begin_write(Bytes& data, Event& is_awaited);
+  // `message` is the request's private copy, if it has one, and is empty during the wait. After a
+  // success, the caller must call end_write. Once `is_awaited` is set, the write moves to a second
+  // queue with a higher limit: the active writes of two mounts can be appends that wait for each
+  // other's queued writes.
+  Task<Status> begin_write(size_t byte_count, Bytes& message, Event& is_awaited);
   void end_write(size_t byte_count);
 
  private:

@@ -1,13 +1,14 @@
 #pragma once
 
-// GETXATTR, LISTXATTR, SETXATTR and REMOVEXATTR. The mount does not negotiate FUSE_POSIX_ACL,
-// which would turn on default_permissions; the kernel then passes ACLs on like other attributes,
-// and neither caches nor evaluates them. See journal/extended-attributes.md.
+// GETXATTR, LISTXATTR, SETXATTR and REMOVEXATTR. See journal/extended-attributes.md.
 
-#include <fuse_lowlevel.h>
+#include "fuse/handlers/context.h"
 
 namespace tandemfs {
 
-void add_xattr_operations(fuse_lowlevel_ops& operations);
+Task<Status> get_xattr(MountContext& context, Request& request);
+Task<Status> list_xattrs(MountContext& context, Request& request);
+Task<Status> set_xattr(MountContext& context, Request& request);
+Task<Status> remove_xattr(MountContext& context, Request& request);
 
 }  // namespace tandemfs

@@ -29,12 +29,11 @@ class FuseSession : boost::noncopyable {
 
  private:
   void unmount();
-  Status create_session();
-  Status attach_to_device(int device);
-  void dispatch_request(std::span<uint8_t> request);
-  // Fails the request if its caller may have lost a file lock.
-  Task<> check_and_process_request(Bytes request);
-  void process_request(std::span<uint8_t> request);
+  Status attach_to_device(FileDescriptor device);
+  void dispatch_request(ReceivedRequest received);
+  // Returns the error with which `request` must fail instead of running, or 0.
+  int find_refusal(const Request& request);
+  Task<> serve_request(ReceivedRequest received);
 
   EventLoop& loop_;
   Notifier& notifier_;
@@ -44,12 +43,11 @@ class FuseSession : boost::noncopyable {
   std::filesystem::path mount_point_;
   const FuseOptions& options_;
   MountRoot mount_root_;
+  FileDescriptor device_;
   std::optional<FuseAdapter> adapter_;
-  fuse_session* session_ = nullptr;
-  bool has_extended_setxattr_ = false;
-  std::vector<Bytes> inherited_requests_;
+  std::vector<RequestRecord*> inherited_requests_;
   CallerFilter caller_filter_;
-  TaskScope caller_checks_;
+  TaskScope page_drops_;
 };
 
 }  // namespace tandemfs

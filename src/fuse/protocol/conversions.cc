@@ -1,5 +1,6 @@
 #include "fuse/protocol/conversions.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -12,81 +13,85 @@ namespace {
 
 constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
 
-timespec convert_to_timespec(int64_t time_ns) {
+// The protocol's seconds are signed values in unsigned fields.
+std::pair<uint64_t, uint32_t> split_time(int64_t time_ns) {
   const int64_t seconds = time_ns / kNanosecondsPerSecond;
   const int64_t remainder_ns = time_ns % kNanosecondsPerSecond;
-  return remainder_ns < 0 ? timespec{seconds - 1, remainder_ns + kNanosecondsPerSecond}
-                          : timespec{seconds, remainder_ns};
+  return remainder_ns < 0 ? std::pair(seconds - 1, remainder_ns + kNanosecondsPerSecond)
+                          : std::pair(seconds, remainder_ns);
 }
 
 // Clamps to the years 1677 to 2262, as local filesystems clamp to their own range.
-int64_t convert_to_nanoseconds(const timespec& time) {
+int64_t convert_to_nanoseconds(uint64_t seconds, uint32_t nanoseconds) {
   constexpr int64_t kMaxSeconds = INT64_MAX / kNanosecondsPerSecond - 1;
-  return std::clamp<int64_t>(time.tv_sec, -kMaxSeconds, kMaxSeconds) * kNanosecondsPerSecond +
-         time.tv_nsec;
+  return std::clamp(static_cast<int64_t>(seconds), -kMaxSeconds, kMaxSeconds) *
+             kNanosecondsPerSecond +
+         nanoseconds;
+}
+
+// Programs size their buffers by st_blksize, and each read or write is a request. glibc's readdir
+// asks for 32 KiB unless it is more.
+uint32_t get_preferred_io_bytes(const Attributes& attributes) {
+  if (attributes.is_large_directory) {
+    return 256 * kKibibyte;
+  }
+  return S_ISREG(attributes.mode) ? 64 * kKibibyte : kBlockBytes;
 }
 
 }  // namespace
 
-struct stat convert_to_stat(const Attributes& attributes) {
-  struct stat result{};
-  result.st_ino = attributes.id.number;
-  result.st_mode = attributes.mode;
-  result.st_nlink = attributes.link_count;
-  result.st_uid = attributes.uid;
-  result.st_gid = attributes.gid;
-  result.st_rdev = attributes.device_number;
-  result.st_size = static_cast<off_t>(attributes.size);
-  // Programs size their buffers by st_blksize, and each read or write is a request.
-  result.st_blksize = S_ISREG(attributes.mode) ? 64 * kKibibyte : kBlockBytes;
-  if (attributes.is_large_directory) {
-    result.st_blksize = 256 * kKibibyte;  // glibc's readdir otherwise asks for 32 KiB.
-  }
-  result.st_blocks = static_cast<blkcnt_t>(attributes.allocated_bytes / S_BLKSIZE);
-  result.st_atim = convert_to_timespec(attributes.access_time_ns);
-  result.st_mtim = convert_to_timespec(attributes.modification_time_ns);
-  result.st_ctim = convert_to_timespec(attributes.change_time_ns);
+fuse_attr convert_to_fuse_attributes(const Attributes& attributes) {
+  fuse_attr result{.ino = attributes.id.number,
+                   .size = attributes.size,
+                   .blocks = attributes.allocated_bytes / S_BLKSIZE,
+                   .mode = attributes.mode,
+                   .nlink = attributes.link_count,
+                   .uid = attributes.uid,
+                   .gid = attributes.gid,
+                   .rdev = static_cast<uint32_t>(attributes.device_number),
+                   .blksize = get_preferred_io_bytes(attributes)};
+  std::tie(result.atime, result.atimensec) = split_time(attributes.access_time_ns);
+  std::tie(result.mtime, result.mtimensec) = split_time(attributes.modification_time_ns);
+  std::tie(result.ctime, result.ctimensec) = split_time(attributes.change_time_ns);
   return result;
 }
 
-struct statvfs convert_to_statvfs(const VolumeStatistics& statistics) {
-  struct statvfs result{};
-  result.f_bsize = kBlockBytes;
-  result.f_frsize = kBlockBytes;
-  result.f_blocks = statistics.total_bytes / kBlockBytes;
-  result.f_bfree = statistics.free_bytes / kBlockBytes;
-  result.f_bavail = result.f_bfree;
-  result.f_files = statistics.used_inode_count + statistics.free_inode_count;
-  result.f_ffree = statistics.free_inode_count;
-  result.f_namemax = NAME_MAX;
-  return result;
+fuse_kstatfs convert_to_fuse_statistics(const VolumeStatistics& statistics) {
+  return {.blocks = statistics.total_bytes / kBlockBytes,
+          .bfree = statistics.free_bytes / kBlockBytes,
+          .bavail = statistics.free_bytes / kBlockBytes,
+          .files = statistics.used_inode_count + statistics.free_inode_count,
+          .ffree = statistics.free_inode_count,
+          .bsize = kBlockBytes,
+          .namelen = NAME_MAX,
+          .frsize = kBlockBytes};
 }
 
-AttributeChanges convert_to_attribute_changes(const struct stat& values, int field_mask,
-                                              bool has_file_handle) {
-  const auto has_field = [&](int field) { return (field_mask & field) != 0; };
-  const auto convert_time = [&](int now_field, const timespec& time) {
-    return has_field(now_field) ? AttributeChanges::kCurrentTime : convert_to_nanoseconds(time);
+AttributeChanges convert_to_attribute_changes(const fuse_setattr_in& values) {
+  const auto has_field = [&](uint32_t field) { return (values.valid & field) != 0; };
+  const auto convert_time = [&](uint32_t now_field, uint64_t seconds, uint32_t nanoseconds) {
+    return has_field(now_field) ? AttributeChanges::kCurrentTime
+                                : convert_to_nanoseconds(seconds, nanoseconds);
   };
   AttributeChanges changes;
-  if (has_field(FUSE_SET_ATTR_MODE)) {
-    changes.mode = values.st_mode & ALLPERMS;
+  if (has_field(FATTR_MODE)) {
+    changes.mode = values.mode & ALLPERMS;
   }
-  if (has_field(FUSE_SET_ATTR_UID)) {
-    changes.uid = values.st_uid;
+  if (has_field(FATTR_UID)) {
+    changes.uid = values.uid;
   }
-  if (has_field(FUSE_SET_ATTR_GID)) {
-    changes.gid = values.st_gid;
+  if (has_field(FATTR_GID)) {
+    changes.gid = values.gid;
   }
-  if (has_field(FUSE_SET_ATTR_SIZE)) {
-    changes.size = values.st_size;
-    changes.is_open_for_writing = has_file_handle;
+  if (has_field(FATTR_SIZE)) {
+    changes.size = values.size;
+    changes.is_open_for_writing = has_field(FATTR_FH);
   }
-  if (has_field(FUSE_SET_ATTR_ATIME)) {
-    changes.access_time_ns = convert_time(FUSE_SET_ATTR_ATIME_NOW, values.st_atim);
+  if (has_field(FATTR_ATIME)) {
+    changes.access_time_ns = convert_time(FATTR_ATIME_NOW, values.atime, values.atimensec);
   }
-  if (has_field(FUSE_SET_ATTR_MTIME)) {
-    changes.modification_time_ns = convert_time(FUSE_SET_ATTR_MTIME_NOW, values.st_mtim);
+  if (has_field(FATTR_MTIME)) {
+    changes.modification_time_ns = convert_time(FATTR_MTIME_NOW, values.mtime, values.mtimensec);
   }
   return changes;
 }

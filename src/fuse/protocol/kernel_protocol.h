@@ -26,10 +26,6 @@ struct PruneNotification {
   uint64_t spare = 0;
 };
 
-// FUSE_SETXATTR_ACL_KILL_SGID, as session.cc passes it through libfuse in the flags of SETXATTR:
-// the caller, who sets an ACL, is not in the file's group.
-inline constexpr int kSetxattrFlagClearSetgid = 1 << 30;
-
 // __FMODE_EXEC in the flags of OPEN: the caller is execve.
 inline constexpr int kOpenFlagExecute = 0x20;
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// Notifications that are written to the FUSE device directly, without libfuse.
+// Notifications, which are written to the FUSE device.
 
 #include <linux/fuse.h>
 #include <sys/uio.h>
@@ -19,6 +19,13 @@ bool write_notification(int device, int32_t code, Arguments arguments, iovec dat
   const std::array parts = {iovec{&header, sizeof(header)}, iovec{&arguments, sizeof(arguments)},
                             data};
   return writev(device, parts.data(), parts.size()) >= 0;
+}
+
+// Makes the kernel ignore the attributes in the replies to pending LOOKUP and GETATTR requests.
+// Never blocks. Returns false if the kernel has no inode for `node`.
+inline bool invalidate_kernel_attributes(int device, uint64_t node) {
+  return write_notification(device, FUSE_NOTIFY_INVAL_INODE,
+                            fuse_notify_inval_inode_out{.ino = node, .off = -1});
 }
 
 // Waits for the daemon's reply to each fill in the range.

@@ -1,6 +1,7 @@
 #include "fuse/restart/connection_state.h"
 
 #include <fcntl.h>
+#include <sys/uio.h>
 
 #include <algorithm>
 
@@ -14,7 +15,6 @@ Counter recorded_change_count("fuse.recorded_changes");
 constexpr size_t kMaxNodeRecordCount = size_t{1} << 21;
 constexpr size_t kMaxHandleRecordCount = size_t{1} << 21;
 constexpr size_t kMaxRequestRecordCount = size_t{1} << 18;
-constexpr size_t kMaxChunkRecordCount = 32 * kMebibyte / kBlockBytes;
 // For calls on open files, and revalidations that find a new inode.
 constexpr size_t kReservedRecordCount = size_t{1} << 16;
 // FUSE_INT_REQ_BIT: an INTERRUPT has the ID of its request with this bit.
@@ -26,6 +26,8 @@ bool is_request_waiting(int device, uint64_t request_id) {
   const fuse_out_header reply{sizeof(reply), -EAGAIN, request_id | kInterruptBit};
   return write(device, &reply, sizeof(reply)) >= 0 || errno != ENOENT;
 }
+
+uint64_t get_request_id(const RequestRecord* request) { return request->header.unique; }
 
 bool is_control_node(NodeId id) { return (id & kControlNodeBit) != 0; }
 
@@ -60,6 +62,20 @@ void resolve_change(RequestRecord& request, RequestRecord::Outcome outcome) {
 
 }  // namespace
 
+void RequestRecord::record_change(JournaledChange next_change) {
+  recorded_change_count.add();
+  // A request starts a change only when its previous one is durable or has been resolved.
+  if (change.journal_id != 0) {
+    resolve_change(*this, Outcome::kCommitted);
+  }
+  const uint64_t journal_id = std::exchange(next_change.journal_id, 0);
+  next_change.byte_count += written_byte_count;
+  change = next_change;
+  order_stores();
+  change.journal_id = journal_id;
+  order_stores();
+}
+
 std::optional<size_t> find_entry_name_offset(uint32_t opcode) {
   switch (opcode) {
     case FUSE_LOOKUP:
@@ -83,7 +99,7 @@ ConnectionState::ConnectionState(SharedMemory& memory, int listing_file)
       nodes_(memory, kMaxNodeRecordCount),
       handles_(memory, kMaxHandleRecordCount),
       requests_(memory, kMaxRequestRecordCount),
-      chunks_(memory, kMaxChunkRecordCount),
+      messages_(std::make_shared<MessageStore>(memory)),
       listings_(memory, listing_file) {}
 
 ConnectionState::ConnectionState(SharedMemory& memory, const ConnectionState* sibling)
@@ -91,7 +107,7 @@ ConnectionState::ConnectionState(SharedMemory& memory, const ConnectionState* si
       nodes_(sibling->nodes_.create_sibling()),
       handles_(sibling->handles_.create_sibling()),
       requests_(sibling->requests_.create_sibling()),
-      chunks_(sibling->chunks_.create_sibling()),
+      messages_(sibling->messages_),
       listings_(&sibling->listings_) {}
 
 bool ConnectionState::has_overflowed() const {
@@ -112,31 +128,28 @@ bool ConnectionState::has_capacity_for(uint32_t opcode) const {
 void ConnectionState::recover_state(int device) {
   nodes_.build_index();
   handles_.build_index();
-  requests_.build_index();
-  chunks_.build_index();
+  requests_.build_free_list([this](const RequestRecord& request) {
+    if (request.message_offset != MessageStore::kNotStored) {
+      messages_->reserve_range(request.message_offset, request.header.len);
+    }
+  });
   listings_.recover_state();
-  const uint32_t byte_count = ByteReader(fields_->buffer).read_struct<fuse_in_header>()->len;
-  if (fields_->is_reading && byte_count != 0) {
-    record_request(std::span(fields_->buffer).first(byte_count));
+  const ByteSpan buffer = messages_->get_read_buffer();
+  const fuse_in_header header = *ByteReader(buffer).read_struct<fuse_in_header>();
+  if (fields_->is_reading && header.len != 0 && record_effects(buffer.first(header.len)) &&
+      std::ranges::count(requests_.list_records(), header.unique, get_request_id) == 0) {
+    add_request(buffer.first(header.len));
   }
   order_stores();
   fields_->is_reading = false;
   order_stores();
-  // With SIGKILL pending, the kernel fails a request instead of faulting in its buffer.
-  fields_->buffer.fill(0);
+  messages_->populate_read_buffer();
   has_recovered_ = true;
   for (RequestRecord* const request : requests_.list_records()) {
-    request->bound_request = nullptr;
     if (is_request_waiting(device, request->header.unique)) {
       undo_reply(*request);
     } else {
-      record_end_of_open(request->header);
-      requests_.erase_record(request->header.unique);
-    }
-  }
-  for (const ChunkRecord* const chunk : chunks_.list_records()) {
-    if (requests_.find_record(chunk->request_id) == nullptr) {
-      chunks_.erase_record(chunk->get_key());
+      erase_request(*request);
     }
   }
   for (const NodeRecord* const node : nodes_.list_records()) {
@@ -160,15 +173,15 @@ void ConnectionState::record_mount(const MountRoot& root) {
   fields_->device_number = root.get_device_number();
 }
 
-std::span<uint8_t> ConnectionState::read_request(int device) {
-  const std::span<uint8_t> buffer = fields_->buffer;
+ReceivedRequest ConnectionState::read_request(int device) {
+  const std::span<uint8_t> buffer = messages_->get_read_buffer();
   std::fill_n(buffer.begin(), sizeof(fuse_in_header), 0);
   order_stores();
   fields_->is_reading = true;
-  const auto request =
-      buffer.first(std::max<ssize_t>(read(device, buffer.data(), buffer.size()), 0));
-  if (!request.empty()) {
-    record_request(request);
+  ReceivedRequest request{
+      buffer.first(std::max<ssize_t>(read(device, buffer.data(), buffer.size()), 0))};
+  if (!request.message.empty() && record_effects(request.message)) {
+    request.record = add_request(request.message);
   }
   order_stores();
   fields_->is_reading = false;
@@ -176,29 +189,28 @@ std::span<uint8_t> ConnectionState::read_request(int device) {
   return request;
 }
 
-void ConnectionState::record_request(ByteSpan request) {
+bool ConnectionState::record_effects(ByteSpan request) {
   ByteReader reader(request);
   const fuse_in_header header = *reader.read_struct<fuse_in_header>();
-  const ByteSpan body = reader.get_remaining();
   switch (header.opcode) {
     case FUSE_INIT: {
       const size_t byte_count = request.size() - copy_prefix(request, fields_->init_request).size();
       order_stores();
       fields_->init_request_bytes = byte_count;
-      return;
+      return false;
     }
     case FUSE_FORGET:
       record_forget(header.unique, {header.nodeid, reader.read_struct<fuse_forget_in>()->nlookup});
-      return;
+      return false;
     case FUSE_BATCH_FORGET:
       reader.read_struct<fuse_batch_forget_in>();
       while (const auto item = reader.read_struct<fuse_forget_one>()) {
         record_forget(header.unique, *item);
       }
-      return;
+      return false;
     case FUSE_INTERRUPT:
     case FUSE_NOTIFY_REPLY:
-      return;
+      return false;
     case FUSE_RELEASE:
     case FUSE_RELEASEDIR: {
       const uint64_t handle = reader.read_struct<fuse_release_in>()->fh;
@@ -217,16 +229,18 @@ void ConnectionState::record_request(ByteSpan request) {
     default:
       break;
   }
-  RequestRecord record{.header = header};
-  ByteSpan rest = copy_prefix(body, record.body_prefix);
-  requests_.insert_record(record);
-  for (uint64_t index = 0; !rest.empty(); ++index) {
-    ChunkRecord chunk{header.unique, index};
-    rest = copy_prefix(rest, chunk.bytes);
-    if (chunks_.insert_record(chunk) == nullptr) {
-      break;
+  return true;
+}
+
+RequestRecord* ConnectionState::add_request(ByteSpan request) {
+  return requests_.add_record([&](RequestRecord& record) {
+    new (&record) RequestRecord;  // This leaves body_prefix uninitialized.
+    ByteReader reader(request);
+    record.header = *reader.read_struct<fuse_in_header>();
+    if (!copy_prefix(reader.get_remaining(), record.body_prefix).empty()) {
+      record.message_offset = messages_->store_message(request);
     }
-  }
+  });
 }
 
 // A batch can name a node twice. Its repetition after a crash skips both items, which at worst
@@ -244,32 +258,19 @@ void ConnectionState::record_forget(uint64_t request_id, const fuse_forget_one& 
   }
 }
 
-ssize_t ConnectionState::write_reply(int device, std::span<const iovec> parts) {
-  const auto& header = *static_cast<const fuse_out_header*>(parts[0].iov_base);
-  RequestRecord* const request = requests_.find_record(header.unique);
-  if (request != nullptr && header.error == 0 && parts.size() > 1) {
-    record_reply(*request, {static_cast<const uint8_t*>(parts[1].iov_base), parts[1].iov_len});
-  }
-  const ssize_t result = writev(device, parts.data(), static_cast<int>(parts.size()));
-  if (request != nullptr) {
-    const int error = errno;
-    if (result < 0) {
-      undo_reply(*request);
-    }
-    record_end_of_open(request->header);
-    erase_request(header.unique);
-    errno = error;
-  }
-  return result;
-}
-
-void ConnectionState::write_reply(int device, const fuse_in_header& request, int error,
+bool ConnectionState::write_reply(int device, uint64_t request_id, RequestRecord* record, int error,
                                   ByteSpan body) {
-  fuse_out_header header{static_cast<uint32_t>(sizeof(header) + body.size()), -error,
-                         request.unique};
+  if (record != nullptr && !body.empty()) {
+    record_reply(*record, body);
+  }
+  fuse_out_header header{static_cast<uint32_t>(sizeof(header) + body.size()), -error, request_id};
   const iovec parts[] = {{&header, sizeof(header)},
                          {const_cast<uint8_t*>(body.data()), body.size()}};
-  write_reply(device, parts);
+  const bool is_accepted = writev(device, parts, std::size(parts)) >= 0;
+  if (!is_accepted && record != nullptr) {
+    undo_reply(*record);
+  }
+  return is_accepted;
 }
 
 void ConnectionState::record_reply(RequestRecord& request, ByteSpan reply_body) {
@@ -325,13 +326,12 @@ void ConnectionState::record_end_of_open(const fuse_in_header& answered_request)
   }
 }
 
-void ConnectionState::erase_request(uint64_t request_id) {
-  if (const RequestRecord* const request = requests_.find_record(request_id)) {
-    bound_requests_.erase(request->bound_request);
+void ConnectionState::erase_request(RequestRecord& request) {
+  record_end_of_open(request.header);
+  if (request.message_offset != MessageStore::kNotStored) {
+    messages_->free_range(request.message_offset, request.header.len);
   }
-  requests_.erase_record(request_id);
-  for (uint64_t index = 0; chunks_.erase_record({request_id, index}); ++index) {
-  }
+  requests_.remove_record(request);
 }
 
 void ConnectionState::record_name(const KernelNode& node) {
@@ -353,31 +353,6 @@ SizeBounds ConnectionState::get_append_offsets(NodeId node) {
   return record != nullptr ? record->append_offsets : NodeRecord().append_offsets;
 }
 
-void ConnectionState::bind_current_request(const fuse_req* request) {
-  if (RequestRecord* const record = requests_.find_record(current_request_id_)) {
-    record->bound_request = request;
-    bound_requests_[request] = record;
-  }
-}
-
-void ConnectionState::record_change(const fuse_req* bound_request, JournaledChange change) {
-  if (has_overflowed()) {
-    return;
-  }
-  recorded_change_count.add();
-  RequestRecord* const request = bound_requests_.at(bound_request);
-  // A request starts a change only when its previous one is durable or has been resolved.
-  if (request->change.journal_id != 0) {
-    resolve_change(*request, RequestRecord::Outcome::kCommitted);
-  }
-  const uint64_t journal_id = std::exchange(change.journal_id, 0);
-  change.byte_count += request->written_byte_count;
-  request->change = change;
-  order_stores();
-  request->change.journal_id = journal_id;
-  order_stores();
-}
-
 void ConnectionState::record_journal_outcome(const SlotOutcome& outcome) {
   using enum RequestRecord::Outcome;
   for (RequestRecord* const request : requests_.list_records()) {
@@ -394,19 +369,15 @@ Bytes ConnectionState::copy_init_request() const {
           fields_->init_request.begin() + fields_->init_request_bytes};
 }
 
-Bytes ConnectionState::copy_request(const RequestRecord& request) const {
-  Bytes message;
-  append_struct(message, request.header);
-  append_bytes(message, request.body_prefix);
-  for (uint64_t index = 0; message.size() < request.header.len; ++index) {
-    const ChunkRecord* const chunk = chunks_.find_record({request.header.unique, index});
-    if (chunk == nullptr) {
-      return {};
-    }
-    append_bytes(message, chunk->bytes);
+ByteSpan ConnectionState::get_message(const RequestRecord& request) const {
+  static_assert(offsetof(RequestRecord, body_prefix) == sizeof(request.header));
+  const size_t byte_count = request.header.len;
+  if (byte_count <= sizeof(request.header) + sizeof(request.body_prefix)) {
+    return {reinterpret_cast<const uint8_t*>(&request), byte_count};
   }
-  message.resize(request.header.len);
-  return message;
+  return request.message_offset != MessageStore::kNotStored
+             ? messages_->get_message(request.message_offset, byte_count)
+             : ByteSpan();
 }
 
 std::vector<NodeId> ConnectionState::list_nodes_with_pages() const {
@@ -419,12 +390,9 @@ std::vector<NodeId> ConnectionState::list_nodes_with_pages() const {
   return ids;
 }
 
-std::vector<RequestRecord> ConnectionState::list_requests() const {
-  std::vector<RequestRecord> requests;
-  for (const RequestRecord* const request : requests_.list_records()) {
-    requests.push_back(*request);
-  }
-  std::ranges::sort(requests, {}, &RequestRecord::get_key);
+std::vector<RequestRecord*> ConnectionState::list_requests() const {
+  std::vector<RequestRecord*> requests = requests_.list_records();
+  std::ranges::sort(requests, {}, get_request_id);
   return requests;
 }
 

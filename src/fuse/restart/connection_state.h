@@ -7,7 +7,6 @@
 // sent. The kernel tells the next process whether the last read and the last reply took effect.
 
 #include <linux/fuse.h>
-#include <sys/uio.h>
 
 #include <climits>
 
@@ -16,9 +15,8 @@
 #include "fuse/nodes/node_table.h"
 #include "fuse/protocol/kernel_protocol.h"
 #include "fuse/restart/listing_table.h"
+#include "fuse/restart/message_store.h"
 #include "fuse/restart/shared_table.h"
-
-struct fuse_req;
 
 namespace tandemfs {
 
@@ -50,11 +48,17 @@ struct HandleRecord {
   std::pair<NodeId, uint64_t> get_key() const { return {node, handle}; }
 };
 
+// Exists from the read of a request until its handler has returned.
 struct RequestRecord {
   enum class Outcome : uint8_t { kNoEffect, kCommitted, kUnknown };
 
+  void record_change(JournaledChange next_change);
+
   fuse_in_header header{};
-  std::array<uint8_t, 600> body_prefix{};  // Longer than the body of any RENAME.
+  // Longer than the body of any RENAME. Undefined after the end of the body.
+  std::array<uint8_t, 600> body_prefix;
+  // Of the whole message in the MessageStore, if the body is longer than that.
+  uint32_t message_offset = MessageStore::kNotStored;
   // These two exclude `change` while its journal_id is not 0.
   Outcome outcome = Outcome::kNoEffect;
   uint64_t written_byte_count = 0;
@@ -63,9 +67,12 @@ struct RequestRecord {
   NodeId reply_node = 0;
   uint64_t reply_handle = 0;
   uint64_t previous_lookup_count = 0;
-  const fuse_req* bound_request = nullptr;  // In the current process.
+};
 
-  uint64_t get_key() const { return header.unique; }
+struct ReceivedRequest {
+  ByteSpan message;  // Valid until the next read of any mount. Empty after an error.
+  // Null for INIT, for a request that has no reply, and after an overflow.
+  RequestRecord* record = nullptr;
 };
 
 // Returns the offset, in the body of a request with `opcode`, of the name for which its reply has a
@@ -90,29 +97,24 @@ class ConnectionState {
   void record_mount(const MountRoot& root);
   MountRoot get_mount_root() const { return {fields_->mount_point.data(), fields_->device_number}; }
 
-  // As read(2) and writev(2). The request is empty after an error, and valid until the next read.
-  std::span<uint8_t> read_request(int device);
-  ssize_t write_reply(int device, std::span<const iovec> parts);
-  void write_reply(int device, const fuse_in_header& request, int error, ByteSpan body = {});
-  // Follows a reply that has been sent otherwise, and has no node or handle of the volume.
-  void erase_request(uint64_t request_id);
-
-  // libfuse does not reveal the ID of a request. These two precede and follow its decoding.
-  void set_current_request(uint64_t request_id) { current_request_id_ = request_id; }
-  void bind_current_request(const fuse_req* request);
+  // Sets errno as read(2) does. The caller must pass the record to erase_request.
+  ReceivedRequest read_request(int device);
+  // `record` is that of the request, or null. Returns whether the kernel has accepted the reply.
+  bool write_reply(int device, uint64_t request_id, RequestRecord* record, int error,
+                   ByteSpan body = {});
+  void erase_request(RequestRecord& request);
 
   // Follows the creation of `node`, and each change of its name.
   void record_name(const KernelNode& node);
   void record_append_offsets(NodeId node, SizeBounds offsets);
-  void record_change(const fuse_req* bound_request, JournaledChange change);
   void record_journal_outcome(const SlotOutcome& outcome);
 
   // Is empty until INIT has been read.
   Bytes copy_init_request() const;
-  // Is empty if the request's data did not fit.
-  Bytes copy_request(const RequestRecord& request) const;
+  // Is empty if the request's data did not fit. Is valid until erase_request.
+  ByteSpan get_message(const RequestRecord& request) const;
   // In the order of their IDs.
-  std::vector<RequestRecord> list_requests() const;
+  std::vector<RequestRecord*> list_requests() const;
   // Any process may call this one.
   std::vector<NodeId> list_nodes_with_pages() const;
   const NodeRecord* find_node(NodeId node) { return nodes_.find_record(node); }
@@ -130,20 +132,12 @@ class ConnectionState {
     NodeId max_node_id;
     std::array<uint8_t, 256> init_request;
     size_t init_request_bytes;
-    bool is_reading;  // `buffer` may hold a request that is not recorded completely.
-    alignas(uint64_t) std::array<uint8_t, kRequestBufferBytes> buffer;
-  };
-  // A part of a request's body after RequestRecord::body_prefix.
-  struct ChunkRecord {
-    uint64_t request_id = 0;
-    uint64_t index = 0;
-    std::array<uint8_t, kBlockBytes> bytes{};
-
-    std::pair<uint64_t, uint64_t> get_key() const { return {request_id, index}; }
+    bool is_reading;  // The read buffer may hold a request that is not recorded completely.
   };
 
-  // Has no further effect if it is repeated.
-  void record_request(ByteSpan request);
+  // Has no further effect if it is repeated. Returns whether the request needs a record.
+  bool record_effects(ByteSpan request);
+  RequestRecord* add_request(ByteSpan request);
   void record_forget(uint64_t request_id, const fuse_forget_one& item);
   void record_reply(RequestRecord& request, ByteSpan reply_body);
   void undo_reply(RequestRecord& request);
@@ -152,12 +146,10 @@ class ConnectionState {
   Fields* fields_;
   SharedTable<NodeRecord> nodes_;
   SharedTable<HandleRecord> handles_;
-  SharedTable<RequestRecord> requests_;
-  SharedTable<ChunkRecord> chunks_;
+  SharedPool<RequestRecord> requests_;
+  std::shared_ptr<MessageStore> messages_;
   ListingTable listings_;
   bool has_recovered_ = false;
-  uint64_t current_request_id_ = 0;
-  boost::unordered_flat_map<const fuse_req*, RequestRecord*> bound_requests_;
 };
 
 }  // namespace tandemfs

@@ -1,6 +1,6 @@
 #pragma once
 
-// Makes and removes a FUSE mount. libfuse cannot replace a mount without uncovering its directory.
+// Makes and removes a FUSE mount. It can replace one without uncovering its directory.
 
 #include <vector>
 
