@@ -4,6 +4,7 @@
 
 #include <sys/stat.h>
 
+#include <array>
 #include <compare>
 #include <cstdint>
 #include <functional>
@@ -41,16 +42,18 @@ struct Credentials {
   uint32_t gid = 0;
   // Called only when the answer decides a permission check. Null: no supplementary groups.
   // Returns nullopt if they are unknown.
-  std::function<std::optional<bool>(uint32_t gid)> has_supplementary_group;
+  std::optional<bool> (*has_supplementary_group)(const Credentials& caller, uint32_t gid) = nullptr;
   uint32_t umask = 0;  // Restricts a new inode's mode, unless its directory has a default ACL.
   // Called only before a denial: whether the kernel has permitted the access to `inode`, possibly
   // by groups or capabilities that the filesystem does not know. Null: never.
-  std::function<bool(InodeId inode)> is_kernel_check_final;
+  bool (*is_kernel_check_final)(const Credentials& caller, InodeId inode) = nullptr;
+  // The inodes that the kernel has checked, if the call may find others.
+  std::optional<std::array<InodeId, 4>> checked_inodes;
   uint32_t thread_id = 0;  // 0 if unknown.
   // Whether user 0 has a CAP_ value in the node's user namespace, or nullopt if that is unknown.
   // Another user namespace counts if it maps `owner`. Null: it has all.
-  std::function<std::optional<bool>(int capability, std::optional<InodeOwner> owner)>
-      has_capability;
+  std::optional<bool> (*has_capability)(const Credentials& caller, int capability,
+                                        std::optional<InodeOwner> owner) = nullptr;
   // Returns the kernel's setting fs.protected_regular. Null: 0.
   int (*read_protected_regular)() = nullptr;
   // If set, called for each change of this caller before its record is sent.

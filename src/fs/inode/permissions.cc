@@ -12,7 +12,7 @@ std::optional<bool> find_membership(const Credentials& caller, uint32_t gid) {
   if (caller.gid == gid || !caller.has_supplementary_group) {
     return caller.gid == gid;
   }
-  return caller.has_supplementary_group(gid);
+  return caller.has_supplementary_group(caller, gid);
 }
 
 // For a caller that is not the owner. The group bits of `mode` are the ACL's mask.
@@ -44,7 +44,7 @@ std::optional<bool> find_root_capability(const Credentials& caller, int capabili
   if (caller.uid != 0 || !caller.has_capability) {
     return caller.uid == 0;
   }
-  return caller.has_capability(capability, owner);
+  return caller.has_capability(caller, capability, owner);
 }
 
 // An unknown membership or capability never grants access.
@@ -61,7 +61,7 @@ Status check_permission(const Credentials& caller, const Inode& inode, int mask)
   }
   const bool can_override = (mask & X_OK) == 0 || S_ISDIR(inode.mode) || (inode.mode & 0111) != 0;
   is_allowed = is_allowed ||
-               (caller.is_kernel_check_final && caller.is_kernel_check_final(inode.id)) ||
+               (caller.is_kernel_check_final && caller.is_kernel_check_final(caller, inode.id)) ||
                (can_override && find_root_capability(caller, CAP_DAC_OVERRIDE).value_or(false));
   return is_allowed ? Status() : make_error(EACCES);
 }

@@ -52,7 +52,7 @@ Task<Result<Attributes>> open_or_create(MountContext& context, const Credentials
       break;
     }
     error = result ? 0 : result.error().code;
-    if (error != EEXIST && (error != EACCES || !caller.is_kernel_check_final(directory))) {
+    if (error != EEXIST && (error != EACCES || !caller.is_kernel_check_final(caller, directory))) {
       co_return result;
     }
     existing = co_await context.file_system.lookup(caller, directory, entry.name);

@@ -29,12 +29,12 @@ std::vector<uint32_t> parse_ids(std::string_view text) {
 
 // Returns nullopt if procfs does not show the thread, or shows other credentials than those of its
 // request, as for an io_uring worker, overlayfs and access(2) in a set-user-ID program.
-std::optional<Privileges> read_privileges(pid_t thread_id, uid_t uid) {
+std::optional<Privileges> read_privileges(const Credentials& caller) {
   group_lookup_count.add();
-  const std::string status = read_thread_file(thread_id, "status");
+  const std::string status = read_thread_file(static_cast<pid_t>(caller.thread_id), "status");
   const std::vector<uint32_t> uids = parse_ids(find_status_value(status, "Uid"));
   if (status.starts_with("Name:\tiou-") || uids.size() <= kFileSystemUidIndex ||
-      uids[kFileSystemUidIndex] != uid) {
+      uids[kFileSystemUidIndex] != caller.uid) {
     return std::nullopt;
   }
   return Privileges{parse_ids(find_status_value(status, "Groups")),
@@ -71,48 +71,53 @@ int read_protected_regular() {
   return level;
 }
 
+std::optional<bool> has_supplementary_group(const Credentials& caller, uint32_t gid) {
+  if (const auto privileges = read_privileges(caller)) {
+    return std::ranges::count(privileges->supplementary_groups, gid) != 0;
+  }
+  return std::nullopt;
+}
+
+bool is_kernel_check_final(const Credentials& caller, InodeId inode) {
+  if (caller.checked_inodes && std::ranges::count(*caller.checked_inodes, inode) == 0) {
+    return false;
+  }
+  const auto privileges = read_privileges(caller);
+  return !privileges || privileges->capability_mask != 0;
+}
+
+std::optional<bool> has_capability(const Credentials& caller, int capability,
+                                   std::optional<InodeOwner> owner) {
+  const auto thread_id = static_cast<pid_t>(caller.thread_id);
+  if (const auto privileges = read_privileges(caller)) {
+    return (privileges->capability_mask >> capability & 1) != 0 &&
+           (is_in_own_user_namespace(thread_id) ||
+            (owner && is_id_mapped(thread_id, "uid_map", owner->uid) &&
+             is_id_mapped(thread_id, "gid_map", owner->gid)));
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Credentials get_credentials(const Request& request) {
-  const pid_t thread_id = request.get_thread_id();
-  const uid_t uid = request.get_header().uid;
-  Credentials caller{.uid = uid,
-                     .gid = request.get_header().gid,
-                     .umask = get_umask(request),
-                     .thread_id = static_cast<uint32_t>(thread_id),
-                     .read_protected_regular = read_protected_regular};
-  caller.on_change_journaled = [&request](const JournaledChange& change) {
-    request.record_change(change);
-  };
-  caller.has_supplementary_group = [=](uint32_t gid) -> std::optional<bool> {
-    if (const auto privileges = read_privileges(thread_id, uid)) {
-      return std::ranges::count(privileges->supplementary_groups, gid) != 0;
-    }
-    return std::nullopt;
-  };
-  caller.is_kernel_check_final = [=](InodeId /*inode*/) {
-    const auto privileges = read_privileges(thread_id, uid);
-    return !privileges || privileges->capability_mask != 0;
-  };
-  caller.has_capability = [=](int capability,
-                              std::optional<InodeOwner> owner) -> std::optional<bool> {
-    if (const auto privileges = read_privileges(thread_id, uid)) {
-      return (privileges->capability_mask >> capability & 1) != 0 &&
-             (is_in_own_user_namespace(thread_id) ||
-              (owner && is_id_mapped(thread_id, "uid_map", owner->uid) &&
-               is_id_mapped(thread_id, "gid_map", owner->gid)));
-    }
-    return std::nullopt;
-  };
-  return caller;
+  const fuse_in_header& header = request.get_header();
+  return {.uid = header.uid,
+          .gid = header.gid,
+          .has_supplementary_group = has_supplementary_group,
+          .umask = get_umask(request),
+          .is_kernel_check_final = is_kernel_check_final,
+          .thread_id = header.pid,
+          .has_capability = has_capability,
+          .read_protected_regular = read_protected_regular,
+          .on_change_journaled = [&request](const JournaledChange& change) {
+            request.record_change(change);
+          }};
 }
 
 Credentials get_credentials(const Request& request, std::array<InodeId, 4> checked_inodes) {
   Credentials caller = get_credentials(request);
-  caller.is_kernel_check_final = [=, is_final =
-                                         std::move(caller.is_kernel_check_final)](InodeId inode) {
-    return std::ranges::count(checked_inodes, inode) != 0 && is_final(inode);
-  };
+  caller.checked_inodes = checked_inodes;
   return caller;
 }
 

@@ -49,7 +49,9 @@ TEST_F(PermissionTest, AccessUsesOwnerGroupOrOtherBits) {
   EXPECT_EQ(check_access(file, R_OK | W_OK), 0);
   set_user(kOtherUser);
   EXPECT_EQ(check_access(file, R_OK), EACCES);
-  caller.has_supplementary_group = [](uint32_t gid) { return gid == kOwner; };
+  caller.has_supplementary_group = [](const Credentials&, uint32_t gid) {
+    return std::optional(gid == kOwner);
+  };
   EXPECT_EQ(check_access(file, R_OK), 0);
   EXPECT_EQ(check_access(file, W_OK), EACCES);
   set_user(0);
