@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <linux/magic.h>
 #include <sys/ioctl.h>
+#include <sys/sendfile.h>
 #include <sys/vfs.h>
 
 #include <csignal>
@@ -41,6 +42,22 @@ TEST_F(KernelPageLimitTest, OnlyANewPrivateMappingIsSureToSeeAWriteAsOnExt4) {
     EXPECT_EQ(mapping.load(0, 4), "old!") << local;
     EXPECT_EQ(Mapping(file, 4, PROT_READ, MAP_PRIVATE).load(0, 4), "new.") << local;
   }
+}
+
+TEST_F(KernelPageLimitTest, NodeWarnsIfAndOnlyIfSendfileUsesCachedPages) {
+  constexpr uint64_t kCallCount = 100;
+  create_file("data");
+  const FileDescriptor file = open_on(1, O_RDONLY);
+  const FileDescriptor sink = open_file(get_directory() / "sink", O_WRONLY | O_CREAT);
+  const uint64_t initial_count = query_counter("node-1", "fuse.requests");
+  for (uint64_t index = 0; index < kCallCount; ++index) {
+    off_t offset = 0;
+    ASSERT_EQ(sendfile(sink.get(), file.get(), &offset, 4), 4);
+  }
+  const bool is_cached = query_counter("node-1", "fuse.requests") - initial_count < kCallCount;
+  const std::string log = read_log("node-1");
+  EXPECT_EQ(log.find("splice from its page cache") != std::string::npos, is_cached) << log;
+  EXPECT_EQ(log.find("splice probe"), std::string::npos) << log;
 }
 
 TEST_F(KernelPageLimitTest, MappingIsStaleOnlyUntilANodeWithoutNotifierAndWatchdogResumes) {

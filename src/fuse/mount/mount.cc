@@ -9,6 +9,7 @@
 #include "fs/coherence/file_locks.h"
 #include "fuse/locks/lock_holder_monitor.h"
 #include "fuse/mount/session.h"
+#include "fuse/mount/splice_probe.h"
 #include "lock/status.h"
 
 namespace tandemfs {
@@ -306,6 +307,16 @@ Result<std::vector<std::filesystem::path>> resolve_mount_points(
   return paths;
 }
 
+void warn_of_cached_splice() {
+  if (const Result<bool> is_cached = is_splice_cached(); !is_cached) {
+    spdlog::warn("{}", is_cached.error().to_string());
+  } else if (*is_cached) {
+    spdlog::warn(
+        "this kernel serves sendfile and splice from its page cache, so they can send old data "
+        "while this node is paused; see the limits in docs/posix.md");
+  }
+}
+
 }  // namespace
 
 Status run_mount(const ClusterKey& key, MountOptions mount_options, FuseOptions fuse_options,
@@ -317,6 +328,7 @@ Status run_mount(const ClusterKey& key, MountOptions mount_options, FuseOptions 
     }
   } else {
     fuse_options.mount_points = TRY(resolve_mount_points(fuse_options.mount_points));
+    warn_of_cached_splice();
   }
   Notifiers notifiers;
   for (const ConnectionState& connection : link.connections) {

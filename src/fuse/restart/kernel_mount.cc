@@ -1,8 +1,10 @@
 #include "fuse/restart/kernel_mount.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <poll.h>
 #include <sys/mount.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 
@@ -10,29 +12,6 @@ namespace tandemfs {
 namespace {
 
 constexpr unsigned kMoveMountBeneath = 0x200;  // MOVE_MOUNT_BENEATH of Linux 6.5.
-
-// Returns a mount that is in no namespace, or an empty descriptor with errno set.
-FileDescriptor create_detached_mount(int device, const std::vector<std::string>& flags) {
-  const FileDescriptor context(fsopen("fuse", FSOPEN_CLOEXEC));
-  const auto set_flag = [&](const char* key) {
-    return fsconfig(context.get(), FSCONFIG_SET_FLAG, key, nullptr, 0) == 0;
-  };
-  const auto set_value = [&](const char* key, const std::string& value) {
-    return fsconfig(context.get(), FSCONFIG_SET_STRING, key, value.c_str(), 0) == 0;
-  };
-  const bool is_read_only = std::ranges::count(flags, "ro") > 0;
-  const bool is_created =
-      context && set_value("source", "tandemfs") && set_value("subtype", "tandemfs") &&
-      set_value("fd", std::to_string(device)) && set_value("rootmode", "40000") &&
-      set_value("user_id", std::to_string(getuid())) &&
-      set_value("group_id", std::to_string(getgid())) && set_flag("default_permissions") &&
-      set_flag("allow_other") && set_flag(is_read_only ? "ro" : "rw") &&
-      fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) == 0;
-  const unsigned attributes = MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV | MOUNT_ATTR_NOATIME |
-                              (is_read_only ? MOUNT_ATTR_RDONLY : 0) |
-                              (std::ranges::count(flags, "noexec") > 0 ? MOUNT_ATTR_NOEXEC : 0);
-  return FileDescriptor(is_created ? fsmount(context.get(), FSMOUNT_CLOEXEC, attributes) : -1);
-}
 
 bool attach_mount(const FileDescriptor& mount, const std::filesystem::path& mount_point) {
   const auto move_to_mount_point = [&](unsigned flags) {
@@ -47,13 +26,37 @@ bool attach_mount(const FileDescriptor& mount, const std::filesystem::path& moun
 
 }  // namespace
 
+FileDescriptor create_detached_mount(int device, mode_t root_type,
+                                     const std::vector<std::string>& flags) {
+  const FileDescriptor context(fsopen("fuse", FSOPEN_CLOEXEC));
+  const auto set_flag = [&](const char* key) {
+    return fsconfig(context.get(), FSCONFIG_SET_FLAG, key, nullptr, 0) == 0;
+  };
+  const auto set_value = [&](const char* key, const std::string& value) {
+    return fsconfig(context.get(), FSCONFIG_SET_STRING, key, value.c_str(), 0) == 0;
+  };
+  const bool is_read_only = std::ranges::count(flags, "ro") > 0;
+  const bool is_created =
+      context && set_value("source", "tandemfs") && set_value("subtype", "tandemfs") &&
+      set_value("fd", std::to_string(device)) &&
+      set_value("rootmode", fmt::format("{:o}", root_type)) &&
+      set_value("user_id", std::to_string(getuid())) &&
+      set_value("group_id", std::to_string(getgid())) && set_flag("default_permissions") &&
+      set_flag("allow_other") && set_flag(is_read_only ? "ro" : "rw") &&
+      fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) == 0;
+  const unsigned attributes = MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV | MOUNT_ATTR_NOATIME |
+                              (is_read_only ? MOUNT_ATTR_RDONLY : 0) |
+                              (std::ranges::count(flags, "noexec") > 0 ? MOUNT_ATTR_NOEXEC : 0);
+  return FileDescriptor(is_created ? fsmount(context.get(), FSMOUNT_CLOEXEC, attributes) : -1);
+}
+
 Result<KernelMount> create_kernel_mount(const std::filesystem::path& mount_point,
                                         const std::vector<std::string>& flags) {
   const std::filesystem::path canonical_path =
       read_descriptor_path(FileDescriptor(open(mount_point.c_str(), O_PATH | O_CLOEXEC)));
   FileDescriptor device(open("/dev/fuse", O_RDWR | O_CLOEXEC));
   const FileDescriptor mount =
-      device ? create_detached_mount(device.get(), flags) : FileDescriptor();
+      device ? create_detached_mount(device.get(), S_IFDIR, flags) : FileDescriptor();
   if (!mount || !attach_mount(mount, mount_point)) {
     return make_system_error(errno, "cannot mount FUSE on " + mount_point.string());
   }

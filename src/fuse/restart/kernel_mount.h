@@ -13,6 +13,10 @@ struct KernelMount {
   MountRoot root;
 };
 
+// Returns a mount that is in no namespace, or an empty descriptor with errno set.
+FileDescriptor create_detached_mount(int device, mode_t root_type,
+                                     const std::vector<std::string>& flags);
+
 // Mounts a new connection on `mount_point`. `flags` can hold "ro" and "noexec".
 //
 // It replaces a disconnected mount atomically. Before Linux 6.5 it covers that one instead, which
