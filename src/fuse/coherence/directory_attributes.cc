@@ -14,22 +14,25 @@ Counter busy_stat_count("fuse.busy_directory_stats");
 
 }  // namespace
 
-Task<Result<Attributes>> DirectoryAttributes::read_attributes(pid_t thread_id, InodeId directory) {
-  auto cached = CO_TRY(co_await file_system_.get_cached_attributes(directory));
-  if (!cached.is_complete) {
-    if (!co_await detector_.is_checking_permission(thread_id)) {
-      busy_stat_count.add();
-      co_return co_await file_system_.get_attributes(directory);
-    }
-    permission_check_count.add();
-  }
-  co_return std::move(cached.attributes);
-}
-
 Task<Result<Attributes>> DirectoryAttributes::get_attributes(pid_t thread_id, InodeId directory,
                                                              dev_t device) {
-  const Result<Attributes> attributes = co_await read_attributes(thread_id, directory);
+  auto cached = co_await file_system_.get_cached_attributes(directory);
+  const bool is_busy = cached && !cached->is_complete;
+  Result<Attributes> attributes = std::move(cached).map(&FileSystem::CachedAttributes::attributes);
+  if (is_busy && co_await detector_.is_checking_permission(thread_id)) {
+    permission_check_count.add();
+  } else if (is_busy) {
+    busy_stat_count.add();
+    attributes = co_await file_system_.get_attributes(directory);
+  }
   // Every path walk begins with this request.
+  if (file_system_.get_move_watcher().may_have_missed_moves()) {
+    co_await wait_for_missed_moves(thread_id, device);
+  }
+  co_return attributes;
+}
+
+Task<> DirectoryAttributes::wait_for_missed_moves(pid_t thread_id, dev_t device) {
   MoveWatcher& watcher = file_system_.get_move_watcher();
   co_await watcher.wait_for_resumed_watches();
   // A lookup of a new name would create a second dentry, which has no mounts below it. The wait
@@ -41,7 +44,6 @@ Task<Result<Attributes>> DirectoryAttributes::get_attributes(pid_t thread_id, In
       co_await watcher.wait_for_missed_moves();
     }
   }
-  co_return attributes;
 }
 
 }  // namespace tandemfs

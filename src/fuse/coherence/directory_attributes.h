@@ -18,7 +18,7 @@ class DirectoryAttributes {
   Task<Result<Attributes>> get_attributes(pid_t thread_id, InodeId directory, dev_t device);
 
  private:
-  Task<Result<Attributes>> read_attributes(pid_t thread_id, InodeId directory);
+  Task<> wait_for_missed_moves(pid_t thread_id, dev_t device);
 
   FileSystem& file_system_;
   PermissionCheckDetector detector_;

@@ -3,7 +3,6 @@
 #include <sys/stat.h>
 
 #include <atomic>
-#include <csignal>
 
 #include "base/counter.h"
 #include "fuse/nodes/node_opener.h"
@@ -108,17 +107,30 @@ Task<> KernelPermissions::update_owner(InodeId inode, uint64_t skipped_id) {
   }
 }
 
-Task<Result<bool>> KernelPermissions::prepare_reply(pid_t thread_id, NodeId id,
-                                                    const Attributes& attributes) {
-  nodes_.get_node(id).link_count_history.record_request(thread_id);
-  ReplyPermissions& permissions = nodes_.get_node(id).permissions;
+ReadyOrTask<Result<bool>> KernelPermissions::prepare_reply(pid_t thread_id, NodeId id,
+                                                           const Attributes& attributes) {
+  const KernelNode& node = nodes_.get_node(id);
+  node.link_count_history.record_request(thread_id);
+  ReplyPermissions& permissions = node.permissions;
   if (permissions.get_setattr_thread_id() == thread_id) {
     permissions.confirm_setattr_reply();
   }
   permissions.record_read(attributes);
   // A thread of this process does not wait. It may be the update's helper, opening the mount.
-  bool has_waited = !permissions.is_current() && tgkill(getpid(), thread_id, 0) != 0;
-  if (has_waited) {
+  const bool needs_update = !permissions.is_current() && !is_own_thread(thread_id);
+  if (needs_update || is_delaying_replies(node)) {
+    return wait_for_helpers(id, needs_update);
+  }
+  return Result<bool>(false);
+}
+
+bool KernelPermissions::is_delaying_replies(const KernelNode& node) const {
+  const KernelSize* const size = node.open_count != 0 ? find_size_(node.id) : nullptr;
+  return size != nullptr && size->is_delaying_replies();
+}
+
+Task<Result<bool>> KernelPermissions::wait_for_helpers(NodeId id, bool needs_update) {
+  if (needs_update) {
     const std::shared_ptr<Update> update = start_update(id);
     co_await update->is_finished.wait();
     if (update->has_failed) {
@@ -126,13 +138,22 @@ Task<Result<bool>> KernelPermissions::prepare_reply(pid_t thread_id, NodeId id,
     }
   }
   if (KernelSize* const size = find_size_(id)) {
-    has_waited |= co_await size->wait_for_seek_helper();
+    co_await size->wait_for_seek_helper();
   }
-  co_return has_waited;
+  co_return true;
 }
 
-Task<> KernelPermissions::prepare_acl_reply(pid_t thread_id, NodeId id) {
-  nodes_.get_node(id).link_count_history.record_request(thread_id);
+ReadyOrTask<> KernelPermissions::prepare_acl_reply(pid_t thread_id, NodeId id) {
+  const KernelNode& node = nodes_.get_node(id);
+  node.link_count_history.record_request(thread_id);
+  if (updates_.contains(id) || is_delaying_replies(node)) {
+    return wait_and_invalidate_acl(thread_id, id);
+  }
+  channel_.invalidate_attributes(id);
+  return {};
+}
+
+Task<> KernelPermissions::wait_and_invalidate_acl(pid_t thread_id, NodeId id) {
   // The invalidation advances attr_version, so a loop of ACL reads would defeat both helpers.
   if (const auto found = updates_.find(id); found != updates_.end() && !is_own_thread(thread_id)) {
     const std::shared_ptr<Update> update = found->second;

@@ -19,6 +19,7 @@
 
 #include "fs/coherence/permission_subscriber.h"
 #include "fuse/coherence/kernel_size.h"
+#include "runtime/ready_or_task.h"
 
 namespace tandemfs {
 
@@ -34,10 +35,10 @@ class KernelPermissions final : public KernelPermissionCache {
   // Precedes the reply to a LOOKUP or GETATTR of `thread_id`. Returns when the kernel has the
   // permissions of `attributes`, or later ones. Returns whether it has waited. Fails with EIO if
   // the kernel may keep other permissions.
-  Task<Result<bool>> prepare_reply(pid_t thread_id, NodeId id, const Attributes& attributes);
+  ReadyOrTask<Result<bool>> prepare_reply(pid_t thread_id, NodeId id, const Attributes& attributes);
   // Precedes the reply to a GETXATTR of an ACL, and keeps the kernel from caching it. A cached ACL
   // has no timeout, and a paused node could not invalidate it.
-  Task<> prepare_acl_reply(pid_t thread_id, NodeId id);
+  ReadyOrTask<> prepare_acl_reply(pid_t thread_id, NodeId id);
   // Precedes a successful reply to an UNLINK or RENAME, after which the kernel decrements the link
   // count of `id`. Returns when that cannot give 0, unless the file has no name.
   Task<> prepare_removal_reply(pid_t thread_id, NodeId id);
@@ -55,6 +56,9 @@ class KernelPermissions final : public KernelPermissionCache {
     bool has_failed = false;
   };
 
+  Task<Result<bool>> wait_for_helpers(NodeId id, bool needs_update);
+  Task<> wait_and_invalidate_acl(pid_t thread_id, NodeId id);
+  bool is_delaying_replies(const KernelNode& node) const;
   std::shared_ptr<Update> start_update(NodeId id);
   Task<> run_update(NodeId id, std::shared_ptr<Update> update);
   // Fails with EAGAIN if another attempt is needed.

@@ -156,17 +156,13 @@ Task<Result<Attributes>> KernelSize::prepare_seek_helper_reply() {
   co_return attributes;
 }
 
-Task<bool> KernelSize::wait_for_seek_helper() {
-  if (!is_delaying_replies_) {
-    co_return false;
-  }
+Task<> KernelSize::wait_for_seek_helper() {
   const auto wait_for_end = [this]() -> Task<> {
     while (is_delaying_replies_) {
       co_await state_changed_.wait();
     }
   };
   co_await tasks_.run(wait_for_end());
-  co_return true;
 }
 
 Task<> KernelSize::wait_for_write_call() {
@@ -183,7 +179,11 @@ Task<> KernelSize::raise_size(uint64_t size) {
   co_await tasks_.run(store_size(size, /*needs_update=*/true));
 }
 
-Task<> KernelSize::prepare_attribute_reply(pid_t thread_id, uint64_t size) {
+ReadyOrTask<> KernelSize::prepare_attribute_reply(pid_t thread_id, uint64_t size) {
+  return size > node_.kernel_size.min ? run_store_for_getattr(thread_id, size) : ReadyOrTask<>();
+}
+
+Task<> KernelSize::run_store_for_getattr(pid_t thread_id, uint64_t size) {
   co_await tasks_.run(store_size_for_getattr(thread_id, size));
 }
 

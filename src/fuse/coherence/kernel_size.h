@@ -20,6 +20,7 @@
 #include "fs/node/file_system.h"
 #include "fuse/coherence/size_channel.h"
 #include "fuse/nodes/notifier.h"
+#include "runtime/ready_or_task.h"
 
 namespace tandemfs {
 
@@ -42,7 +43,7 @@ class KernelSize final : public KernelFile {
   // The object may be destroyed meanwhile.
   Task<> raise_size(uint64_t size);
   // The same for a GETATTR of `thread_id`, which may be a permission check under i_rwsem.
-  Task<> prepare_attribute_reply(pid_t thread_id, uint64_t size);
+  ReadyOrTask<> prepare_attribute_reply(pid_t thread_id, uint64_t size);
   // Precedes the reply to a fill that ends early, at `end_offset`. The kernel may ignore that end,
   // and would then serve zeros up to its own size. Returns false if that size may still be larger.
   Task<bool> prepare_short_fill(uint64_t end_offset, const PageCache& cache);
@@ -57,9 +58,10 @@ class KernelSize final : public KernelFile {
     return seek_helper_id_ && *seek_helper_id_ == thread_id;
   }
   Task<Result<Attributes>> prepare_seek_helper_reply();
-  // Precedes any other reply, which would make the kernel ignore the helper's. Returns whether it
-  // has waited. The object may be destroyed meanwhile.
-  Task<bool> wait_for_seek_helper();
+  // Precedes any other reply, which would make the kernel ignore the helper's. The object may be
+  // destroyed meanwhile.
+  Task<> wait_for_seek_helper();
+  bool is_delaying_replies() const { return is_delaying_replies_; }
   // Precedes the grant of a file lock, whose last holder may have changed the size unannounced.
   Task<> prepare_lock_reply();
   // Precedes the reply to a FALLOCATE after which the file has at least `min_size` bytes.
@@ -117,6 +119,7 @@ class KernelSize final : public KernelFile {
   Task<Result<Attributes>> store_current_size();
   Task<> store_size(uint64_t size, bool needs_update,
                     Instant confirmation_deadline = Instant::max());
+  Task<> run_store_for_getattr(pid_t thread_id, uint64_t size);
   Task<> store_size_for_getattr(pid_t thread_id, uint64_t size);
   // Returns null if the kernel has at least `size`.
   std::shared_ptr<PendingStore> start_store(uint64_t size, bool needs_update);

@@ -43,21 +43,16 @@ Task<Status> LookupHandler::serve_lookup(Request& request) {
   co_return status;
 }
 
-Task<Result<Attributes>> LookupHandler::look_up_inode(const Credentials& caller, EntryName entry) {
-  Result<Attributes> result =
-      co_await context_.file_system.lookup(caller, context_.get_inode(entry.parent), entry.name);
-  if (!result) {
-    const auto inode =
-        context_.rename_guard.find_inode_of_restarted_create(static_cast<pid_t>(caller.thread_id));
-    if (inode && result.error().code == ENOENT) {
-      result = CO_TRY(co_await context_.file_system.get_inode_fields(*inode));
-      context_.file_system.add_reference(*inode);
-    } else if (result.error().code == ENOENT) {
-      result = co_await context_.rename_guard.create_for_restarted_truncation(
-          caller, context_.get_inode(entry.parent), entry.name);
-    }
+Task<Result<Attributes>> LookupHandler::look_up_restarted_create(const Credentials& caller,
+                                                                 EntryName entry) {
+  if (const auto inode = context_.rename_guard.find_inode_of_restarted_create(
+          static_cast<pid_t>(caller.thread_id))) {
+    const Attributes attributes = CO_TRY(co_await context_.file_system.get_inode_fields(*inode));
+    context_.file_system.add_reference(*inode);
+    co_return attributes;
   }
-  co_return result;
+  co_return co_await context_.rename_guard.create_for_restarted_truncation(
+      caller, context_.get_inode(entry.parent), entry.name);
 }
 
 Task<Status> LookupHandler::look_up_entry(Request& request, const Credentials& caller,
@@ -69,13 +64,21 @@ Task<Status> LookupHandler::look_up_entry(Request& request, const Credentials& c
   }
   CO_TRY(context_.rename_guard.begin_lookup(thread_id, entry));
   const NodeId hashed_directory = context_.nodes.find_hashed_directory(entry);
-  const Result<Attributes> attributes = co_await look_up_inode(caller, entry);
+  Result<Attributes> attributes =
+      co_await context_.file_system.lookup(caller, context_.get_inode(entry.parent), entry.name);
+  if (!attributes && context_.rename_guard.has_restarted_create(thread_id)) {
+    if (attributes.error().code == ENOENT) {
+      attributes = co_await look_up_restarted_create(caller, entry);
+    } else {
+      context_.rename_guard.find_inode_of_restarted_create(thread_id);  // Ends an outdated one.
+    }
+  }
   if (!attributes) {
     CO_TRY(co_await context_.rename_guard.check_lookup(thread_id, std::nullopt));
     const int error = attributes.error().code;
-    Task<bool> reply = error == ENOENT
-                           ? moved_directories_.defer_lookup_error(request, entry)
-                           : moved_directories_.keep_refused_directory(request, entry, error);
+    ReadyOrTask<bool> reply =
+        error == ENOENT ? moved_directories_.defer_lookup_error(request, entry)
+                        : moved_directories_.keep_refused_directory(request, entry, error);
     if (co_await reply) {
       co_return {};
     }
@@ -102,7 +105,7 @@ Task<Status> LookupHandler::reply_to_lookup(Request& request, EntryName entry,
                                                                           attributes));
   }
   if (const NodeId id = co_await context_.rename_guard.find_repeated_node(thread_id, attributes.id);
-      context_.nodes.find_node(id) != nullptr) {
+      id != 0 && context_.nodes.find_node(id) != nullptr) {
     const Attributes repeated =
         CO_TRY(co_await context_.file_system.get_inode_fields(context_.get_inode(id)));
     if (context_.nodes.find_node(id) != nullptr) {

@@ -71,18 +71,22 @@ Task<Status> MovedDirectories::wait_for_current_parent(pid_t thread_id, NodeId i
   co_return make_error(ESTALE);
 }
 
-Task<Status> MovedDirectories::check_directory_node(pid_t thread_id, NodeId node) {
+ReadyOrTask<Status> MovedDirectories::check_directory_node(pid_t thread_id, NodeId node) {
   if (const auto found = deferred_errors_.find(thread_id); found != deferred_errors_.end()) {
     const DeferredError error = found->second;
     deferred_errors_.erase(found);
     if (error.directory == node) {
-      if (error.code == ESTALE) {
-        std::ignore = co_await context_.move_follower.wait_for_new_name(node);
-      }
-      co_return make_error(error.code);
+      return raise_deferred_error(error);
     }
   }
-  co_return {};
+  return Status();
+}
+
+Task<Status> MovedDirectories::raise_deferred_error(DeferredError error) {
+  if (error.code == ESTALE) {
+    std::ignore = co_await context_.move_follower.wait_for_new_name(error.directory);
+  }
+  co_return make_error(error.code);
 }
 
 Task<Status> MovedDirectories::look_up_for_mover(Request& request, EntryName entry) {
@@ -140,15 +144,15 @@ Task<Status> MovedDirectories::look_up_for_mover(Request& request, EntryName ent
   co_return make_error(EINTR);
 }
 
-Task<bool> MovedDirectories::defer_lookup_error(Request& request, EntryName entry) {
+ReadyOrTask<bool> MovedDirectories::defer_lookup_error(Request& request, EntryName entry) {
   const std::vector<NodeId> ids =
       context_.nodes.find_revalidated_directories(entry, /*start_time=*/{});
   const NodeId id =
       ids.empty() ? 0 : context_.nodes.find_primary_node(context_.get_inode(ids.front()));
   if (id == 0) {
-    co_return false;
+    return false;
   }
-  co_return co_await reply_and_defer_error(request, entry, {id, ENOENT});
+  return reply_and_defer_error(request, entry, {id, ENOENT});
 }
 
 Task<bool> MovedDirectories::keep_refused_directory(Request& request, EntryName entry, int error) {
@@ -174,20 +178,20 @@ Task<bool> MovedDirectories::keep_refused_directory(Request& request, EntryName 
 }
 
 // open(2) has only one restart, which a racing create may need, so only a mount justifies its use.
-Task<bool> MovedDirectories::defer_restart(Request& request, EntryName entry, InodeId inode,
-                                           NodeId id) {
+ReadyOrTask<bool> MovedDirectories::defer_restart(Request& request, EntryName entry, InodeId inode,
+                                                  NodeId id) {
   const KernelNode* const node = context_.nodes.find_node(id);
   if (node == nullptr || node->inode == inode || !node->is_hashed()) {
-    co_return false;
+    return false;
   }
   const pid_t thread_id = request.get_thread_id();
   // After a local rename, the kernel may have the dentry at either name.
   if (!has_mount_below(context_, thread_id, entry) &&
       (node->get_entry_name() == entry ||
        !has_mount_below(context_, thread_id, node->get_entry_name()))) {
-    co_return false;
+    return false;
   }
-  co_return co_await reply_and_defer_error(request, entry, {id, ESTALE});
+  return reply_and_defer_error(request, entry, {id, ESTALE});
 }
 
 Task<bool> MovedDirectories::reply_and_defer_error(Request& request, EntryName entry,

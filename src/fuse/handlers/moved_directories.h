@@ -18,14 +18,14 @@ class MovedDirectories {
   Task<Status> look_up_for_mover(Request& request, EntryName entry);
   // For a lookup that has found no entry. Replies and returns true if ENOENT can be left to the
   // thread's next request (deferred_lookup_error.h).
-  Task<bool> defer_lookup_error(Request& request, EntryName entry);
+  ReadyOrTask<bool> defer_lookup_error(Request& request, EntryName entry);
   // For a lookup that has failed with another `error`. Replies and returns true if the name has a
   // directory whose dentry can be kept.
   Task<bool> keep_refused_directory(Request& request, EntryName entry, int error);
   // For a lookup that has found `inode`, and at whose arrival the name had the directory `id`, or
   // 0. Replies and returns true if that has moved with a mount below it, and the thread's next
   // request can restart the call with ESTALE.
-  Task<bool> defer_restart(Request& request, EntryName entry, InodeId inode, NodeId id);
+  ReadyOrTask<bool> defer_restart(Request& request, EntryName entry, InodeId inode, NodeId id);
   // For a lookup that has found `directory`. Returns its primary node if that has another name by
   // now and the lookup is a revalidation, in which any other node could unhash it. Else returns 0.
   Task<NodeId> find_moved_primary_node(pid_t thread_id, EntryName entry, InodeId directory);
@@ -33,7 +33,7 @@ class MovedDirectories {
   void record_lookup_result(pid_t thread_id, EntryName entry, InodeId inode,
                             NodeTable::Clock::time_point start_time);
   // Returns the error with which a GETATTR of the directory must fail.
-  Task<Status> check_directory_node(pid_t thread_id, NodeId node);
+  ReadyOrTask<Status> check_directory_node(pid_t thread_id, NodeId node);
   // Fails with ESTALE if the thread might otherwise follow an outdated "..".
   Task<Status> wait_for_current_parent(pid_t thread_id, NodeId id);
 
@@ -43,6 +43,7 @@ class MovedDirectories {
     int code = 0;
   };
 
+  Task<Status> raise_deferred_error(DeferredError error);
   Task<bool> reply_and_defer_error(Request& request, EntryName entry, DeferredError error);
 
   MountContext& context_;

@@ -84,7 +84,7 @@ class NameChange : boost::noncopyable {
   }
 
   const NodeTable& nodes_;
-  std::vector<NodeId> ids_;
+  NodeIds ids_;
 };
 
 // Follows ENOENT for a removal or rename, after which Linux 6.12 unhashes the dentry and 6.1 does
@@ -230,8 +230,8 @@ HandlerResult start_rename(MountContext& context, Request& request, EntryName so
 
 Task<> protect_link_counts(MountContext& context, pid_t thread_id, EntryName entry,
                            NodeId looked_up_node) {
-  const std::vector<NodeId> ids =
-      looked_up_node != 0 ? std::vector{looked_up_node} : context.nodes.find_nodes_of_entry(entry);
+  const NodeIds ids =
+      looked_up_node != 0 ? NodeIds{looked_up_node} : context.nodes.find_nodes_of_entry(entry);
   for (const NodeId id : ids) {
     if (const KernelNode* node = context.nodes.find_node(id);
         node != nullptr && !node->inode.is_directory && !context.nodes.is_shared(id)) {

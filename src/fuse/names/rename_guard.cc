@@ -162,6 +162,11 @@ std::shared_ptr<const InodeId> RenameGuard::find_inode_of_restarted_create(pid_t
   return create.inode;
 }
 
+bool RenameGuard::has_restarted_create(pid_t thread_id) const {
+  const auto found = histories_.find(thread_id);
+  return found != histories_.end() && found->second.restarted_create.parent != 0;
+}
+
 tl::unexpected<Error> RenameGuard::restart_lookup(pid_t thread_id) {
   restarted_lookup_count.add();
   record_restart(thread_id);
@@ -218,18 +223,19 @@ RenameGuard::RenameLookups RenameGuard::get_rename_lookups(pid_t thread_id, Entr
           .has_regular_files = has_regular_files};
 }
 
-Task<Status> RenameGuard::check_lookup(pid_t thread_id, std::optional<InodeId> inode) {
+ReadyOrTask<Status> RenameGuard::check_lookup(pid_t thread_id, std::optional<InodeId> inode) {
   const auto found = histories_.find(thread_id);
   if (found == histories_.end()) {
-    co_return {};
+    return Status();
+  }
+  History& history = found->second;
+  if (inode ? inode->is_directory || history.has_unknown_start || history.is_rename_target
+            : history.is_rename_target && history.previous.inode.is_directory) {
+    return check_history(thread_id, history, inode);
   }
   // A fresh lookup that finds nothing is the last lookup of its call.
-  const bool is_last = !inode && found->second.is_repeated;
-  CO_TRY(co_await check_history(thread_id, found->second, inode));
-  if (is_last) {
-    histories_[thread_id].may_restart = true;
-  }
-  co_return {};
+  history.may_restart |= !inode && history.is_repeated;
+  return Status();
 }
 
 Task<Status> RenameGuard::check_history(pid_t thread_id, History history,
@@ -240,14 +246,14 @@ Task<Status> RenameGuard::check_history(pid_t thread_id, History history,
   if (history.has_unknown_start && inode) {
     co_return co_await check_unknown_source(thread_id, history, *inode);
   }
-  if (!history.is_rename_target) {
-    co_return {};
-  }
-  if (history.previous.inode.is_directory) {
+  if (history.is_rename_target && history.previous.inode.is_directory) {
     CO_TRY(co_await check_source_ancestry(thread_id, history));
   }
-  if (inode) {
+  if (history.is_rename_target && inode) {
     CO_TRY(co_await check_source_change(thread_id, history, *inode));
+  }
+  if (!inode && history.is_repeated) {
+    histories_[thread_id].may_restart = true;  // As in check_lookup.
   }
   co_return {};
 }
@@ -430,37 +436,47 @@ Task<Result<bool>> RenameGuard::are_lookups_consistent(const History& history, I
 }
 
 // The history only rules the case out, so its loss cannot make two racing renames both succeed.
-Task<bool> RenameGuard::may_be_moved_source(pid_t thread_id, EntryName entry, InodeId inode) {
+ReadyOrTask<bool> RenameGuard::may_be_moved_source(pid_t thread_id, EntryName entry,
+                                                   InodeId inode) {
   if (const auto found = histories_.find(thread_id);
       found != histories_.end() && !found->second.has_unknown_previous) {
-    if (found->second.previous.node == 0 || found->second.previous.inode != inode ||
-        found->second.previous.get_entry_name() == entry) {
-      co_return false;
+    const Lookup& source = found->second.previous;
+    if (source.node == 0 || source.inode != inode || source.get_entry_name() == entry) {
+      return false;
     }
-    const Lookup source = found->second.previous;
-    if (!co_await has_changed(source)) {
-      co_return false;
-    }
-  } else if (const std::string name(entry.name); nodes_.find_node(entry, inode) != nullptr &&
-                                                 may_have_mount_point(thread_id, {&name, 1})) {
-    co_return false;  // Another node would detach that mount.
+    return confirm_moved_source(thread_id, source);
+  }
+  if (const std::string name(entry.name);
+      nodes_.find_node(entry, inode) != nullptr && may_have_mount_point(thread_id, {&name, 1})) {
+    return false;  // Another node would detach that mount.
+  }
+  return confirm_moved_source(thread_id, std::nullopt);
+}
+
+Task<bool> RenameGuard::confirm_moved_source(pid_t thread_id, std::optional<Lookup> source) {
+  if (source && !co_await has_changed(*source)) {
+    co_return false;
   }
   inspected_lookup_count.add();
   const std::optional<KernelStack> stack = co_await KernelStack::read_stack(thread_id);
   co_return !stack || stack->is_renaming();
 }
 
-Task<NodeId> RenameGuard::find_repeated_node(pid_t thread_id, InodeId inode) {
+ReadyOrTask<NodeId> RenameGuard::find_repeated_node(pid_t thread_id, InodeId inode) {
   const auto found = histories_.find(thread_id);
   const NodeId id = found != histories_.end() ? found->second.repeated_node : 0;
-  const KernelNode* const node = nodes_.find_node(id);
+  const KernelNode* const node = id != 0 ? nodes_.find_node(id) : nullptr;
   // A rename's source keeps its entry while the parent is locked. A node with another entry has
   // only failed a revalidation, and the fresh lookup would have to move its dentry, or fail with
   // ESTALE.
   if (node == nullptr || node->get_entry_name() != found->second.current.get_entry_name() ||
       (!node->inode.is_directory && !inode.is_directory)) {
-    co_return 0;
+    return 0;
   }
+  return confirm_repeated_node(thread_id, id);
+}
+
+Task<NodeId> RenameGuard::confirm_repeated_node(pid_t thread_id, NodeId id) {
   const SystemCall call = co_await inspect_system_call(thread_id);
   co_return call.kind == SystemCall::Kind::kRename&& call.source.filename() ==
           call.target.filename()

@@ -23,6 +23,7 @@
 #include "fuse/nodes/node_table.h"
 #include "fuse/process/system_call.h"
 #include "fuse/process/thread_map.h"
+#include "runtime/ready_or_task.h"
 
 namespace tandemfs {
 
@@ -41,16 +42,16 @@ class RenameGuard {
   // Every lookup calls these in order. `inode` is nullopt if the name is absent. The first two fail
   // with the error that must replace the reply.
   Status begin_lookup(pid_t thread_id, EntryName entry);
-  Task<Status> check_lookup(pid_t thread_id, std::optional<InodeId> inode);
+  ReadyOrTask<Status> check_lookup(pid_t thread_id, std::optional<InodeId> inode);
   // rename(x, x) looks one name up twice. If `inode` or the result of its first lookup is a
   // directory, returns the node of the first, whatever has happened to it since. The call then
   // succeeds without a change. Otherwise returns 0. Precedes check_lookup, which that node has
   // passed.
-  Task<NodeId> find_repeated_node(pid_t thread_id, InodeId inode);
+  ReadyOrTask<NodeId> find_repeated_node(pid_t thread_id, InodeId inode);
   // Whether the lookup of `entry` may be of a rename's target, and have found the source's `inode`,
   // which has lost the source's name. With one node for both, the call would succeed without
   // RENAME.
-  Task<bool> may_be_moved_source(pid_t thread_id, EntryName entry, InodeId inode);
+  ReadyOrTask<bool> may_be_moved_source(pid_t thread_id, EntryName entry, InodeId inode);
   void record_reply(pid_t thread_id, NodeId node, const Attributes& attributes);
 
   // Call these two before record_other_request. The first returns 0 if the node is unknown.
@@ -73,6 +74,8 @@ class RenameGuard {
   // For a lookup that has failed. Returns that inode if the lookup is the restarted call's of that
   // entry. ENOENT would cause a second CREATE, which could not be restarted.
   std::shared_ptr<const InodeId> find_inode_of_restarted_create(pid_t thread_id);
+  // Whether those two can succeed. Neither need be called otherwise.
+  bool has_restarted_create(pid_t thread_id) const;
   // Follows each GETATTR of a directory.
   void record_permission_check(pid_t thread_id);
   // Follows each READLINK.
@@ -136,6 +139,9 @@ class RenameGuard {
   };
 
   Task<Status> check_history(pid_t thread_id, History history, std::optional<InodeId> inode);
+  Task<NodeId> confirm_repeated_node(pid_t thread_id, NodeId id);
+  // `source` is the previous lookup, if that is known.
+  Task<bool> confirm_moved_source(pid_t thread_id, std::optional<Lookup> source);
   // Returns the error that restarts the call of the thread's current lookup.
   tl::unexpected<Error> restart_lookup(pid_t thread_id);
   Task<bool> is_stale_ancestor(NodeId ancestor, NodeId descendant);

@@ -25,7 +25,15 @@ bool is_runnable_or_in_request(pid_t thread_id) {
 
 }  // namespace
 
-Task<> WalkBarrier::enter_directory(pid_t thread_id, NodeId directory) {
+ReadyOrTask<> WalkBarrier::enter_directory(pid_t thread_id, NodeId directory) {
+  if (closed_directories_.contains(directory)) {
+    return wait_and_enter_directory(thread_id, directory);
+  }
+  directories_[thread_id] = directory;
+  return {};
+}
+
+Task<> WalkBarrier::wait_and_enter_directory(pid_t thread_id, NodeId directory) {
   // The rename can wait for a helper thread.
   while (closed_directories_.contains(directory) && !is_own_thread(thread_id)) {
     co_await directories_opened_.wait();

@@ -14,6 +14,7 @@
 #include "base/result.h"
 #include "fuse/nodes/node_table.h"
 #include "fuse/process/thread_map.h"
+#include "runtime/ready_or_task.h"
 #include "runtime/task_scope.h"
 #include "runtime/wait.h"
 
@@ -24,7 +25,7 @@ class WalkBarrier {
   using Parents = std::array<NodeId, 2>;
 
   // Directly precedes the reply to a GETATTR of `directory`.
-  Task<> enter_directory(pid_t thread_id, NodeId directory);
+  ReadyOrTask<> enter_directory(pid_t thread_id, NodeId directory);
   // Follows the reply to a LOOKUP, and the arrival of any request that is not part of the same
   // step.
   void leave_directory(pid_t thread_id) { directories_.erase(thread_id); }
@@ -35,6 +36,7 @@ class WalkBarrier {
   void record_resumed_rename(pid_t thread_id, Parents parents);
 
  private:
+  Task<> wait_and_enter_directory(pid_t thread_id, NodeId directory);
   void open_after_rename(pid_t thread_id, Parents parents);
   Task<> wait_for_threads(Parents parents);
   Task<> open_directories(Parents parents);

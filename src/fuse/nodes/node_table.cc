@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <boost/range/iterator_range_core.hpp>
 
-#include "base/check.h"
 #include "base/counter.h"
 
 namespace tandemfs {
@@ -18,9 +17,10 @@ Counter removed_node_count("fuse.removed_nodes");
 
 }  // namespace
 
-NodeTable::NodeTable(InodeId root, NodeId first_id) : next_id_(first_id) {
-  nodes_.insert({.id = kRootNodeId, .inode = root});
-}
+NodeTable::NodeTable(InodeId root, NodeId first_id)
+    : root_(&*nodes_.insert({.id = kRootNodeId, .inode = root}).first),
+      last_found_node_(root_),
+      next_id_(first_id) {}
 
 void NodeTable::restore_nodes(std::span<const KernelNode> nodes, NodeId next_id) {
   next_id_ = next_id;
@@ -37,15 +37,23 @@ void NodeTable::restore_nodes(std::span<const KernelNode> nodes, NodeId next_id)
   }
 }
 
-const KernelNode* NodeTable::find_node(NodeId id) const {
+const KernelNode* NodeTable::search_node(NodeId id) const {
   const auto node = nodes_.find(id);
-  return node == nodes_.end() ? nullptr : &*node;
+  if (node == nodes_.end()) {
+    return nullptr;
+  }
+  return last_found_node_ = &*node;
 }
 
-const KernelNode& NodeTable::get_node(NodeId id) const {
-  const KernelNode* node = find_node(id);
-  CHECK(node != nullptr);
-  return *node;
+const KernelNode* NodeTable::find_oldest_node(InodeId inode, auto predicate) const {
+  const KernelNode* oldest = nullptr;
+  for (const KernelNode& node :
+       boost::make_iterator_range(nodes_.get<ByInode>().equal_range(inode.number))) {
+    if (node.inode == inode && predicate(node) && (oldest == nullptr || node.id < oldest->id)) {
+      oldest = &node;
+    }
+  }
+  return oldest;
 }
 
 const KernelNode* NodeTable::find_node(EntryName entry, InodeId inode) const {
@@ -57,8 +65,7 @@ const KernelNode* NodeTable::find_node(EntryName entry, InodeId inode) const {
 
 const KernelNode* NodeTable::find_node(EntryName entry, InodeId inode, Reuse reuse) const {
   if (reuse == Reuse::kOldestOfInode) {
-    const std::vector<NodeId> ids = find_nodes_of_inode(inode);
-    return ids.empty() ? nullptr : find_node(std::ranges::min(ids));
+    return find_oldest_node(inode, [](const KernelNode&) { return true; });
   }
   return reuse == Reuse::kSameEntry ? find_node(entry, inode) : nullptr;
 }
@@ -170,6 +177,7 @@ void NodeTable::forget_lookups(NodeId id, uint64_t count) {
     removed_node_count.add();
     adjust_child_count(node.parent, -1);
     other_entries_.erase(id);
+    last_found_node_ = root_;
     nodes_.erase(nodes_.iterator_to(node));
   }
 }
@@ -224,9 +232,9 @@ void NodeTable::record_renaming_thread(pid_t thread_id, Clock::time_point start_
 
 // The oldest has the mounts and the working directories from before a move.
 NodeId NodeTable::find_primary_node(InodeId directory) const {
-  std::vector<NodeId> ids = find_nodes_of_inode(directory);
-  std::erase_if(ids, [&](NodeId id) { return get_node(id).parent == 0 && id != kRootNodeId; });
-  return ids.empty() ? 0 : std::ranges::min(ids);
+  const KernelNode* const primary = find_oldest_node(
+      directory, [](const KernelNode& node) { return node.parent != 0 || node.id == kRootNodeId; });
+  return primary != nullptr ? primary->id : 0;
 }
 
 void NodeTable::remove_entry(EntryName entry, std::span<const NodeId> excluded) {
@@ -234,7 +242,7 @@ void NodeTable::remove_entry(EntryName entry, std::span<const NodeId> excluded) 
 }
 
 void NodeTable::move_entry(EntryName source, EntryName target, std::span<const NodeId> excluded) {
-  const std::vector<NodeId> moved = find_affected_nodes(source, excluded);
+  const NodeIds moved = find_affected_nodes(source, excluded);
   remove_entry(target, excluded);
   set_entry_names(moved, target);
 }
@@ -253,7 +261,7 @@ void NodeTable::move_node(NodeId id, EntryName entry) {
 
 void NodeTable::exchange_entries(EntryName first, EntryName second,
                                  std::span<const NodeId> excluded) {
-  const std::vector<NodeId> first_nodes = find_affected_nodes(first, excluded);
+  const NodeIds first_nodes = find_affected_nodes(first, excluded);
   set_entry_names(find_affected_nodes(second, excluded), first);
   set_entry_names(first_nodes, second);
 }
@@ -287,8 +295,8 @@ const KernelNode& NodeTable::rotate_oldest_node() {
   return by_use.back();
 }
 
-std::vector<NodeId> NodeTable::find_nodes_of_entry(EntryName entry) const {
-  std::vector<NodeId> ids;
+NodeIds NodeTable::find_nodes_of_entry(EntryName entry) const {
+  NodeIds ids;
   for (const KernelNode& node :
        boost::make_iterator_range(nodes_.get<ByName>().equal_range(entry))) {
     ids.push_back(node.id);
@@ -296,18 +304,18 @@ std::vector<NodeId> NodeTable::find_nodes_of_entry(EntryName entry) const {
   return ids;
 }
 
-std::vector<NodeId> NodeTable::find_affected_nodes(EntryName entry,
-                                                   std::span<const NodeId> excluded) const {
-  std::vector<NodeId> ids = find_nodes_of_entry(entry);
-  std::erase_if(ids, [&](NodeId id) { return std::ranges::count(excluded, id) != 0; });
+NodeIds NodeTable::find_affected_nodes(EntryName entry, std::span<const NodeId> excluded) const {
+  NodeIds ids = find_nodes_of_entry(entry);
+  const auto is_excluded = [&](NodeId id) { return std::ranges::count(excluded, id) != 0; };
+  ids.erase(std::ranges::remove_if(ids, is_excluded).begin(), ids.end());
   return ids;
 }
 
-void NodeTable::set_entry_names(const std::vector<NodeId>& ids, EntryName entry) {
+void NodeTable::set_entry_names(const NodeIds& ids, EntryName entry) {
   for (const NodeId id : ids) {
     adjust_child_count(get_node(id).parent, -1);
     adjust_child_count(entry.parent, 1);
-    nodes_.modify(nodes_.find(id), [&](KernelNode& node) {
+    nodes_.modify(nodes_.iterator_to(get_node(id)), [&](KernelNode& node) {
       if (node.inode.is_directory && entry.parent != 0 && entry != node.get_entry_name()) {
         former_names_.push_front({id, node.parent, node.name, Clock::now()});
       }

@@ -16,10 +16,12 @@
 #include <boost/circular_buffer.hpp>
 #include <boost/container/flat_map.hpp>
 #include <boost/container/flat_set.hpp>
+#include <boost/container/small_vector.hpp>
 #include <boost/multi_index/hashed_index.hpp>
 #include <boost/multi_index/key.hpp>
 #include <boost/multi_index/sequenced_index.hpp>
 #include <boost/multi_index_container.hpp>
+#include <boost/noncopyable.hpp>
 #include <map>
 #include <optional>
 #include <set>
@@ -28,6 +30,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/check.h"
 #include "fs/types.h"
 #include "fuse/nodes/link_count_history.h"
 #include "fuse/nodes/reply_permissions.h"
@@ -38,6 +41,7 @@ namespace tandemfs {
 
 using NodeId = uint64_t;
 inline constexpr NodeId kRootNodeId = 1;
+using NodeIds = boost::container::small_vector<NodeId, 2>;
 
 struct EntryName {
   NodeId parent = 0;
@@ -70,7 +74,7 @@ struct KernelNode {
   mutable NodeId dentry_parent = 0;
   mutable uint32_t open_count = 0;
   // W_OK or X_OK for each handle that has one (execution_conflict.h).
-  mutable boost::container::flat_map<uint64_t, int> access_masks;
+  mutable boost::container::small_flat_map<uint64_t, int, 1> access_masks;
   mutable uint32_t child_count = 0;
   mutable bool is_superseded = false;     // The latest lookup of its name returned another node.
   mutable bool is_retired = false;        // No lookup returns it again.
@@ -85,7 +89,7 @@ struct KernelNode {
   uint64_t get_kernel_inode_id() const { return std::bit_cast<uintptr_t>(this); }
 };
 
-class NodeTable {
+class NodeTable : boost::noncopyable {
  public:
   using Clock = std::chrono::steady_clock;
   using EntrySet = std::set<std::pair<NodeId, std::string>>;
@@ -105,7 +109,9 @@ class NodeTable {
   void restore_nodes(std::span<const KernelNode> nodes, NodeId next_id);
 
   // Returns null for a node that the kernel has forgotten.
-  const KernelNode* find_node(NodeId id) const;
+  const KernelNode* find_node(NodeId id) const {
+    return last_found_node_->id == id ? last_found_node_ : search_node(id);
+  }
   // Returns the node that a lookup of `entry` which finds `inode` would reuse, or null.
   const KernelNode* find_node(EntryName entry, InodeId inode) const;
   const KernelNode* find_node(EntryName entry, InodeId inode, Reuse reuse) const;
@@ -122,8 +128,12 @@ class NodeTable {
   // shared node therefore gets a count that the decrements do not exhaust.
   uint32_t get_kernel_link_count(NodeId id, uint32_t link_count) const;
   // Requires a node that the kernel holds, as it does every node named in an unanswered request.
-  const KernelNode& get_node(NodeId id) const;
-  std::vector<NodeId> find_nodes_of_entry(EntryName entry) const;
+  const KernelNode& get_node(NodeId id) const {
+    const KernelNode* const node = find_node(id);
+    CHECK(node != nullptr);
+    return *node;
+  }
+  NodeIds find_nodes_of_entry(EntryName entry) const;
   // Returns what the latest lookup of `entry` has found, or an empty identifier.
   InodeId find_inode(EntryName entry) const;
   const auto& get_all_nodes() const { return nodes_; }
@@ -192,13 +202,19 @@ class NodeTable {
     pid_t renaming_thread_id = 0;
   };
 
+  const KernelNode* search_node(NodeId id) const;
+  // Returns the node of `inode` with the lowest ID for which `predicate` is true, or null.
+  const KernelNode* find_oldest_node(InodeId inode, auto predicate) const;
   const KernelNode* reattach_node(EntryName entry, InodeId inode);
   void share_node(const KernelNode& node, EntryName entry);
-  std::vector<NodeId> find_affected_nodes(EntryName entry, std::span<const NodeId> excluded) const;
-  void set_entry_names(const std::vector<NodeId>& ids, EntryName entry);
+  NodeIds find_affected_nodes(EntryName entry, std::span<const NodeId> excluded) const;
+  void set_entry_names(const NodeIds& ids, EntryName entry);
   void adjust_child_count(NodeId parent, int difference);
 
   boost::multi_index_container<KernelNode, Indexes> nodes_;
+  // A request asks for its own node many times.
+  const KernelNode* root_;
+  mutable const KernelNode* last_found_node_;
   NodeId next_id_;
   std::map<NodeId, EntrySet> other_entries_;
   boost::circular_buffer<FormerName> former_names_{64};  // Of directories, the latest first.

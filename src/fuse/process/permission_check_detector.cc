@@ -32,40 +32,51 @@ bool has_permission_frame(pid_t thread_id) {
   return stack.find(" fuse_permission+") != std::string::npos;
 }
 
+// `text` is the content of "syscall".
+bool classify_call(pid_t thread_id, std::string_view text) {
+  const std::optional<int64_t> number = parse_system_call_number(text);
+  return (number && std::ranges::count(kCallsWithoutStat, *number) != 0) ||
+         has_permission_frame(thread_id);
+}
+
 }  // namespace
 
 // Both files take the process's exec_update_lock. execve holds that only after all other threads
 // have exited, and checks no directory meanwhile, so the event loop cannot wait for itself here.
-Task<bool> PermissionCheckDetector::is_checking_permission(pid_t thread_id) {
-  std::string text = read_system_call_file(thread_id);
+ReadyOrTask<bool> PermissionCheckDetector::is_checking_permission(pid_t thread_id) {
+  std::string_view text = read_system_call_file(thread_id);
   if (text == kRunningThreadText) {
     yield_count.add();
     sched_yield();  // This process's wakeup may have preempted the thread.
     text = read_system_call_file(thread_id);
   }
-  for (Duration delay = kFirstRetryDelay; text == kRunningThreadText; delay *= 2) {
-    if (delay > kMaxRetryDelay) {
-      co_return false;
-    }
-    wait_count.add();
-    co_await sleep_for(delay);
-    text = read_system_call_file(thread_id);
+  if (text == kRunningThreadText) {
+    return wait_and_classify_call(thread_id);
   }
-  const auto call = parse_system_call_registers(text);
-  co_return (call && !call->is_32_bit &&
-             std::ranges::count(kCallsWithoutStat, call->number) != 0) ||
-      has_permission_frame(thread_id);
+  return classify_call(thread_id, text);
 }
 
-std::string PermissionCheckDetector::read_system_call_file(pid_t thread_id) {
+Task<bool> PermissionCheckDetector::wait_and_classify_call(pid_t thread_id) {
+  for (Duration delay = kFirstRetryDelay; delay <= kMaxRetryDelay; delay *= 2) {
+    wait_count.add();
+    co_await sleep_for(delay);
+    if (const std::string_view text = read_system_call_file(thread_id);
+        text != kRunningThreadText) {
+      co_return classify_call(thread_id, text);
+    }
+  }
+  co_return false;
+}
+
+std::string_view PermissionCheckDetector::read_system_call_file(pid_t thread_id) {
   if (system_call_files_.size() >= kMaxOpenFileCount && !system_call_files_.contains(thread_id)) {
     system_call_files_.clear();
   }
   FileDescriptor& file = system_call_files_[thread_id];
-  std::string text = read_thread_file(file);
+  std::string_view text = read_thread_file(file, text_buffer_);
   if (text.empty()) {  // It is not open, or belongs to an earlier thread with this ID.
     file = open_thread_file(thread_id, "syscall");
-    text = read_thread_file(file);
+    text = read_thread_file(file, text_buffer_);
   }
   return text;
 }

@@ -6,6 +6,8 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <charconv>
 #include <csignal>
 #include <sstream>
 
@@ -45,6 +47,12 @@ std::string read_thread_file(const FileDescriptor& file) {
     content.append(buffer, std::max<ssize_t>(byte_count, 0));
   }
   return content;
+}
+
+std::string_view read_thread_file(const FileDescriptor& file, std::span<char> buffer) {
+  read_count.add(file ? 1 : 0);
+  const ssize_t byte_count = file ? pread(file.get(), buffer.data(), buffer.size(), 0) : 0;
+  return {buffer.data(), static_cast<size_t>(std::max<ssize_t>(byte_count, 0))};
 }
 
 std::string read_thread_file(pid_t thread_id, std::string_view name) {
@@ -123,16 +131,34 @@ Task<std::string> wait_for_system_call_text(pid_t thread_id) {
   }
 }
 
-std::optional<SystemCallRegisters> parse_system_call_registers(const std::string& text) {
-  char* position = nullptr;
-  SystemCallRegisters registers{std::strtoll(text.c_str(), &position, 10)};
-  for (uint64_t& argument : registers.arguments) {
-    argument = std::strtoull(position, &position, 16);
-  }
-  const uint64_t stack_pointer = std::strtoull(position, &position, 16);
-  const uint64_t program_counter = std::strtoull(position, &position, 16);
+// The text is the call's number, six arguments, the stack pointer and the program counter.
+std::optional<SystemCallRegisters> parse_system_call_registers(std::string_view text) {
+  SystemCallRegisters registers;
+  const char* position = std::from_chars(text.begin(), text.end(), registers.number).ptr;
+  const auto read_register = [&] {
+    constexpr std::string_view kPrefix = " 0x";
+    uint64_t value = 0;
+    if (std::string_view(position, text.end()).starts_with(kPrefix)) {
+      position = std::from_chars(position + kPrefix.size(), text.end(), value, 16).ptr;
+    }
+    return value;
+  };
+  std::ranges::generate(registers.arguments, read_register);
+  const uint64_t stack_pointer = read_register();
+  const uint64_t program_counter = read_register();
   registers.is_32_bit = std::max(stack_pointer, program_counter) <= UINT32_MAX;
   return program_counter != 0 ? std::optional(registers) : std::nullopt;
+}
+
+std::optional<int64_t> parse_system_call_number(std::string_view text) {
+  constexpr size_t kMax32BitFieldBytes = std::string_view(" 0xffffffff").size();
+  int64_t number = -1;
+  std::from_chars(text.begin(), text.end(), number);
+  const size_t stack_pointer_end = text.rfind(' ');
+  const size_t stack_pointer_start = text.rfind(' ', stack_pointer_end - 1);
+  const bool is_known = number >= 0 && !text.ends_with(" 0x0\n") &&
+                        stack_pointer_end - stack_pointer_start > kMax32BitFieldBytes;
+  return is_known ? std::optional(number) : std::nullopt;
 }
 
 }  // namespace tandemfs

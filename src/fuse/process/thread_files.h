@@ -6,6 +6,7 @@
 
 #include <array>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "base/file_descriptor.h"
@@ -24,6 +25,8 @@ FileDescriptor open_thread_file(pid_t thread_id, std::string_view name, int flag
 // These return the current content, which is empty on failure.
 std::string read_thread_file(const FileDescriptor& file);
 std::string read_thread_file(pid_t thread_id, std::string_view name);
+// The same for a content that fits into `buffer`.
+std::string_view read_thread_file(const FileDescriptor& file, std::span<char> buffer);
 // The same for a file of many records, where a short read does not mean the end.
 std::string read_thread_table(pid_t thread_id, std::string_view name);
 
@@ -55,6 +58,8 @@ struct SystemCallRegisters {
 };
 
 // Parses the content of "syscall". Returns nullopt for an io_uring worker or a kernel thread.
-std::optional<SystemCallRegisters> parse_system_call_registers(const std::string& text);
+std::optional<SystemCallRegisters> parse_system_call_registers(std::string_view text);
+// Parses less, and also returns nullopt if the stack pointer may be that of a 32-bit program.
+std::optional<int64_t> parse_system_call_number(std::string_view text);
 
 }  // namespace tandemfs
