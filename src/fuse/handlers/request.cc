@@ -8,11 +8,11 @@ constexpr int kMaxErrorCode = 511;
 
 }  // namespace
 
-Request::Request(RequestTable& table, ReceivedRequest received)
+Request::Request(RequestTable& table, const ReceivedRequest& received)
     : table_(table),
       record_(received.record),
       header_(*ByteReader(received.message).read_struct<fuse_in_header>()),
-      stored_message_(record_ != nullptr ? table.connection_.get_message(*record_) : ByteSpan()) {
+      stored_message_(received.stored_message) {
   if (stored_message_.empty()) {
     private_copy.assign(received.message.begin(), received.message.end());
   }

@@ -23,7 +23,7 @@ class Request : public ListHook,
                 boost::noncopyable {
  public:
   // Takes over `received.record`.
-  Request(RequestTable& table, ReceivedRequest received);
+  Request(RequestTable& table, const ReceivedRequest& received);
   // A request whose handler is cancelled at shutdown fails with ENOTCONN.
   ~Request();
 

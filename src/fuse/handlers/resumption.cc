@@ -180,8 +180,8 @@ Task<> finish_committed_removal(MountContext& context, int device, RequestRecord
 
 }  // namespace
 
-Task<std::vector<RequestRecord*>> resume_connection(MountContext& context,
-                                                    DirectoryHandlers& directories, int device) {
+Task<std::vector<RepeatedRequest>> resume_connection(MountContext& context,
+                                                     DirectoryHandlers& directories, int device) {
   std::vector<NodeRecord*> nodes = context.connection.get_nodes().list_records();
   std::ranges::sort(nodes, {}, &NodeRecord::last_lookup_id);
   std::vector<KernelNode> restored_nodes;
@@ -202,7 +202,7 @@ Task<std::vector<RequestRecord*>> resume_connection(MountContext& context,
   }
 
   std::vector<RequestRecord*> committed_removals;
-  std::vector<RequestRecord*> repeated_requests;
+  std::vector<RepeatedRequest> repeated_requests;
   for (RequestRecord* const record : context.connection.list_requests()) {
     const RequestRecord& request = *record;
     const uint32_t opcode = request.header.opcode;
@@ -212,7 +212,8 @@ Task<std::vector<RequestRecord*>> resume_connection(MountContext& context,
     } else if (const std::optional<fuse_fallocate_in> range = find_remaining_allocation(request)) {
       // A repetition of the whole range could erase another node's later write.
       repeated_request_count.add();
-      append_struct(repeated_requests.emplace_back(encode_struct(request.header)), *range);
+      repeated_requests.push_back({record, encode_struct(request.header)});
+      append_struct(repeated_requests.back().message, *range);
       continue;
     } else if (request.outcome == RequestRecord::Outcome::kCommitted) {
       committed_request_count.add();
@@ -221,10 +222,10 @@ Task<std::vector<RequestRecord*>> resume_connection(MountContext& context,
         continue;
       }
       reply = co_await finish_committed_request(context, request);
-    } else if (request.outcome == RequestRecord::Outcome::kNoEffect &&
-               !context.connection.get_message(request).empty()) {
+    } else if (const ByteSpan message = context.connection.get_message(request);
+               request.outcome == RequestRecord::Outcome::kNoEffect && !message.empty()) {
       repeated_request_count.add();
-      repeated_requests.push_back(record);
+      repeated_requests.push_back({record, Bytes(message.begin(), message.end())});
       continue;
     }
     // Another error than EIO would deny the effect, and ESTALE would repeat the call.

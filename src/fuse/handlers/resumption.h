@@ -9,9 +9,14 @@
 
 namespace tandemfs {
 
+struct RepeatedRequest {
+  RequestRecord* record = nullptr;
+  Bytes message;  // It can ask for less than the original.
+};
+
 // Restores the nodes and handles of the node's previous process, and answers those of its requests
 // that must not run again. Returns the others.
-Task<std::vector<RequestRecord*>> resume_connection(MountContext& context,
-                                                    DirectoryHandlers& directories, int device);
+Task<std::vector<RepeatedRequest>> resume_connection(MountContext& context,
+                                                     DirectoryHandlers& directories, int device);
 
 }  // namespace tandemfs

@@ -7,7 +7,6 @@
 #include "base/check.h"
 #include "base/counter.h"
 #include "fs/coherence/file_locks.h"
-#include "fuse/handlers/resumption.h"
 #include "fuse/restart/kernel_mount.h"
 
 namespace tandemfs {
@@ -126,8 +125,8 @@ Status FuseSession::attach_to_device(FileDescriptor device) {
 Task<Status> FuseSession::serve_requests() {
   const int device = device_.get();
   link_.record_successful_start();
-  for (RequestRecord* const record : std::exchange(inherited_requests_, {})) {
-    const ReceivedRequest received{connection_.get_message(*record), record};
+  for (const auto& [record, message] : std::exchange(inherited_requests_, {})) {
+    const ReceivedRequest received{message, record};
     if (link_.is_crash_loop) {
       // It has had no effect. Postfix retries after EAGAIN.
       Request(adapter_->requests, received).reply_with_error(EAGAIN);
@@ -160,7 +159,7 @@ Task<Status> FuseSession::serve_requests() {
   }
 }
 
-void FuseSession::dispatch_request(ReceivedRequest received) {
+void FuseSession::dispatch_request(const ReceivedRequest& received) {
   request_count.add();
   if (!adapter_->handle_notification(received.message)) {
     adapter_->handlers.spawn_inline(serve_request(received));

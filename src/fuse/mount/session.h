@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "fuse/handlers/adapter.h"
+#include "fuse/handlers/resumption.h"
 #include "fuse/mount/options.h"
 #include "fuse/process/caller_filter.h"
 #include "fuse/restart/supervisor_link.h"
@@ -30,7 +31,7 @@ class FuseSession : boost::noncopyable {
  private:
   void unmount();
   Status attach_to_device(FileDescriptor device);
-  void dispatch_request(ReceivedRequest received);
+  void dispatch_request(const ReceivedRequest& received);
   // Returns the error with which `request` must fail instead of running, or 0.
   int find_refusal(const Request& request);
   Task<> serve_request(ReceivedRequest received);
@@ -45,7 +46,7 @@ class FuseSession : boost::noncopyable {
   MountRoot mount_root_;
   FileDescriptor device_;
   std::optional<FuseAdapter> adapter_;
-  std::vector<RequestRecord*> inherited_requests_;
+  std::vector<RepeatedRequest> inherited_requests_;
   CallerFilter caller_filter_;
   TaskScope page_drops_;
 };

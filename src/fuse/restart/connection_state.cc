@@ -182,6 +182,7 @@ ReceivedRequest ConnectionState::read_request(int device) {
       buffer.first(std::max<ssize_t>(read(device, buffer.data(), buffer.size()), 0))};
   if (!request.message.empty() && record_effects(request.message)) {
     request.record = add_request(request.message);
+    request.stored_message = request.record != nullptr ? get_message(*request.record) : ByteSpan();
   }
   order_stores();
   fields_->is_reading = false;

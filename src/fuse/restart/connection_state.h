@@ -73,6 +73,7 @@ struct ReceivedRequest {
   ByteSpan message;  // Valid until the next read of any mount. Empty after an error.
   // Null for INIT, for a request that has no reply, and after an overflow.
   RequestRecord* record = nullptr;
+  ByteSpan stored_message;  // A copy that lasts as long as `record`, if there is one.
 };
 
 // Returns the offset, in the body of a request with `opcode`, of the name for which its reply has a
